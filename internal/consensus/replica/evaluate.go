@@ -37,6 +37,8 @@ type evaluator struct {
 	// landed holds the branches that earlier landings moved, and earlier their objects.
 	landed  map[string][]byte
 	earlier Checked
+	// rewinds holds those that earlier landings changed.
+	rewinds map[string]*pb.Rewinds
 	// won says that a majority has accepted the pushes.
 	won bool
 }
@@ -66,9 +68,12 @@ func evaluate(view View, repo string, pushes []*pb.Push, packs [][]byte, won boo
 			v.checked = nil
 		} else if outcome.Landed != nil {
 			if e.landed == nil {
-				e.landed = map[string][]byte{}
+				e.landed, e.rewinds = map[string][]byte{}, map[string]*pb.Rewinds{}
 			}
 			e.landed[outcome.Landed.Ref], e.earlier = outcome.Landed.New, v.checked
+			for _, change := range outcome.Rewound {
+				e.rewinds[change.New.Ref] = change.New
+			}
 		}
 		v.Voted = &pb.Voted{Push: push, Outcome: outcome, Vote: protocol.VoteOn(repo, e.meta.GetGeneration(), push, outcome)}
 	}
@@ -184,9 +189,12 @@ func (e *evaluator) land(push *pb.Push, pack []byte, v *verdict) (_ *pb.Outcome,
 	if err := e.confine(push, v.checked, err); err != nil || !isCommit {
 		return &pb.Outcome{Verdict: pb.Verdict_INVALID, Ref: u.Ref, Reason: "only a commit can land"}, err
 	}
-	rewinds, err := e.view.Rewinds(u.Ref)
-	if err != nil {
-		return nil, err
+	rewinds, chained := e.rewinds[u.Ref]
+	if !chained {
+		rewinds, err = e.view.Rewinds(u.Ref)
+		if err != nil {
+			return nil, err
+		}
 	}
 	return v.checked.Land(tip, e.meta.Settings, rewinds)
 }

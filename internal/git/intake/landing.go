@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
@@ -45,6 +46,10 @@ func (c *Checked) Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds) (
 	outcome := &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Landed: &pb.Update{Ref: update.Ref, Old: tip, New: result.Tip.Append(nil)}}
 	if before := result.Before; !before.New.IsZero() {
 		outcome.LandedBefore = &pb.Update{Ref: update.Ref, Old: before.Old.Append(nil), New: before.New.Append(nil)}
+	}
+	if after := result.Rewinds; after != nil {
+		after.Ref = update.Ref
+		outcome.Rewound = []*pb.Rewound{{Old: protocol.HashRewinds(rewinds), New: after}}
 	}
 	if earlier := len(result.Skipped) - maxSkippedNamed; earlier > 0 {
 		result.Skipped = append(result.Skipped[earlier:], fmt.Sprintf("skipped %d earlier commits, which the branch has had too", earlier))

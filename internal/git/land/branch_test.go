@@ -154,6 +154,9 @@ func (b *branch) try(head git.ID) (outcome *pb.Outcome, refusal string) {
 		require.Equal(b.t, id, gittest.Hash(b.store.Format(), object))
 	}
 	b.tip = git.IDOf(outcome.Landed.New)
+	for _, change := range outcome.Rewound {
+		b.rewinds = change.New
+	}
 	return outcome, ""
 }
 

@@ -65,6 +65,11 @@ func (r *referee) compare(head git.ID) bool {
 		if outcome.Reason != "" {
 			r.counts["of those, with a commit skipped"]++
 		}
+	case err == nil && strings.Contains(refusal, "a merge cannot leave it out"):
+		// Git drops the signatures. A landing keeps them, and so must refuse where Git leaves a commit out.
+		count := func(to string) int { return len(strings.Fields(r.repo.Git("rev-list", tip.String()+".."+to))) }
+		require.Less(r.t, count("HEAD"), count(head.String()), refusal)
+		r.counts["signed, on a commit that Git leaves out"]++
 	case err == nil:
 		r.counts["only Git takes it"]++
 		r.t.Log("only Git takes it:", refusal)
@@ -165,7 +170,7 @@ func TestALandingGivesTheTreeOfGitRebaseOrIsRefused(t *testing.T) {
 		}
 	}
 	t.Log(total)
-	require.Len(t, total, 5, "every kind of ending occurs")
+	require.Len(t, total, 6, "every kind of ending occurs")
 	require.Greater(t, total["the same tree"], 8*total["only Git takes it"])
 }
 

@@ -47,6 +47,9 @@ func (l *Landing) landMerges(branch *upstream, firsts []commit) (Result, error) 
 	if err := l.refuseKnown(branch, commits); err != nil {
 		return Result{}, err
 	}
+	if err := l.refuseRepeated(head.id, branch.tip); err != nil {
+		return Result{}, err
+	}
 	onto, err := l.readCommit(branch.tip)
 	if err != nil {
 		return Result{}, err
@@ -74,13 +77,13 @@ func (l *Landing) refuseKnown(branch *upstream, commits []commit) error {
 		case err != nil:
 			return err
 		case !twin.IsZero():
-			return conflict("%s is on the branch already as %s, and a merge cannot leave it out: git pull --rebase, and land again", p.id, twin)
+			return conflict("%s is on the branch already as %s, and %s", p.id, twin, dropIt)
 		}
-		if err := l.checkRewound(p.commit); err != nil {
+		if err := l.checkRewound(p.commit, branch.firsts); err != nil {
 			return err
 		}
 	}
-	return nil
+	return branch.refuseForgotten()
 }
 
 // newCommits returns exactly the commits that head reaches and tip does not, and their parents that tip does reach.

@@ -76,6 +76,8 @@ type Result struct {
 	Before struct{ Old, New git.ID }
 	// Skipped has a sentence for each commit that was left out.
 	Skipped []string
+	// Rewinds, unless nil, are the branch's from now on. They need not name it.
+	Rewinds *pb.Rewinds
 }
 
 type commit struct {
@@ -132,13 +134,17 @@ func (l *Landing) land(line *graph.Line, head, tip git.ID) (Result, error) {
 		return Result{}, err
 	}
 	if forward {
-		return Result{Tip: head}, l.refuseRewound(commits, tip)
+		err := l.refuseRewound(commits, tip)
+		if err == nil && !isLinear(commits) {
+			err = l.refuseRepeated(head, tip)
+		}
+		return Result{Tip: head}, err
 	}
 	since, err := l.sinceFork(line, chain, head)
 	if err != nil {
 		return Result{}, err
 	}
-	branch := &upstream{landing: l, line: line, since: since, head: head, tip: tip, headers: graph.Headers{Source: l.Objects}}
+	branch := &upstream{landing: l, line: line, since: since, head: head, tip: tip, firsts: commits, headers: graph.Headers{Source: l.Objects}}
 	switch {
 	case len(commits) == 0:
 		return branch.reachedBefore()

@@ -164,6 +164,7 @@ func TestACommitThatWasForcedOffIsRefusedByName(t *testing.T) {
 
 	for range 2 { // By fast-forward, and then by replay.
 		b.refuses(b.commit(later, files{"mine": "1\n"}), secret.String()+" was forced off")
+		b.refuses(b.commit(later, files{"mine": "1\n"}), "--onto the branch from "+later.String())
 		b.refuses(b.commit(landed, files{"mine": "1\n"}), landed.String()+" was forced off")
 		b.settings.LandingMergeCommits = true
 		b.refuses(b.commitTree(b.header(secret).Tree, b.commit(b.tip, nil), secret), secret.String()+" was forced off")

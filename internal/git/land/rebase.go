@@ -17,6 +17,15 @@ type step struct {
 	summary graph.Summary
 }
 
+// skipped is a commit that is left out.
+type skipped struct {
+	id  git.ID
+	why string
+}
+
+// hasItsChanges is the reason for leaving out a commit that no one commit of the branch stands for.
+const hasItsChanges = "the branch has its changes already"
+
 // rebase lands commits, which are newest first and have one parent each.
 func (l *Landing) rebase(branch *upstream, commits []commit) (Result, error) {
 	branch.direct, _ = branch.line.Find(commits[len(commits)-1].FirstParent())
@@ -27,15 +36,28 @@ func (l *Landing) rebase(branch *upstream, commits []commit) (Result, error) {
 	if !all[0].landedAs.id.IsZero() {
 		return branch.firstAnswer(all), nil
 	}
-	steps, skipped, err := l.replay(branch, all)
+	if result, found, err := branch.skippedBefore(); found || err != nil {
+		return result, err
+	}
+	if err := branch.refuseForgotten(); err != nil {
+		return Result{}, err
+	}
+	steps, skips, err := l.replay(branch, all)
 	if err != nil {
 		return Result{}, err
 	}
-	result := Result{Tip: branch.tip, Skipped: skipped}
+	result := Result{Tip: branch.tip}
+	var traceless []git.ID
+	for _, s := range skips {
+		result.Skipped = append(result.Skipped, fmt.Sprintf("skipped %s: %s", s.id, s.why))
+		if s.why == hasItsChanges || s.id == branch.head { // The head stands for the landing's answer.
+			traceless = append(traceless, s.id)
+		}
+	}
 	if i := slices.IndexFunc(steps, step.signed); i >= 0 {
 		result.Tip, err = l.keepSignatures(branch.tip, commits, steps[i].id, steps[len(steps)-1].tree)
-		if err == nil && len(skipped) > 0 && l.Version >= 4 {
-			err = conflict("%s, but a merge cannot leave it out: git rebase --onto the branch from it, and land again", skipped[len(skipped)-1])
+		if err == nil && len(skips) > 0 && l.Version >= 4 {
+			err = conflict("%s, but a merge cannot leave it out: git rebase --onto the branch from it, and land again", result.Skipped[len(skips)-1])
 		}
 		return result, err
 	}
@@ -51,6 +73,7 @@ func (l *Landing) rebase(branch *upstream, commits []commit) (Result, error) {
 		}
 		branch.line.Extend(result.Tip, s.summary)
 	}
+	result.Rewinds = l.remember(traceless, branch.tip, result.Tip)
 	return result, nil
 }
 
@@ -65,7 +88,7 @@ func (l *Landing) startingTrees(commits []commit, tip git.ID) (base, onto git.ID
 }
 
 // replay applies each commit that the branch does not have yet, the oldest first.
-func (l *Landing) replay(branch *upstream, all []pushed) (steps []step, skipped []string, err error) {
+func (l *Landing) replay(branch *upstream, all []pushed) (steps []step, skips []skipped, err error) {
 	before, tree, err := l.startingTrees([]commit{all[len(all)-1].commit}, branch.tip)
 	if err != nil {
 		return nil, nil, err
@@ -84,10 +107,10 @@ func (l *Landing) replay(branch *upstream, all []pushed) (steps []step, skipped 
 			}
 			steps = append(steps, s)
 		} else {
-			skipped = append(skipped, fmt.Sprintf("skipped %s: %s", p.id, why))
+			skips = append(skips, skipped{p.id, why})
 		}
 	}
-	return steps, skipped, nil
+	return steps, skips, nil
 }
 
 // pick returns tree with the change from before to p. If the commit is to be left out, it says why.
@@ -95,7 +118,7 @@ func (l *Landing) pick(branch *upstream, m *merger, p pushed, before, tree git.I
 	landed := !p.landedAs.id.IsZero()
 	if landed {
 		skip = "it has landed as " + p.landedAs.id.String()
-	} else if err := l.checkRewound(p.commit); err != nil {
+	} else if err := l.checkRewound(p.commit, branch.firsts); err != nil {
 		return git.ID{}, "", err
 	}
 	if before == p.Tree { // Git keeps a commit that was meant to be empty.
@@ -116,8 +139,10 @@ func (l *Landing) pick(branch *upstream, m *merger, p pushed, before, tree git.I
 	// Merging changed its patch, so Git would not know it again: it would stop here, or undo a revert.
 	case landed && (refused || err == nil && next != tree):
 		return git.ID{}, "", conflict("%s has landed as %s, and its lines have changed since: git rebase --onto the branch from it, and land again", p.id, p.landedAs.id)
+	case (refused || err == nil && next != tree) && l.skipOf(p.id) != nil:
+		return git.ID{}, "", conflict("%s was left out by an earlier landing, and its lines have changed since: git rebase --onto the branch from it, and land again", p.id)
 	case err == nil && next == tree && !landed:
-		skip = "the branch has its changes already"
+		skip = hasItsChanges
 	}
 	return next, skip, err
 }

@@ -42,6 +42,7 @@ func Rewind(source git.Source, before *pb.Rewinds, from, to git.ID, limit int) (
 		}
 	}
 	rewinds := &pb.Rewinds{WholeFrom: before.GetWholeFrom()}
+	keepSkips(rewinds, before, nodes, whole, to)
 	if !whole && len(nodes) > 0 {
 		rewinds.WholeFrom = max(rewinds.WholeFrom, nodes[len(nodes)-1].Time()+1)
 	}
@@ -59,14 +60,19 @@ func Rewind(source git.Source, before *pb.Rewinds, from, to git.ID, limit int) (
 	return rewinds, nil
 }
 
-// checkRewound refuses a commit, which the branch does not reach, if it once did or may have.
-func (l *Landing) checkRewound(c commit) error {
+// checkRewound refuses a commit, which the branch does not reach, if it once did or may have. Firsts are the push's first parents, newest first.
+func (l *Landing) checkRewound(c commit, firsts []commit) error {
+	forcedOff := func(c commit) bool { return slices.Contains(l.Rewinds.Commits, rewindID(c.id)) }
 	switch {
 	case l.Rewinds == nil:
 		return nil
-	case slices.Contains(l.Rewinds.Commits, rewindID(c.id)):
-		// A pull with --rebase would copy one that had landed under another id, and the copy would pass.
-		return conflict("%s was forced off the branch: leave it out with git rebase --onto, and land again", c.id)
+	case forcedOff(c):
+		// A copy would pass. A pull with --rebase makes one of a commit that landed under another id, and a rebase from c of any that went with it.
+		last := c
+		if i := slices.IndexFunc(firsts, forcedOff); i >= 0 {
+			last = firsts[i]
+		}
+		return conflict("%s was forced off the branch: git rebase --onto the branch from %s, and land again", c.id, last.id)
 	case c.Time() < l.Rewinds.WholeFrom:
 		return conflict("%s is too old to tell whether it was forced off the branch: if it belongs there, git rebase --force-rebase, and land again", c.id)
 	default:
@@ -91,7 +97,7 @@ func (l *Landing) refuseRewound(firsts []commit, tip git.ID) error {
 		}
 	}
 	for _, c := range slices.Backward(commits) {
-		if refusal := l.checkRewound(c); refusal != nil {
+		if refusal := l.checkRewound(c, firsts); refusal != nil {
 			if reached, err := l.reaches(tip, c.id); !reached {
 				return cmp.Or(err, refusal)
 			}

@@ -23,6 +23,8 @@ type upstream struct {
 	landing   *Landing
 	line      *graph.Line
 	head, tip git.ID
+	// firsts are head and its first parents, as far as tip does not reach them.
+	firsts []commit
 	// since is the line after the fork, or nil if that is out of reach.
 	since []graph.Stop
 	// direct says that the push is one line of commits that starts at the fork.

@@ -1304,9 +1304,13 @@ type Rewinds struct {
 	Commits []uint64 `protobuf:"fixed64,2,rep,packed,name=commits,proto3" json:"commits,omitempty"`
 	Dates   []int64  `protobuf:"varint,3,rep,packed,name=dates,proto3" json:"dates,omitempty"`
 	// Commits dated before this may have been left out.
-	WholeFrom     int64 `protobuf:"varint,4,opt,name=whole_from,json=wholeFrom,proto3" json:"whole_from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WholeFrom int64 `protobuf:"varint,4,opt,name=whole_from,json=wholeFrom,proto3" json:"whole_from,omitempty"`
+	// From version 4 of the rules: commits that landings left out, the oldest first.
+	Skips []*Skip `protobuf:"bytes,20,rep,name=skips,proto3" json:"skips,omitempty"`
+	// Unless it is empty, the skips of landings on this tip or an earlier one may have been forgotten.
+	SkipsWholeFrom []byte `protobuf:"bytes,21,opt,name=skips_whole_from,json=skipsWholeFrom,proto3" json:"skips_whole_from,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Rewinds) Reset() {
@@ -1367,6 +1371,83 @@ func (x *Rewinds) GetWholeFrom() int64 {
 	return 0
 }
 
+func (x *Rewinds) GetSkips() []*Skip {
+	if x != nil {
+		return x.Skips
+	}
+	return nil
+}
+
+func (x *Rewinds) GetSkipsWholeFrom() []byte {
+	if x != nil {
+		return x.SkipsWholeFrom
+	}
+	return nil
+}
+
+// Skip is a commit that a landing left out, as the branch had its changes.
+type Skip struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first eight bytes of its id.
+	Commit uint64 `protobuf:"fixed64,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The branch before and after that landing.
+	Old           []byte `protobuf:"bytes,2,opt,name=old,proto3" json:"old,omitempty"`
+	New           []byte `protobuf:"bytes,3,opt,name=new,proto3" json:"new,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Skip) Reset() {
+	*x = Skip{}
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Skip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Skip) ProtoMessage() {}
+
+func (x *Skip) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Skip.ProtoReflect.Descriptor instead.
+func (*Skip) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Skip) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *Skip) GetOld() []byte {
+	if x != nil {
+		return x.Old
+	}
+	return nil
+}
+
+func (x *Skip) GetNew() []byte {
+	if x != nil {
+		return x.New
+	}
+	return nil
+}
+
 // Rewound is a change of a branch's Rewinds.
 type Rewound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1379,7 +1460,7 @@ type Rewound struct {
 
 func (x *Rewound) Reset() {
 	*x = Rewound{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1472,7 @@ func (x *Rewound) String() string {
 func (*Rewound) ProtoMessage() {}
 
 func (x *Rewound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1485,7 @@ func (x *Rewound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewound.ProtoReflect.Descriptor instead.
 func (*Rewound) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Rewound) GetOld() []byte {
@@ -1432,7 +1513,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1525,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1538,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Update) GetRef() string {
@@ -1494,7 +1575,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1587,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1600,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Pack) GetHash() []byte {
@@ -1561,7 +1642,7 @@ type Rules struct {
 
 func (x *Rules) Reset() {
 	*x = Rules{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1654,7 @@ func (x *Rules) String() string {
 func (*Rules) ProtoMessage() {}
 
 func (x *Rules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1667,7 @@ func (x *Rules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rules.ProtoReflect.Descriptor instead.
 func (*Rules) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Rules) GetVersion() uint32 {
@@ -1680,7 +1761,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1773,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1786,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Push) GetId() []byte {
@@ -1862,7 +1943,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1955,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1968,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Allowance) GetBytes() uint64 {
@@ -1938,7 +2019,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2031,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2044,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Outcome) GetVerdict() Verdict {
@@ -2056,7 +2137,7 @@ type Voted struct {
 
 func (x *Voted) Reset() {
 	*x = Voted{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2149,7 @@ func (x *Voted) String() string {
 func (*Voted) ProtoMessage() {}
 
 func (x *Voted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2162,7 @@ func (x *Voted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voted.ProtoReflect.Descriptor instead.
 func (*Voted) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Voted) GetPush() *Push {
@@ -2127,7 +2208,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2220,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2233,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -2208,7 +2289,7 @@ type Recorded struct {
 
 func (x *Recorded) Reset() {
 	*x = Recorded{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[22]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2301,7 @@ func (x *Recorded) String() string {
 func (*Recorded) ProtoMessage() {}
 
 func (x *Recorded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[22]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2314,7 @@ func (x *Recorded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recorded.ProtoReflect.Descriptor instead.
 func (*Recorded) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Recorded) GetEpoch() *Epoch {
@@ -2264,7 +2345,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[23]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2357,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[23]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2370,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Row) GetState() *State {
@@ -2328,7 +2409,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[24]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2421,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[24]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2434,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Snapshot) GetState() *State {
@@ -2474,13 +2555,19 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x03Ref\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
-	"\x06peeled\x18\x03 \x01(\fR\x06peeled\"j\n" +
+	"\x06peeled\x18\x03 \x01(\fR\x06peeled\"\xc2\x01\n" +
 	"\aRewinds\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x18\n" +
 	"\acommits\x18\x02 \x03(\x06R\acommits\x12\x14\n" +
 	"\x05dates\x18\x03 \x03(\x03R\x05dates\x12\x1d\n" +
 	"\n" +
-	"whole_from\x18\x04 \x01(\x03R\twholeFrom\"H\n" +
+	"whole_from\x18\x04 \x01(\x03R\twholeFrom\x12,\n" +
+	"\x05skips\x18\x14 \x03(\v2\x16.quorate.protocol.SkipR\x05skips\x12(\n" +
+	"\x10skips_whole_from\x18\x15 \x01(\fR\x0eskipsWholeFrom\"B\n" +
+	"\x04Skip\x12\x16\n" +
+	"\x06commit\x18\x01 \x01(\x06R\x06commit\x12\x10\n" +
+	"\x03old\x18\x02 \x01(\fR\x03old\x12\x10\n" +
+	"\x03new\x18\x03 \x01(\fR\x03new\"H\n" +
 	"\aRewound\x12\x10\n" +
 	"\x03old\x18\x01 \x01(\fR\x03old\x12+\n" +
 	"\x03new\x18\x02 \x01(\v2\x19.quorate.protocol.RewindsR\x03new\">\n" +
@@ -2624,7 +2711,7 @@ func file_internal_consensus_protocol_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_protocol_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_consensus_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_consensus_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_consensus_protocol_pb_state_proto_goTypes = []any{
 	(ObjectFormat)(0),  // 0: quorate.protocol.ObjectFormat
 	(Op)(0),            // 1: quorate.protocol.Op
@@ -2643,18 +2730,19 @@ var file_internal_consensus_protocol_pb_state_proto_goTypes = []any{
 	(*State)(nil),      // 14: quorate.protocol.State
 	(*Ref)(nil),        // 15: quorate.protocol.Ref
 	(*Rewinds)(nil),    // 16: quorate.protocol.Rewinds
-	(*Rewound)(nil),    // 17: quorate.protocol.Rewound
-	(*Update)(nil),     // 18: quorate.protocol.Update
-	(*Pack)(nil),       // 19: quorate.protocol.Pack
-	(*Rules)(nil),      // 20: quorate.protocol.Rules
-	(*Push)(nil),       // 21: quorate.protocol.Push
-	(*Allowance)(nil),  // 22: quorate.protocol.Allowance
-	(*Outcome)(nil),    // 23: quorate.protocol.Outcome
-	(*Voted)(nil),      // 24: quorate.protocol.Voted
-	(*Entry)(nil),      // 25: quorate.protocol.Entry
-	(*Recorded)(nil),   // 26: quorate.protocol.Recorded
-	(*Row)(nil),        // 27: quorate.protocol.Row
-	(*Snapshot)(nil),   // 28: quorate.protocol.Snapshot
+	(*Skip)(nil),       // 17: quorate.protocol.Skip
+	(*Rewound)(nil),    // 18: quorate.protocol.Rewound
+	(*Update)(nil),     // 19: quorate.protocol.Update
+	(*Pack)(nil),       // 20: quorate.protocol.Pack
+	(*Rules)(nil),      // 21: quorate.protocol.Rules
+	(*Push)(nil),       // 22: quorate.protocol.Push
+	(*Allowance)(nil),  // 23: quorate.protocol.Allowance
+	(*Outcome)(nil),    // 24: quorate.protocol.Outcome
+	(*Voted)(nil),      // 25: quorate.protocol.Voted
+	(*Entry)(nil),      // 26: quorate.protocol.Entry
+	(*Recorded)(nil),   // 27: quorate.protocol.Recorded
+	(*Row)(nil),        // 28: quorate.protocol.Row
+	(*Snapshot)(nil),   // 29: quorate.protocol.Snapshot
 }
 var file_internal_consensus_protocol_pb_state_proto_depIdxs = []int32{
 	4,  // 0: quorate.protocol.Config.members:type_name -> quorate.protocol.Member
@@ -2669,40 +2757,41 @@ var file_internal_consensus_protocol_pb_state_proto_depIdxs = []int32{
 	0,  // 9: quorate.protocol.Meta.format:type_name -> quorate.protocol.ObjectFormat
 	12, // 10: quorate.protocol.Meta.settings:type_name -> quorate.protocol.Settings
 	13, // 11: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
-	16, // 12: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
-	1,  // 13: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
-	18, // 14: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
-	19, // 15: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
-	20, // 16: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
-	13, // 17: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
-	12, // 18: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
-	23, // 19: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
-	22, // 20: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
-	2,  // 21: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
-	15, // 22: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
-	15, // 23: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
-	18, // 24: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
-	13, // 25: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
-	23, // 26: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
-	18, // 27: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
-	17, // 28: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
-	21, // 29: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
-	23, // 30: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
-	3,  // 31: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
-	24, // 32: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
-	7,  // 33: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
-	25, // 34: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
-	14, // 35: quorate.protocol.Row.state:type_name -> quorate.protocol.State
-	26, // 36: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
-	14, // 37: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
-	15, // 38: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
-	25, // 39: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
-	16, // 40: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	17, // 12: quorate.protocol.Rewinds.skips:type_name -> quorate.protocol.Skip
+	16, // 13: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
+	1,  // 14: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
+	19, // 15: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
+	20, // 16: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
+	21, // 17: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
+	13, // 18: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
+	12, // 19: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
+	24, // 20: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
+	23, // 21: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
+	2,  // 22: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
+	15, // 23: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
+	15, // 24: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
+	19, // 25: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
+	13, // 26: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
+	24, // 27: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
+	19, // 28: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
+	18, // 29: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
+	22, // 30: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
+	24, // 31: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
+	3,  // 32: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
+	25, // 33: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
+	7,  // 34: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
+	26, // 35: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
+	14, // 36: quorate.protocol.Row.state:type_name -> quorate.protocol.State
+	27, // 37: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
+	14, // 38: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
+	15, // 39: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
+	26, // 40: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
+	16, // 41: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_state_proto_init() }
@@ -2716,7 +2805,7 @@ func file_internal_consensus_protocol_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_state_proto_rawDesc), len(file_internal_consensus_protocol_pb_state_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

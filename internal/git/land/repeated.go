@@ -1,0 +1,82 @@
+package land
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"quorate/internal/git"
+	"quorate/internal/git/graph"
+)
+
+// dropIt is the advice for a push with merges. Once the branch has been merged in, git pull --rebase no longer sees what that has had.
+const dropIt = "a merge cannot leave it out: drop it with git rebase -i, and land again"
+
+// refuseRepeated refuses a push with merges that brings a commit which has been through a landing before. The push may
+// have merged that landing's result too, so what counts is all that the branch has gained since each commit's own base.
+func (l *Landing) refuseRepeated(head, tip git.ID) error {
+	if l.Version < 4 {
+		return nil
+	}
+	headers := &graph.Headers{Source: l.Objects}
+	nodes, _, err := graph.Difference(headers, []git.ID{head}, []git.ID{tip}, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	// why has the commits of the push, each with the reason against it, if any.
+	why := make(map[git.ID]string, len(nodes))
+	for _, node := range nodes {
+		why[node.ID] = ""
+		if l.skipOf(node.ID) != nil {
+			why[node.ID] = "was left out by an earlier landing"
+		}
+	}
+	bases, err := l.basesOf(nodes, why)
+	if err != nil {
+		return err
+	}
+	seen := map[git.ID]bool{}
+	for _, base := range bases {
+		if seen[base.id] { // What has come since is seen too.
+			continue
+		}
+		gained, _, err := graph.Difference(headers, []git.ID{tip}, []git.ID{base.id}, math.MaxInt)
+		if err != nil {
+			return err
+		}
+		for _, node := range gained {
+			seen[node.ID] = true
+			origin := originOf(l.Objects.Format(), node.CommitHeader)
+			if _, pushed := why[origin]; pushed {
+				why[origin] = "is on the branch already as " + node.ID.String()
+			}
+		}
+	}
+	for _, node := range slices.Backward(nodes) {
+		if why[node.ID] == "" {
+			continue
+		}
+		// Where dates are wrong, nodes may have commits of the branch.
+		if reached, err := l.reaches(tip, node.ID); !reached {
+			return cmp.Or(err, conflict("%s %s, and %s", node.ID, why[node.ID], dropIt))
+		}
+	}
+	return nil
+}
+
+// basesOf returns, the oldest first, the commits outside pushed on which nodes build. A merge is never replayed, so its own do not count.
+func (l *Landing) basesOf(nodes []*graph.Node, pushed map[git.ID]string) (bases []commit, _ error) {
+	for _, node := range nodes {
+		parent := node.FirstParent()
+		if _, inside := pushed[parent]; inside || parent.IsZero() || node.IsMerge() {
+			continue
+		}
+		base, err := l.readCommit(parent)
+		if err != nil {
+			return nil, err
+		}
+		bases = append(bases, base)
+	}
+	slices.SortFunc(bases, func(a, b commit) int { return cmp.Or(cmp.Compare(a.Time(), b.Time()), a.id.Compare(b.id)) })
+	return slices.CompactFunc(bases, func(a, b commit) bool { return a.id == b.id }), nil
+}

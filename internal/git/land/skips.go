@@ -1,0 +1,89 @@
+package land
+
+// A commit that is left out leaves no trace on the branch, so the branch's Rewinds remember it.
+
+import (
+	"bytes"
+	"slices"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/graph"
+)
+
+// MaxSkips is how many commits that were left out a branch remembers. Each such landing stores them all.
+const MaxSkips = 256
+
+// skipOf returns what the branch remembers of a landing that left a commit out, or nil.
+func (l *Landing) skipOf(id git.ID) *pb.Skip {
+	skips := l.Rewinds.GetSkips()
+	if i := slices.IndexFunc(skips, func(s *pb.Skip) bool { return s.Commit == rewindID(id) }); i >= 0 && l.Version >= 4 {
+		return skips[i]
+	}
+	return nil
+}
+
+// remember returns the rewinds with commits, oldest first, that a move of the branch has left out. It returns nil for none.
+func (l *Landing) remember(commits []git.ID, from, to git.ID) *pb.Rewinds {
+	if len(commits) == 0 || l.Version < 4 {
+		return nil
+	}
+	rewinds := &pb.Rewinds{}
+	if l.Rewinds != nil {
+		rewinds = l.Rewinds.CloneVT()
+	}
+	for _, id := range commits {
+		skip := &pb.Skip{Commit: rewindID(id), Old: from.Append(nil), New: to.Append(nil)}
+		rewinds.Skips = append(slices.DeleteFunc(rewinds.Skips, func(s *pb.Skip) bool { return s.Commit == skip.Commit }), skip)
+	}
+	if over := len(rewinds.Skips) - MaxSkips; over > 0 {
+		rewinds.SkipsWholeFrom, rewinds.Skips = rewinds.Skips[over-1].Old, rewinds.Skips[over:]
+	}
+	return rewinds
+}
+
+// keepSkips copies the skips to the rewinds of a forced move. Gone is what that takes off the branch, and whole says that it is all.
+func keepSkips(after, before *pb.Rewinds, gone []*graph.Node, whole bool, to git.ID) {
+	after.Skips, after.SkipsWholeFrom = before.GetSkips(), before.GetSkipsWholeFrom()
+	isMark := func(node *graph.Node) bool { return bytes.Equal(node.ID.Bytes(), after.SkipsWholeFrom) }
+	if len(after.SkipsWholeFrom) > 0 && (!whole || slices.ContainsFunc(gone, isMark)) {
+		after.SkipsWholeFrom = to.Append(nil) // A mark that is off the branch would stop nobody.
+	}
+}
+
+// skippedBefore answers a push whose head an earlier landing left out, unless that landing has been forced off since.
+func (u *upstream) skippedBefore() (result Result, found bool, err error) {
+	skip := u.landing.skipOf(u.head)
+	if skip == nil {
+		return Result{}, false, nil
+	}
+	result = Result{Tip: u.tip, Skipped: []string{"skipped " + u.head.String() + ": " + leftOutBefore}}
+	result.Before.Old, result.Before.New = git.IDOf(skip.Old), git.IDOf(skip.New)
+	found, err = u.gained(result.Before.New)
+	return result, found, err
+}
+
+const leftOutBefore = "an earlier landing left it out, as the branch had its changes"
+
+// refuseForgotten refuses a push that may have a commit of which the branch has forgotten that it was left out.
+// The base of such a commit is older than the tip on which it was to land.
+func (u *upstream) refuseForgotten() error {
+	mark := u.landing.Rewinds.GetSkipsWholeFrom()
+	if len(mark) == 0 || u.landing.Version < 4 {
+		return nil
+	}
+	gained, err := u.gained(git.IDOf(mark))
+	if gained && err == nil {
+		return conflict("the base of %s is too old to tell what has landed since (over %d commits were left out): git pull --rebase, and land again", u.head, MaxSkips)
+	}
+	return err
+}
+
+// gained reports whether a commit has come to the branch since the fork. It need not be stored.
+func (u *upstream) gained(id git.ID) (found bool, err error) {
+	err = u.each(u.since, true, func(stop *graph.Stop) error {
+		found = found || stop.ID == id
+		return nil
+	})
+	return found, err
+}
