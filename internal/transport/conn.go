@@ -105,7 +105,7 @@ func (c *conn) writeDue(last bool) error {
 		p.mu.Unlock()
 		return nil
 	}
-	if p.queueBytes > longBytes || p.holdsLarge {
+	if p.queueBytes > longBytes || p.largeBytes > 0 {
 		loop.Detach()
 	}
 	c.batch = p.take(c.batch)
@@ -120,6 +120,7 @@ func (c *conn) writeDue(last bool) error {
 	h.report.Backlog, h.report.PeerRoundTrip = loop.Backlog(), p.t.monitor.RoundTrip()
 	err := writeBatch(c.tls, &h, c.batch)
 	c.encoding.Store(false)
+	p.sent(c.batch)
 	sentBatches.Inc()
 	sentMessages.Add(float64(len(c.batch)))
 	if len(c.batch) == 0 {

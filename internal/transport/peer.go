@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,18 +22,26 @@ const (
 	MaxMessageBytes = 256 << 20
 	// leastQueueBytes holds a few of the largest ordinary messages, however small the memory budget is.
 	leastQueueBytes = 24 << 20
+	// A message of over slowMessageBytes may still be on its way when its asker repeats it.
+	slowMessageBytes = 2 << 20
 	// messageOverheadBytes is about what a message holds in memory beyond its encoding.
 	messageOverheadBytes = 256
 	// rideFor is how long a message that nobody waits for may wait for others to travel with.
 	rideFor = 3 * time.Millisecond
 )
 
-// maxQueueBytes bounds a peer's queue, apart from one message of over half that.
+// maxQueueBytes bounds a peer's queue, apart from the messages of over half that, which may have MaxMessageBytes together.
 func maxQueueBytes() int { return max(int(memory.SendQueues.Bytes()), leastQueueBytes) }
 
 type queued struct {
 	message *pb.Message
 	size    int
+}
+
+// repeats reports whether q is the same question, or the same answer, as an earlier message.
+func (q queued) repeats(earlier queued) bool {
+	a, b := q.message, earlier.message
+	return q.size == earlier.size && a.Id == b.Id && a.From == b.From && a.To == b.To && reflect.TypeOf(a.Body) == reflect.TypeOf(b.Body)
 }
 
 // peer is all that this process knows of another, or of itself.
@@ -65,7 +74,9 @@ type peer struct {
 	mu         sync.Mutex
 	queue      []queued
 	queueBytes int
-	holdsLarge bool
+	largeBytes int
+	// unsent has the slow messages that are queued or being written.
+	unsent []queued
 	// overflowed says that messages were dropped since the queue was last emptied.
 	overflowed bool
 	// dueAt, unless zero, is since when a batch is to be written, even an empty one. Ping says that it asks for one back.
@@ -122,8 +133,11 @@ func (p *peer) send(m *pb.Message) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
-	case size > maxQueueBytes()/2 && !p.holdsLarge:
-		p.holdsLarge = true
+	case size > slowMessageBytes && slices.ContainsFunc(p.unsent, queued{m, size}.repeats):
+		// The copies would hold up all else and fill the queue, which takes the peer down and has everything start again.
+		return
+	case size > maxQueueBytes()/2 && p.largeBytes+size <= MaxMessageBytes:
+		p.largeBytes += size
 	case p.queueBytes+size > maxQueueBytes():
 		dropped.WithLabelValues("overflow").Inc()
 		p.overflowed = true
@@ -133,6 +147,9 @@ func (p *peer) send(m *pb.Message) {
 		p.queueBytes += size + messageOverheadBytes
 	}
 	p.queue = append(p.queue, queued{m, size})
+	if size > slowMessageBytes && m.Id != 0 {
+		p.unsent = append(p.unsent, queued{m, size})
+	}
 	if p == p.t.self {
 		p.queued.Set()
 		return
@@ -150,6 +167,17 @@ func (p *peer) send(m *pb.Message) {
 	p.flush(false)
 	if protocol.AwaitsAnswer(m) {
 		p.await(now)
+	}
+}
+
+// sent follows the writing of a batch, whether or not that worked.
+func (p *peer) sent(batch []queued) {
+	for _, q := range batch {
+		if q.size > slowMessageBytes {
+			p.mu.Lock()
+			p.unsent = slices.DeleteFunc(p.unsent, func(other queued) bool { return other == q })
+			p.mu.Unlock()
+		}
 	}
 }
 
@@ -188,7 +216,7 @@ func (p *peer) flush(ping bool) {
 // take empties the queue, and lets it reuse spare.
 func (p *peer) take(spare []queued) []queued {
 	batch := p.queue
-	p.queue, p.queueBytes, p.holdsLarge = spare[:0], 0, false
+	p.queue, p.queueBytes, p.largeBytes = spare[:0], 0, 0
 	if p.overflowed {
 		p.overflowed = false
 		p.updateUp()
@@ -265,7 +293,7 @@ func (p *peer) disconnect(why error) {
 		c.socket.Close()
 		c.due.Set()
 	}
-	p.conns, p.dueAt, p.ping, p.pings = nil, 0, false, pings{}
+	p.conns, p.dueAt, p.ping, p.pings, p.unsent = nil, 0, false, pings{}, nil
 	p.updateUp()
 	dropped.WithLabelValues("disconnected").Add(float64(len(p.take(nil))))
 }

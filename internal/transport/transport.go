@@ -251,6 +251,7 @@ func (t *Transport) deliverToSelf() {
 		for _, q := range batch {
 			t.opts.Receive(from, q.message)
 		}
+		t.self.sent(batch)
 		clear(batch)
 	}
 }
