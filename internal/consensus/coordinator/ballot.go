@@ -37,6 +37,8 @@ type ballot struct {
 	packless []protocol.Peer
 	// obstacle is the last reason that a replica gave for abstaining. The pusher is told it if the ballot expires.
 	obstacle string
+	// crowded is set once a replica has had no memory for the run.
+	crowded bool
 	// winner is set once a majority agrees, or the own replica's vote is proposed for another to confirm.
 	winner *pb.Vote
 	// outcomes are the winner's, apart from those that a quota overrules.
@@ -107,6 +109,7 @@ func (b *ballot) heard(from protocol.Peer, m *pb.Message) bool {
 	if m.GetRefusal().GetWhy() == pb.Why_NEED_PACKS {
 		b.lacksPack(from)
 	}
+	b.crowded = b.crowded || m.GetRefusal().GetWhy() == pb.Why_BUSY
 	if reason := m.GetRefusal().GetDetail(); reason != "" {
 		b.obstacle = from.Node + ": " + reason
 	}
@@ -217,6 +220,8 @@ func (b *ballot) expired() {
 	refusal := protocol.Refuse(pb.Why_EXPIRED, b.obstacle)
 	if b.poll.outlasted() {
 		refusal = protocol.Refuse(pb.Why_BUSY, "the replicas were still checking the push after "+maxRunning.String())
+	} else if b.crowded {
+		refusal = protocol.Refuse(pb.Why_BUSY, "too many pushes are waiting at the replicas")
 	}
 	for _, p := range b.pushes {
 		b.repo.finish(p, refusal)

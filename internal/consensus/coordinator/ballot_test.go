@@ -138,6 +138,12 @@ func TestAVoteEndsWithItsTrueCause(t *testing.T) {
 	stuck.pass(2 * runningLasts)
 	require.Equal(t, pb.Why_EXPIRED, stuck.latest(isRefusal).GetRefusal().GetWhy())
 
+	crowded := newBench()
+	crowded.submit(pushTo("crowded", "main"))
+	crowded.answer(crowded.latest(isRun), protocol.Refuse(pb.Why_BUSY, ""), "b", "c")
+	crowded.pass(time.Minute)
+	require.Equal(t, pb.Why_BUSY, crowded.latest(isRefusal).GetRefusal().GetWhy())
+
 	endless := newBench()
 	endless.submit(pushTo("endless", "main"))
 	endless.pass(maxRunning+2*runningLasts, "a", "b", "c")

@@ -82,7 +82,7 @@ func (p *repo) accept(parcel *pb.Parcel) *offer {
 	o := p.offers[e.Position]
 	if o != nil && bytes.Equal(o.Entry.Id, e.Id) {
 		if len(parcel.Packs) > 0 && len(o.Packs) == 0 {
-			size := parcel.SizeVT()
+			size := charged(o.bytes+parcel.SizeVT()) - o.bytes
 			o.Parcel, o.bytes, p.replica.heldBytes = parcel, o.bytes+size, p.replica.heldBytes+size
 		}
 		return o
@@ -91,7 +91,7 @@ func (p *repo) accept(parcel *pb.Parcel) *offer {
 		return nil
 	}
 	p.discard(o)
-	o = &offer{Parcel: parcel, bytes: parcel.SizeVT() + requestOverheadBytes, at: p.env.Now()}
+	o = &offer{Parcel: parcel, bytes: charged(parcel.SizeVT() + requestOverheadBytes), at: p.env.Now()}
 	if p.offers == nil {
 		p.offers = map[uint64]*offer{}
 	}

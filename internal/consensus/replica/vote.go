@@ -16,6 +16,10 @@ const (
 	laggingShare = 3
 )
 
+// charged returns how much of the replica's memory one run or one entry counts for.
+// The largest push may be over all of a small node's, and would leave no other repository a vote.
+func charged(bytes int) int { return min(bytes, maxHeldBytes()/4) }
+
 var errTouched = errors.New("a later entry touched the same references")
 
 // run is this replica's own run of a ballot's pushes. It locks and writes
@@ -42,11 +46,15 @@ func (p *repo) vote(req request, asked *pb.Run) {
 		}
 		return
 	}
-	if p.replica.heldBytes >= maxHeldBytes() || p.runBytes >= maxHeldBytes()/laggingShare && asked.Position > p.published()+1 {
+	if p.replica.heldBytes >= maxHeldBytes() {
+		p.replica.refuse(req, pb.Why_BUSY)
+		return
+	}
+	if p.runBytes >= maxHeldBytes()/laggingShare && asked.Position > p.published()+1 {
 		p.replica.abstain(req)
 		return
 	}
-	n := &run{Run: asked, asker: req, bytes: req.bytes(), at: p.repair.wantedAt}
+	n := &run{Run: asked, asker: req, bytes: charged(req.bytes()), at: p.repair.wantedAt}
 	if p.runs == nil {
 		p.runs = map[string]*run{}
 	}
@@ -141,6 +149,7 @@ func (p *repo) keep(n *run, verdicts []verdict) {
 		return
 	}
 	n.verdicts, n.at = verdicts, p.env.Now()
+	size = charged(n.bytes+size) - n.bytes
 	n.bytes += size
 	p.holdRun(size)
 }
