@@ -22,5 +22,6 @@ It was not run again on 16 cores.
 **Considered.** A short patience for everyone once a line has stood for a while. Clients in a closed loop always keep a line standing, and would be refused for good.
 
 **Left.** A command that has begun may still wait for twice `limits.queue_time` at each step, which is longer than the benchmark's 10 s.
+With two such clusters on the same two cores, at about thirteen times their capacity, 2 to 18% of the failures were still timeouts.
 
 **Cost.** If a line does not move at all, its newcomers are refused after 2.5 s of that, and not 5.

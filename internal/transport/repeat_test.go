@@ -32,8 +32,9 @@ func TestLargeMessagesAndTheirRepeatsTakeNoPeerDown(t *testing.T) {
 		a.Send("b", carrying(3, pack))
 	}
 	a.Send("b", numbered(4))
-	require.Positive(t, a.UpFor("b"))
+	up := a.UpFor("b")
 	stuck.Unlock()
+	require.Positive(t, up)
 	for id := range uint64(4) {
 		require.Equal(t, id+1, b.next().message.Id)
 	}
