@@ -13,10 +13,14 @@ import (
 
 	"quorate/internal/api/client"
 	"quorate/internal/api/types"
+	"quorate/internal/consensus/protocol"
 )
 
 // longestWrite is well over the time for which a write can wait while others overtake it.
 const longestWrite = time.Hour
+
+// clockSkew is how far control's clock may be ahead of a gateway's.
+const clockSkew = time.Minute
 
 // errNotKept is wrapped by the reason why a repository's history cannot give an earlier state.
 var errNotKept = errors.New("the kept history does not reach back that far")
@@ -60,8 +64,9 @@ func (r remote) requireObjects(ctx context.Context, ids []string) error {
 
 // positionAt returns the position before the first event that is later than a time. An event has the time
 // at which its write was sent, so those of writes that overlap can be out of order, and all are read.
-func (r remote) positionAt(ctx context.Context, there types.Summary, at time.Time) (position uint64, _ error) {
+func (r remote) positionAt(ctx context.Context, there types.Description, at time.Time) (position uint64, _ error) {
 	var later *types.Event
+	var since time.Time
 	for after := uint64(0); after < there.Position; {
 		page, err := r.Client.ListEvents(ctx, r.name, types.ListEventsParams{After: after, Generation: there.Generation, All: true, Limit: types.MaxPage})
 		if gone, ok := errors.AsType[*types.Error](err); ok && gone.Resume != nil && after == 0 {
@@ -77,7 +82,7 @@ func (r remote) positionAt(ctx context.Context, there types.Summary, at time.Tim
 		}
 		for _, e := range page.Events {
 			if later == nil || e.Position < later.Position { // The events of one position apply together.
-				position = e.Position
+				position, since = e.Position, e.Time
 			} else if e.Time.Equal(at) {
 				return 0, fmt.Errorf("the event of that time is at position %d, but position %d has a later one: give --position", e.Position, later.Position)
 			}
@@ -90,5 +95,28 @@ func (r remote) positionAt(ctx context.Context, there types.Summary, at time.Tim
 	if position == 0 {
 		return 0, errNotKept
 	}
+	if mayHaveLost(there, at, later) {
+		return 0, &gapError{position, since}
+	}
 	return position, nil
+}
+
+// gapError says that the history may lack writes between a position, whose time is since, and the time that was asked for.
+type gapError struct {
+	position uint64
+	since    time.Time
+}
+
+func (e *gapError) Error() string {
+	return fmt.Sprintf("a reopening may have lost pushes of that time (the last state that survived is --position %d)", e.position)
+}
+
+// mayHaveLost reports whether the group may have been reopened between a time and the next event, which is nil if there is none.
+func mayHaveLost(there types.Description, at time.Time, next *types.Event) bool {
+	between := func(reopened time.Time) bool {
+		return reopened.After(at) && (next == nil || reopened.Before(next.Time.Add(clockSkew)))
+	}
+	// Earlier releases recorded no time, so all that is known of their reopenings is that they came before the others.
+	undated := protocol.Position(there.Position).Lineage() > uint64(len(there.Reopened))
+	return slices.ContainsFunc(there.Reopened, between) || undated && (len(there.Reopened) == 0 || there.Reopened[0].After(at))
 }

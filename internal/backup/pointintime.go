@@ -77,18 +77,19 @@ func (t *Transfer) RestoreTo(ctx context.Context, name string, at Point, dir str
 	if err == nil {
 		err = r.fromHistory(ctx, at)
 	}
-	if errors.Is(err, errNotKept) && dir == "" {
-		err = fmt.Errorf("%w: give --backup and a backup's folder", err)
-	} else if errors.Is(err, errNotKept) {
-		err = r.fromBackup(ctx, at, dir)
+	if _, gap := errors.AsType[*gapError](err); !gap && !errors.Is(err, errNotKept) {
+		return r.Rollback, err
+	} else if dir == "" {
+		return r.Rollback, fmt.Errorf("%w: give --backup and a backup's folder", err)
 	}
+	err = r.fromBackup(ctx, at, dir, err)
 	return r.Rollback, err
 }
 
 func (r *rollback) fromHistory(ctx context.Context, at Point) (err error) {
 	r.Position = at.Position
 	if at.Position == 0 {
-		r.Position, err = r.positionAt(ctx, r.there.Summary, at.Time)
+		r.Position, err = r.positionAt(ctx, r.there, at.Time)
 		if err != nil {
 			return err
 		}
@@ -106,7 +107,8 @@ func (r *rollback) fromHistory(ctx context.Context, at Point) (err error) {
 	return r.apply(updates, func() error { return r.push(ctx, updates, nil) })
 }
 
-func (r *rollback) fromBackup(ctx context.Context, at Point, dir string) error {
+// fromBackup is given the reason why the history would not do.
+func (r *rollback) fromBackup(ctx context.Context, at Point, dir string, why error) error {
 	f, err := openFolder(dir, syscall.LOCK_SH)
 	if err != nil {
 		return err
@@ -114,7 +116,10 @@ func (r *rollback) fromBackup(ctx context.Context, at Point, dir string) error {
 	defer f.close()
 	state, err := f.stateAt(r.there.Summary, at)
 	if err != nil {
-		return fmt.Errorf("%w, and %w", errNotKept, err)
+		return fmt.Errorf("%w, and %w", why, err)
+	}
+	if gap, ok := errors.AsType[*gapError](why); ok && state.stamp().Saved.Before(gap.since) {
+		return fmt.Errorf("%w, and the backup has nothing newer than that", why)
 	}
 	r.Position, r.Saved = 0, state.stamp().Saved
 	if state.Generation == r.there.Generation {

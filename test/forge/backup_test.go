@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -312,7 +313,7 @@ func TestBundlesOfPushesThatAReopeningLostStay(t *testing.T) {
 	lost := work.Commit("lost", "a", "2")
 	work.Git("push", "origin", "main")
 	c.Quorate("backup", dir)
-	generation := c.Show("app").Generation
+	generation, beforeLoss := c.Show("app").Generation, "--time="+time.Now().Format(time.RFC3339Nano)
 	c.Kill("node2", "node3")
 	for _, node := range []string{"node2", "node3"} {
 		require.NoError(t, os.RemoveAll(c.Process(node).Data))
@@ -332,6 +333,10 @@ func TestBundlesOfPushesThatAReopeningLostStay(t *testing.T) {
 	}
 	c.Quorate("backup", dir, "--full")
 	c.Quorate("backup", dir, "--full")
+
+	c.Try("repo", "restore", "app", beforeLoss).Fails(t, "a reopening may have lost pushes")
+	require.Contains(t, c.Quorate("repo", "restore", "app", beforeLoss, "--backup", dir, "--dry-run"), lost.String())
+	require.Contains(t, c.Quorate("repo", "restore", "app", "--time="+time.Now().Format(time.RFC3339Nano)), "No reference differs from position")
 
 	folder := filepath.Join(dir, "app.git")
 	require.NoError(t, os.Rename(filepath.Join(folder, fmt.Sprintf("manifest-%d.json", generation)), filepath.Join(folder, "manifest.json")))

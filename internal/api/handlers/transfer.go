@@ -34,6 +34,9 @@ func (s *Server) describeRepo(c *call) error {
 	if state.Meta.PurgedMs != 0 {
 		d.Pruned = time.UnixMilli(state.Meta.PurgedMs).UTC()
 	}
+	for _, ms := range s.Map.Config(s.Map.Group(c.repo)).GetReopening().GetTimesMs() {
+		d.Reopened = append(d.Reopened, time.UnixMilli(ms).UTC())
+	}
 	settings := ownSettings(state.Meta)
 	d.Settings.Blocked = &settings.Blocked
 	if secrets {

@@ -633,6 +633,7 @@ components:
           properties:
             version: {type: string, description: Changes with every write.}
             pruned: {$ref: "#/components/schemas/Time"}
+            reopened: {type: array, items: {$ref: "#/components/schemas/Time"}, description: "When its group was reopened, oldest first. Earlier releases recorded no time."}
             settings: {$ref: "#/components/schemas/Settings"}
     Repo:
       allOf:

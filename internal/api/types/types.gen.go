@@ -193,6 +193,9 @@ type Description struct {
 	// Embedded fields due to inline allOf schema
 	Pruned Time `json:"pruned,omitzero"`
 
+	// Reopened When its group was reopened, oldest first. Earlier releases recorded no time.
+	Reopened []Time `json:"reopened,omitempty"`
+
 	// Settings An answer has every setting, and a request has those to change.
 	Settings Settings `json:"settings"`
 
