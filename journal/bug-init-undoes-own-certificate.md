@@ -6,6 +6,6 @@ State: fixed.
 
 **Cause.** `init` rewrote the file, and kept only its token.
 
-**Fix.** It keeps `ca` as it is, and keeps the URLs if any is not one of the plan's.
+**Fix.** It keeps `ca` as it is, and keeps the URLs if any is not one of the plan's. The first version did that for `up` too, and the upgrade test, which moves a cluster to other ports, caught it.
 
 **Test.** `TestInitKeepsEditsOfClusterJSON`.

@@ -69,7 +69,8 @@ func (f *Folder) Describe(running []Running) (*Cluster, error) {
 		}
 		c.Token = admin.Secret
 	}
-	if slices.ContainsFunc(old.URLs, func(url string) bool { return !slices.Contains(c.URLs, url) }) {
+	// The URLs of a local cluster are always those at which up has just started it.
+	if !f.Plan.Local && slices.ContainsFunc(old.URLs, func(url string) bool { return !slices.Contains(c.URLs, url) }) {
 		c.URLs = old.URLs
 	}
 	if c.CA = old.CA; len(old.URLs) == 0 && f.Plan.https() {
