@@ -59,8 +59,8 @@ func (t *Transfer) Erase(ctx context.Context, e Erasure) ([]Copy, error) {
 	if err != nil {
 		return nil, err
 	}
-	// No replica names a pack from before the prune any more, so those that gateways keep find no new reader.
-	if err := wake.After(ctx, types.GatewayPackIdle+erasePoll); err != nil {
+	// No replica names a pack from before the prune any more, so those that gateways keep find no new reader, and lose those that they have.
+	if err := wake.After(ctx, 2*types.GatewayRecheck+types.GatewayPackIdle+erasePoll); err != nil {
 		return nil, err
 	}
 	copies, err := t.inRelatives(ctx, e)

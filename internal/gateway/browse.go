@@ -27,9 +27,10 @@ type BrowseStreams interface {
 
 // Browser puts the API's questions to replicas. It is safe for concurrent use.
 type Browser struct {
-	Repos   *Repos
-	Streams BrowseStreams
-	Answers *spool.Spool
+	Repos    *Repos
+	Streams  BrowseStreams
+	Answers  *spool.Spool
+	Erasures Erasures
 }
 
 // Browse implements handlers.Repos.
@@ -64,7 +65,11 @@ func (b Browser) Browse(ctx context.Context, repo string, q *pb.Browse, held *ad
 	record := request.From(ctx)
 	defer record.Start(request.Read).Stop()
 	question := reads.Question{From: refs.Source(place), Generation: reading.State.Meta.Generation, Subject: record.Subject, Body: encoded}
-	return b.Streams.Browse(ctx, question, b.Answers, take)
+	reading, body, err := b.Streams.Browse(ctx, question, b.Answers, take)
+	if err == nil && body != nil && q.Push == "" { // A push's objects are not stored yet.
+		b.Erasures.Watch(ctx, repo, question.Generation, reading.Browsed.GetResolved(), func() { _ = body.Close() }) // It only reads.
+	}
+	return reading, body, err
 }
 
 // isQuick reports whether a question may be answered along with the quorum read. The

@@ -23,6 +23,9 @@ const (
 // GatewayPackIdle is how long a gateway keeps a pack that nobody reads. An erasure has to wait that out.
 const GatewayPackIdle = 2 * time.Second
 
+// GatewayRecheck is how often a gateway looks whether a long answer's objects have been destroyed. An erasure waits for that too.
+const GatewayRecheck = time.Second
+
 // The states of a NodeRemains, besides Stale and Down.
 const (
 	// Erased says that a node has carried out every prune and purge.

@@ -3,6 +3,7 @@ package fetch
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -57,6 +58,7 @@ type Service struct {
 	Repos      *gateway.Repos
 	Advertiser *advertise.Service
 	Streams    gateway.PackStreams
+	Erasures   gateway.Erasures
 	// Packs holds those that clients are reading.
 	Packs  *spool.Spool
 	Limits *config.Limits
@@ -211,6 +213,9 @@ func (svc *Service) sendLong(s *gateway.Session, q *wire.Request, made []byte, r
 	pack, err := svc.spool(s, q, made, rest)
 	if err == nil {
 		defer pack.Close()
+		sending, sent := context.WithCancel(s.Ctx)
+		defer sent()
+		svc.Erasures.Watch(sending, s.Repo, rest.Generation, slices.Concat(q.Fetch.Wants, rest.Request.GetWants()), pack.Close)
 		piece := gateway.WriteBuffers.Get().(*[gateway.WriteBytes]byte)
 		defer gateway.WriteBuffers.Put(piece)
 		transfer := transfers().Begin(s.Repo, s.Subject)

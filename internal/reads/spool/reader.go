@@ -6,11 +6,16 @@ import (
 	"io"
 )
 
-// Reader follows an answer from its first byte. It is for one goroutine.
+// Reader follows an answer from its first byte. It is for one goroutine, but any may close it.
 type Reader struct {
 	answer *answer
 	offset int64
+	// closed is guarded by the spool's lock.
+	closed bool
 }
+
+// ErrClosed ends the reading of an answer that another goroutine has closed.
+var ErrClosed = errors.New("the answer was withdrawn, as its objects have been pruned or purged")
 
 // Await waits until the answer is whole or has overflowed, and returns its writer's error.
 func (r *Reader) Await(ctx context.Context) error {
@@ -41,10 +46,12 @@ func (r *Reader) read(ctx context.Context, p []byte) (n int, err error) {
 	a := r.answer
 	a.spool.mu.Lock()
 	defer a.spool.mu.Unlock()
-	if err := a.wait(ctx, func() bool { return a.ended || r.offset < a.size }); err != nil {
+	if err := a.wait(ctx, func() bool { return r.closed || a.ended || r.offset < a.size }); err != nil {
 		return 0, err
 	}
 	switch inFile := r.offset - headBytes; {
+	case r.closed:
+		return 0, ErrClosed
 	case a.err != nil || r.offset == a.size:
 		return 0, a.err
 	case inFile < 0:
@@ -54,6 +61,9 @@ func (r *Reader) read(ctx context.Context, p []byte) (n int, err error) {
 		a.spool.mu.Unlock()
 		n, err = file.ReadAt(p[:min(int64(len(p)), left)], inFile)
 		a.spool.mu.Lock()
+		if r.closed { // The file may have been let go meanwhile.
+			return 0, ErrClosed
+		}
 		if errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF
 		}
@@ -72,6 +82,10 @@ func (r *Reader) Close() {
 	a, s := r.answer, r.answer.spool
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if r.closed {
+		return
+	}
+	r.closed = true
 	delete(a.readers, r)
 	s.uses++
 	a.lastUse = s.uses

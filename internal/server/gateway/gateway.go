@@ -120,9 +120,10 @@ func assemble(o options) *parts {
 	})
 	packs := spool.InDir(cmp.Or(o.Config.Spool, o.Config.State), keepPacksFor, int64(limits.SpoolBytes))
 	packs.IdleFor = types.GatewayPackIdle
-	g.Browser = gateway.Browser{Repos: repos, Streams: o.Reads, Answers: packs}
+	erasures := gateway.Erasures{Cluster: o.Cluster, Streams: o.Reads}
+	g.Browser = gateway.Browser{Repos: repos, Streams: o.Reads, Answers: packs, Erasures: erasures}
 	g.Transfers = gateway.Transfers{Repos: repos, Streams: o.Reads, Packs: packs}
-	fetches := &fetch.Service{Repos: repos, Advertiser: g.advertiser, Streams: o.Reads, Packs: packs, Limits: limits}
+	fetches := &fetch.Service{Repos: repos, Advertiser: g.advertiser, Streams: o.Reads, Erasures: erasures, Packs: packs, Limits: limits}
 	g.services = gateway.Services{Advertise: g.advertiser.Advertise, Push: g.pushes.Receive, Fetch: fetches.Upload}
 	g.services.LFSServer = func(s *gateway.Session) (string, error) { return repos.LFSServer(s, o.Config.LFSURL) }
 	g.http = &githttp.Handler{
