@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/dev/knownissue"
 	"quorate/internal/git"
 	"quorate/internal/git/fetch"
 	"quorate/internal/git/gittest"
@@ -97,4 +98,19 @@ func TestAConfinedReadersHavesCountOnlyIfReached(t *testing.T) {
 	require.Len(t, must(n.view(demo).Fetch(request)).Common, 2)
 	request.Confined = true
 	require.Equal(t, rawIDs([]git.ID{base}), must(n.view(demo).Fetch(request)).Common)
+}
+
+func TestARefusalTakesTheSameWorkForADeletedCommit(t *testing.T) {
+	t.Parallel()
+	n, client := newNode(t, Options{}), gittest.New(t, git.SHA1)
+	n.now = time.Now().Add(-2 * protocol.ReadersGrace)
+	n.create(demo, git.SHA1)
+	base, gone := n.grow(demo, client, 1), n.grow(demo, client, 1)
+	n.run(demo, main, base, nil).commit()
+	refuseAtOnce := func(id git.ID) error {
+		_, err := n.view(demo).Fetch(&pb.Fetch{Wants: rawIDs([]git.ID{id}), Done: true, Confined: true})
+		return err
+	}
+	require.NoError(t, refuseAtOnce(gittest.Hash(git.SHA1, gittest.Blob("never stored"))))
+	knownissue.Expect(t, "refusal-is-slower-for-stored", git.ErrLarge.Error(), refuseAtOnce(gone))
 }

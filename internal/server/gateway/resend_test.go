@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/http/httptest"
@@ -14,6 +15,8 @@ import (
 
 	"quorate/internal/config"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
+	"quorate/internal/dev/knownissue"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 
@@ -157,4 +160,18 @@ func TestAPushThatAppliedIsNotToldStaleOnceOthersHaveMovedOn(t *testing.T) {
 			require.Contains(t, r.push(smallPack, &pb.Update{Ref: trunk, Old: old, New: id(9)}), "ng "+trunk+" stale info: now at ")
 		}
 	}
+}
+
+func TestTheCopyOfAPushThatAppliedIsNotPlainlyRefused(t *testing.T) {
+	r := newRig(t)
+	require.Contains(t, r.push(smallPack, create(trunk)), "ok "+trunk)
+	r.change(func(*pb.Meta, map[string][]byte) {
+		r.onLocate = func() error { return router.ErrNoQuorum }
+		r.answer = &router.Answer{Status: router.Refused, Err: router.ErrNoQuorum}
+	})
+	var broken error
+	if report := r.push(smallPack, create(trunk)); !strings.Contains(report, "may have applied") {
+		broken = errors.New(report)
+	}
+	knownissue.Expect(t, "refused-copy-of-applied-push", "ng "+trunk+" no quorum", broken)
 }

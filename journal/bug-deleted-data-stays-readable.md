@@ -1,0 +1,15 @@
+# Deleted data stays readable for a while
+
+State: open.
+
+A reading of the docs listed this. No code was changed, as each part is what another promise requires.
+
+| Who reads it | Why it cannot be refused |
+|---|---|
+| A read token, by id, for ten minutes | A fetch is a listing and then a request by id, perhaps at another gateway, and Git carries nothing from one to the other. So the server cannot tell it from a request for a commit that is known to be gone. Without the grace, a clone fails whenever a branch is forced between the two |
+| A writer, for the whole `history` | Undoing a forced push points a reference at the old commit, which any writer may do, and may then fetch |
+| A stale read, after a block, a delete or a prune | The one replica that it reaches has not heard of that, and the setting asks that it serve without asking others |
+
+Whoever wants the other side of each choice has it: `repo prune` ends the first two at once, `hidden_from_fetch` gives no grace, and stale reads are off by default.
+
+`TestACommitThatWasForcedAwayIsServedToNoReader` shows the first, and is expected to fail. It also holds that a prune ends it.
