@@ -22,6 +22,9 @@ func (repo *Repo) SmallUnreached(ids []git.ID) ([]git.ID, error) {
 	return repo.newSmallReader().unreachedIDs(ids)
 }
 
+// fewIDs is as many as the first rounds of a negotiation name. A clone's wants may be many more.
+const fewIDs = 128
+
 func (r *reader) unreachedIDs(ids []git.ID) ([]git.ID, error) {
 	defer r.Close()
 	defer r.chargeIndex()
@@ -32,9 +35,19 @@ func (r *reader) unreachedIDs(ids []git.ID) ([]git.ID, error) {
 	for _, id := range ids {
 		left[id] = git.None
 	}
+	head, err := r.ref("HEAD")
+	if err != nil {
+		return nil, r.source.Explain(err)
+	}
+	if !head.IsZero() {
+		delete(left, head)
+	}
 	// A fetcher mostly asks either for the values of references, which need nothing read, or only for files and folders.
+	// Its haves are mostly neither. Once the graph has some of them, that is quicker than a look at every reference.
+	numbered := func(id git.ID) bool { _, found := r.history().Find(id); return found }
+	skipTips := len(left) == 0 || len(ids) <= fewIDs && slices.ContainsFunc(ids, numbered)
 	first, err := r.stored(ids[0])
-	if err == nil && first.kind != git.Tree && first.kind != git.Blob {
+	if err == nil && !skipTips && first.kind != git.Tree && first.kind != git.Blob {
 		_, err = r.strikeTips(left)
 	}
 	if err != nil {
