@@ -90,13 +90,18 @@ func (s *Service) List(ctx context.Context, request *inspectpb.ListRequest) (*in
 }
 
 // summarize returns a row's state for a listing. Its Head is the branch that HEAD points to, which need not be the default.
+// Its settings say only whether that is hidden from readers.
 func (s *Service) summarize(name string, row *pb.Row) (state *pb.State, err error) {
 	state = row.State.CloneVT()
 	if protocol.Exists(state) {
 		state.Meta.Head, err = s.Views.Store.Head(name, row)
 	}
-	if state.Meta != nil {
-		state.Meta.Settings = nil // At 64 KB each, a page of them would be over gRPC's limit.
+	if meta := state.Meta; meta != nil {
+		hidden := protocol.HidesFromReaders(meta.Settings, meta.Head)
+		meta.Settings = nil // At 64 KB each, a page of them would be over gRPC's limit.
+		if hidden {
+			meta.Settings = &pb.Settings{HiddenFromFetch: []string{meta.Head}}
+		}
 	}
 	return state, err
 }
