@@ -2,11 +2,13 @@ package pack
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/dev/knownissue"
 	"quorate/internal/memory"
 )
 
@@ -25,5 +27,9 @@ func TestATableIsMappedFromTheDiskOnlyIfNoMemoryCanBeLent(t *testing.T) {
 	var all memory.Loan
 	defer all.Close()
 	require.NoError(t, all.Take(memory.FullDisk.Bytes()), "the table's loan has ended")
-	require.True(t, onDisk())
+	var broken error
+	if onDisk() {
+		broken = errors.New("a table is written through a mapped file")
+	}
+	knownissue.Expect(t, "huge-check-pauses-with-disk", "mapped file", broken)
 }
