@@ -6,13 +6,10 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
-	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
-	"quorate/internal/git"
 	"quorate/internal/staging/stagingpb"
 	"quorate/internal/transport/streams"
 	"quorate/internal/transport/streams/streamspb"
@@ -28,12 +25,6 @@ const (
 type Spool interface {
 	io.ReaderAt
 	io.Closer
-}
-
-type result struct {
-	node   string
-	staged *stagingpb.Staged
-	err    error
 }
 
 // Client stages packs. It is safe for concurrent use.
@@ -52,11 +43,10 @@ func NewClient(s *streams.Client, log *slog.Logger) *Client { return &Client{s, 
 func (c *Client) Stage(ctx context.Context, config *pb.Config, repo string, least uint64, push *pb.Push, pack Spool) error {
 	// The caller may go on to change its push while stragglers are still sending.
 	first := &stagingpb.StageRequest{At: &streamspb.At{Repo: repo, Min: least}, Push: push.CloneVT()}
-	nodes, start := protocol.NodesOf(config), time.Now()
-	results := make(chan result, len(nodes))
+	start := time.Now()
 	sending, cancel := context.WithCancel(c.streams.Context())
 	var senders sync.WaitGroup
-	for _, node := range nodes {
+	err := tally(ctx, config, func(node string, results chan<- result) {
 		senders.Go(func() {
 			r := result{node: node}
 			r.err = streams.Call(sending, c.streams, node, streams.Narrow, stagingpb.NewStagingClient, func(ctx context.Context, stub stagingpb.StagingClient) (err error) {
@@ -68,8 +58,7 @@ func (c *Client) Stage(ctx context.Context, config *pb.Config, repo string, leas
 			}
 			results <- r
 		})
-	}
-	err := tally(ctx, config, results)
+	})
 	var grace time.Duration
 	if err == nil {
 		grace = stragglerGrace + time.Since(start)
@@ -82,42 +71,6 @@ func (c *Client) Stage(ctx context.Context, config *pb.Config, repo string, leas
 		pack.Close()
 	}()
 	return err
-}
-
-// tally returns as soon as a majority agrees, or none can.
-func tally(ctx context.Context, config *pb.Config, results <-chan result) error {
-	pending := protocol.NodesOf(config)
-	var staged, rejected []protocol.Peer
-	var failures []error
-	possible := func(peers []protocol.Peer) bool {
-		return protocol.HasMajority(config, func(m *pb.Member) bool {
-			return slices.Contains(pending, m.Node) || slices.Contains(peers, protocol.Peer{Node: m.Node, Disk: m.Disk})
-		})
-	}
-	for possible(staged) || possible(rejected) {
-		var r result
-		select {
-		case r = <-results:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		pending = slices.DeleteFunc(pending, func(node string) bool { return node == r.node })
-		switch peer := (protocol.Peer{Node: r.node, Disk: r.staged.GetDisk()}); {
-		case r.err != nil:
-			failures = append(failures, r.err)
-		case r.staged.Verdict == pb.Verdict_VERDICT_NONE:
-			staged = append(staged, peer)
-			if protocol.IsQuorum(config, staged) {
-				return nil
-			}
-		default:
-			rejected = append(rejected, peer)
-			if protocol.IsQuorum(config, rejected) {
-				return &git.Rejection{Verdict: r.staged.Verdict, Reason: r.staged.Reason}
-			}
-		}
-	}
-	return streams.Unavailable(failures)
 }
 
 func sendPack(ctx context.Context, stub stagingpb.StagingClient, first *stagingpb.StageRequest, pack io.ReaderAt) (*stagingpb.Staged, error) {

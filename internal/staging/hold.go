@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/staging/stagingpb"
 	"quorate/internal/transport/streams"
@@ -19,9 +18,7 @@ import (
 // ends. It returns once a majority does. Inline is the pack, unless that has been staged.
 func (c *Client) Hold(ctx context.Context, config *pb.Config, repo string, push *pb.Push, inline []byte) error {
 	request := &stagingpb.StageRequest{At: &streamspb.At{Repo: repo}, Push: push.CloneVT(), Data: inline}
-	nodes := protocol.NodesOf(config)
-	results := make(chan result, len(nodes))
-	for _, node := range nodes {
+	return tally(ctx, config, func(node string, results chan<- result) {
 		go func() {
 			held := false
 			err := streams.Call(ctx, c.streams, node, streams.Narrow, stagingpb.NewStagingClient, func(ctx context.Context, stub stagingpb.StagingClient) error {
@@ -41,8 +38,7 @@ func (c *Client) Hold(ctx context.Context, config *pb.Config, repo string, push 
 				results <- result{node: node, err: err}
 			}
 		}()
-	}
-	return tally(ctx, config, results)
+	})
 }
 
 // Hold answers Client.Hold.
