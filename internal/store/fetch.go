@@ -161,6 +161,9 @@ func (v *View) FetchWhole(request *pb.Fetch, larger bool) (*pb.Fetched, error) {
 	return fetch.Answer(v.state.source(), request, v, budget)
 }
 
+// HeadBranch implements fetch.Refs.
+func (v *View) HeadBranch() (string, error) { return v.state.headBranch() }
+
 // TagsOf implements fetch.Refs.
 func (v *View) TagsOf(peeled git.ID, each func(tag git.ID)) error {
 	return v.state.tables.Tags(peeled, each)

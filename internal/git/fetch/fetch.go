@@ -18,6 +18,8 @@ import (
 type Refs interface {
 	// Ref returns a reference's value, or nil.
 	Ref(name string) ([]byte, error)
+	// HeadBranch returns the branch that HEAD points to.
+	HeadBranch() (string, error)
 	// TagsOf calls each for the annotated tags under refs/tags/ that finally point to an object.
 	TagsOf(peeled git.ID, each func(tag git.ID)) error
 }

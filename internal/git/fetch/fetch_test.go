@@ -183,7 +183,8 @@ func BenchmarkOneCommitOfAWideTree(b *testing.B) {
 // tagRefs lists annotated tags, each with what it finally points to.
 type tagRefs [][2]git.ID
 
-func (tagRefs) Ref(string) ([]byte, error) { return nil, nil }
+func (tagRefs) Ref(string) ([]byte, error)  { return nil, nil }
+func (tagRefs) HeadBranch() (string, error) { return "", nil }
 
 func (tags tagRefs) TagsOf(peeled git.ID, each func(tag git.ID)) error {
 	for _, tag := range tags {

@@ -195,6 +195,9 @@ func descend(source git.Source, starts []git.ID, budget Budget, isLast func(dept
 	return b, nil
 }
 
+// slopCommits is how many more commits Git reads in case their dates are wrong.
+const slopCommits = 5
+
 // outside finds the history that excluded does not reach and that is no older than since.
 func outside(source git.Source, wanted, excluded []git.ID, since int64, budget Budget) (boundary, error) {
 	walk := graph.NewWalk(youngerThan{source, since})
@@ -203,7 +206,15 @@ func outside(source git.Source, wanted, excluded []git.ID, since int64, budget B
 			return boundary{}, err
 		}
 	}
-	for limit := walk.Len() + budget.commits(); !walk.Done(); {
+	// An excluded commit may lead to any that is not newer, so the walk goes on until those left are older than all that it has shown.
+	limit, oldest, spare := walk.Len()+budget.commits(), int64(math.MaxInt64), slopCommits
+	for next := walk.Next(); next != nil && spare > 0; next = walk.Next() {
+		if !next.Hidden {
+			oldest = min(oldest, next.Time())
+		}
+		if spare--; !walk.Done() || next.Time() >= oldest {
+			spare = slopCommits
+		}
 		if walk.Len() > limit {
 			return boundary{}, git.ErrLarge
 		}
@@ -237,6 +248,13 @@ func resolve(source git.Source, refs Refs, names []string) ([]git.ID, error) {
 	var ids [][]byte
 	for _, name := range names {
 		before := len(ids)
+		head, err := headIfNamed(refs, name)
+		if err != nil {
+			return nil, err
+		}
+		if head != nil {
+			ids = append(ids, head)
+		}
 		for _, rule := range []string{"%s", "refs/%s", "refs/tags/%s", "refs/heads/%s", "refs/remotes/%s", "refs/remotes/%s/HEAD"} {
 			id, err := refs.Ref(fmt.Sprintf(rule, name))
 			if err != nil {
@@ -251,6 +269,18 @@ func resolve(source git.Source, refs Refs, names []string) ([]git.ID, error) {
 		}
 	}
 	return peeledCommits(source, ids)
+}
+
+// headIfNamed returns the value of HEAD, which is not stored as a reference, if name is that.
+func headIfNamed(refs Refs, name string) ([]byte, error) {
+	if name != "HEAD" {
+		return nil, nil
+	}
+	branch, err := refs.HeadBranch()
+	if err != nil {
+		return nil, err
+	}
+	return refs.Ref(branch)
 }
 
 // grafted is a source in which some commits have no parents, as in a shallow repository.

@@ -107,7 +107,15 @@ func (w *Walk) Add(id git.ID, hidden bool) error {
 // Done reports whether the walk has ended.
 func (w *Walk) Done() bool { return w.shown == 0 }
 
-// Step takes the newest commit off a walk that is not done, and adds its parents.
+// Next returns the commit that Step would take, or nil if none is left. Once the walk is done, those are hidden.
+func (w *Walk) Next() *Node {
+	if len(w.queue) == 0 {
+		return nil
+	}
+	return w.queue[0]
+}
+
+// Step takes the newest commit off a walk that has one left, and adds its parents.
 func (w *Walk) Step() error {
 	node := heap.Pop(&w.queue).(*Node)
 	node.queued = false

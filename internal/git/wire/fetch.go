@@ -137,7 +137,7 @@ func (q *Request) fetchArgument(line []byte) (err error) {
 	case "deepen", "deepen-since", "deepen-not":
 		err = q.deepen(string(word), string(value))
 	case "filter":
-		if q.Fetch.Filter != "" || !knownFilter(string(value)) {
+		if q.Fetch.Filter != "" || !knownFilter(string(value), maxCombines) {
 			err = malformed("filter is repeated, malformed or not supported", value)
 		}
 		q.Fetch.Filter = string(value)
@@ -206,15 +206,18 @@ func (q *Request) checkDeepen() error {
 }
 
 // simpleFilter leaves out sparse:oid, which has Git read a blob of the client's choice as patterns, at any cost.
-var simpleFilter = regexp.MustCompile(`^(blob:none|blob:limit=(0|[1-9]\d{0,17})|blob:limit=[1-9]\d{0,8}[kmgKMG]|tree:(0|[1-9]\d{0,8})|object:type=(blob|tree|commit|tag))$`)
+var simpleFilter = regexp.MustCompile(`^(blob:none|(blob:limit=|tree:)(0[kmgKMG]?|[1-9]\d{0,17}|[1-9]\d{0,8}[kmgKMG])|object:type=(blob|tree|commit|tag))$`)
 
-func knownFilter(filter string) bool {
+// maxCombines bounds how many combine filters stand inside one another.
+const maxCombines = 8
+
+func knownFilter(filter string, combines int) bool {
 	parts, combined := strings.CutPrefix(filter, "combine:")
 	if !combined {
 		return simpleFilter.MatchString(filter)
 	}
 	for part := range strings.SplitSeq(parts, "+") {
-		if decoded, err := url.PathUnescape(part); err != nil || !simpleFilter.MatchString(decoded) {
+		if decoded, err := url.PathUnescape(part); err != nil || combines == 0 || !knownFilter(decoded, combines-1) {
 			return false
 		}
 	}

@@ -128,12 +128,14 @@ func TestBadArgumentsOfAFetchAreRefused(t *testing.T) {
 	}
 	for _, lines := range [][]string{
 		{"filter nonsense"}, {"filter sparse:oid=main:file"}, {"filter sparse:path=x"}, {"filter object:type=x"}, {"filter combine:blob:none+~"},
-		{"filter combine:sparse%3Aoid=x"}, {"filter blob:none\n--stdin"}, {"filter blob:none", "filter tree:0"},
+		{"filter combine:sparse%3Aoid=x"}, {"filter combine:tree:1+combine:blob:none%2Bsparse%253Aoid=x"}, {"filter " + strings.Repeat("combine:", 9) + "tree:0"},
+		{"filter blob:none\n--stdin"}, {"filter blob:none", "filter tree:0"},
 		{"deepen x"}, {"deepen 0"}, {"deepen 4000000000"}, {"deepen-since x"}, {"deepen 1", "deepen-not main"}, {"shallow x"}, {"have x"}, {"nonsense"},
 	} {
 		require.ErrorAs(t, read(lines...), new(Error), "%q", lines)
 	}
-	for _, filter := range []string{"blob:none", "blob:limit=0", "blob:limit=10m", "tree:0", "object:type=commit", "combine:blob%3Anone+tree:2"} {
+	for _, filter := range []string{"blob:none", "blob:limit=0", "blob:limit=10m", "tree:0", "object:type=commit", "combine:blob%3Anone+tree:2",
+		"tree:1k", "combine:tree:1+combine:blob:none%2Btree:2"} {
 		require.NoError(t, read("filter "+filter))
 	}
 }
