@@ -10,6 +10,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 )
 
@@ -17,6 +18,8 @@ const (
 	authorityLife   = 20 * 365 * 24 * time.Hour
 	certificateLife = 2 * 365 * 24 * time.Hour
 	clockSkew       = 24 * time.Hour
+
+	httpsOrganization = "Quorate gateway"
 )
 
 // KeyPair is the text of a certificate file and of its key file.
@@ -58,13 +61,23 @@ func (a *Authority) Issue(id Identity) (KeyPair, error) {
 // IssueHTTPS makes the certificate that a gateway at host shows to clients who
 // trust this authority. It opens no connection between processes.
 func (a *Authority) IssueHTTPS(host string) (KeyPair, error) {
-	cert := leaf(pkix.Name{Organization: []string{"Quorate gateway"}})
+	cert := leaf(pkix.Name{Organization: []string{httpsOrganization}})
 	if ip := net.ParseIP(host); ip != nil {
 		cert.IPAddresses = []net.IP{ip}
 	} else {
 		cert.DNSNames = []string{host}
 	}
 	return certify(cert, a)
+}
+
+// IsIssuedHTTPS reports whether IssueHTTPS made the certificate in a file's text, under whichever authority.
+func IsIssuedHTTPS(text []byte) bool {
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return false
+	}
+	cert, err := x509.ParseCertificate(block.Bytes)
+	return err == nil && slices.Contains(cert.Subject.Organization, httpsOrganization)
 }
 
 func leaf(subject pkix.Name) *x509.Certificate {

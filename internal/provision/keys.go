@@ -79,10 +79,18 @@ func (f *Folder) certifyOne(ca *auth.Authority, p Process) error {
 		return err
 	}
 	files, shared := map[string][]byte{"tls.crt": pair.Cert, "tls.key": pair.Key}, []string{trusted}
+	// An operator may have put their own host keys or HTTPS certificate here, and have no other copy.
 	if p.Role == auth.Gateway {
-		shared = append(shared, tokenKey, hostKey)
+		shared = append(shared, tokenKey)
+		if _, err := os.Stat(f.processFile(p, hostKey)); errors.Is(err, fs.ErrNotExist) {
+			shared = append(shared, hostKey)
+		}
 	}
-	if p.Role == auth.Gateway && f.Plan.https() {
+	present, err := os.ReadFile(f.processFile(p, "https.crt"))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if p.Role == auth.Gateway && f.Plan.https() && (len(present) == 0 || auth.IsIssuedHTTPS(present)) {
 		pair, err = ca.IssueHTTPS(p.Host)
 		if err != nil {
 			return err
@@ -103,7 +111,7 @@ func (f *Folder) certifyOne(ca *auth.Authority, p Process) error {
 	return nil
 }
 
-// Renew gives every process new certificates.
+// Renew gives every process new certificates, in place of those that the cluster issued.
 func (f *Folder) Renew() error { return f.certify(f.Plan.Processes) }
 
 // The steps that replace the authority. Each must reach every machine before the next.
