@@ -56,6 +56,8 @@ type Replica interface {
 	Unsettled() map[string]uint64
 	// Reached reports whether the replica is sound and has published a position that it learned of.
 	Reached(repo string, position uint64) bool
+	// WhenDurable has what is published of a repository, or of all if that is "", put on the disk. It soon says whether it is.
+	WhenDurable(repo string, done func(durable bool))
 }
 
 // Options is what a Finder is made from.

@@ -129,11 +129,24 @@ func (f *Finder) settle(s *survey) {
 		f.Env.After(settleGap, func() { f.settle(s) })
 		return
 	}
+	f.Replica.WhenDurable("", func(durable bool) {
+		if !durable && len(stale) == 0 && f.Env.Now().Sub(s.began) < surveyTimeout {
+			f.Env.After(settleGap, func() { f.settle(s) })
+		} else {
+			f.conclude(s, stale, durable)
+		}
+	})
+}
+
+func (f *Finder) conclude(s *survey, stale []string, durable bool) {
 	awaited, waiting := f.Awaited()
 	surveyed := &pb.Surveyed{
 		Disk: f.Disk.Watermark().Disk, Stale: uint64(len(stale)), Names: stale[:min(len(stale), maxNamed)], Unchecked: s.unchecked,
 		Awaited: awaited, WaitingGroups: uint32(waiting), LeftoverGroups: uint32(len(s.leftovers)),
 		SlowPeers: slices.DeleteFunc(f.Peers(), func(peer string) bool { return !f.isSlow(peer) }),
+	}
+	if !durable { // A crash would set at least one replica back.
+		surveyed.Stale = max(surveyed.Stale, 1)
 	}
 	answer := func() { s.answer(&pb.Message_Surveyed{Surveyed: surveyed}) }
 	if len(s.leftovers) == 0 {

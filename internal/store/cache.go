@@ -67,6 +67,17 @@ func (s *Store) newRepoCache() *cache.Cache[string, *repo] {
 	})
 }
 
+// Durable implements replica.Store. A repository stays in memory until its writes are durable.
+func (s *Store) Durable(name string) bool {
+	var written uint64
+	if name == "" {
+		written = s.log.End()
+	} else if r, found := s.repos.Peek(name); found {
+		written = r.written.Load()
+	}
+	return written <= s.log.Applied().Address
+}
+
 // pin returns a repository with its state loaded. The caller unpins it.
 func (s *Store) pin(name string) (*repo, error) {
 	r, found := s.repos.Pin(name, func(r *repo) { r.pins.Add(1) })

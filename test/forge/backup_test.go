@@ -309,7 +309,7 @@ func TestBundlesOfPushesThatAReopeningLostStay(t *testing.T) {
 	work.Commit("kept", "a", "1")
 	work.Git("push", "origin", "main")
 	c.Converge("app")
-	c.Stop("node1") // A crash may lose what a replica that was catching up has published.
+	c.Kill("node1")
 	lost := work.Commit("lost", "a", "2")
 	work.Git("push", "origin", "main")
 	c.Quorate("backup", dir)

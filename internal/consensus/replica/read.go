@@ -69,7 +69,11 @@ func (p *repo) read(req request, read *pb.Read) {
 		}
 	}
 	if read.GetInspect() != nil {
-		answer(&pb.Reading{State: p.row.State, Stale: p.stale(), Diverged: p.row.Diverged}, pb.Why_WHY_NONE)
+		reading := &pb.Reading{State: p.row.State, Stale: p.stale(), Diverged: p.row.Diverged}
+		p.replica.WhenDurable(p.name, func(durable bool) {
+			reading.Stale = reading.Stale || !durable
+			answer(reading, pb.Why_WHY_NONE)
+		})
 		return
 	}
 	p.awaitFor(req, read.Min, func() { p.serve(read, answer) })

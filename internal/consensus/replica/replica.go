@@ -87,6 +87,7 @@ type Replica struct {
 	// selfChecks counts the diverged repositories that are being verified.
 	selfChecks int
 	departures departures
+	syncs      syncs
 }
 
 // New returns a replica, which starts to finish what its store left unfinished.

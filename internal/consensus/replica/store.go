@@ -51,6 +51,8 @@ type Store interface {
 
 	// Writable reports whether an entry could be recorded now. It does not block.
 	Writable() bool
+	// Durable reports whether a crash would keep every write to a repository, or to any if that is "". It does not block.
+	Durable(repo string) bool
 	// Row returns a repository's row; for a name never used, an empty one.
 	Row(repo string) (*pb.Row, error)
 	// List returns every repository of a group that has a row, in order of name.

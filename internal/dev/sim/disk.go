@@ -236,6 +236,11 @@ func (d *disk) writeRepo(what, name string, durable bool, edit func(*repo, *stor
 
 func (d *disk) Sync() error { return d.write(true, func(*image) error { return nil }) }
 
+func (d *disk) Durable(name string) bool {
+	kept := d.images[d.synced]
+	return kept == d.current() || name != "" && kept.copies[d.repoNamed(name).index] == d.copyOf(name)
+}
+
 func (d *disk) Promise(group uint32, epoch *pb.Epoch) error {
 	return d.write(true, func(next *image) error {
 		if protocol.CompareEpochs(epoch, next.promises[group]) < 0 {
