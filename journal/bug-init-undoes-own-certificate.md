@@ -9,3 +9,6 @@ State: fixed.
 **Fix.** It keeps `ca` as it is, and keeps the URLs if any is not one of the plan's. The first version did that for `up` too, and the upgrade test, which moves a cluster to other ports, caught it.
 
 **Test.** `TestInitKeepsEditsOfClusterJSON`.
+
+**A sibling.** `renew` overwrote a gateway's `https.crt`, `https.key` and `ssh_host_key`, even if they were the operator's own and the only copy. It now replaces
+only a certificate that the cluster issued, and writes host keys only where there are none. `TestRenewKeepsAnOperatorsOwnCertificateAndHostKeys` shows it.
