@@ -86,7 +86,7 @@ func printStatus(w io.Writer, s *types.Status) {
 	if s.ControlUp {
 		fmt.Fprintf(w, "Replicas\t%d at the last report; %d stale\n", replicas, stale)
 	}
-	printRepositories(w, s)
+	printRepositories(w, s, stale)
 	if s.Healthy {
 		fmt.Fprintln(w, "\nHealthy.")
 	}
@@ -95,14 +95,18 @@ func printStatus(w io.Writer, s *types.Status) {
 	}
 }
 
-func printRepositories(w io.Writer, s *types.Status) {
+func printRepositories(w io.Writer, s *types.Status, stale int) {
 	r := s.Repositories
 	if r == nil {
 		fmt.Fprintln(w, "Repositories\tunknown")
 		return
 	}
-	fmt.Fprintf(w, "Repositories\t%d; %d refusing pushes, %d refusing reads too, %d with too few copies\n",
-		r.Total, r.RefusingPushes(), r.Unavailable, r.Short)
+	short := fmt.Sprint(r.Short)
+	if stale > 0 {
+		short = "at least " + short
+	}
+	fmt.Fprintf(w, "Repositories\t%d; %d refusing pushes, %d refusing reads too, %s with too few copies\n",
+		r.Total, r.RefusingPushes(), r.Unavailable, short)
 	for _, busy := range s.Busiest[:min(len(s.Busiest), shownBusiest)] {
 		fmt.Fprintf(w, "  busy\t%s: %d requests in the last 1 to 2 minutes\n", busy.Repo, busy.Requests)
 	}

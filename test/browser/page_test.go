@@ -34,6 +34,8 @@ func TestAnOpenPageFollowsPushesADeadNodeAndItsOwnGatewaysEnd(t *testing.T) {
 	c.Kill("node2")
 	work.Git("push", "origin", "HEAD:"+branch)
 	tab.await("#hot", "team/app "+branch)
+	work.Git("push", "origin", "HEAD:refs/heads/\u202eniam")
+	tab.await("#hot", `team/app refs/heads/\u202eniam`)
 	tab.await("#health.warn", "node2")
 	tab.await("#node-node2", "down")
 	tab.await("#repositories dd.warn", "1")
@@ -45,6 +47,10 @@ func TestAnOpenPageFollowsPushesADeadNodeAndItsOwnGatewaysEnd(t *testing.T) {
 
 	c.Kill("node3")
 	tab.await("#health.bad", "that refuse pushes and reads: 1 of 1")
+	_, err := work.Try(nil, "ls-remote", c.Remote(1, "team/app"))
+	require.ErrorContains(t, err, "no quorum")
+	require.NotContains(t, c.Try("status").Stdout, "gateway gateway2")
+	tab.photograph("quorum-lost")
 	c.Kill("gateway1")
 	tab.await("#trouble:not([hidden])", "out of date")
 }
@@ -66,6 +72,7 @@ func TestAFleetOf1100NodesFitsAndEachNodeIsOneClickAway(t *testing.T) {
 	tab.await("#totals", "1,098 of 1,100")
 	tab.await("#zones", "<b>west</b>")
 	tab.await("#repair", "4,800")
+	tab.await("#repositories", "9,818 or more")
 	require.Equal(t, 1100, evaluate[int](tab, `document.querySelectorAll(".tiles a").length`))
 	require.Less(t, evaluate[int](tab, `document.body.scrollHeight`), 2*height)
 	tab.photograph("fleet")

@@ -3,6 +3,9 @@ package types
 // RefusingPushes counts the repositories that refuse pushes, whether or not they refuse reads too.
 func (r Repositories) RefusingPushes() int { return r.Unavailable + r.Unwritable }
 
+// CannotReach begins the fault of a gateway that has just refused a repository, whose name follows.
+const CannotReach = "cannot reach a majority of the nodes of "
+
 // Drained names the nodes whose drain is finished.
 func (s *Status) Drained() (names []string) {
 	for _, n := range s.Nodes {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
@@ -120,6 +121,8 @@ type Survey struct {
 	// Health is the node's, as the asker finds it, and SlowPeers names the peers that the node finds slow.
 	Health    protocol.Health
 	SlowPeers []string
+	// UpFor is how long it has answered the asker without a break.
+	UpFor time.Duration
 	// WaitingGroups counts the groups in which it does not count yet since its start. Awaited names the peers that it needs and are down.
 	WaitingGroups int
 	Awaited       []string

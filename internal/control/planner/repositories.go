@@ -40,6 +40,26 @@ func (f *fleet) countRepositories() *types.Repositories {
 	return counts
 }
 
+// addStale counts a stale copy as missing. Nodes say only how many they have, and each of one node's is of another repository.
+// So the count of those with too few copies is exact if one node is behind and all are up, and otherwise the least that it can be.
+func addStale(counts *types.Repositories, nodes []types.NodeStatus) {
+	for _, n := range nodes {
+		counts.Total = max(counts.Total, n.Stale) // The nodes' reports may be older than their answers.
+		counts.Short = max(counts.Short, n.Stale-counts.RefusingPushes())
+	}
+}
+
+// acquitGateways drops a gateway's complaint that it cannot reach a group, if the survey found no majority of that group either.
+func (f *fleet) acquitGateways(processes []types.Presence) {
+	configs := f.view.Configs()
+	for i, p := range processes {
+		repo, unreached := strings.CutPrefix(p.Fault, types.CannotReach)
+		if unreached && len(configs) > 0 && !f.available(configs[protocol.GroupOf(repo, uint32(len(configs)))]) {
+			processes[i].Fault = ""
+		}
+	}
+}
+
 // busiest adds up what the gateways that are up have said.
 func busiest(processes []types.Presence) (all []types.Busy) {
 	requests := map[string]int{}

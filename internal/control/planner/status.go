@@ -23,6 +23,9 @@ const (
 	// A process that has not answered in this time counts as down.
 	surveyTimeout   = 3 * time.Second
 	rollCallTimeout = 2 * time.Second
+	// warmUp is how long round trips to a node that has returned say nothing of its network. It is busy catching up,
+	// and an estimate of delay keeps its samples for ten seconds.
+	warmUp = 15 * time.Second
 	// shownGroups bounds the closed groups that a document lists.
 	shownGroups = 20
 )
@@ -55,7 +58,9 @@ func (a *Admin) Status(ctx context.Context) *types.Status {
 	s.Closed, _ = a.describeClosed(ctx, f, f.closedGroups(), surveyTimeout)
 	if s.ControlUp {
 		s.Repositories, s.Busiest = f.countRepositories(), busiest(s.Processes)
+		addStale(s.Repositories, s.Nodes)
 	}
+	f.acquitGateways(s.Processes)
 	diagnosis{s}.diagnose(f, known)
 	s.Closed = s.Closed[:min(len(s.Closed), shownGroups)]
 	s.Healthy = len(s.Problems) == 0
@@ -133,6 +138,7 @@ func (f *fleet) describe(surveys map[string]router.Survey) (nodes []types.NodeSt
 			theirs, up := surveys[peer]
 			return !up || theirs.Stale > 0 // One with much to repair puts comparisons off, which is no fault of this node's.
 		})
+		slowPeers := slices.DeleteFunc(slices.Clone(survey.SlowPeers), func(peer string) bool { return min(survey.UpFor, surveys[peer].UpFor) < warmUp })
 		nodes = append(nodes, types.NodeStatus{
 			Name: info.Name, Address: info.Address, Zone: info.Zone, Machine: info.Machine, Weight: cmp.Or(info.Weight, 1),
 			Up: up, SilentSeconds: int(c.silence.Seconds()), WrongDisk: up && survey.Disk != n.Disk,
@@ -142,7 +148,7 @@ func (f *fleet) describe(surveys map[string]router.Survey) (nodes []types.NodeSt
 			Stale: survey.Stale, StaleNames: survey.Names[:min(len(survey.Names), report.ShownNames)], Unchecked: unchecked[:min(len(unchecked), report.ShownNames)],
 			WaitingGroups: survey.WaitingGroups, Awaited: survey.Awaited[:min(len(survey.Awaited), report.ShownNames)],
 			LeftoverGroups: survey.LeftoverGroups, LeftoverNames: survey.LeftoverNames[:min(len(survey.LeftoverNames), report.ShownNames)],
-			Slow: slowness(survey.Health), SlowPeers: survey.SlowPeers[:min(len(survey.SlowPeers), report.ShownNames)],
+			Slow: slowness(survey), SlowPeers: slowPeers[:min(len(slowPeers), report.ShownNames)],
 		})
 	}
 	return nodes
@@ -179,9 +185,9 @@ func pins(v *clustermap.View) (pins []types.PinStatus) {
 	return pins
 }
 
-func slowness(health protocol.Health) string {
-	if health.IsLastinglySlow() {
-		return health.String()
+func slowness(s router.Survey) string {
+	if s.Health == protocol.SlowDisk || s.Health == protocol.SlowNetwork && s.UpFor >= warmUp {
+		return s.Health.String()
 	}
 	return ""
 }

@@ -32,7 +32,7 @@ var (
 	layout = template.Must(template.New("page").Funcs(template.FuncMap{
 		"style":  func() template.CSS { return template.CSS(style) },
 		"script": func() template.JS { return template.JS(script) },
-		"count":  count, "size": size, "clock": clock, "spans": spans,
+		"count":  count, "size": size, "clock": clock, "spans": spans, "visible": visible,
 	}).Parse(markup))
 
 	policy = fmt.Sprintf("default-src 'none'; style-src %s; script-src %s; connect-src 'self'; img-src data:; "+
@@ -62,7 +62,7 @@ type Page struct {
 
 // New returns the page. It asks the cluster nothing until someone looks.
 func New(o Options) *Page {
-	return &Page{Options: o, surveys: surveys{ask: o.Status, now: time.Now}}
+	return &Page{Options: o, surveys: surveys{ask: o.Status, now: time.Now, sleep: time.Sleep}}
 }
 
 func (p *Page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -73,9 +73,13 @@ func (p *Page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	token, err := p.Access.Authenticate(r)
 	switch {
 	case err != nil || !token.Allows(auth.Everything, auth.Status):
+		why := "the status page needs a token with status scope, or admin scope over *, as the password for any user name"
+		if err != nil {
+			why = err.Error()
+		}
 		// Not 403 for a lesser token, which a browser would remember and never ask for another.
 		header.Set("WWW-Authenticate", `Basic realm="Quorate"`)
-		http.Error(w, "the status page needs a token with status scope, or admin scope over *, as the password for any user name", http.StatusUnauthorized)
+		http.Error(w, why, http.StatusUnauthorized)
 	case r.Method != http.MethodGet && r.Method != http.MethodHead:
 		header.Set("Allow", "GET, HEAD")
 		http.Error(w, "method not allowed", http.StatusMethodNotAllowed)

@@ -23,6 +23,7 @@ type rig struct {
 func newRig(nodes int) *rig {
 	r := &rig{time: time.Unix(1e9, 0), nodes: make([]types.NodeStatus, nodes)}
 	r.now = func() time.Time { return r.time }
+	r.sleep = func(d time.Duration) { r.time = r.time.Add(max(d, 0)) }
 	r.ask = func(context.Context) *types.Status {
 		r.asked++
 		return &types.Status{Nodes: append([]types.NodeStatus{}, r.nodes...)}
@@ -45,6 +46,23 @@ func TestManyViewersShareOneSurvey(t *testing.T) {
 	require.Equal(t, 1, r.asked)
 	r.after(5 * time.Second)
 	require.Equal(t, 2, r.asked)
+}
+
+func TestEachRefreshGetsANewSurveyAndNoneComesEarly(t *testing.T) {
+	r := newRig(3)
+	ask, start := r.ask, r.time
+	r.ask = func(ctx context.Context) *types.Status {
+		r.time = r.time.Add(300 * time.Millisecond)
+		return ask(ctx)
+	}
+	var last time.Time
+	for i, delay := range []time.Duration{20, 5, 30, 10, 10} {
+		r.time = start.Add(time.Duration(i)*5*time.Second + delay*time.Millisecond)
+		asked := r.latest().Time
+		require.Equal(t, i+1, r.asked)
+		require.GreaterOrEqual(t, asked.Sub(last), 5*time.Second)
+		last = asked
+	}
 }
 
 func TestALargeClusterIsAskedLessOften(t *testing.T) {

@@ -12,14 +12,18 @@ import (
 const (
 	leastInterval   = 5 * time.Second
 	intervalPerNode = 30 * time.Millisecond
+	// almostDue is how long a viewer waits for the next survey to be due. The page's script asks once in leastInterval,
+	// so it comes a moment early as often as not, and would then be shown the last survey again.
+	almostDue = time.Second
 	// staleAfter is how many intervals make a survey too old to judge progress by.
 	staleAfter = 6
 )
 
 // surveys shares one survey among all who look.
 type surveys struct {
-	ask func(context.Context) *types.Status
-	now func() time.Time
+	ask   func(context.Context) *types.Status
+	now   func() time.Time
+	sleep func(time.Duration)
 
 	// mu is held while the cluster is asked, so that the others wait for that answer.
 	mu   sync.Mutex
@@ -29,7 +33,8 @@ type surveys struct {
 // survey never changes once it is made.
 type survey struct {
 	*types.Status
-	Time time.Time
+	// Time is when the cluster was asked.
+	Time, answered time.Time
 	// peaks has, for each node with stale replicas, the most that it has had since it had none.
 	peaks map[string]peak
 }
@@ -45,21 +50,24 @@ func (s *survey) Interval() time.Duration {
 }
 
 func (s *surveys) latest() *survey {
+	arrived := s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var before map[string]peak
 	if s.last != nil {
 		age := s.now().Sub(s.last.Time)
-		if age < s.last.Interval() {
+		if age < s.last.Interval()-almostDue || arrived.Before(s.last.answered) {
 			return s.last
 		}
+		s.sleep(s.last.Interval() - age)
 		if age < staleAfter*s.last.Interval() {
 			before = s.last.peaks
 		}
 	}
 	// Not the request's context: if its browser left, every node would seem down to the others.
-	next := &survey{Status: s.ask(context.Background()), peaks: map[string]peak{}}
-	next.Time = s.now()
+	next := &survey{Time: s.now(), peaks: map[string]peak{}}
+	next.Status = s.ask(context.Background())
+	next.answered = s.now()
 	for _, n := range next.Nodes {
 		if n.Stale > before[n.Name].stale {
 			next.peaks[n.Name] = peak{n.Stale, next.Time}

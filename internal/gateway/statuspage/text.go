@@ -1,6 +1,7 @@
 package statuspage
 
 import (
+	"strconv"
 	"strings"
 	"time"
 
@@ -12,6 +13,12 @@ func count(n int) string { return humanize.Comma(int64(n)) }
 func size(bytes uint64) string { return humanize.IBytes(bytes) }
 
 func clock(t time.Time) string { return t.UTC().Format(time.TimeOnly) }
+
+// visible escapes what would not be drawn. Such a character can reorder or hide the rest of a name.
+func visible(name string) string {
+	quoted := strconv.Quote(name)
+	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
+}
 
 // amount writes a measurement with no more digits than it deserves.
 func amount(x float64) string {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/gateway/activity"
 )
@@ -21,13 +22,14 @@ const (
 // fault says, after the gateway's name, why it does not serve as it should. It is empty if there is nothing to say.
 func (g *parts) fault() string {
 	now, failures := time.Now(), &g.requests.Failures
-	if f := failures.NoQuorum.Last(now); protocol.ValidRepoName(f.Repo) == nil && !g.cluster.Reachable(f.Repo) {
-		return "cannot reach a majority of the nodes of " + f.Repo
-	}
 	if err := g.checkSpool(); err != nil {
 		return fmt.Sprintf("cannot store large pushes and clones: %v", err)
 	}
-	return cmp.Or(describeFailures("pushes", failures.Small.Last(now)), describeFailures("large pushes", failures.Large.Last(now)))
+	var unreached string // It comes last, as status drops it if the nodes are to blame.
+	if f := failures.NoQuorum.Last(now); protocol.ValidRepoName(f.Repo) == nil && !g.cluster.Reachable(f.Repo) {
+		unreached = types.CannotReach + f.Repo
+	}
+	return cmp.Or(describeFailures("pushes", failures.Small.Last(now)), describeFailures("large pushes", failures.Large.Last(now)), unreached)
 }
 
 func describeFailures(kind string, f activity.Failure) string {

@@ -1,0 +1,62 @@
+package planner
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api/types"
+	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
+)
+
+// statusWith returns the status of a settled cluster of three nodes, whose answers have been changed.
+func statusWith(t *testing.T, change func(node string, s *router.Survey)) *types.Status {
+	tc := newCluster(t, 1, 3, testGroups)
+	a := tc.admin()
+	tc.settle(a, tc.nodes[0])
+	ask := a.Survey
+	a.Survey = func(ctx context.Context, node string, question *pb.Survey) (router.Survey, error) {
+		survey, err := ask(ctx, node, question)
+		change(node, &survey)
+		return survey, err
+	}
+	return a.Status(t.Context())
+}
+
+func TestARepositoryWithAStaleReplicaHasTooFewCopies(t *testing.T) {
+	t.Parallel()
+	s := statusWith(t, func(node string, s *router.Survey) { s.Stale = map[string]int{"node2": 1789, "node3": 10}[node] })
+	require.Equal(t, 1789, s.Repositories.Short)
+}
+
+func TestTheNetworkOfANodeThatHasJustReturnedIsNotCalledSlow(t *testing.T) {
+	t.Parallel()
+	for upFor, slow := range map[time.Duration]string{2 * time.Second: "", time.Minute: "slow network"} {
+		s := statusWith(t, func(node string, s *router.Survey) {
+			if node == "node2" {
+				s.UpFor, s.Health = upFor, protocol.SlowNetwork
+			} else {
+				s.UpFor, s.SlowPeers = time.Hour, []string{"node2"}
+			}
+		})
+		require.Equal(t, slow, s.Nodes[1].Slow)
+		require.Equal(t, slow == "", len(s.Nodes[0].SlowPeers) == 0)
+	}
+}
+
+func TestAGatewayIsBlamedOnlyForNodesThatAreUp(t *testing.T) {
+	p := newPaper(t, 3, 4)
+	faults := func() []string {
+		gateways := []types.Presence{{Up: true, Fault: types.CannotReach + "app"}, {Up: true, Fault: "cannot store"}}
+		p.fleet().acquitGateways(gateways)
+		return []string{gateways[0].Fault, gateways[1].Fault}
+	}
+	p.conditions["node2"] = condition{}
+	require.Equal(t, []string{types.CannotReach + "app", "cannot store"}, faults())
+	p.conditions["node3"] = condition{}
+	require.Equal(t, []string{"", "cannot store"}, faults())
+}
