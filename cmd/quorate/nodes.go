@@ -21,7 +21,7 @@ type nodesCommand struct {
 	Drain   nodesDrain   `cmd:"" help:"Move every group off nodes, and say when they are safe to stop."`
 	Undrain nodesUndrain `cmd:"" help:"Let nodes that were drained or removed take groups again."`
 	Remove  nodesRemove  `cmd:"" help:"Take out nodes that are empty or down."`
-	Trust   nodesTrust   `cmd:"" help:"Vouch for the disks of restarted nodes, so that they stop waiting for peers that are down."`
+	Trust   nodesTrust   `cmd:"" help:"Vouch for the disks of restarted nodes, so that they stop waiting for peers that are away."`
 	Pin     nodesPin     `cmd:"" help:"Keep a repository, and the others of its group, on chosen machines."`
 	Unpin   nodesUnpin   `cmd:"" help:"Lift a pin."`
 }
@@ -153,10 +153,13 @@ func (c *nodesRemove) Run(s *session) error {
 	return s.done(s.RemoveNodes(s.ctx, types.NodesRequest{Nodes: c.Nodes}), "Removed: "+report.Few(c.Nodes))
 }
 
-type nodesTrust struct{ nodeNames }
+type nodesTrust struct {
+	nodeNames
+	AcceptLoss bool `help:"Do it. Without this the command only says what may be lost."`
+}
 
 func (c *nodesTrust) Run(s *session) error {
-	return s.done(s.TrustNodes(s.ctx, types.NodesRequest{Nodes: c.Nodes}), "Trusted until their next start: "+report.Few(c.Nodes))
+	return s.done(s.TrustNodes(s.ctx, types.TrustRequest{Nodes: c.Nodes, AcceptLoss: c.AcceptLoss}), "Trusted until their next start: "+report.Few(c.Nodes))
 }
 
 type nodesPin struct {

@@ -41,6 +41,8 @@ type Disk interface {
 	// GroupDigest returns the sum of protocol.GroupTerm over a group. It does not block.
 	GroupDigest(group uint32) uint64
 	List(group uint32) ([]*pb.Summary, error)
+	// Overruled returns the copies of pushes that the other members went on without. It does not block.
+	Overruled() []*pb.AsideCopy
 	// Watermark names the disk. It does not block.
 	Watermark() *pb.Watermark
 }

@@ -20,7 +20,7 @@ const (
 func (f *Finder) Doubts() (unsettled bool, peers []string) {
 	_, waiting := f.Awaited()
 	sound := func(peer string) bool { return !f.unchecked[peer] && !f.isSlow(peer) }
-	return waiting > 0 || f.Replica.Backlog() > 0 || len(f.leftovers()) > 0, slices.DeleteFunc(f.Peers(), sound)
+	return waiting > 0 || f.Replica.Backlog() > 0 || len(f.leftovers())+len(f.Disk.Overruled()) > 0, slices.DeleteFunc(f.Peers(), sound)
 }
 
 // leftovers returns the groups that the node holds though it is no member. The members have not shown that they hold them too (rule 15).
@@ -140,7 +140,9 @@ func (f *Finder) settle(s *survey) {
 
 func (f *Finder) conclude(s *survey, stale []string, durable bool) {
 	awaited, waiting := f.Awaited()
+	overruled := f.Disk.Overruled()
 	surveyed := &pb.Surveyed{
+		Overruled: overruled[:min(len(overruled), maxNamed)], OverruledCount: uint32(len(overruled)),
 		Disk: f.Disk.Watermark().Disk, Stale: uint64(len(stale)), Names: stale[:min(len(stale), maxNamed)], Unchecked: s.unchecked,
 		Awaited: awaited, WaitingGroups: uint32(waiting), LeftoverGroups: uint32(len(s.leftovers)),
 		SlowPeers: slices.DeleteFunc(f.Peers(), func(peer string) bool { return !f.isSlow(peer) }),

@@ -89,12 +89,16 @@ func (s *Store) SetAside(repo string) error {
 	if v.state.storageID() == 0 { // A fork that was being created has only its parent's objects.
 		return nil
 	}
+	return s.quarantine.KeepDiscarded(s.ctx, v.asReplica())
+}
+
+func (v *View) asReplica() quarantine.Replica {
 	entry := v.Row().Recorded.GetEntry()
-	return s.quarantine.KeepDiscarded(s.ctx, quarantine.Replica{
-		Name: repo, Entry: entry,
-		LayOut:   func(dir string, refs func(io.Writer) error) error { return v.layOut(dir, refs, s.disk.FS.Link) },
+	return quarantine.Replica{
+		Name: v.r.name, Entry: entry,
+		LayOut:   func(dir string, refs func(io.Writer) error) error { return v.layOut(dir, refs, v.s.linkOrCopy) },
 		OpenPack: func(push *pb.Push) (io.ReadCloser, error) { return v.openPack(entry.Position, push) },
-	})
+	}
 }
 
 func (v *View) openPack(position uint64, push *pb.Push) (io.ReadCloser, error) {

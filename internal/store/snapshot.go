@@ -91,6 +91,11 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 				return fmt.Errorf("%w: %s names %x, which is not here", replica.ErrRecheck, ref.Name, ref.Id)
 			}
 		}
+		if !bytes.Equal(state.Id, old.State.Id) {
+			if err := c.keepIfOverruled(c.following(snapshot)); err != nil {
+				return err
+			}
+		}
 		if old.Diverged && c.published().Size().Objects > 0 {
 			if err := s.setAside(c.r, c.was); err != nil {
 				return err

@@ -33,6 +33,9 @@ func (s *Store) Record(repo string, recorded *pb.Recorded, checks []replica.Chec
 				return err
 			}
 		}
+		if err := c.keepIfOverruled(recorded.Entry); err != nil {
+			return err
+		}
 		own, packs, err := c.takeIn(recorded.Entry, checks)
 		if err == nil {
 			c.setRow(&pb.Row{State: c.row.State, Recorded: recorded, Diverged: c.row.Diverged}, packs, own)
@@ -49,6 +52,9 @@ func (s *Store) Publish(repo string, state *pb.State, entry *pb.Entry, checks []
 	return s.update(repo, lazily, func(c *change) error {
 		if at := c.row.State.Position; entry.Position != at+1 {
 			return fmt.Errorf("entry %d cannot follow position %d", entry.Position, at)
+		}
+		if err := c.keepIfOverruled(entry); err != nil {
+			return err
 		}
 		own, packs, err := c.takeIn(entry, checks)
 		if err != nil {

@@ -149,6 +149,7 @@ func (c *conn) read() error {
 		c.batches.Add(1)
 		if c.toNode {
 			from.Disk = h.disk
+			p.disk.Store(h.disk)
 		} else {
 			h.serving = 0
 		}

@@ -104,6 +104,11 @@ func (t *Transport) UpFor(node string) time.Duration {
 	return max(t.now()-time.Duration(since), 1)
 }
 
+// DiskOf returns the disk that node last named, and how long that had been taking over a durable write.
+func (t *Transport) DiskOf(node string) (id uint64, syncDelay time.Duration) {
+	return t.peer(node).disk.Load(), t.monitor.SyncDelay(node)
+}
+
 // Health returns how well node has been answering. Like UpFor, it dials.
 func (t *Transport) Health(node string) protocol.Health {
 	switch {

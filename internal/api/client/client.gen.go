@@ -88,8 +88,8 @@ func (c *Client) RemoveNodes(ctx context.Context, body types.NodesRequest, heade
 	return c.do(ctx, r)
 }
 
-// TrustNodes calls POST /nodes/trust. Vouch that restarted nodes' disks have lost nothing, so that they stop waiting for peers that are down.
-func (c *Client) TrustNodes(ctx context.Context, body types.NodesRequest, headers ...Header) error {
+// TrustNodes calls POST /nodes/trust. Vouch that restarted nodes' disks have lost nothing, so that they stop waiting for peers that are away. 409 unless the loss is accepted.
+func (c *Client) TrustNodes(ctx context.Context, body types.TrustRequest, headers ...Header) error {
 	r := call{method: "POST", path: expand("/nodes/trust"), headers: headers, body: body}
 	return c.do(ctx, r)
 }

@@ -42,8 +42,9 @@ func (s *Server) listDrains(c *call) error {
 
 func (s *Server) drainNodes(c *call) error   { return changeNodes(c, s.Admin().Drain) }
 func (s *Server) undrainNodes(c *call) error { return changeNodes(c, s.Admin().Undrain) }
-func (s *Server) trustNodes(c *call) error   { return changeNodes(c, s.Admin().Trust) }
 func (s *Server) removeNodes(c *call) error  { return changeNodes(c, s.Admin().Remove) }
+
+var errNoNode = invalid("name at least one node")
 
 func changeNodes(c *call, change func(context.Context, []string) error) error {
 	request, err := decode[types.NodesRequest](c)
@@ -51,9 +52,20 @@ func changeNodes(c *call, change func(context.Context, []string) error) error {
 		return err
 	}
 	if len(request.Nodes) == 0 {
-		return invalid("name at least one node")
+		return errNoNode
 	}
 	return c.done(change(c.Context(), request.Nodes))
+}
+
+func (s *Server) trustNodes(c *call) error {
+	request, err := decode[types.TrustRequest](c)
+	if err != nil {
+		return err
+	}
+	if len(request.Nodes) == 0 {
+		return errNoNode
+	}
+	return c.done(s.Admin().Trust(c.Context(), request))
 }
 
 func (s *Server) pinRepo(c *call) error {

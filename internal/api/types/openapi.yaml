@@ -499,9 +499,9 @@ paths:
   /nodes/trust:
     post:
       operationId: trustNodes
-      summary: Vouch that restarted nodes' disks have lost nothing, so that they stop waiting for peers that are down.
+      summary: Vouch that restarted nodes' disks have lost nothing, so that they stop waiting for peers that are away. 409 unless the loss is accepted.
       x-scope: admin
-      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NodesRequest"}}}}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TrustRequest"}}}}
       responses: *done
   /nodes/remove:
     post:
@@ -1243,6 +1243,15 @@ components:
         leftover_groups: {type: integer, description: "The groups that it still holds though it is no member, as their members have not shown that they hold as much."}
         leftover_names: {type: array, items: {type: string}, description: "A few of those groups' repositories."}
         slow_peers: {type: array, items: {type: string}, description: "A few of the peers that it finds slow."}
+        overruled_count: {type: integer, description: "Its copies of pushes that may have been acknowledged, and that the cluster went on without."}
+        overruled: {type: array, items: {$ref: "#/components/schemas/AsideCopy"}, description: "A few of those copies."}
+    AsideCopy:
+      type: object
+      additionalProperties: false
+      required: [repo, path]
+      properties:
+        repo: {type: string}
+        path: {type: string, description: "A bare repository on the node."}
     Groups:
       type: object
       additionalProperties: false
@@ -1307,6 +1316,13 @@ components:
       required: [nodes]
       properties:
         nodes: {$ref: "#/components/schemas/Names"}
+    TrustRequest:
+      type: object
+      additionalProperties: false
+      required: [nodes]
+      properties:
+        nodes: {$ref: "#/components/schemas/Names"}
+        accept_loss: {type: boolean, description: "If one of these disks was put back to an older copy, the last acknowledged pushes are lost."}
     PinRequest:
       type: object
       additionalProperties: false

@@ -16,6 +16,13 @@ type Access struct {
 	Webhooks *Webhooks `json:"webhooks,omitempty"`
 }
 
+// AsideCopy defines model for AsideCopy.
+type AsideCopy struct {
+	// Path A bare repository on the node.
+	Path string `json:"path"`
+	Repo string `json:"repo"`
+}
+
 // BlamePage defines model for BlamePage.
 type BlamePage struct {
 	// Commits Each commit of the ranges once.
@@ -435,8 +442,14 @@ type NodeStatus struct {
 	Machine       string   `json:"machine"`
 	Name          string   `json:"name"`
 	NearlyFull    bool     `json:"nearly_full,omitempty"`
-	ReadOnly      bool     `json:"read_only,omitempty"`
-	Repositories  Count    `json:"repositories"`
+
+	// Overruled A few of those copies.
+	Overruled []AsideCopy `json:"overruled,omitempty"`
+
+	// OverruledCount Its copies of pushes that may have been acknowledged, and that the cluster went on without.
+	OverruledCount int   `json:"overruled_count,omitempty"`
+	ReadOnly       bool  `json:"read_only,omitempty"`
+	Repositories   Count `json:"repositories"`
 
 	// SilentSeconds How long the planner has missed its reports.
 	SilentSeconds int `json:"silent_seconds,omitempty"`
@@ -863,6 +876,13 @@ type TreePage struct {
 
 	// Rev The id that a revision came to, past any tags.
 	Rev Resolved `json:"rev"`
+}
+
+// TrustRequest defines model for TrustRequest.
+type TrustRequest struct {
+	// AcceptLoss If one of these disks was put back to an older copy, the last acknowledged pushes are lost.
+	AcceptLoss bool  `json:"accept_loss,omitempty"`
+	Nodes      Names `json:"nodes"`
 }
 
 // Unsettled Pushes that a survivor has recorded, and that may have been acknowledged or refused. They apply together or not at all.

@@ -31,7 +31,7 @@ func (c *Coordinator) restarted(req request) {
 func (p *poll) acknowledge(from protocol.Peer, yes *pb.Done) {
 	p.acks = slices.DeleteFunc(p.acks, func(a ack) bool { return a.Peer == from })
 	c := p.term.coordinator
-	p.acks = append(p.acks, ack{from, yes.Excluded, c.restarts[from.Node], slices.Contains(c.Excluded(p.term.config), from.Node)})
+	p.acks = append(p.acks, ack{from, yes.Excluded, c.restarts[from.Node], slices.Contains(c.Excluded(p.term.config), from)})
 }
 
 // ackOf returns a member's acknowledgement, or nil if it has given none that this coordinator may count.
@@ -42,7 +42,7 @@ func (p *poll) ackOf(m *pb.Member) *ack {
 		return nil
 	}
 	// If one of the two has declared the other absent, that node may restart without telling this one.
-	if slices.Contains(p.acks[i].excluded, c.Self) || slices.Contains(c.Excluded(p.term.config), m.Node) {
+	if slices.Contains(p.acks[i].excluded, c.Self) || protocol.IsAmong(m, c.Excluded(p.term.config)) {
 		return nil
 	}
 	return &p.acks[i]

@@ -48,7 +48,7 @@ func newBench() bench {
 	env := &timedEnv{scriptedEnv: scriptedEnv{now: time.Unix(1, 0)}}
 	config := &pb.Config{Version: 1, Members: []*pb.Member{{Node: "a"}, {Node: "b"}, {Node: "c"}}}
 	c := New(Options{Env: env, Self: "a", Map: protocol.NewMap(1), Log: slog.New(slog.DiscardHandler)})
-	c.Excluded = func(*pb.Config) []string { return nil }
+	c.Excluded = func(*pb.Config) []protocol.Peer { return nil }
 	c.Map.Learn(config)
 	term := c.begin(config)
 	term.leading = true

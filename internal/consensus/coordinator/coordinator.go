@@ -38,7 +38,7 @@ type Options struct {
 	// Holds reports whether the node's replica has any repository of a group. It must not block.
 	Holds func(group uint32) bool
 	// Excluded returns the members that the node has declared absent. It must not block.
-	Excluded func(*pb.Config) []string
+	Excluded func(*pb.Config) []protocol.Peer
 }
 
 // Coordinator coordinates some of a node's groups. Call it only from its Env's events.

@@ -270,6 +270,13 @@ func (m *Monitor) Health(now time.Duration, name string) protocol.Health {
 	}
 }
 
+// SyncDelay returns how long a node's disk had been taking over a write at its last report.
+func (m *Monitor) SyncDelay(name string) time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.node(name).report.SyncDelay
+}
+
 // RoundTrip returns the time that slow round trips to the median node take, or zero before any.
 func (m *Monitor) RoundTrip() time.Duration {
 	m.mu.Lock()

@@ -55,11 +55,11 @@ func IsQuorum(c *pb.Config, peers []Peer) bool {
 	return HasMajority(c, func(m *pb.Member) bool { return IsAmong(m, peers) })
 }
 
-// Reachable reports whether a majority seems to be up, without some nodes. A disk that is being replaced is not, though its node is.
-func Reachable(c *pb.Config, env Env, without ...string) bool {
+// Reachable reports whether a majority seems to be up, without some members. A disk that is being replaced is not, though its node is.
+func Reachable(c *pb.Config, env Env, without ...Peer) bool {
 	return HasMajority(c, func(m *pb.Member) bool {
 		replaced := slices.ContainsFunc(Target(c), func(next *pb.Member) bool { return next.Node == m.Node && next.Disk != m.Disk })
-		return !replaced && env.UpFor(m.Node) > 0 && !slices.Contains(without, m.Node)
+		return !replaced && env.UpFor(m.Node) > 0 && !IsAmong(m, without)
 	})
 }
 
@@ -178,6 +178,15 @@ func (m *Map) Learn(c *pb.Config) bool {
 
 // IsAmong reports whether one of peers is the member.
 func IsAmong(m *pb.Member, peers []Peer) bool { return slices.Contains(peers, Peer{m.Node, m.Disk}) }
+
+// NamesOf returns the node of each peer.
+func NamesOf(peers []Peer) []string {
+	names := make([]string, len(peers))
+	for i, p := range peers {
+		names[i] = p.Node
+	}
+	return names
+}
 
 // Shared returns, for each of node's peers, the groups that both are in, in order.
 func (m *Map) Shared(node string) map[string][]uint32 {

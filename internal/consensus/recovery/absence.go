@@ -11,7 +11,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 )
 
-// A node that finds a peer down declares it absent: from then on, no majority may rest on the two alone.
+// A node that finds a member down or hung, or its node on another disk, declares it absent: from then on, no majority may rest on the two alone.
 // Control keeps that with the node's watermark. It spares either of them a wait for the other at a later start:
 //
 //   - The node itself has all that it shared with the peer, since control would notice a disk older than its report.
@@ -19,10 +19,15 @@ import (
 //
 // When the peer returns, the two count together again only after the absence is withdrawn: by a report without it
 // or, while control is down, by a note on each other member of the group. A node that starts asks both.
+//
+// Control can go back in time together with a node, if they share a machine, and would then forget both the node's
+// later writes and the withdrawal. So it shows an absence only if it cannot have done so since the last report of it, or if that has keepers.
 
 const (
 	// absentAfter lets a short silence pass. Two members that fail within this time of each other wait for each other.
 	absentAfter = 200 * time.Millisecond
+	// longWrite is how long a peer's write may take before the peer is watched for a hang.
+	longWrite = 50 * time.Millisecond
 	// catchUpTimeout ends one attempt to have the other members catch up, and the next waits for catchUpGap.
 	catchUpTimeout, catchUpGap = 5 * time.Second, time.Second
 )
@@ -30,22 +35,28 @@ const (
 // absences is a node's part in that.
 type absences struct {
 	// downSince has the peers that are down.
-	downSince map[string]time.Time
+	downSince map[protocol.Peer]time.Time
 	// absent has the peers that the next report names. An absence has no Since until the disk has been synced.
-	absent map[string]*pb.Absence
+	absent map[protocol.Peer]*pb.Absence
 	// catchingUp has the absent peers for whose sake the other members are being asked to catch up.
-	catchingUp map[string]bool
+	catchingUp map[protocol.Peer]bool
 	// onRecord lists the peers that control's copy of the report may name, and sent those of the last attempt at a report.
-	onRecord, sent []string
+	onRecord, sent []protocol.Peer
 	// sentInFull lists those of sent that the others have caught up for, and logged is what it was at the last success.
-	sentInFull, logged []string
+	sentInFull, logged []protocol.Peer
 	// recordUnknown is set from a start without control until the first report. Any peer may be on record then.
 	recordUnknown bool
-	// withdrawal voids all that is on record. It is nil until one is needed. The peers in notedBy have saved it.
+	// withdrawal voids all that is on record. It is nil until one is needed. The nodes in notedBy have saved it.
 	withdrawal *pb.Watermark
 	notedBy    []string
 	// noted has the withdrawals that this node has saved, and withdrawn also those that its peers have, by disk.
 	noted, withdrawn map[uint64]*pb.Watermark
+	bindings         map[protocol.Peer]*binding
+	// sentWithdrawn is what the last attempt at a report said of those.
+	sentWithdrawn []*pb.Absence
+	// notedUpTo has how far each keeper has noted that they are withdrawn, and asking those that are being asked to.
+	notedUpTo map[string]*pb.Watermark
+	asking    map[string]bool
 	// saving is set while noted is being written.
 	saving   bool
 	stopping bool
@@ -54,20 +65,29 @@ type absences struct {
 
 // resumeAbsences goes on with the absences of the last run, so that a node which keeps restarting does not lose them.
 func (r *Recovery) resumeAbsences() {
-	r.downSince, r.absent, r.catchingUp = map[string]time.Time{}, map[string]*pb.Absence{}, map[string]bool{}
+	r.downSince, r.absent, r.catchingUp = map[protocol.Peer]time.Time{}, map[protocol.Peer]*pb.Absence{}, map[protocol.Peer]bool{}
 	r.noted, r.recordUnknown = map[uint64]*pb.Watermark{}, !r.Start.ControlUp && !r.Start.NewDisk
 	for _, withdrawal := range r.Start.Withdrawals {
 		raise(r.noted, withdrawal)
 	}
 	r.withdrawn = maps.Clone(r.noted)
+	r.bindings, r.notedUpTo, r.asking = map[protocol.Peer]*binding{}, map[string]*pb.Watermark{}, map[string]bool{}
+	r.bind(r.Start.Reported)
 	for _, a := range r.Start.Reported {
-		if a.Since.GetDisk() == r.disk {
-			r.onRecord = append(r.onRecord, a.Node)
-			r.absent[a.Node], r.peer(a.Node).absent = a, a
+		member := absentee(a)
+		if a.Since.GetDisk() != r.disk || a.Withdrawn {
+			continue
+		}
+		r.onRecord, r.peer(member).absent = append(r.onRecord, member), a
+		// Reporting it again makes it hold in every group.
+		if !slices.ContainsFunc(r.sharedWith()[member], func(group uint32) bool { return !r.covers(a, member, r.Map.Config(group)) }) {
+			r.absent[member] = a
 		}
 	}
 	r.updateExcluded()
 }
+
+func absentee(a *pb.Absence) protocol.Peer { return protocol.Peer{Node: a.Node, Disk: a.Disk} }
 
 // stands reports whether a is an absence that is not known to have been withdrawn.
 func (r *Recovery) stands(a *pb.Absence) bool {
@@ -80,26 +100,32 @@ func (r *Recovery) reviewAbsences() (unfinished bool) {
 		return false
 	}
 	now, shared := r.Env.Now(), r.sharedWith()
-	for _, node := range slices.Sorted(maps.Keys(r.absent)) {
-		if a := r.absent[node]; r.Env.UpFor(node) > 0 || a.Since != nil && !r.stands(a) || shared[node] == nil {
-			delete(r.absent, node)
+	for _, member := range inOrder(r.absent) {
+		if a := r.absent[member]; r.isUp(member) || a.Since != nil && !r.stands(a) || shared[member] == nil {
+			delete(r.absent, member)
 			r.Report()
 		}
 	}
-	var due []string
-	for _, node := range slices.Sorted(maps.Keys(shared)) {
-		switch a := r.absent[node]; {
-		case r.Env.UpFor(node) > 0:
-			delete(r.downSince, node)
+	maps.DeleteFunc(r.downSince, func(member protocol.Peer, _ time.Time) bool { return shared[member] == nil })
+	var due []protocol.Peer
+	for _, member := range inOrder(shared) {
+		// No event says when a write has taken too long, or has ended.
+		if _, syncDelay := r.DiskOf(member.Node); syncDelay >= longWrite && r.Env.UpFor(member.Node) > 0 {
+			r.Env.Ping(member.Node)
+			unfinished = true
+		}
+		switch a := r.absent[member]; {
+		case r.isUp(member):
+			delete(r.downSince, member)
 			continue
-		case a.GetOthersCaughtUp() && !slices.ContainsFunc(a.Unasked, r.isUp):
+		case a.GetOthersCaughtUp() && !slices.ContainsFunc(a.Unasked, r.canCatchUp):
 			continue
 		case a.GetSince() != nil:
 			r.haveOthersCatchUp(a)
-		case r.downSince[node].IsZero():
-			r.downSince[node] = now
-		case a == nil && now.Sub(r.downSince[node]) >= absentAfter && r.hasAllSharedWith(node):
-			due = append(due, node)
+		case r.downSince[member].IsZero():
+			r.downSince[member] = now
+		case a == nil && now.Sub(r.downSince[member]) >= absentAfter && r.hasAllSharedWith(member):
+			due = append(due, member)
 		}
 		unfinished = true
 	}
@@ -107,35 +133,43 @@ func (r *Recovery) reviewAbsences() (unfinished bool) {
 	return unfinished
 }
 
-func (r *Recovery) isUp(node string) bool { return r.Env.UpFor(node) > 0 }
-
-// hasAllSharedWith reports whether this node needs nothing more from a peer. An old map may lack some of the groups that they share.
-func (r *Recovery) hasAllSharedWith(node string) bool {
-	return r.mapIsCurrent && r.lacking[node] == nil && !slices.ContainsFunc(r.sharedWith()[node], r.Waits)
+// canCatchUp reports whether a node is up, and so is every disk of it that votes beside this node's.
+func (r *Recovery) canCatchUp(node string) bool {
+	for member := range r.sharedWith() {
+		if member.Node == node && !r.isUp(member) {
+			return false
+		}
+	}
+	return r.Env.UpFor(node) > 0
 }
 
-// declare stops counting with some peers, and then has their absences reported. The sync in between makes
+// hasAllSharedWith reports whether this node needs nothing more from a member. An old map may lack some of the groups that they share.
+func (r *Recovery) hasAllSharedWith(member protocol.Peer) bool {
+	return r.mapIsCurrent && r.lacking[member] == nil && !slices.ContainsFunc(r.sharedWith()[member], r.Waits)
+}
+
+// declare stops counting with some members, and then has their absences reported. The sync in between makes
 // durable what the node has caught up with, and puts the absences after every earlier withdrawal.
-func (r *Recovery) declare(nodes []string, done func()) {
-	pending := make([]*pb.Absence, len(nodes))
-	for i, node := range nodes {
-		pending[i] = &pb.Absence{Node: node}
-		r.absent[node] = pending[i]
+func (r *Recovery) declare(members []protocol.Peer, done func()) {
+	pending := make([]*pb.Absence, len(members))
+	for i, member := range members {
+		pending[i] = &pb.Absence{Node: member.Node, Disk: member.Disk}
+		r.absent[member] = pending[i]
 	}
 	r.updateExcluded()
-	if len(nodes) == 0 {
+	if len(members) == 0 {
 		done()
 		return
 	}
 	r.write(r.Disk.Sync, func(err error) {
-		for _, a := range pending {
+		for i, member := range members {
 			switch {
-			case r.absent[a.Node] != a:
+			case r.absent[member] != pending[i]:
 			case err != nil:
-				delete(r.absent, a.Node)
-				delete(r.downSince, a.Node)
+				delete(r.absent, member)
+				delete(r.downSince, member)
 			default:
-				r.absent[a.Node] = &pb.Absence{Node: a.Node, Since: r.Disk.Watermark()}
+				r.absent[member] = &pb.Absence{Node: member.Node, Disk: member.Disk, Since: r.Disk.Watermark()}
 				r.Report()
 				r.Review()
 			}
@@ -148,37 +182,41 @@ func (r *Recovery) declare(nodes []string, done func()) {
 // Stop declares every peer absent, as the node will acknowledge nothing more. Its next start then needs only one member of each group.
 func (r *Recovery) Stop(done func()) {
 	r.stopping = true
-	r.declare(slices.DeleteFunc(slices.Sorted(maps.Keys(r.sharedWith())), func(node string) bool {
-		return r.absent[node].GetSince() != nil || !r.hasAllSharedWith(node)
+	r.declare(slices.DeleteFunc(inOrder(r.sharedWith()), func(member protocol.Peer) bool {
+		return r.absent[member].GetSince() != nil || !r.hasAllSharedWith(member)
 	}), done)
 }
 
 // haveOthersCatchUp has every other member of the groups shared with an absent peer catch up with this node.
 // Those that are down are named instead, so that one which stays down holds up only its own groups.
 func (r *Recovery) haveOthersCatchUp(a *pb.Absence) {
-	if r.catchingUp[a.Node] {
+	member := absentee(a)
+	if r.catchingUp[member] {
 		return
 	}
-	r.catchingUp[a.Node] = true
-	var unasked []string
+	r.catchingUp[member] = true
+	var unasked, keepers []string
 	done := func(all bool) {
-		if all && r.absent[a.Node] == a {
-			r.absent[a.Node] = &pb.Absence{Node: a.Node, Since: a.Since, OthersCaughtUp: true, Unasked: unasked}
+		if all && r.absent[member] == a {
+			r.absent[member] = &pb.Absence{Node: a.Node, Disk: a.Disk, Since: a.Since, OthersCaughtUp: true, Keepers: keepers, Unasked: unasked}
 			r.Report()
 		}
-		r.Env.After(catchUpGap, func() { delete(r.catchingUp, a.Node) })
+		r.Env.After(catchUpGap, func() { delete(r.catchingUp, member) })
 	}
 	r.shared = nil // A claim changes the map without a word to the recovery.
 	groups := map[string][]uint32{}
-	for _, group := range r.sharedWith()[a.Node] {
-		for _, node := range r.others(r.Map.Config(group)) {
-			groups[node] = append(groups[node], group)
+	for _, group := range r.sharedWith()[member] {
+		for _, other := range r.others(r.Map.Config(group)) {
+			groups[other.Node] = append(groups[other.Node], group)
 		}
 	}
 	delete(groups, a.Node)
-	unasked = slices.DeleteFunc(slices.Sorted(maps.Keys(groups)), r.isUp)
+	unasked = slices.DeleteFunc(slices.Sorted(maps.Keys(groups)), r.canCatchUp)
 	for _, node := range unasked {
 		delete(groups, node)
+	}
+	if r.SeveralControls && len(unasked) == 0 {
+		keepers = slices.Sorted(maps.Keys(groups))
 	}
 	if r.mapLags() {
 		done(false)
@@ -211,24 +249,29 @@ func (r *Recovery) askInTurn(nodes []string, groups map[string][]uint32, done fu
 	})
 }
 
-// Reporting returns the absences for a report that is about to be written. Read the watermark for that report afterwards.
-// Reports must not overlap.
-func (r *Recovery) Reporting() (report []*pb.Absence) {
+// Reporting returns the absences for a report that is about to take the place of one with those stored. Read the watermark
+// for that report afterwards. Reports must not overlap.
+func (r *Recovery) Reporting(stored []*pb.Absence) (report []*pb.Absence) {
 	r.sent, r.sentInFull = nil, nil
-	for _, node := range slices.Sorted(maps.Keys(r.absent)) {
-		if a := r.absent[node]; a.Since != nil {
-			report, r.sent = append(report, a), append(r.sent, node)
+	for _, member := range inOrder(r.absent) {
+		if a := r.absent[member]; a.Since != nil {
+			report, r.sent = append(report, a), append(r.sent, member)
 			if a.OthersCaughtUp && len(a.Unasked) == 0 {
-				r.sentInFull = append(r.sentInFull, node)
+				r.sentInFull = append(r.sentInFull, member)
 			}
 			r.withdrawal, r.notedBy = nil, nil
-			if !slices.Contains(r.onRecord, node) {
-				r.onRecord = append(r.onRecord, node)
+			if !slices.Contains(r.onRecord, member) {
+				r.onRecord = append(r.onRecord, member)
 			}
 		}
 	}
+	r.bind(slices.Concat(stored, report))
+	r.sentWithdrawn = r.withdrawing()
+	if len(r.sentWithdrawn) > 0 {
+		r.Review()
+	}
 	r.updateExcluded()
-	return report
+	return append(report, r.sentWithdrawn...)
 }
 
 // Reported says that control has the last result of Reporting.
@@ -237,9 +280,9 @@ func (r *Recovery) Reported() {
 		r.shared = nil
 		r.Review()
 	}
-	for _, node := range r.sentInFull {
-		if !slices.Contains(r.logged, node) {
-			r.Log.Info("reported a peer absent", "peer", node)
+	for _, member := range r.sentInFull {
+		if !slices.Contains(r.logged, member) {
+			r.Log.Info("reported a peer absent", "peer", member.Node, "disk", member.Disk)
 		}
 	}
 	r.logged = r.sentInFull
@@ -260,7 +303,7 @@ func (r *Recovery) ReportFailed() {
 	}
 	r.shared = nil // Without control, the map changes only by what peers tell.
 	withdrawal := r.withdrawal
-	for _, node := range slices.Sorted(maps.Keys(r.sharedWith())) {
+	for _, node := range r.peerNodes() {
 		if !slices.Contains(r.notedBy, node) && r.Env.UpFor(node) > 0 {
 			r.calls.Ask(node, message(&pb.Message_Withdraw{Withdraw: withdrawal}), askTimeout, func(m *pb.Message) {
 				if m.GetDone() != nil && r.withdrawal == withdrawal && !slices.Contains(r.notedBy, node) {
@@ -271,10 +314,14 @@ func (r *Recovery) ReportFailed() {
 	}
 }
 
+func (r *Recovery) peerNodes() []string {
+	return slices.Compact(protocol.NamesOf(inOrder(r.sharedWith())))
+}
+
 func (r *Recovery) withdrawalNotedBy(node string) {
 	r.notedBy = append(r.notedBy, node)
 	r.updateExcluded()
-	if len(r.notedBy) == len(r.sharedWith()) {
+	if len(r.notedBy) == len(r.peerNodes()) {
 		r.Log.Info("peers have noted the withdrawal of its absences")
 	}
 }

@@ -1,47 +1,59 @@
 package recovery
 
 import (
-	"maps"
 	"slices"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
 
 // exclusions is a copy of the absences for other loops to read. It never changes.
 type exclusions struct {
-	absent, onRecord, notedBy []string
-	recordUnknown             bool
+	absent, onRecord []protocol.Peer
+	notedBy          []string
+	// keepers has, for each member with a binding, those that have not noted its withdrawal.
+	keepers       map[protocol.Peer][]string
+	recordUnknown bool
 }
 
 func (r *Recovery) updateExcluded() {
-	if len(r.absent)+len(r.onRecord) == 0 && !r.recordUnknown {
+	keepers := map[protocol.Peer][]string{}
+	for member, b := range r.bindings {
+		if unnoted := r.unnoted(b); len(unnoted) > 0 {
+			keepers[member] = unnoted
+		}
+	}
+	if len(r.absent)+len(r.onRecord)+len(keepers) == 0 && !r.recordUnknown {
 		r.excluded.Store(nil)
 		return
 	}
 	r.excluded.Store(&exclusions{
-		absent: slices.Sorted(maps.Keys(r.absent)), onRecord: slices.Clone(r.onRecord), notedBy: slices.Clone(r.notedBy),
-		recordUnknown: r.recordUnknown,
+		absent: inOrder(r.absent), onRecord: slices.Clone(r.onRecord), notedBy: slices.Clone(r.notedBy),
+		keepers: keepers, recordUnknown: r.recordUnknown,
 	})
 }
 
-// Excluded returns the nodes with which this one may not make a majority of a configuration alone. Any goroutine may call it.
-func (r *Recovery) Excluded(config *pb.Config) []string {
+// Excluded returns the members with which this one may not make a majority of a configuration alone. Any goroutine may call it.
+func (r *Recovery) Excluded(config *pb.Config) []protocol.Peer {
 	e := r.excluded.Load()
 	if e == nil {
 		return nil
 	}
 	others := r.others(config)
-	return slices.DeleteFunc(slices.Clone(others), func(node string) bool {
-		withdrawn := !slices.ContainsFunc(others, func(other string) bool { return other != node && !slices.Contains(e.notedBy, other) })
-		onRecord := e.recordUnknown || slices.Contains(e.onRecord, node)
-		return !slices.Contains(e.absent, node) && (!onRecord || withdrawn)
+	return slices.DeleteFunc(slices.Clone(others), func(member protocol.Peer) bool {
+		withdrawn := !slices.ContainsFunc(others, func(other protocol.Peer) bool {
+			return other.Node != member.Node && !slices.Contains(e.notedBy, other.Node)
+		})
+		onRecord := e.recordUnknown || slices.Contains(e.onRecord, member)
+		kept := slices.ContainsFunc(others, func(other protocol.Peer) bool { return slices.Contains(e.keepers[member], other.Node) })
+		return !kept && !slices.Contains(e.absent, member) && (!onRecord || withdrawn)
 	})
 }
 
 // ExcludedAnywhere is Excluded for a configuration that this node does not know. It is not ok if any node might be.
-func (r *Recovery) ExcludedAnywhere() (nodes []string, ok bool) {
+func (r *Recovery) ExcludedAnywhere() (members []protocol.Peer, ok bool) {
 	if e := r.excluded.Load(); e != nil {
-		return slices.Concat(e.absent, e.onRecord), !e.recordUnknown
+		return slices.Concat(e.absent, e.onRecord, inOrder(e.keepers)), !e.recordUnknown
 	}
 	return nil, true
 }

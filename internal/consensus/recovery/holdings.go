@@ -65,10 +65,10 @@ func compareHeld(a, b *pb.Held) int {
 
 // Lacks returns the furthest entry of a repository that a member had and this node may have lost, or nil.
 func (r *Recovery) Lacks(repo string, published uint64) (furthest *pb.Held) {
-	for node, theirs := range r.lacking {
+	for member, theirs := range r.lacking {
 		group := r.Map.Group(repo)
 		held := theirs.groups[group].entries[repo]
-		if held.GetPosition() > published && r.stillApplies(node, group, theirs) && compareHeld(held, furthest) > 0 {
+		if held.GetPosition() > published && r.stillApplies(member, group, theirs) && compareHeld(held, furthest) > 0 {
 			furthest = held
 		}
 	}
@@ -77,8 +77,8 @@ func (r *Recovery) Lacks(repo string, published uint64) (furthest *pb.Held) {
 
 // IsIncomplete reports whether the node's list of a group's repositories may miss some.
 func (r *Recovery) IsIncomplete(group uint32) bool {
-	for node, theirs := range r.lacking {
-		if _, lacks := theirs.groups[group]; lacks && r.stillApplies(node, group, theirs) {
+	for member, theirs := range r.lacking {
+		if _, lacks := theirs.groups[group]; lacks && r.stillApplies(member, group, theirs) {
 			return true
 		}
 	}
@@ -87,9 +87,9 @@ func (r *Recovery) IsIncomplete(group uint32) bool {
 
 // stillApplies is false after a reopening, and after a move that either node has left the group by. A move puts every
 // committed entry on a majority of the new members.
-func (r *Recovery) stillApplies(node string, group uint32, theirs *holdings) bool {
+func (r *Recovery) stillApplies(member protocol.Peer, group uint32, theirs *holdings) bool {
 	config := r.Map.Config(group)
-	return config.Lineage == theirs.groups[group].lineage && r.isMember(config) && hasNode(protocol.Voters(config), node)
+	return config.Lineage == theirs.groups[group].lineage && r.isMember(config) && votesIn(config, member)
 }
 
 // Published tells the recovery how far the replica has come in a repository.
@@ -114,36 +114,36 @@ func (r *Recovery) forgetReached(theirs *holdings) {
 }
 
 // caughtUp takes up a peer's promises, forgets the groups that no longer apply, and reports whether nothing is left.
-func (r *Recovery) caughtUp(node string, theirs *holdings) bool {
+func (r *Recovery) caughtUp(member protocol.Peer, theirs *holdings) bool {
 	for _, group := range slices.Sorted(maps.Keys(theirs.promises)) {
 		if r.Replica.Promise(group, theirs.promises[group]) {
 			delete(theirs.promises, group)
 		}
 	}
-	maps.DeleteFunc(theirs.groups, func(group uint32, _ heldGroup) bool { return !r.stillApplies(node, group, theirs) })
+	maps.DeleteFunc(theirs.groups, func(group uint32, _ heldGroup) bool { return !r.stillApplies(member, group, theirs) })
 	return len(theirs.groups)+len(theirs.promises) == 0
 }
 
 func (r *Recovery) reviewLacking() {
-	for _, node := range slices.Sorted(maps.Keys(r.lacking)) {
-		theirs := r.lacking[node]
-		if r.Waived(node) && r.Env.UpFor(node) == 0 {
+	for _, member := range inOrder(r.lacking) {
+		theirs := r.lacking[member]
+		if r.isWaived(member) {
 			clear(theirs.groups)
 		}
 		switch {
-		case r.peer(node).busy:
-		case r.caughtUp(node, theirs):
-			delete(r.lacking, node)
-		case r.Env.UpFor(node) > 0 && r.Env.Now().Sub(theirs.askedAt) >= askAgainAfter:
-			r.askAgain(node, theirs)
+		case r.peer(member).busy:
+		case r.caughtUp(member, theirs):
+			delete(r.lacking, member)
+		case r.isUp(member) && r.Env.Now().Sub(theirs.askedAt) >= askAgainAfter:
+			r.askAgain(member, theirs)
 		}
 	}
 }
 
-// askAgain forgets the entries that a peer no longer has, as when it has lost its disk. It never adds one, so it ends under any load.
-func (r *Recovery) askAgain(node string, before *holdings) {
-	r.peer(node).busy = true
-	r.askHoldings(node, slices.Sorted(maps.Keys(before.groups)), func(page []uint32, now *holdings) {
+// askAgain forgets the entries that a peer no longer has, as when their packs are damaged. It never adds one, so it ends under any load.
+func (r *Recovery) askAgain(member protocol.Peer, before *holdings) {
+	r.peer(member).busy = true
+	r.askHoldings(member, slices.Sorted(maps.Keys(before.groups)), func(page []uint32, now *holdings) {
 		for _, group := range page {
 			for repo, earlier := range before.groups[group].entries {
 				if held := now.groups[group].entries[repo]; held == nil {
@@ -153,12 +153,12 @@ func (r *Recovery) askAgain(node string, before *holdings) {
 				}
 			}
 		}
-	}, func(bool) { r.peer(node).busy, before.askedAt = false, r.Env.Now() })
+	}, func(bool) { r.peer(member).busy, before.askedAt = false, r.Env.Now() })
 }
 
 // askHoldings gives each what a peer holds beyond this node, a page of groups at a time, and then calls done.
 // The replica has taken up the peer's promises by then.
-func (r *Recovery) askHoldings(node string, groups []uint32, each func(page []uint32, theirs *holdings), done func(complete bool)) {
+func (r *Recovery) askHoldings(member protocol.Peer, groups []uint32, each func(page []uint32, theirs *holdings), done func(complete bool)) {
 	if len(groups) == 0 {
 		done(true)
 		return
@@ -169,9 +169,10 @@ func (r *Recovery) askHoldings(node string, groups []uint32, each func(page []ui
 		question.Digests = append(question.Digests, r.Disk.GroupDigest(group))
 		question.Configs = append(question.Configs, r.Map.Config(group))
 	}
-	r.askRepeatedly(node, message(&pb.Message_AskHoldings{AskHoldings: question}), func(m *pb.Message) {
+	r.askRepeatedly(member, message(&pb.Message_AskHoldings{AskHoldings: question}), func(m *pb.Message) {
 		answer := m.GetHoldings()
-		if answer == nil {
+		r.peer(member).failing = answer == nil && r.isUp(member)
+		if answer.GetDisk() != member.Disk { // The node may have restarted on another disk since it was asked.
 			done(false)
 			return
 		}
@@ -183,33 +184,33 @@ func (r *Recovery) askHoldings(node string, groups []uint32, each func(page []ui
 				done(false)
 				return
 			}
-			each(page, r.takeHoldings(node, answer, ahead))
-			r.askHoldings(node, groups[len(page):], each, done)
+			each(page, r.takeHoldings(member, answer, ahead))
+			r.askHoldings(member, groups[len(page):], each, done)
 		})
 	})
 }
 
 // askRepeatedly calls done with the answer to any copy of a question, or with nil. Messages are often lost
 // while the connections of a node that has just started come up, and its groups must not wait out a timeout for one.
-func (r *Recovery) askRepeatedly(node string, m *pb.Message, done func(*pb.Message)) {
+func (r *Recovery) askRepeatedly(member protocol.Peer, m *pb.Message, done func(*pb.Message)) {
 	gap, deadline := reviewGap+4*r.Env.RoundTrip(), r.Env.Now().Add(askTimeout)
-	c := &call.Call{Node: node}
+	c := &call.Call{Node: member.Node}
 	c.Answer = func(_ protocol.Peer, answer *pb.Message) {
 		r.calls.Close(c)
 		done(answer)
 	}
 	c.Late = func() {
 		left := deadline.Sub(r.Env.Now())
-		if left <= 0 || !r.isUp(node) {
+		if left <= 0 || !r.isUp(member) {
 			c.Answer(protocol.Peer{}, nil)
 			return
 		}
 		gap *= 2
-		r.Env.Send(node, m)
+		r.Env.Send(member.Node, m)
 		r.calls.Wait(c, min(gap, left))
 	}
 	m.Id = r.calls.Open(c, gap)
-	r.Env.Send(node, m)
+	r.Env.Send(member.Node, m)
 }
 
 // aheadOfDisk returns the entries that this node has not published. It blocks.
@@ -241,7 +242,7 @@ func (r *Recovery) learn(configs []*pb.Config) {
 	}
 }
 
-func (r *Recovery) takeHoldings(node string, answer *pb.Holdings, ahead []*pb.Held) *holdings {
+func (r *Recovery) takeHoldings(member protocol.Peer, answer *pb.Holdings, ahead []*pb.Held) *holdings {
 	r.learn(answer.Configs)
 	for _, withdrawal := range answer.Withdrawals {
 		raise(r.withdrawn, withdrawal)
@@ -253,9 +254,8 @@ func (r *Recovery) takeHoldings(node string, answer *pb.Holdings, ahead []*pb.He
 		}
 	}
 	for _, held := range ahead {
-		// If the peer answers from another disk than the member's, that is the disk which has failed.
 		config := r.Map.Config(r.Map.Group(held.Repo))
-		if votesIn(config, protocol.Peer{Node: node, Disk: answer.Disk}) {
+		if votesIn(config, member) {
 			if theirs.groups[config.Group].entries == nil {
 				theirs.groups[config.Group] = heldGroup{map[string]*pb.Held{}, config.Lineage}
 			}
@@ -263,7 +263,7 @@ func (r *Recovery) takeHoldings(node string, answer *pb.Holdings, ahead []*pb.He
 		}
 	}
 	r.forgetReached(theirs)
-	r.caughtUp(node, theirs)
+	r.caughtUp(member, theirs)
 	return theirs
 }
 
@@ -317,7 +317,7 @@ func (r *Recovery) appendFurthest(entries []*pb.Held, group uint32) ([]*pb.Held,
 }
 
 // catchUpWith answers once this node durably holds all that a peer held of some groups when it asked.
-func (r *Recovery) catchUpWith(node string, groups []uint32, answer func(protocol.Body)) {
+func (r *Recovery) catchUpWith(member protocol.Peer, groups []uint32, answer func(protocol.Body)) {
 	if slices.ContainsFunc(groups, func(group uint32) bool { return !r.isMember(r.Map.Config(group)) }) {
 		answer(protocol.Refuse(pb.Why_ABSTAIN, "this disk is not a member of all those groups"))
 		return
@@ -329,13 +329,13 @@ func (r *Recovery) catchUpWith(node string, groups []uint32, answer func(protoco
 		switch {
 		case !complete || r.Env.Now().Sub(theirs.askedAt) > catchUpTimeout:
 			answer(protocol.Refuse(pb.Why_ABSTAIN, "this node has not caught up"))
-		case !r.caughtUp(node, theirs):
+		case !r.caughtUp(member, theirs):
 			r.Env.After(reviewGap, func() { check(true) })
 		default:
 			r.write(r.Disk.Sync, func(err error) { answer(yesUnless(err)) })
 		}
 	}
-	r.askHoldings(node, groups, func(_ []uint32, page *holdings) { theirs.add(page) }, check)
+	r.askHoldings(member, groups, func(_ []uint32, page *holdings) { theirs.add(page) }, check)
 }
 
 // write runs fn away from the events.

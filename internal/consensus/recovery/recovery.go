@@ -6,6 +6,7 @@
 //	recovery.go  a group waits until its members have answered
 //	holdings.go  the question, the answer, and what the node then knows that it lacks
 //	absence.go   a peer that is down is declared absent, so that a later restart need not wait for it
+//	lasting.go   when an absence outlasts a restart of control
 //	excluded.go  which acknowledgements may count together meanwhile
 //
 // Invariants:
@@ -15,10 +16,12 @@
 //   - A member is asked only after every coordinator has dropped the acknowledgements of the node's
 //     earlier run. Otherwise one of them could complete a majority after the member had answered.
 //     A coordinator of an older configuration is not told, so the question carries the present one.
-//   - A member need not answer only if no majority has rested on it and this node alone.
+//   - A member is a disk. What its node says from another disk is no answer.
+//   - A member need not answer only if no majority has rested on it and this node alone, or if it is waived.
 package recovery
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"slices"
@@ -34,6 +37,8 @@ const (
 	reviewGap = 200 * time.Millisecond
 	// askTimeout covers a peer that lists a page of groups from a slow disk.
 	askTimeout = 5 * time.Second
+	// hungAfter is how long a disk may take over a write before it counts as down, though its node answers.
+	hungAfter = 5 * time.Second
 )
 
 // Disk is what recovery needs of the store.
@@ -64,7 +69,8 @@ type Replica interface {
 type Start struct {
 	// NewDisk says that the disk has just taken its id, and so has never counted.
 	NewDisk bool
-	// ControlUp says that control has answered. The map is then current, and Reported is from the node's last report.
+	// ControlUp says that control has answered. The map is then current, and Reported is from the node's last report,
+	// unless control may have gone back in time since.
 	ControlUp bool
 	Reported  []*pb.Absence
 	// Withdrawals is what Options.SaveWithdrawals last saved.
@@ -79,8 +85,13 @@ type Options struct {
 	Log   *slog.Logger
 	Disk  Disk
 	Start Start
-	// Waived reports whether an operator has said not to wait for a peer. It must not block.
-	Waived func(node string) bool
+	// DiskOf returns the disk from which a node was last heard, and how long that had been taking over a write. It must not block.
+	DiskOf func(node string) (id uint64, syncDelay time.Duration)
+	// Waived reports whether a member's disk is known to have failed, or an operator has accepted the loss
+	// of what only that disk has. It must not block.
+	Waived func(protocol.Peer) bool
+	// SeveralControls says that control has three members or more, so that a write can be on more than a majority of them.
+	SeveralControls bool
 	// Report asks for a report to control soon. It must not block.
 	Report func()
 	// SaveWithdrawals blocks until the list is durable.
@@ -98,13 +109,13 @@ type Recovery struct {
 	waiting map[uint32]bool
 	// mapIsCurrent is set once the map is known to name every group that the node was in before its start.
 	mapIsCurrent bool
-	peers        map[string]*peer
+	peers        map[protocol.Peer]*peer
 	// lacking holds, for each peer, what it had and this node may have lost.
-	lacking map[string]*holdings
+	lacking map[protocol.Peer]*holdings
 	// steps orders the answers and questions of this run.
 	steps uint64
 	// shared has the groups in which each peer votes too. It is nil after the map changes.
-	shared map[string][]uint32
+	shared map[protocol.Peer][]uint32
 	// reviewing is set while a review is due, and reviewingNow while one is due at once.
 	reviewing, reviewingNow bool
 	// recovered is set once the end of the recovery has been logged.
@@ -112,14 +123,14 @@ type Recovery struct {
 	absences
 }
 
-// peer is the state of the recovery from one other node.
+// peer is the state of the recovery from one other disk.
 type peer struct {
 	// toldAt is the step at which its coordinator dropped the earlier run's acknowledgements, or zero.
 	toldAt uint64
 	// askedAt has, for each waiting group that it has answered about, the step at which it was asked.
 	askedAt map[uint32]uint64
-	// busy is set while a question is out.
-	busy bool
+	// busy is set while a question is out, and failing if the last one got no answer.
+	busy, failing bool
 	// absent is this node's last report of it before the start, and absentFrom its report of this node.
 	absent, absentFrom *pb.Absence
 }
@@ -128,7 +139,7 @@ type peer struct {
 func New(o Options) *Recovery {
 	r := &Recovery{
 		Options: o, calls: call.NewTable(o.Env), disk: o.Disk.Watermark().Disk, mapIsCurrent: o.Start.ControlUp,
-		waiting: map[uint32]bool{}, peers: map[string]*peer{}, lacking: map[string]*holdings{},
+		waiting: map[uint32]bool{}, peers: map[protocol.Peer]*peer{}, lacking: map[protocol.Peer]*holdings{},
 	}
 	if !o.Start.NewDisk {
 		for group := range o.Map.Groups() {
@@ -139,11 +150,22 @@ func New(o Options) *Recovery {
 	return r
 }
 
-func (r *Recovery) peer(node string) *peer {
-	if r.peers[node] == nil {
-		r.peers[node] = &peer{askedAt: map[uint32]uint64{}}
+func (r *Recovery) peer(member protocol.Peer) *peer {
+	if r.peers[member] == nil {
+		r.peers[member] = &peer{askedAt: map[uint32]uint64{}}
 	}
-	return r.peers[node]
+	return r.peers[member]
+}
+
+// isUp reports whether a member's node is up, and works on that disk.
+func (r *Recovery) isUp(member protocol.Peer) bool {
+	disk, syncDelay := r.DiskOf(member.Node)
+	return r.Env.UpFor(member.Node) > 0 && disk == member.Disk && syncDelay < hungAfter
+}
+
+// isAway reports whether no answer is to be expected from a member for now.
+func (r *Recovery) isAway(member protocol.Peer) bool {
+	return !r.isUp(member) || r.peer(member).failing
 }
 
 // Waits reports whether the replica must not yet count in a group.
@@ -156,7 +178,7 @@ func (r *Recovery) Receive(from protocol.Peer, m *pb.Message) {
 	case *pb.Message_AskHoldings:
 		r.listHoldings(body.AskHoldings, answer)
 	case *pb.Message_CatchUp:
-		r.catchUpWith(from.Node, body.CatchUp.Groups, answer)
+		r.catchUpWith(from, body.CatchUp.Groups, answer)
 	case *pb.Message_Withdraw:
 		r.noteWithdrawal(body.Withdraw, answer)
 	default:
@@ -167,10 +189,12 @@ func (r *Recovery) Receive(from protocol.Peer, m *pb.Message) {
 // Changed tells the recovery that a node came up or went down.
 func (r *Recovery) Changed(node string, up bool) {
 	r.calls.Changed(node, up)
-	if theirs := r.lacking[node]; up && theirs != nil { // It may be back on another disk.
+	disk, _ := r.DiskOf(node)
+	member := protocol.Peer{Node: node, Disk: disk}
+	if theirs := r.lacking[member]; up && theirs != nil { // It may have lost an entry that it had only recorded.
 		theirs.askedAt = time.Time{}
 	}
-	if up && (r.recordUnknown || slices.Contains(r.onRecord, node)) {
+	if up && (r.recordUnknown || slices.Contains(r.onRecord, member) || len(r.sentWithdrawn) > 0) {
 		r.Report()
 	}
 	r.Review()
@@ -182,6 +206,9 @@ func (r *Recovery) MapChanged() {
 	r.shared = nil
 	r.reviewAfter(reviewGap, &r.reviewing)
 }
+
+// Slowed tells the recovery that a node turned slow or overdue. Its disk may be about to hang.
+func (r *Recovery) Slowed() { r.reviewAfter(reviewGap, &r.reviewing) }
 
 // Review takes, in an event of its own, whatever steps have become possible.
 func (r *Recovery) Review() { r.reviewAfter(0, &r.reviewingNow) }
@@ -199,33 +226,39 @@ func (r *Recovery) reviewAfter(wait time.Duration, due *bool) {
 			r.recovered = true
 			r.Log.Info("has all that its peers held at its start")
 		}
-		if unfinished := r.reviewAbsences(); unfinished || len(r.waiting)+len(r.lacking) > 0 {
+		if unfinished := r.reviewAbsences(); r.reviewBindings() || unfinished || len(r.waiting)+len(r.lacking) > 0 {
 			r.reviewAfter(reviewGap, &r.reviewing)
 		}
 	})
 }
 
 func (r *Recovery) reviewGroups() {
-	questions := map[string][]uint32{}
+	questions := map[protocol.Peer][]uint32{}
 	for _, group := range slices.Sorted(maps.Keys(r.waiting)) {
 		config := r.Map.Config(group)
 		if r.endWait(group) || !r.isMember(config) {
 			continue
 		}
 		toldAt, allTold := r.lastTold(config)
-		for _, node := range r.others(config) {
-			switch p := r.peer(node); {
-			case p.busy || r.Env.UpFor(node) == 0:
+		for _, member := range r.others(config) {
+			switch p := r.peer(member); {
+			case p.busy || !r.isUp(member):
 			case p.toldAt == 0:
-				r.tellOfRestart(node)
+				r.tellOfRestart(member)
 			case allTold && p.askedAt[group] <= toldAt:
-				questions[node] = append(questions[node], group)
+				questions[member] = append(questions[member], group)
 			}
 		}
 	}
-	for _, node := range slices.Sorted(maps.Keys(questions)) {
-		r.recoverFrom(node, r.occupiedFirst(questions[node]))
+	for _, member := range inOrder(questions) {
+		r.recoverFrom(member, r.occupiedFirst(questions[member]))
 	}
+}
+
+func inOrder[V any](byMember map[protocol.Peer]V) []protocol.Peer {
+	return slices.SortedFunc(maps.Keys(byMember), func(a, b protocol.Peer) int {
+		return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Disk, b.Disk))
+	})
 }
 
 // occupiedFirst moves the groups that hold repositories to the front. A node of a small cluster is in
@@ -254,38 +287,41 @@ func hasNode(members []*pb.Member, node string) bool {
 	return slices.ContainsFunc(members, func(m *pb.Member) bool { return m.Node == node })
 }
 
-// others returns the other nodes that vote in a group.
-func (r *Recovery) others(config *pb.Config) (nodes []string) {
+// others returns the disks of other nodes that vote in a group.
+func (r *Recovery) others(config *pb.Config) (members []protocol.Peer) {
 	for _, m := range protocol.Voters(config) {
-		if m.Node != r.Self && !slices.Contains(nodes, m.Node) {
-			nodes = append(nodes, m.Node)
+		if m.Node != r.Self && !protocol.IsAmong(m, members) {
+			members = append(members, protocol.Peer{Node: m.Node, Disk: m.Disk})
 		}
 	}
-	return nodes
+	return members
 }
 
 // needed returns those of the others whose answer the group waits for.
-func (r *Recovery) needed(config *pb.Config) []string {
-	return slices.DeleteFunc(r.others(config), func(node string) bool { return r.isExcused(config, node) })
+func (r *Recovery) needed(config *pb.Config) []protocol.Peer {
+	return slices.DeleteFunc(r.others(config), func(member protocol.Peer) bool { return r.isExcused(config, member) })
 }
 
-// isExcused reports whether all that this node may have lost in a group is also on some member other than node.
-func (r *Recovery) isExcused(config *pb.Config, node string) bool {
-	p := r.peer(node)
-	if r.stands(p.absent) || r.Waived(node) && r.Env.UpFor(node) == 0 {
+// isExcused reports whether all that this node may have lost in a group is also on some other member than that one, or is given up.
+func (r *Recovery) isExcused(config *pb.Config, member protocol.Peer) bool {
+	p := r.peer(member)
+	if r.covers(p.absent, member, config) || r.isWaived(member) {
 		return true
 	}
-	return r.stands(p.absentFrom) && votesIn(config, protocol.Peer{Node: node, Disk: p.absentFrom.Since.Disk}) &&
+	return r.covers(p.absentFrom, member, config) &&
 		!slices.ContainsFunc(p.absentFrom.Unasked, func(unasked string) bool { return hasNode(protocol.Voters(config), unasked) })
 }
 
+// isWaived gives up nothing that can still be had.
+func (r *Recovery) isWaived(member protocol.Peer) bool { return r.isAway(member) && r.Waived(member) }
+
 // lastTold returns the step by which every needed member had heard of the restart, if all have.
 func (r *Recovery) lastTold(config *pb.Config) (step uint64, all bool) {
-	for _, node := range r.needed(config) {
-		if r.peer(node).toldAt == 0 {
+	for _, member := range r.needed(config) {
+		if r.peer(member).toldAt == 0 {
 			return 0, false
 		}
-		step = max(step, r.peer(node).toldAt)
+		step = max(step, r.peer(member).toldAt)
 	}
 	return step, true
 }
@@ -297,33 +333,33 @@ func (r *Recovery) endWait(group uint32) bool {
 		return false
 	}
 	delete(r.waiting, group)
-	for _, node := range r.others(config) {
-		delete(r.peer(node).askedAt, group)
+	for _, member := range r.others(config) {
+		delete(r.peer(member).askedAt, group)
 	}
 	return true
 }
 
 func (r *Recovery) hasAnswers(config *pb.Config) bool {
 	toldAt, allTold := r.lastTold(config)
-	answered := func(node string) bool { return r.peer(node).askedAt[config.Group] > toldAt }
+	answered := func(member protocol.Peer) bool { return r.peer(member).askedAt[config.Group] > toldAt }
 	switch others := r.others(config); {
-	case !allTold || slices.ContainsFunc(r.needed(config), func(node string) bool { return !answered(node) }):
+	case !allTold || slices.ContainsFunc(r.needed(config), func(member protocol.Peer) bool { return !answered(member) }):
 		return false
 	case r.Replica.Promised(config.Group).GetVersion() > config.Version: // The group has members that this map lacks.
 		return false
 	default:
 		// Even if all are excused, one must answer. Only its answer shows that no absence was withdrawn.
 		// A member that a move is adding may have joined after the withdrawal.
-		others = slices.DeleteFunc(others, func(node string) bool { return !hasNode(config.Members, node) })
+		others = slices.DeleteFunc(others, func(member protocol.Peer) bool { return !hasNode(config.Members, member.Node) })
 		return len(others) == 0 || slices.ContainsFunc(others, answered)
 	}
 }
 
-func (r *Recovery) tellOfRestart(node string) {
-	p := r.peer(node)
+func (r *Recovery) tellOfRestart(member protocol.Peer) {
+	p := r.peer(member)
 	p.busy = true
 	m := &pb.Message{To: pb.Role_COORDINATOR, From: pb.Role_RECOVERY, Body: &pb.Message_Restarted{Restarted: &pb.Done{}}}
-	r.calls.Ask(node, m, min(reviewGap+4*r.Env.RoundTrip(), askTimeout), func(answer *pb.Message) {
+	r.calls.Ask(member.Node, m, min(reviewGap+4*r.Env.RoundTrip(), askTimeout), func(answer *pb.Message) {
 		p.busy = false
 		if answer.GetDone() != nil {
 			r.steps++
@@ -333,17 +369,17 @@ func (r *Recovery) tellOfRestart(node string) {
 	})
 }
 
-// recoverFrom asks a peer what it holds of some groups. Each group goes on as soon as its own answers are in.
-func (r *Recovery) recoverFrom(node string, groups []uint32) {
-	p := r.peer(node)
+// recoverFrom asks a member what it holds of some groups. Each group goes on as soon as its own answers are in.
+func (r *Recovery) recoverFrom(member protocol.Peer, groups []uint32) {
+	p := r.peer(member)
 	r.steps++
 	askedAt := r.steps
 	p.busy = true
-	r.askHoldings(node, groups, func(page []uint32, theirs *holdings) {
-		if r.lacking[node] == nil {
-			r.lacking[node] = newHoldings(r.Env.Now())
+	r.askHoldings(member, groups, func(page []uint32, theirs *holdings) {
+		if r.lacking[member] == nil {
+			r.lacking[member] = newHoldings(r.Env.Now())
 		}
-		r.lacking[node].add(theirs)
+		r.lacking[member].add(theirs)
 		for _, group := range page {
 			if r.waiting[group] {
 				p.askedAt[group] = askedAt
@@ -358,22 +394,25 @@ func (r *Recovery) recoverFrom(node string, groups []uint32) {
 	})
 }
 
-// Awaited returns the peers that are down and that some group or repository waits for, and how many groups wait.
+// Awaited returns the nodes of the members that are away and that some group or repository waits for, and how many groups wait.
 func (r *Recovery) Awaited() (nodes []string, groups int) {
-	awaited := map[string]bool{}
+	awaited := map[protocol.Peer]bool{}
 	for group := range r.waiting {
 		if config := r.Map.Config(group); r.isMember(config) {
 			groups++
-			for _, node := range r.needed(config) {
-				awaited[node] = awaited[node] || r.peer(node).askedAt[group] == 0
+			for _, member := range r.needed(config) {
+				awaited[member] = awaited[member] || r.peer(member).askedAt[group] == 0
 			}
 		}
 	}
-	for node, theirs := range r.lacking {
-		awaited[node] = awaited[node] || len(theirs.groups) > 0
+	for member, theirs := range r.lacking {
+		awaited[member] = awaited[member] || len(theirs.groups) > 0
 	}
-	maps.DeleteFunc(awaited, func(node string, is bool) bool { return !is || r.Env.UpFor(node) > 0 })
-	return slices.Sorted(maps.Keys(awaited)), groups
+	for _, keeper := range r.awaitedKeepers() {
+		awaited[keeper] = true
+	}
+	maps.DeleteFunc(awaited, func(member protocol.Peer, is bool) bool { return !is || !r.isAway(member) })
+	return slices.Compact(protocol.NamesOf(inOrder(awaited))), groups
 }
 
 // Idle reports whether the replica counts in all its groups, and has caught up with all that it may have lost.
@@ -386,22 +425,24 @@ func (r *Recovery) Idle() bool {
 	return len(r.lacking) == 0
 }
 
-// PeerReported takes the absences in a peer's latest report to control.
+// PeerReported takes the absences that a node's disks last reported to control, unless control may have gone back in time since.
 func (r *Recovery) PeerReported(node string, absences []*pb.Absence) {
-	if i := slices.IndexFunc(absences, func(a *pb.Absence) bool { return a.Node == r.Self && a.OthersCaughtUp }); i >= 0 {
-		r.peer(node).absentFrom = absences[i]
-		r.Review()
+	for _, a := range absences {
+		if a.Node == r.Self && a.Disk == r.disk && a.OthersCaughtUp {
+			r.peer(protocol.Peer{Node: node, Disk: a.Since.Disk}).absentFrom = a
+			r.Review()
+		}
 	}
 }
 
-// sharedWith returns, for each peer, the groups in which it and this node both vote.
-func (r *Recovery) sharedWith() map[string][]uint32 {
+// sharedWith returns, for each other member, the groups in which it and this node both vote.
+func (r *Recovery) sharedWith() map[protocol.Peer][]uint32 {
 	if r.shared == nil {
-		r.shared = map[string][]uint32{}
+		r.shared = map[protocol.Peer][]uint32{}
 		for group := range r.Map.Groups() {
 			if config := r.Map.Config(group); r.isMember(config) {
-				for _, node := range r.others(config) {
-					r.shared[node] = append(r.shared[node], group)
+				for _, member := range r.others(config) {
+					r.shared[member] = append(r.shared[member], group)
 				}
 			}
 		}

@@ -22,6 +22,9 @@ func (e *steppedEnv) Now() time.Time           { return e.now }
 func (*steppedEnv) Random() uint64             { return 1 }
 func (*steppedEnv) UpFor(string) time.Duration { return time.Hour }
 
+// diskOf numbers the disks of nodes a, b and c.
+func diskOf(node string) (uint64, time.Duration) { return uint64(node[0]-'a') + 1, 0 }
+
 func (*steppedEnv) RoundTrip() time.Duration       { return time.Millisecond }
 func (*steppedEnv) Backlog(string) time.Duration   { return 0 }
 func (e *steppedEnv) Send(_ string, m *pb.Message) { e.sent = append(e.sent, m) }
@@ -80,7 +83,7 @@ func TestTheFirstQuestionIsAboutTheGroupsThatHoldRepositories(t *testing.T) {
 	}
 	r := New(Options{
 		Env: env, Self: "a", Map: cluster, Log: slog.New(slog.DiscardHandler), Disk: fakeDisk{digests: map[uint32]uint64{occupied: 7}},
-		Start: Start{ControlUp: true}, Waived: func(string) bool { return false },
+		Start: Start{ControlUp: true}, DiskOf: diskOf, Waived: func(protocol.Peer) bool { return false },
 	})
 	r.Review()
 	env.step()

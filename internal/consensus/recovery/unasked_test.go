@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/witness"
 )
 
 // outageEnv is a steppedEnv in which some nodes are down, and work takes no time.
@@ -48,7 +49,7 @@ func TestALongDeadNodeMakesOnlyItsOwnGroupsWait(t *testing.T) {
 		env := outageEnv{&steppedEnv{now: time.Unix(1, 0), timers: map[time.Time][]func(){}}, down}
 		r := New(Options{
 			Env: env, Self: self.Node, Map: cluster, Log: slog.New(slog.DiscardHandler), Disk: startedDisk{id: self.Disk},
-			Start: Start{NewDisk: newDisk, ControlUp: true}, Waived: func(string) bool { return false }, Report: func() {},
+			Start: Start{NewDisk: newDisk, ControlUp: true}, DiskOf: diskOf, Waived: func(protocol.Peer) bool { return false }, Report: func() {},
 		})
 		r.Replica = unpromised{}
 		r.Review()
@@ -64,7 +65,7 @@ func TestALongDeadNodeMakesOnlyItsOwnGroupsWait(t *testing.T) {
 	}
 
 	restarted, _ := start(b, false, "a", "dead")
-	restarted.PeerReported("a", survivor.Reporting())
-	require.Equal(t, []string{"c"}, restarted.needed(cluster.Config(0)))
-	require.Equal(t, []string{"a", "dead"}, restarted.needed(cluster.Config(1)))
+	restarted.PeerReported("a", witness.Amended(nil, a.Disk, survivor.Reporting(nil), 1))
+	require.Equal(t, []string{"c"}, protocol.NamesOf(restarted.needed(cluster.Config(0))))
+	require.Equal(t, []string{"a", "dead"}, protocol.NamesOf(restarted.needed(cluster.Config(1))))
 }

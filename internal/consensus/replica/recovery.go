@@ -17,15 +17,18 @@ func (p *repo) mayHaveHeld() *pb.Held { return p.replica.Recovery.Lacks(p.name, 
 
 // excluded returns the nodes that the replica's acknowledgement of req must not count with. It is not ok if the replica must give none.
 func (r *Replica) excluded(req request) (nodes []string, ok bool) {
+	var members []protocol.Peer
 	switch config := r.Map.Config(req.Group); {
 	case config.GetVersion() > req.Epoch.GetVersion(): // Its sender may have left the group, and is then told of no restart.
 		return nil, false
 	case config.GetVersion() == req.Epoch.GetVersion():
-		nodes, ok = r.Recovery.Excluded(config), true
+		members, ok = r.Recovery.Excluded(config), true
 	default:
-		nodes, ok = r.Recovery.ExcludedAnywhere()
+		members, ok = r.Recovery.ExcludedAnywhere()
 	}
-	return nodes, ok && !slices.Contains(nodes, req.from.Node) && !r.Recovery.Waits(req.Group)
+	// The sender's former disk gives no acknowledgement while the sender runs.
+	nodes = slices.DeleteFunc(protocol.NamesOf(members), func(node string) bool { return node == req.from.Node })
+	return nodes, ok && !slices.Contains(members, req.from) && !r.Recovery.Waits(req.Group)
 }
 
 // mayAcknowledge reports whether the replica's word counts for the sender of req.

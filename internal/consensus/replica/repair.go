@@ -291,8 +291,14 @@ var errUnsound = errors.New("the snapshot does not match its digest, or is behin
 func (p *repo) snapshot(source string, sources int) {
 	p.beginChase()
 	mine := p.yielding(source)
+	yields := mine != p.row
 	var state *pb.State
 	p.exclusively(func() error {
+		if yields {
+			if err := p.replica.Store.KeepOverruled(p.name); err != nil {
+				return err
+			}
+		}
 		snapshot, err := p.replica.Peers.Snapshot(source, p.name, mine)
 		if err != nil {
 			return err

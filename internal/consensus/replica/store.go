@@ -42,6 +42,8 @@ type Store interface {
 	ClearDiverged(repo string) error
 	// SetAside durably keeps the objects of the recorded entry for an operator, outside the repository. A second call adds nothing.
 	SetAside(repo string) error
+	// KeepOverruled durably keeps all that the replica holds for an operator, before it gives up its history. A second call adds nothing.
+	KeepOverruled(repo string) error
 	// Sync is an empty durable write.
 	Sync() error
 	// Drop durably destroys every repository of a group. The promise stays.

@@ -129,6 +129,9 @@ type Survey struct {
 	// LeftoverGroups counts the groups that it still holds though it is no member, and LeftoverNames has some of their repositories.
 	LeftoverGroups int
 	LeftoverNames  []string
+	// Overruled has the first of its copies of pushes that the other members went on without.
+	Overruled      []*pb.AsideCopy
+	OverruledCount int
 }
 
 var (

@@ -23,8 +23,41 @@ type Record struct {
 	// Reopened says that some group has been reopened, or is about to be without
 	// this node. A disk of unknown age may then hold a history that has been given up.
 	Reopened bool
-	// Absences are those of the node's last report (rule 20).
+	// Failed lists the former disks that the node found damaged, or put back in time.
+	Failed []uint64
+	// Absences are those that the node's disks last reported, and that control can still vouch for (rule 20).
 	Absences []*pb.Absence
+}
+
+// Unbroken returns the absences that were last reported in control's present term, and those that have keepers. Control loses a write
+// only together with a change of its term, so any other may have been withdrawn by a report that it has forgotten.
+func Unbroken(absences []*pb.Absence, term uint64) (kept []*pb.Absence) {
+	for _, a := range absences {
+		if a = a.CloneVT(); a.ControlTerm != term {
+			a.ControlTerm = 0
+		}
+		if a.ControlTerm != 0 || len(a.Keepers) > 0 {
+			kept = append(kept, a)
+		}
+	}
+	return kept
+}
+
+// Amended returns what control keeps after a disk has reported its absences: those, and the ones of the node's other disks.
+func Amended(kept []*pb.Absence, disk uint64, reported []*pb.Absence, term uint64) []*pb.Absence {
+	kept = slices.DeleteFunc(Unbroken(kept, term), func(a *pb.Absence) bool { return a.Since.GetDisk() == disk })
+	for _, a := range reported {
+		a = a.CloneVT()
+		a.ControlTerm = term
+		kept = append(kept, a)
+	}
+	return kept
+}
+
+// GivesUp reports whether no restart need wait for a disk (rule 20). Either it is the one disk that has failed,
+// or an operator has accepted its loss. A disk that has only been left behind, or whose node was removed, may yet return.
+func (r Record) GivesUp(disk uint64) bool {
+	return slices.Contains(r.Failed, disk) || slices.Contains(r.Replaced, disk) && r.Of(disk) == nil
 }
 
 // MayReturn reports whether a former disk may serve again, given the groups that have been reopened

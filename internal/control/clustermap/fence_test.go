@@ -19,7 +19,7 @@ func TestAReportOfADeadRunCannotLandAfterTheNextRunHasReadItsRecord(t *testing.T
 	ctx, die := context.WithCancel(t.Context())
 	defer die()
 	attempts := 0
-	_ = dead.ReportWithAbsences(ctx, info, &Usage{}, func() ([]*pb.Absence, *pb.Watermark) {
+	_ = dead.ReportWithAbsences(ctx, info, &Usage{}, func([]*pb.Absence) ([]*pb.Absence, *pb.Watermark) {
 		attempts++
 		if attempts > 1 {
 			die() // Only the write that was on its way outlives a run.

@@ -199,15 +199,20 @@ type Entries = *etcdserverpb.RangeResponse
 
 // Get runs reads at one revision, which it returns too.
 func (l *Link) Get(ctx context.Context, reads ...etcd.Op) ([]Entries, int64, error) {
+	found, header, err := l.read(ctx, reads...)
+	return found, header.GetRevision(), err
+}
+
+func (l *Link) read(ctx context.Context, reads ...etcd.Op) ([]Entries, *etcdserverpb.ResponseHeader, error) {
 	reply, err := l.Txn(ctx, nil, reads...)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	found := make([]Entries, len(reads))
 	for i, r := range reply.Responses {
 		found[i] = r.GetResponseRange()
 	}
-	return found, reply.Header.Revision, nil
+	return found, reply.Header, nil
 }
 
 // First returns the value of a single key and the revision that wrote it, which is zero if none has.

@@ -27,7 +27,7 @@ var (
 	ErrUnfit = errors.New("this node cannot join the cluster")
 )
 
-// maxFormer bounds the disks that a node's row keeps for their return.
+// maxFormer bounds the disks that a node's row keeps for their return. Those that are still members stay even beyond it.
 const maxFormer = 8
 
 // Record returns what the view knows of a node's disks, which lacks the present one's
@@ -38,6 +38,9 @@ func (v *View) recordOf(node *Node, report *Report) witness.Record {
 	r := witness.Record{Replaced: node.GetDead(), Reopened: node.GetLost() || v.Reopenings() > 0, Absences: report.GetAbsences()}
 	for _, former := range v.Returnable(node) {
 		r.Usable = append(r.Usable, former.Watermark)
+		if former.Failed {
+			r.Failed = append(r.Failed, former.Watermark.Disk)
+		}
 	}
 	if present := presentWatermark(node, report); present != nil {
 		r.Usable = append(r.Usable, present)
@@ -54,6 +57,11 @@ func (v *View) Returnable(node *Node) []*FormerDisk {
 	return slices.DeleteFunc(slices.Clone(node.Former), func(f *FormerDisk) bool {
 		return !witness.MayReturn(protocol.Peer{Node: node.Info.Name, Disk: f.Watermark.Disk}, f.Reopenings, reopened)
 	})
+}
+
+// isMember reports whether a disk is an old or a new member of any group.
+func (v *View) isMember(disk protocol.Peer) bool {
+	return slices.ContainsFunc(v.Configs(), func(c *pb.Config) bool { return protocol.HasMember(c, disk) })
 }
 
 // presentWatermark returns nil if the node has no disk.
@@ -74,6 +82,8 @@ type stored struct {
 	report         *Report
 	reportRevision int64
 	synced         *Loaded
+	// raftTerm is the term in which this was read.
+	raftTerm uint64
 }
 
 func (c *Client) readNode(ctx context.Context, name string) (stored, error) {
@@ -83,14 +93,14 @@ func (c *Client) readNode(ctx context.Context, name string) (stored, error) {
 		return stored{}, err
 	}
 	asked := time.Now()
-	found, revision, err := c.link.Get(ctx, etcd.OpGet(RowKeys+NodeRows+name), etcd.OpGet(ReportKeys+name), etcd.OpGet(TermKey))
+	found, header, err := c.link.read(ctx, etcd.OpGet(RowKeys+NodeRows+name), etcd.OpGet(ReportKeys+name), etcd.OpGet(TermKey))
 	if err != nil {
 		return stored{}, err
 	}
-	if own := c.reporter.Load(); own != nil && at.continuesIn(found[2], revision) {
+	if own := c.reporter.Load(); own != nil && at.continuesIn(found[2], header.Revision) {
 		c.checkedByReport.at.Store(&asked)
 	}
-	s := stored{report: new(Report), synced: at}
+	s := stored{report: new(Report), synced: at, raftTerm: header.RaftTerm}
 	s.row, err = parseRow(found[0])
 	if err != nil {
 		return s, err
@@ -100,7 +110,9 @@ func (c *Client) readNode(ctx context.Context, name string) (stored, error) {
 	}
 	var report []byte
 	report, s.reportRevision = First(found[1])
-	return s, s.report.UnmarshalVT(report)
+	err = s.report.UnmarshalVT(report)
+	s.report.Absences = witness.Unbroken(s.report.Absences, s.raftTerm)
+	return s, err
 }
 
 // ParseReports returns the reports among keys that were read, by node.
@@ -158,12 +170,12 @@ func (c *Client) FenceReports(ctx context.Context, node string) (witness.Record,
 // node calls it at its start, every few seconds, and as it stops. The first
 // report adds the node. Another disk id takes the place of the present one.
 func (c *Client) Report(ctx context.Context, info *Info, watermark *pb.Watermark, usage *Usage) error {
-	return c.ReportWithAbsences(ctx, info, usage, func() ([]*pb.Absence, *pb.Watermark) { return nil, watermark })
+	return c.ReportWithAbsences(ctx, info, usage, func([]*pb.Absence) ([]*pb.Absence, *pb.Watermark) { return nil, watermark })
 }
 
 // ReportWithAbsences is Report for a node that serves. It calls current only once control has answered,
 // so that an outage of control puts no absence on record (rule 20).
-func (c *Client) ReportWithAbsences(ctx context.Context, info *Info, usage *Usage, current func() ([]*pb.Absence, *pb.Watermark)) error {
+func (c *Client) ReportWithAbsences(ctx context.Context, info *Info, usage *Usage, current func(stored []*pb.Absence) ([]*pb.Absence, *pb.Watermark)) error {
 	if err := c.admit(info); err != nil {
 		return err
 	}
@@ -174,7 +186,7 @@ func (c *Client) ReportWithAbsences(ctx context.Context, info *Info, usage *Usag
 		if err != nil {
 			return err
 		}
-		absences, watermark := current()
+		absences, watermark := current(s.report.Absences)
 		if watermark.GetDisk() == 0 {
 			return fmt.Errorf("%w: it needs a disk id", ErrUnfit)
 		}
@@ -190,7 +202,7 @@ func (c *Client) ReportWithAbsences(ctx context.Context, info *Info, usage *Usag
 		if err != nil {
 			return err
 		}
-		report.Absences = absences
+		report.Absences = witness.Amended(s.report.Absences, watermark.Disk, absences, s.raftTerm)
 		if written, err := c.writeReport(ctx, s, node, report); err != nil || written {
 			return err
 		}
@@ -248,10 +260,14 @@ func (s stored) next(view *View, info *Info, watermark *pb.Watermark, usage *Usa
 			node.Dead = append(node.Dead, present.Disk)
 			node.Former = append(node.Former, &FormerDisk{Watermark: present, Reopenings: s.report.GetUsage().GetReopenings()})
 		}
-		if len(node.Former) > maxFormer {
-			// The first stays: if a node keeps starting on empty folders, that is the one with the data.
-			node.Former = slices.Delete(node.Former, 1, 2)
-		}
+		spare := slices.DeleteFunc(slices.Clone(node.Former), func(f *FormerDisk) bool {
+			return view.isMember(protocol.Peer{Node: info.Name, Disk: f.Watermark.Disk})
+		})
+		forgotten := spare[:min(max(len(node.Former)-maxFormer, 0), len(spare))]
+		node.Former = slices.DeleteFunc(node.Former, func(f *FormerDisk) bool { return slices.Contains(forgotten, f) })
+	}
+	for _, former := range node.Former {
+		former.Failed = former.Failed || former.Watermark.Disk == usage.GetFailedDisk()
 	}
 	// Two reports of one run may cross, so there fewer writes prove nothing.
 	if witness.Behind(watermark, recorded) && watermark.Starts != recorded.Starts {

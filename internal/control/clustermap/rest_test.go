@@ -40,7 +40,7 @@ func (n *restingNode) report() time.Duration {
 	var reports map[string]*Report
 	eventually(n.t, "reported", func() bool {
 		err := n.ReportWithAbsences(n.t.Context(), &Info{Name: "node1", Address: "node1:1"}, n.usage.CloneVT(),
-			func() ([]*pb.Absence, *pb.Watermark) { return n.absences, n.watermark.CloneVT() })
+			func([]*pb.Absence) ([]*pb.Absence, *pb.Watermark) { return n.absences, n.watermark.CloneVT() })
 		if err == nil {
 			reports, err = n.ReportsOf(n.t.Context(), []string{"node1"})
 		}

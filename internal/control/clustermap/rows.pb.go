@@ -383,7 +383,9 @@ type Node struct {
 	// The last few disks that it left behind without an operator's word, the latest last.
 	Former []*FormerDisk `protobuf:"bytes,8,rep,name=former,proto3" json:"former,omitempty"`
 	// An operator has said that the disk lost nothing before this start, so the node waits for no peer that is down.
-	Trusted       *pb.Watermark `protobuf:"bytes,40,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	Trusted *pb.Watermark `protobuf:"bytes,40,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	// When that was last said.
+	TrustedMs     int64 `protobuf:"varint,41,opt,name=trusted_ms,json=trustedMs,proto3" json:"trusted_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,13 +483,22 @@ func (x *Node) GetTrusted() *pb.Watermark {
 	return nil
 }
 
+func (x *Node) GetTrustedMs() int64 {
+	if x != nil {
+		return x.TrustedMs
+	}
+	return 0
+}
+
 // FormerDisk may only have been unmounted. If it comes back intact, it is a member again.
 type FormerDisk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest that was reported for it.
 	Watermark *pb.Watermark `protobuf:"bytes,1,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// Its last Usage.reopenings. If the cluster's count is higher, it may hold a history that was given up.
-	Reopenings    uint64 `protobuf:"varint,2,opt,name=reopenings,proto3" json:"reopenings,omitempty"`
+	Reopenings uint64 `protobuf:"varint,2,opt,name=reopenings,proto3" json:"reopenings,omitempty"`
+	// The node found it damaged, or put back in time.
+	Failed        bool `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +545,13 @@ func (x *FormerDisk) GetReopenings() uint64 {
 		return x.Reopenings
 	}
 	return 0
+}
+
+func (x *FormerDisk) GetFailed() bool {
+	if x != nil {
+		return x.Failed
+	}
+	return false
 }
 
 // Pin keeps a group on chosen machines. One with no machines pins nothing.
@@ -852,6 +870,8 @@ type Usage struct {
 	Unsettled bool `protobuf:"varint,40,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	// The peers that it has not been able to compare itself with, or finds slow.
 	DoubtedPeers []string `protobuf:"bytes,41,rep,name=doubted_peers,json=doubtedPeers,proto3" json:"doubted_peers,omitempty"`
+	// The disk that its data folder was, if this process found that damaged or put back in time.
+	FailedDisk uint64 `protobuf:"fixed64,42,opt,name=failed_disk,json=failedDisk,proto3" json:"failed_disk,omitempty"`
 	// The groups to which it has promised a later version than its map has.
 	Promised      []*Promised `protobuf:"bytes,140,rep,name=promised,proto3" json:"promised,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -970,6 +990,13 @@ func (x *Usage) GetDoubtedPeers() []string {
 		return x.DoubtedPeers
 	}
 	return nil
+}
+
+func (x *Usage) GetFailedDisk() uint64 {
+	if x != nil {
+		return x.FailedDisk
+	}
+	return 0
 }
 
 func (x *Usage) GetPromised() []*Promised {
@@ -1166,7 +1193,7 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x18\n" +
 	"\amachine\x18\x04 \x01(\tR\amachine\x12\x16\n" +
 	"\x06weight\x18\x05 \x01(\x01R\x06weight\x12\x14\n" +
-	"\x05rules\x18\x06 \x01(\rR\x05rules\"\xd0\x02\n" +
+	"\x05rules\x18\x06 \x01(\rR\x05rules\"\xef\x02\n" +
 	"\x04Node\x12)\n" +
 	"\x04info\x18\x01 \x01(\v2\x15.quorate.control.InfoR\x04info\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.quorate.control.StateR\x05state\x12\x12\n" +
@@ -1176,13 +1203,16 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\x0edrain_began_ms\x18\x06 \x01(\x03R\fdrainBeganMs\x12!\n" +
 	"\fdrain_groups\x18\a \x01(\rR\vdrainGroups\x123\n" +
 	"\x06former\x18\b \x03(\v2\x1b.quorate.control.FormerDiskR\x06former\x125\n" +
-	"\atrusted\x18( \x01(\v2\x1b.quorate.protocol.WatermarkR\atrusted\"g\n" +
+	"\atrusted\x18( \x01(\v2\x1b.quorate.protocol.WatermarkR\atrusted\x12\x1d\n" +
+	"\n" +
+	"trusted_ms\x18) \x01(\x03R\ttrustedMs\"\x7f\n" +
 	"\n" +
 	"FormerDisk\x129\n" +
 	"\twatermark\x18\x01 \x01(\v2\x1b.quorate.protocol.WatermarkR\twatermark\x12\x1e\n" +
 	"\n" +
 	"reopenings\x18\x02 \x01(\x04R\n" +
-	"reopenings\"K\n" +
+	"reopenings\x12\x16\n" +
+	"\x06failed\x18\x03 \x01(\bR\x06failed\"K\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bmachines\x18\x02 \x03(\tR\bmachines\x12\x12\n" +
@@ -1200,7 +1230,7 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\rleast_version\x18\x02 \x01(\x04R\fleastVersion\"L\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12(\n" +
-	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\"\xc6\x03\n" +
+	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\"\xe7\x03\n" +
 	"\x05Usage\x12\"\n" +
 	"\frepositories\x18\x01 \x01(\x04R\frepositories\x12\x1d\n" +
 	"\n" +
@@ -1218,7 +1248,9 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\aoverdue\x18\x1e \x01(\rR\aoverdue\x12#\n" +
 	"\roverdue_names\x18\x1f \x03(\tR\foverdueNames\x12\x1c\n" +
 	"\tunsettled\x18( \x01(\bR\tunsettled\x12#\n" +
-	"\rdoubted_peers\x18) \x03(\tR\fdoubtedPeers\x126\n" +
+	"\rdoubted_peers\x18) \x03(\tR\fdoubtedPeers\x12\x1f\n" +
+	"\vfailed_disk\x18* \x01(\x06R\n" +
+	"failedDisk\x126\n" +
 	"\bpromised\x18\x8c\x01 \x03(\v2\x19.quorate.control.PromisedR\bpromised\"\x82\x01\n" +
 	"\bPromised\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +

@@ -113,6 +113,7 @@ func (m *Node) CloneVT() *Node {
 	r.Lost = m.Lost
 	r.DrainBeganMs = m.DrainBeganMs
 	r.DrainGroups = m.DrainGroups
+	r.TrustedMs = m.TrustedMs
 	if rhs := m.Dead; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -149,6 +150,7 @@ func (m *FormerDisk) CloneVT() *FormerDisk {
 	}
 	r := new(FormerDisk)
 	r.Reopenings = m.Reopenings
+	r.Failed = m.Failed
 	if rhs := m.Watermark; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.Watermark }); ok {
 			r.Watermark = vtpb.CloneVT()
@@ -282,6 +284,7 @@ func (m *Usage) CloneVT() *Usage {
 	r.Reopenings = m.Reopenings
 	r.Overdue = m.Overdue
 	r.Unsettled = m.Unsettled
+	r.FailedDisk = m.FailedDisk
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -560,6 +563,9 @@ func (this *Node) EqualVT(that *Node) bool {
 	} else if !proto.Equal(this.Trusted, that.Trusted) {
 		return false
 	}
+	if this.TrustedMs != that.TrustedMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -584,6 +590,9 @@ func (this *FormerDisk) EqualVT(that *FormerDisk) bool {
 		return false
 	}
 	if this.Reopenings != that.Reopenings {
+		return false
+	}
+	if this.Failed != that.Failed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -814,6 +823,9 @@ func (this *Usage) EqualVT(that *Usage) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.FailedDisk != that.FailedDisk {
+		return false
 	}
 	if len(this.Promised) != len(that.Promised) {
 		return false
@@ -1223,6 +1235,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TrustedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrustedMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Trusted != nil {
 		if vtmsg, ok := interface{}(m.Trusted).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -1341,6 +1360,16 @@ func (m *FormerDisk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Failed {
+		i--
+		if m.Failed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Reopenings != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reopenings))
@@ -1668,6 +1697,14 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
+	}
+	if m.FailedDisk != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FailedDisk))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd1
 	}
 	if len(m.DoubtedPeers) > 0 {
 		for iNdEx := len(m.DoubtedPeers) - 1; iNdEx >= 0; iNdEx-- {
@@ -2125,6 +2162,9 @@ func (m *Node) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TrustedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrustedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2147,6 +2187,9 @@ func (m *FormerDisk) SizeVT() (n int) {
 	}
 	if m.Reopenings != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reopenings))
+	}
+	if m.Failed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2308,6 +2351,9 @@ func (m *Usage) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FailedDisk != 0 {
+		n += 10
 	}
 	if len(m.Promised) > 0 {
 		for _, e := range m.Promised {
@@ -3413,6 +3459,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrustedMs", wireType)
+			}
+			m.TrustedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrustedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3527,6 +3592,26 @@ func (m *FormerDisk) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Failed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Failed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4525,6 +4610,16 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DoubtedPeers = append(m.DoubtedPeers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 42:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedDisk", wireType)
+			}
+			m.FailedDisk = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailedDisk = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Promised", wireType)

@@ -118,8 +118,7 @@ func (j joiner) enter(ctx context.Context) (members []string, _ error) {
 		return nil, errors.New("controls lists no other member")
 	}
 	// If this one is down, a later try finds another.
-	conn, err := grpc.NewClient("passthrough:///"+others[rand.IntN(len(others))], grpc.WithNoProxy(),
-		grpc.WithTransportCredentials(credentials.NewTLS(j.tls)))
+	conn, err := dial(others[rand.IntN(len(others))], j.tls)
 	if err != nil {
 		return nil, err
 	}
@@ -135,6 +134,10 @@ func (j joiner) enter(ctx context.Context) (members []string, _ error) {
 		members = append(members, name+"="+m.PeerURLs[0])
 	}
 	return members, err
+}
+
+func dial(address string, config *tls.Config) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+address, grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(config)))
 }
 
 func (j joiner) peerURLs() []string { return []string{"https://" + j.config.Peers[j.config.Name]} }

@@ -4,6 +4,7 @@ package etcd
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/url"
 	"os"
@@ -24,7 +25,7 @@ import (
 )
 
 // ErrStartAgain says that the process must be run afresh: etcd cannot be stopped within it.
-var ErrStartAgain = errors.New("this control's data was older than the others knew, and is set aside")
+var ErrStartAgain = errors.New("this control's data does not fit the others' history, and is set aside")
 
 // maxLearners is high, so that a control that was added and never ran keeps no other out.
 const maxLearners = 64
@@ -56,6 +57,11 @@ func Run(ctx context.Context, cfg *config.Control, work func(context.Context, *c
 		// etcd stops by itself only on learning that this member was replaced.
 		<-server.Server.StopNotify()
 		disown(ErrStartAgain)
+	}()
+	go func() {
+		if awaitStuck(live, cfg, server.Server) {
+			disown(ErrStartAgain)
+		}
 	}()
 	// The work answers status's roll call, which must not count a member that has no vote yet.
 	awaitVote(live, server.Server)
@@ -127,6 +133,9 @@ func startEtcd(ctx context.Context, cfg *config.Control, dir string, lostEntries
 	e.StrictReconfigCheck = false
 	e.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(etcdLog{slog.With("in", "etcd")}, zap.WithPanicHook(onPanic{lostEntries})))
 
+	if err := endTerm(zap.NewNop(), dir); err != nil {
+		return nil, fmt.Errorf("reading the log in %s: %w", dir, err)
+	}
 	for {
 		members, err := join(ctx, cfg, e.Dir)
 		if err != nil {

@@ -16,6 +16,7 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/control/placement"
+	"quorate/internal/control/report"
 )
 
 // Admin does what an operator asks. Its client is Ready.
@@ -126,16 +127,24 @@ func (a *Admin) Remove(ctx context.Context, names []string) error {
 	})
 }
 
-// Trust ends the wait of restarted nodes for peers that are down, on the operator's word that their disks have lost nothing.
+// Trust ends the wait of restarted nodes for peers that are away, on the operator's word that their disks have lost nothing.
 // The word covers only the start that each node has last reported.
-func (a *Admin) Trust(ctx context.Context, names []string) error {
+func (a *Admin) Trust(ctx context.Context, request types.TrustRequest) error {
+	names := request.Nodes
+	if !request.AcceptLoss {
+		return fmt.Errorf("%w: nothing can check that the data of %s was not put back from a snapshot or a backup. If it was, the pushes "+
+			"that were acknowledged since, and that only the awaited nodes have, are lost, and other pushes take their place. "+
+			"Start the awaited nodes on their own volumes if you can, or else repeat this with --accept-loss", clustermap.ErrRefused, report.Few(names))
+	}
 	reports, err := a.ReportsOf(ctx, names)
 	if err != nil {
 		return err
 	}
 	running := a.running(ctx, names)
 	return a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) {
-		rows, err := v.EditNodes(names, func(n *clustermap.Node) { n.Trusted = reports[n.Info.Name].Watermark })
+		rows, err := v.EditNodes(names, func(n *clustermap.Node) {
+			n.Trusted, n.TrustedMs = reports[n.Info.Name].Watermark, time.Now().UnixMilli()
+		})
 		for _, name := range names {
 			if err == nil && !slices.Contains(running, name) {
 				err = fmt.Errorf("%w: %s is down; name the nodes that wait, and not those that they wait for", clustermap.ErrRefused, name)

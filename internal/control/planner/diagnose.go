@@ -39,7 +39,8 @@ func (s diagnosis) diagnose(f *fleet, known knowledge) {
 	}
 	if names := f.returnable(f.closedGroups()); len(names) > 0 {
 		s.problem("nodes that started on an empty or old disk, while closed groups need the one they had: "+report.Few(names),
-			"If their volumes were not mounted, stop these nodes, mount the volumes and start them again. Nothing is lost then.")
+			"If their volumes were not mounted, stop these nodes, mount the volumes and start them again. Nothing is lost then. "+
+				"If a volume was mounted over a folder that had been filled, unmount it instead.")
 	}
 	if s.Groups.Closed > 0 {
 		s.problem(fmt.Sprintf("closed groups, which have lost most of their disks: %d%s", s.Groups.Closed, closedRepos(s.Closed)),
@@ -47,6 +48,7 @@ func (s diagnosis) diagnose(f *fleet, known knowledge) {
 	}
 	s.diagnoseForgotten(f)
 	s.diagnoseLeftovers()
+	s.diagnoseOverruled()
 	s.diagnoseRestarts()
 	if s.Groups.Unavailable > 0 {
 		s.problem(fmt.Sprintf("groups without a majority up, which refuse pushes and reads: %d", s.Groups.Unavailable),
@@ -119,10 +121,14 @@ func (s diagnosis) diagnoseRestarts() {
 		awaited = append(awaited, n.Awaited...)
 	}
 	awaited = slices.Compact(slices.SortedFunc(slices.Values(awaited), clustermap.CompareNames))
-	s.nodesProblem(func(n types.NodeStatus) bool { return len(n.Awaited) > 0 },
+	s.nodesProblem(func(n types.NodeStatus) bool { return len(n.Awaited) > 0 && n.WaitingGroups > 0 },
 		fmt.Sprintf("restarted nodes that wait for %s, which may have the only other copy of their last writes", report.Few(awaited)),
-		"Start the nodes that they wait for. If that takes too long, and you are sure that a waiting node's data was not put back "+
-			"from a snapshot or a backup, run `quorate nodes trust NAME` for it.")
+		"Start the nodes that they wait for, on the volumes that those had. If that cannot be done in time, and you are sure that a waiting node's "+
+			"data was not put back from a snapshot or a backup, run `quorate nodes trust NAME` for it, which first says what may be lost.")
+	s.nodesProblem(func(n types.NodeStatus) bool { return len(n.Awaited) > 0 && n.WaitingGroups == 0 },
+		fmt.Sprintf("nodes that wait for %s, without which a push would not survive a disk that is put back", report.Few(awaited)),
+		"Start the nodes that they wait for, and every control. If that cannot be done in time, "+
+			"run `quorate nodes trust NAME` for a waiting node, which first says what may be lost.")
 	s.nodesProblem(func(n types.NodeStatus) bool { return len(n.Awaited) == 0 && n.WaitingGroups > 0 },
 		"restarted nodes that are still asking their peers what they may have lost", "Wait. If it lasts, check the network between them.")
 }

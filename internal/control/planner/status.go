@@ -149,6 +149,7 @@ func (f *fleet) describe(surveys map[string]router.Survey) (nodes []types.NodeSt
 			WaitingGroups: survey.WaitingGroups, Awaited: survey.Awaited[:min(len(survey.Awaited), report.ShownNames)],
 			LeftoverGroups: survey.LeftoverGroups, LeftoverNames: survey.LeftoverNames[:min(len(survey.LeftoverNames), report.ShownNames)],
 			Slow: slowness(survey), SlowPeers: slowPeers[:min(len(slowPeers), report.ShownNames)],
+			Overruled: asideCopies(survey.Overruled), OverruledCount: survey.OverruledCount,
 		})
 	}
 	return nodes

@@ -19,6 +19,13 @@ type control struct {
 	// down and slow count the faults that stop control, and that delay its maps.
 	down, slow int
 	lastDisk   uint64
+	// term is that of its Raft log, which changes whenever one of its members starts.
+	term uint64
+	// lone says that it has one member. Otherwise it has three, and short counts the faults that keep one of them down.
+	lone  bool
+	short int
+	// past has what it knew before each report that is not on every member.
+	past [][maxMachines]record
 	// waiting holds the calls that wait for control to come back.
 	waiting []func()
 }
@@ -32,7 +39,9 @@ type record struct {
 	dead   []uint64
 	former []formerDisk
 	lost   bool
-	// absences are those of its last report.
+	// failed lists the former disks that the node found old.
+	failed []uint64
+	// absences are those that its disks last reported.
 	absences []*pb.Absence
 }
 
@@ -52,9 +61,12 @@ func (r record) watermarkOf(disk uint64) *pb.Watermark {
 }
 
 func (c *control) evidence(node *machine) witness.Record {
-	r := c.records[node.index]
+	return c.evidenceIn(c.records[node.index], node)
+}
+
+func (c *control) evidenceIn(r record, node *machine) witness.Record {
 	reopened := slices.DeleteFunc(c.configs(), func(config *pb.Config) bool { return config.Lineage == 0 })
-	e := witness.Record{Replaced: r.dead, Reopened: r.lost || c.reopenings() > 0, Absences: r.absences}
+	e := witness.Record{Replaced: r.dead, Reopened: r.lost || c.reopenings() > 0, Failed: r.failed, Absences: witness.Unbroken(r.absences, c.term)}
 	for _, f := range r.former {
 		if witness.MayReturn(protocol.Peer{Node: node.name, Disk: f.watermark.Disk}, f.heeded, reopened) {
 			e.Usable = append(e.Usable, f.watermark)
@@ -67,6 +79,7 @@ func (c *control) evidence(node *machine) witness.Record {
 }
 
 func (c *control) place(w *world, groups, replicas int) {
+	c.term = 1
 	c.w, c.versions = w, make([][]*pb.Config, groups)
 	for group := range c.versions {
 		c.versions[group] = []*pb.Config{{Group: uint32(group), Version: 1, Members: membersOf(shuffled(w, w.nodes)[:replicas])}}
@@ -192,6 +205,7 @@ func (c *control) report(p *process) (accepted bool) {
 		if r.watermark != nil {
 			r.dead, r.former = append(r.dead, r.watermark.Disk), append(r.former, formerDisk{r.watermark, r.heeded})
 		}
+		r.failed = slices.DeleteFunc(append(slices.Clone(r.failed), p.failedDisk), func(disk uint64) bool { return disk == now.Disk })
 		r.heeded, r.lost = 0, false
 		c.w.after(c.w.between(time.Millisecond, time.Second), c.resume)
 	}
@@ -222,6 +236,11 @@ func (c *control) replaced(m *pb.Member) bool {
 	return slices.Contains(c.records[c.w.named[m.Node].index].dead, m.Disk)
 }
 
+// passing reports whether a member's node is on a stand-in that control gives no groups.
+func (c *control) passing(m *pb.Member) bool {
+	return c.w.passing[c.records[c.w.named[m.Node].index].watermark.GetDisk()]
+}
+
 // plan abandons a move to a disk that is gone, gives each new disk its predecessor's place, and refills a reopened group.
 func (c *control) plan() {
 	for _, config := range c.configs() {
@@ -229,7 +248,7 @@ func (c *control) plan() {
 		case c.down > 0 || c.w.closing:
 		case slices.ContainsFunc(protocol.Target(config), c.replaced):
 			c.write(config, config.Members, nil)
-		case protocol.IsMoving(config):
+		case protocol.IsMoving(config) || slices.ContainsFunc(c.target(config), c.passing):
 		default:
 			if next := c.target(config); len(next) > len(config.Members) {
 				c.beginMove(config, next)

@@ -59,7 +59,8 @@ func allFaults() []fault {
 	return append(maskable(), []fault{
 		{"unmounted disks", blow.unmount}, {"foreign disk", blow.exchange}, {"forgetful witness", blow.forget}, {"reopening", blow.reopen},
 		{"old disk without control", blow.rollBackUnwatched}, {"old disk without witnesses", blow.rollBackUnwitnessed},
-		{"long silence", blow.longSilence},
+		{"long silence", blow.longSilence}, {"late volume", blow.mountLate}, {"machine put back", blow.putBackMachine},
+		{"control restarts", blow.restartControl}, {"machine down", blow.dieWithControl},
 		{"power cut", blow.powerCut}, {"storm", blow.storm}, {"storm", blow.storm}, {"split", blow.split}, {"lie", blow.lie}, {"throttle", blow.throttle},
 		{"false alarm", blow.falseAlarm}, {"clock jump", blow.jump}, {"prune", blow.prune}, {"trim", blow.trim}, {"expired packs", blow.expirePacks},
 	}...)
@@ -73,7 +74,7 @@ func (w *world) chooseFaults() {
 		w.odds = float64(w.left) / 700
 		return
 	}
-	w.kinds = shuffled(w, allFaults())[:1+w.rng.IntN(7)]
+	w.kinds, w.control.lone = shuffled(w, allFaults())[:1+w.rng.IntN(7)], w.chance(0.4)
 	w.left = pick(w, 1, 3, 8, 20, 40)
 	w.odds = float64(w.left) / pick(w, 500.0, 1000, 1500)
 	w.shortest, w.longest = time.Millisecond, w.between(20*time.Millisecond, 10*time.Second)

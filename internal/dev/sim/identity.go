@@ -38,6 +38,8 @@ type identity struct {
 	doomed bool
 	// foreign is set in the disk of another node or cluster.
 	foreign bool
+	// passing is set in a stand-in that control gives no groups.
+	passing bool
 	// hides is the node's own disk, while this one stands in its place.
 	hides *disk
 }
@@ -203,12 +205,15 @@ func (p *process) renew(verdict witness.Verdict) {
 	case p.control.reopenings() == 0 && record.watermarkOf(id) != nil:
 		p.failf("rule 16: %s does not take back its intact disk", p.name)
 	}
+	p.failedDisk = id
 	if verdict == witness.Quarantine {
 		p.counts["disks set aside"]++
 		d.erase()
 	}
 	d.disproved, d.doomed, d.unnoticed, d.everUnnoticed = false, false, nil, false
-	p.begin(p.control.newDiskID(p.machine), recovery.Start{NewDisk: true, ControlUp: true})
+	id = p.control.newDiskID(p.machine)
+	p.passing[id] = d.passing
+	p.begin(id, recovery.Start{NewDisk: true, ControlUp: true})
 }
 
 func (p *process) begin(id uint64, start recovery.Start) {
@@ -295,6 +300,18 @@ func (b blow) unmount() {
 	for _, m := range shuffled(b.world, b.nodes)[b.rng.IntN(len(b.nodes)):] {
 		m.cover(m.blankDisk(), d/2+b.upTo(d/2))
 	}
+}
+
+// mountLate has one node start on an empty folder, whatever else is amiss.
+func (b blow) mountLate() {
+	b = b.onNode()
+	if b.closing || b.disk.hides != nil || b.disk.doomed {
+		return
+	}
+	standIn, d := b.blankDisk(), 3*b.while()
+	standIn.passing = true
+	b.unsettle(d + b.longest)
+	b.cover(standIn, d)
 }
 
 // exchange gives a node, for a time, a copy of another node's disk or the disk of its namesake in another cluster.

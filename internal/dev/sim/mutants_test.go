@@ -132,17 +132,30 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 20 counts an acknowledgement from before an absence", "consensus/coordinator/coordinator.go", "c.restarts[node]++", ""},
 	{"rule 20 has the others catch up by an old map", "consensus/recovery/absence.go", "if r.mapLags() {", "if false {"},
 	{"rule 20 declares an absence by an old map", "consensus/recovery/absence.go", "r.mapIsCurrent && ", ""},
-	{"rule 20 takes a new member's word on withdrawals", "consensus/recovery/recovery.go", "!hasNode(config.Members, node)", "false"},
+	{"rule 20 takes a new member's word on withdrawals", "consensus/recovery/recovery.go", "!hasNode(config.Members, member.Node)", "false"},
 	{"rule 20 lets an absent pair commit", "consensus/coordinator/acks.go", " && !slices.Contains(a.excluded, b.Node) && !slices.Contains(b.excluded, a.Node)", ""},
 	{"rule 20 takes a withdrawn absence", "consensus/recovery/holdings.go", "raise(r.withdrawn, withdrawal)", "_ = withdrawal"},
 	{"rule 20 counts again before a withdrawal", "consensus/recovery/excluded.go", "(!onRecord || withdrawn)", "(true || !onRecord || withdrawn)"},
-	{"rule 20 excuses a peer that nobody has caught up with", "consensus/recovery/holdings.go", "case !r.caughtUp(node, theirs):", "case false:"},
-	{"rule 20 declares absent a peer that it waits for", "consensus/recovery/absence.go", " && !slices.ContainsFunc(r.sharedWith()[node], r.Waits)", ""},
-	{"rule 20 declares absent a peer that has more", "consensus/recovery/absence.go", "r.lacking[node] == nil && ", ""},
+	{"rule 20 excuses a peer that nobody has caught up with", "consensus/recovery/holdings.go", "case !r.caughtUp(member, theirs):", "case false:"},
+	{"rule 20 declares absent a peer that it waits for", "consensus/recovery/absence.go", " && !slices.ContainsFunc(r.sharedWith()[member], r.Waits)", ""},
+	{"rule 20 declares absent a peer that has more", "consensus/recovery/absence.go", "r.lacking[member] == nil && ", ""},
 	{"rule 20 takes an unasked member to have caught up", "consensus/recovery/absence.go", "Unasked: unasked}", "Unasked: nil}"},
-	{"rule 20 never asks an unasked member", "consensus/recovery/absence.go", " && !slices.ContainsFunc(a.Unasked, r.isUp)", ""},
-	{"rule 20 asks each question once", "consensus/recovery/holdings.go", "gap *= 2\n\t\tr.Env.Send(node, m)", "gap *= 2"},
-	{"rule 20 waits for a peer that is long dead", "consensus/recovery/recovery.go", "r.stands(p.absent) || ", ""},
+	{"rule 20 never asks an unasked member", "consensus/recovery/absence.go", " && !slices.ContainsFunc(a.Unasked, r.canCatchUp)", ""},
+	{"rule 20 asks each question once", "consensus/recovery/holdings.go", "gap *= 2\n\t\tr.Env.Send(member.Node, m)", "gap *= 2"},
+	{"rule 20 takes any disk's answer", "consensus/recovery/holdings.go", "answer.GetDisk() != member.Disk", "answer == nil"},
+	{"rule 20 takes a node for its disk", "consensus/recovery/recovery.go", " && disk == member.Disk", " && disk == disk"},
+	{"rule 20 gives up a disk that was left behind", "consensus/witness/verdict.go", " && r.Of(disk) == nil\n", "\n"},
+	{"rule 20 waits for a disk that has failed", "consensus/witness/verdict.go", "slices.Contains(r.Failed, disk) || ", ""},
+	{"rule 20 believes a control that may have gone back", "consensus/witness/verdict.go", "a.ControlTerm != term", "false"},
+	{"rule 20 gives no absence keepers", "consensus/recovery/absence.go", "if r.SeveralControls && ", "if false && "},
+	{"rule 20 does without the keepers", "consensus/recovery/excluded.go", "return !kept && ", "return (kept || true) && "},
+	{"rule 20 forgets at a restart what it was withdrawing", "consensus/recovery/absence.go", "return append(report, r.sentWithdrawn...)", "return report"},
+	{"rule 20 asks no keeper", "consensus/recovery/lasting.go", "r.Env.UpFor(member.Node) >= reviewGap", "false"},
+	{"rule 20 takes any member for a keeper", "consensus/recovery/lasting.go", "a.ControlTerm != 0 || ", "true || "},
+	{"rule 20 forgets a former disk's absences", "consensus/witness/verdict.go", "a.Since.GetDisk() == disk", "true"},
+	{"rule 20 waits for a disk that hangs", "consensus/recovery/recovery.go", "syncDelay < hungAfter", "syncDelay >= 0"},
+	{"rule 13 keeps no copy of the history that it gives up", "consensus/replica/repair.go", "if yields {", "if yields && false {"},
+	{"rule 20 waits for a peer that is long dead", "consensus/recovery/recovery.go", "r.covers(p.absent, member, config) || ", ""},
 
 	// These bring back what the simulator found.
 	{"a reopened group ignores the scrub", "consensus/replica/replica.go", `req.from.Node == "" || `, ""},
@@ -171,6 +184,7 @@ func TestMutants(t *testing.T) {
 	require.True(t, t.Run("and those of recovery", TestScenariosOfRecovery))
 	require.True(t, t.Run("and those of leaving", TestScenariosOfLeaving))
 	require.True(t, t.Run("and those of a move's stages", TestScenariosOfStages))
+	require.True(t, t.Run("and those of waiting", TestScenariosOfWaiting))
 	assertions, err := filepath.Abs("../../consensus/protocol/assert.go")
 	require.NoError(t, err)
 	noAssertions := filepath.Join(t.TempDir(), "assert.go")

@@ -68,6 +68,10 @@ type process struct {
 	exam        examination
 	// reportDue is set while a report that the recovery asked for is on its way.
 	reportDue bool
+	// failedDisk is the id under which it found its disk old. Trusted is set once an operator has vouched for its disk.
+	failedDisk uint64
+	trusted    bool
+	servedAt   time.Duration
 	// latest has the last process of each machine that this one has had a message from.
 	latest [maxMachines]*process
 	// set is nil until the disk has been examined.
@@ -115,7 +119,7 @@ func (m *machine) start() {
 }
 
 func (p *process) serve(start recovery.Start) {
-	start.Withdrawals = p.withdrawals
+	start.Withdrawals, p.servedAt = p.withdrawals, p.now
 	roles.Start(roles.Options{
 		Listening: func(set *roles.Set) { p.set = set },
 		Self:      p.name, Map: p.cluster, Log: p.logger(),
@@ -124,8 +128,10 @@ func (p *process) serve(start recovery.Start) {
 		Moved: func(c *pb.Config) {
 			p.after(p.between(time.Millisecond, 50*time.Millisecond), func() { p.control.moved(p, c) })
 		},
-		Damaged:  func(err error) { p.failf("%s calls a sound disk damaged: %v", p.name, err) },
-		Recovery: recovery.Options{Start: start, Waived: p.waived, Report: p.reportSoon, SaveWithdrawals: p.saveWithdrawals},
+		Damaged: func(err error) { p.failf("%s calls a sound disk damaged: %v", p.name, err) },
+		Recovery: recovery.Options{
+			Start: start, DiskOf: p.diskOf, Waived: p.waived, SeveralControls: !p.control.lone, Report: p.reportSoon, SaveWithdrawals: p.saveWithdrawals,
+		},
 	})
 	p.client = p.set.Client
 	p.setServing(true)

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/recovery"
+	"quorate/internal/consensus/witness"
 )
 
 // recoversWithin allows for one question that is lost.
@@ -17,7 +18,39 @@ func (p *process) withRecovery(use func(*recovery.Recovery)) {
 	p.set.ReplicaLoop.Do(func() { use(p.set.Recovery) })
 }
 
-func (p *process) waived(peer string) bool { return p.savedRecords[p.named[peer].index].lost }
+func (p *process) waived(member protocol.Peer) bool {
+	node := p.named[member.Node]
+	return p.trusted || p.control.evidenceIn(p.savedRecords[node.index], node).GivesUp(member.Disk)
+}
+
+// diskOf knows of a disk as soon as its node has examined it, and of a hang as far as the node's reports have come.
+func (p *process) diskOf(node string) (uint64, time.Duration) {
+	m := p.named[node]
+	return m.watermark().Disk, p.measuring.monitor.SyncDelay(node)
+}
+
+// askOperator has an operator vouch for a sound disk, if it waits for one that no longer exists.
+func (p *process) askOperator(awaited []string) {
+	if p.now-p.servedAt < retryReportGap {
+		return
+	}
+	for _, config := range p.control.configs() {
+		for _, member := range protocol.Voters(config) {
+			d := p.named[member.Node].disk
+			exists := d.Watermark().Disk == member.Disk || d.hides != nil && d.hides.Watermark().Disk == member.Disk
+			if !exists && slices.Contains(awaited, member.Node) && !p.trusted && p.mayBeTrusted() && !p.waived(protocol.Peer{Node: member.Node, Disk: member.Disk}) {
+				p.tracef(p.name, "is trusted by an operator")
+				p.counts["nodes trusted"]++
+				p.trusted = true
+			}
+		}
+	}
+}
+
+// mayBeTrusted holds if the disk has lost nothing, or its groups have a majority of sound disks without it.
+func (p *process) mayBeTrusted() bool {
+	return p.disk.unnoticed == nil || p.bearable(p.machine, p.control.configs()...)
+}
 
 func (p *process) saveWithdrawals(all []*pb.Watermark) error {
 	p.sleep(p.upTo(time.Millisecond))
@@ -47,9 +80,11 @@ func (p *process) reportOrWithdraw() (calm bool) {
 	p.withRecovery(func(r *recovery.Recovery) {
 		awaited, _ := r.Awaited()
 		for _, node := range awaited {
-			r.PeerReported(node, p.control.records[p.named[node].index].absences)
+			r.PeerReported(node, p.control.evidence(p.named[node]).Absences)
 		}
 		calm = len(awaited) == 0
+		awaited, _ = r.Awaited()
+		p.askOperator(awaited)
 	})
 	return calm
 }
@@ -58,12 +93,20 @@ func (p *process) reportOrWithdraw() (calm bool) {
 func (p *process) reportAbsences() (answered bool) {
 	answered = p.control.slow == 0 || p.chance(0.7)
 	p.withRecovery(func(r *recovery.Recovery) {
-		if absences := r.Reporting(); answered || p.chance(0.5) {
-			p.control.records[p.index].absences = absences
+		if absences := r.Reporting(p.control.evidence(p.machine).Absences); answered || p.chance(0.5) {
+			p.control.past = append(p.control.past, p.control.records)
+			record := &p.control.records[p.index]
+			record.absences = witness.Amended(record.absences, p.watermark().Disk, absences, p.control.term)
 			p.counts["absences reported"] += len(absences)
 		}
 		if answered {
 			r.Reported()
+		}
+		if !p.control.lone && p.control.short == 0 {
+			p.control.past = nil
+			if answered && r.AwaitsSpread() {
+				r.Spread()
+			}
 		}
 	})
 	return answered
@@ -105,8 +148,15 @@ func (m *machine) countsIn(r *repo, config *pb.Config) bool {
 	}
 	held := set.Recovery.Lacks(r.name, m.disk.current().copies[r.index].position())
 	healthy := func(node string) bool { return m.named[node].healthy() }
-	return !slices.ContainsFunc(set.Recovery.Excluded(config), healthy) &&
+	return !slices.ContainsFunc(protocol.NamesOf(m.excludedAndThere(config)), healthy) &&
 		(held == nil || !slices.ContainsFunc(protocol.NodesOf(config), func(node string) bool { return !healthy(node) }))
+}
+
+// excludedAndThere returns the members that a node does not count with, though their disks are in their nodes.
+func (m *machine) excludedAndThere(config *pb.Config) []protocol.Peer {
+	return slices.DeleteFunc(m.process.set.Recovery.Excluded(config), func(member protocol.Peer) bool {
+		return m.named[member.Node].watermark().Disk != member.Disk
+	})
 }
 
 // checkWaitsLater bounds what countsIn excuses: soon after all nodes and control are well, every member must count.
@@ -130,7 +180,7 @@ func (w *world) checkWaits() {
 	w.counts["checks that nobody waits"]++
 	for _, config := range w.control.configs() {
 		for _, member := range config.Members {
-			if r := w.named[member.Node].process.set.Recovery; r.Waits(config.Group) || len(r.Excluded(config)) > 0 {
+			if r := w.named[member.Node].process.set.Recovery; r.Waits(config.Group) || len(w.named[member.Node].excludedAndThere(config)) > 0 {
 				w.failf("rule 20: %s does not count in group %d, though all is well", member.Node, config.Group)
 			}
 		}
@@ -168,6 +218,40 @@ func (b blow) rollBackUnwitnessed() {
 			b.during(pick(b.world, b.while(), b.between(time.Second, 20*time.Second)), m.start)
 		}
 	}
+}
+
+// putBackMachine is rollBackUnwitnessed for a machine that has a member of control too.
+func (b blow) putBackMachine() {
+	b = b.onNode()
+	wasOld := b.disk.old
+	if b.rollBackUnwitnessed(); b.disk.old && !wasOld && len(b.control.past) > 0 {
+		b.counts["controls put back"]++
+		b.control.putBack(pick(b.world, b.control.past...))
+	}
+}
+
+// putBack has control forget the reports since an earlier time. The map comes back from the processes' copies.
+func (c *control) putBack(earlier [maxMachines]record) {
+	c.term, c.past = c.term+1, nil
+	for i, was := range earlier {
+		if r := &c.records[i]; was.watermark != nil && was.watermark.GetDisk() == r.watermark.GetDisk() {
+			r.watermark, r.absences = was.watermark, was.absences
+		}
+	}
+}
+
+// dieWithControl takes a machine down that has a member of control too.
+func (b blow) dieWithControl() {
+	b = b.onNode()
+	if !b.process.dead {
+		b.process.kill()
+		b.during(b.between(time.Second, 20*time.Second), func() { b.control.term++; b.start() }, &b.control.short)
+	}
+}
+
+func (b blow) restartControl() {
+	b.control.term++
+	b.stopControl()
 }
 
 // putBackState has the state folder go back in time with the data folder, as in a snapshot of the whole machine.

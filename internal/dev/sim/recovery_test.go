@@ -528,6 +528,7 @@ func (s *scene) twins() {
 func (s *scene) twinsAtRest() {
 	s.twins()
 	s.wait(5 * time.Second)
+	require.Len(s.t, s.c.disk.copyOf(s.r.name).aside, 1, "the history that was given up is kept")
 	require.Equal(s.t, s.r.head().Id, s.c.disk.copyOf(s.r.name).row.State.Id)
 }
 

@@ -193,6 +193,15 @@ func (r *repo) checkKept(node string, s *stored, next *pb.Recorded) {
 	}
 }
 
+func (*disk) Overruled() []*pb.AsideCopy { return nil }
+
+func (d *disk) KeepOverruled(name string) error {
+	return d.writeRepo("keep overruled", name, true, func(_ *repo, s *stored) error {
+		s.aside = append(slices.Clip(s.aside), string(s.row.State.Id))
+		return nil
+	})
+}
+
 func (d *disk) SetAside(name string) error {
 	return d.writeRepo("set aside", name, true, func(_ *repo, s *stored) error {
 		s.aside = append(slices.Clip(s.aside), string(s.row.Recorded.Entry.Id))
@@ -225,7 +234,7 @@ func (c *control) heed(p *process) {
 // mayJoin reports whether a node's present disk may be added to a group.
 func (c *control) mayJoin(config *pb.Config, node *machine) bool {
 	r := c.records[node.index]
-	return r.watermark != nil && (config.Lineage == 0 || r.heeded == c.reopenings())
+	return r.watermark != nil && !c.w.passing[r.watermark.Disk] && (config.Lineage == 0 || r.heeded == c.reopenings())
 }
 
 // givenUp reports whether a record says that a node's disk was declared lost.

@@ -91,6 +91,8 @@ type world struct {
 	durable map[protocol.Peer]*image
 	// undone holds what a disk held before each time that it was put back unnoticed, until it has recovered.
 	undone map[protocol.Peer][]*image
+	// passing has the ids of the stand-ins that control gives no groups.
+	passing map[uint64]bool
 	// changedAt is when a fault last began or ended. A check of the recoveries is due while checkingWaits is set.
 	changedAt     time.Duration
 	checkingWaits bool
@@ -105,7 +107,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	return &world{
 		rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: Counts{},
 		named: map[string]*machine{}, durable: map[protocol.Peer]*image{}, ops: map[string]*op{},
-		undone: map[protocol.Peer][]*image{},
+		undone: map[protocol.Peer][]*image{}, passing: map[uint64]bool{},
 	}
 }
 

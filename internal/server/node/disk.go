@@ -86,6 +86,7 @@ func (p *process) askControl(ctx context.Context) (witness.Record, error) {
 // and gives it a new id unless it is provably a disk that they knew (rule 16).
 func (n *node) examine(ctx context.Context) (err error) {
 	own, firstDisk := n.store.Watermark(), n.firstDisk
+	n.failedDisk = cmp.Or(own.Disk, n.failedDisk) // Control takes that up only once the node has another.
 	n.firstDisk = 0
 	if own.Disk == 0 && firstDisk != 0 {
 		n.start = recovery.Start{NewDisk: true, ControlUp: true}

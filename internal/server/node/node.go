@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -72,6 +73,8 @@ type process struct {
 	mapChanged *batch[uint32]
 	// firstDisk is the id under which the node joined a cluster that was not yet placed.
 	firstDisk uint64
+	// failedDisk is the id that the data folder had, if it was found damaged or put back in time.
+	failedDisk uint64
 }
 
 // node is one run on one disk. A disk found damaged or dead ends the run, and another begins.
@@ -125,11 +128,15 @@ func Run(ctx context.Context, cfg *config.Node) (err error) {
 	defer p.control.Close()
 	p.control.OnChange(func(change clustermap.Change) { p.mapChanged.add(change.Groups...) })
 
-	for err = p.join(ctx); err == nil && ctx.Err() == nil; {
+	if err = p.awaitVolume(ctx); err == nil {
+		err = p.join(ctx)
+	}
+	for err == nil && ctx.Err() == nil {
 		err = p.run(ctx)
 		switch {
 		case errors.Is(err, store.ErrDiskDamaged), errors.Is(err, errLost):
 			p.log.Error("setting the disk's contents aside, to rejoin as a new member", "reason", err)
+			p.failedDisk = cmp.Or(p.failedDisk, p.control.View().Node(cfg.Name).GetDisk()) // A damaged disk may not say which it is.
 			err = quarantine.SetDiskAside(cfg.Data)
 		case errors.Is(err, clustermap.ErrDiskDead), errors.Is(err, errRoomy):
 			err = nil
@@ -187,8 +194,13 @@ func (n *node) openStore() (err error) {
 		ScrubEvery: n.cfg.ScrubEvery.Duration, ReserveBytes: uint64(n.cfg.ReserveBytes),
 		Roomy:   func() { n.stop(errRoomy) },
 		Damaged: n.diskDamaged, Unsound: n.Damaged, Jobs: n.jobs, MemberDown: n.memberDown, Turn: n.turn,
-		Reopened: n.reopened, Superseded: n.superseded, Purged: n.forgetPacks, Undelivered: n.deliverer.Note,
+		TrustedSince: n.trustedSince, Reopened: n.reopened, Superseded: n.superseded, Purged: n.forgetPacks, Undelivered: n.deliverer.Note,
 	})
+	if err == nil {
+		if err = n.store.Quarantine().FindOverruled(); err != nil {
+			err = errors.Join(err, n.store.Close())
+		}
+	}
 	return err
 }
 
@@ -280,7 +292,8 @@ func (n *node) serve(ctx context.Context, streamsPort net.Listener) error {
 		Disk: n.store, Peers: copier.Peers(peers, n.store), NotePush: n.jobs.NotePush, RepairSlots: n.repairSlots,
 		Moved: func(c *pb.Config) { moved.add(c) }, Damaged: n.diskDamaged, Listening: n.roles.Store,
 		Recovery: recovery.Options{
-			Start: start, Waived: n.waived, Report: func() { wake.Signal(n.reportDue) },
+			SeveralControls: len(n.cfg.Controls) >= 3,
+			Start:           start, DiskOf: n.network.DiskOf, Waived: n.waived, Report: func() { wake.Signal(n.reportDue) },
 			SaveWithdrawals: func(all []*pb.Watermark) error { return saveWithdrawals(n.cfg.State, all) },
 		},
 	})

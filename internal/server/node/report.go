@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"quorate/internal/consensus/eventloop"
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/recovery"
 	"quorate/internal/control/clustermap"
@@ -57,19 +59,28 @@ func (n *node) report(ctx context.Context, asked bool) error {
 		return err
 	}
 	usage := n.usage()
-	if !asked && n.control.MaySkipReport(n.store.Watermark(), usage) {
+	if !asked && !n.awaitsSpread() && n.control.MaySkipReport(n.store.Watermark(), usage) {
 		return nil
 	}
 	ctx, cancel := n.forControl(ctx)
 	defer cancel()
-	err := n.control.ReportWithAbsences(ctx, n.info(), usage, func() (absences []*pb.Absence, _ *pb.Watermark) {
-		n.withRecovery(func(r *recovery.Recovery) { absences = r.Reporting() })
+	err := n.control.ReportWithAbsences(ctx, n.info(), usage, func(stored []*pb.Absence) (absences []*pb.Absence, _ *pb.Watermark) {
+		n.withRecovery(func(r *recovery.Recovery) { absences = r.Reporting(stored) })
 		return absences, n.store.Watermark()
 	})
-	if err == nil {
-		n.withRecovery((*recovery.Recovery).Reported)
+	if err != nil {
+		return err
 	}
-	return err
+	n.withRecovery((*recovery.Recovery).Reported)
+	if n.awaitsSpread() && n.control.HasSpread(ctx) {
+		n.withRecovery((*recovery.Recovery).Spread)
+	}
+	return nil
+}
+
+func (n *node) awaitsSpread() (awaits bool) {
+	n.withRecovery(func(r *recovery.Recovery) { awaits = r.AwaitsSpread() })
+	return awaits
 }
 
 func (n *node) usage() *clustermap.Usage {
@@ -88,7 +99,7 @@ func (n *node) usage() *clustermap.Usage {
 		Repositories: usage.Repositories, FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, ReadOnly: !usage.Writable,
 		Reopenings: n.reopeningsHeeded(), Groups: groups, GroupSizes: sizes, Heat: n.heat.take(time.Now(), processorTime()),
 		Overdue: uint32(len(overdue)), OverdueNames: overdue[:min(len(overdue), report.ShownNames)],
-		Unsettled: unsettled, DoubtedPeers: doubted, Promised: n.promisedPastTheMap(),
+		Unsettled: unsettled, DoubtedPeers: doubted, FailedDisk: n.failedDisk, Promised: n.promisedPastTheMap(),
 	}
 }
 
@@ -124,10 +135,18 @@ func (n *node) reportStop(ctx context.Context) error {
 	return n.report(ctx, true)
 }
 
-// waived reports whether an operator has given a peer up, or has vouched for this start of the node's own disk.
-func (n *node) waived(peer string) bool {
+// waived reports whether a member's disk is given up, or an operator has vouched for this start of the node's own.
+func (n *node) waived(member protocol.Peer) bool {
 	view, own := n.control.View(), n.store.Watermark()
 	trusted := view.Node(n.cfg.Name).GetTrusted()
-	return view.Node(peer).GetState() == clustermap.State_REMOVED || view.Node(peer).GetLost() ||
+	return view.Record(member.Node).GivesUp(member.Disk) ||
 		trusted.GetDisk() == own.Disk && trusted.GetStarts() == own.Starts && !n.trustedAtStart.EqualVT(trusted)
+}
+
+// trustedSince is store.Options.TrustedSince. A wrong clock costs a needless copy, or that of a push which the operator has given up.
+func (n *node) trustedSince(repo string, timeMs int64) bool {
+	view, cluster := n.control.View(), n.control.Map()
+	return slices.ContainsFunc(protocol.NodesOf(cluster.Config(cluster.Group(repo))), func(node string) bool {
+		return view.Node(node).GetTrustedMs() >= timeMs
+	})
 }

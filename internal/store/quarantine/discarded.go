@@ -19,12 +19,15 @@ import (
 	"quorate/internal/store/disk"
 )
 
-// Replica is a repository whose recorded entry a reopening discards.
+// Replica is a repository whose last entries are given up.
 type Replica struct {
-	Name  string
+	Name string
+	// Entry is the recorded one, or nil.
 	Entry *pb.Entry
 	// LayOut makes a bare repository of the published objects, whose references refs writes.
 	LayOut func(dir string, refs func(io.Writer) error) error
+	// Refs, if set, lists the published references, which the copy then has too.
+	Refs func(prefix string, each func(*pb.Ref) bool) error
 	// OpenPack reads the pack of one of the entry's pushes, or returns replica.ErrNoPack.
 	OpenPack func(*pb.Push) (io.ReadCloser, error)
 }
@@ -32,27 +35,37 @@ type Replica struct {
 // KeepDiscarded makes a bare repository with the published objects and those of the entry, unless it has done so before.
 // What the entry's nth push would have put in refs/NAME is in refs/discarded/n/NAME.
 func (a *Area) KeepDiscarded(ctx context.Context, r Replica) error {
-	refs := discardedRefs(r.Entry)
-	if len(refs) == 0 {
+	if len(discardedRefs(r.Entry)) == 0 {
 		return nil
 	}
-	suffix := fmt.Sprintf("-discarded-%x", r.Entry.Id[:8])
+	made, err := a.keepOnce(ctx, r, "-discarded-", r.Entry.Id)
+	if made != "" {
+		a.Log.Warn("kept the objects of pushes that a reopening discards", "repo", r.Name, "path", made)
+	}
+	return err
+}
+
+// keepOnce returns the folder that it has made, unless there is one with that mark and entry id already.
+func (a *Area) keepOnce(ctx context.Context, r Replica, mark string, id []byte) (made string, _ error) {
+	suffix := fmt.Sprintf("%s%.8x", mark, id)
 	kept, err := os.ReadDir(a.path())
 	if err != nil {
-		return err
+		return "", err
 	}
-	if !slices.ContainsFunc(kept, func(child os.DirEntry) bool { return strings.HasSuffix(child.Name(), suffix) }) {
+	if !slices.ContainsFunc(kept, func(child os.DirEntry) bool {
+		return strings.HasPrefix(child.Name(), disk.NameOf(r.Name)) && strings.HasSuffix(child.Name(), suffix)
+	}) {
 		// The folder gets its name last, so a crash leaves all of it or none.
-		scratch, dir := filepath.Join(a.Dir, disk.TempDir, disk.UniqueName()), newPath(a.Dir, disk.NameOf(r.Name))+suffix
-		if err := a.fill(scratch, r.Name, func(dir string) error { return a.layOutDiscarded(ctx, dir, r, refs) }); err != nil {
-			return err
+		scratch := filepath.Join(a.Dir, disk.TempDir, disk.UniqueName())
+		if err := a.fill(scratch, r.Name, func(dir string) error { return a.layOutDiscarded(ctx, dir, r) }); err != nil {
+			return "", err
 		}
-		if err := os.Rename(scratch, dir); err != nil {
-			return errors.Join(err, os.RemoveAll(scratch))
+		made = newPath(a.Dir, disk.NameOf(r.Name)) + suffix
+		if err := os.Rename(scratch, made); err != nil {
+			return "", errors.Join(err, os.RemoveAll(scratch))
 		}
-		a.Log.Warn("kept the objects of pushes that a reopening discards", "repo", r.Name, "path", dir)
 	}
-	return disk.SyncPath(a.path())
+	return made, disk.SyncPath(a.path())
 }
 
 // discardedRefs names the values that an entry's accepted pushes sent. For a landing that is the pusher's own commit.
@@ -68,18 +81,25 @@ func discardedRefs(entry *pb.Entry) (refs []*pb.Ref) {
 }
 
 // layOutDiscarded goes on past damage, which would otherwise keep the repository closed for good.
-func (a *Area) layOutDiscarded(ctx context.Context, dir string, r Replica, refs []*pb.Ref) error {
-	err := r.LayOut(dir, func(file io.Writer) error {
+func (a *Area) layOutDiscarded(ctx context.Context, dir string, r Replica) error {
+	err := r.LayOut(dir, func(file io.Writer) (err error) {
 		w := bufio.NewWriter(file)
-		for _, ref := range refs {
+		write := func(ref *pb.Ref) bool {
 			fmt.Fprintf(w, "%x %s\n", ref.Id, ref.Name)
+			return true
 		}
-		return w.Flush()
+		for _, ref := range discardedRefs(r.Entry) {
+			write(ref)
+		}
+		if r.Refs != nil {
+			err = r.Refs("", write)
+		}
+		return errors.Join(err, w.Flush())
 	})
 	if err != nil && !errors.Is(err, git.ErrDamaged) {
 		return err
 	}
-	for i, voted := range r.Entry.Pushes {
+	for i, voted := range r.Entry.GetPushes() {
 		if voted.Outcome.Verdict != pb.Verdict_ACCEPTED || voted.Push.Pack == nil {
 			continue
 		}

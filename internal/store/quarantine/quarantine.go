@@ -52,7 +52,10 @@ type Core struct {
 }
 
 // Area is a store's quarantine. It is safe for concurrent use.
-type Area struct{ Core }
+type Area struct {
+	Core
+	overruled overruledCopies
+}
 
 func (a *Area) path(parts ...string) string {
 	return filepath.Join(a.Dir, disk.QuarantineDir, filepath.Join(parts...))
@@ -95,7 +98,9 @@ func (a *Area) repoOf(child fs.DirEntry) (string, error) {
 
 // irreplaceable reports whether a quarantined copy of a repository may hold
 // pushes that the cluster has lost. Only an operator deletes such a copy.
-func (a *Area) irreplaceable(repo string) bool { return a.Reopened(protocol.GroupOf(repo, a.Groups)) }
+func (a *Area) irreplaceable(repo string) bool {
+	return a.Reopened(protocol.GroupOf(repo, a.Groups)) || a.hasOverruled(repo)
+}
 
 func isDisk(child fs.DirEntry) bool {
 	return strings.HasPrefix(child.Name(), wholeDisk+"-")

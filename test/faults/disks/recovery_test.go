@@ -33,31 +33,10 @@ func eventuallyPush(t *testing.T, work *gittest.Repo) {
 	})
 }
 
-// Control is down while node1 and node2 take a push, so nobody but node2 can know that node1 ever had it.
 func TestAPushOnAnOldDiskAndADeadOneIsKept(t *testing.T) {
-	c := trial.New(t)
-	work := c.NewRepo("repo")
-	base := work.Commit("A").String()
-	work.Git("push", "origin", "main")
-	c.Converge("repo")
-	c.Kill("control1", "node3")
-	putBack := snapshotMachine(c, "node1")
-	tip := work.Commit("B").String()
-	eventuallyPush(t, work)
-	c.Kill("node1", "node2")
-	putBack()
-	restart(c, "control1", "node1", "node3")
-
-	awaitProblem(c, "restarted nodes that wait for node2")
-	work.Git("reset", "--hard", base)
-	work.Commit("rival")
-	_, err := work.Try(nil, "push", "origin", "main")
-	require.ErrorContains(t, err, "no quorum")
-
-	c.Up()
-	c.AwaitHealth()
-	require.Contains(t, work.Git("ls-remote", "origin"), tip)
-	c.RequireIdenticalDisks("repo")
+	e := endanger(t)
+	e.refusesRival()
+	e.requireKept()
 }
 
 func TestRestartsWaitOnlyWhenTheyMust(t *testing.T) {
@@ -94,8 +73,8 @@ func TestRestartsWaitOnlyWhenTheyMust(t *testing.T) {
 			c.Kill(trial.Nodes...)
 			restart(c, "control1", "node1", "node2")
 			awaitProblem(c, "restarted nodes that wait for node3, which may have the only other copy of their last writes: node1, node2")
-			c.Try("nodes", "trust", "node3").Fails(c.T, "node3 is down")
-			c.Quorate("nodes", "trust", "node1", "node2")
+			c.Try("nodes", "trust", "node3", "--accept-loss").Fails(c.T, "node3 is down")
+			c.Quorate("nodes", "trust", "node1", "node2", "--accept-loss")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

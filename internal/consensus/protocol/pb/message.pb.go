@@ -3684,6 +3684,9 @@ type Surveyed struct {
 	// The groups that it still holds though it is no member, and some of their repositories.
 	LeftoverGroups uint32   `protobuf:"varint,140,opt,name=leftover_groups,json=leftoverGroups,proto3" json:"leftover_groups,omitempty"`
 	LeftoverNames  []string `protobuf:"bytes,141,rep,name=leftover_names,json=leftoverNames,proto3" json:"leftover_names,omitempty"`
+	// The first of its copies of pushes that the other members went on without, and how many there are.
+	Overruled      []*AsideCopy `protobuf:"bytes,42,rep,name=overruled,proto3" json:"overruled,omitempty"`
+	OverruledCount uint32       `protobuf:"varint,43,opt,name=overruled_count,json=overruledCount,proto3" json:"overruled_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3781,6 +3784,73 @@ func (x *Surveyed) GetLeftoverNames() []string {
 	return nil
 }
 
+func (x *Surveyed) GetOverruled() []*AsideCopy {
+	if x != nil {
+		return x.Overruled
+	}
+	return nil
+}
+
+func (x *Surveyed) GetOverruledCount() uint32 {
+	if x != nil {
+		return x.OverruledCount
+	}
+	return 0
+}
+
+// AsideCopy is a bare repository that a node keeps for an operator.
+type AsideCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Repo          string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AsideCopy) Reset() {
+	*x = AsideCopy{}
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AsideCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AsideCopy) ProtoMessage() {}
+
+func (x *AsideCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AsideCopy.ProtoReflect.Descriptor instead.
+func (*AsideCopy) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *AsideCopy) GetRepo() string {
+	if x != nil {
+		return x.Repo
+	}
+	return ""
+}
+
+func (x *AsideCopy) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
 // Recall asks for the highest mark that a node has heard from the asker's disk.
 type Recall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3791,7 +3861,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[44]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3803,7 +3873,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[44]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3816,7 +3886,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{44}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Recall) GetDisk() uint64 {
@@ -3838,7 +3908,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[45]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3850,7 +3920,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[45]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3863,7 +3933,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{45}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Recalled) GetWatermark() *Watermark {
@@ -3892,7 +3962,7 @@ type AskHoldings struct {
 
 func (x *AskHoldings) Reset() {
 	*x = AskHoldings{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[46]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3904,7 +3974,7 @@ func (x *AskHoldings) String() string {
 func (*AskHoldings) ProtoMessage() {}
 
 func (x *AskHoldings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[46]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +3987,7 @@ func (x *AskHoldings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskHoldings.ProtoReflect.Descriptor instead.
 func (*AskHoldings) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{46}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AskHoldings) GetConfigs() []*Config {
@@ -3948,7 +4018,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[47]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3960,7 +4030,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[47]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3973,7 +4043,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{47}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Held) GetRepo() string {
@@ -4014,7 +4084,7 @@ type GroupPromise struct {
 
 func (x *GroupPromise) Reset() {
 	*x = GroupPromise{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[48]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4026,7 +4096,7 @@ func (x *GroupPromise) String() string {
 func (*GroupPromise) ProtoMessage() {}
 
 func (x *GroupPromise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[48]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4039,7 +4109,7 @@ func (x *GroupPromise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPromise.ProtoReflect.Descriptor instead.
 func (*GroupPromise) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{48}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GroupPromise) GetGroup() uint32 {
@@ -4072,7 +4142,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[49]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4084,7 +4154,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[49]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4097,7 +4167,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{49}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Holdings) GetDisk() uint64 {
@@ -4145,7 +4215,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[50]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4157,7 +4227,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[50]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4170,7 +4240,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{50}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CatchUp) GetGroups() []uint32 {
@@ -4193,7 +4263,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[51]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4205,7 +4275,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[51]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4218,7 +4288,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{51}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Relay) GetPeer() string {
@@ -4485,7 +4555,7 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\"3\n" +
 	"\x06Survey\x12\x1d\n" +
 	"\n" +
-	"known_only\x18\x03 \x01(\bR\tknownOnlyJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa0\x02\n" +
+	"known_only\x18\x03 \x01(\bR\tknownOnlyJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x84\x03\n" +
 	"\bSurveyed\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\x04R\x05stale\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x1c\n" +
@@ -4496,7 +4566,12 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x0ewaiting_groups\x18( \x01(\rR\rwaitingGroups\x12\x18\n" +
 	"\aawaited\x18) \x03(\tR\aawaited\x12(\n" +
 	"\x0fleftover_groups\x18\x8c\x01 \x01(\rR\x0eleftoverGroups\x12&\n" +
-	"\x0eleftover_names\x18\x8d\x01 \x03(\tR\rleftoverNamesJ\x04\b\x05\x10\x06\"\x1c\n" +
+	"\x0eleftover_names\x18\x8d\x01 \x03(\tR\rleftoverNames\x129\n" +
+	"\toverruled\x18* \x03(\v2\x1b.quorate.protocol.AsideCopyR\toverruled\x12'\n" +
+	"\x0foverruled_count\x18+ \x01(\rR\x0eoverruledCountJ\x04\b\x05\x10\x06\"3\n" +
+	"\tAsideCopy\x12\x12\n" +
+	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\"\x1c\n" +
 	"\x06Recall\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\"a\n" +
 	"\bRecalled\x129\n" +
@@ -4566,7 +4641,7 @@ func file_internal_consensus_protocol_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_protocol_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(Role)(0),            // 0: quorate.protocol.Role
 	(Why)(0),             // 1: quorate.protocol.Why
@@ -4614,31 +4689,32 @@ var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(*Compare)(nil),      // 43: quorate.protocol.Compare
 	(*Survey)(nil),       // 44: quorate.protocol.Survey
 	(*Surveyed)(nil),     // 45: quorate.protocol.Surveyed
-	(*Recall)(nil),       // 46: quorate.protocol.Recall
-	(*Recalled)(nil),     // 47: quorate.protocol.Recalled
-	(*AskHoldings)(nil),  // 48: quorate.protocol.AskHoldings
-	(*Held)(nil),         // 49: quorate.protocol.Held
-	(*GroupPromise)(nil), // 50: quorate.protocol.GroupPromise
-	(*Holdings)(nil),     // 51: quorate.protocol.Holdings
-	(*CatchUp)(nil),      // 52: quorate.protocol.CatchUp
-	(*Relay)(nil),        // 53: quorate.protocol.Relay
-	(*Epoch)(nil),        // 54: quorate.protocol.Epoch
-	(*Push)(nil),         // 55: quorate.protocol.Push
-	(*Watermark)(nil),    // 56: quorate.protocol.Watermark
-	(*Config)(nil),       // 57: quorate.protocol.Config
-	(*Outcome)(nil),      // 58: quorate.protocol.Outcome
-	(*Voted)(nil),        // 59: quorate.protocol.Voted
-	(*Entry)(nil),        // 60: quorate.protocol.Entry
-	(*Browse)(nil),       // 61: quorate.protocol.Browse
-	(*Ref)(nil),          // 62: quorate.protocol.Ref
-	(*State)(nil),        // 63: quorate.protocol.State
-	(*Browsed)(nil),      // 64: quorate.protocol.Browsed
-	(*Row)(nil),          // 65: quorate.protocol.Row
+	(*AsideCopy)(nil),    // 46: quorate.protocol.AsideCopy
+	(*Recall)(nil),       // 47: quorate.protocol.Recall
+	(*Recalled)(nil),     // 48: quorate.protocol.Recalled
+	(*AskHoldings)(nil),  // 49: quorate.protocol.AskHoldings
+	(*Held)(nil),         // 50: quorate.protocol.Held
+	(*GroupPromise)(nil), // 51: quorate.protocol.GroupPromise
+	(*Holdings)(nil),     // 52: quorate.protocol.Holdings
+	(*CatchUp)(nil),      // 53: quorate.protocol.CatchUp
+	(*Relay)(nil),        // 54: quorate.protocol.Relay
+	(*Epoch)(nil),        // 55: quorate.protocol.Epoch
+	(*Push)(nil),         // 56: quorate.protocol.Push
+	(*Watermark)(nil),    // 57: quorate.protocol.Watermark
+	(*Config)(nil),       // 58: quorate.protocol.Config
+	(*Outcome)(nil),      // 59: quorate.protocol.Outcome
+	(*Voted)(nil),        // 60: quorate.protocol.Voted
+	(*Entry)(nil),        // 61: quorate.protocol.Entry
+	(*Browse)(nil),       // 62: quorate.protocol.Browse
+	(*Ref)(nil),          // 63: quorate.protocol.Ref
+	(*State)(nil),        // 64: quorate.protocol.State
+	(*Browsed)(nil),      // 65: quorate.protocol.Browsed
+	(*Row)(nil),          // 66: quorate.protocol.Row
 }
 var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	0,  // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
 	0,  // 1: quorate.protocol.Message.from:type_name -> quorate.protocol.Role
-	54, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
+	55, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
 	3,  // 3: quorate.protocol.Message.refusal:type_name -> quorate.protocol.Refusal
 	4,  // 4: quorate.protocol.Message.done:type_name -> quorate.protocol.Done
 	5,  // 5: quorate.protocol.Message.probe:type_name -> quorate.protocol.Probe
@@ -4666,76 +4742,77 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	40, // 27: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
 	41, // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
 	43, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
-	46, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
-	47, // 31: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
-	53, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
+	47, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
+	48, // 31: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
+	54, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
 	44, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
 	45, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
 	42, // 35: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
 	38, // 36: quorate.protocol.Message.leaving:type_name -> quorate.protocol.Leaving
 	39, // 37: quorate.protocol.Message.lacking:type_name -> quorate.protocol.Lacking
 	32, // 38: quorate.protocol.Message.set_aside:type_name -> quorate.protocol.SetAside
-	55, // 39: quorate.protocol.Message.purge_waits:type_name -> quorate.protocol.Push
+	56, // 39: quorate.protocol.Message.purge_waits:type_name -> quorate.protocol.Push
 	13, // 40: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
 	13, // 41: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
 	4,  // 42: quorate.protocol.Message.restarted:type_name -> quorate.protocol.Done
-	48, // 43: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
-	51, // 44: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
-	52, // 45: quorate.protocol.Message.catch_up:type_name -> quorate.protocol.CatchUp
-	56, // 46: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Watermark
+	49, // 43: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
+	52, // 44: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
+	53, // 45: quorate.protocol.Message.catch_up:type_name -> quorate.protocol.CatchUp
+	57, // 46: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Watermark
 	1,  // 47: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	57, // 48: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	58, // 48: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
 	14, // 49: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
 	23, // 50: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
-	55, // 51: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	58, // 52: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	55, // 53: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	59, // 54: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	60, // 55: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
+	56, // 51: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	59, // 52: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	56, // 53: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	60, // 54: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	61, // 55: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
 	11, // 56: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
 	15, // 57: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
 	18, // 58: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
 	19, // 59: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
 	20, // 60: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
 	4,  // 61: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	61, // 62: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
+	62, // 62: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
 	4,  // 63: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
 	16, // 64: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
-	62, // 65: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
+	63, // 65: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
 	21, // 66: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
 	20, // 67: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
-	63, // 68: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	62, // 69: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	64, // 68: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	63, // 69: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
 	16, // 70: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
 	17, // 71: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
-	60, // 72: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	61, // 72: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
 	8,  // 73: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
 	22, // 74: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	64, // 75: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
-	57, // 76: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
-	54, // 77: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	57, // 78: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	65, // 79: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	49, // 80: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
+	65, // 75: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
+	58, // 76: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
+	55, // 77: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	58, // 78: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	66, // 79: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	50, // 80: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
 	35, // 81: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
 	35, // 82: quorate.protocol.Leaving.repos:type_name -> quorate.protocol.Summary
 	13, // 83: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
 	11, // 84: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
 	13, // 85: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	56, // 86: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
-	57, // 87: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
-	54, // 88: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
-	54, // 89: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
-	49, // 90: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
-	50, // 91: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
-	57, // 92: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
-	56, // 93: quorate.protocol.Holdings.withdrawals:type_name -> quorate.protocol.Watermark
-	2,  // 94: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	95, // [95:95] is the sub-list for method output_type
-	95, // [95:95] is the sub-list for method input_type
-	95, // [95:95] is the sub-list for extension type_name
-	95, // [95:95] is the sub-list for extension extendee
-	0,  // [0:95] is the sub-list for field type_name
+	46, // 86: quorate.protocol.Surveyed.overruled:type_name -> quorate.protocol.AsideCopy
+	57, // 87: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
+	58, // 88: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
+	55, // 89: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
+	55, // 90: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
+	50, // 91: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
+	51, // 92: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
+	58, // 93: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
+	57, // 94: quorate.protocol.Holdings.withdrawals:type_name -> quorate.protocol.Watermark
+	2,  // 95: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	96, // [96:96] is the sub-list for method output_type
+	96, // [96:96] is the sub-list for method input_type
+	96, // [96:96] is the sub-list for extension type_name
+	96, // [96:96] is the sub-list for extension extendee
+	0,  // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_message_proto_init() }
@@ -4807,7 +4884,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_message_proto_rawDesc), len(file_internal_consensus_protocol_pb_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -650,7 +650,15 @@ type Absence struct {
 	// Every other member of the groups that the two share holds those writes too, apart from the unasked.
 	OthersCaughtUp bool `protobuf:"varint,3,opt,name=others_caught_up,json=othersCaughtUp,proto3" json:"others_caught_up,omitempty"`
 	// The members that were down. The peer is not excused in their groups.
-	Unasked       []string `protobuf:"bytes,4,rep,name=unasked,proto3" json:"unasked,omitempty"`
+	Unasked []string `protobuf:"bytes,4,rep,name=unasked,proto3" json:"unasked,omitempty"`
+	// The peer's disk. Another disk of its node is another member.
+	Disk uint64 `protobuf:"fixed64,5,opt,name=disk,proto3" json:"disk,omitempty"`
+	// The term of control's Raft log in which it was last reported, or zero once that has ended.
+	ControlTerm uint64 `protobuf:"varint,6,opt,name=control_term,json=controlTerm,proto3" json:"control_term,omitempty"`
+	// The other members, if it holds beyond that term.
+	Keepers []string `protobuf:"bytes,7,rep,name=keepers,proto3" json:"keepers,omitempty"`
+	// It excuses nobody, but its withdrawal may not have reached the keepers, or enough of control's members.
+	Withdrawn     bool `protobuf:"varint,8,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +719,34 @@ func (x *Absence) GetUnasked() []string {
 		return x.Unasked
 	}
 	return nil
+}
+
+func (x *Absence) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *Absence) GetControlTerm() uint64 {
+	if x != nil {
+		return x.ControlTerm
+	}
+	return 0
+}
+
+func (x *Absence) GetKeepers() []string {
+	if x != nil {
+		return x.Keepers
+	}
+	return nil
+}
+
+func (x *Absence) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
 }
 
 // Protection restricts the references that match a pattern.
@@ -2493,12 +2529,16 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\tWatermark\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x16\n" +
 	"\x06starts\x18\x02 \x01(\x04R\x06starts\x12\x16\n" +
-	"\x06writes\x18\x03 \x01(\x04R\x06writes\"\x94\x01\n" +
+	"\x06writes\x18\x03 \x01(\x04R\x06writes\"\x83\x02\n" +
 	"\aAbsence\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x121\n" +
 	"\x05since\x18\x02 \x01(\v2\x1b.quorate.protocol.WatermarkR\x05since\x12(\n" +
 	"\x10others_caught_up\x18\x03 \x01(\bR\x0eothersCaughtUp\x12\x18\n" +
-	"\aunasked\x18\x04 \x03(\tR\aunasked\"x\n" +
+	"\aunasked\x18\x04 \x03(\tR\aunasked\x12\x12\n" +
+	"\x04disk\x18\x05 \x01(\x06R\x04disk\x12!\n" +
+	"\fcontrol_term\x18\x06 \x01(\x04R\vcontrolTerm\x12\x18\n" +
+	"\akeepers\x18\a \x03(\tR\akeepers\x12\x1c\n" +
+	"\twithdrawn\x18\b \x01(\bR\twithdrawn\"x\n" +
 	"\n" +
 	"Protection\x12\x18\n" +
 	"\apattern\x18\x01 \x01(\tR\apattern\x12\x19\n" +

@@ -157,10 +157,18 @@ func (m *Absence) CloneVT() *Absence {
 	r.Node = m.Node
 	r.Since = m.Since.CloneVT()
 	r.OthersCaughtUp = m.OthersCaughtUp
+	r.Disk = m.Disk
+	r.ControlTerm = m.ControlTerm
+	r.Withdrawn = m.Withdrawn
 	if rhs := m.Unasked; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Unasked = tmpContainer
+	}
+	if rhs := m.Keepers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Keepers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1002,6 +1010,24 @@ func (this *Absence) EqualVT(that *Absence) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Disk != that.Disk {
+		return false
+	}
+	if this.ControlTerm != that.ControlTerm {
+		return false
+	}
+	if len(this.Keepers) != len(that.Keepers) {
+		return false
+	}
+	for i, vx := range this.Keepers {
+		vy := that.Keepers[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.Withdrawn != that.Withdrawn {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2223,6 +2249,36 @@ func (m *Absence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Withdrawn {
+		i--
+		if m.Withdrawn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if len(m.Keepers) > 0 {
+		for iNdEx := len(m.Keepers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Keepers[iNdEx])
+			copy(dAtA[i:], m.Keepers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Keepers[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
+	if m.ControlTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ControlTerm))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.Disk != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Disk))
+		i--
+		dAtA[i] = 0x29
 	}
 	if len(m.Unasked) > 0 {
 		for iNdEx := len(m.Unasked) - 1; iNdEx >= 0; iNdEx-- {
@@ -4094,6 +4150,21 @@ func (m *Absence) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Disk != 0 {
+		n += 9
+	}
+	if m.ControlTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ControlTerm))
+	}
+	if len(m.Keepers) > 0 {
+		for _, s := range m.Keepers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Withdrawn {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5691,6 +5762,87 @@ func (m *Absence) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Unasked = append(m.Unasked, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
+			}
+			m.Disk = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Disk = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlTerm", wireType)
+			}
+			m.ControlTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ControlTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Keepers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Keepers = append(m.Keepers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Withdrawn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Withdrawn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

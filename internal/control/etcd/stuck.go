@@ -1,0 +1,70 @@
+package etcd
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"quorate/internal/auth"
+	"quorate/internal/config"
+	"quorate/internal/wake"
+)
+
+const (
+	// stuckAfter is how long a member may hear a leader and yet apply nothing of what that has committed.
+	stuckAfter = 10 * time.Second
+	probeGap   = time.Second
+)
+
+// awaitStuck reports whether the member has come to follow a leader whose log it cannot take. That happens if the others
+// went on from an older copy of one member's folder, and so without entries that this member has committed. Raft never resolves it.
+// It returns false when ctx ends.
+func awaitStuck(ctx context.Context, cfg *config.Control, server *etcdserver.EtcdServer) bool {
+	applied, since := server.AppliedIndex(), time.Now()
+	for ctx.Err() == nil {
+		newLeader := server.LeaderChangedNotify()
+		probe, cancel := context.WithTimeout(ctx, probeGap)
+		_, err := server.Range(probe, &etcdserverpb.RangeRequest{Key: []byte{0}})
+		cancel()
+		if err == nil {
+			select {
+			case <-newLeader:
+			case <-ctx.Done():
+			}
+		}
+		// A new member has applied nothing while it receives its snapshot.
+		if leader := server.Leader(); err == nil || leader == 0 || leader == server.MemberID() || server.AppliedIndex() != applied || applied == 0 {
+			applied, since = server.AppliedIndex(), time.Now()
+		} else if time.Since(since) >= stuckAfter && othersServe(ctx, cfg, len(server.Cluster().Members())) {
+			return true
+		}
+		_ = wake.After(ctx, retryGap) // The loop checks ctx.
+	}
+	return false
+}
+
+// othersServe reports whether a majority of the members, without this one, are up to date. Only then can this one's data go:
+// a stall of several disks at once looks the same from within.
+func othersServe(ctx context.Context, cfg *config.Control, members int) bool {
+	client, err := auth.TLS(&cfg.Process)
+	if err != nil {
+		return false
+	}
+	client.ServerName = auth.Control.ServerName()
+	serving := map[uint64]bool{}
+	for _, address := range cfg.Controls {
+		conn, err := dial(address, client)
+		if err != nil {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, askTimeout)
+		if reply, err := etcdserverpb.NewKVClient(conn).Range(asking, &etcdserverpb.RangeRequest{Key: []byte{0}}); err == nil && address != cfg.Advertise {
+			serving[reply.Header.MemberId] = true
+		}
+		cancel()
+		_ = conn.Close() // Nothing was written.
+	}
+	return len(serving) > members/2
+}

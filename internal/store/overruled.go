@@ -1,0 +1,58 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/loop"
+)
+
+// The members go on without an entry that was committed only after a fault that the protocol cannot mask, such as an
+// operator's wrong word for a disk. A replica that returns with such an entry keeps a copy before it gives the entry up.
+
+// keepIfOverruled is for a change that puts another entry, or the same, in the place of the recorded one.
+// It is common for a recorded entry to lose, so only one from before an operator's word is kept.
+func (c *change) keepIfOverruled(successor *pb.Entry) error {
+	recorded := c.row.Recorded.GetEntry()
+	if recorded == nil || bytes.Equal(recorded.Id, successor.GetId()) || !acceptsAPush(recorded) || !c.s.options.TrustedSince(c.r.name, recorded.TimeMs) {
+		return nil
+	}
+	loop.Detach()
+	return (&View{s: c.s, r: c.r, state: c.was}).keepOverruled(recorded.Id)
+}
+
+func acceptsAPush(entry *pb.Entry) bool {
+	return slices.ContainsFunc(entry.Pushes, func(v *pb.Voted) bool { return v.Outcome.Verdict == pb.Verdict_ACCEPTED })
+}
+
+// following returns the snapshot's entry in the place of the recorded one, or nil.
+func (c *change) following(snapshot *pb.Snapshot) *pb.Entry {
+	if i := slices.IndexFunc(snapshot.Entries, func(e *pb.Entry) bool { return e.Position == c.row.State.Position+1 }); i >= 0 {
+		return snapshot.Entries[i]
+	}
+	return nil
+}
+
+// Overruled implements repair.Disk.
+func (s *Store) Overruled() []*pb.AsideCopy { return s.quarantine.Overruled() }
+
+// KeepOverruled implements replica.Store.
+func (s *Store) KeepOverruled(repo string) error {
+	loop.Detach()
+	v, err := s.Read(repo)
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	return v.keepOverruled(v.Row().State.Id)
+}
+
+func (v *View) keepOverruled(last []byte) error {
+	if v.state.storageID() == 0 { // There are no objects.
+		return nil
+	}
+	r := v.asReplica()
+	r.Refs = v.Refs
+	return v.s.quarantine.KeepOverruled(v.s.ctx, r, last)
+}

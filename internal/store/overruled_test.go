@@ -1,0 +1,46 @@
+package store
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git/gittest"
+	"quorate/internal/store/disk"
+)
+
+func TestARecordedEntryThatLosesAfterAnOperatorsWordIsKept(t *testing.T) {
+	for name, run := range map[string]func(*node, string, *gittest.Repo) proposal{"inline": (*node).runHead, "staged": (*node).stageHead} {
+		t.Run(name, func(t *testing.T) {
+			trusted := false
+			n, client := started(t, Options{TrustedSince: func(string, int64) bool { return trusted }})
+			base := client.Git("rev-parse", "HEAD")
+			record := func(message string) string {
+				client.Git("reset", "--hard", base)
+				tip := client.Commit(message, "new", message)
+				require.NoError(t, run(n, demo, client).record())
+				return tip.String()
+			}
+			record("loses in the ordinary way")
+			lost := record("acknowledged")
+			require.Empty(t, n.glob(disk.QuarantineDir+"/*"))
+
+			trusted = true
+			record("rival")
+			n.restart()
+			require.NoError(t, n.Quarantine().FindOverruled())
+			require.NoError(t, n.Quarantine().ExpireRepos(time.Now().Add(time.Hour)))
+			kept := n.Quarantine().Overruled()
+			require.Len(t, kept, 1)
+			require.Equal(t, demo, kept[0].Repo)
+			requireFsck(t, kept[0].Path)
+			require.Contains(t, client.Git("ls-remote", kept[0].Path), lost+"\trefs/discarded/1/heads/main")
+			require.Contains(t, client.Git("ls-remote", kept[0].Path), base+"\trefs/heads/main")
+
+			require.NoError(t, os.RemoveAll(kept[0].Path))
+			require.Eventually(t, func() bool { return len(n.Quarantine().Overruled()) == 0 }, time.Minute, time.Millisecond)
+		})
+	}
+}

@@ -1,0 +1,48 @@
+//go:build root
+
+package disks_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/test/faults/trial"
+)
+
+func TestANodeWaitsForAVolumeThatWasMountedOverItsFolder(t *testing.T) {
+	c := trial.New(t)
+	work := c.NewRepo("repo")
+	work.Commit("A")
+	work.Git("push", "origin", "main")
+	c.Stop("node1")
+	data, volume := c.Process("node1").Data, c.CopyDisk("node1")
+	c.ReplaceDisk("node1", t.TempDir())
+	mount := func() { run(c, "mount", "--bind", volume, data) }
+	mount()
+	t.Cleanup(func() { run(c, "umount", "--lazy", data) })
+	c.Up()
+	c.Stop("node1")
+	run(c, "umount", data)
+
+	c.Start("node1")
+	awaitLog(c, "node1", "waiting for the data folder's volume to be mounted")
+	work.Commit("B")
+	work.Git("push", "origin", "main")
+	beneath, err := os.ReadDir(data)
+	require.NoError(t, err)
+	require.Empty(t, beneath)
+	mount()
+	c.AwaitHealth()
+	require.Zero(t, c.Rejoins("node1"))
+
+	c.Stop("node1")
+	run(c, "umount", data)
+	require.NoError(t, os.Remove(filepath.Join(c.Dir, "state", "node1", "volume")))
+	c.Up()
+	c.RequireIdenticalDisks("repo")
+	require.Equal(t, 1, c.Rejoins("node1"))
+	mount()
+}

@@ -1,0 +1,147 @@
+package disks_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git/gittest"
+	"quorate/test/faults/trial"
+)
+
+// endangered is a push that only node2 has, while node2 is down. Node1 has lost it, and waits.
+type endangered struct {
+	*trial.Trial
+	work      *gittest.Repo
+	base, tip string
+}
+
+// endanger has control down while node1 and node2 take the push, so nobody but node2 can know that node1 ever had it.
+func endanger(t *testing.T) endangered {
+	c := trial.New(t)
+	e := endangered{Trial: c, work: c.NewRepo("repo")}
+	e.base = e.work.Commit("A").String()
+	e.work.Git("push", "origin", "main")
+	c.Converge("repo")
+	c.Kill("control1", "node3")
+	putBack := snapshotMachine(c, "node1")
+	e.tip = e.work.Commit("B").String()
+	eventuallyPush(t, e.work)
+	c.Kill("node1", "node2")
+	putBack()
+	restart(c, "control1", "node1", "node3")
+	awaitProblem(c, "restarted nodes that wait for node2")
+	return e
+}
+
+// refusesRival pushes from the same old value, for longer than a change of the map takes to show.
+func (e endangered) refusesRival() {
+	e.work.Git("reset", "--hard", e.base)
+	e.work.Commit("rival")
+	for end := time.Now().Add(5 * time.Second); time.Now().Before(end); {
+		_, err := e.work.Try(nil, "push", "origin", "main")
+		require.ErrorContains(e.T, err, "no quorum")
+	}
+	awaitProblem(e.Trial, "restarted nodes that wait for node2")
+}
+
+func (e endangered) requireKept() {
+	e.Up()
+	e.AwaitHealth()
+	require.Contains(e.T, e.work.Git("ls-remote", "origin"), e.tip)
+	e.RequireIdenticalDisks("repo")
+}
+
+func TestAnEmptyFolderDoesNotEndTheWaitForItsVolume(t *testing.T) {
+	e := endanger(t)
+	volume := e.CopyDisk("node2")
+	e.ReplaceDisk("node2", t.TempDir())
+	restart(e.Trial, "node2")
+	awaitLog(e.Trial, "node2", "joins as a new member")
+	e.refusesRival()
+	e.Stop("node2")
+	e.ReplaceDisk("node2", volume)
+	e.requireKept()
+}
+
+func TestRemovingANodeDoesNotEndTheWaitForIt(t *testing.T) {
+	e := endanger(t)
+	e.Quorate("nodes", "remove", "node2")
+	e.refusesRival()
+	e.Quorate("nodes", "undrain", "node2")
+	e.requireKept()
+}
+
+// Each machine has a node and a member of control. The third is away, and the first goes back to just after a clean stop.
+func TestAPushSurvivesAWholeMachineBeingPutBack(t *testing.T) {
+	c := trial.New(t, "--controls", "3")
+	e := endangered{Trial: c, work: c.NewRepo("repo")}
+	e.base = e.work.Commit("A").String()
+	e.work.Git("push", "origin", "main")
+	c.Converge("repo")
+	c.Kill("node3", "control3")
+	c.AwaitAbsence("node3", "node1", "node2")
+	c.Stop("node1")
+	c.Stop("control1")
+	folders := []string{"node1", "control1", "state/node1", "state/control1"}
+	snapshot := t.TempDir()
+	for _, folder := range folders {
+		require.NoError(t, os.CopyFS(filepath.Join(snapshot, folder), os.DirFS(filepath.Join(c.Dir, folder))))
+	}
+	restart(c, "control1", "node1")
+	e.tip = e.work.Commit("B").String()
+	eventuallyPush(t, e.work)
+
+	c.Kill("node1", "control1", "node2", "control2")
+	for _, folder := range folders {
+		require.NoError(t, os.RemoveAll(filepath.Join(c.Dir, folder)))
+		require.NoError(t, os.CopyFS(filepath.Join(c.Dir, folder), os.DirFS(filepath.Join(snapshot, folder))))
+	}
+	restart(c, "control1", "control3", "node1", "node3")
+	awaitProblem(c, "restarted nodes that wait for node2")
+	e.refusesRival()
+	e.requireKept()
+}
+
+func TestPushesThatAWrongTrustLostAreKeptAndNamed(t *testing.T) {
+	e := endanger(t)
+	e.Try("nodes", "trust", "node1").Fails(t, "--accept-loss")
+	e.refusesRival()
+	e.Quorate("nodes", "trust", "node1", "node3", "--accept-loss")
+	eventuallyPush(t, e.work)
+	restart(e.Trial, "node2")
+
+	kept := regexp.MustCompile(`repo on node2, in (\S+)`).FindStringSubmatch(awaitProblem(e.Trial, "pushes that the cluster went on without"))
+	require.NotNil(t, kept)
+	e.AwaitReplica("repo", "node2", "current")
+	e.Stop("node2")
+	restart(e.Trial, "node2")
+	awaitProblem(e.Trial, kept[1])
+
+	rescue := e.NewRepo("rescue")
+	rescue.Git("fetch", kept[1], "refs/*:refs/rescued/*")
+	require.Contains(t, rescue.Git("for-each-ref"), e.tip)
+	rescue.Git("fsck", "--full")
+	require.NoError(t, os.RemoveAll(kept[1]))
+	e.AwaitHealth()
+}
+
+func TestARestartDuringARefillNeedsNoOperator(t *testing.T) {
+	c := trial.New(t)
+	work := c.NewRepo("repo")
+	work.Commit("A")
+	work.Git("push", "origin", "main")
+	c.AwaitHealth()
+	c.Kill("node3")
+	c.AwaitAbsence("node3", "node1", "node2")
+	c.ReplaceDisk("node3", t.TempDir())
+	c.Kill("node2")
+	restart(c, "node3", "node2")
+	work.Commit("B")
+	eventuallyPush(t, work)
+	c.RequireIdenticalDisks("repo")
+}
