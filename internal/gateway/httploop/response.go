@@ -150,7 +150,7 @@ func (w *response) commit(next []byte) {
 	}
 	w.committed = true
 	// Many clients read no answer until they have sent all of their request.
-	if !w.closing && !w.fullDuplex && !w.body.discard() || w.body.expects && !w.body.ended() || w.conn.server.stopping.Load() {
+	if !w.closing && !w.fullDuplex && !w.body.discard() || w.body.expects && !w.body.ended() || w.conn.server.turnsAway.Load() {
 		w.closing = true
 	}
 	if !w.typed && len(w.held)+len(next) > 0 {

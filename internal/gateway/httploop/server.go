@@ -50,6 +50,8 @@ type Server struct {
 	tls      *tls.Config
 	listener net.Listener
 	stopping atomic.Bool
+	// turnsAway says that the listener is closed, and that each answer is its connection's last.
+	turnsAway atomic.Bool
 
 	mu   sync.Mutex
 	open map[*conn]struct{}
@@ -105,6 +107,14 @@ func (s *Server) remove(c *conn) {
 	delete(s.open, c)
 }
 
+// TurnAway takes no more connections, and ends each one of HTTP/1 after its next answer.
+// It closes none that is idle, as a request may be on its way there.
+func (s *Server) TurnAway() {
+	if !s.turnsAway.Swap(true) {
+		s.listener.Close()
+	}
+}
+
 // Shutdown takes no more requests, and returns once those in progress have been answered or ctx has ended.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.closeConns(false)
@@ -125,9 +135,8 @@ func (s *Server) Close() error {
 func (s *Server) closeConns(all bool) (answering int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.stopping.Swap(true) {
-		s.listener.Close()
-	}
+	s.stopping.Store(true)
+	s.TurnAway()
 	for c := range s.open {
 		if c.answering.Load() {
 			answering++

@@ -16,6 +16,8 @@ const (
 	// drainPoll is how often a stopping gateway looks whether its clients are done.
 	drainPoll = 20 * time.Millisecond
 	flushTime = 5 * time.Second
+	// proxyTime is how long a stopping gateway takes a proxy's connections. No push that has begun is awaited for longer.
+	proxyTime = time.Minute
 )
 
 // stop gives load balancers notice, then refuses new conversations, and returns once the others have ended or had their time.
@@ -31,6 +33,10 @@ func (rs *routes) stop(server *httploop.Server, times config.Stop) {
 	defer cancel()
 	g.drain.Close()
 	rs.close()
+	// A proxy may go on sending the POSTs of new conversations, which look like those of old ones. Only a refused connection moves them on.
+	if g.Config.BehindProxy {
+		defer time.AfterFunc(min(proxyTime, times.Drain.Duration/2), server.TurnAway).Stop()
+	}
 	// In this order, as an expected push that arrives goes from the one to the other.
 	for rs.connections.ExpectPush() || !g.drain.Idle() {
 		if wake.After(ctx, drainPoll) != nil {

@@ -1,15 +1,20 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/config"
+	"quorate/internal/dev/knownissue"
+	"quorate/internal/git/wire"
 )
 
 // stop begins to stop the gateway, and returns what is closed once it has.
@@ -74,4 +79,36 @@ func TestALoadBalancerGetsNoticeWhileRequestsAreStillServed(t *testing.T) {
 	}, time.Minute, time.Millisecond)
 	r.advertisement()
 	require.Contains(t, r.push(smallPack, create(trunk)), "ok ")
+}
+
+func TestAStopEndsThoughAProxyGoesOnSendingPosts(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(cfg *config.Gateway) { cfg.BehindProxy = true })
+	r.command("ls-refs")
+	stopped := r.stop(0, 6*time.Second)
+	listing := string(wire.Append(nil, "command=ls-refs\n")) + wire.FlushPacket
+	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		response, err := r.client.Do(r.request(http.MethodPost, "/r.git/git-upload-pack", strings.NewReader(listing)))
+		if err != nil {
+			require.ErrorIs(t, err, syscall.ECONNREFUSED, "nothing else lets a proxy send a POST elsewhere")
+			break
+		}
+		_, err = io.Copy(io.Discard, response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Less(t, time.Since(began), 6*time.Second, "it served until stop.drain had passed")
+	}
+	r.requireStops(stopped)
+}
+
+func TestAStoppingGatewayWaitsForAFetchWhoseClientIsBusy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.command("ls-refs")
+	var broken error
+	select {
+	case <-r.stop(0, time.Minute):
+		broken = errors.New("it stopped between the listing and the fetch")
+	case <-time.After(30 * time.Second):
+	}
+	knownissue.Expect(t, "stop-cuts-conversations", "between the listing and the fetch", broken)
 }
