@@ -1,11 +1,11 @@
-# An undelete forgets idempotency keys
+# An undelete forgot idempotency keys
 
-State: open.
+State: fixed.
 
-A reading of the docs listed this. A keyed write applies, the repository is deleted and undeleted, and the retry is judged afresh. It mostly gets 409, though it applied. With `If-Match` it gets 412.
+A reading of the docs listed this. A keyed write applied, the repository was deleted and undeleted, and the retry was judged afresh. It got 409, though it had applied.
 
-`policy.Repeat` ignores a key from before the generation began, and an undelete begins one, though it keeps the references. It could ignore only those from before the storage id was made.
-That changes a verdict which replicas vote on and run again, so it needs a new version of the checking rules. Every keyed write would also have to record its generation, which some refusals do not. It was not tried.
-After a purge the name is another repository's, and to forget the keys is right.
+`policy.Repeat` ignored a key from before the generation began, and an undelete begins one, though it keeps the references. From version 4 of the checking rules it ignores only
+those that were meant for a generation before the contents were created. The refusals that the API stores now name their generation too, which costs some of them a quorum read.
+After a purge the name is another repository's, and its keys are still forgotten.
 
-`TestAKeyOutlivesADeleteAndAnUndelete` shows it, and is expected to fail.
+`TestAKeyOutlivesAnUndeleteButNotAPurge` shows it.

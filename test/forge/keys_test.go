@@ -87,3 +87,25 @@ func TestAMalformedRequestLeavesItsKeyUnused(t *testing.T) {
 	api.Call("POST repos/app~ada/-/purge", "").Is(http.StatusNoContent)
 	api.Call("POST repos/app/-/refs", from("app~ada"), "Idempotency-Key", "from").Is(http.StatusOK)
 }
+
+func TestAKeyOutlivesAnUndeleteButNotAPurge(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work, api := c.NewRepo("app"), c.REST(c.Token, 0)
+	first, unsent := work.Commit("first").String(), work.Commit("unsent").String()
+	work.Git("push", "origin", "main~:refs/heads/main")
+	create := func(id string) harness.Answer {
+		return api.Call("POST repos/app/-/refs", fmt.Sprintf(`{"updates": [{"ref": "refs/heads/at-%s", "new": %[1]q}]}`, id), "Idempotency-Key", id)
+	}
+	applied := create(first).Is(http.StatusOK)
+	create(unsent).Is(http.StatusUnprocessableEntity)
+	api.Call("DELETE repos/app", "").Is(http.StatusNoContent)
+	api.Call("POST repos/app/-/undelete", "").Is(http.StatusNoContent)
+	work.Git("push", "origin", "main")
+	create(first).Is(http.StatusOK, applied.Body)
+	create(unsent).Is(http.StatusUnprocessableEntity)
+
+	api.Call("POST repos/app/-/purge", "").Is(http.StatusNoContent)
+	c.NewRepo("app")
+	create(first).Is(http.StatusUnprocessableEntity)
+}

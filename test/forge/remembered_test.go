@@ -2,7 +2,6 @@ package forge_test
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -61,20 +60,4 @@ func TestACommitThatWasForcedAwayIsServedToNoReader(t *testing.T) {
 	c.Quorate("repo", "prune", "app", "--yes")
 	_, err := gittest.New(t, git.SHA1).Try(nil, "fetch", remote, secret)
 	require.ErrorContains(t, err, "not our ref", "a prune ends that at once")
-}
-
-func TestAKeyOutlivesADeleteAndAnUndelete(t *testing.T) {
-	t.Parallel()
-	c := harness.Start(t)
-	work, api := c.NewRepo("app"), c.REST(c.Token, 0)
-	create := fmt.Sprintf(`{"updates": [{"ref": "refs/heads/topic", "new": %q}]}`, work.Commit("first"))
-	work.Git("push", "origin", "main")
-	api.Call("POST repos/app/-/refs", create, "Idempotency-Key", "k").Is(http.StatusOK)
-	api.Call("DELETE repos/app", "").Is(http.StatusNoContent)
-	api.Call("POST repos/app/-/undelete", "").Is(http.StatusNoContent)
-	var broken error
-	if again := api.Call("POST repos/app/-/refs", create, "Idempotency-Key", "k"); again.Status != http.StatusOK {
-		broken = fmt.Errorf("the retry of a write that applied got %d", again.Status)
-	}
-	knownissue.Expect(t, "undelete-forgets-keys", "got 409", broken)
 }

@@ -85,6 +85,13 @@ func (s *Server) keep(c *call, push *pb.Push, answer keptAnswer) (router.Answer,
 	if err != nil {
 		return router.Answer{}, err
 	}
+	if asked, bad := c.generation(); push.Generation == 0 && asked == 0 && bad == nil { // Only an answer that has one outlives an undelete.
+		state, _, err := s.state(c.Context(), c.repo)
+		if err != nil {
+			return router.Answer{}, err
+		}
+		push.Generation = state.GetMeta().GetGeneration()
+	}
 	push.Rejected = &pb.Outcome{Verdict: pb.Verdict_ANSWERED, Reason: string(text)}
 	return s.submit(c, push, nil)
 }

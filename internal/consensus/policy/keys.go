@@ -39,13 +39,21 @@ func KeptFromMs(entry *pb.Entry) int64 {
 // returns nil if first is nil, or if the key has ended and the push is a new one.
 func Repeat(state *pb.State, push *pb.Push, first *pb.Voted, position uint64) *pb.Outcome {
 	switch {
-	case first == nil || position < state.Born || earliestMs(push)-latestMs(first.Push) > protocol.KeyLifetime.Milliseconds():
+	case first == nil || position < state.Born && !outlivesUndelete(state, push, first.Push) ||
+		earliestMs(push)-latestMs(first.Push) > protocol.KeyLifetime.Milliseconds():
 		return nil
 	case !sameRequest(first.Push, push):
 		return reject(pb.Verdict_INVALID, "", "the idempotency key was used for another request")
 	default:
 		return &pb.Outcome{Verdict: pb.Verdict_REPEATED, First: first.Outcome, FirstPosition: position}
 	}
+}
+
+// outlivesUndelete reports whether first, which is from an earlier generation, was made to the contents that the repository
+// still has. A storage id is the generation that created those, and later generations are higher.
+func outlivesUndelete(state *pb.State, push, first *pb.Push) bool {
+	created := state.GetMeta().GetStorageId()
+	return push.Rules.GetVersion() >= 4 && created != 0 && first.Generation >= created
 }
 
 // sameRequest disregards whether the caller was an admin, which tells about the token and not the request.

@@ -147,12 +147,19 @@ func (o *op) enter(position uint64) {
 	o.entered = position
 }
 
-// keyed returns the version, up to last and in its generation, whose entry holds the op's key.
+// keyed returns the latest version, up to last, whose entry holds the op's key. It is of last's
+// generation or, if its push named one, of an earlier one with the same contents.
 func (o *op) keyed(last *version) *version {
-	for _, v := range o.versions[max(last.Born, 1) : last.Position+1] {
-		if v.voted(func(p *pb.Push) bool { return p.Key == o.push.Key }) != nil {
+	for _, v := range slices.Backward(o.versions[1 : last.Position+1]) {
+		first := v.voted(func(p *pb.Push) bool { return p.Key == o.push.Key })
+		if first == nil {
+			continue
+		}
+		undeleted := v.Meta.GetStorageId() == last.Meta.GetStorageId() && o.push.Rules.GetVersion() >= 4
+		if v.Position >= last.Born || undeleted && first.Push.Generation != 0 {
 			return v
 		}
+		break
 	}
 	return nil
 }
