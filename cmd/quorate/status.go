@@ -105,7 +105,7 @@ func printRepositories(w io.Writer, s *types.Status, stale int) {
 	if stale > 0 {
 		short = "at least " + short
 	}
-	fmt.Fprintf(w, "Repositories\t%d; %d refusing pushes, %d refusing reads too, %s with too few copies\n",
+	fmt.Fprintf(w, "Repositories\t%d; %d refusing pushes, %d refusing reads too, %s served with too few copies\n",
 		r.Total, r.RefusingPushes(), r.Unavailable, short)
 	for _, busy := range s.Busiest[:min(len(s.Busiest), shownBusiest)] {
 		fmt.Fprintf(w, "  busy\t%s: %d requests in the last 1 to 2 minutes\n", busy.Repo, busy.Requests)

@@ -32,6 +32,14 @@ func (s diagnosis) nodesProblem(has func(types.NodeStatus) bool, what, do string
 	}
 }
 
+// ifServing returns a reassurance only if no group refuses.
+func (s diagnosis) ifServing(text string) string {
+	if s.Groups.Closed+s.Groups.Unavailable+s.Groups.Unwritable > 0 {
+		return ""
+	}
+	return text
+}
+
 // diagnose lists the problems, the worst first.
 func (s diagnosis) diagnose(f *fleet, known knowledge) {
 	if r := s.Repositories; r != nil && r.Unavailable > 0 {
@@ -52,7 +60,7 @@ func (s diagnosis) diagnose(f *fleet, known knowledge) {
 	s.diagnoseRestarts()
 	if s.Groups.Unavailable > 0 {
 		s.problem(fmt.Sprintf("groups without a majority up, which refuse pushes and reads: %d", s.Groups.Unavailable),
-			"Bring their nodes back. If those are gone for good, run `quorate control reopen NODE...`.")
+			"Bring their nodes back. If they are running, the gateway that was asked is cut off from them. If they are gone for good, run `quorate control reopen NODE...`.")
 	}
 	if s.Groups.Unwritable > 0 && s.Repositories != nil {
 		s.problem(fmt.Sprintf("repositories that refuse pushes, as too few of their copies can write: %d, in %d groups", s.Repositories.Unwritable, s.Groups.Unwritable),
@@ -66,7 +74,8 @@ func (s diagnosis) diagnose(f *fleet, known knowledge) {
 	case busy > 0:
 		s.nodesProblem(draining, "nodes being drained",
 			"Wait. `quorate nodes drain NAME` shows the progress, and says when a node is safe to stop.")
-		s.problem(fmt.Sprintf("groups moving: %d, and waiting to move: %d", s.Groups.Moving, s.Groups.Waiting), "Wait. Pushes and reads go on meanwhile.")
+		s.problem(fmt.Sprintf("groups moving: %d, and waiting to move: %d", s.Groups.Moving, s.Groups.Waiting),
+			"Wait."+s.ifServing(" Pushes and reads go on meanwhile."))
 	case s.Groups.Short > s.Groups.Closed:
 		s.problem(fmt.Sprintf("groups with fewer than %d copies: %d", s.Settings.Replicas, s.Groups.Short-s.Groups.Closed),
 			"Start a node on another machine, or free some space, so that they have somewhere to go.")
@@ -153,7 +162,7 @@ func (s diagnosis) diagnoseProcesses(known knowledge) {
 	}
 	if !s.ControlUp {
 		s.problem("control has no majority, so nothing moves and gateways cannot be counted",
-			"Start its members. Pushes, reads and failover go on without it.")
+			"Start its members."+s.ifServing(" Pushes, reads and failover go on without it."))
 	}
 	if names := down["control"]; len(names) > 0 {
 		s.problem("controls down: "+report.Few(names), "Start them. One that lost its data rejoins by itself from an empty folder.")

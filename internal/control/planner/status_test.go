@@ -2,6 +2,7 @@ package planner
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,4 +60,20 @@ func TestAGatewayIsBlamedOnlyForNodesThatAreUp(t *testing.T) {
 	require.Equal(t, []string{types.CannotReach + "app", "cannot store"}, faults())
 	p.conditions["node3"] = condition{}
 	require.Equal(t, []string{"", "cannot store"}, faults())
+}
+
+func TestNoAdviceSaysThatPushesGoOnWhileSomeAreRefused(t *testing.T) {
+	f := newPaper(t, 3, 4).fleet()
+	advice := func(groups types.Groups) (all string) {
+		s := &types.Status{Groups: groups}
+		diagnosis{s}.diagnose(f, knowledge{view: f.view})
+		for _, p := range s.Problems {
+			all += p.Do
+		}
+		return all
+	}
+	require.Equal(t, 2, strings.Count(advice(types.Groups{Moving: 1}), "go on"), "beside a move, and without control")
+	for _, groups := range []types.Groups{{Moving: 1, Closed: 1}, {Moving: 1, Unavailable: 1}, {Waiting: 1, Unwritable: 1}} {
+		require.NotContains(t, advice(groups), "go on")
+	}
 }
