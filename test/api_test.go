@@ -390,7 +390,7 @@ func mistakesAreExplained(s *apiScenario) {
 	} {
 		s.admin.Call(c.line, c.body).Is(http.StatusBadRequest, c.want)
 	}
-	s.admin.Call("POST "+s.path, "").Is(http.StatusMethodNotAllowed, "DELETE, GET, PUT")
+	s.admin.Call("POST "+s.path, "").Is(http.StatusMethodNotAllowed, "DELETE, GET, HEAD, PUT")
 	s.admin.Call("GET "+s.path+"/-/nothing", "").Is(http.StatusNotFound)
 	s.admin.Call("GET openapi.yaml", "").Is(http.StatusOK)
 	_, err := s.API.Show(s.Context(), "a")

@@ -104,6 +104,10 @@ func New(o Options) *Server {
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
+	if r.Method == http.MethodHead { // The HTTP server still has the request as it came, and drops the body.
+		r = r.Clone(r.Context())
+		r.Method = http.MethodGet
+	}
 	c := &call{Request: r, w: w}
 	if err := s.serve(c); err != nil {
 		c.discardBody()
@@ -152,7 +156,8 @@ func (s *Server) route(c *call, path string) (route, error) {
 		return chosen, nil
 	}
 	if known {
-		c.w.Header().Set("Allow", strings.Join(slices.Sorted(maps.Keys(methods)), ", "))
+		allowed := strings.Join(slices.Sorted(maps.Keys(methods)), ", ")
+		c.w.Header().Set("Allow", strings.Replace(allowed, http.MethodGet, "GET, HEAD", 1))
 		return route{}, problem(http.StatusMethodNotAllowed, "this endpoint takes %s", c.w.Header().Get("Allow"))
 	}
 	return route{}, problem(http.StatusNotFound, "no such endpoint: see %sopenapi.yaml", types.Prefix)
