@@ -46,7 +46,10 @@ func peopleAndMessagesAreGits(t *testing.T, c *harness.Cluster) {
 	}
 	work.Git("push", "origin", "main")
 	old := work.ID("main").String()
-	tag := api.Call("GET repos/people/-/commits?rev="+old, "").Is(http.StatusOK).Header.Get("ETag")
+	before := api.Call("GET repos/people/-/commits?rev="+old, "").Is(http.StatusOK).Header
+	require.Equal(t, "private, no-cache", before.Get("Cache-Control"), "a .mailmap may yet come")
+	tag := before.Get("ETag")
+	api.Call("GET repos/people/-/commits?rev="+old, "", "If-None-Match", tag).Is(http.StatusNotModified)
 	work.Commit("mailmap", ".mailmap", "Ada Lovelace <al@example.com> <ada@example.com>\n")
 	work.Git("push", "origin", "main")
 

@@ -1,6 +1,7 @@
 package browse
 
 import (
+	"crypto/sha256"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/charset"
@@ -8,6 +9,9 @@ import (
 )
 
 const mailmapName = ".mailmap"
+
+// noMailmap stands for the file's id where there is none. An answer depends on that too, since one may be added.
+var noMailmap = sha256.Sum256(nil)
 
 // MaxMailmapBytes is the size of the largest .mailmap that is heeded.
 const MaxMailmapBytes = 1 << 20
@@ -19,6 +23,7 @@ func listsCommits(q *pb.Browse) bool {
 
 // loadMailmap reads the .mailmap of HEAD, as Git does in a bare repository, and notes that the answer depends on it.
 func (r *reader) loadMailmap() error {
+	r.DependsOn = noMailmap[:]
 	id, err := r.ref("HEAD")
 	if err != nil {
 		return err
