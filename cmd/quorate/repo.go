@@ -27,7 +27,7 @@ type repoCommand struct {
 	Fork      repoFork      `cmd:"" help:"Make a fork that shares a repository's objects."`
 	Show      repoShow      `cmd:"" help:"Describe a repository and its replicas."`
 	List      repoList      `cmd:"" help:"List repositories."`
-	Delete    repoDelete    `cmd:"" help:"Delete a repository. It can be brought back for 14 days."`
+	Delete    repoDelete    `cmd:"" help:"Delete a repository. It can be brought back within the nodes' history, which is 14 days by default."`
 	Undelete  repoUndelete  `cmd:"" help:"Bring a deleted repository back."`
 	Purge     repoPurge     `cmd:"" help:"Delete a repository and destroy its contents, for good."`
 	Prune     repoPrune     `cmd:"" help:"Destroy a repository's unreachable objects, for good."`
