@@ -162,7 +162,7 @@ func (t *Transfer) save(ctx context.Context, f folder, now types.Description, mo
 		case damage != nil:
 			t.note(now.Name, "%v, so the repository is saved afresh", damage)
 			mends = last.Version == now.Version && len(last.Bundles) == 1
-		case last.Version == now.Version && last.Layout == layout:
+		case last.Version == now.Version && last.Layout == layout && last.Rewinds != nil:
 			return false, nil
 		default:
 			m.Bundles, m.Empty = last.Bundles, last.Empty
@@ -235,6 +235,9 @@ func (t *Transfer) addBundle(ctx context.Context, f folder, m *manifest) error {
 		return err
 	}
 	listed := stamp{time.Now().UTC(), position}
+	if m.Rewinds, err = r.rewinds(ctx); err != nil {
+		return err
+	}
 	before, err := f.refs(*m)
 	switch {
 	case err == nil && maps.Equal(all, before) && !m.stamp().Saved.IsZero():

@@ -21,6 +21,8 @@ type manifest struct {
 	types.Description
 	// Bundles each build on those before. The last lists every reference; with none, there is no reference.
 	Bundles []bundle `json:"bundles"`
+	// Rewinds are those of the last state or later. Earlier releases saved none, which leaves this nil.
+	Rewinds []types.RewindsPage `json:"rewinds,omitzero"`
 	// Empty is set if the chain began with a state that had no reference.
 	Empty stamp `json:"empty,omitzero"`
 	// Replaced is set in the manifest of a chain that a new one has replaced.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"quorate/internal/api/client"
 	"quorate/internal/api/types"
@@ -190,24 +191,25 @@ func (r restorer) restoreAbsent(ctx context.Context, tombstone types.Summary, go
 	case r.to.DryRun:
 		return r.plan(fmt.Sprintf("would create it, with %d references", len(goal)))
 	}
-	created, err := r.createEmpty(ctx)
+	created, err := r.createEmpty(ctx, tombstone)
 	if err != nil {
 		return false, err
 	}
 	if created.Head != policy.RestoringHead {
 		return false, fmt.Errorf("it was created meanwhile: %w", errTransient)
 	}
-	if *r.saved.Settings.StaleReads { // The last step would take its absence for an admin's choice.
-		if _, err := r.to.Client.Configure(ctx, r.to.name, types.Settings{StaleReads: new(true)}); err != nil {
-			return false, err
-		}
-	}
 	return true, r.fill(ctx, nil, goal)
 }
 
 // createEmpty makes a fork a fork again where it can, so that the nodes come to share its objects with its relatives.
-func (r restorer) createEmpty(ctx context.Context) (types.Summary, error) {
-	request := types.CreateRequest{DefaultBranch: policy.RestoringHead, ObjectFormat: r.saved.ObjectFormat, Blocked: true}
+func (r restorer) createEmpty(ctx context.Context, tombstone types.Summary) (types.Summary, error) {
+	request := types.CreateRequest{
+		DefaultBranch: policy.RestoringHead, ObjectFormat: r.saved.ObjectFormat, Blocked: true,
+		StaleReads: *r.saved.Settings.StaleReads, // The last step would take its absence for an admin's choice.
+	}
+	if tombstone.Generation != r.saved.Generation || tombstone.Position < r.saved.Position { // Otherwise its positions just go on.
+		request.AfterPosition = r.saved.pastEveryPosition(time.Now())
+	}
 	if protocol.MayBeForkOf(r.to.name, r.saved.ForkOf) {
 		fork := request
 		fork.ForkOf, fork.ForkRefs = r.saved.ForkOf, "none"
@@ -217,6 +219,13 @@ func (r restorer) createEmpty(ctx context.Context) (types.Summary, error) {
 		}
 	}
 	return r.to.Client.Create(ctx, r.to.name, request)
+}
+
+// pastEveryPosition returns a position that the saved repository cannot have reached by now, in the cluster that it was saved from
+// or in one that it was restored into earlier. It allows ten entries for each millisecond since its generation, which is a time, began.
+func (m manifest) pastEveryPosition(now time.Time) uint64 {
+	const perMs, clocksDiffer = 10, time.Hour
+	return m.Position + perMs*uint64(max(now.UnixMilli()-int64(m.Generation), 0)+clocksDiffer.Milliseconds())
 }
 
 func (r restorer) needsForce(why string) error {
@@ -261,6 +270,9 @@ func (r restorer) closeToClients(ctx context.Context) error {
 
 // fill turns the present references into goal, and then applies the settings.
 func (r restorer) fill(ctx context.Context, present, goal refs) error {
+	if err := r.restoreRewinds(ctx, len(present) == 0); err != nil {
+		return err
+	}
 	if updates := present.changes(goal); len(updates) > 0 {
 		if err := r.to.unbundle(ctx, r.from, r.saved, present, updates); err != nil {
 			return err

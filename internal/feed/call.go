@@ -82,16 +82,16 @@ func (e *engine) call(ctx context.Context, repo string, d debt) (_ protocol.Posi
 // reread returns the start of the lag with its events, or with the one which says that they are lost.
 func (d debt) reread(ctx context.Context, cluster router.Cluster) (lag, error) {
 	l, place := d.lag, d.place
-	after := l.After.Index()
-	if l.After.Lineage() != place.Lineage || after >= place.Position { // The group has been reopened.
-		through := max(l.Through, place.At(place.Position))
+	after, present := place.IndexOf(l.After)
+	if !present || after >= place.Position { // The group has been reopened, or the name purged and restored.
+		through := max(l.Through, place.Shown(place.Position))
 		return lag{l.After, through, []types.FeedEvent{gapEvent(place.Repo, through)}}, nil
 	}
 	h, err := readHistory(ctx, cluster, place, after, min(after+min(maxUpdates, uint64(l.Through-l.After)), place.Position))
 	if d.hears != nil {
 		h.Entries = withPushes(h.Entries, d.hears)
 	}
-	return lag{l.After, place.At(max(h.LostThrough, after+uint64(len(h.Entries)))), eventsOf(h)}, err
+	return lag{l.After, place.Shown(max(h.LostThrough, after+uint64(len(h.Entries)))), eventsOf(h)}, err
 }
 
 // withPushes returns entries that have only the wanted pushes.

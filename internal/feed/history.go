@@ -15,14 +15,15 @@ import (
 // readHistory returns the first of the entries from after one position through another, which must not be past the place.
 // They are committed, so one replica's word is enough.
 func readHistory(ctx context.Context, cluster router.Cluster, place router.Place, after, through uint64) (*feedpb.History, error) {
-	h := &feedpb.History{Repo: place.Repo, Lineage: place.Lineage}
-	var err error
-	h.Entries, err = router.Entries(ctx, cluster, place, after, through-after)
+	reading, err := router.Entries(ctx, cluster, place, after, through-after)
+	place.Offset = reading.GetState().GetMeta().GetPositionOffset()
+	h := &feedpb.History{Repo: place.Repo, Entries: reading.GetEntries()}
 	if errors.Is(err, router.ErrTrimmed) {
 		if _, place, err = router.Current(ctx, cluster, place.Repo); err == nil {
 			h.LostThrough, err = router.LastTrimmed(ctx, cluster, place, after)
 		}
 	}
+	h.Zero = uint64(place.Shown(0))
 	return h, err
 }
 
@@ -55,10 +56,10 @@ func eventsOf(histories ...*feedpb.History) []types.FeedEvent {
 	events := make([]types.FeedEvent, 0, len(histories))
 	for _, h := range histories {
 		if h.LostThrough > 0 {
-			events = append(events, gapEvent(h.Repo, protocol.PositionIn(h.Lineage, h.LostThrough)))
+			events = append(events, gapEvent(h.Repo, protocol.Position(h.Zero+h.LostThrough)))
 		}
 		for _, entry := range h.Entries {
-			events = append(events, types.FeedEventsOf(h.Repo, entry, h.Lineage)...)
+			events = append(events, types.FeedEventsOf(h.Repo, entry, protocol.Position(h.Zero))...)
 		}
 	}
 	return events

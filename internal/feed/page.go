@@ -255,11 +255,11 @@ func (p *page) deliver(change logged) {
 	}
 	if h := r.read; h != nil {
 		if h.LostThrough > r.delivered && p.hasRoom() {
-			p.add(&feedpb.History{Repo: r.name, Lineage: h.Lineage, LostThrough: h.LostThrough})
+			p.add(&feedpb.History{Repo: r.name, Zero: h.Zero, LostThrough: h.LostThrough})
 			r.delivered = h.LostThrough
 		}
 		for ; len(h.Entries) > 0 && h.Entries[0].Position <= change.To && p.hasRoom(); h.Entries = h.Entries[1:] {
-			p.add(&feedpb.History{Repo: r.name, Lineage: h.Lineage, Entries: h.Entries[:1]})
+			p.add(&feedpb.History{Repo: r.name, Zero: h.Zero, Entries: h.Entries[:1]})
 			r.delivered = h.Entries[0].Position
 		}
 	}

@@ -32,8 +32,8 @@ const (
 
 var errTurnedOff = errors.New("it has been turned off")
 
-// Lister calls each for every repository, deleted or not. It fails if it may have missed one.
-type Lister func(ctx context.Context, each func(types.Summary)) error
+// Lister calls each with the present place of every repository, deleted or not. It fails if it may have missed one.
+type Lister func(ctx context.Context, each func(router.Place)) error
 
 // relay is the ledger of the cluster's webhook. It reads the feed, and owes each repository what it has read.
 // The invariant is that every event before the cursor has been taken, or is in its repository's lag. The checkpoint has both.
@@ -106,12 +106,12 @@ func (r *relay) read(ctx context.Context, cursor string, wait time.Duration) (st
 	return page.Cursor, err
 }
 
-// addToEach adds a lag for every repository. LagOf is given its present position.
-func (r *relay) addToEach(ctx context.Context, lagOf func(repo string, present protocol.Position) lag) error {
+// addToEach adds a lag for every repository.
+func (r *relay) addToEach(ctx context.Context, lagOf func(router.Place) lag) error {
 	lags := map[string]lag{}
-	err := r.list(ctx, func(repo types.Summary) {
-		if l := lagOf(repo.Name, protocol.Position(repo.Position)); l.After < l.Through {
-			lags[repo.Name] = l
+	err := r.list(ctx, func(place router.Place) {
+		if l := lagOf(place); l.After < l.Through {
+			lags[place.Repo] = l
 		}
 	})
 	if err == nil {
@@ -121,17 +121,17 @@ func (r *relay) addToEach(ctx context.Context, lagOf func(repo string, present p
 }
 
 // wholeLag is all of a repository's history. Reading it shows what is no longer kept.
-func wholeLag(_ string, present protocol.Position) lag {
-	return lag{After: protocol.PositionIn(present.Lineage(), 0), Through: present}
+func wholeLag(place router.Place) lag {
+	return lag{After: place.Shown(0), Through: place.Shown(place.Position)}
 }
 
 // reopenedLag is the news that a repository's earlier lineages are lost, if it has any.
-func reopenedLag(repo string, present protocol.Position) lag {
-	if present.Lineage() == 0 {
+func reopenedLag(place router.Place) lag {
+	if place.Lineage == 0 {
 		return lag{}
 	}
-	start := protocol.PositionIn(present.Lineage(), 0)
-	return lag{start - 1, start, []types.FeedEvent{gapEvent(repo, start)}}
+	start := place.Shown(0)
+	return lag{start - 1, start, []types.FeedEvent{gapEvent(place.Repo, start)}}
 }
 
 // awaitRoom waits until the webhook has taken or refused all but a few lags, and saves them with the cursor if they fit.

@@ -16,18 +16,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 	"quorate/internal/feed/feedpb"
 	"quorate/internal/feed/webhook"
 )
 
-func (f *fleet) list(_ context.Context, each func(types.Summary)) error {
+func (f *fleet) list(_ context.Context, each func(router.Place)) error {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	for repo, index := range f.committed {
-		each(types.Summary{Name: repo, Position: uint64(f.groups.Position(repo, index))})
+		each(router.Place{Repo: repo, Position: index, Lineage: f.groups.Position(repo, index).Lineage()})
 	}
 	return nil
 }

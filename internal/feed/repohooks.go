@@ -104,11 +104,11 @@ func (d *Deliverer) owed(ctx context.Context, repo string) (debt, error) {
 	if err != nil || !protocol.HasUndelivered(state) {
 		return debt{}, err
 	}
-	a.current, a.place, a.sent = state, place, max(a.sent, place.At(state.Meta.Delivered))
-	if a.sent >= place.At(state.Position) {
+	a.current, a.place, a.sent = state, place, max(a.sent, place.Shown(state.Meta.Delivered))
+	if a.sent >= place.Shown(state.Position) {
 		return debt{}, nil
 	}
-	owed := lag{After: a.sent, Through: place.At(state.Position)}
+	owed := lag{After: a.sent, Through: place.Shown(state.Position)}
 	return debt{lag: owed, hook: hookOf(state), place: place, generation: state.Meta.Generation, hears: underWebhook}, nil
 }
 
@@ -126,12 +126,13 @@ func (d *Deliverer) took(repo string, through protocol.Position) pause {
 	}
 	a.sent = max(a.sent, through)
 	wait := saveGap - time.Since(a.savedAt)
-	if meta := a.current.Meta; wait <= 0 && a.sent > a.place.At(meta.Delivered) {
+	sent, present := a.place.IndexOf(a.sent)
+	if meta := a.current.Meta; wait <= 0 && present && sent > meta.Delivered {
 		// If this fails, a later turn finds the cursor behind and tries again.
-		d.cluster.Push(repo, &pb.Push{Op: pb.Op_OP_DELIVERED, Generation: meta.Generation, Meta: &pb.Meta{Delivered: a.sent.Index()}}, nil)
+		d.cluster.Push(repo, &pb.Push{Op: pb.Op_OP_DELIVERED, Generation: meta.Generation, Meta: &pb.Meta{Delivered: sent}}, nil)
 		wait = saveGap
 	}
-	if a.sent < a.place.At(a.current.Position) {
+	if a.sent < a.place.Shown(a.current.Position) {
 		wait = 0
 	}
 	return pause{wait, true}

@@ -59,7 +59,8 @@ func (s *Session) mayReadStale(err error) bool {
 
 // acceptStale returns nil if state may be served in place of the failure noQuorum, and tells the client so.
 func (s *Session) acceptStale(place router.Place, state *pb.State, noQuorum error) error {
-	at := place.At(state.GetPosition())
+	place.Offset = state.GetMeta().GetPositionOffset()
+	at := place.Shown(state.GetPosition())
 	switch {
 	case !protocol.Exists(state) || state.Meta.Settings.GetBlocked() || !state.Meta.Settings.GetStaleReads():
 		return fmt.Errorf("%w; the repository does not allow stale reads", noQuorum)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -25,6 +26,16 @@ func (v *View) Rewinds(branch string) (*pb.Rewinds, error) {
 		return nil, err
 	}
 	return decodeRewinds(stored)
+}
+
+// RewindsAfter implements replica.View.
+func (v *View) RewindsAfter(branch string, each func(*pb.Rewinds) bool) (damage error) {
+	err := v.state.tables.Rewinds.Each("", branch+"\x00", func(stored *pb.Ref) bool {
+		var rewinds *pb.Rewinds
+		rewinds, damage = decodeRewinds(stored)
+		return damage == nil && each(rewinds)
+	})
+	return cmp.Or(err, damage)
 }
 
 func (v *View) allRewinds() (all []*pb.Rewinds, err error) {

@@ -285,6 +285,19 @@ func (c *Client) Remains(ctx context.Context, name string, params types.ShowRema
 	return fetch[types.Remains](ctx, c, r)
 }
 
+// ListRewinds calls GET /repos/{name}/-/rewinds. List what the branches remember of the commits that were forced off them, for a backup.
+func (c *Client) ListRewinds(ctx context.Context, name string, params types.ListRewindsParams, headers ...Header) (types.RewindsPage, error) {
+	r := call{method: "GET", path: expand("/repos/{name}/-/rewinds", name), headers: headers, query: url.Values{}}
+	add(r.query, "after", params.After)
+	return fetch[types.RewindsPage](ctx, c, r)
+}
+
+// AddRewinds calls POST /repos/{name}/-/rewinds. Add one page of that to what they remember, for a restore.
+func (c *Client) AddRewinds(ctx context.Context, name string, body types.RewindsPage, headers ...Header) error {
+	r := call{method: "POST", path: expand("/repos/{name}/-/rewinds", name), headers: headers, body: body}
+	return c.do(ctx, r)
+}
+
 // Settings calls GET /repos/{name}/-/settings. Show the settings.
 func (c *Client) Settings(ctx context.Context, name string, headers ...Header) (types.Settings, error) {
 	r := call{method: "GET", path: expand("/repos/{name}/-/settings", name), headers: headers}

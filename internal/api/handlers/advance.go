@@ -67,7 +67,7 @@ func (s *Server) advance(c *call, update *pb.Update, q *pb.Browse) (advanced, er
 	case !bytes.Equal(update.New, update.Old):
 		answer, err = s.decide(c, push, pack)
 	case key == "":
-		return advanced{update, s.position(c.repo, position)}, nil
+		return advanced{update, position}, nil
 	default:
 		answer, err = s.keep(c, push, keptAnswer{Status: http.StatusOK})
 	}
@@ -98,7 +98,7 @@ func (s *Server) compute(c *call, push *pb.Push, q *pb.Browse, held *admission.R
 		return nil, 0, failureOf(a.Browsed)
 	}
 	update.New = a.Made
-	return a.Pack, state.Position, nil
+	return a.Pack, s.position(c.repo, state), nil
 }
 
 var errBranchUnsteady = problem(http.StatusServiceUnavailable, "the branch was moved away from old and back again meanwhile: try again")
@@ -141,7 +141,7 @@ func stale(update *pb.Update, present []byte) *pb.Outcome {
 
 // conclude returns what a push did. With a key, that may be what an earlier one did, whose commit has another date.
 func (s *Server) conclude(c *call, push *pb.Push, answer router.Answer) (advanced, error) {
-	done := advanced{push.Updates[0], s.position(c.repo, answer.Position)}
+	done := advanced{push.Updates[0], s.positionOf(c.repo, answer)}
 	if err := rejection(push, answer.Outcome); err != nil || push.Key == "" {
 		return done, err
 	}

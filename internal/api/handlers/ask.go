@@ -72,7 +72,7 @@ func (s *Server) browse(c *call, q *pb.Browse, held *admission.Reservation) (ans
 	if err != nil {
 		return answer{}, err
 	}
-	a := answer{reading.Browsed, reading.State, s.position(c.repo, reading.State.Position), body}
+	a := answer{reading.Browsed, reading.State, s.position(c.repo, reading.State), body}
 	c.w.Header().Set(types.PositionHeader, strconv.FormatUint(a.position, 10))
 	return a, c.readable(a.state)
 }

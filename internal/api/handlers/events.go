@@ -30,39 +30,44 @@ func (s *Server) listEvents(c *call) error {
 	if err != nil {
 		return err
 	}
-	after := protocol.Position(cursor).Index()
+	after, present := place.IndexOf(protocol.Position(cursor))
+	if cursor == 0 {
+		after, present = 0, true
+	}
 	switch err := c.readable(state); {
 	case err != nil:
 		return err
-	case cursor != 0 && protocol.Position(cursor).Lineage() != place.Lineage:
+	case cursor != 0 && cursor <= place.Offset:
+		return errCursor
+	case !present:
 		e := problem(http.StatusGone, "the repository was reopened from one replica, and pushes may be lost: list the references, and resume from there")
-		e.Resume = new(uint64(place.At(state.Position)))
+		e.Resume = new(uint64(place.Shown(state.Position)))
 		return e
 	case c.query("generation") != "" && generation != state.Meta.Generation, after != 0 && after < state.Born:
 		return errCursor
 	case after > state.Position:
-		return problem(http.StatusGone, "the cursor is past the repository's position, which is %d", place.At(state.Position))
+		return problem(http.StatusGone, "the cursor is past the repository's position, which is %d", place.Shown(state.Position))
 	}
 
 	// Reading stops at state's position, so a delete meanwhile lets no later generation in.
-	page := types.EventPage{Generation: state.Meta.Generation, Position: uint64(place.At(state.Position)), Events: []types.Event{}}
+	page := types.EventPage{Generation: state.Meta.Generation, Position: uint64(place.Shown(state.Position)), Events: []types.Event{}}
 	next, updates := max(after, state.Born-1), 0
 	hidden := func(u types.Update) bool {
 		return protocol.HidesFromReaders(state.Meta.Settings, types.UnescapeRef(u.Ref))
 	}
 	room := func() bool { return next < state.Position && len(page.Events) < limit && updates < pageUpdates }
 	for room() {
-		entries, err := router.Entries(c.Context(), s.Cluster, place, next, min(uint64(limit), state.Position-next))
+		reading, err := router.Entries(c.Context(), s.Cluster, place, next, min(uint64(limit), state.Position-next))
 		if errors.Is(err, router.ErrTrimmed) {
 			return s.trimmed(c.Context(), place, next)
 		} else if err != nil {
 			return err
 		}
-		for _, entry := range entries {
+		for _, entry := range reading.Entries {
 			if !room() {
 				break
 			}
-			for _, event := range types.EventsOf(entry, place.Lineage, all) {
+			for _, event := range types.EventsOf(entry, place.Shown(0), all) {
 				if !c.admin() {
 					event.Options, event.Settings = nil, nil // Pushers put secrets for CI in options.
 					if protocol.HidesFromReaders(state.Meta.Settings, types.UnescapeRef(event.Head)) {
@@ -76,7 +81,7 @@ func (s *Server) listEvents(c *call) error {
 			next = entry.Position
 		}
 	}
-	page.Next = uint64(place.At(next))
+	page.Next = uint64(place.Shown(next))
 	if !c.token.Allows(c.repo, auth.Write) { // A writer needs the old values to undo a push.
 		page.Events, err = s.withholdUnreached(c, page.Events)
 		if err != nil {
@@ -96,7 +101,7 @@ func (s *Server) trimmed(ctx context.Context, place router.Place, gone uint64) e
 	if err != nil {
 		return err
 	}
-	e := problem(http.StatusGone, "events up to position %d are no longer kept: list the references, and resume from there", place.At(last))
-	e.Resume, e.KeptSince = new(uint64(place.At(last))), time.Now().Add(-retention).UTC()
+	e := problem(http.StatusGone, "events up to position %d are no longer kept: list the references, and resume from there", place.Shown(last))
+	e.Resume, e.KeptSince = new(uint64(place.Shown(last))), time.Now().Add(-retention).UTC()
 	return e
 }

@@ -34,7 +34,9 @@ func (s *Server) feedPage(c *call, cursor string) error {
 	case errors.Is(err, feed.ErrBadCursor):
 		return invalid("%v", err)
 	case errors.Is(err, feed.ErrReopened):
-		return problem(http.StatusGone, "%v: list the repositories again, and go on from the cursor %s", err, page.Cursor)
+		e := problem(http.StatusGone, "%v: list the repositories again, and go on from the cursor %s", err, page.Cursor)
+		e.Cursor = page.Cursor
+		return e
 	case errors.Is(err, feed.ErrExpired):
 		return problem(http.StatusGone, "%v: take a new one with cursor=now, and then list the repositories again", err)
 	case err != nil:

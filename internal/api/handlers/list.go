@@ -48,7 +48,10 @@ func (s *Server) listRepos(c *call) error {
 	if err := c.need(prefix+"*", auth.Read); err != nil {
 		return err
 	}
-	page, err := s.listPage(c.Context(), inspect.Listing{Prefix: prefix, After: c.query("after"), Limit: limit, Deleted: deleted}, &c.token.Grant)
+	page, listing := types.RepoPage{Repos: []types.Summary{}}, inspect.Listing{Prefix: prefix, After: c.query("after"), Limit: limit, Deleted: deleted}
+	page.Next, err = s.listPage(c.Context(), listing, func(name string, state *pb.State) {
+		page.Repos = append(page.Repos, s.summarize(name, state, state.Meta.GetHead(), c.token.Allows(name, auth.Admin)))
+	})
 	if err != nil {
 		return err
 	}
@@ -56,23 +59,24 @@ func (s *Server) listRepos(c *call) error {
 }
 
 // EachRepo is a feed.Lister.
-func (s *Server) EachRepo(ctx context.Context, each func(types.Summary)) error {
+func (s *Server) EachRepo(ctx context.Context, each func(router.Place)) error {
 	for _, deleted := range []bool{false, true} {
 		for listing, more := (inspect.Listing{Limit: types.MaxRepoPage, Deleted: deleted}), true; more; {
-			page, err := s.listPage(ctx, listing, &auth.Grant{Repo: auth.Everything, Scope: auth.Admin})
+			next, err := s.listPage(ctx, listing, func(name string, state *pb.State) {
+				lineage := s.Map.Config(s.Map.Group(name)).GetLineage()
+				each(router.Place{Repo: name, Position: state.Position, Lineage: lineage, Offset: state.Meta.GetPositionOffset()})
+			})
 			if err != nil {
 				return err
 			}
-			for _, repo := range page.Repos {
-				each(repo)
-			}
-			listing.After, more = page.Next, page.Next != ""
+			listing.After, more = next, next != ""
 		}
 	}
 	return nil
 }
 
-func (s *Server) listPage(ctx context.Context, listing inspect.Listing, caller *auth.Grant) (types.RepoPage, error) {
+// listPage calls each for the repositories of one page. It returns the name that the next page follows, if there is one.
+func (s *Server) listPage(ctx context.Context, listing inspect.Listing, each func(string, *pb.State)) (next string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	answers, horizon, short := s.gather(ctx, listing)
@@ -80,24 +84,23 @@ func (s *Server) listPage(ctx context.Context, listing inspect.Listing, caller *
 		answers, horizon, short = s.gather(ctx, listing)
 	}
 	if short != nil {
-		err := fmt.Errorf("%w: too few members of group %d answered, so the list could be incomplete", router.ErrNoQuorum, short.Group)
-		return types.RepoPage{}, err
+		return "", fmt.Errorf("%w: too few members of group %d answered, so the list could be incomplete", router.ErrNoQuorum, short.Group)
 	}
 
-	page, names := types.RepoPage{Repos: []types.Summary{}, Next: horizon}, answers.names(horizon)
+	next, names := horizon, answers.names(horizon)
 	if limit := listing.Limit; len(names) > limit {
-		names, page.Next = names[:limit], names[limit-1]
+		names, next = names[:limit], names[limit-1]
 	}
 	states, err := s.settle(ctx, answers, names)
 	if err != nil {
-		return types.RepoPage{}, err
+		return "", err
 	}
 	for i, state := range states {
 		if state.GetPosition() > 0 && protocol.Exists(state) != listing.Deleted {
-			page.Repos = append(page.Repos, s.summarize(names[i], state, state.Meta.GetHead(), caller.Allows(names[i], auth.Admin)))
+			each(names[i], state)
 		}
 	}
-	return page, nil
+	return next, nil
 }
 
 // listedPrefix returns the query's prefix, or else the one that covers all that the caller may read.

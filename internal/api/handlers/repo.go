@@ -22,15 +22,22 @@ const (
 	branches = "refs/heads/"
 	// maxHeadBytes is small because HEAD travels with every state.
 	maxHeadBytes = 1024
+	// maxAfterPosition leaves room for positions that are exact as JSON numbers.
+	maxAfterPosition = 1 << 52
 	// showTimeout bounds the wait for a quorum, without which show still describes the replicas.
 	showTimeout = 2 * time.Second
 	// publishLag is how long a replica on the live stream may take to publish what is committed.
 	publishLag = 250 * time.Millisecond
 )
 
-// position returns what clients are told of an entry's number.
-func (s *Server) position(repo string, index uint64) uint64 {
-	return uint64(s.Map.Position(repo, index))
+// position returns what clients are told of a state's number.
+func (s *Server) position(repo string, state *pb.State) uint64 {
+	return uint64(s.Map.Position(repo, state.GetPosition())) + state.GetMeta().GetPositionOffset()
+}
+
+// positionOf is position for the state that shows a change of references.
+func (s *Server) positionOf(repo string, answer router.Answer) uint64 {
+	return uint64(s.Map.Position(repo, answer.Position)) + answer.Offset
 }
 
 // summarize describes a repository whose HEAD points to head. It names a hidden branch only to an admin.
@@ -41,7 +48,7 @@ func (s *Server) summarize(name string, state *pb.State, head string, admin bool
 	}
 	summary := types.Summary{
 		Name: name, Generation: meta.GetGeneration(), Head: types.EscapeRef(head),
-		Position: s.position(name, state.GetPosition()), ObjectFormat: git.Format(meta.GetFormat()).String(),
+		Position: s.position(name, state), ObjectFormat: git.Format(meta.GetFormat()).String(),
 		ForkOf: meta.GetForkOf(),
 	}
 	if meta.GetDeletedMs() != 0 {
@@ -66,7 +73,7 @@ func (s *Server) createRepo(c *call) error {
 	if err != nil {
 		return err
 	}
-	meta := &pb.Meta{Settings: &pb.Settings{Landing: request.Landing, Blocked: request.Blocked}}
+	meta := &pb.Meta{Settings: &pb.Settings{Landing: request.Landing, Blocked: request.Blocked, StaleReads: request.StaleReads}}
 	meta.Head, err = c.head(cmp.Or(request.DefaultBranch, "main"))
 	if err != nil {
 		return err
@@ -78,6 +85,10 @@ func (s *Server) createRepo(c *call) error {
 	default:
 		return invalid(`object_format must be "sha1" or "sha256"`)
 	}
+	if request.AfterPosition > maxAfterPosition {
+		return invalid("after_position must be at most %d", uint64(maxAfterPosition))
+	}
+	meta.PositionOffset = request.AfterPosition
 	// The replicas check this too, but only once every node has version 2 of the rules.
 	before, _, err := s.state(c.Context(), c.repo)
 	if err != nil || undeletable(before) {
@@ -86,6 +97,9 @@ func (s *Server) createRepo(c *call) error {
 	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta}
 	if request.ForkOf != "" || request.ForkRefs != "" {
 		if err := s.startFromParent(c, request, push); err != nil {
+			return err
+		}
+		if push.Rewinds, err = s.inheritedRewinds(c.Context(), push); err != nil {
 			return err
 		}
 	}
@@ -223,7 +237,7 @@ func leaveOutSums(repo *types.Repo, meta *pb.Meta) {
 }
 
 func (s *Server) describe(repo, node string, state *pb.State) types.Replica {
-	return types.Replica{Node: node, State: types.Current, Position: s.position(repo, state.GetPosition()), Digest: hex.EncodeToString(state.GetDigest())}
+	return types.Replica{Node: node, State: types.Current, Position: s.position(repo, state), Digest: hex.EncodeToString(state.GetDigest())}
 }
 
 // inspect gives replicas that think themselves current a moment to reach position.

@@ -24,7 +24,8 @@ func (c *call) inForce(old, change *pb.Meta) *pb.Settings {
 	own, wasRestoring := change.Settings, old.Head == protocol.RestoringHead
 	switch restoring := cmp.Or(change.Head, old.Head) == protocol.RestoringHead; {
 	case restoring && (wasRestoring || c.transfer()):
-		return &pb.Settings{Blocked: true, Hidden: own.Hidden, HiddenFromFetch: own.HiddenFromFetch, Suspended: own}
+		// With landing on, every branch remembers what the restore takes off it.
+		return &pb.Settings{Blocked: true, Landing: true, Hidden: own.Hidden, HiddenFromFetch: own.HiddenFromFetch, Suspended: own}
 	case wasRestoring && !c.transfer() && old.Settings.GetBlocked():
 		own.Blocked = true // An admin who abandons a restore must open the repository on purpose.
 	}

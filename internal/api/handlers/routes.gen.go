@@ -42,6 +42,8 @@ func (s *Server) operations() []route {
 		{"GET", "repos/{name}/-/refs", "read", s.listRefs, inputs{query: map[string]arity{"prefix": one, "after": one, "limit": one, "commits": one, "sort": one}}},
 		{"POST", "repos/{name}/-/refs", "write", s.updateRefs, inputs{body: true}},
 		{"GET", "repos/{name}/-/remains", "admin", s.showRemains, inputs{query: map[string]arity{"object": many}}},
+		{"GET", "repos/{name}/-/rewinds", "admin", s.listRewinds, inputs{query: map[string]arity{"after": one}}},
+		{"POST", "repos/{name}/-/rewinds", "admin", s.addRewinds, inputs{body: true}},
 		{"GET", "repos/{name}/-/settings", "admin", s.getSettings, inputs{}},
 		{"PATCH", "repos/{name}/-/settings", "admin", s.changeSettings, inputs{body: true}},
 		{"GET", "repos/{name}/-/tree", "read", s.listTree, inputs{query: map[string]arity{"rev": one, "path": one, "last_commits": one, "after": one, "limit": one}}},

@@ -140,13 +140,13 @@ func (s *Server) compare(ctx context.Context, node string, found inspect.Verifie
 	case found.Fault != "":
 		return finding(types.Damaged, found.Fault)
 	case position < committed.Position:
-		return finding(types.Stale, fmt.Sprintf("it is behind position %d", place.At(committed.Position)))
+		return finding(types.Stale, fmt.Sprintf("it is behind position %d", place.Shown(committed.Position)))
 	case position > committed.Position:
 		// Pushes went on meanwhile. Another replica's history says what this one should hold.
 		place.Position, place.Nodes = position, slices.DeleteFunc(slices.Clone(place.Nodes), func(n string) bool { return n == node && len(place.Nodes) > 1 })
 		entry, err := router.Entry(ctx, s.Cluster, place, position)
 		if err != nil {
-			return finding(types.Stale, fmt.Sprintf("no other replica confirms position %d: %v", place.At(position), err))
+			return finding(types.Stale, fmt.Sprintf("no other replica confirms position %d: %v", place.Shown(position), err))
 		}
 		id = entry.Id
 	}

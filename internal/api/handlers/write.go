@@ -79,7 +79,7 @@ func (s *Server) written(c *call, push *pb.Push, answer router.Answer, err error
 	if err != nil {
 		return types.Written{}, err
 	}
-	return types.Written{Position: s.position(c.repo, answer.Position)}, rejection(push, answer.Outcome)
+	return types.Written{Position: s.positionOf(c.repo, answer)}, rejection(push, answer.Outcome)
 }
 
 // rejection returns nil for an outcome that is a success.

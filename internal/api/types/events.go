@@ -13,8 +13,9 @@ import (
 const Gap = "gap"
 
 // EventsOf returns the events of an entry: those that changed references or, with all, every one.
-func EventsOf(entry *pb.Entry, lineage uint64, all bool) (events []Event) {
-	for _, e := range FeedEventsOf("", entry, lineage) {
+// Zero is the position that clients are told for the entry number zero.
+func EventsOf(entry *pb.Entry, zero protocol.Position, all bool) (events []Event) {
+	for _, e := range FeedEventsOf("", entry, zero) {
 		if all || len(e.Updates) > 0 {
 			events = append(events, e.Event)
 		}
@@ -23,13 +24,13 @@ func EventsOf(entry *pb.Entry, lineage uint64, all bool) (events []Event) {
 }
 
 // FeedEventsOf returns every event of an entry.
-func FeedEventsOf(repo string, entry *pb.Entry, lineage uint64) (events []FeedEvent) {
+func FeedEventsOf(repo string, entry *pb.Entry, zero protocol.Position) (events []FeedEvent) {
 	for _, v := range entry.Pushes {
 		if v.Outcome.Verdict != pb.Verdict_ACCEPTED || v.Push.Op == pb.Op_OP_DELIVERED {
 			continue
 		}
 		event := Event{
-			Position: uint64(protocol.PositionIn(lineage, entry.Position)), Op: strings.ToLower(strings.TrimPrefix(v.Push.Op.String(), "OP_")),
+			Position: uint64(zero) + entry.Position, Op: strings.ToLower(strings.TrimPrefix(v.Push.Op.String(), "OP_")),
 			Pusher: v.Push.Pusher, IssuedBy: v.Push.Issuers, Time: time.UnixMilli(v.Push.TimeMs).UTC(), Updates: []Update{}, Options: v.Push.Options,
 			OnBehalfOf: v.Push.OnBehalfOf,
 		}

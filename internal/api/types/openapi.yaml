@@ -124,6 +124,24 @@ paths:
       responses:
         "200": {description: The description., content: {application/json: {schema: {$ref: "#/components/schemas/Description"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /repos/{name}/-/rewinds:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: listRewinds
+      summary: List what the branches remember of the commits that were forced off them, for a backup.
+      x-scope: admin
+      parameters: [{name: after, in: query, schema: {type: string}}]
+      responses:
+        "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/RewindsPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addRewinds
+      summary: Add one page of that to what they remember, for a restore.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RewindsPage"}}}}
+      responses:
+        "204": {description: It is added.}
+        default: {$ref: "#/components/responses/Error"}
   /repos/{name}/-/protections:
     parameters: *write
     put:
@@ -602,6 +620,7 @@ components:
         refs: {type: array, description: "With 409, the present values of those that differed.", items: {$ref: "#/components/schemas/Ref"}}
         conflicts: {type: array, description: "With 409 from a merge, the paths that conflict.", items: {type: string}}
         resume: {type: integer, format: int64, x-go-type: uint64, x-go-type-skip-optional-pointer: false, description: "With 410, the earliest cursor that still works."}
+        cursor: {type: string, description: "With 410 from the cluster's feed after a reopening, the cursor to go on from."}
         kept_since: {allOf: [{$ref: "#/components/schemas/Time"}], x-go-type: time.Time, x-omitzero: true, x-omitempty: false, description: "With 410 for a cursor that is too old, the time since which the nodes' history keeps every event."}
     CreateRequest:
       type: object
@@ -611,6 +630,8 @@ components:
         object_format: {$ref: "#/components/schemas/Format"}
         landing: {type: boolean}
         blocked: {type: boolean}
+        stale_reads: {type: boolean}
+        after_position: {type: integer, format: int64, minimum: 0, x-go-type: uint64, description: "Makes every position greater than this, for a restore."}
         fork_of: {type: string, description: "Makes a fork of this repository, which the caller must be able to read. The new name is that of the parent up to any ~, then ~ and more. The default branch and the object format are the parent's."}
         fork_refs: {type: string, enum: [all, default, none], x-go-type: string, description: "What a fork starts with: all the parent's branches and tags that are not hidden (the default), its default branch alone, or nothing."}
     Summary:
@@ -625,6 +646,13 @@ components:
         fork_of: {type: string, description: "The repository that this one was forked from, which may no longer exist."}
         deleted: {$ref: "#/components/schemas/Time"}
         purged: {type: boolean, description: "It is deleted, its contents are destroyed, and its name is free."}
+    RewindsPage:
+      type: object
+      additionalProperties: false
+      required: [rewinds]
+      properties:
+        rewinds: {type: array, description: "One for each branch, in a form that only Quorate reads.", items: {type: string, format: byte}}
+        next: {type: string, description: "If there may be more, the next page's after."}
     Description:
       allOf:
         - $ref: "#/components/schemas/Summary"

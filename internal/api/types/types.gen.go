@@ -181,6 +181,8 @@ type Count = uint64
 
 // CreateRequest defines model for CreateRequest.
 type CreateRequest struct {
+	// AfterPosition Makes every position greater than this, for a restore.
+	AfterPosition uint64 `json:"after_position,omitempty"`
 	Blocked       bool   `json:"blocked,omitempty"`
 	DefaultBranch string `json:"default_branch,omitempty"`
 
@@ -191,6 +193,7 @@ type CreateRequest struct {
 	ForkRefs     string `json:"fork_refs,omitempty"`
 	Landing      bool   `json:"landing,omitempty"`
 	ObjectFormat Format `json:"object_format,omitempty"`
+	StaleReads   bool   `json:"stale_reads,omitempty"`
 }
 
 // Description defines model for Description.
@@ -231,7 +234,10 @@ type DrainList struct {
 type ErrorBody struct {
 	// Conflicts With 409 from a merge, the paths that conflict.
 	Conflicts []string `json:"conflicts,omitempty"`
-	Message   string   `json:"error"`
+
+	// Cursor With 410 from the cluster's feed after a reopening, the cursor to go on from.
+	Cursor  string `json:"cursor,omitempty"`
+	Message string `json:"error"`
 
 	// KeptSince With 410 for a cursor that is too old, the time since which the nodes' history keeps every event.
 	KeptSince time.Time `json:"kept_since,omitzero"`
@@ -727,6 +733,15 @@ type Resolved = string
 type RevokeRequest struct {
 	// Token The token, or its id.
 	Token string `json:"token"`
+}
+
+// RewindsPage defines model for RewindsPage.
+type RewindsPage struct {
+	// Next If there may be more, the next page's after.
+	Next string `json:"next,omitempty"`
+
+	// Rewinds One for each branch, in a form that only Quorate reads.
+	Rewinds [][]byte `json:"rewinds"`
 }
 
 // Rights defines model for Rights.
@@ -1235,6 +1250,11 @@ type UpdateRefsParams struct {
 type ShowRemainsParams struct {
 	// Object Ids of objects to look for.
 	Object []ID `form:"object,omitempty" json:"object,omitempty"`
+}
+
+// ListRewindsParams defines parameters for ListRewinds.
+type ListRewindsParams struct {
+	After string `form:"after,omitempty" json:"after,omitempty"`
 }
 
 // ChangeSettingsParams defines parameters for ChangeSettings.

@@ -28,6 +28,8 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 		return reject(pb.Verdict_EXISTS, "", "the repository is deleted, but not purged")
 	case len(push.Updates) > 0 && !startsFork(push):
 		return reject(pb.Verdict_INVALID, "", "only a fork starts with references, each of which is new and named once")
+	case !bringsSoundRewinds(push):
+		return reject(pb.Verdict_INVALID, "", "rewinds must be of branches, each named once and in order, with a date for each commit")
 	case op == pb.Op_OP_CREATE:
 		// A fork that fails leaves links on its storage id. Forks' ids are odd, so no other repository inherits those.
 		if odd := nextGeneration%2 == 1; odd != protocol.IsFork(asked) && !Version1(push) {
@@ -37,6 +39,7 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 			Generation: nextGeneration, StorageId: nextGeneration,
 			Format: asked.GetFormat(), Head: asked.GetHead(), Settings: asked.GetSettings(),
 			ForkOf: asked.GetForkOf(), ForkPosition: asked.GetForkPosition(),
+			PositionOffset: max(meta.GetPositionOffset(), asked.GetPositionOffset()),
 		}
 	case meta.GetStorageId() == 0:
 		return reject(pb.Verdict_NO_REPOSITORY, "", "repository not found")
@@ -49,7 +52,7 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 	case op == pb.Op_OP_EXPIRE && !Version1(push) && len(expiredBy(meta, push)) < int(push.ExpiryQuorum):
 		meta.ExpiredBy = expiredBy(meta, push)
 	case op == pb.Op_OP_PURGE || op == pb.Op_OP_EXPIRE:
-		meta = &pb.Meta{Generation: meta.Generation, DeletedMs: now}
+		meta = &pb.Meta{Generation: meta.Generation, DeletedMs: now, PositionOffset: meta.PositionOffset}
 	case op == pb.Op_OP_PRUNE:
 		meta.PurgedMs = max(meta.PurgedMs+1, now)
 	case op == pb.Op_OP_CONFIGURE:

@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
 )
 
 const (
@@ -21,6 +22,18 @@ func MayRewind(meta *pb.Meta, push *pb.Push, u *pb.Update) bool {
 	watched := u.Ref == meta.Head || meta.Settings.GetLanding() && strings.HasPrefix(u.Ref, Branches) ||
 		push.Rules.GetVersion() >= 3 && protocol.IsUsualHead(u.Ref)
 	return watched && !Version1(push) && len(u.Old) > 0 && !bytes.Equal(u.Old, u.New)
+}
+
+// bringsSoundRewinds guards their digest, which a branch named twice would corrupt.
+func bringsSoundRewinds(push *pb.Push) bool {
+	last := ""
+	for _, r := range push.Rewinds {
+		if r.Ref <= last || !strings.HasPrefix(r.Ref, Branches) || r.Ref != Branches && !git.ValidRefName(r.Ref) || len(r.Commits) != len(r.Dates) {
+			return false
+		}
+		last = r.Ref
+	}
+	return last == "" || push.Op == pb.Op_OP_CREATE || push.Op == pb.Op_OP_CONFIGURE
 }
 
 // RewindLimit returns how many commits of such an update are remembered by name. The rest are known by their date.

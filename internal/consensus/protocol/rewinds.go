@@ -1,6 +1,46 @@
 package protocol
 
-import "quorate/internal/consensus/protocol/pb"
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// MaxRewound is how many commits a branch's Rewinds name. The oldest are then known only by their date.
+const MaxRewound = 1024
+
+// JoinRewinds returns Rewinds with the name of more, which remember all that both say was forced off. Before may be nil.
+// Skips are of one line of landings and cannot be mixed, so they are before's if it has any.
+func JoinRewinds(before, more *pb.Rewinds) *pb.Rewinds {
+	dates := map[uint64]int64{}
+	for _, r := range []*pb.Rewinds{before, more} {
+		for i, id := range r.GetCommits() {
+			dates[id] = r.Dates[i]
+		}
+	}
+	joined := &pb.Rewinds{Ref: more.Ref, WholeFrom: max(before.GetWholeFrom(), more.WholeFrom)}
+	skips := more
+	if len(before.GetSkips()) > 0 {
+		skips = before
+	}
+	joined.Skips, joined.SkipsWholeFrom = skips.Skips, skips.SkipsWholeFrom
+	joined.Commits = slices.SortedFunc(maps.Keys(dates), func(a, b uint64) int { return cmp.Or(cmp.Compare(dates[b], dates[a]), cmp.Compare(a, b)) })
+	if len(joined.Commits) > MaxRewound {
+		joined.WholeFrom = max(joined.WholeFrom, dates[joined.Commits[MaxRewound]]+1)
+		joined.Commits = joined.Commits[:MaxRewound]
+	}
+	for _, id := range joined.Commits {
+		joined.Dates = append(joined.Dates, dates[id])
+	}
+	return joined
+}
+
+// AlwaysWatched returns, in order, the branches whose Rewinds are kept even while landing is off, given the default branch.
+func AlwaysWatched(head string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(append(usualHeads[:], head))))
+}
 
 // HashRewinds returns what stands for a branch's Rewinds in a digest. It is empty for none.
 func HashRewinds(r *pb.Rewinds) []byte {

@@ -92,11 +92,7 @@ func (e *evaluator) decide(push *pb.Push, pack []byte, v *verdict) (*pb.Outcome,
 		return o, nil
 	}
 	if !protocol.ChangesRefs(push) {
-		outcome := policy.Administer(e.state, push)
-		if outcome.Verdict == pb.Verdict_ACCEPTED && protocol.MakesFork(push) {
-			return e.fork(push, outcome.Meta, v)
-		}
-		return outcome, nil
+		return e.administer(push, v)
 	}
 	if push.Op != pb.Op_OP_LAND {
 		if o, err := policy.CompareTo(e.view, push); o != nil || err != nil {
@@ -132,6 +128,17 @@ func (e *evaluator) decide(push *pb.Push, pack []byte, v *verdict) (*pb.Outcome,
 		}
 	}
 	outcome.Rewound, err = e.rewound(push, v.checked)
+	return outcome, err
+}
+
+func (e *evaluator) administer(push *pb.Push, v *verdict) (outcome *pb.Outcome, err error) {
+	outcome = policy.Administer(e.state, push)
+	if outcome.Verdict == pb.Verdict_ACCEPTED && protocol.MakesFork(push) {
+		outcome, err = e.fork(push, outcome.Meta, v)
+	}
+	if err == nil && outcome.Verdict == pb.Verdict_ACCEPTED {
+		outcome.Rewound, err = e.addedRewinds(push)
+	}
 	return outcome, err
 }
 
@@ -196,5 +203,13 @@ func (e *evaluator) land(push *pb.Push, pack []byte, v *verdict) (_ *pb.Outcome,
 			return nil, err
 		}
 	}
-	return v.checked.Land(tip, e.meta.Settings, rewinds)
+	heeded, err := e.withUnwatched(u.Ref, rewinds)
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := v.checked.Land(tip, e.meta.Settings, heeded)
+	for _, change := range outcome.GetRewound() {
+		change.Old = protocol.HashRewinds(rewinds) // The digest has those that are stored.
+	}
+	return outcome, err
 }

@@ -137,6 +137,8 @@ func serveFrom(v View, read *pb.Read) (*pb.Reading, error) {
 		if protocol.Exists(r.State) {
 			r.Fetched, err = v.Fetch(what.Fetch)
 		}
+	case *pb.Read_Rewinds:
+		r.Rewinds, err = readRewinds(v, what.Rewinds)
 	case *pb.Read_Size:
 		r.SizeBytes = v.SizeBytes()
 	case *pb.Read_Browse:

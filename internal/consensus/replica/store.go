@@ -75,6 +75,8 @@ type View interface {
 	RefsFrom(prefix, from string, each func(*pb.Ref) bool) error
 	// Rewinds returns what has been forced off a branch, or nil.
 	Rewinds(branch string) (*pb.Rewinds, error)
+	// RewindsAfter calls each, in order of name and until it returns false, for those of the branches that sort after one.
+	RewindsAfter(branch string, each func(*pb.Rewinds) bool) error
 	// Entries calls each for the published entries past after, in order, until
 	// it returns false. It returns ErrTrimmed if the first of them is gone.
 	Entries(after uint64, each func(*pb.Entry) bool) error

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
 
@@ -18,7 +19,29 @@ func Current(ctx context.Context, c Cluster, repo string) (*pb.State, Place, err
 	}
 	reading, err := c.Read(ctx, place, &pb.Read{})
 	place.Position = max(place.Position, reading.GetState().GetPosition())
+	place.Offset = reading.GetState().GetMeta().GetPositionOffset()
 	return reading.GetState(), place, err
+}
+
+// Shown returns the position that clients are told for an entry's number.
+func (place Place) Shown(index uint64) protocol.Position {
+	return place.At(index) + protocol.Position(place.Offset)
+}
+
+// IndexOf undoes Shown. It reports false for a position from before a reopening or a restore.
+func (place Place) IndexOf(shown protocol.Position) (uint64, bool) {
+	position := shown - protocol.Position(place.Offset)
+	return position.Index(), uint64(shown) >= place.Offset && position.Lineage() == place.Lineage
+}
+
+// ReadRewinds returns some of a repository's Rewinds, and the current state that has them.
+func ReadRewinds(ctx context.Context, c Cluster, repo string, asked *pb.ReadRewinds) (*pb.State, []*pb.Rewinds, error) {
+	place, err := c.Locate(ctx, repo, nil)
+	if err != nil || place.Position == 0 {
+		return nil, nil, err
+	}
+	reading, err := c.Read(ctx, place, &pb.Read{What: &pb.Read_Rewinds{Rewinds: asked}})
+	return reading.GetState(), reading.GetRewinds(), err
 }
 
 // SizeBytes returns what an existing repository's objects take on one of its current replicas, and that replica's position.
@@ -34,13 +57,15 @@ func SizeBytes(ctx context.Context, c Cluster, repo string) (size, position uint
 
 // Entries returns from one to limit of the entries that follow after, which must be before place.
 // They are for events, so the replica works out which of their updates were forced.
-func Entries(ctx context.Context, c Cluster, place Place, after, limit uint64) ([]*pb.Entry, error) {
+// The reading has the replica's state too.
+func Entries(ctx context.Context, c Cluster, place Place, after, limit uint64) (*pb.Reading, error) {
 	return readEntries(ctx, c, place, &pb.ReadEntries{After: after, Limit: uint32(limit), Forced: true})
 }
 
 // StoredEntries is Entries without that work.
 func StoredEntries(ctx context.Context, c Cluster, place Place, after, limit uint64) ([]*pb.Entry, error) {
-	return readEntries(ctx, c, place, &pb.ReadEntries{After: after, Limit: uint32(limit)})
+	reading, err := readEntries(ctx, c, place, &pb.ReadEntries{After: after, Limit: uint32(limit)})
+	return reading.GetEntries(), err
 }
 
 // Entry returns the entry at a position, as it is stored. The position must not be past place.
@@ -52,7 +77,7 @@ func Entry(ctx context.Context, c Cluster, place Place, position uint64) (*pb.En
 	return entries[0], nil
 }
 
-func readEntries(ctx context.Context, c Cluster, place Place, asked *pb.ReadEntries) ([]*pb.Entry, error) {
+func readEntries(ctx context.Context, c Cluster, place Place, asked *pb.ReadEntries) (*pb.Reading, error) {
 	reading, err := c.Read(ctx, place, &pb.Read{What: &pb.Read_Entries{Entries: asked}})
 	if err != nil {
 		return nil, err
@@ -60,7 +85,7 @@ func readEntries(ctx context.Context, c Cluster, place Place, asked *pb.ReadEntr
 	if len(reading.Entries) == 0 || reading.Entries[0].Position != asked.After+1 {
 		return nil, fmt.Errorf("%w: none gave entry %d", ErrNoQuorum, asked.After+1)
 	}
-	return reading.Entries, nil
+	return reading, nil
 }
 
 // Retention returns an age below which some replica of a repository has trimmed no entry, or zero if none says.

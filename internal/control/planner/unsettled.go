@@ -75,7 +75,7 @@ func (plan *reopening) unsettledAmong(rows map[string][]*pb.Row) (entries []unse
 		if orphan == nil {
 			continue
 		}
-		if pushes := types.EventsOf(orphan.Entry, plan.closed.Lineage, true); len(pushes) > 0 {
+		if pushes := types.EventsOf(orphan.Entry, protocol.PositionIn(plan.closed.Lineage, 0), true); len(pushes) > 0 {
 			entries = append(entries, unsettled{types.Unsettled{Repo: repo, Pushes: pushes}, orphan.Entry.Id, plan})
 		}
 	}

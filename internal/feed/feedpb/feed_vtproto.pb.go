@@ -354,7 +354,7 @@ func (m *History) CloneVT() *History {
 	}
 	r := new(History)
 	r.Repo = m.Repo
-	r.Lineage = m.Lineage
+	r.Zero = m.Zero
 	r.LostThrough = m.LostThrough
 	r.Failed = m.Failed
 	if rhs := m.Entries; rhs != nil {
@@ -875,9 +875,6 @@ func (this *History) EqualVT(that *History) bool {
 	if this.Repo != that.Repo {
 		return false
 	}
-	if this.Lineage != that.Lineage {
-		return false
-	}
 	if len(this.Entries) != len(that.Entries) {
 		return false
 	}
@@ -906,6 +903,9 @@ func (this *History) EqualVT(that *History) bool {
 		return false
 	}
 	if this.Failed != that.Failed {
+		return false
+	}
+	if this.Zero != that.Zero {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1825,6 +1825,11 @@ func (m *History) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Zero != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Zero))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Failed {
 		i--
 		if m.Failed {
@@ -1868,11 +1873,6 @@ func (m *History) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x1a
 		}
-	}
-	if m.Lineage != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lineage))
-		i--
-		dAtA[i] = 0x10
 	}
 	if len(m.Repo) > 0 {
 		i -= len(m.Repo)
@@ -2260,9 +2260,6 @@ func (m *History) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Lineage != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lineage))
-	}
 	if len(m.Entries) > 0 {
 		for _, e := range m.Entries {
 			if size, ok := interface{}(e).(interface {
@@ -2283,6 +2280,9 @@ func (m *History) SizeVT() (n int) {
 	}
 	if m.Failed {
 		n += 2
+	}
+	if m.Zero != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Zero))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4276,25 +4276,6 @@ func (m *History) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Repo = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
-			}
-			m.Lineage = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Lineage |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Entries", wireType)
@@ -4396,6 +4377,25 @@ func (m *History) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Failed = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Zero", wireType)
+			}
+			m.Zero = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Zero |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -46,6 +46,8 @@ type write struct {
 	message string
 	// canLand says that the repository allowed landing when w was last checked.
 	canLand bool
+	// offset is what the repository added to its positions then.
+	offset uint64
 	// usage and allowance are from the last look at the quota. Allowance is nil if no quota applies.
 	usage     usage
 	allowance *pb.Allowance
@@ -68,7 +70,9 @@ func (svc *Service) Write(ctx context.Context, repo string, push *pb.Push, pack 
 	if len(pack) > protocol.MaxInlinePackBytes {
 		w.pack.demote()
 	}
-	return svc.write(ctx, w)
+	answer := svc.write(ctx, w)
+	answer.Offset = w.offset
+	return answer
 }
 
 // write is the one way to change a repository.
@@ -86,6 +90,11 @@ func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) 
 		return answer
 	}
 	if w.push.Rejected != nil {
+		_, view, err := svc.Repos.Refs.Current(ctx, w.repo, w.names()) // The key's first answer may have a position.
+		if err != nil {
+			return failed(err)
+		}
+		w.offset = view.State.GetMeta().GetPositionOffset()
 		return svc.reject(ctx, w, w.push.Rejected, &pb.State{Meta: &pb.Meta{Generation: w.push.Generation}})
 	}
 	if rejection := policy.CheckNames(w.push); rejection != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
@@ -182,12 +183,12 @@ func TestWhatIsForgottenOfARewindIsRefusedByItsDate(t *testing.T) {
 	clean := b.tip
 	secret := b.commit(clean, files{"secret": "hunter2\n"})
 	head := secret
-	for range land.MaxRewound {
+	for range protocol.MaxRewound {
 		head = b.commitTree(b.header(secret).Tree, head)
 	}
 	b.push(head)
 	b.push(clean)
-	require.Len(t, b.rewinds.Commits, land.MaxRewound)
+	require.Len(t, b.rewinds.Commits, protocol.MaxRewound)
 	b.refuses(b.commit(secret, nil), secret.String()+" is too old to tell")
 	b.land(b.commit(clean, files{"new": "1\n"}))
 }

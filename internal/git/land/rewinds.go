@@ -6,13 +6,11 @@ import (
 	"math"
 	"slices"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
 )
-
-// MaxRewound is how many commits a branch's Rewinds name. The oldest are then known only by their date.
-const MaxRewound = 1024
 
 func rewindID(id git.ID) uint64 { return binary.BigEndian.Uint64(id.Bytes()) }
 
@@ -30,33 +28,19 @@ func Rewind(source git.Source, before *pb.Rewinds, from, to git.ID, limit int) (
 	if err != nil {
 		return nil, err
 	}
-	dates := map[uint64]int64{}
-	for i, id := range before.GetCommits() {
-		dates[id] = before.Dates[i]
-	}
+	more := &pb.Rewinds{}
 	for _, node := range nodes {
-		dates[rewindID(node.ID)] = node.Time()
+		more.Commits, more.Dates = append(more.Commits, rewindID(node.ID)), append(more.Dates, node.Time())
 		// Whoever pushed the commit still has it under its first id.
 		if origin := originOf(source.Format(), node.CommitHeader); !origin.IsZero() {
-			dates[rewindID(origin)] = node.Time()
+			more.Commits, more.Dates = append(more.Commits, rewindID(origin)), append(more.Dates, node.Time())
 		}
 	}
-	rewinds := &pb.Rewinds{WholeFrom: before.GetWholeFrom()}
-	keepSkips(rewinds, before, nodes, whole, to)
 	if !whole && len(nodes) > 0 {
-		rewinds.WholeFrom = max(rewinds.WholeFrom, nodes[len(nodes)-1].Time()+1)
+		more.WholeFrom = nodes[len(nodes)-1].Time() + 1
 	}
-	for id := range dates {
-		rewinds.Commits = append(rewinds.Commits, id)
-	}
-	slices.SortFunc(rewinds.Commits, func(a, b uint64) int { return cmp.Or(cmp.Compare(dates[b], dates[a]), cmp.Compare(a, b)) })
-	if len(rewinds.Commits) > MaxRewound {
-		rewinds.WholeFrom = max(rewinds.WholeFrom, dates[rewinds.Commits[MaxRewound]]+1)
-		rewinds.Commits = rewinds.Commits[:MaxRewound]
-	}
-	for _, id := range rewinds.Commits {
-		rewinds.Dates = append(rewinds.Dates, dates[id])
-	}
+	rewinds := protocol.JoinRewinds(before, more)
+	keepSkips(rewinds, before, nodes, whole, to)
 	return rewinds, nil
 }
 

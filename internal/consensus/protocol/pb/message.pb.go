@@ -1692,6 +1692,7 @@ type Read struct {
 	//	*Read_Inspect
 	//	*Read_Browse
 	//	*Read_Size
+	//	*Read_Rewinds
 	What          isRead_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1804,6 +1805,15 @@ func (x *Read) GetSize() *Done {
 	return nil
 }
 
+func (x *Read) GetRewinds() *ReadRewinds {
+	if x != nil {
+		if x, ok := x.What.(*Read_Rewinds); ok {
+			return x.Rewinds
+		}
+	}
+	return nil
+}
+
 type isRead_What interface {
 	isRead_What()
 }
@@ -1837,6 +1847,10 @@ type Read_Size struct {
 	Size *Done `protobuf:"bytes,50,opt,name=size,proto3,oneof"`
 }
 
+type Read_Rewinds struct {
+	Rewinds *ReadRewinds `protobuf:"bytes,110,opt,name=rewinds,proto3,oneof"`
+}
+
 func (*Read_Refs) isRead_What() {}
 
 func (*Read_Entries) isRead_What() {}
@@ -1850,6 +1864,8 @@ func (*Read_Inspect) isRead_What() {}
 func (*Read_Browse) isRead_What() {}
 
 func (*Read_Size) isRead_What() {}
+
+func (*Read_Rewinds) isRead_What() {}
 
 // ReadRefs with neither field asks for all references.
 type ReadRefs struct {
@@ -2029,6 +2045,59 @@ func (x *RefChange) GetWinner() string {
 	return ""
 }
 
+// ReadRewinds asks for those of some branches or, if it names none, for a page of those that sort after a name.
+type ReadRewinds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Refs          []string               `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
+	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRewinds) Reset() {
+	*x = ReadRewinds{}
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRewinds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRewinds) ProtoMessage() {}
+
+func (x *ReadRewinds) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRewinds.ProtoReflect.Descriptor instead.
+func (*ReadRewinds) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ReadRewinds) GetRefs() []string {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
+func (x *ReadRewinds) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
 type ReadEntries struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
@@ -2041,7 +2110,7 @@ type ReadEntries struct {
 
 func (x *ReadEntries) Reset() {
 	*x = ReadEntries{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[16]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2122,7 @@ func (x *ReadEntries) String() string {
 func (*ReadEntries) ProtoMessage() {}
 
 func (x *ReadEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[16]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2135,7 @@ func (x *ReadEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntries.ProtoReflect.Descriptor instead.
 func (*ReadEntries) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{16}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadEntries) GetAfter() uint64 {
@@ -2100,7 +2169,7 @@ type FindPush struct {
 
 func (x *FindPush) Reset() {
 	*x = FindPush{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2181,7 @@ func (x *FindPush) String() string {
 func (*FindPush) ProtoMessage() {}
 
 func (x *FindPush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2194,7 @@ func (x *FindPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindPush.ProtoReflect.Descriptor instead.
 func (*FindPush) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{17}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FindPush) GetId() []byte {
@@ -2170,7 +2239,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2251,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2264,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{18}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Fetch) GetWants() [][]byte {
@@ -2297,7 +2366,7 @@ type Deepen struct {
 
 func (x *Deepen) Reset() {
 	*x = Deepen{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2378,7 @@ func (x *Deepen) String() string {
 func (*Deepen) ProtoMessage() {}
 
 func (x *Deepen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2391,7 @@ func (x *Deepen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deepen.ProtoReflect.Descriptor instead.
 func (*Deepen) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{19}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Deepen) GetDepth() uint32 {
@@ -2375,7 +2444,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[20]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2456,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[20]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2469,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{20}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Fetched) GetCommon() [][]byte {
@@ -2474,14 +2543,15 @@ type Reading struct {
 	Ancestors [][]byte `protobuf:"bytes,9,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	Browsed   *Browsed `protobuf:"bytes,20,opt,name=browsed,proto3" json:"browsed,omitempty"`
 	// What the objects take on this replica. Others pack them differently, so nobody votes on it.
-	SizeBytes     uint64 `protobuf:"varint,50,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	SizeBytes     uint64     `protobuf:"varint,50,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Rewinds       []*Rewinds `protobuf:"bytes,110,rep,name=rewinds,proto3" json:"rewinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[21]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2563,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[21]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2576,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{21}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Reading) GetState() *State {
@@ -2614,6 +2684,13 @@ func (x *Reading) GetSizeBytes() uint64 {
 	return 0
 }
 
+func (x *Reading) GetRewinds() []*Rewinds {
+	if x != nil {
+		return x.Rewinds
+	}
+	return nil
+}
+
 // Lead asks a node to name the group's coordinator, or to become it.
 type Lead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2626,7 +2703,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[22]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2715,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[22]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2728,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{22}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Lead) GetHandover() bool {
@@ -2679,7 +2756,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[23]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2768,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[23]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2781,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{23}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Resolve) GetId() []byte {
@@ -2731,7 +2808,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[24]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2820,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[24]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2833,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{24}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Advance) GetPosition() uint64 {
@@ -2776,7 +2853,7 @@ type Fenced struct {
 
 func (x *Fenced) Reset() {
 	*x = Fenced{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[25]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2865,7 @@ func (x *Fenced) String() string {
 func (*Fenced) ProtoMessage() {}
 
 func (x *Fenced) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[25]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2878,7 @@ func (x *Fenced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fenced.ProtoReflect.Descriptor instead.
 func (*Fenced) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{25}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Fenced) GetPosition() uint64 {
@@ -2820,7 +2897,7 @@ type PreVote struct {
 
 func (x *PreVote) Reset() {
 	*x = PreVote{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[26]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +2909,7 @@ func (x *PreVote) String() string {
 func (*PreVote) ProtoMessage() {}
 
 func (x *PreVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[26]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +2922,7 @@ func (x *PreVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreVote.ProtoReflect.Descriptor instead.
 func (*PreVote) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{26}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{27}
 }
 
 type Claim struct {
@@ -2858,7 +2935,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[27]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2870,7 +2947,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[27]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2883,7 +2960,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{27}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Claim) GetConfig() *Config {
@@ -2901,7 +2978,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[28]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +2990,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[28]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +3003,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{28}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{29}
 }
 
 type Settled struct {
@@ -2941,7 +3018,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[29]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3030,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[29]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3043,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{29}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Settled) GetRow() *Row {
@@ -3001,7 +3078,7 @@ type SetAside struct {
 
 func (x *SetAside) Reset() {
 	*x = SetAside{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[30]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3090,7 @@ func (x *SetAside) String() string {
 func (*SetAside) ProtoMessage() {}
 
 func (x *SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[30]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3103,7 @@ func (x *SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
 func (*SetAside) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{30}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetAside) GetBeforeVersion() uint64 {
@@ -3047,7 +3124,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[31]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3136,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[31]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3149,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{31}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Dissent) GetOutvoted() bool {
@@ -3091,7 +3168,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[32]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3180,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[32]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3193,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{32}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{33}
 }
 
 type Summary struct {
@@ -3132,7 +3209,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[33]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3144,7 +3221,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[33]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3157,7 +3234,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{33}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Summary) GetRepo() string {
@@ -3206,7 +3283,7 @@ type Listed struct {
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[34]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3218,7 +3295,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[34]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3231,7 +3308,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{34}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Listed) GetRepos() []*Summary {
@@ -3259,7 +3336,7 @@ type Secure struct {
 
 func (x *Secure) Reset() {
 	*x = Secure{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[35]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3348,7 @@ func (x *Secure) String() string {
 func (*Secure) ProtoMessage() {}
 
 func (x *Secure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[35]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3361,7 @@ func (x *Secure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Secure.ProtoReflect.Descriptor instead.
 func (*Secure) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{35}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Secure) GetPosition() uint64 {
@@ -3313,7 +3390,7 @@ type Leaving struct {
 
 func (x *Leaving) Reset() {
 	*x = Leaving{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3325,7 +3402,7 @@ func (x *Leaving) String() string {
 func (*Leaving) ProtoMessage() {}
 
 func (x *Leaving) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[36]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3338,7 +3415,7 @@ func (x *Leaving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaving.ProtoReflect.Descriptor instead.
 func (*Leaving) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{36}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Leaving) GetLineage() uint64 {
@@ -3365,7 +3442,7 @@ type Lacking struct {
 
 func (x *Lacking) Reset() {
 	*x = Lacking{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3454,7 @@ func (x *Lacking) String() string {
 func (*Lacking) ProtoMessage() {}
 
 func (x *Lacking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[37]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3467,7 @@ func (x *Lacking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacking.ProtoReflect.Descriptor instead.
 func (*Lacking) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{37}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Lacking) GetRepos() []string {
@@ -3417,7 +3494,7 @@ type Pull struct {
 
 func (x *Pull) Reset() {
 	*x = Pull{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3506,7 @@ func (x *Pull) String() string {
 func (*Pull) ProtoMessage() {}
 
 func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[38]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3519,7 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pull.ProtoReflect.Descriptor instead.
 func (*Pull) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{38}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Pull) GetAfter() uint64 {
@@ -3491,7 +3568,7 @@ type Pulled struct {
 
 func (x *Pulled) Reset() {
 	*x = Pulled{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3503,7 +3580,7 @@ func (x *Pulled) String() string {
 func (*Pulled) ProtoMessage() {}
 
 func (x *Pulled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[39]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3516,7 +3593,7 @@ func (x *Pulled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulled.ProtoReflect.Descriptor instead.
 func (*Pulled) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{39}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Pulled) GetParcels() []*Parcel {
@@ -3542,7 +3619,7 @@ type Lagging struct {
 
 func (x *Lagging) Reset() {
 	*x = Lagging{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3554,7 +3631,7 @@ func (x *Lagging) String() string {
 func (*Lagging) ProtoMessage() {}
 
 func (x *Lagging) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[40]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3567,7 +3644,7 @@ func (x *Lagging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lagging.ProtoReflect.Descriptor instead.
 func (*Lagging) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{40}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{41}
 }
 
 // Compare asks for the repositories of those groups whose digests differ.
@@ -3581,7 +3658,7 @@ type Compare struct {
 
 func (x *Compare) Reset() {
 	*x = Compare{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3670,7 @@ func (x *Compare) String() string {
 func (*Compare) ProtoMessage() {}
 
 func (x *Compare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[41]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3683,7 @@ func (x *Compare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compare.ProtoReflect.Descriptor instead.
 func (*Compare) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{41}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Compare) GetGroups() []uint32 {
@@ -3634,7 +3711,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[42]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3646,7 +3723,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[42]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3659,7 +3736,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{42}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Survey) GetKnownOnly() bool {
@@ -3693,7 +3770,7 @@ type Surveyed struct {
 
 func (x *Surveyed) Reset() {
 	*x = Surveyed{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[43]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3705,7 +3782,7 @@ func (x *Surveyed) String() string {
 func (*Surveyed) ProtoMessage() {}
 
 func (x *Surveyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[43]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3718,7 +3795,7 @@ func (x *Surveyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Surveyed.ProtoReflect.Descriptor instead.
 func (*Surveyed) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{43}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Surveyed) GetStale() uint64 {
@@ -3809,7 +3886,7 @@ type AsideCopy struct {
 
 func (x *AsideCopy) Reset() {
 	*x = AsideCopy{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[44]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3821,7 +3898,7 @@ func (x *AsideCopy) String() string {
 func (*AsideCopy) ProtoMessage() {}
 
 func (x *AsideCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[44]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3834,7 +3911,7 @@ func (x *AsideCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AsideCopy.ProtoReflect.Descriptor instead.
 func (*AsideCopy) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{44}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AsideCopy) GetRepo() string {
@@ -3861,7 +3938,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[45]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3873,7 +3950,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[45]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3886,7 +3963,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{45}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Recall) GetDisk() uint64 {
@@ -3908,7 +3985,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[46]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3920,7 +3997,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[46]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3933,7 +4010,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{46}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Recalled) GetWatermark() *Watermark {
@@ -3962,7 +4039,7 @@ type AskHoldings struct {
 
 func (x *AskHoldings) Reset() {
 	*x = AskHoldings{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[47]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3974,7 +4051,7 @@ func (x *AskHoldings) String() string {
 func (*AskHoldings) ProtoMessage() {}
 
 func (x *AskHoldings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[47]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3987,7 +4064,7 @@ func (x *AskHoldings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskHoldings.ProtoReflect.Descriptor instead.
 func (*AskHoldings) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{47}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AskHoldings) GetConfigs() []*Config {
@@ -4018,7 +4095,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[48]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4030,7 +4107,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[48]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4043,7 +4120,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{48}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Held) GetRepo() string {
@@ -4084,7 +4161,7 @@ type GroupPromise struct {
 
 func (x *GroupPromise) Reset() {
 	*x = GroupPromise{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[49]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4096,7 +4173,7 @@ func (x *GroupPromise) String() string {
 func (*GroupPromise) ProtoMessage() {}
 
 func (x *GroupPromise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[49]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4109,7 +4186,7 @@ func (x *GroupPromise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPromise.ProtoReflect.Descriptor instead.
 func (*GroupPromise) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{49}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GroupPromise) GetGroup() uint32 {
@@ -4142,7 +4219,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[50]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4154,7 +4231,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[50]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4167,7 +4244,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{50}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Holdings) GetDisk() uint64 {
@@ -4215,7 +4292,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[51]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4227,7 +4304,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[51]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4240,7 +4317,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{51}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CatchUp) GetGroups() []uint32 {
@@ -4263,7 +4340,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[52]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4275,7 +4352,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[52]
+	mi := &file_internal_consensus_protocol_pb_message_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4288,7 +4365,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{52}
+	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Relay) GetPeer() string {
@@ -4421,7 +4498,7 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\tunsettled\x18\x03 \x01(\bR\tunsettled\"5\n" +
 	"\aPublish\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\"\x8c\x03\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"\xc7\x03\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03min\x18\x01 \x01(\x04R\x03min\x120\n" +
 	"\x04refs\x18\x02 \x01(\v2\x1a.quorate.protocol.ReadRefsH\x00R\x04refs\x129\n" +
@@ -4430,7 +4507,8 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x05fetch\x18\x05 \x01(\v2\x17.quorate.protocol.FetchH\x00R\x05fetch\x122\n" +
 	"\ainspect\x18\x06 \x01(\v2\x16.quorate.protocol.DoneH\x00R\ainspect\x122\n" +
 	"\x06browse\x18\x14 \x01(\v2\x18.quorate.protocol.BrowseH\x00R\x06browse\x12,\n" +
-	"\x04size\x182 \x01(\v2\x16.quorate.protocol.DoneH\x00R\x04sizeB\x06\n" +
+	"\x04size\x182 \x01(\v2\x16.quorate.protocol.DoneH\x00R\x04size\x129\n" +
+	"\arewinds\x18n \x01(\v2\x1d.quorate.protocol.ReadRewindsH\x00R\arewindsB\x06\n" +
 	"\x04whatJ\x04\b\a\x10\b\"L\n" +
 	"\bReadRefs\x12\x12\n" +
 	"\x04have\x18\x01 \x01(\x04R\x04have\x12,\n" +
@@ -4442,7 +4520,10 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
 	"\x03old\x18\x02 \x01(\fR\x03old\x12'\n" +
 	"\x03ref\x18\x03 \x01(\v2\x15.quorate.protocol.RefR\x03ref\x12\x16\n" +
-	"\x06winner\x182 \x01(\tR\x06winner\"Q\n" +
+	"\x06winner\x182 \x01(\tR\x06winner\"7\n" +
+	"\vReadRewinds\x12\x12\n" +
+	"\x04refs\x18\x01 \x03(\tR\x04refs\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"Q\n" +
 	"\vReadEntries\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -4478,7 +4559,7 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\ashallow\x18\x04 \x03(\fR\ashallow\x12\x1c\n" +
 	"\tunshallow\x18\x05 \x03(\fR\tunshallow\x12+\n" +
 	"\x04rest\x18\x06 \x01(\v2\x17.quorate.protocol.FetchR\x04rest\x12\x18\n" +
-	"\arefusal\x18\a \x01(\tR\arefusal\"\xcf\x04\n" +
+	"\arefusal\x18\a \x01(\tR\arefusal\"\x84\x05\n" +
 	"\aReading\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12\x1a\n" +
@@ -4497,7 +4578,8 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\tancestors\x18\t \x03(\fR\tancestors\x123\n" +
 	"\abrowsed\x18\x14 \x01(\v2\x19.quorate.protocol.BrowsedR\abrowsed\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x182 \x01(\x04R\tsizeBytes\"T\n" +
+	"size_bytes\x182 \x01(\x04R\tsizeBytes\x123\n" +
+	"\arewinds\x18n \x03(\v2\x19.quorate.protocol.RewindsR\arewinds\"T\n" +
 	"\x04Lead\x12\x1a\n" +
 	"\bhandover\x18\x01 \x01(\bR\bhandover\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\"H\n" +
@@ -4641,7 +4723,7 @@ func file_internal_consensus_protocol_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_protocol_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_internal_consensus_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(Role)(0),            // 0: quorate.protocol.Role
 	(Why)(0),             // 1: quorate.protocol.Why
@@ -4661,60 +4743,62 @@ var file_internal_consensus_protocol_pb_message_proto_goTypes = []any{
 	(*ReadRefs)(nil),     // 15: quorate.protocol.ReadRefs
 	(*Span)(nil),         // 16: quorate.protocol.Span
 	(*RefChange)(nil),    // 17: quorate.protocol.RefChange
-	(*ReadEntries)(nil),  // 18: quorate.protocol.ReadEntries
-	(*FindPush)(nil),     // 19: quorate.protocol.FindPush
-	(*Fetch)(nil),        // 20: quorate.protocol.Fetch
-	(*Deepen)(nil),       // 21: quorate.protocol.Deepen
-	(*Fetched)(nil),      // 22: quorate.protocol.Fetched
-	(*Reading)(nil),      // 23: quorate.protocol.Reading
-	(*Lead)(nil),         // 24: quorate.protocol.Lead
-	(*Resolve)(nil),      // 25: quorate.protocol.Resolve
-	(*Advance)(nil),      // 26: quorate.protocol.Advance
-	(*Fenced)(nil),       // 27: quorate.protocol.Fenced
-	(*PreVote)(nil),      // 28: quorate.protocol.PreVote
-	(*Claim)(nil),        // 29: quorate.protocol.Claim
-	(*Settle)(nil),       // 30: quorate.protocol.Settle
-	(*Settled)(nil),      // 31: quorate.protocol.Settled
-	(*SetAside)(nil),     // 32: quorate.protocol.SetAside
-	(*Dissent)(nil),      // 33: quorate.protocol.Dissent
-	(*List)(nil),         // 34: quorate.protocol.List
-	(*Summary)(nil),      // 35: quorate.protocol.Summary
-	(*Listed)(nil),       // 36: quorate.protocol.Listed
-	(*Secure)(nil),       // 37: quorate.protocol.Secure
-	(*Leaving)(nil),      // 38: quorate.protocol.Leaving
-	(*Lacking)(nil),      // 39: quorate.protocol.Lacking
-	(*Pull)(nil),         // 40: quorate.protocol.Pull
-	(*Pulled)(nil),       // 41: quorate.protocol.Pulled
-	(*Lagging)(nil),      // 42: quorate.protocol.Lagging
-	(*Compare)(nil),      // 43: quorate.protocol.Compare
-	(*Survey)(nil),       // 44: quorate.protocol.Survey
-	(*Surveyed)(nil),     // 45: quorate.protocol.Surveyed
-	(*AsideCopy)(nil),    // 46: quorate.protocol.AsideCopy
-	(*Recall)(nil),       // 47: quorate.protocol.Recall
-	(*Recalled)(nil),     // 48: quorate.protocol.Recalled
-	(*AskHoldings)(nil),  // 49: quorate.protocol.AskHoldings
-	(*Held)(nil),         // 50: quorate.protocol.Held
-	(*GroupPromise)(nil), // 51: quorate.protocol.GroupPromise
-	(*Holdings)(nil),     // 52: quorate.protocol.Holdings
-	(*CatchUp)(nil),      // 53: quorate.protocol.CatchUp
-	(*Relay)(nil),        // 54: quorate.protocol.Relay
-	(*Epoch)(nil),        // 55: quorate.protocol.Epoch
-	(*Push)(nil),         // 56: quorate.protocol.Push
-	(*Watermark)(nil),    // 57: quorate.protocol.Watermark
-	(*Config)(nil),       // 58: quorate.protocol.Config
-	(*Outcome)(nil),      // 59: quorate.protocol.Outcome
-	(*Voted)(nil),        // 60: quorate.protocol.Voted
-	(*Entry)(nil),        // 61: quorate.protocol.Entry
-	(*Browse)(nil),       // 62: quorate.protocol.Browse
-	(*Ref)(nil),          // 63: quorate.protocol.Ref
-	(*State)(nil),        // 64: quorate.protocol.State
-	(*Browsed)(nil),      // 65: quorate.protocol.Browsed
-	(*Row)(nil),          // 66: quorate.protocol.Row
+	(*ReadRewinds)(nil),  // 18: quorate.protocol.ReadRewinds
+	(*ReadEntries)(nil),  // 19: quorate.protocol.ReadEntries
+	(*FindPush)(nil),     // 20: quorate.protocol.FindPush
+	(*Fetch)(nil),        // 21: quorate.protocol.Fetch
+	(*Deepen)(nil),       // 22: quorate.protocol.Deepen
+	(*Fetched)(nil),      // 23: quorate.protocol.Fetched
+	(*Reading)(nil),      // 24: quorate.protocol.Reading
+	(*Lead)(nil),         // 25: quorate.protocol.Lead
+	(*Resolve)(nil),      // 26: quorate.protocol.Resolve
+	(*Advance)(nil),      // 27: quorate.protocol.Advance
+	(*Fenced)(nil),       // 28: quorate.protocol.Fenced
+	(*PreVote)(nil),      // 29: quorate.protocol.PreVote
+	(*Claim)(nil),        // 30: quorate.protocol.Claim
+	(*Settle)(nil),       // 31: quorate.protocol.Settle
+	(*Settled)(nil),      // 32: quorate.protocol.Settled
+	(*SetAside)(nil),     // 33: quorate.protocol.SetAside
+	(*Dissent)(nil),      // 34: quorate.protocol.Dissent
+	(*List)(nil),         // 35: quorate.protocol.List
+	(*Summary)(nil),      // 36: quorate.protocol.Summary
+	(*Listed)(nil),       // 37: quorate.protocol.Listed
+	(*Secure)(nil),       // 38: quorate.protocol.Secure
+	(*Leaving)(nil),      // 39: quorate.protocol.Leaving
+	(*Lacking)(nil),      // 40: quorate.protocol.Lacking
+	(*Pull)(nil),         // 41: quorate.protocol.Pull
+	(*Pulled)(nil),       // 42: quorate.protocol.Pulled
+	(*Lagging)(nil),      // 43: quorate.protocol.Lagging
+	(*Compare)(nil),      // 44: quorate.protocol.Compare
+	(*Survey)(nil),       // 45: quorate.protocol.Survey
+	(*Surveyed)(nil),     // 46: quorate.protocol.Surveyed
+	(*AsideCopy)(nil),    // 47: quorate.protocol.AsideCopy
+	(*Recall)(nil),       // 48: quorate.protocol.Recall
+	(*Recalled)(nil),     // 49: quorate.protocol.Recalled
+	(*AskHoldings)(nil),  // 50: quorate.protocol.AskHoldings
+	(*Held)(nil),         // 51: quorate.protocol.Held
+	(*GroupPromise)(nil), // 52: quorate.protocol.GroupPromise
+	(*Holdings)(nil),     // 53: quorate.protocol.Holdings
+	(*CatchUp)(nil),      // 54: quorate.protocol.CatchUp
+	(*Relay)(nil),        // 55: quorate.protocol.Relay
+	(*Epoch)(nil),        // 56: quorate.protocol.Epoch
+	(*Push)(nil),         // 57: quorate.protocol.Push
+	(*Watermark)(nil),    // 58: quorate.protocol.Watermark
+	(*Config)(nil),       // 59: quorate.protocol.Config
+	(*Outcome)(nil),      // 60: quorate.protocol.Outcome
+	(*Voted)(nil),        // 61: quorate.protocol.Voted
+	(*Entry)(nil),        // 62: quorate.protocol.Entry
+	(*Browse)(nil),       // 63: quorate.protocol.Browse
+	(*Ref)(nil),          // 64: quorate.protocol.Ref
+	(*State)(nil),        // 65: quorate.protocol.State
+	(*Browsed)(nil),      // 66: quorate.protocol.Browsed
+	(*Rewinds)(nil),      // 67: quorate.protocol.Rewinds
+	(*Row)(nil),          // 68: quorate.protocol.Row
 }
 var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	0,  // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
 	0,  // 1: quorate.protocol.Message.from:type_name -> quorate.protocol.Role
-	55, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
+	56, // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
 	3,  // 3: quorate.protocol.Message.refusal:type_name -> quorate.protocol.Refusal
 	4,  // 4: quorate.protocol.Message.done:type_name -> quorate.protocol.Done
 	5,  // 5: quorate.protocol.Message.probe:type_name -> quorate.protocol.Probe
@@ -4726,93 +4810,95 @@ var file_internal_consensus_protocol_pb_message_proto_depIdxs = []int32{
 	12, // 11: quorate.protocol.Message.record:type_name -> quorate.protocol.Record
 	13, // 12: quorate.protocol.Message.publish:type_name -> quorate.protocol.Publish
 	14, // 13: quorate.protocol.Message.read:type_name -> quorate.protocol.Read
-	23, // 14: quorate.protocol.Message.reading:type_name -> quorate.protocol.Reading
-	24, // 15: quorate.protocol.Message.lead:type_name -> quorate.protocol.Lead
-	25, // 16: quorate.protocol.Message.resolve:type_name -> quorate.protocol.Resolve
-	26, // 17: quorate.protocol.Message.advance:type_name -> quorate.protocol.Advance
-	27, // 18: quorate.protocol.Message.fenced:type_name -> quorate.protocol.Fenced
-	28, // 19: quorate.protocol.Message.pre_vote:type_name -> quorate.protocol.PreVote
-	29, // 20: quorate.protocol.Message.claim:type_name -> quorate.protocol.Claim
-	30, // 21: quorate.protocol.Message.settle:type_name -> quorate.protocol.Settle
-	31, // 22: quorate.protocol.Message.settled:type_name -> quorate.protocol.Settled
-	33, // 23: quorate.protocol.Message.dissent:type_name -> quorate.protocol.Dissent
-	34, // 24: quorate.protocol.Message.list:type_name -> quorate.protocol.List
-	36, // 25: quorate.protocol.Message.listed:type_name -> quorate.protocol.Listed
-	37, // 26: quorate.protocol.Message.secure:type_name -> quorate.protocol.Secure
-	40, // 27: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
-	41, // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
-	43, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
-	47, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
-	48, // 31: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
-	54, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
-	44, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
-	45, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
-	42, // 35: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
-	38, // 36: quorate.protocol.Message.leaving:type_name -> quorate.protocol.Leaving
-	39, // 37: quorate.protocol.Message.lacking:type_name -> quorate.protocol.Lacking
-	32, // 38: quorate.protocol.Message.set_aside:type_name -> quorate.protocol.SetAside
-	56, // 39: quorate.protocol.Message.purge_waits:type_name -> quorate.protocol.Push
+	24, // 14: quorate.protocol.Message.reading:type_name -> quorate.protocol.Reading
+	25, // 15: quorate.protocol.Message.lead:type_name -> quorate.protocol.Lead
+	26, // 16: quorate.protocol.Message.resolve:type_name -> quorate.protocol.Resolve
+	27, // 17: quorate.protocol.Message.advance:type_name -> quorate.protocol.Advance
+	28, // 18: quorate.protocol.Message.fenced:type_name -> quorate.protocol.Fenced
+	29, // 19: quorate.protocol.Message.pre_vote:type_name -> quorate.protocol.PreVote
+	30, // 20: quorate.protocol.Message.claim:type_name -> quorate.protocol.Claim
+	31, // 21: quorate.protocol.Message.settle:type_name -> quorate.protocol.Settle
+	32, // 22: quorate.protocol.Message.settled:type_name -> quorate.protocol.Settled
+	34, // 23: quorate.protocol.Message.dissent:type_name -> quorate.protocol.Dissent
+	35, // 24: quorate.protocol.Message.list:type_name -> quorate.protocol.List
+	37, // 25: quorate.protocol.Message.listed:type_name -> quorate.protocol.Listed
+	38, // 26: quorate.protocol.Message.secure:type_name -> quorate.protocol.Secure
+	41, // 27: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
+	42, // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
+	44, // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
+	48, // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
+	49, // 31: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
+	55, // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
+	45, // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
+	46, // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
+	43, // 35: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
+	39, // 36: quorate.protocol.Message.leaving:type_name -> quorate.protocol.Leaving
+	40, // 37: quorate.protocol.Message.lacking:type_name -> quorate.protocol.Lacking
+	33, // 38: quorate.protocol.Message.set_aside:type_name -> quorate.protocol.SetAside
+	57, // 39: quorate.protocol.Message.purge_waits:type_name -> quorate.protocol.Push
 	13, // 40: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
 	13, // 41: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
 	4,  // 42: quorate.protocol.Message.restarted:type_name -> quorate.protocol.Done
-	49, // 43: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
-	52, // 44: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
-	53, // 45: quorate.protocol.Message.catch_up:type_name -> quorate.protocol.CatchUp
-	57, // 46: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Watermark
+	50, // 43: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
+	53, // 44: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
+	54, // 45: quorate.protocol.Message.catch_up:type_name -> quorate.protocol.CatchUp
+	58, // 46: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Watermark
 	1,  // 47: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	58, // 48: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	59, // 48: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
 	14, // 49: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
-	23, // 50: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
-	56, // 51: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	59, // 52: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	56, // 53: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	60, // 54: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	61, // 55: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
+	24, // 50: quorate.protocol.Standing.reading:type_name -> quorate.protocol.Reading
+	57, // 51: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	60, // 52: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	57, // 53: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	61, // 54: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	62, // 55: quorate.protocol.Parcel.entry:type_name -> quorate.protocol.Entry
 	11, // 56: quorate.protocol.Record.parcel:type_name -> quorate.protocol.Parcel
 	15, // 57: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
-	18, // 58: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
-	19, // 59: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
-	20, // 60: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
+	19, // 58: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
+	20, // 59: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
+	21, // 60: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
 	4,  // 61: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	62, // 62: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
+	63, // 62: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
 	4,  // 63: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
-	16, // 64: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
-	63, // 65: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
-	21, // 66: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
-	20, // 67: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
-	64, // 68: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	63, // 69: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
-	16, // 70: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
-	17, // 71: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
-	61, // 72: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
-	8,  // 73: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
-	22, // 74: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	65, // 75: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
-	58, // 76: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
-	55, // 77: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	58, // 78: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	66, // 79: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	50, // 80: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
-	35, // 81: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	35, // 82: quorate.protocol.Leaving.repos:type_name -> quorate.protocol.Summary
-	13, // 83: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
-	11, // 84: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
-	13, // 85: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	46, // 86: quorate.protocol.Surveyed.overruled:type_name -> quorate.protocol.AsideCopy
-	57, // 87: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
-	58, // 88: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
-	55, // 89: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
-	55, // 90: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
-	50, // 91: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
-	51, // 92: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
-	58, // 93: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
-	57, // 94: quorate.protocol.Holdings.withdrawals:type_name -> quorate.protocol.Watermark
-	2,  // 95: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	96, // [96:96] is the sub-list for method output_type
-	96, // [96:96] is the sub-list for method input_type
-	96, // [96:96] is the sub-list for extension type_name
-	96, // [96:96] is the sub-list for extension extendee
-	0,  // [0:96] is the sub-list for field type_name
+	18, // 64: quorate.protocol.Read.rewinds:type_name -> quorate.protocol.ReadRewinds
+	16, // 65: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
+	64, // 66: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
+	22, // 67: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
+	21, // 68: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
+	65, // 69: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	64, // 70: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	16, // 71: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
+	17, // 72: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
+	62, // 73: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	8,  // 74: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
+	23, // 75: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
+	66, // 76: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
+	67, // 77: quorate.protocol.Reading.rewinds:type_name -> quorate.protocol.Rewinds
+	59, // 78: quorate.protocol.Lead.config:type_name -> quorate.protocol.Config
+	56, // 79: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	59, // 80: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	68, // 81: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	51, // 82: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
+	36, // 83: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
+	36, // 84: quorate.protocol.Leaving.repos:type_name -> quorate.protocol.Summary
+	13, // 85: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11, // 86: quorate.protocol.Pulled.parcels:type_name -> quorate.protocol.Parcel
+	13, // 87: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	47, // 88: quorate.protocol.Surveyed.overruled:type_name -> quorate.protocol.AsideCopy
+	58, // 89: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
+	59, // 90: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
+	56, // 91: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
+	56, // 92: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
+	51, // 93: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
+	52, // 94: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
+	59, // 95: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
+	58, // 96: quorate.protocol.Holdings.withdrawals:type_name -> quorate.protocol.Watermark
+	2,  // 97: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	98, // [98:98] is the sub-list for method output_type
+	98, // [98:98] is the sub-list for method input_type
+	98, // [98:98] is the sub-list for extension type_name
+	98, // [98:98] is the sub-list for extension extendee
+	0,  // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_message_proto_init() }
@@ -4877,6 +4963,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 		(*Read_Inspect)(nil),
 		(*Read_Browse)(nil),
 		(*Read_Size)(nil),
+		(*Read_Rewinds)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4884,7 +4971,7 @@ func file_internal_consensus_protocol_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_message_proto_rawDesc), len(file_internal_consensus_protocol_pb_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1049,6 +1049,8 @@ type Meta struct {
 	// Events were waiting for the webhook when it was turned off or the repository was deleted, so delivered
 	// moves only as they are taken. In a push, it asks for that: earlier releases' pushes dropped those events.
 	Owed bool `protobuf:"varint,110,opt,name=owed,proto3" json:"owed,omitempty"`
+	// Added to every position that clients see, so that a restored repository uses none of those that it had elsewhere. It never falls.
+	PositionOffset uint64 `protobuf:"varint,111,opt,name=position_offset,json=positionOffset,proto3" json:"position_offset,omitempty"`
 	// In a tombstone, the nodes by whose clocks its time is up.
 	ExpiredBy []string `protobuf:"bytes,20,rep,name=expired_by,json=expiredBy,proto3" json:"expired_by,omitempty"`
 	// In a fork, its parent, and how far that had come when the fork was made.
@@ -1149,6 +1151,13 @@ func (x *Meta) GetOwed() bool {
 		return x.Owed
 	}
 	return false
+}
+
+func (x *Meta) GetPositionOffset() uint64 {
+	if x != nil {
+		return x.PositionOffset
+	}
+	return 0
 }
 
 func (x *Meta) GetExpiredBy() []string {
@@ -1335,7 +1344,8 @@ func (x *Ref) GetPeeled() []byte {
 // no landing brings them back. It stands in for a client's reflog, and keeps no object alive.
 type Rewinds struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Ref   string                 `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
+	// A branch, or protocol.Branches for all that are watched only while landing is on.
+	Ref string `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
 	// The first eight bytes of each commit's id, and its date, the newest first.
 	Commits []uint64 `protobuf:"fixed64,2,rep,packed,name=commits,proto3" json:"commits,omitempty"`
 	Dates   []int64  `protobuf:"varint,3,rep,packed,name=dates,proto3" json:"dates,omitempty"`
@@ -1790,7 +1800,9 @@ type Push struct {
 	Allowance *Allowance `protobuf:"bytes,90,opt,name=allowance,proto3" json:"allowance,omitempty"`
 	// The user for whom the pusher says that it writes. No rule reads it. Earlier releases encode
 	// the fields that they do not know last, so with the highest number it leaves their votes equal.
-	OnBehalfOf    string `protobuf:"bytes,100,opt,name=on_behalf_of,json=onBehalfOf,proto3" json:"on_behalf_of,omitempty"`
+	OnBehalfOf string `protobuf:"bytes,100,opt,name=on_behalf_of,json=onBehalfOf,proto3" json:"on_behalf_of,omitempty"`
+	// What OP_CREATE or OP_CONFIGURE adds to the branches' Rewinds, in order of name.
+	Rewinds       []*Rewinds `protobuf:"bytes,110,rep,name=rewinds,proto3" json:"rewinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1963,6 +1975,13 @@ func (x *Push) GetOnBehalfOf() string {
 		return x.OnBehalfOf
 	}
 	return ""
+}
+
+func (x *Push) GetRewinds() []*Rewinds {
+	if x != nil {
+		return x.Rewinds
+	}
+	return nil
 }
 
 // Allowance is the room that a gateway has found under a repository's quota. The coordinator holds pushes to it.
@@ -2565,7 +2584,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x11hidden_from_fetch\x182 \x03(\tR\x0fhiddenFromFetch\x12\x1f\n" +
 	"\vquota_bytes\x183 \x01(\x04R\n" +
 	"quotaBytes\x128\n" +
-	"\tsuspended\x18< \x01(\v2\x1a.quorate.protocol.SettingsR\tsuspended\"\x94\x03\n" +
+	"\tsuspended\x18< \x01(\v2\x1a.quorate.protocol.SettingsR\tsuspended\"\xbd\x03\n" +
 	"\x04Meta\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2579,7 +2598,8 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\bsettings\x18\x06 \x01(\v2\x1a.quorate.protocol.SettingsR\bsettings\x12\x1b\n" +
 	"\tpurged_ms\x18\a \x01(\x03R\bpurgedMs\x12\x1c\n" +
 	"\tdelivered\x18\b \x01(\x04R\tdelivered\x12\x12\n" +
-	"\x04owed\x18n \x01(\bR\x04owed\x12\x1d\n" +
+	"\x04owed\x18n \x01(\bR\x04owed\x12'\n" +
+	"\x0fposition_offset\x18o \x01(\x04R\x0epositionOffset\x12\x1d\n" +
 	"\n" +
 	"expired_by\x18\x14 \x03(\tR\texpiredBy\x12\x17\n" +
 	"\afork_of\x18P \x01(\tR\x06forkOf\x12#\n" +
@@ -2627,7 +2647,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x0fmax_delta_depth\x18\x04 \x01(\rR\rmaxDeltaDepth\x12,\n" +
 	"\x12max_expanded_bytes\x18\x05 \x01(\x04R\x10maxExpandedBytes\x12$\n" +
 	"\x0emax_tree_depth\x18\x06 \x01(\rR\fmaxTreeDepth\x12\x18\n" +
-	"\alenient\x18\a \x01(\bR\alenient\"\xe2\x05\n" +
+	"\alenient\x18\a \x01(\bR\alenient\"\x97\x06\n" +
 	"\x04Push\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x14.quorate.protocol.OpR\x02op\x12\x16\n" +
@@ -2653,7 +2673,8 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\aoptions\x18< \x03(\tR\aoptions\x129\n" +
 	"\tallowance\x18Z \x01(\v2\x1b.quorate.protocol.AllowanceR\tallowance\x12 \n" +
 	"\fon_behalf_of\x18d \x01(\tR\n" +
-	"onBehalfOf\"^\n" +
+	"onBehalfOf\x123\n" +
+	"\arewinds\x18n \x03(\v2\x19.quorate.protocol.RewindsR\arewinds\"^\n" +
 	"\tAllowance\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1f\n" +
@@ -2807,31 +2828,32 @@ var file_internal_consensus_protocol_pb_state_proto_depIdxs = []int32{
 	12, // 19: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
 	24, // 20: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
 	23, // 21: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
-	2,  // 22: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
-	15, // 23: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
-	15, // 24: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
-	19, // 25: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
-	13, // 26: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
-	24, // 27: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
-	19, // 28: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
-	18, // 29: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
-	22, // 30: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
-	24, // 31: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
-	3,  // 32: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
-	25, // 33: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
-	7,  // 34: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
-	26, // 35: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
-	14, // 36: quorate.protocol.Row.state:type_name -> quorate.protocol.State
-	27, // 37: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
-	14, // 38: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
-	15, // 39: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
-	26, // 40: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
-	16, // 41: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	16, // 22: quorate.protocol.Push.rewinds:type_name -> quorate.protocol.Rewinds
+	2,  // 23: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
+	15, // 24: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
+	15, // 25: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
+	19, // 26: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
+	13, // 27: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
+	24, // 28: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
+	19, // 29: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
+	18, // 30: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
+	22, // 31: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
+	24, // 32: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
+	3,  // 33: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
+	25, // 34: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
+	7,  // 35: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
+	26, // 36: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
+	14, // 37: quorate.protocol.Row.state:type_name -> quorate.protocol.State
+	27, // 38: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
+	14, // 39: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
+	15, // 40: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
+	26, // 41: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
+	16, // 42: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_state_proto_init() }

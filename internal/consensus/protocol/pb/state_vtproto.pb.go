@@ -281,6 +281,7 @@ func (m *Meta) CloneVT() *Meta {
 	r.PurgedMs = m.PurgedMs
 	r.Delivered = m.Delivered
 	r.Owed = m.Owed
+	r.PositionOffset = m.PositionOffset
 	r.ForkOf = m.ForkOf
 	r.ForkPosition = m.ForkPosition
 	if rhs := m.ExpiredBy; rhs != nil {
@@ -577,6 +578,13 @@ func (m *Push) CloneVT() *Push {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Options = tmpContainer
+	}
+	if rhs := m.Rewinds; rhs != nil {
+		tmpContainer := make([]*Rewinds, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Rewinds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1227,6 +1235,9 @@ func (this *Meta) EqualVT(that *Meta) bool {
 	if this.Owed != that.Owed {
 		return false
 	}
+	if this.PositionOffset != that.PositionOffset {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1584,6 +1595,23 @@ func (this *Push) EqualVT(that *Push) bool {
 	}
 	if this.OnBehalfOf != that.OnBehalfOf {
 		return false
+	}
+	if len(this.Rewinds) != len(that.Rewinds) {
+		return false
+	}
+	for i, vx := range this.Rewinds {
+		vy := that.Rewinds[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Rewinds{}
+			}
+			if q == nil {
+				q = &Rewinds{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2642,6 +2670,13 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PositionOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PositionOffset))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Owed {
 		i--
 		if m.Owed {
@@ -3280,6 +3315,20 @@ func (m *Push) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Rewinds) > 0 {
+		for iNdEx := len(m.Rewinds) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Rewinds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if len(m.OnBehalfOf) > 0 {
 		i -= len(m.OnBehalfOf)
@@ -4326,6 +4375,9 @@ func (m *Meta) SizeVT() (n int) {
 	if m.Owed {
 		n += 3
 	}
+	if m.PositionOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PositionOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4623,6 +4675,12 @@ func (m *Push) SizeVT() (n int) {
 	l = len(m.OnBehalfOf)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Rewinds) > 0 {
+		for _, e := range m.Rewinds {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6877,6 +6935,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Owed = bool(v != 0)
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PositionOffset", wireType)
+			}
+			m.PositionOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PositionOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8954,6 +9031,40 @@ func (m *Push) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OnBehalfOf = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rewinds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Rewinds = append(m.Rewinds, &Rewinds{})
+			if err := m.Rewinds[len(m.Rewinds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,109 @@
+package handlers
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"quorate/internal/api/types"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
+)
+
+// A landing must bring back no commit that was forced off its branch. So whatever copies a branch copies its Rewinds,
+// and a branch that comes to be watched is told that it knows nothing of the time before.
+
+func (s *Server) listRewinds(c *call) error {
+	state, found, err := router.ReadRewinds(c.Context(), s.Cluster, c.repo, &pb.ReadRewinds{After: types.UnescapeRef(c.query("after"))})
+	if err != nil {
+		return err
+	}
+	if !protocol.Exists(state) {
+		return errNoRepo
+	}
+	page := types.EncodeRewinds(found)
+	if len(found) > 0 {
+		page.Next = types.EscapeRef(found[len(found)-1].Ref)
+	}
+	return reply(c, http.StatusOK, page)
+}
+
+func (s *Server) addRewinds(c *call) error {
+	page, err := decode[types.RewindsPage](c)
+	if err != nil {
+		return err
+	}
+	push, size := &pb.Push{Op: pb.Op_OP_CONFIGURE}, 0
+	for i, data := range page.Rewinds {
+		rewinds := &pb.Rewinds{}
+		if err := rewinds.UnmarshalVT(data); err != nil {
+			return invalid("rewinds[%d] is not one that was listed", i)
+		}
+		push.Rewinds, size = append(push.Rewinds, rewinds), size+len(data)
+	}
+	if len(push.Rewinds) > types.MaxPage || size > maxRewindsBytes {
+		return invalid("rewinds has more than one page")
+	}
+	_, err = s.write(c, push)
+	return c.done(err)
+}
+
+// maxRewindsBytes is more than a page that was listed has.
+const maxRewindsBytes = 1 << 20
+
+// unwatchedUntilNow returns the Rewinds of a branch from which any commit that exists may have been forced.
+func unwatchedUntilNow(ref string) *pb.Rewinds {
+	return &pb.Rewinds{Ref: ref, WholeFrom: time.Now().Unix() + 1}
+}
+
+// newlyWatched returns the Rewinds for the branches that a change of a repository's own settings starts to watch.
+func (s *Server) newlyWatched(ctx context.Context, repo string, state *pb.State, change *pb.Meta) (added []*pb.Rewinds, _ error) {
+	old, restoring := state.Meta, state.Meta.Head == protocol.RestoringHead
+	// Nothing was forced off a repository with no reference, or off one that a restore has just made.
+	if protocol.ParseDigest(state.Digest) == (protocol.Digest{}) || restoring && old.Settings.GetSuspended() == nil {
+		return nil, nil
+	}
+	landing, head := ownSettings(old).Landing, cmp.Or(change.Head, old.Head)
+	if change.Settings.Landing && !landing {
+		added = append(added, unwatchedUntilNow(protocol.Branches))
+	}
+	if restoring || head == protocol.RestoringHead || slices.Contains(protocol.AlwaysWatched(old.Head), head) {
+		return added, nil
+	}
+	if !landing {
+		return append(added, unwatchedUntilNow(head)), nil
+	}
+	// As the default branch, it no longer goes by what the other branches share.
+	_, added, err := router.ReadRewinds(ctx, s.Cluster, repo, &pb.ReadRewinds{Refs: []string{protocol.Branches}})
+	if len(added) > 0 {
+		added = []*pb.Rewinds{{Ref: head, WholeFrom: added[0].WholeFrom}}
+	}
+	return added, err
+}
+
+// inheritedRewinds returns the Rewinds with which push starts a fork: the parent's, for the branches that both always watch.
+func (s *Server) inheritedRewinds(ctx context.Context, push *pb.Push) ([]*pb.Rewinds, error) {
+	meta := push.Meta
+	watched := slices.DeleteFunc(protocol.AlwaysWatched(meta.Head), func(ref string) bool {
+		return !slices.ContainsFunc(push.Updates, func(u *pb.Update) bool { return u.Ref == ref })
+	})
+	var inherited []*pb.Rewinds
+	if len(watched) > 0 {
+		parent, found, err := router.ReadRewinds(ctx, s.Cluster, meta.ForkOf, &pb.ReadRewinds{Refs: watched})
+		if err != nil {
+			return nil, err
+		}
+		inherited = found
+		if slices.Contains(watched, meta.Head) && !slices.Contains(protocol.AlwaysWatched(parent.GetMeta().GetHead()), meta.Head) {
+			inherited = append(slices.DeleteFunc(found, func(r *pb.Rewinds) bool { return r.Ref == meta.Head }), unwatchedUntilNow(meta.Head))
+		}
+	}
+	if meta.Settings.Landing && len(push.Updates) > 0 {
+		inherited = append(inherited, unwatchedUntilNow(protocol.Branches))
+	}
+	slices.SortFunc(inherited, func(a, b *pb.Rewinds) int { return cmp.Compare(a.Ref, b.Ref) })
+	return inherited, nil
+}

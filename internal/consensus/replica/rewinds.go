@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"slices"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// A page of Rewinds ends once it has this many, or this many bytes. It then fits one request of the API, and one push.
+const maxPageRewinds, maxPageRewindsBytes = 1000, 512 << 10
+
+// addedRewinds returns the changes that the Rewinds in a push make.
+func (e *evaluator) addedRewinds(push *pb.Push) (changes []*pb.Rewound, err error) {
+	for _, more := range push.Rewinds {
+		var before *pb.Rewinds
+		if push.Op != pb.Op_OP_CREATE { // That starts a storage id.
+			if before, err = e.view.Rewinds(more.Ref); err != nil {
+				return nil, err
+			}
+		}
+		changes = append(changes, &pb.Rewound{Old: protocol.HashRewinds(before), New: protocol.JoinRewinds(before, more)})
+	}
+	return changes, nil
+}
+
+// withUnwatched returns the Rewinds that a landing heeds. Those of a branch that was not watched while landing was off are whole only from when that ended.
+func (e *evaluator) withUnwatched(branch string, own *pb.Rewinds) (*pb.Rewinds, error) {
+	if branch == e.meta.Head || protocol.IsUsualHead(branch) {
+		return own, nil
+	}
+	unwatched, err := e.view.Rewinds(protocol.Branches)
+	if unwatched == nil {
+		return own, err
+	}
+	return protocol.JoinRewinds(own, unwatched), nil
+}
+
+func readRewinds(v View, asked *pb.ReadRewinds) (found []*pb.Rewinds, err error) {
+	if len(asked.Refs) == 0 {
+		size := 0
+		err = v.RewindsAfter(asked.After, func(r *pb.Rewinds) bool {
+			found, size = append(found, r), size+r.SizeVT()
+			return len(found) < maxPageRewinds && size < maxPageRewindsBytes
+		})
+		return found, err
+	}
+	found = make([]*pb.Rewinds, len(asked.Refs))
+	for i := 0; i < len(found) && err == nil; i++ {
+		found[i], err = v.Rewinds(asked.Refs[i])
+	}
+	return slices.DeleteFunc(found, func(r *pb.Rewinds) bool { return r == nil }), err
+}

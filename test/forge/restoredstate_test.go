@@ -1,0 +1,162 @@
+package forge_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api/types"
+	"quorate/internal/git/gittest"
+	"quorate/test/harness"
+)
+
+// forcedOff has a repository whose branches main, trunk and release had a secret forced off, and a commit on top of that secret.
+type forcedOff struct {
+	backups
+	work        *gittest.Repo
+	clean, onIt string
+}
+
+func forceOff(b backups, settings ...string) forcedOff {
+	f := forcedOff{backups: b, work: b.from.NewRepo(b.repo)}
+	b.from.Quorate(append([]string{"repo", "settings", b.repo}, settings...)...)
+	f.clean = f.work.Commit("base", "file", "1").String()
+	for _, id := range []string{f.work.Commit("oops", "secret", "hunter2").String(), f.clean} {
+		f.work.Git("push", "--force", "origin", id+":refs/heads/main", id+":refs/heads/trunk", id+":refs/heads/release")
+	}
+	f.onIt = f.work.Commit("a colleague's", "innocent", "1").String()
+	return f
+}
+
+// requireRefused requires that the secret lands on none of some branches, and that a commit which is made now does.
+func (f forcedOff) requireRefused(remote, reason string, branches ...string) {
+	f.Helper()
+	f.work.Git("checkout", "--quiet", "--detach", f.clean)
+	f.work.Env = []string{fmt.Sprintf("GIT_COMMITTER_DATE=%d +0000", time.Now().Unix()+2)}
+	fresh := f.work.Commit("fresh", "fresh", "1").String()
+	for _, branch := range branches {
+		_, err := f.work.Try(nil, "push", remote, f.onIt+":refs/land/"+branch)
+		require.ErrorContains(f, err, reason, branch)
+		f.work.Git("push", remote, fresh+":refs/land/"+branch)
+	}
+}
+
+func TestWhatWasForcedOffStaysOff(t *testing.T) {
+	t.Parallel()
+	const known, doubted = "was forced off the branch:", "too old to tell"
+	from, to := harness.Start(t), harness.Start(t)
+	for name, scenario := range map[string]func(backups){
+		"restored": func(b backups) {
+			f := forceOff(b, "--landing")
+			b.save()
+			b.to.Quorate("restore", b.dir)
+			f.requireRefused(b.to.Remote(0, b.repo), known, "main", "release")
+			b.to.Quorate("verify", b.repo)
+		},
+		"taken-off-by-a-restore": func(b backups) {
+			f := forcedOff{backups: b, work: b.from.NewRepo(b.repo)}
+			b.from.Quorate("repo", "settings", b.repo, "--landing", "--default-branch=trunk")
+			f.clean = f.work.Commit("base", "file", "1").String()
+			f.work.Git("push", "origin", "HEAD:trunk")
+			b.save()
+			f.onIt = f.work.Commit("oops", "secret", "hunter2").String()
+			f.work.Git("push", "origin", "HEAD:trunk")
+			b.from.Quorate("restore", b.dir, "--force")
+			f.requireRefused("origin", known, "trunk")
+		},
+		"forked": func(b backups) {
+			f := forceOff(b, "--default-branch=trunk")
+			_, err := b.from.API.Create(b.Context(), b.repo+"~ada", types.CreateRequest{ForkOf: b.repo, Landing: true})
+			require.NoError(b, err)
+			f.requireRefused(b.from.Remote(0, b.repo+"~ada"), known, "main", "trunk")
+			f.requireRefused(b.from.Remote(0, b.repo+"~ada"), doubted, "release")
+			b.from.Quorate("verify", b.repo+"~ada")
+		},
+		"landing-turned-on-later": func(b backups) {
+			f := forceOff(b, "--default-branch=trunk")
+			b.from.Quorate("repo", "settings", b.repo, "--landing")
+			f.requireRefused("origin", known, "main", "trunk")
+			f.requireRefused("origin", doubted, "release")
+			f.work.Git("checkout", "--quiet", "--detach", f.clean) // A landing that is left out changes the branch's Rewinds.
+			require.Contains(b, f.work.Git("push", "--porcelain", "origin", f.work.Commit("again", "fresh", "1").String()+":refs/land/release"), "Done")
+			b.from.Quorate("verify", b.repo)
+		},
+		"made-the-default-before-that": func(b backups) {
+			f := forceOff(b)
+			b.from.Quorate("repo", "settings", b.repo, "--default-branch=release")
+			b.from.Quorate("repo", "settings", b.repo, "--landing")
+			f.requireRefused("origin", doubted, "release")
+		},
+		"made-the-default-after-that": func(b backups) {
+			f := forceOff(b)
+			b.from.Quorate("repo", "settings", b.repo, "--landing")
+			b.from.Quorate("repo", "settings", b.repo, "--default-branch=release")
+			f.requireRefused("origin", doubted, "release")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scenario(backups{t, from.For(t), to.For(t), name, t.TempDir()})
+		})
+	}
+}
+
+func TestARestoredRepositoryUsesNoPositionAgain(t *testing.T) {
+	t.Parallel()
+	from, to := harness.Start(t), harness.Start(t)
+	configure(t, to, "[webhooks]", allowLoopback, "node1", "node2", "node3")
+	l, dir := &listener{T: t, c: to, work: from.NewRepo("app")}, t.TempDir()
+	server := httptest.NewServer(l)
+	defer server.Close()
+	_, err := from.API.Configure(t.Context(), "app", types.Settings{PostReceive: &types.Webhook{URL: server.URL, Secret: hookSecret}})
+	require.NoError(t, err)
+	l.push(1)
+	from.Quorate("backup", dir)
+	l.push(8) // These are lost with the cluster, but were heard.
+	cursor := from.Show("app").Position
+	l.position, l.pushed = cursor, nil
+
+	to.Quorate("restore", dir)
+	l.work.Git("remote", "set-url", "origin", to.Remote(0, "app"))
+	l.push(8)
+	l.awaitAll()
+	admin := to.REST(to.Token, 0)
+	admin.Call(fmt.Sprint("GET repos/app/-/events?after=", cursor), "").Is(http.StatusGone, "start again from 0")
+
+	// Every answer has the same position for one write.
+	before := to.Show("app").Position
+	require.Greater(t, before, cursor)
+	awaitRest(t, to, "node1", "node2", "node3")
+	update := fmt.Sprintf(`{"updates": [{"ref": "refs/heads/topic", "old": "", "new": %q}]}`, l.pushed[0])
+	written := harness.Decode[types.Written](admin.Call("POST repos/app/-/refs", update, "Idempotency-Key", "k").Is(http.StatusOK))
+	require.Equal(t, written, harness.Decode[types.Written](admin.Call("POST repos/app/-/refs", update, "Idempotency-Key", "k")))
+	own := harness.Decode[types.EventPage](admin.Call(fmt.Sprint("GET repos/app/-/events?after=", before), "").Is(http.StatusOK))
+	require.Len(t, own.Events, 1)
+	require.Equal(t, written.Position, own.Events[0].Position)
+	harness.Eventually(t, func() error {
+		all := harness.Decode[types.FeedPage](admin.Call("GET events", "").Is(http.StatusOK)).Events
+		if last := all[len(all)-1].Position; last != written.Position {
+			return fmt.Errorf("the cluster's feed ends at %d, not at %d", last, written.Position)
+		}
+		return nil
+	})
+
+	to.Quorate("repo", "purge", "app", "--yes")
+	to.Quorate("repo", "create", "app")
+	require.Greater(t, to.Show("app").Position, written.Position)
+}
+
+func TestARestoreThatStopsAfterItsCreateKeepsStaleReads(t *testing.T) {
+	t.Parallel()
+	b := backups{t, harness.Start(t, "--gateways=1"), harness.Start(t, "--gateways=1"), "app", t.TempDir()}
+	b.from.Quorate("repo", "create", b.repo)
+	b.from.Quorate("repo", "settings", b.repo, "--stale-reads")
+	b.save()
+	var atFirst bool
+	b.interrupting("/settings", func() { atFirst = *b.settings().StaleReads }, "restore", b.dir).OK(t)
+	require.True(t, atFirst, "a second run would have taken that for an admin's choice")
+}
