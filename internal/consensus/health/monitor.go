@@ -102,9 +102,18 @@ type node struct {
 	lateUntil time.Duration
 }
 
-// excuse returns how much of a round trip may be due to the node's being busy. It goes by the
+// excuse returns how much of a round trip, or of a write, may be due to the node's being busy. It goes by the
 // usual backlog, as a node that is often paused has a long one now and then, and is slow.
 func (n *node) excuse() time.Duration { return 2 * n.backlog.usual }
+
+// patience is excuse for one silence. An overload begins faster than the usual backlog rises,
+// so a backlog that is longer than any brief pause explains counts at once.
+func (n *node) patience() time.Duration {
+	if lately := max(n.report.Backlog, n.backlog.estimate); lately > window {
+		return max(n.excuse(), 2*lately)
+	}
+	return n.excuse()
+}
 
 // Monitor is one process's view of the other nodes. It is safe for concurrent
 // use. Every now is from one monotonic clock.
@@ -174,7 +183,7 @@ func (m *Monitor) Observe(now time.Duration, name string, took time.Duration, re
 	}
 
 	v := Verdict{Stalled: m.stalled(n), RoundTrip: max(n.series[roundTrip].yardstick, m.medians[roundTrip])}
-	v.OverdueAfter, v.DownAfter = m.settings.OverdueAfter+2*v.RoundTrip+n.excuse(), max(m.settings.DownAfter, 4*v.RoundTrip)
+	v.OverdueAfter, v.DownAfter = m.settings.OverdueAfter+2*v.RoundTrip+n.patience(), max(m.settings.DownAfter, 4*v.RoundTrip)
 	m.classify(now, n, &v)
 	return v
 }
@@ -183,10 +192,7 @@ func (m *Monitor) Observe(now time.Duration, name string, took time.Duration, re
 func (m *Monitor) classify(now time.Duration, n *node, v *Verdict) {
 	cause := protocol.Steady
 	for kind := range measures {
-		s, limit := &n.series[kind], m.limit(kind)
-		if kind != syncDelay {
-			limit += n.excuse()
-		}
+		s, limit := &n.series[kind], m.limit(kind)+n.excuse()
 		if s.latest() > limit {
 			n.lateUntil = max(n.lateUntil, s.latestAt()+lateFor+s.latest())
 			v.PingGap = window // A pair with little traffic would take long to show whether that lasts.
@@ -231,7 +237,10 @@ func (m *Monitor) limit(kind measure) time.Duration {
 	return 2*m.medians[kind] + m.settings.NetworkMargin
 }
 
-func (m *Monitor) stalled(n *node) bool { return n.report.SyncDelay > m.limit(syncDelay) }
+// stalled allows for the backlog, as a node times its writes on the threads that it is short of.
+func (m *Monitor) stalled(n *node) bool {
+	return n.report.SyncDelay > m.limit(syncDelay)+n.patience()
+}
 
 // findMedians takes the higher of two middle values, so that neither half of a cluster in two places is slow.
 // But of only two peers, one can be.
