@@ -116,7 +116,7 @@ func (c *Client) ListRepos(ctx context.Context, params types.ListReposParams, he
 	return fetch[types.RepoPage](ctx, c, r)
 }
 
-// Delete calls DELETE /repos/{name}. Delete a repository. It can be brought back for 14 days.
+// Delete calls DELETE /repos/{name}. Delete a repository. It can be brought back within the nodes' history, which is 14 days by default.
 func (c *Client) Delete(ctx context.Context, name string, headers ...Header) error {
 	r := call{method: "DELETE", path: expand("/repos/{name}", name), headers: headers}
 	return c.do(ctx, r)
@@ -261,7 +261,7 @@ func (c *Client) GetRaw(ctx context.Context, name string, params types.GetRawPar
 	return c.stream(ctx, r)
 }
 
-// ListRefs calls GET /repos/{name}/-/refs. List references in order of name, hidden ones too. Pages with one position are of one snapshot.
+// ListRefs calls GET /repos/{name}/-/refs. List references in order of name, hidden ones too, but those of hidden_from_fetch only with admin scope. Pages with one position are of one snapshot.
 func (c *Client) ListRefs(ctx context.Context, name string, params types.ListRefsParams, headers ...Header) (types.RefPage, error) {
 	r := call{method: "GET", path: expand("/repos/{name}/-/refs", name), headers: headers, query: url.Values{}}
 	add(r.query, "prefix", params.Prefix)

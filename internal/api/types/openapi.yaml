@@ -52,7 +52,7 @@ paths:
     delete:
       operationId: deleteRepo
       x-go-name: Delete
-      summary: Delete a repository. It can be brought back for 14 days.
+      summary: Delete a repository. It can be brought back within the nodes' history, which is 14 days by default.
       x-scope: admin
       parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/onBehalfOf"}]
       responses: &done
@@ -168,7 +168,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
       operationId: listRefs
-      summary: List references in order of name, hidden ones too. Pages with one position are of one snapshot.
+      summary: List references in order of name, hidden ones too, but those of hidden_from_fetch only with admin scope. Pages with one position are of one snapshot.
       x-scope: read
       parameters:
         - $ref: "#/components/parameters/namePrefix"
