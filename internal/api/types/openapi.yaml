@@ -640,7 +640,7 @@ components:
       properties:
         name: {type: string}
         generation: {$ref: "#/components/schemas/Count"}
-        head: {type: string, description: "The full name of the branch that HEAD points to: the default branch or, until that exists, another."}
+        head: {type: string, description: "The full name of the branch that HEAD points to: the default branch or, until that exists, another. It is empty if that is hidden from the caller."}
         position: {$ref: "#/components/schemas/Count"}
         object_format: {$ref: "#/components/schemas/Format"}
         fork_of: {type: string, description: "The repository that this one was forked from, which may no longer exist."}
@@ -795,7 +795,7 @@ components:
       properties:
         ref: {type: string}
         old: {allOf: [{$ref: "#/components/schemas/ID"}], x-go-type: string, x-omitempty: false}
-        new: {allOf: [{$ref: "#/components/schemas/ID"}], x-go-type: "*string", description: "Leaving it out is an error, and never a delete."}
+        new: {allOf: [{$ref: "#/components/schemas/ID"}], x-go-type: "*string", description: "All zeros deletes. To leave it out, or empty, is an error."}
         forced: {type: boolean, x-go-type-skip-optional-pointer: false, description: "In an event, whether the update replaced a value other than by a fast-forward. It is absent if that is not known. A request ignores it."}
     UpdateRequest:
       type: object

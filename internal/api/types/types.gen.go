@@ -844,7 +844,7 @@ type Summary struct {
 	ForkOf     string `json:"fork_of,omitempty"`
 	Generation Count  `json:"generation"`
 
-	// Head The full name of the branch that HEAD points to: the default branch or, until that exists, another.
+	// Head The full name of the branch that HEAD points to: the default branch or, until that exists, another. It is empty if that is hidden from the caller.
 	Head         string `json:"head"`
 	Name         string `json:"name"`
 	ObjectFormat Format `json:"object_format"`
@@ -912,7 +912,7 @@ type Update struct {
 	// Forced In an event, whether the update replaced a value other than by a fast-forward. It is absent if that is not known. A request ignores it.
 	Forced *bool `json:"forced,omitempty"`
 
-	// New Leaving it out is an error, and never a delete.
+	// New All zeros deletes. To leave it out, or empty, is an error.
 	New *string `json:"new"`
 	Old string  `json:"old"`
 	Ref string  `json:"ref"`
