@@ -23,4 +23,4 @@ A backup of a changed repository makes one or two more requests, and a fork one 
 
 **What it cannot mend.** A repository whose landing was turned on by an earlier release has no such date. The dates are the commits' own.
 
-**Test.** `TestWhatWasForcedOffStaysOff`.
+**Tests.** `TestWhatWasForcedOffStaysOff`, `TestAReleasedBackupLetsNoEarlierCommitLand`.
