@@ -74,7 +74,7 @@ func (w *world) chooseFaults() {
 		w.odds = float64(w.left) / 700
 		return
 	}
-	w.kinds, w.control.lone = shuffled(w, allFaults())[:1+w.rng.IntN(7)], w.chance(0.4)
+	w.kinds = shuffled(w, allFaults())[:1+w.rng.IntN(7)]
 	w.left = pick(w, 1, 3, 8, 20, 40)
 	w.odds = float64(w.left) / pick(w, 500.0, 1000, 1500)
 	w.shortest, w.longest = time.Millisecond, w.between(20*time.Millisecond, 10*time.Second)

@@ -13,7 +13,7 @@ import (
 
 // These are about rule 20. In each, no witness can tell that a disk is old.
 func TestScenariosOfRecovery(t *testing.T) {
-	playAll(t, []scenario{
+	playWithEither(t, []scenario{
 		{"an old disk waits for the only other holder of its last write", (*scene).onlyHolderIsDown},
 		{"an old disk takes a lost entry from a holder that has forgotten hearing of it", (*scene).holderForgets},
 		{"and goes on waiting if it restarts again", (*scene).restartWhileWaiting},

@@ -91,13 +91,21 @@ type scenario struct {
 	play func(*scene)
 }
 
-func playAll(t *testing.T, scenarios []scenario) {
+func playAll(t *testing.T, scenarios []scenario) { playWithControls(t, 3, scenarios) }
+
+// playWithEither plays with one member of control too, when no absence has keepers.
+func playWithEither(t *testing.T, scenarios []scenario) {
+	playAll(t, scenarios)
+	t.Run("with one control", func(t *testing.T) { playWithControls(t, 1, scenarios) })
+}
+
+func playWithControls(t *testing.T, controls int, scenarios []scenario) {
 	for _, scenario := range scenarios {
 		for _, rounds := range []string{"two rounds", "one round"} {
 			t.Run(scenario.name+", "+rounds, func(t *testing.T) {
 				for seed := range *scenarioSeeds {
 					t.Log("with the delays of", seed+1)
-					s := newSceneOf(t, seed+1)
+					s := newSceneOf(t, seed+1, controls)
 					s.twoRounds = rounds == "two rounds"
 					scenario.play(s)
 					s.finish()
@@ -438,14 +446,15 @@ type scene struct {
 	a, b, c, d, g1, g2 *machine
 }
 
-func newScene(t *testing.T) *scene { return newSceneOf(t, 1) }
+func newScene(t *testing.T) *scene { return newSceneOf(t, 1, 3) }
 
-func newSceneOf(t *testing.T, seed uint64) *scene {
+func newSceneOf(t *testing.T, seed uint64, controls int) *scene {
 	w := newWorld(seed, nil)
 	if *traceScenarios {
 		w.trace = os.Stdout
 	}
 	t.Cleanup(w.endTasks)
+	w.control.lone = controls == 1
 	w.build(3, 1, 1, 1)
 	w.control.down, w.turmoil = 1, 1
 	nodes := protocol.NodesOf(w.control.config(0))

@@ -57,6 +57,7 @@ func Run(seed uint64, trace io.Writer) (Counts, error) {
 	w := newWorld(seed, trace)
 	w.play(func() {
 		replicas := pick(w, 3, 3, 3, 5)
+		w.control.lone = w.chance(0.4)
 		w.build(replicas, w.rng.IntN(3), 1+w.rng.IntN(maxGroups), 1+w.rng.IntN(maxRepos))
 		if len(w.repos) > 1 && w.chance(0.5) {
 			w.repos[1].becomeForkOf(w.repos[0])

@@ -12,20 +12,22 @@ import (
 
 // These are about what ends the wait of rule 20, and what does not.
 func TestScenariosOfWaiting(t *testing.T) {
-	playAll(t, []scenario{
+	playWithEither(t, []scenario{
 		{"an empty folder's answer is not its member's", (*scene).holderStartsUnmounted},
 		{"nor is one to a question that was on its way", (*scene).questionReachesAStandIn},
 		{"nor does an empty folder make a node forget what it lacks", (*scene).holderRestartsUnmounted},
 		{"control that went back with a node shows no absence", (*scene).machineGoesBack},
+		{"a restart during a refill waits for nobody", (*scene).restartDuringRefill},
+		{"nor does the return of a node whose peer's disk was replaced meanwhile", (*scene).returnAfterAReplacement},
+		{"nor a restart beside a disk that was found old", (*scene).restartBesideAnOldDisk},
+		{"nor one beside a disk that hangs", (*scene).restartBesideAHungDisk},
+	})
+	playAll(t, []scenario{
 		{"a machine restarts beside a dead one", (*scene).machineRestartsBesideADeadOne},
 		{"an absence with keepers is not withdrawn by a bare majority of control", (*scene).keptAbsenceGoesBack},
 		{"not even after a restart", func(s *scene) { s.returnWithoutTheKeeper(true) }},
 		{"but by its keeper", (*scene).keeperNotesTheWithdrawal},
 		{"a keeper's successor knows of no withdrawal", (*scene).keeperIsReplaced},
-		{"a restart during a refill waits for nobody", (*scene).restartDuringRefill},
-		{"nor does the return of a node whose peer's disk was replaced meanwhile", (*scene).returnAfterAReplacement},
-		{"nor a restart beside a disk that was found old", (*scene).restartBesideAnOldDisk},
-		{"nor one beside a disk that hangs", (*scene).restartBesideAHungDisk},
 	})
 }
 
@@ -91,7 +93,6 @@ func (s *scene) machineGoesBack() {
 	s.b.process.stop(s.b.process.kill)
 	s.withControl(2 * time.Second)
 	powerCut, before, records := s.forgetAfter(), s.b.disk.synced, s.control.records
-	s.control.term++
 	s.startWithControl(s.b)
 	s.withControl(2 * time.Second)
 	s.takesPush()
@@ -157,6 +158,7 @@ func (s *scene) goBack(powerCut func(...*machine), before int, records [maxMachi
 	s.b.disk.putBack(s.b.disk.synced - before)
 	s.control.putBack(records)
 	s.jams = nil
+	s.jam(traffic{kind: kind[*pb.Message_Recall]()})
 	s.startWithControl(s.b)
 	s.startWithControl(s.c)
 	s.pushX(s.g2, nil) // The ledger checks what is committed.
@@ -181,9 +183,8 @@ func (s *scene) keeperIsReplaced() {
 	s.move(s.b, s.a, s.d)
 	s.withControl(5 * time.Second)
 	require.False(s.t, protocol.IsMoving(s.control.config(0)))
-	powerCut(s.c, s.d)
+	s.jam(traffic{to: s.d})
 	s.takesPush()
-	s.c.start()
 	s.c = s.d
 	s.goBack(powerCut, before, records)
 }

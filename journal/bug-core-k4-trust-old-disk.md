@@ -1,0 +1,18 @@
+# A wrong `nodes trust` lost pushes in silence
+
+State: fixed, as far as it can be. Known from the design, and shown by the independent test of the core.
+
+**How it showed.** An operator vouched for a disk that had been put back. Another push took the place of an acknowledged one. The holder returned, gave its
+copy up to a folder that expires, and `status` said "Healthy".
+
+**Cause.** Nothing can check the operator's word: a disk that was put back and one that crashed look alike, which is why the node waits. But the command did not
+say what was at stake, and the loss was neither reported nor kept.
+
+**Fix.** `nodes trust` says what may be lost, and needs `--accept-loss`. A replica that gives up published entries first keeps a bare repository under `aside/`.
+So does one whose recorded entry loses, if an operator has vouched for a member since that entry was made. No expiry or purge deletes such a copy, and `status` fails
+and names it until an operator has deleted it.
+
+**Tests.** `TestPushesThatAWrongTrustLostAreKeptAndNamed`, `TestARecordedEntryThatLosesAfterAnOperatorsWordIsKept`, and a mutant of rule 13.
+
+**Cost.** Programs that run `nodes trust` must add the flag. After a truthful one, a push that was in flight on the awaited node is kept and named too, as nothing
+tells it from an acknowledged one.
