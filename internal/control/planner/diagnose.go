@@ -230,6 +230,6 @@ func (s diagnosis) diagnoseMaintenance(known knowledge) {
 	}
 	if count > 0 {
 		s.problem(fmt.Sprintf("overdue maintenance: %d, such as %s", count, strings.Join(names[:min(len(names), report.ShownNames)], ", ")),
-			`Look for "housekeeping failed" in those nodes' logs. Erased objects stay on a node until its purge has ended.`)
+			`Look for "housekeeping failed" and "repair keeps failing" in those nodes' logs. Erased objects stay on a node until its purge has ended.`)
 	}
 }
