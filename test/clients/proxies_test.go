@@ -21,8 +21,8 @@ import (
 	"quorate/test/harness"
 )
 
-// proxyFolder copies deploy/proxies with this cluster's addresses, a certificate, and a free port on loopback.
-func proxyFolder(t *testing.T, f *forge) (dir, address string) {
+// proxyFolder copies deploy/proxies with two gateways' URLs, a certificate, and a free port on loopback.
+func proxyFolder(t *testing.T, gateways []string) (dir, address string) {
 	dir = t.TempDir()
 	free := httptest.NewTLSServer(nil)
 	pair, address := free.TLS.Certificates[0], free.Listener.Addr().String()
@@ -34,7 +34,7 @@ func proxyFolder(t *testing.T, f *forge) (dir, address string) {
 	key := string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}))
 	files := map[string]string{"tls.crt": cert, "tls.key": key, "tls.pem": cert + key}
 	local := strings.NewReplacer(
-		"edge1:7400", strings.TrimPrefix(f.URLs[0], "http://"), "edge2:7400", strings.TrimPrefix(f.URLs[1], "http://"),
+		"edge1:7400", strings.TrimPrefix(gateways[0], "http://"), "edge2:7400", strings.TrimPrefix(gateways[1], "http://"),
 		"0.0.0.0", "127.0.0.1", ":443", ":"+port, "/etc/quorate-proxy", dir,
 	)
 	shipped, err := filepath.Glob("../../deploy/proxies/*")
@@ -55,7 +55,8 @@ func proxyFolder(t *testing.T, f *forge) (dir, address string) {
 	return dir, address
 }
 
-func TestOtherClientsBehindProxies(t *testing.T) {
+// eachProxy runs a test for each proxy. Start runs that in front of two gateways.
+func eachProxy(t *testing.T, test func(t *testing.T, start func(gateways ...string) (dir, address string))) {
 	for _, command := range [][]string{
 		{"nginx", "-e", "stderr", "-p", "./", "-c", "main.conf"},
 		{"haproxy", "-db", "-f", "haproxy.cfg"},
@@ -64,47 +65,56 @@ func TestOtherClientsBehindProxies(t *testing.T) {
 	} {
 		t.Run(command[0], func(t *testing.T) {
 			t.Parallel()
-			f := newForge(t)
-			f.restartGateway(t, func(cfg *config.Gateway) { cfg.BehindProxy, cfg.Stop.Drain.Duration = true, 10*time.Second })
-			dir, address := proxyFolder(t, f)
-			proxy := exec.CommandContext(t.Context(), command[0], command[1:]...)
-			proxy.Dir, proxy.Env, proxy.Stderr = dir, []string{"HOME=" + dir}, t.Output()
-			require.NoError(t, proxy.Start())
-			t.Cleanup(func() { _ = proxy.Wait() })
-			var stages []*stage
-			for _, version := range []string{"HTTP/1.1", "HTTP/2"} {
-				s := f.stage(t, way{version: 2, large: true})
-				remote := "https://git:" + f.Token + "@" + address + "/" + s.name + ".git"
-				s.work.Git("remote", "set-url", "origin", remote)
-				s.work.Git("config", "http.sslCAInfo", filepath.Join(dir, "tls.crt"))
-				s.work.Git("config", "http.version", version)
-				if version == "HTTP/2" { // Git 2.39 can deadlock there if curl asks again for a body of unknown length after its end.
-					s.work.Git("config", "http.postBuffer", "16M")
-				}
-				harness.Eventually(t, func() error { _, err := s.work.Try(nil, "ls-remote", "origin"); return err })
-				s.publish(3)
-				s.work.Git("-c", "http.sslCAInfo="+filepath.Join(dir, "tls.crt"), "-c", "http.version="+version, "clone", remote, t.TempDir())
-				_, err := s.work.Try(nil, "push", remote+"x", "main")
-				require.ErrorContains(t, err, "remote: repository not found")
-				stages = append(stages, s)
-			}
-			// Every push succeeds while one gateway stops, and after it has gone.
-			stopped := make(chan struct{})
-			go func() {
-				defer close(stopped)
-				f.Stop("gateway1")
-			}()
-			defer func() { <-stopped }()
-			for after := 0; after < 5; {
-				for _, s := range stages {
-					s.publish(1)
-				}
-				select {
-				case <-stopped:
-					after++
-				default:
-				}
-			}
+			test(t, func(gateways ...string) (dir, address string) {
+				dir, address = proxyFolder(t, gateways)
+				proxy := exec.CommandContext(t.Context(), command[0], command[1:]...)
+				proxy.Dir, proxy.Env, proxy.Stderr = dir, []string{"HOME=" + dir}, t.Output()
+				require.NoError(t, proxy.Start())
+				t.Cleanup(func() { _ = proxy.Wait() })
+				return dir, address
+			})
 		})
 	}
+}
+
+func TestOtherClientsBehindProxies(t *testing.T) {
+	eachProxy(t, func(t *testing.T, start func(...string) (string, string)) {
+		f := newForge(t)
+		f.restartGateway(t, func(cfg *config.Gateway) { cfg.BehindProxy, cfg.Stop.Drain.Duration = true, 10*time.Second })
+		dir, address := start(f.URLs...)
+		var stages []*stage
+		for _, version := range []string{"HTTP/1.1", "HTTP/2"} {
+			s := f.stage(t, way{version: 2, large: true})
+			remote := "https://git:" + f.Token + "@" + address + "/" + s.name + ".git"
+			s.work.Git("remote", "set-url", "origin", remote)
+			s.work.Git("config", "http.sslCAInfo", filepath.Join(dir, "tls.crt"))
+			s.work.Git("config", "http.version", version)
+			if version == "HTTP/2" { // Git 2.39 can deadlock there if curl asks again for a body of unknown length after its end.
+				s.work.Git("config", "http.postBuffer", "16M")
+			}
+			harness.Eventually(t, func() error { _, err := s.work.Try(nil, "ls-remote", "origin"); return err })
+			s.publish(3)
+			s.work.Git("-c", "http.sslCAInfo="+filepath.Join(dir, "tls.crt"), "-c", "http.version="+version, "clone", remote, t.TempDir())
+			_, err := s.work.Try(nil, "push", remote+"x", "main")
+			require.ErrorContains(t, err, "remote: repository not found")
+			stages = append(stages, s)
+		}
+		// Every push succeeds while one gateway stops, and after it has gone.
+		stopped := make(chan struct{})
+		go func() {
+			defer close(stopped)
+			f.Stop("gateway1")
+		}()
+		defer func() { <-stopped }()
+		for after := 0; after < 5; {
+			for _, s := range stages {
+				s.publish(1)
+			}
+			select {
+			case <-stopped:
+				after++
+			default:
+			}
+		}
+	})
 }
