@@ -5,13 +5,16 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/gateway/connlimit"
 )
 
-// Git makes its pack between a push's GET and its POST, and may run a hook. After pushGap the POST is no longer awaited.
+// Git makes its pack between a push's GET and its POST, and may run a hook. After pushGap the POST
+// is no longer awaited, unless the client's connection shows that it is still at work.
 const pushGap = time.Minute
 
 // Connections is what outlasts one request: the sockets, and the pushes that have had an advertisement and are yet to come.
@@ -27,6 +30,8 @@ type connection struct {
 	socket net.Conn
 	all    *Connections
 	pushes expected
+	// midway says that stock Git has had an answer that another request may follow. It closes the connection when it is done.
+	midway atomic.Bool
 }
 
 type connectionKey struct{}
@@ -45,11 +50,11 @@ func (cs *Connections) Attach(server *http.Server) {
 	}
 }
 
-// ExpectPush reports whether some client may be between a push's GET and its POST.
-func (cs *Connections) ExpectPush() bool {
+// ExpectMore reports whether some client may be between a push's GET and its POST, or is known to be between two requests of a fetch.
+func (cs *Connections) ExpectMore() bool {
 	found := cs.proxied.any()
 	cs.open.Range(func(_, c any) bool {
-		found = found || c.(*connection).pushes.any()
+		found = found || c.(*connection).midway.Load() || c.(*connection).pushes.any()
 		return !found
 	})
 	return found
@@ -62,10 +67,21 @@ func connectionOf(r *http.Request) *connection {
 // pushesOf returns where r's client's next push is expected. Git keeps its connection from
 // the GET to the POST, and closes it if it has nothing to push. A proxy tells us no such thing.
 func (h *Handler) pushesOf(r *http.Request) *expected {
-	if h.BehindProxy || r.Close || r.Header["X-Forwarded-For"] != nil {
+	if h.isProxied(r) {
 		return &connectionOf(r).all.proxied
 	}
 	return &connectionOf(r).pushes
+}
+
+func (h *Handler) isProxied(r *http.Request) bool {
+	return h.BehindProxy || r.Close || r.Header["X-Forwarded-For"] != nil
+}
+
+// noteStep notes whether another request may follow r. Other clients than Git keep their connections for later commands.
+func (h *Handler) noteStep(r *http.Request, more bool) {
+	if strings.HasPrefix(r.UserAgent(), "git/") && !h.isProxied(r) {
+		connectionOf(r).midway.Store(more)
+	}
 }
 
 // expected is advertisements that no push has followed yet.

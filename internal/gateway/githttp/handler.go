@@ -58,6 +58,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	c := &httpConn{w: w, r: r, route: route, name: repo, access: h.Access, body: r.Body, idle: h.IdleTime}
 	defer func() {
+		h.noteStep(r, c.begun && record.Operation != request.Push)
 		if took := record.Finish(); route == &openPush && c.begun {
 			h.pushesOf(r).add(pusher{repo, record.Subject}, took)
 		}

@@ -38,7 +38,7 @@ func (rs *routes) stop(server *httploop.Server, times config.Stop) {
 		defer time.AfterFunc(min(proxyTime, times.Drain.Duration/2), server.TurnAway).Stop()
 	}
 	// In this order, as an expected push that arrives goes from the one to the other.
-	for rs.connections.ExpectPush() || !g.drain.Idle() {
+	for rs.connections.ExpectMore() || !g.drain.Idle() {
 		if wake.After(ctx, drainPoll) != nil {
 			slog.Warn("stopping: stop.drain has passed, so the requests in progress are cut off")
 			return

@@ -68,6 +68,22 @@ func TestAStoppingGatewayDoesNotWaitForAPusherThatHasLeft(t *testing.T) {
 	r.requireStops(r.stop(time.Hour, time.Hour))
 }
 
+func TestAStoppingGatewayWaitsForGitWhileItsConnectionIsOpen(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.header.Set("User-Agent", "git/2.39.5")
+	status, text := r.do(http.MethodGet, "/r.git/info/refs?service=git-upload-pack", nil)
+	require.Equal(t, http.StatusOK, status, text)
+	stopped := r.stop(0, time.Hour)
+	select {
+	case <-stopped:
+		require.Fail(t, "it stopped while Git was looking at what it has")
+	case <-time.After(3 * time.Second):
+	}
+	r.client.CloseIdleConnections()
+	r.requireStops(stopped)
+}
+
 func TestALoadBalancerGetsNoticeWhileRequestsAreStillServed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
