@@ -18,19 +18,24 @@ import (
 const maxFollowedCommits = 16
 
 // Ancestors implements replica.View.
-func (v *View) Ancestors(branch string) ([][]byte, error) {
+func (v *View) Ancestors(branch string) (ids [][]byte, lag bool, err error) {
 	tip, err := v.Ref(branch)
-	switch {
-	case tip == nil:
-		return nil, err
-	case string(v.state.ancestors.GetBranch()) != branch:
-		// Earlier releases kept none for a HEAD that is not the default branch. A read must not wait for the write that plans the task.
-		v.s.keeper.queues[ancestryTask].Add(v.r.name)
-		return nil, nil
-	case bytes.Equal(tip, v.state.ancestors.Ids[0]):
-		return v.state.ancestors.Ids[1:], nil
+	if tip == nil || !strings.HasPrefix(branch, "refs/heads/") {
+		return nil, false, err
 	}
-	return v.state.ancestors.Ids, nil
+	list := v.state.ancestors
+	isOwn := string(list.GetBranch()) == branch
+	if isOwn && bytes.Equal(tip, list.Ids[0]) {
+		return list.Ids[1:], false, nil
+	}
+	// No write has planned the task if the stored list is a few commits behind, or is from a release that kept none for this branch.
+	v.s.keeper.queues[ancestryTask].Add(v.r.name)
+	// A pusher leaves out what the named commits reach, so one that was forced off would get its push refused.
+	watched := branch == v.state.meta().GetHead() || protocol.IsUsualHead(branch)
+	if isOwn && watched && bytes.Equal(list.RewindsDigest, v.state.row.State.GetRewindsDigest()) {
+		return list.Ids, true, nil
+	}
+	return nil, true, nil
 }
 
 func (c *change) setAncestors(list *db.StoredAncestors) {
@@ -71,6 +76,7 @@ func (c *change) follow(branch string, tip []byte) {
 	}
 	list, _ := ancestry.Follow(c.objectChange.Source(c.source()), c.ancestors, branch, git.IDOf(tip), maxFollowedCommits)
 	if list != nil {
+		list.RewindsDigest = c.row.State.GetRewindsDigest()
 		c.setAncestors(list)
 	} else { // The task meets any error again, and reports it.
 		c.plan(ancestryTask)
@@ -100,6 +106,7 @@ func (s *Store) traceAncestorsIn(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	list.RewindsDigest = v.state.row.State.GetRewindsDigest()
 	return s.update(name, lazily, func(c *change) error {
 		branchNow, tipNow, err := c.headTip()
 		if err != nil {

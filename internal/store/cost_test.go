@@ -135,7 +135,7 @@ func TestARepositoryStaysInMemoryWhileItsPushIsInFlight(t *testing.T) {
 
 func (n *node) requireAncestors(client *gittest.Repo, least int) {
 	n.t.Helper()
-	ids := must(n.view(demo).Ancestors(main))
+	ids := n.ancestors(demo)
 	require.GreaterOrEqual(n.t, len(ids), least)
 	line := client.Git("rev-list", "--first-parent", "HEAD~")
 	for _, id := range ids {
@@ -163,10 +163,10 @@ func TestAncestorsAreStoredAndFollowTheDefaultBranch(t *testing.T) {
 	n.requireAncestors(client, 7)
 
 	n.askForPurge()
-	require.Empty(t, must(n.view(demo).Ancestors(main)), "a purge may remove any that is out of date")
+	require.Empty(t, n.ancestors(demo), "a purge may remove any that is out of date")
 	require.NoError(t, n.traceAncestors(demo))
 	n.run(demo, main, git.ID{}, nil).commit()
-	require.Empty(t, must(n.view(demo).Ancestors(main)))
+	require.Empty(t, n.ancestors(demo))
 }
 
 func TestAFetchFindsTheTagsOfWhatItSends(t *testing.T) {

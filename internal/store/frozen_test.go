@@ -52,7 +52,7 @@ func TestEveryFrozenFormatIsReadWhole(t *testing.T) {
 		tables, tags := n.view("team/sha1").state.tables, 0
 		require.NoError(t, tables.Tags(git.IDOf(must(tables.Refs.Get("refs/tags/v1")).Peeled), func(git.ID) { tags++ }))
 		require.Equal(t, 1, tags)
-		require.NotEmpty(t, must(n.view("team/sha1").Ancestors(main)))
+		require.NotEmpty(t, n.ancestors("team/sha1"))
 		for _, name := range n.names() {
 			n.foldNow(name)
 			n.requireSound(name)

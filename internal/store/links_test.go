@@ -225,5 +225,5 @@ func TestAForkTakesItsParentsAncestorsWithoutWalkingThem(t *testing.T) {
 	require.NoError(t, n.traceAncestors(demoFork))
 	// A walk of its own would count heights down from the tip, where the parent has counted them up from its first push.
 	require.Equal(t, n.view(demo).state.ancestors.Heights, n.view(demoFork).state.ancestors.Heights)
-	require.Equal(t, must(n.view(demo).Ancestors(main)), must(n.view(demoFork).Ancestors(main)))
+	require.Equal(t, n.ancestors(demo), n.ancestors(demoFork))
 }

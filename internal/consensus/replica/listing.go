@@ -44,7 +44,7 @@ func readRefs(v View, read *pb.ReadRefs, r *pb.Reading) (err error) {
 	if err != nil {
 		return err
 	}
-	r.Ancestors, err = v.Ancestors(head)
+	r.Ancestors, r.AncestorsLag, err = v.Ancestors(head)
 	return err
 }
 

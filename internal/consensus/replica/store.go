@@ -111,8 +111,8 @@ type View interface {
 	// SizeBytes returns what the published objects take on the disk.
 	SizeBytes() uint64
 	// Ancestors returns stored commits at growing distances behind the default branch's tip. It reads no
-	// object. For some seconds after a large or forced push they may be those of the tip before, or none.
-	Ancestors(branch string) ([][]byte, error)
+	// object. For some seconds after a large or forced push they lag: they are those of an earlier tip, or none.
+	Ancestors(branch string) (ids [][]byte, lag bool, err error)
 	Close()
 }
 

@@ -156,11 +156,11 @@ func (v view) Fetch(fetch *pb.Fetch) (*pb.Fetched, error) {
 	return &pb.Fetched{Pack: packOf(slices.Collect(v.w.objects.each(wanted)))}, nil
 }
 
-func (v view) Ancestors(branch string) ([][]byte, error) {
+func (v view) Ancestors(branch string) ([][]byte, bool, error) {
 	if tip := v.refs[refIndex(branch)]; tip != nil && tip.parent != nil {
-		return [][]byte{tip.parent.id}, nil
+		return [][]byte{tip.parent.id}, false, nil
 	}
-	return nil, nil
+	return nil, false, nil
 }
 
 // checked is a replica.Checked.

@@ -124,6 +124,9 @@ func (c *Cache) Current(ctx context.Context, repo string, want Selection) (route
 	for view == nil && err == nil {
 		view, err = r.next()
 	}
+	if err == nil && view == before && view.ancestorsLag {
+		view = r.renewAncestors(view)
+	}
 	if err == nil {
 		kept := r.place
 		kept.Repo, kept.Early = e.name, router.Early{} // Neither the request nor the reading stays in memory.
@@ -311,5 +314,6 @@ func (c *Cache) listLong(ctx context.Context, place router.Place, short *pb.Read
 	if protocol.Exists(state) && state.Meta.EqualVT(short.State.Meta) {
 		reading.Ancestors = short.Ancestors
 	}
+	reading.AncestorsLag = protocol.Exists(state) && (short.AncestorsLag || state.Position != short.State.GetPosition())
 	return reading, err
 }

@@ -27,6 +27,9 @@ import (
 
 // replica is the naive twin of a view: a map, and every change ever made. It stands for the whole cluster.
 type replica struct {
+	// tracing says that its ancestors lag.
+	tracing bool
+
 	refs    map[string]*pb.Ref
 	digest  protocol.Digest
 	changes []*pb.RefChange
@@ -85,6 +88,9 @@ func (r *replica) sorted() (all []*pb.Ref) {
 
 func (r *replica) answer(read *pb.ReadRefs) *pb.Reading {
 	reading, all := &pb.Reading{State: r.state(), Delta: read.Have > 0, Ancestors: [][]byte{id(-int(r.position))}}, r.sorted()
+	if r.tracing {
+		reading.Ancestors, reading.AncestorsLag = nil, true
+	}
 	if reading.Delta && !r.dropChange {
 		reading.Changes = protocol.ChangesAfter(r.changes, read.Have)
 	}

@@ -38,6 +38,8 @@ type entry struct {
 	view atomic.Pointer[View]
 	// confirmed is from the last read that brought the view up to date, or nil.
 	confirmed atomic.Pointer[confirmation]
+	// askedAncestorsMs is when ancestors that lag were last asked for again.
+	askedAncestorsMs atomic.Int64
 
 	mu sync.Mutex
 	// A read of spans may be answered at a position that the view has passed by then. So while

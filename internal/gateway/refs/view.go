@@ -25,6 +25,8 @@ type View struct {
 	// knowsHead says that the view covers enough to tell which branch head is.
 	knowsHead bool
 	ancestors [][]byte
+	// ancestorsLag says that a replica will have better ones at this position.
+	ancestorsLag bool
 }
 
 var (
@@ -47,7 +49,7 @@ func (v *View) have() uint64 {
 // movedTo returns v with the state of a reading. The references are still to be changed, by with.
 func (v *View) movedTo(reading *pb.Reading, lineage uint64) *View {
 	next := *v
-	next.State, next.ancestors = cmp.Or(reading.State, unknown.State), reading.Ancestors
+	next.State, next.ancestors, next.ancestorsLag = cmp.Or(reading.State, unknown.State), reading.Ancestors, reading.AncestorsLag
 	next.at = protocol.PositionIn(lineage, next.State.Position)
 	return &next
 }

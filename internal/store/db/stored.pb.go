@@ -334,9 +334,11 @@ func (x *StoredIndex) GetSummarySum() uint32 {
 type StoredAncestors struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A branch's name need not be UTF-8.
-	Branch        []byte   `protobuf:"bytes,1,opt,name=branch,proto3" json:"branch,omitempty"`
-	Ids           [][]byte `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
-	Heights       []uint64 `protobuf:"varint,3,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	Branch  []byte   `protobuf:"bytes,1,opt,name=branch,proto3" json:"branch,omitempty"`
+	Ids     [][]byte `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	Heights []uint64 `protobuf:"varint,3,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	// The state's, when the first id was the tip. While it stays, nothing has been forced off the default branch.
+	RewindsDigest []byte `protobuf:"bytes,4,opt,name=rewinds_digest,json=rewindsDigest,proto3" json:"rewinds_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +390,13 @@ func (x *StoredAncestors) GetIds() [][]byte {
 func (x *StoredAncestors) GetHeights() []uint64 {
 	if x != nil {
 		return x.Heights
+	}
+	return nil
+}
+
+func (x *StoredAncestors) GetRewindsDigest() []byte {
+	if x != nil {
+		return x.RewindsDigest
 	}
 	return nil
 }
@@ -650,11 +659,12 @@ const file_internal_store_db_stored_proto_rawDesc = "" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x18\n" +
 	"\aobjects\x18\x02 \x01(\x04R\aobjects\x12\x1f\n" +
 	"\vsummary_sum\x18\x03 \x01(\aR\n" +
-	"summarySum\"U\n" +
+	"summarySum\"|\n" +
 	"\x0fStoredAncestors\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\fR\x06branch\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\fR\x03ids\x12\x18\n" +
-	"\aheights\x18\x03 \x03(\x04R\aheights\"A\n" +
+	"\aheights\x18\x03 \x03(\x04R\aheights\x12%\n" +
+	"\x0erewinds_digest\x18\x04 \x01(\fR\rrewindsDigest\"A\n" +
 	"\vStoredPacks\x122\n" +
 	"\x05packs\x18\x01 \x03(\v2\x1c.quorate.store.db.StoredPackR\x05packs\"\x88\x01\n" +
 	"\vStoredPurge\x12\x14\n" +

@@ -154,6 +154,11 @@ func (m *StoredAncestors) CloneVT() *StoredAncestors {
 		copy(tmpContainer, rhs)
 		r.Heights = tmpContainer
 	}
+	if rhs := m.RewindsDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RewindsDigest = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -425,6 +430,9 @@ func (this *StoredAncestors) EqualVT(that *StoredAncestors) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if string(this.RewindsDigest) != string(that.RewindsDigest) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -897,6 +905,13 @@ func (m *StoredAncestors) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RewindsDigest) > 0 {
+		i -= len(m.RewindsDigest)
+		copy(dAtA[i:], m.RewindsDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RewindsDigest)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.Heights) > 0 {
 		var pksize2 int
 		for _, num := range m.Heights {
@@ -1286,6 +1301,10 @@ func (m *StoredAncestors) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	l = len(m.RewindsDigest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2310,6 +2329,40 @@ func (m *StoredAncestors) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Heights", wireType)
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RewindsDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RewindsDigest = append(m.RewindsDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.RewindsDigest == nil {
+				m.RewindsDigest = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

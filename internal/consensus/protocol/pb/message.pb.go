@@ -2541,7 +2541,9 @@ type Reading struct {
 	Fetched   *Fetched `protobuf:"bytes,8,opt,name=fetched,proto3" json:"fetched,omitempty"`
 	// With references, unless nothing changed: commits at growing distances behind the tip of HEAD's branch.
 	Ancestors [][]byte `protobuf:"bytes,9,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
-	Browsed   *Browsed `protobuf:"bytes,20,opt,name=browsed,proto3" json:"browsed,omitempty"`
+	// The replica has yet to trace them from this tip. It will soon have better ones, at the same position.
+	AncestorsLag bool     `protobuf:"varint,70,opt,name=ancestors_lag,json=ancestorsLag,proto3" json:"ancestors_lag,omitempty"`
+	Browsed      *Browsed `protobuf:"bytes,20,opt,name=browsed,proto3" json:"browsed,omitempty"`
 	// What the objects take on this replica. Others pack them differently, so nobody votes on it.
 	SizeBytes     uint64     `protobuf:"varint,50,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	Rewinds       []*Rewinds `protobuf:"bytes,110,rep,name=rewinds,proto3" json:"rewinds,omitempty"`
@@ -2668,6 +2670,13 @@ func (x *Reading) GetAncestors() [][]byte {
 		return x.Ancestors
 	}
 	return nil
+}
+
+func (x *Reading) GetAncestorsLag() bool {
+	if x != nil {
+		return x.AncestorsLag
+	}
+	return false
 }
 
 func (x *Reading) GetBrowsed() *Browsed {
@@ -4559,7 +4568,7 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\ashallow\x18\x04 \x03(\fR\ashallow\x12\x1c\n" +
 	"\tunshallow\x18\x05 \x03(\fR\tunshallow\x12+\n" +
 	"\x04rest\x18\x06 \x01(\v2\x17.quorate.protocol.FetchR\x04rest\x12\x18\n" +
-	"\arefusal\x18\a \x01(\tR\arefusal\"\x84\x05\n" +
+	"\arefusal\x18\a \x01(\tR\arefusal\"\xa9\x05\n" +
 	"\aReading\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12\x1a\n" +
@@ -4575,7 +4584,8 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"history_ms\x18< \x01(\x03R\thistoryMs\x12.\n" +
 	"\x05found\x18\a \x01(\v2\x18.quorate.protocol.ResultR\x05found\x123\n" +
 	"\afetched\x18\b \x01(\v2\x19.quorate.protocol.FetchedR\afetched\x12\x1c\n" +
-	"\tancestors\x18\t \x03(\fR\tancestors\x123\n" +
+	"\tancestors\x18\t \x03(\fR\tancestors\x12#\n" +
+	"\rancestors_lag\x18F \x01(\bR\fancestorsLag\x123\n" +
 	"\abrowsed\x18\x14 \x01(\v2\x19.quorate.protocol.BrowsedR\abrowsed\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x182 \x01(\x04R\tsizeBytes\x123\n" +

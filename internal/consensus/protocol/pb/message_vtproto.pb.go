@@ -1075,6 +1075,7 @@ func (m *Reading) CloneVT() *Reading {
 	r.HistoryMs = m.HistoryMs
 	r.Found = m.Found.CloneVT()
 	r.Fetched = m.Fetched.CloneVT()
+	r.AncestorsLag = m.AncestorsLag
 	r.Browsed = m.Browsed.CloneVT()
 	r.SizeBytes = m.SizeBytes
 	if rhs := m.Refs; rhs != nil {
@@ -3941,6 +3942,9 @@ func (this *Reading) EqualVT(that *Reading) bool {
 		return false
 	}
 	if this.HistoryMs != that.HistoryMs {
+		return false
+	}
+	if this.AncestorsLag != that.AncestorsLag {
 		return false
 	}
 	if len(this.Rewinds) != len(that.Rewinds) {
@@ -7336,6 +7340,18 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if m.AncestorsLag {
+		i--
+		if m.AncestorsLag {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.HistoryMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryMs))
 		i--
@@ -10339,6 +10355,9 @@ func (m *Reading) SizeVT() (n int) {
 	}
 	if m.HistoryMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryMs))
+	}
+	if m.AncestorsLag {
+		n += 3
 	}
 	if len(m.Rewinds) > 0 {
 		for _, e := range m.Rewinds {
@@ -16764,6 +16783,26 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AncestorsLag", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AncestorsLag = bool(v != 0)
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rewinds", wireType)
