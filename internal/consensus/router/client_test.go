@@ -277,7 +277,7 @@ func TestANodeThatFallsSilentDuringItsSurveyMayStillAnswer(t *testing.T) {
 	s.pass(surveyGap)
 	require.Len(t, s.sent, 2)
 	s.Receive(protocol.Peer{Node: "a"}, protocol.AnswerTo(s.sent[0].Message, &pb.Message_Surveyed{Surveyed: &pb.Surveyed{Disk: 1}}))
-	require.Equal(t, []Survey{{Disk: 1, Health: protocol.Steady}}, surveys)
+	require.Equal(t, []Survey{{Disk: 1, Health: protocol.Steady, UpFor: time.Hour}}, surveys)
 }
 
 func TestAGroupThatIsReopenedDuringAProbeServesIt(t *testing.T) {
