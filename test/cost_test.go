@@ -52,13 +52,18 @@ func leastCost(c *harness.Cluster, enough cost, do func()) cost {
 	const rounds, calls = 15, 100
 	least := cost{math.Inf(1), math.Inf(1), math.Inf(1)}
 	for round := 0; round < rounds && least.exceeds(enough); round++ {
-		// Reading the metrics allocates too, which two readings in a row show.
-		earlier, before := spent(c), spent(c)
+		// Reading the metrics allocates too, which readings in a row show. A chore between two of them only adds to that.
+		before, reading := spent(c), math.Inf(1)
+		for range 3 {
+			earlier := before
+			before = spent(c)
+			reading = min(reading, before.allocations-earlier.allocations)
+		}
 		for range calls {
 			do()
 		}
 		after := spent(c)
-		least.allocations = min(least.allocations, (after.allocations-before.allocations-(before.allocations-earlier.allocations))/calls)
+		least.allocations = min(least.allocations, (after.allocations-before.allocations-reading)/calls)
 		least.messages = min(least.messages, (after.messages-before.messages)/calls)
 		least.detachments = min(least.detachments, (after.detachments-before.detachments)/calls)
 	}

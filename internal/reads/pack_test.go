@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -214,7 +215,7 @@ func TestAPackThatFitsNowhereHoldsNoTurnWhileItsClientWaits(t *testing.T) {
 	require.Zero(t, c.services[c.A].packs.Bytes())
 	left, err := os.ReadDir(c.A.Store.TempDir())
 	require.NoError(t, err)
-	require.Empty(t, left)
+	require.Empty(t, slices.DeleteFunc(left, func(file os.DirEntry) bool { return file.Name() == "ballast" }), "only the store's own file stays")
 }
 
 func TestAFetchWaitsForItsTurnAndLeavesANodeThatGoesSilentMeanwhile(t *testing.T) {
