@@ -152,7 +152,7 @@ func (f *Finder) Receive(from protocol.Peer, m *pb.Message) {
 	case *pb.Message_Compare:
 		f.list(body.Compare, answer)
 	case *pb.Message_Survey:
-		f.survey(body.Survey, answer)
+		f.survey(answer)
 	case *pb.Message_Listed:
 		repos := slices.DeleteFunc(slices.Clone(body.Listed.Repos), func(s *pb.Summary) bool {
 			return !protocol.Believes(f.Map.Config(f.Map.Group(s.Repo)), from, nil)

@@ -16,13 +16,6 @@ const (
 	maxNamed      = 20
 )
 
-// Doubts says, for the node's report, whether status has a reason to ask it, and about which peers.
-func (f *Finder) Doubts() (unsettled bool, peers []string) {
-	_, waiting := f.Awaited()
-	sound := func(peer string) bool { return !f.unchecked[peer] && !f.isSlow(peer) }
-	return waiting > 0 || f.Replica.Backlog() > 0 || len(f.leftovers())+len(f.Disk.Overruled()) > 0, slices.DeleteFunc(f.Peers(), sound)
-}
-
 // leftovers returns the groups that the node holds though it is no member. The members have not shown that they hold them too (rule 15).
 func (f *Finder) leftovers() (groups []uint32) {
 	for group := range f.Map.Groups() {
@@ -62,9 +55,9 @@ type survey struct {
 	answer    func(protocol.Body)
 }
 
-// survey counts the node's stale replicas. First it compares the node with its peers, unless the asker wants only what
-// is known, or so much is known to be stale that comparisons are put off.
-func (f *Finder) survey(question *pb.Survey, answer func(protocol.Body)) {
+// survey counts the node's stale replicas. First it compares the node with its peers, unless so much
+// is known to be stale that comparisons are put off.
+func (f *Finder) survey(answer func(protocol.Body)) {
 	s := &survey{began: f.Env.Now(), targets: map[string]uint64{}, unchecked: f.Peers(), leftovers: f.leftovers(), answer: answer}
 	end := func() {
 		maps.Copy(s.targets, f.Replica.Unsettled())
@@ -74,7 +67,7 @@ func (f *Finder) survey(question *pb.Survey, answer func(protocol.Body)) {
 			f.Env.After(settleGap, func() { f.settle(s) })
 		}
 	}
-	if question.KnownOnly || f.putsOff() || len(s.unchecked) == 0 {
+	if f.putsOff() || len(s.unchecked) == 0 {
 		s.unchecked = slices.DeleteFunc(s.unchecked, func(peer string) bool { return !f.unchecked[peer] })
 		end()
 	} else {

@@ -866,10 +866,6 @@ type Usage struct {
 	// How much of its maintenance is overdue, and the first few, such as "purge of team/app".
 	Overdue      uint32   `protobuf:"varint,30,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	OverdueNames []string `protobuf:"bytes,31,rep,name=overdue_names,json=overdueNames,proto3" json:"overdue_names,omitempty"`
-	// These tell status whom to ask. Unsettled says that it has replicas to repair, or groups in which it does not count yet.
-	Unsettled bool `protobuf:"varint,40,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
-	// The peers that it has not been able to compare itself with, or finds slow.
-	DoubtedPeers []string `protobuf:"bytes,41,rep,name=doubted_peers,json=doubtedPeers,proto3" json:"doubted_peers,omitempty"`
 	// The disk that its data folder was, if this process found that damaged or put back in time.
 	FailedDisk uint64 `protobuf:"fixed64,42,opt,name=failed_disk,json=failedDisk,proto3" json:"failed_disk,omitempty"`
 	// The groups to which it has promised a later version than its map has.
@@ -974,20 +970,6 @@ func (x *Usage) GetOverdue() uint32 {
 func (x *Usage) GetOverdueNames() []string {
 	if x != nil {
 		return x.OverdueNames
-	}
-	return nil
-}
-
-func (x *Usage) GetUnsettled() bool {
-	if x != nil {
-		return x.Unsettled
-	}
-	return false
-}
-
-func (x *Usage) GetDoubtedPeers() []string {
-	if x != nil {
-		return x.DoubtedPeers
 	}
 	return nil
 }
@@ -1230,7 +1212,7 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\rleast_version\x18\x02 \x01(\x04R\fleastVersion\"L\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12(\n" +
-	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\"\xe7\x03\n" +
+	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\"\xb0\x03\n" +
 	"\x05Usage\x12\"\n" +
 	"\frepositories\x18\x01 \x01(\x04R\frepositories\x12\x1d\n" +
 	"\n" +
@@ -1246,12 +1228,10 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"groupSizes\x12)\n" +
 	"\x04heat\x18\x14 \x03(\v2\x15.quorate.control.HeatR\x04heat\x12\x18\n" +
 	"\aoverdue\x18\x1e \x01(\rR\aoverdue\x12#\n" +
-	"\roverdue_names\x18\x1f \x03(\tR\foverdueNames\x12\x1c\n" +
-	"\tunsettled\x18( \x01(\bR\tunsettled\x12#\n" +
-	"\rdoubted_peers\x18) \x03(\tR\fdoubtedPeers\x12\x1f\n" +
+	"\roverdue_names\x18\x1f \x03(\tR\foverdueNames\x12\x1f\n" +
 	"\vfailed_disk\x18* \x01(\x06R\n" +
 	"failedDisk\x126\n" +
-	"\bpromised\x18\x8c\x01 \x03(\v2\x19.quorate.control.PromisedR\bpromised\"\x82\x01\n" +
+	"\bpromised\x18\x8c\x01 \x03(\v2\x19.quorate.control.PromisedR\bpromisedJ\x04\b(\x10)J\x04\b)\x10*\"\x82\x01\n" +
 	"\bPromised\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +

@@ -283,7 +283,6 @@ func (m *Usage) CloneVT() *Usage {
 	r.ReadOnly = m.ReadOnly
 	r.Reopenings = m.Reopenings
 	r.Overdue = m.Overdue
-	r.Unsettled = m.Unsettled
 	r.FailedDisk = m.FailedDisk
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -306,11 +305,6 @@ func (m *Usage) CloneVT() *Usage {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.OverdueNames = tmpContainer
-	}
-	if rhs := m.DoubtedPeers; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.DoubtedPeers = tmpContainer
 	}
 	if rhs := m.Promised; rhs != nil {
 		tmpContainer := make([]*Promised, len(rhs))
@@ -808,18 +802,6 @@ func (this *Usage) EqualVT(that *Usage) bool {
 	}
 	for i, vx := range this.OverdueNames {
 		vy := that.OverdueNames[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.Unsettled != that.Unsettled {
-		return false
-	}
-	if len(this.DoubtedPeers) != len(that.DoubtedPeers) {
-		return false
-	}
-	for i, vx := range this.DoubtedPeers {
-		vy := that.DoubtedPeers[i]
 		if vx != vy {
 			return false
 		}
@@ -1706,29 +1688,6 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd1
 	}
-	if len(m.DoubtedPeers) > 0 {
-		for iNdEx := len(m.DoubtedPeers) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.DoubtedPeers[iNdEx])
-			copy(dAtA[i:], m.DoubtedPeers[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DoubtedPeers[iNdEx])))
-			i--
-			dAtA[i] = 0x2
-			i--
-			dAtA[i] = 0xca
-		}
-	}
-	if m.Unsettled {
-		i--
-		if m.Unsettled {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc0
-	}
 	if len(m.OverdueNames) > 0 {
 		for iNdEx := len(m.OverdueNames) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.OverdueNames[iNdEx])
@@ -2339,15 +2298,6 @@ func (m *Usage) SizeVT() (n int) {
 	}
 	if len(m.OverdueNames) > 0 {
 		for _, s := range m.OverdueNames {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.Unsettled {
-		n += 3
-	}
-	if len(m.DoubtedPeers) > 0 {
-		for _, s := range m.DoubtedPeers {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4557,58 +4507,6 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OverdueNames = append(m.OverdueNames, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unsettled", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Unsettled = bool(v != 0)
-		case 41:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DoubtedPeers", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.DoubtedPeers = append(m.DoubtedPeers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 42:
 			if wireType != 1 {

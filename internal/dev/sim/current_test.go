@@ -23,7 +23,7 @@ var shownCurrent = map[string]func(*scene, *machine) bool{
 		require.False(s.t, shown.Down)
 		return !shown.Stale
 	},
-	"survey": func(s *scene, node *machine) bool { return s.survey(node, &pb.Survey{KnownOnly: true})().Stale == 0 },
+	"survey": func(s *scene, node *machine) bool { return s.survey(node, &pb.Survey{})().Stale == 0 },
 }
 
 // catchUp has c publish a push that it had missed, and returns as soon as it has, before that is durable.

@@ -30,11 +30,9 @@ func TestASurveyNamesABrokenLinkUntilItIsMended(t *testing.T) {
 	s.create(s.a)
 	require.Empty(t, s.survey(s.a, &pb.Survey{})().Unchecked)
 	s.cutOff(s.a, s.b)
-	for _, question := range []*pb.Survey{{}, {KnownOnly: true}} {
-		require.Equal(t, []string{s.b.name}, s.survey(s.a, question)().Unchecked)
-	}
+	require.Equal(t, []string{s.b.name}, s.survey(s.a, &pb.Survey{})().Unchecked)
 	s.wait(15 * time.Second)
-	require.Empty(t, s.survey(s.a, &pb.Survey{KnownOnly: true})().Unchecked)
+	require.Empty(t, s.survey(s.a, &pb.Survey{})().Unchecked)
 	s.finish()
 }
 

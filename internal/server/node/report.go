@@ -87,10 +87,7 @@ func (n *node) usage() *clustermap.Usage {
 	usage := n.store.Usage()
 	groups, sizes := n.store.GroupSizes()
 	overdue := n.store.Overdue()
-	var unsettled bool
-	var doubted []string
 	n.replicaLoop.Do(func() {
-		unsettled, doubted = n.roles.Load().Finder.Doubts()
 		for _, repo := range n.roles.Load().Replica.FailingRepairs() {
 			overdue = append(overdue, "repair of "+repo)
 		}
@@ -99,7 +96,7 @@ func (n *node) usage() *clustermap.Usage {
 		Repositories: usage.Repositories, FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, ReadOnly: !usage.Writable,
 		Reopenings: n.reopeningsHeeded(), Groups: groups, GroupSizes: sizes, Heat: n.heat.take(time.Now(), processorTime()),
 		Overdue: uint32(len(overdue)), OverdueNames: overdue[:min(len(overdue), report.ShownNames)],
-		Unsettled: unsettled, DoubtedPeers: doubted, FailedDisk: n.failedDisk, Promised: n.promisedPastTheMap(),
+		FailedDisk: n.failedDisk, Promised: n.promisedPastTheMap(),
 	}
 }
 

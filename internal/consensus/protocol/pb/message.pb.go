@@ -3711,9 +3711,7 @@ func (x *Compare) GetDigests() []uint64 {
 
 // Survey asks a node to compare itself with its peers now.
 type Survey struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Asks for what the node knows already, without comparing.
-	KnownOnly     bool `protobuf:"varint,3,opt,name=known_only,json=knownOnly,proto3" json:"known_only,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3746,13 +3744,6 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
 	return file_internal_consensus_protocol_pb_message_proto_rawDescGZIP(), []int{43}
-}
-
-func (x *Survey) GetKnownOnly() bool {
-	if x != nil {
-		return x.KnownOnly
-	}
-	return false
 }
 
 type Surveyed struct {
@@ -4644,10 +4635,8 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\aLagging\";\n" +
 	"\aCompare\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x18\n" +
-	"\adigests\x18\x02 \x03(\x06R\adigests\"3\n" +
-	"\x06Survey\x12\x1d\n" +
-	"\n" +
-	"known_only\x18\x03 \x01(\bR\tknownOnlyJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x84\x03\n" +
+	"\adigests\x18\x02 \x03(\x06R\adigests\"\x1a\n" +
+	"\x06SurveyJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x84\x03\n" +
 	"\bSurveyed\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\x04R\x05stale\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x1c\n" +

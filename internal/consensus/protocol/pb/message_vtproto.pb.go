@@ -1541,7 +1541,6 @@ func (m *Survey) CloneVT() *Survey {
 		return (*Survey)(nil)
 	}
 	r := new(Survey)
-	r.KnownOnly = m.KnownOnly
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4463,9 +4462,6 @@ func (this *Survey) EqualVT(that *Survey) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
-		return false
-	}
-	if this.KnownOnly != that.KnownOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -8486,16 +8482,6 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.KnownOnly {
-		i--
-		if m.KnownOnly {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	return len(dAtA) - i, nil
 }
 
@@ -10704,9 +10690,6 @@ func (m *Survey) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.KnownOnly {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -18879,26 +18862,6 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: Survey: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KnownOnly", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KnownOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
