@@ -12,7 +12,11 @@ say what was at stake, and the loss was neither reported nor kept.
 So does one whose recorded entry loses, if an operator has vouched for a member since that entry was made. No expiry or purge deletes such a copy, and `status` fails
 and names it until an operator has deleted it.
 
-**Tests.** `TestPushesThatAWrongTrustLostAreKeptAndNamed`, `TestARecordedEntryThatLosesAfterAnOperatorsWordIsKept`, and a mutant of rule 13.
+The independent test of rule 20 found two holes in that. A node whose groups had moved meanwhile deleted its recorded entry with the group, and now keeps it
+first. And a truthful word went on letting the node do without keepers for the rest of its run. It now covers only the absences of its time.
+
+**Tests.** `TestARecordedEntryFromBeforeAnOperatorsWordOutlastsAMove`, a scenario in `TestScenariosOfWaiting`,
+ `TestPushesThatAWrongTrustLostAreKeptAndNamed`, `TestARecordedEntryThatLosesAfterAnOperatorsWordIsKept`, and a mutant of rule 13.
 
 **Cost.** Programs that run `nodes trust` must add the flag. After a truthful one, a push that was in flight on the awaited node is kept and named too, as nothing
 tells it from an acknowledged one.

@@ -11,7 +11,7 @@ import (
 // The members go on without an entry that was committed only after a fault that the protocol cannot mask, such as an
 // operator's wrong word for a disk. A replica that returns with such an entry keeps a copy before it gives the entry up.
 
-// keepIfOverruled is for a change that puts another entry, or the same, in the place of the recorded one.
+// keepIfOverruled is for a change that puts another entry, the same or none in the place of the recorded one.
 // It is common for a recorded entry to lose, so only one from before an operator's word is kept.
 func (c *change) keepIfOverruled(successor *pb.Entry) error {
 	recorded := c.row.Recorded.GetEntry()

@@ -44,3 +44,16 @@ func TestARecordedEntryThatLosesAfterAnOperatorsWordIsKept(t *testing.T) {
 		})
 	}
 }
+
+func TestARecordedEntryFromBeforeAnOperatorsWordOutlastsAMove(t *testing.T) {
+	n, client := started(t, Options{TrustedSince: func(string, int64) bool { return true }})
+	lost := client.Commit("acknowledged", "new", "content")
+	require.NoError(t, n.runHead(demo, client).record())
+	require.NoError(t, n.Drop(n.group(demo)))
+	n.restart()
+	require.NoError(t, n.Quarantine().FindOverruled())
+	kept := n.Quarantine().Overruled()
+	require.Len(t, kept, 1)
+	requireFsck(t, kept[0].Path)
+	require.Contains(t, client.Git("ls-remote", kept[0].Path), lost.String())
+}

@@ -284,6 +284,9 @@ func (s *Store) Drop(group uint32) error {
 		defer r.writing.Unlock()
 		c := s.begin(r, b)
 		defer c.end()
+		if err := c.keepIfOverruled(nil); err != nil {
+			return err
+		}
 		if s.options.Superseded(group) && c.storageID() != 0 {
 			if err := s.setAside(r, c.was); err != nil {
 				return err

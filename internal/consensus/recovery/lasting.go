@@ -111,7 +111,8 @@ func (r *Recovery) askKeepers(b *binding) {
 					noted()
 				}
 			})
-		case r.Env.UpFor(node) == 0 && slices.ContainsFunc(r.disksOf(node), r.Waived):
+		// An operator's word is about the absences of its time.
+		case r.Env.UpFor(node) == 0 && (slices.ContainsFunc(r.disksOf(node), r.GivenUp) || compareWatermarks(r.Trusted(), b.since) >= 0):
 			noted()
 		}
 	}

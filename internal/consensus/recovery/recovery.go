@@ -87,9 +87,10 @@ type Options struct {
 	Start Start
 	// DiskOf returns the disk from which a node was last heard, and how long that had been taking over a write. It must not block.
 	DiskOf func(node string) (id uint64, syncDelay time.Duration)
-	// Waived reports whether a member's disk is known to have failed, or an operator has accepted the loss
-	// of what only that disk has. It must not block.
-	Waived func(protocol.Peer) bool
+	// GivenUp reports whether a member's disk is known to have failed, or a reopening has gone on without it. It must not block.
+	GivenUp func(protocol.Peer) bool
+	// Trusted returns the watermark at which an operator has vouched for this start of the node's disk, or nil. It must not block.
+	Trusted func() *pb.Watermark
 	// SeveralControls says that control has three members or more, so that a write can be on more than a majority of them.
 	SeveralControls bool
 	// Report asks for a report to control soon. It must not block.
@@ -313,7 +314,9 @@ func (r *Recovery) isExcused(config *pb.Config, member protocol.Peer) bool {
 }
 
 // isWaived gives up nothing that can still be had.
-func (r *Recovery) isWaived(member protocol.Peer) bool { return r.isAway(member) && r.Waived(member) }
+func (r *Recovery) isWaived(member protocol.Peer) bool {
+	return r.isAway(member) && (r.GivenUp(member) || r.Trusted() != nil)
+}
 
 // lastTold returns the step by which every needed member had heard of the restart, if all have.
 func (r *Recovery) lastTold(config *pb.Config) (step uint64, all bool) {

@@ -83,7 +83,8 @@ func TestTheFirstQuestionIsAboutTheGroupsThatHoldRepositories(t *testing.T) {
 	}
 	r := New(Options{
 		Env: env, Self: "a", Map: cluster, Log: slog.New(slog.DiscardHandler), Disk: fakeDisk{digests: map[uint32]uint64{occupied: 7}},
-		Start: Start{ControlUp: true}, DiskOf: diskOf, Waived: func(protocol.Peer) bool { return false },
+		Start: Start{ControlUp: true}, DiskOf: diskOf, GivenUp: func(protocol.Peer) bool { return false },
+		Trusted: func() *pb.Watermark { return nil },
 	})
 	r.Review()
 	env.step()

@@ -49,7 +49,8 @@ func TestALongDeadNodeMakesOnlyItsOwnGroupsWait(t *testing.T) {
 		env := outageEnv{&steppedEnv{now: time.Unix(1, 0), timers: map[time.Time][]func(){}}, down}
 		r := New(Options{
 			Env: env, Self: self.Node, Map: cluster, Log: slog.New(slog.DiscardHandler), Disk: startedDisk{id: self.Disk},
-			Start: Start{NewDisk: newDisk, ControlUp: true}, DiskOf: diskOf, Waived: func(protocol.Peer) bool { return false }, Report: func() {},
+			Start: Start{NewDisk: newDisk, ControlUp: true}, DiskOf: diskOf, GivenUp: func(protocol.Peer) bool { return false },
+			Trusted: func() *pb.Watermark { return nil }, Report: func() {},
 		})
 		r.Replica = unpromised{}
 		r.Review()

@@ -70,7 +70,7 @@ type process struct {
 	reportDue bool
 	// failedDisk is the id under which it found its disk old. Trusted is set once an operator has vouched for its disk.
 	failedDisk uint64
-	trusted    bool
+	trusted    *pb.Watermark
 	servedAt   time.Duration
 	// latest has the last process of each machine that this one has had a message from.
 	latest [maxMachines]*process
@@ -130,7 +130,8 @@ func (p *process) serve(start recovery.Start) {
 		},
 		Damaged: func(err error) { p.failf("%s calls a sound disk damaged: %v", p.name, err) },
 		Recovery: recovery.Options{
-			Start: start, DiskOf: p.diskOf, Waived: p.waived, SeveralControls: !p.control.lone, Report: p.reportSoon, SaveWithdrawals: p.saveWithdrawals,
+			Start: start, DiskOf: p.diskOf, GivenUp: p.givenUp, Trusted: func() *pb.Watermark { return p.trusted },
+			SeveralControls: !p.control.lone, Report: p.reportSoon, SaveWithdrawals: p.saveWithdrawals,
 		},
 	})
 	p.client = p.set.Client

@@ -18,9 +18,9 @@ func (p *process) withRecovery(use func(*recovery.Recovery)) {
 	p.set.ReplicaLoop.Do(func() { use(p.set.Recovery) })
 }
 
-func (p *process) waived(member protocol.Peer) bool {
+func (p *process) givenUp(member protocol.Peer) bool {
 	node := p.named[member.Node]
-	return p.trusted || p.control.evidenceIn(p.savedRecords[node.index], node).GivesUp(member.Disk)
+	return p.control.evidenceIn(p.savedRecords[node.index], node).GivesUp(member.Disk)
 }
 
 // diskOf knows of a disk as soon as its node has examined it, and of a hang as far as the node's reports have come.
@@ -38,10 +38,11 @@ func (p *process) askOperator(awaited []string) {
 		for _, member := range protocol.Voters(config) {
 			d := p.named[member.Node].disk
 			exists := d.Watermark().Disk == member.Disk || d.hides != nil && d.hides.Watermark().Disk == member.Disk
-			if !exists && slices.Contains(awaited, member.Node) && !p.trusted && p.mayBeTrusted() && !p.waived(protocol.Peer{Node: member.Node, Disk: member.Disk}) {
+			if !exists && slices.Contains(awaited, member.Node) && !p.trusted.EqualVT(p.watermark()) && p.mayBeTrusted() &&
+				!p.givenUp(protocol.Peer{Node: member.Node, Disk: member.Disk}) {
 				p.tracef(p.name, "is trusted by an operator")
 				p.counts["nodes trusted"]++
-				p.trusted = true
+				p.trusted = p.watermark()
 			}
 		}
 	}

@@ -26,6 +26,7 @@ func TestScenariosOfWaiting(t *testing.T) {
 		{"a machine restarts beside a dead one", (*scene).machineRestartsBesideADeadOne},
 		{"an absence with keepers is not withdrawn by a bare majority of control", (*scene).keptAbsenceGoesBack},
 		{"not even after a restart", func(s *scene) { s.returnWithoutTheKeeper(true) }},
+		{"nor on an operator's word from before it", (*scene).earlierTrust},
 		{"but by its keeper", (*scene).keeperNotesTheWithdrawal},
 		{"a keeper's successor knows of no withdrawal", (*scene).keeperIsReplaced},
 	})
@@ -151,6 +152,11 @@ func (s *scene) returnWithoutTheKeeper(restart bool) {
 	s.withControl(15 * time.Second)
 	require.NotEqual(s.t, pb.Verdict_ACCEPTED, answer.Outcome.GetVerdict())
 	s.goBack(powerCut, before, records)
+}
+
+func (s *scene) earlierTrust() {
+	s.b.process.trusted = s.b.watermark()
+	s.returnWithoutTheKeeper(false)
 }
 
 func (s *scene) goBack(powerCut func(...*machine), before int, records [maxMachines]record) {

@@ -293,7 +293,7 @@ func (n *node) serve(ctx context.Context, streamsPort net.Listener) error {
 		Moved: func(c *pb.Config) { moved.add(c) }, Damaged: n.diskDamaged, Listening: n.roles.Store,
 		Recovery: recovery.Options{
 			SeveralControls: len(n.cfg.Controls) >= 3,
-			Start:           start, DiskOf: n.network.DiskOf, Waived: n.waived, Report: func() { wake.Signal(n.reportDue) },
+			Start:           start, DiskOf: n.network.DiskOf, GivenUp: n.givenUp, Trusted: n.trusted, Report: func() { wake.Signal(n.reportDue) },
 			SaveWithdrawals: func(all []*pb.Watermark) error { return saveWithdrawals(n.cfg.State, all) },
 		},
 	})

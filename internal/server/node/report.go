@@ -132,12 +132,17 @@ func (n *node) reportStop(ctx context.Context) error {
 	return n.report(ctx, true)
 }
 
-// waived reports whether a member's disk is given up, or an operator has vouched for this start of the node's own.
-func (n *node) waived(member protocol.Peer) bool {
-	view, own := n.control.View(), n.store.Watermark()
-	trusted := view.Node(n.cfg.Name).GetTrusted()
-	return view.Record(member.Node).GivesUp(member.Disk) ||
-		trusted.GetDisk() == own.Disk && trusted.GetStarts() == own.Starts && !n.trustedAtStart.EqualVT(trusted)
+func (n *node) givenUp(member protocol.Peer) bool {
+	return n.control.View().Record(member.Node).GivesUp(member.Disk)
+}
+
+// trusted is recovery.Options.Trusted.
+func (n *node) trusted() *pb.Watermark {
+	at, own := n.control.View().Node(n.cfg.Name).GetTrusted(), n.store.Watermark()
+	if at.GetDisk() != own.Disk || at.GetStarts() != own.Starts || n.trustedAtStart.EqualVT(at) {
+		return nil
+	}
+	return at
 }
 
 // trustedSince is store.Options.TrustedSince. A wrong clock costs a needless copy, or that of a push which the operator has given up.
