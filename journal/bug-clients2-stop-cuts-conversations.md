@@ -9,6 +9,9 @@ State: fixed.
 **Fix.** Stock Git closes its connection when it is done, so the gateway waits while that is open. Other clients keep theirs in a pool, and waiting for those would hold up every stop.
 They and proxies keep the two times, which the manual now gives.
 
-**What remains.** The gateway closes a connection that is silent for `limits.keep_alive_time`, and then knows no more of that client.
+The gateway closes a connection that is silent for `limits.keep_alive_time`. A push is then awaited for `limits.idle_time` more, as hooks can be slow.
+A fetch is not, since a clone's connection is also silent during a long checkout.
 
-**Test.** `TestAStoppingGatewayWaitsForGitWhileItsConnectionIsOpen`.
+**Cost.** A push whose hook fails after that long holds up a stop for as long.
+
+**Tests.** `TestAStoppingGatewayWaitsForGitWhileItsConnectionIsOpen` and `TestAStoppingGatewayWaitsForAPushWhoseConnectionItHasClosed`.

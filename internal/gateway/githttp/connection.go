@@ -1,6 +1,7 @@
 package githttp
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net"
@@ -24,14 +25,22 @@ type Connections struct {
 	open sync.Map
 	// proxied is for clients whose requests need not share a connection.
 	proxied expected
+	// idled is for those whose connections were closed while Git was still at work.
+	idled expected
 }
 
 type connection struct {
 	socket net.Conn
 	all    *Connections
 	pushes expected
-	// midway says that stock Git has had an answer that another request may follow. It closes the connection when it is done.
-	midway atomic.Bool
+	// midway is set while stock Git has had an answer that another request may follow. It closes the connection when it is done.
+	midway atomic.Pointer[step]
+}
+
+// step is such an answer. Its pusher is zero unless it is a push's advertisement.
+type step struct {
+	pusher
+	at time.Time
 }
 
 type connectionKey struct{}
@@ -43,10 +52,16 @@ func (cs *Connections) Attach(server *http.Server) {
 		cs.open.Store(socket, c)
 		return context.WithValue(connlimit.Context(ctx, socket), connectionKey{}, c)
 	}
+	cs.idled.gap = server.ReadTimeout
 	server.ConnState = func(socket net.Conn, state http.ConnState) {
-		if state == http.StateClosed || state == http.StateHijacked {
-			cs.open.Delete(socket)
+		c, found := cs.open.Load(socket)
+		if !found || state != http.StateClosed && state != http.StateHijacked {
+			return
 		}
+		if last := c.(*connection).midway.Load(); last != nil && last.repo != "" && time.Since(last.at) >= server.IdleTimeout {
+			cs.idled.add(last.pusher, 0)
+		}
+		cs.open.Delete(socket)
 	}
 }
 
@@ -54,10 +69,10 @@ func (cs *Connections) Attach(server *http.Server) {
 func (cs *Connections) ExpectMore() bool {
 	found := cs.proxied.any()
 	cs.open.Range(func(_, c any) bool {
-		found = found || c.(*connection).midway.Load() || c.(*connection).pushes.any()
+		found = found || c.(*connection).midway.Load() != nil || c.(*connection).pushes.any()
 		return !found
 	})
-	return found
+	return found || cs.idled.any() // Last, as a push comes here from its connection.
 }
 
 func connectionOf(r *http.Request) *connection {
@@ -77,15 +92,25 @@ func (h *Handler) isProxied(r *http.Request) bool {
 	return h.BehindProxy || r.Close || r.Header["X-Forwarded-For"] != nil
 }
 
-// noteStep notes whether another request may follow r. Other clients than Git keep their connections for later commands.
-func (h *Handler) noteStep(r *http.Request, more bool) {
+// noteStep notes the answer to r, or nil if no request follows it. Other clients than Git keep their connections for later commands.
+func (h *Handler) noteStep(r *http.Request, last *step) {
 	if strings.HasPrefix(r.UserAgent(), "git/") && !h.isProxied(r) {
-		connectionOf(r).midway.Store(more)
+		connectionOf(r).midway.Store(last)
 	}
+}
+
+// takePush returns how long the advertisement before a push took, or 0 if there was none.
+func (h *Handler) takePush(r *http.Request, p pusher) time.Duration {
+	if took := h.pushesOf(r).take(p); took > 0 {
+		return took
+	}
+	return connectionOf(r).all.idled.take(p)
 }
 
 // expected is advertisements that no push has followed yet.
 type expected struct {
+	// gap, unless it is zero, replaces pushGap.
+	gap     time.Duration
 	mu      sync.Mutex
 	pushers map[pusher]advertised
 	swept   time.Time
@@ -136,5 +161,5 @@ func (e *expected) any() bool {
 
 func (e *expected) sweep(now time.Time) {
 	e.swept = now
-	maps.DeleteFunc(e.pushers, func(_ pusher, a advertised) bool { return now.Sub(a.at) > pushGap })
+	maps.DeleteFunc(e.pushers, func(_ pusher, a advertised) bool { return now.Sub(a.at) > cmp.Or(e.gap, pushGap) })
 }

@@ -58,10 +58,15 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	c := &httpConn{w: w, r: r, route: route, name: repo, access: h.Access, body: r.Body, idle: h.IdleTime}
 	defer func() {
-		h.noteStep(r, c.begun && record.Operation != request.Push)
-		if took := record.Finish(); route == &openPush && c.begun {
-			h.pushesOf(r).add(pusher{repo, record.Subject}, took)
+		var last *step
+		if c.begun && record.Operation != request.Push {
+			last = &step{at: time.Now()}
 		}
+		if took := record.Finish(); route == &openPush && c.begun {
+			last.pusher = pusher{repo, record.Subject}
+			h.pushesOf(r).add(last.pusher, took)
+		}
+		h.noteStep(r, last)
 	}()
 	path, _, lfs := strings.Cut(r.URL.Path, lfsPath)
 	var token *auth.Token
@@ -91,7 +96,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case errors.Is(err, wire.ErrNoRequest): // Git probes before a large POST.
 		record.Operation, err = request.Other, nil
 	case route == &postPush:
-		record.Add(request.Advertise, h.pushesOf(r).take(pusher{repo, token.Subject}))
+		record.Add(request.Advertise, h.takePush(r, pusher{repo, token.Subject}))
 	}
 	gateway.End(record, err)
 	c.finish(record, err)

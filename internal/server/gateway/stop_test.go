@@ -84,6 +84,21 @@ func TestAStoppingGatewayWaitsForGitWhileItsConnectionIsOpen(t *testing.T) {
 	r.requireStops(stopped)
 }
 
+func TestAStoppingGatewayWaitsForAPushWhoseConnectionItHasClosed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, func(cfg *config.Gateway) { cfg.Limits.KeepAliveTime.Duration = 100 * time.Millisecond })
+	r.header.Set("User-Agent", "git/2.39.5")
+	r.advertisement()
+	stopped := r.stop(0, time.Hour)
+	select {
+	case <-stopped:
+		require.Fail(t, "it stopped while Git was running a hook")
+	case <-time.After(3 * time.Second):
+	}
+	require.Contains(t, r.push(smallPack, create(trunk)), "ok ")
+	r.requireStops(stopped)
+}
+
 func TestALoadBalancerGetsNoticeWhileRequestsAreStillServed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
