@@ -142,7 +142,8 @@ func TestControlsProofOfAnOldDiskCountsThoughItComesLate(t *testing.T) {
 func contents(t *testing.T, dir string) map[string]string {
 	files := map[string]string{}
 	require.NoError(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && entry.Name() != "LOCK" {
+		// The ballast is only space, which every start gives up so that it can open a full disk.
+		if err == nil && !entry.IsDir() && entry.Name() != "LOCK" && path != filepath.Join(dir, "tmp", "ballast") {
 			var data []byte
 			data, err = os.ReadFile(path)
 			files[path] = string(data)
