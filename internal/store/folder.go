@@ -39,6 +39,26 @@ func InUse(dir string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+// RefuseNewer fails for a folder of a newer format. It is for those who write in one before Open, which reports every other fault.
+func RefuseNewer(dir string) error {
+	text, _ := os.ReadFile(filepath.Join(dir, disk.StampFile))
+	if version, _, err := parseStamp(text); version > formatVersion {
+		return fmt.Errorf("opening %s: %w", dir, err)
+	}
+	return nil
+}
+
+func parseStamp(text []byte) (version, groups uint32, err error) {
+	_, err = fmt.Sscanf(string(text), stampLines, &version, &groups)
+	switch {
+	case version > formatVersion:
+		err = fmt.Errorf("it has format %d, and this build reads up to %d: run a newer one", version, formatVersion)
+	case err != nil || groups == 0:
+		err = fmt.Errorf("%w: %s is unreadable", ErrDiskDamaged, disk.StampFile)
+	}
+	return version, groups, err
+}
+
 // checkStamp refuses a folder of a newer build or another cluster's size, and stamps a new one.
 func (s *Store) checkStamp() error {
 	file, err := s.options.fs.Open(s.path(disk.StampFile))
@@ -53,13 +73,10 @@ func (s *Store) checkStamp() error {
 	if err != nil && !pack.Unreadable(err) {
 		return err
 	}
-	var version, groups uint32
-	_, err = fmt.Sscanf(string(text), stampLines, &version, &groups)
+	version, groups, err := parseStamp(text)
 	switch {
-	case version > formatVersion:
-		return fmt.Errorf("it has format %d, and this build reads up to %d: run a newer one", version, formatVersion)
-	case err != nil || groups == 0:
-		return fmt.Errorf("%w: %s is unreadable", ErrDiskDamaged, disk.StampFile)
+	case err != nil:
+		return err
 	case s.options.Groups != 0 && s.options.Groups != groups:
 		return fmt.Errorf("it belongs to a cluster of %d groups, not %d", groups, s.options.Groups)
 	}

@@ -135,6 +135,9 @@ func TestAQuarantinedDiskGoesOnceItIsOldOrInTheWayAndAQuorumAnswers(t *testing.T
 			require.True(t, stays(state))
 			makeDue(n)
 			require.True(t, stays(nil))
+			behind := state.CloneVT()
+			behind.Position--
+			require.True(t, stays(behind), "the disk has a push that the cluster lacks")
 			require.NotEmpty(t, n.glob("aside/*/packs/*/*.pack"))
 			require.False(t, stays(state))
 		})

@@ -412,3 +412,15 @@ func TestARunFromTheFutureThatIsLongerThanABatchIsTrimmed(t *testing.T) {
 	}
 	require.EqualValues(t, lastOld, trimmed)
 }
+
+func TestANewerFolderIsRefusedBeforeItIsOpened(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, RefuseNewer(dir))
+	stamp := func(version int) {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, disk.StampFile), fmt.Appendf(nil, stampLines, version, 8), 0o600))
+	}
+	stamp(formatVersion)
+	require.NoError(t, RefuseNewer(dir))
+	stamp(formatVersion + 1)
+	require.ErrorContains(t, RefuseNewer(dir), "run a newer one")
+}

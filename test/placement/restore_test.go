@@ -101,6 +101,13 @@ func TestAnOldSnapshotOfControlLosesNothing(t *testing.T) {
 			}
 			f.restore(snapshot)
 			f.Start(others...)
+			if scenario.withoutCopies {
+				require.NotZero(t, f.Try("status", "--wait=5s").Code)
+				require.Contains(t, f.Try("status").Stdout, "groups that have moved since control's map")
+				holders := []string{"nodes", "trust", "node1", "node2", "node3", "node4", "node5", "node6"}
+				f.Try(holders...).Fails(t, "what only a missing node has is lost")
+				f.Quorate(append(holders, "--accept-loss")...)
+			}
 			f.requireWhole()
 			require.GreaterOrEqual(t, f.Show("repo0").Position, position)
 			f.push()
@@ -177,4 +184,32 @@ func TestAWrongMapDeletesNothingAndIsReported(t *testing.T) {
 	f.Quorate("nodes", "undrain", "node1", "node2", "node3")
 	f.Quorate(append([]string{"nodes", "drain"}, empty...)...)
 	f.requireWhole()
+}
+
+func TestARemovedNodeThatStartsFirstAfterARestoreStaysRemoved(t *testing.T) {
+	f := newForge(t, "--groups=8")
+	f.Up("--nodes=4")
+	f.requireWhole()
+	snapshot := filepath.Join(t.TempDir(), "snapshot")
+	f.Quorate("control", "snapshot", snapshot)
+	f.Quorate("nodes", "drain", "node4")
+	f.Stop("node4")
+	f.Quorate("nodes", "remove", "node4")
+	f.requireWhole()
+	f.loseControl()
+	f.empty("node4")
+	f.restore(snapshot)
+	f.Start("gateway1", "node4")
+	harness.Eventually(t, func() error {
+		_, err := os.Stat(filepath.Join(f.Process("node4").Data, "map-copy"))
+		return err
+	})
+	require.NotZero(t, f.Try("status", "--wait=5s").Code)
+	f.Start("node1", "node2", "node3")
+	harness.Eventually(t, func() error {
+		if f.PID("node4") != 0 {
+			return errors.New("the removed node runs")
+		}
+		return nil
+	})
 }

@@ -217,6 +217,10 @@ func (c *Client) writeReport(ctx context.Context, s stored, node *Node, report *
 	if !node.EqualVT(row.GetNode()) {
 		row = Revise(key, s.row)
 		row.Node = node
+		if c.View().Recovery().GetWaiting() {
+			// The stored row may be an old one. A later removal or drain must outrank this, and the next report then amends that.
+			row.Version = s.row.GetVersion() + 1
+		}
 		ops = append(ops, Put(row), TouchHead())
 	}
 	sent := time.Now()

@@ -128,12 +128,14 @@ func (a *Admin) Remove(ctx context.Context, names []string) error {
 }
 
 // Trust ends the wait of restarted nodes for peers that are away, on the operator's word that their disks have lost nothing.
+// It also lets them have the groups whose members control has forgotten.
 // The word covers only the start that each node has last reported.
 func (a *Admin) Trust(ctx context.Context, request types.TrustRequest) error {
 	names := request.Nodes
 	if !request.AcceptLoss {
 		return fmt.Errorf("%w: nothing can check that the data of %s was not put back from a snapshot or a backup. If it was, the pushes "+
 			"that were acknowledged since, and that only the awaited nodes have, are lost, and other pushes take their place. "+
+			"The same goes for groups that have moved since control's map of them: these nodes get them, and what only a missing node has is lost. "+
 			"Start the awaited nodes on their own volumes if you can, or else repeat this with --accept-loss", clustermap.ErrRefused, report.Few(names))
 	}
 	reports, err := a.ReportsOf(ctx, names)

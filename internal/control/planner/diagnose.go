@@ -102,8 +102,9 @@ func (s diagnosis) diagnoseForgotten(f *fleet) {
 	if len(holders) > 0 {
 		what += "; they are held by " + report.Few(slices.SortedFunc(maps.Keys(holders), clustermap.CompareNames))
 	}
-	s.problem(what, "Start every node, also those that were added since. If this lasts, the copies differ: run `quorate control restore` "+
-		"with a later snapshot or `map`, or stop the node that is behind and run `quorate nodes remove NAME`.")
+	s.problem(what, "Start every node, also those that were added since. If this lasts, run `quorate control restore` with a later snapshot or `map`. "+
+		"If there is none, and no node is missing, run `quorate nodes trust NAME...` for every node, which first says what may be lost. "+
+		"If it lasts even then, the copies differ: stop the node that is behind and run `quorate nodes remove NAME`.")
 }
 
 // diagnoseLeftovers names the repositories that a disk holds and the cluster may not serve (rule 15).

@@ -31,6 +31,8 @@ type condition struct {
 	usage   *clustermap.Usage
 	// awaited lists the peers that it waits for since its start. Only status knows them.
 	awaited []string
+	// watermark is that of its last report.
+	watermark *pb.Watermark
 }
 
 func (c condition) full() bool {

@@ -10,7 +10,8 @@ import (
 
 // A node's promise to a version above the map's shows that a configuration has been forgotten, with every copy of it. The
 // map's members may have left the group since. A move from them would outrank the promises, and have them serve their empty disks.
-// So such a group takes no step but one: to members that the nodes' promises and holdings show to have all that was committed.
+// So such a group takes no step but one: back to its members if no move took effect, or to its holders on an operator's word.
+// Promises do not say who the last members were, so no set of holders proves to be a majority of them.
 
 // promiser is a node that has promised a group more than the map knows.
 type promiser struct {
@@ -39,7 +40,7 @@ func (f *fleet) recalled(c *pb.Config, promisers []promiser) *pb.Config {
 	members := c.Members
 	// No later configuration takes effect without the promises of a majority of these, or of the members that a joint one adds.
 	if !protocol.HasMajority(c, unaware) {
-		members = f.holders(promisers)
+		members = f.holders(c, promisers)
 	}
 	if members == nil {
 		return nil
@@ -51,20 +52,31 @@ func (f *fleet) recalled(c *pb.Config, promisers []promiser) *pb.Config {
 	return next
 }
 
-// holders returns the promisers that have a group, if every majority of them has all that was committed.
-func (f *fleet) holders(promisers []promiser) (members []*pb.Member) {
+// holders returns the promisers that have a group, if an operator has vouched for each, and every majority of them has all that any has.
+func (f *fleet) holders(c *pb.Config, promisers []promiser) (members []*pb.Member) {
 	if len(unheard(f.view, func(node string) bool { return f.conditions[f.index[node]].up })) > 0 {
 		return nil
 	}
 	kept := slices.DeleteFunc(slices.Clone(promisers), func(p promiser) bool { return p.Left })
 	// Any two that have an entry recorded may be all that have it, and a majority of five could miss both.
 	unlike := func(p promiser) bool { return p.Digest != kept[0].Digest || p.Recorded && len(kept) > 4 }
+	unvouched := func(p promiser) bool { return !f.trusted(p.node) }
+	// A member of an empty group may look like one that has left. If all vouched-for promisers are empty, any members will do.
+	if len(kept) < 2 && !slices.ContainsFunc(promisers, func(p promiser) bool { return p.Digest != 0 || p.Recorded || unvouched(p) }) {
+		return c.Members
+	}
 	// One alone was no majority, so the others are nodes that the map does not name, and that have yet to start.
-	if len(kept) < 2 || slices.ContainsFunc(kept, unlike) {
+	if len(kept) < 2 || slices.ContainsFunc(kept, unlike) || slices.ContainsFunc(kept, unvouched) {
 		return nil
 	}
 	for _, p := range kept {
 		members = append(members, f.member(p.node))
 	}
 	return members
+}
+
+// trusted reports whether an operator has vouched for a node's present start.
+func (f *fleet) trusted(node int) bool {
+	word, now := f.nodes[node].Trusted, f.conditions[node].watermark
+	return word != nil && word.Disk == now.GetDisk() && word.Starts == now.GetStarts()
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/consensus/protocol"
+	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/control/clustermap"
 )
 
@@ -17,11 +18,16 @@ func TestAGroupWithForgottenMovesGoesOnlyToThoseThatHoldIt(t *testing.T) {
 		promises promises
 		down     string
 		want     []string
+		// doubted has no word of an operator, and restarted has one for an earlier start.
+		doubted, restarted string
 	}{
 		"all agree":             {promises: promises{"node1": left, "node2": left, "node3": holds, "node4": holds, "node5": recorded}, want: []string{"node3", "node4", "node5"}},
 		"no move took effect":   {promises: promises{"node1": holds, "node4": behind}, want: []string{"node1", "node2", "node3"}},
-		"the holders are away":  {promises: promises{"node1": left, "node2": left, "node3": left}},
+		"the holders are away":  {promises: promises{"node1": left, "node2": left, "node3": left}, doubted: "node2"},
+		"the group is empty":    {promises: promises{"node1": left, "node2": left, "node3": left, "node4": {Version: 8}}, want: []string{"node1", "node2", "node3"}},
 		"all but one are away":  {promises: promises{"node1": left, "node2": left, "node3": holds}},
+		"one has no word":       {promises: promises{"node1": left, "node2": holds, "node3": holds}, doubted: "node2"},
+		"a word is old":         {promises: promises{"node1": left, "node2": holds, "node3": holds}, restarted: "node2"},
 		"a node is down":        {promises: promises{"node1": left, "node2": left, "node3": holds, "node4": holds}, down: "node5"},
 		"the copies differ":     {promises: promises{"node1": left, "node2": behind, "node3": holds, "node4": holds}},
 		"two of five have more": {promises: promises{"node1": recorded, "node2": recorded, "node3": holds, "node4": holds, "node5": holds}},
@@ -32,7 +38,14 @@ func TestAGroupWithForgottenMovesGoesOnlyToThoseThatHoldIt(t *testing.T) {
 			p.add()
 			p.edit(t, "node1", func(n *clustermap.Node) { n.State = clustermap.State_DRAINING })
 			for node, promised := range c.promises {
-				p.conditions[node] = condition{up: true, usage: &clustermap.Usage{Promised: []*clustermap.Promised{promised}}}
+				word, now := &pb.Watermark{Disk: 1, Starts: 1}, &pb.Watermark{Disk: 1, Starts: 1}
+				if node == c.restarted {
+					now.Starts++
+				}
+				if node != c.doubted {
+					p.edit(t, node, func(n *clustermap.Node) { n.Trusted = word })
+				}
+				p.conditions[node] = condition{up: true, watermark: now, usage: &clustermap.Usage{Promised: []*clustermap.Promised{promised}}}
 			}
 			delete(p.conditions, c.down)
 			rows := p.plan()

@@ -22,6 +22,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/config"
+	pb "quorate/internal/consensus/protocol/pb"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/wake"
 )
@@ -72,8 +73,9 @@ type planner struct {
 
 type heard struct {
 	// at is when the node reported, or when the rest that it announced ends.
-	at    time.Time
-	usage *clustermap.Usage
+	at        time.Time
+	usage     *clustermap.Usage
+	watermark *pb.Watermark
 }
 
 // Run plans whenever no other member does, until ctx ends.
@@ -163,7 +165,7 @@ func (p *planner) hear(batch clustermap.Entries) error {
 			if time.Since(p.heard[name].at) > quietFor {
 				p.news.Fire()
 			}
-			p.heard[name] = heard{time.Now().Add(report.Rest()), report.Usage}
+			p.heard[name] = heard{time.Now().Add(report.Rest()), report.Usage, report.Watermark}
 		}
 	}
 	return err
@@ -177,7 +179,7 @@ func (p *planner) condition(node string) condition {
 	if !ok {
 		return condition{silence: time.Since(p.began)}
 	}
-	return condition{up: time.Since(h.at) < quietFor, silence: max(0, time.Since(h.at)), usage: h.usage}
+	return condition{up: time.Since(h.at) < quietFor, silence: max(0, time.Since(h.at)), usage: h.usage, watermark: h.watermark}
 }
 
 // conditions yields those of the nodes that have not been removed. It does not sort them, since it runs every second.

@@ -45,7 +45,7 @@ func (a *Admin) Status(ctx context.Context) *types.Status {
 	}
 	f := newFleet(known.view, func(node string) condition {
 		survey, up := surveys[node]
-		return condition{up, time.Duration(known.plan.Silent[node]) * time.Second, known.reports[node].GetUsage(), survey.Awaited}
+		return condition{up, time.Duration(known.plan.Silent[node]) * time.Second, known.reports[node].GetUsage(), survey.Awaited, known.reports[node].GetWatermark()}
 	})
 	s.Planner, s.Settings = known.plan.Planner, settingsOf(known.view.Cluster())
 	s.Nodes, s.Groups, s.Pins = f.describe(surveys), f.count(f.steps()), pins(known.view)

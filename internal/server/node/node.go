@@ -160,6 +160,9 @@ func (p *process) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer port.Close()
+	if err := store.RefuseNewer(p.cfg.Data); err != nil {
+		return err
+	}
 	if err := p.claimFolder(ctx); err != nil {
 		return err
 	}

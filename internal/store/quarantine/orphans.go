@@ -78,7 +78,7 @@ func (a *Area) purgeOrphansOnDisk(ctx context.Context, dir string, current func(
 	repos, err := readCensus(dir)
 	saved := len(repos)
 	if errors.Is(err, fs.ErrNotExist) {
-		repos, err = a.takeCensus(ctx, dir)
+		repos, _, err = a.takeCensus(ctx, dir)
 		saved = -1
 	}
 	if err != nil {
@@ -147,7 +147,8 @@ func (repos census) save(dir string) error {
 }
 
 // takeCensus reads a disk's log and tables one by one, since its database may be why it was set aside.
-func (a *Area) takeCensus(ctx context.Context, dir string) (census, error) {
+// It also returns the position of each repository.
+func (a *Area) takeCensus(ctx context.Context, dir string) (census, map[string]uint64, error) {
 	repos, positions, unfinished := census{}, map[string]uint64{}, census{}
 	note := func(key, value []byte) {
 		var stored db.StoredRow
@@ -178,7 +179,7 @@ func (a *Area) takeCensus(ctx context.Context, dir string) (census, error) {
 		return wal.Batches(vfs.Default, filepath.Join(dir, disk.LogDir), func() error { return jobs.Yield(ctx) }, noteBatch)
 	}), ctx.Err())
 	maps.Copy(repos, unfinished)
-	return repos, err
+	return repos, positions, err
 }
 
 // readTable calls each for the keys that name repositories. Damage among one kind does not hide the others.

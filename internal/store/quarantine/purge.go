@@ -78,7 +78,7 @@ func (a *Area) forksIn(ctx context.Context, families map[string]bool) (forks []s
 	for _, aside := range asides {
 		repos, err := a.heldIn(aside)
 		if isDisk(aside) && errors.Is(err, fs.ErrNotExist) {
-			repos, err = a.takeCensus(ctx, a.path(aside.Name()))
+			repos, _, err = a.takeCensus(ctx, a.path(aside.Name()))
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err

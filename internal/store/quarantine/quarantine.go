@@ -146,7 +146,7 @@ func (a *Area) ExpireRepos(before time.Time) error {
 
 // ExpireDisks deletes the disks that were set aside more than History ago, or at once if they
 // stand in the way of the refill. The caller has found that no group is closed. A repository's
-// copy goes only if it is not irreplaceable, and a quorum answers for it: see PurgeOrphans for current.
+// copy goes only if it is not irreplaceable, and a quorum has it at no lower position: see PurgeOrphans for current.
 func (a *Area) ExpireDisks(ctx context.Context, current func(repo string) *pb.State) error {
 	children, err := os.ReadDir(a.path())
 	if a.ReadOnly {
@@ -165,9 +165,16 @@ func (a *Area) expireDisk(ctx context.Context, dir string, current func(string) 
 	if err != nil {
 		return err
 	}
+	_, positions, err := a.takeCensus(ctx, dir)
+	if err != nil {
+		return err
+	}
 	replaced := map[string]bool{}
 	for name := range repos {
-		if ctx.Err() == nil && !a.irreplaceable(name) && current(name) != nil {
+		if ctx.Err() != nil || a.irreplaceable(name) {
+			continue
+		}
+		if now := current(name); now != nil && now.Position >= positions[name] {
 			replaced[disk.NameOf(name)] = true
 		}
 	}
