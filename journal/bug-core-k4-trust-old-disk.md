@@ -1,6 +1,6 @@
 # A wrong `nodes trust` lost pushes in silence
 
-State: fixed, as far as it can be. Known from the design, and shown by the independent test of the core.
+State: fixed. The word itself still cannot be checked. Known from the design, and shown by the independent test of the core.
 
 **How it showed.** An operator vouched for a disk that had been put back. Another push took the place of an acknowledged one. The holder returned, gave its
 copy up to a folder that expires, and `status` said "Healthy".
@@ -16,7 +16,7 @@ The independent test of rule 20 found two holes in that. A node whose groups had
 first. And a truthful word went on letting the node do without keepers for the rest of its run. It now covers only the absences of its time.
 
 **Tests.** `TestARecordedEntryFromBeforeAnOperatorsWordOutlastsAMove`, a scenario in `TestScenariosOfWaiting`,
- `TestPushesThatAWrongTrustLostAreKeptAndNamed`, `TestARecordedEntryThatLosesAfterAnOperatorsWordIsKept`, and a mutant of rule 13.
+`TestPushesThatAWrongTrustLostAreKeptAndNamed`, `TestARecordedEntryThatLosesAfterAnOperatorsWordIsKept`, and a mutant of rule 13.
 
 **Cost.** Programs that run `nodes trust` must add the flag. After a truthful one, a push that was in flight on the awaited node is kept and named too, as nothing
 tells it from an acknowledged one.

@@ -2,10 +2,15 @@
 
 State: fixed.
 
-The independent test of clients stopped one of two gateways behind the supplied nginx settings, under steady traffic. It served for all of `stop.drain`, and then cut off pushes.
+**Found by** the second independent test of clients, which stopped one of two gateways behind the supplied nginx settings, under steady traffic. It served for all of `stop.drain`, and then cut off pushes.
 
-nginx moves on only the GETs that are refused, and kept sending POSTs of conversations that had begun at the other gateway. Nothing tells those from the gateway's own, so it was never idle.
-Behind a proxy it now closes its listener after a minute, and ends each connection after its next answer. A refused connection is the one failure after which nginx sends a POST elsewhere.
-To close the idle connections at once would race with the requests that are on their way.
+**Cause.** nginx moved on only the GETs that were refused, and kept sending POSTs of conversations that had begun at the other gateway. Nothing tells those from the gateway's own, so it was never idle.
 
-The cost is that a conversation which needs a new connection after that minute fails if the proxy has no other gateway. `TestAStopEndsThoughAProxyGoesOnSendingPosts` shows it.
+**Fix.** There are two. With the supplied settings, a refused GET makes nginx avoid that gateway for 10 s. And behind any proxy, the gateway closes its listener after a minute, and ends each connection after its next answer.
+A refused connection is the one failure after which nginx sends a POST elsewhere.
+
+**Not taken.** To close the idle connections at once would race with POSTs that are on their way, which nginx cannot send again.
+
+**Cost.** A conversation that needs a new connection after that minute fails if the proxy has no other gateway.
+
+**Tests.** `TestOtherClientsProxiesKeepNewWorkFromAStoppingGateway` and `TestAStopEndsThoughAProxyGoesOnSendingPosts`.

@@ -15,7 +15,7 @@ The planner's next move outranked every promise. The empty members then copied n
 - **A node deletes a group only once a majority of the present members have shown that they hold its last entry of each repository** (`replica/leave.go`). Otherwise it keeps the group in place, and `status` and `verify` name it.
   In place is better than set aside: the group is served again as soon as the map gives it back, and nothing expires it.
 - **Each node keeps a copy of the map in its data folder** (`clustermap/copy.go`), and offers it to control before it reports. Promises have no members, lineage, removals or number of replicas in them, and this has.
-- **A group with a promise above the map does not move** (`planner/forgotten.go`). That covers a copy that lags, and a folder from an earlier release. It goes to the nodes that hold it, if all nodes are up, those copies are equal, and an operator has vouched for them (see bug-repair3-two-of-five-recalled.md).
+- **A group with a promise above the map does not move** (`planner/forgotten.go`). That covers a copy that lags, and a folder from an earlier release. It goes to the nodes that hold it, if all nodes are up, those copies are equal, and [an operator has vouched for them](bug-repair3-two-of-five-recalled.md).
 
 Rebuilding from promises and holdings alone was the first plan. It cannot tell which of several unequal copies make a majority, nor bring back a reopening. So with unequal copies it waits for a later snapshot, or for the removal of the node that is behind.
 

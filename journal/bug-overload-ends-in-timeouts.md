@@ -9,7 +9,7 @@ It shows on two cores too, with `bench fleet --repos 200 --rate 900` for 25 s, w
 The clients ran out of connections, began their requests late, and gave up while those still waited.
 
 **Fix.** Once a new command has waited for half of that time, its line takes only as many as it has lately started in such a time. The rest are
-refused at once, and so are those already in line who could not start within the whole time. Tests: `internal/admission/overflow_test.go`.
+refused at once, and so are those already in line who could not start within the whole time. Tests: `TestACallThatCouldNotStartInTimeIsRefusedAtOnce` and `TestAnOverloadedLineKeepsItsWaitShortAndNeverRunsDry`.
 
 | On two cores of a busy machine | Pushes a second | Told `busy` | Timed out |
 |---|---|---|---|

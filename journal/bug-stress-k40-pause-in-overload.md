@@ -15,7 +15,7 @@ and one node at a time paused for 7 s. Up to some hundreds of pushes were told `
 
 **Fix.** A node that does not answer counts as having the longest backlog. A timeout is `busy` if a majority is up and had a long queue in the last five seconds.
 While members say that they keep a coordinator which does not answer, a push gets up to 7 s more. In either case a push that may have applied is
-sought for up to 30 s. Tests: `internal/consensus/router/queue_test.go`. The script then passed its six pauses.
+sought for up to 30 s. Tests: `TestOneNodesQueueIsTheMajoritysWhileAnotherIsSilent` and the others of `internal/consensus/router/queue_test.go`. The script then passed its six pauses.
 
 **Wrong guess.** With the first two fixed, the second pause still failed, and the slow repair of the node that had been paused first was blamed.
 Its metrics showed that it had caught up seconds before.
