@@ -162,12 +162,16 @@ func (c *change) trim(old []*pb.Entry) error {
 	keys, last := c.r.keys, old[len(old)-1].Position
 	c.batch.DeleteRange(keys.Numbered(db.EntryPart, old[0].Position), keys.Numbered(db.EntryPart, last+1))
 	for _, entry := range old {
-		for _, v := range entry.Pushes {
-			if v.Push.Key != "" {
-				c.batch.Delete(keys.Keyed(v.Push.Key, entry.Position))
-			}
-		}
+		c.dropKeys(entry)
 	}
 	c.forget(func(logged loggedEntry) bool { return logged.Entry.Position <= last })
 	return c.s.ctx.Err()
+}
+
+func (c *change) dropKeys(entry *pb.Entry) {
+	for _, v := range entry.Pushes {
+		if v.Push.Key != "" {
+			c.batch.Delete(c.r.keys.Keyed(v.Push.Key, entry.Position))
+		}
+	}
 }

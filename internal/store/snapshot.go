@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"quorate/internal/consensus/protocol"
@@ -47,14 +48,15 @@ func (v *View) History(after uint64, each func([]*pb.Entry) error) error {
 	}
 }
 
-// AddHistory durably stores a chain of committed entries from past the published
-// position: those of a snapshot that are too many for Install. No view shows them before that.
+// AddHistory durably stores a chain of committed entries: those of a snapshot that are too many for Install.
+// They are from past the published position, so no view shows them before that, unless the replica is diverged and gives up its history.
+// They then take the place of its own. Its later ones stay until Install, as a comparison needs them to tell the two histories apart.
 func (s *Store) AddHistory(repo string, entries []*pb.Entry) error {
 	if err := s.space.Admit(0); err != nil {
 		return err
 	}
 	return s.update(repo, durably, func(c *change) error {
-		if at := c.row.State.Position; entries[0].Position <= at {
+		if at := c.row.State.Position; entries[0].Position <= at && !c.row.Diverged {
 			return fmt.Errorf("entry %d is not past position %d", entries[0].Position, at)
 		}
 		c.ensureListed()
@@ -62,10 +64,10 @@ func (s *Store) AddHistory(repo string, entries []*pb.Entry) error {
 	})
 }
 
-// AddedHistory is History for what AddHistory has stored, up to a position.
-func (v *View) AddedHistory(last uint64, each func([]*pb.Entry) error) error {
+// AddedHistory is History for what AddHistory has stored, past after and up to last.
+func (v *View) AddedHistory(after, last uint64, each func([]*pb.Entry) error) error {
 	ahead := v.of(&repoState{row: &pb.Row{State: &pb.State{Position: last}}})
-	return ahead.History(v.state.row.State.Position, each)
+	return ahead.History(after, each)
 }
 
 // Install implements replica.Store. It returns replica.ErrRecheck if an object that a reference names is not here.
@@ -123,7 +125,7 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 		if entries := snapshot.Entries; len(entries) > 0 {
 			position, id = entries[0].Position-1, entries[0].Parent
 		}
-		if err := c.addHistory(position, id, snapshot.Entries); err != nil {
+		if err := errors.Join(c.dropPublished(state.Position, old.State.Position), c.addHistory(position, id, snapshot.Entries)); err != nil {
 			return err
 		}
 		if bytes.Equal(state.Id, old.State.Id) {
@@ -135,25 +137,40 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 	})
 }
 
-// addHistory adds entries that follow the one with a position and an id. Those already here stay only if they lead up to it.
+// addHistory adds entries that follow the one with a position and an id. Those already here before them stay only if they lead up to it.
 func (c *change) addHistory(position uint64, id []byte, entries []*pb.Entry) error {
-	if state := c.row.State; !bytes.Equal(id, state.Id) {
+	if keys := c.r.keys; !bytes.Equal(id, c.row.State.Id) {
 		var before db.StoredEntry
-		lower, upper, stale := c.r.keys.Part(db.EntryPart), c.r.keys.Part(db.KeyedPart+1), state.Position > 0
-		_, err := c.s.db.Get(c.r.keys.Numbered(db.EntryPart, position), &before)
-		if err == nil && !stale { // Spare the copy of an idle repository a range deletion.
+		lower, upper, stale := keys.Part(db.EntryPart), keys.Numbered(db.EntryPart, position+1), false
+		_, err := c.s.db.Get(keys.Numbered(db.EntryPart, position), &before)
+		if err == nil && !bytes.Equal(id, before.Entry.GetId()) { // Spare the copy of an idle repository a range deletion.
 			err = c.s.db.Between(lower, upper, func(_, _ []byte) error { stale = true; return db.ErrStop })
 		}
 		if err != nil {
 			return err
 		}
-		if added := position > state.Position && bytes.Equal(id, before.Entry.GetId()); stale && !added {
+		if stale {
 			c.batch.DeleteRange(lower, upper)
+			c.batch.DeleteRange(keys.Part(db.KeyedPart), keys.Part(db.KeyedPart+1))
 		}
+	}
+	if err := c.dropPublished(position, position+uint64(len(entries))); err != nil {
+		return err
 	}
 	c.newest, c.updates = nil, 0
 	for _, entry := range entries {
 		c.putEntry(&db.StoredEntry{Entry: entry})
 	}
 	return nil
+}
+
+// dropPublished deletes the replica's own entries past after, up to last. It has any there only if it gives up its history.
+func (c *change) dropPublished(after, last uint64) error {
+	return (&View{s: c.s, r: c.r, state: c.was}).kept(after, func(stored *db.StoredEntry) bool {
+		if stored.Entry.Position <= last {
+			c.batch.Delete(c.r.keys.Numbered(db.EntryPart, stored.Entry.Position))
+			c.dropKeys(stored.Entry)
+		}
+		return stored.Entry.Position < last
+	})
 }

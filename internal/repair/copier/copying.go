@@ -23,6 +23,8 @@ type copying struct {
 	repo      string
 	storageID uint64
 	format    pb.ObjectFormat
+	// after is the position past which a snapshot's entries were asked for.
+	after uint64
 	// linked is commits that a fork has from a relative.
 	linked     [][]byte
 	importPack func(ctx context.Context, data io.Reader) error
@@ -91,7 +93,7 @@ func (c *copying) copyEarlier(ctx context.Context, latest []*pb.Entry, tips git.
 		return err
 	}
 	defer view.Close()
-	return view.AddedHistory(latest[0].Position-1, func(page []*pb.Entry) error {
+	return view.AddedHistory(c.after, latest[0].Position-1, func(page []*pb.Entry) error {
 		if lacking, err := c.lacks(c.replaced(page, nil)); err != nil || len(lacking) == 0 {
 			return cmp.Or(err, ctx.Err())
 		}

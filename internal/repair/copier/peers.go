@@ -2,6 +2,7 @@
 package copier
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -20,6 +21,8 @@ import (
 
 // sliceBytes is about the most that is lost when a copy is cut off.
 const sliceBytes = 64 << 20
+
+var errAnotherHistory = errors.New("its snapshot is of another history")
 
 // peers copies from other nodes into this one's store.
 type peers struct {
@@ -83,6 +86,10 @@ func (p *peers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) 
 			return err
 		}
 		add := func(to *pb.State, entries []*pb.Entry) error {
+			// The replica sees only the latest entries, which no longer show this.
+			if entries[0].Position == mine.GetState().GetPosition()+1 && !bytes.Equal(entries[0].Parent, mine.GetState().GetId()) {
+				return errAnotherHistory
+			}
 			err := p.store.AddHistory(repo, entries)
 			if errors.Is(err, store.ErrFull) && bringsPurge(mine.GetState().GetMeta(), to.GetMeta()) {
 				return nil // The purge makes room, which is worth a gap in this replica's history.
@@ -107,6 +114,7 @@ func (p *peers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) 
 		}
 		meta := snapshot.State.GetMeta()
 		c, purging := p.copying(stub, repo, meta.GetStorageId(), meta.GetFormat()), bringsPurge(mine.GetState().GetMeta(), meta)
+		c.after = mine.GetState().GetPosition()
 		if purging {
 			c.importPack = func(ctx context.Context, data io.Reader) error {
 				return p.store.ImportForPurge(ctx, repo, c.storageID, c.format, data)
