@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
@@ -215,7 +214,7 @@ func TestAPackThatFitsNowhereHoldsNoTurnWhileItsClientWaits(t *testing.T) {
 	require.Zero(t, c.services[c.A].packs.Bytes())
 	left, err := os.ReadDir(c.A.Store.TempDir())
 	require.NoError(t, err)
-	require.Empty(t, slices.DeleteFunc(left, func(file os.DirEntry) bool { return file.Name() == "ballast" }), "only the store's own file stays")
+	require.Empty(t, left)
 }
 
 func TestAFetchWaitsForItsTurnAndLeavesANodeThatGoesSilentMeanwhile(t *testing.T) {

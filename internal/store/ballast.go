@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -15,14 +14,14 @@ import (
 // ballastBytes, and gives it up when the disk has no room left even to settle a recorded entry or to take a purge.
 const ballastBytes = 4 << 20
 
-// keepBallast makes the ballast once there is room above the reserve. It is in the scratch folder, so a start gives it up too.
+// keepBallast makes the ballast once there is room above the reserve.
 func (s *Store) keepBallast() error {
-	path := s.path(disk.TempDir, "ballast")
-	_, err := os.Stat(path)
-	switch held := !errors.Is(err, fs.ErrNotExist); {
-	case held && s.space.Allows(space.Last, 0) != nil:
-		return errors.Join(os.Remove(path), s.measureSpace())
-	case held || s.space.Admit(ballastBytes) != nil:
+	path := s.path(disk.BallastFile)
+	var held unix.Stat_t
+	switch exists := unix.Stat(path, &held) == nil; {
+	case exists && s.space.Allows(space.Last, 0) != nil:
+		return s.dropBallast()
+	case held.Blocks*512 >= ballastBytes || s.space.Admit(ballastBytes) != nil: // A copy of the folder may have made the file sparse.
 		return nil
 	}
 	file, err := os.Create(path)
@@ -34,4 +33,8 @@ func (s *Store) keepBallast() error {
 		return os.NewSyscallError("fallocate", err)
 	}
 	return nil
+}
+
+func (s *Store) dropBallast() error {
+	return errors.Join(os.RemoveAll(s.path(disk.BallastFile)), s.measureSpace())
 }

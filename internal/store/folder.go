@@ -122,7 +122,13 @@ func (s *Store) claimFolder() (err error) {
 	if err := cmp.Or(s.makeFolders(), s.measureSpace()); err != nil {
 		return err
 	}
-	if err := s.room(); err != nil && !s.options.readOnly {
+	if s.options.readOnly || s.room() == nil {
+		return nil
+	}
+	if err := s.dropBallast(); err != nil {
+		return err
+	}
+	if err := s.room(); err != nil {
 		s.options.Log.Error("serving only reads until there is room", "error", err)
 		s.options.readOnly = true
 	}

@@ -130,7 +130,8 @@ func filesAreDownloads(t *testing.T, c *harness.Cluster) {
 	require.Equal(t, "no-store", api.Call("GET repos/files/-/raw?path=none&rev="+first, "").Is(http.StatusNotFound).Header.Get("Cache-Control"))
 	api.Call("GET repos/files/-/commits", "").Is(http.StatusOK, `"message":"Café\n"`)
 
-	tag := byName.Header.Get("ETag")
+	api.Call("GET repos/files/-/raw?path=a%0D%0ASet-Cookie:%20b.html", "", "If-None-Match", byName.Header.Get("ETag")).Is(http.StatusNotModified)
+	tag := api.Call("GET repos/files/-/blame?path=text", "").Is(http.StatusOK).Header.Get("ETag")
 	api.Call("GET repos/files/-/blame?path=text", "", "If-None-Match", tag).Is(http.StatusNotModified)
 	second := work.Commit("second", "text", "one\n2\n").String()
 	work.Git("push", "origin", "main")

@@ -13,6 +13,7 @@ import (
 const (
 	StampFile       = "FORMAT"
 	UnconfirmedFile = "UNCONFIRMED"
+	BallastFile     = "ballast"
 	LogDir          = "log"
 	DatabaseDir     = "db"
 	PacksDir        = "packs"

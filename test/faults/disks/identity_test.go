@@ -142,8 +142,7 @@ func TestControlsProofOfAnOldDiskCountsThoughItComesLate(t *testing.T) {
 func contents(t *testing.T, dir string) map[string]string {
 	files := map[string]string{}
 	require.NoError(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		// The ballast is only space, which every start gives up so that it can open a full disk.
-		if err == nil && !entry.IsDir() && entry.Name() != "LOCK" && path != filepath.Join(dir, "tmp", "ballast") {
+		if err == nil && !entry.IsDir() && entry.Name() != "LOCK" {
 			var data []byte
 			data, err = os.ReadFile(path)
 			files[path] = string(data)

@@ -42,28 +42,49 @@ func TestPushesLeaveFullDisksInodesForReadsAndPurges(t *testing.T) {
 	require.NoError(t, c.API.Purge(t.Context(), "r1"))
 }
 
-func TestFullDisksWithUnderAMegabyteLeftStillTakeAPurge(t *testing.T) {
-	c := trial.New(t)
-	mountImages(c, "256M")
-	c.NewRepo("app")
+// leaveUnderAMegabyte fills each node's disk, but for its ballast and 256 KB.
+func leaveUnderAMegabyte(c *trial.Trial) {
 	for _, node := range trial.Nodes {
-		harness.Eventually(t, func() error {
-			_, err := os.Stat(filepath.Join(c.Process(node).Data, "tmp", "ballast"))
-			return err
-		})
 		filler, err := os.Create(filepath.Join(c.Process(node).Data, "filler"))
-		require.NoError(t, err)
+		require.NoError(c.T, err)
 		free, _ := spaceOf(c, node)
-		require.NoError(t, syscall.Fallocate(int(filler.Fd()), 0, 0, free-256<<10))
-		require.NoError(t, filler.Close())
+		require.NoError(c.T, syscall.Fallocate(int(filler.Fd()), 0, 0, free-256<<10))
+		require.NoError(c.T, filler.Close())
 	}
-	for _, node := range trial.Nodes {
-		harness.Eventually(t, func() error {
-			if free, _ := spaceOf(c, node); free < 1<<20 {
-				return fmt.Errorf("%s has %d bytes free", node, free)
+}
+
+func TestFullDisksWithUnderAMegabyteLeftStillTakeAPurge(t *testing.T) {
+	for name, play := range map[string]func(*trial.Trial){
+		"while they run": leaveUnderAMegabyte,
+		"at their start": func(c *trial.Trial) {
+			c.Stop(trial.Nodes...)
+			leaveUnderAMegabyte(c)
+			c.Up()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := trial.New(t)
+			mountImages(c, "256M")
+			c.NewRepo("app")
+			for _, node := range trial.Nodes {
+				harness.Eventually(t, func() error {
+					var ballast syscall.Stat_t
+					if err := syscall.Stat(filepath.Join(c.Process(node).Data, "ballast"), &ballast); err != nil || ballast.Blocks*512 < 4<<20 {
+						return fmt.Errorf("the ballast of %s has %d blocks: %w", node, ballast.Blocks, err)
+					}
+					return nil
+				})
 			}
-			return nil
+			play(c)
+			for _, node := range trial.Nodes {
+				harness.Eventually(t, func() error {
+					if free, _ := spaceOf(c, node); free < 1<<20 {
+						return fmt.Errorf("%s has %d bytes free", node, free)
+					}
+					return nil
+				})
+			}
+			require.NoError(t, c.API.Purge(t.Context(), "app"))
 		})
 	}
-	require.NoError(t, c.API.Purge(t.Context(), "app"))
 }

@@ -121,6 +121,11 @@ func TestTwoFullDisksAcknowledgeNothingAndSurviveACrash(t *testing.T) {
 		free()
 	}
 	c.Up()
+	// An emptied disk cannot be told from one that is not mounted yet.
+	awaitProblem(c, "restarted nodes that wait for node3, which may have the only other copy of their last writes: node1, node2")
+	_, err = work.Try(nil, "push", c.Remote(0, "idle"), "main")
+	require.ErrorContains(t, err, "no quorum")
+	c.Quorate("nodes", "trust", "node1", "node2", "--accept-loss")
 	c.AwaitHealth()
 	over()
 	l.Finish()
@@ -141,6 +146,8 @@ func TestNodesStartOnFullDisksServeReadsAndRecover(t *testing.T) {
 	c.Stop(trial.Nodes...)
 	var frees []func()
 	for _, node := range trial.Nodes {
+		// As if it had been given up before, or it would make room.
+		require.NoError(t, os.RemoveAll(filepath.Join(c.Process(node).Data, "ballast")))
 		frees = append(frees, fill(c, node))
 	}
 	c.Up()
