@@ -18,7 +18,7 @@ import (
 //   - The peer finds all that on the other members, once those have caught up with the node.
 //
 // When the peer returns, the two count together again only after the absence is withdrawn: by a report without it
-// or, while control is down, by a note on each other member of the group. A node that starts asks both.
+// or, while control is down, by a note on enough of the group's other members. A node that starts asks both.
 //
 // Control can go back in time together with a node, if they share a machine, and would then forget both the node's
 // later writes and the withdrawal. So it shows an absence only if it cannot have done so since the last report of it, or if that has keepers.

@@ -41,12 +41,19 @@ func (r *Recovery) Excluded(config *pb.Config) []protocol.Peer {
 	}
 	others := r.others(config)
 	return slices.DeleteFunc(slices.Clone(others), func(member protocol.Peer) bool {
-		withdrawn := !slices.ContainsFunc(others, func(other protocol.Peer) bool {
-			return other.Node != member.Node && !slices.Contains(e.notedBy, other.Node)
-		})
+		withdrawn := !mayGoUnheard(config, others, member, func(node string) bool { return !slices.Contains(e.notedBy, node) })
 		onRecord := e.recordUnknown || slices.Contains(e.onRecord, member)
-		kept := slices.ContainsFunc(others, func(other protocol.Peer) bool { return slices.Contains(e.keepers[member], other.Node) })
+		kept := mayGoUnheard(config, others, member, func(node string) bool { return slices.Contains(e.keepers[member], node) })
 		return !kept && !slices.Contains(e.absent, member) && (!onRecord || withdrawn)
+	})
+}
+
+// mayGoUnheard reports whether this node or an absent member, at a later start, could hear only from others that are unaware of the absence's withdrawal.
+func mayGoUnheard(config *pb.Config, others []protocol.Peer, absent protocol.Peer, unaware func(node string) bool) bool {
+	return slices.ContainsFunc([][]*pb.Member{config.Members, config.Next}, func(members []*pb.Member) bool {
+		return countNodes(others, func(other protocol.Peer) bool {
+			return other.Node != absent.Node && hasNode(members, other.Node) && unaware(other.Node)
+		}) >= leastAnswers(members)
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 // Control vouches for an absence only within one term, and a machine's restart ends the term if it has a member of control.
 // So that a machine can restart beside a dead one, an absence that all the other members have caught up with names those as its keepers.
 // It then holds in any term, since its withdrawal must be where no one machine can lose it: on more than a
-// majority of control's members, or on each keeper in the group. Until then it stays in the reports, marked as withdrawn.
+// majority of control's members, or on so many of the group's keepers that a starting node hears from one. Until then it stays in the reports, marked as withdrawn.
 
 // binding is an absence with keepers that some member of control may have.
 type binding struct {
@@ -126,11 +126,14 @@ func (r *Recovery) disksOf(node string) []protocol.Peer {
 // awaitedKeepers returns the keepers that are down, and without which a member that has returned does not count.
 func (r *Recovery) awaitedKeepers() (members []protocol.Peer) {
 	for member, b := range r.bindings {
-		for _, node := range r.unnoted(b) {
-			if r.isUp(member) && r.Env.UpFor(node) == 0 {
-				members = append(members, slices.DeleteFunc(r.disksOf(node), func(keeper protocol.Peer) bool {
-					return !slices.ContainsFunc(r.sharedWith()[keeper], func(group uint32) bool { return votesIn(r.Map.Config(group), member) })
-				})...)
+		down := slices.DeleteFunc(r.unnoted(b), func(node string) bool { return r.Env.UpFor(node) > 0 })
+		if len(down) == 0 || !r.isUp(member) {
+			continue
+		}
+		for _, group := range r.sharedWith()[member] {
+			config := r.Map.Config(group)
+			if others := r.others(config); mayGoUnheard(config, others, member, func(node string) bool { return slices.Contains(down, node) }) {
+				members = append(members, slices.DeleteFunc(others, func(other protocol.Peer) bool { return !slices.Contains(down, other.Node) })...)
 			}
 		}
 	}

@@ -351,11 +351,24 @@ func (r *Recovery) hasAnswers(config *pb.Config) bool {
 	case r.Replica.Promised(config.Group).GetVersion() > config.Version: // The group has members that this map lacks.
 		return false
 	default:
-		// Even if all are excused, one must answer. Only its answer shows that no absence was withdrawn.
+		// Even if all are excused, some must answer. Only their answers show that no absence was withdrawn.
 		// A member that a move is adding may have joined after the withdrawal.
 		others = slices.DeleteFunc(others, func(member protocol.Peer) bool { return !hasNode(config.Members, member.Node) })
-		return len(others) == 0 || slices.ContainsFunc(others, answered)
+		return len(others) == 0 || countNodes(others, answered) >= leastAnswers(config.Members)
 	}
+}
+
+// leastAnswers is how many other members a starting node hears from at least. They make a majority with it, so this costs no availability.
+func leastAnswers(members []*pb.Member) int { return max(len(members)/2, 1) }
+
+func countNodes(members []protocol.Peer, is func(protocol.Peer) bool) int {
+	nodes := map[string]bool{}
+	for _, member := range members {
+		if is(member) {
+			nodes[member.Node] = true
+		}
+	}
+	return len(nodes)
 }
 
 func (r *Recovery) tellOfRestart(member protocol.Peer) {

@@ -91,21 +91,21 @@ type scenario struct {
 	play func(*scene)
 }
 
-func playAll(t *testing.T, scenarios []scenario) { playWithControls(t, 3, scenarios) }
+func playAll(t *testing.T, scenarios []scenario) { playWith(t, 3, 3, scenarios) }
 
 // playWithEither plays with one member of control too, when no absence has keepers.
 func playWithEither(t *testing.T, scenarios []scenario) {
 	playAll(t, scenarios)
-	t.Run("with one control", func(t *testing.T) { playWithControls(t, 1, scenarios) })
+	t.Run("with one control", func(t *testing.T) { playWith(t, 3, 1, scenarios) })
 }
 
-func playWithControls(t *testing.T, controls int, scenarios []scenario) {
+func playWith(t *testing.T, replicas, controls int, scenarios []scenario) {
 	for _, scenario := range scenarios {
 		for _, rounds := range []string{"two rounds", "one round"} {
 			t.Run(scenario.name+", "+rounds, func(t *testing.T) {
 				for seed := range *scenarioSeeds {
 					t.Log("with the delays of", seed+1)
-					s := newSceneOf(t, seed+1, controls)
+					s := newSceneOf(t, seed+1, replicas, controls)
 					s.twoRounds = rounds == "two rounds"
 					scenario.play(s)
 					s.finish()
@@ -446,16 +446,16 @@ type scene struct {
 	a, b, c, d, g1, g2 *machine
 }
 
-func newScene(t *testing.T) *scene { return newSceneOf(t, 1, 3) }
+func newScene(t *testing.T) *scene { return newSceneOf(t, 1, 3, 3) }
 
-func newSceneOf(t *testing.T, seed uint64, controls int) *scene {
+func newSceneOf(t *testing.T, seed uint64, replicas, controls int) *scene {
 	w := newWorld(seed, nil)
 	if *traceScenarios {
 		w.trace = os.Stdout
 	}
 	t.Cleanup(w.endTasks)
 	w.control.lone = controls == 1
-	w.build(3, 1, 1, 1)
+	w.build(replicas, 1, 1, 1)
 	w.control.down, w.turmoil = 1, 1
 	nodes := protocol.NodesOf(w.control.config(0))
 	s := &scene{world: w, t: t, r: w.repos[0], a: w.named[nodes[0]], b: w.named[nodes[1]], c: w.named[nodes[2]], g1: w.gateways[0], g2: w.gateways[1]}

@@ -110,9 +110,12 @@ func TestAReplacedDiskIsFilledUnderAnotherCoordinator(t *testing.T) {
 	s.a.disk.erase()
 	s.startWithControl(s.a)
 	s.wait(10 * time.Second)
+	s.control.down = 0
+	require.True(t, s.b.process.reportToControl()) // It names A's former disk as absent. B would otherwise wait for that after its restart.
+	s.control.down = 1
 	s.move(s.a, s.b, s.c)
 	s.b.process.kill()
-	s.b.start()
+	s.startWithControl(s.b)
 	s.wait(10 * time.Second)
 	s.tell(s.machines...)
 	s.takesPush()

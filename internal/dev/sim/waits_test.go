@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/recovery"
 )
 
 // These are about what ends the wait of rule 20, and what does not.
@@ -29,6 +30,10 @@ func TestScenariosOfWaiting(t *testing.T) {
 		{"nor on an operator's word from before it", (*scene).earlierTrust},
 		{"but by its keeper", (*scene).keeperNotesTheWithdrawal},
 		{"a keeper's successor knows of no withdrawal", (*scene).keeperIsReplaced},
+	})
+	playWith(t, 5, 3, []scenario{
+		{"of five, a member that returns beside a dead keeper counts", (*scene).returnBesideOneOfThreeKeepers},
+		{"so one keeper's answer shows no withdrawal", (*scene).onlyTheUnawareKeeperAnswers},
 	})
 }
 
@@ -193,6 +198,59 @@ func (s *scene) keeperIsReplaced() {
 	s.takesPush()
 	s.c = s.d
 	s.goBack(powerCut, before, records)
+}
+
+func (s *scene) fourthAndFifth() (*machine, *machine) {
+	nodes := protocol.NodesOf(s.control.config(0))
+	return s.named[nodes[3]], s.named[nodes[4]]
+}
+
+func (s *scene) returnBesideOneOfThreeKeepers() {
+	fourth, fifth := s.fourthAndFifth()
+	s.reportAAbsent()
+	fifth.process.kill()
+	s.awaitA()
+	awaited, _ := s.b.process.set.Recovery.Awaited()
+	require.Empty(s.t, awaited)
+	fourth.process.kill()
+	s.needsNoOperator()
+	fourth.start()
+	fifth.start()
+	s.control.short = 0
+}
+
+// A's machine goes back to when all had reported it absent. The fifth has missed its return, and the fourth its last push.
+func (s *scene) onlyTheUnawareKeeperAnswers() {
+	fourth, fifth := s.fourthAndFifth()
+	s.reportAAbsent()
+	powerCut, before, records := s.forgetAfter(), s.a.disk.synced, s.control.records
+	fifth.process.pausedUntil = s.now + 12*time.Second
+	s.changed()
+	s.awaitA()
+	s.jam(traffic{to: fourth}, traffic{to: fifth})
+	s.takesPush()
+	powerCut(s.a, s.b, s.c)
+	s.a.disk.putBack(s.a.disk.synced - before)
+	s.a.withdrawals = nil
+	s.control.putBack(records)
+	reported := map[string][]*pb.Absence{}
+	for _, node := range s.nodes {
+		reported[node.name] = s.control.evidence(node).Absences
+	}
+	s.jams = nil
+	s.jam(traffic{kind: kind[*pb.Message_Recall]()}, traffic{kind: kind[*pb.Message_Withdraw]()})
+	answer := s.jam(traffic{from: fourth, to: s.a, kind: kind[*pb.Message_Holdings]()})
+	s.startWithControl(s.a)
+	for _, node := range s.nodes { // A reads control before the others' next reports.
+		s.a.process.withRecovery(func(r *recovery.Recovery) { r.PeerReported(node.name, reported[node.name]) })
+	}
+	s.wait(10 * time.Second)
+	require.True(s.t, s.a.process.set.Recovery.Waits(0))
+	answer()
+	s.refusesRival()
+	s.b.start()
+	s.c.start()
+	s.control.short = 0
 }
 
 // needsNoOperator demands that two sound members go on by themselves.
