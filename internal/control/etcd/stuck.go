@@ -16,6 +16,9 @@ const (
 	// stuckAfter is how long a member may hear a leader and yet apply nothing of what that has committed.
 	stuckAfter = 10 * time.Second
 	probeGap   = time.Second
+	// firstSnapshot is how many entries etcd applies before it has a snapshot. A leader without one
+	// panics at a follower whose committed log is longer than its own, so the probes fill a new cluster's log that far.
+	firstSnapshot = 100
 )
 
 // awaitStuck reports whether the member has come to follow a leader whose log it cannot take. That happens if the others
@@ -26,8 +29,12 @@ func awaitStuck(ctx context.Context, cfg *config.Control, server *etcdserver.Etc
 	for ctx.Err() == nil {
 		newLeader := server.LeaderChangedNotify()
 		probe, cancel := context.WithTimeout(ctx, probeGap)
-		_, err := server.Range(probe, &etcdserverpb.RangeRequest{Key: []byte{0}})
+		// This adds an entry and changes nothing. A read would succeed for as long as the leader's log is the shorter.
+		_, err := server.DeleteRange(probe, &etcdserverpb.DeleteRangeRequest{Key: []byte{0}})
 		cancel()
+		if err == nil && server.AppliedIndex() <= firstSnapshot {
+			continue
+		}
 		if err == nil {
 			select {
 			case <-newLeader:

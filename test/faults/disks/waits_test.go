@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/git/gittest"
 	"quorate/test/faults/trial"
+	"quorate/test/harness"
 )
 
 // endangered is a push that only node2 has, while node2 is down. Node1 has lost it, and waits.
@@ -105,6 +106,30 @@ func TestAPushSurvivesAWholeMachineBeingPutBack(t *testing.T) {
 	awaitProblem(c, "restarted nodes that wait for node2")
 	e.refusesRival()
 	e.requireKept()
+}
+
+func TestAControlThatHasMoreThanTheOthersWentOnWithRejoins(t *testing.T) {
+	c := trial.New(t, "--controls", "3")
+	write := func() {
+		require.Eventually(t, func() bool { return c.Try("token", "rotate").Code == 0 }, harness.Timeout, time.Millisecond)
+	}
+	c.Kill("control3")
+	c.Stop("control1")
+	data, snapshot := filepath.Join(c.Dir, "control1"), t.TempDir()
+	require.NoError(t, os.CopyFS(snapshot, os.DirFS(data)))
+	c.Start("control1")
+	for range 30 {
+		write()
+	}
+	c.Kill("control1", "control2")
+	require.NoError(t, os.RemoveAll(data))
+	require.NoError(t, os.CopyFS(data, os.DirFS(snapshot)))
+	restart(c, "control1", "control3")
+	write()
+
+	restart(c, "control2")
+	awaitLog(c, "control2", "joining the others afresh")
+	c.AwaitHealth()
 }
 
 func TestPushesThatAWrongTrustLostAreKeptAndNamed(t *testing.T) {
