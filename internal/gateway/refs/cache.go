@@ -205,8 +205,10 @@ func (r *request) wantsAll(old *View) bool {
 
 // locate finds the place, and takes in whatever reading came with it, which may be another caller's.
 func (r *request) locate(read *pb.Read) (err error) {
+	before := r.entry.view.Load().at
 	r.place, err = r.cache.cluster.Locate(r.ctx, r.entry.name, read)
-	if view := r.entry.view.Load(); err == nil && r.contradicts(view) {
+	// A place includes all that was published before it was asked for, unless an operator has had the cluster go on without it.
+	if view := r.entry.view.Load(); err == nil && (before > r.place.At(r.place.Position) || r.contradicts(view)) {
 		r.entry.discard(view)
 	}
 	if early := r.place.Early; err == nil && early.Reading != nil && early.Read.GetRefs() != nil {

@@ -304,6 +304,14 @@ func TestANewLineageIsNotComparedWithTheOld(t *testing.T) {
 	require.Empty(t, slices.Collect(r.view(t, c).From("")))
 }
 
+func TestPushesThatTheClusterHasLostAreNotListed(t *testing.T) {
+	r := newReplica().fill(10).fill(20)
+	c := New(r, r, 1<<30)
+	r.view(t, c)
+	r.refs, r.digest, r.changes, r.position = map[string]*pb.Ref{}, protocol.Digest{}, nil, 1
+	require.Len(t, slices.Collect(r.fill(10).view(t, c).From("")), 10)
+}
+
 func TestConcurrentCallersShareOneRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newReplica().fill(10)
