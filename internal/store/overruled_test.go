@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git/gittest"
 	"quorate/internal/store/disk"
 )
@@ -43,6 +44,27 @@ func TestARecordedEntryThatLosesAfterAnOperatorsWordIsKept(t *testing.T) {
 			require.Eventually(t, func() bool { return len(n.Quarantine().Overruled()) == 0 }, time.Minute, time.Millisecond)
 		})
 	}
+}
+
+func TestAPruneOfItsParentLeavesAForksOverruledCopy(t *testing.T) {
+	n, client := started(t, Options{TrustedSince: func(string, int64) bool { return true }})
+	n.proposeFork().commit()
+	now := n.row(demo).State.CloneVT()
+	lost := client.Commit("acknowledged", "new", "content")
+	require.NoError(t, n.runHead(demoFork, client).record())
+	require.NoError(t, n.Drop(n.group(demo)))
+	require.NoError(t, n.purge())
+	now.Meta.PurgedMs = 5
+	require.NoError(t, n.quarantine.PurgeOrphans(t.Context(), func(string) *pb.State { return now }))
+	require.NoError(t, n.purge())
+
+	remains := must(n.Remains(demo, now, nil))
+	require.False(t, remains.Purging)
+	require.Len(t, remains.Quarantined, 1)
+	kept := n.Quarantine().Overruled()
+	require.Len(t, kept, 1)
+	requireFsck(t, kept[0].Path)
+	require.Contains(t, client.Git("ls-remote", kept[0].Path), lost.String())
 }
 
 func TestARecordedEntryFromBeforeAnOperatorsWordOutlastsAMove(t *testing.T) {

@@ -66,7 +66,7 @@ func (a *Area) eraseLog(ctx context.Context, dir string, before map[string]uint6
 }
 
 // forksIn returns the forks in some families that have a copy under aside/. Nothing says whose
-// packs such a copy links to, so it goes with the destroyed objects of any relative.
+// packs such a copy links to, so it goes with the destroyed objects of any relative, unless it is irreplaceable.
 func (a *Area) forksIn(ctx context.Context, families map[string]bool) (forks []string, _ error) {
 	if len(families) == 0 {
 		return nil, nil
@@ -84,7 +84,7 @@ func (a *Area) forksIn(ctx context.Context, families map[string]bool) (forks []s
 			return nil, err
 		}
 		for name := range repos {
-			if family := protocol.FamilyOf(name); name != family && families[family] {
+			if family := protocol.FamilyOf(name); name != family && families[family] && !a.irreplaceable(name) {
 				forks = append(forks, name)
 			}
 		}
@@ -114,7 +114,7 @@ func (a *Area) Remains(repo string, held bool, now *pb.State) (folders []string,
 				_, err := os.Stat(filepath.Join(a.Dir, dir, disk.PacksDir, disk.NameOf(name)))
 				return err == nil
 			})
-		} else if orphaned && (own || has && repo == protocol.FamilyOf(repo)) { // PurgeOrphans asks after these two.
+		} else if orphaned && (own || has && repo == protocol.FamilyOf(repo) && !a.irreplaceable(forks[0])) { // PurgeOrphans asks after these two.
 			purging = purging || purgeLevel{}.doomedBy(now)
 		}
 		if has {
