@@ -288,8 +288,10 @@ type Info struct {
 	Zone    string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	Machine string                 `protobuf:"bytes,4,opt,name=machine,proto3" json:"machine,omitempty"`
 	// Zero counts as one.
-	Weight        float64 `protobuf:"fixed64,5,opt,name=weight,proto3" json:"weight,omitempty"`
-	Rules         uint32  `protobuf:"varint,6,opt,name=rules,proto3" json:"rules,omitempty"`
+	Weight float64 `protobuf:"fixed64,5,opt,name=weight,proto3" json:"weight,omitempty"`
+	Rules  uint32  `protobuf:"varint,6,opt,name=rules,proto3" json:"rules,omitempty"`
+	// The mount point under which its data folder is.
+	MountPoint    []byte `protobuf:"bytes,7,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +366,13 @@ func (x *Info) GetRules() uint32 {
 		return x.Rules
 	}
 	return 0
+}
+
+func (x *Info) GetMountPoint() []byte {
+	if x != nil {
+		return x.MountPoint
+	}
+	return nil
 }
 
 type Node struct {
@@ -1168,14 +1177,16 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x14\n" +
 	"\x05rules\x18\x05 \x01(\rR\x05rules\x12#\n" +
 	"\rgrace_seconds\x18\x06 \x01(\rR\fgraceSeconds\x12$\n" +
-	"\x0emoves_per_node\x18\a \x01(\rR\fmovesPerNode\"\x90\x01\n" +
+	"\x0emoves_per_node\x18\a \x01(\rR\fmovesPerNode\"\xb1\x01\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x18\n" +
 	"\amachine\x18\x04 \x01(\tR\amachine\x12\x16\n" +
 	"\x06weight\x18\x05 \x01(\x01R\x06weight\x12\x14\n" +
-	"\x05rules\x18\x06 \x01(\rR\x05rules\"\xef\x02\n" +
+	"\x05rules\x18\x06 \x01(\rR\x05rules\x12\x1f\n" +
+	"\vmount_point\x18\a \x01(\fR\n" +
+	"mountPoint\"\xef\x02\n" +
 	"\x04Node\x12)\n" +
 	"\x04info\x18\x01 \x01(\v2\x15.quorate.control.InfoR\x04info\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.quorate.control.StateR\x05state\x12\x12\n" +

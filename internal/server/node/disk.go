@@ -108,6 +108,9 @@ func (n *node) examine(ctx context.Context) (err error) {
 		if n.control.View().Node(n.cfg.Name).GetState() == clustermap.State_REMOVED && controlErr != nil {
 			return clustermap.ErrRemoved
 		}
+		if n.missingVolume() != "" { // The saved map may have been as old as the folder.
+			return errNoVolume
+		}
 		evidence.Peers, evidence.ControlUp = peers, controlErr == nil
 		verdict := n.decide(ctx, &evidence)
 		n.start = recovery.Start{NewDisk: verdict == witness.Renew, ControlUp: evidence.ControlUp, Reported: evidence.Record.Absences}
@@ -194,7 +197,7 @@ func (n *node) watermark() *pb.Watermark {
 func (p *process) info() *clustermap.Info {
 	return &clustermap.Info{
 		Name: p.cfg.Name, Address: p.cfg.Advertise, Zone: p.cfg.Zone, Machine: p.cfg.Machine,
-		Weight: p.cfg.Weight, Rules: protocol.RulesVersion,
+		Weight: p.cfg.Weight, Rules: protocol.RulesVersion, MountPoint: []byte(p.mountPoint),
 	}
 }
 

@@ -75,6 +75,7 @@ type process struct {
 	firstDisk uint64
 	// failedDisk is the id that the data folder had, if it was found damaged or put back in time.
 	failedDisk uint64
+	volume
 }
 
 // node is one run on one disk. A disk found damaged or dead ends the run, and another begins.
@@ -128,7 +129,7 @@ func Run(ctx context.Context, cfg *config.Node) (err error) {
 	defer p.control.Close()
 	p.control.OnChange(func(change clustermap.Change) { p.mapChanged.add(change.Groups...) })
 
-	if err = p.awaitVolume(ctx); err == nil {
+	if err = p.findVolume(); err == nil {
 		err = p.join(ctx)
 	}
 	for err == nil && ctx.Err() == nil {
@@ -138,7 +139,7 @@ func Run(ctx context.Context, cfg *config.Node) (err error) {
 			p.log.Error("setting the disk's contents aside, to rejoin as a new member", "reason", err)
 			p.failedDisk = cmp.Or(p.failedDisk, p.control.View().Node(cfg.Name).GetDisk()) // A damaged disk may not say which it is.
 			err = quarantine.SetDiskAside(cfg.Data)
-		case errors.Is(err, clustermap.ErrDiskDead), errors.Is(err, errRoomy):
+		case errors.Is(err, clustermap.ErrDiskDead), errors.Is(err, errRoomy), errors.Is(err, errNoVolume):
 			err = nil
 		case errors.Is(err, store.ErrFull):
 			p.log.Error("the node cannot start on this disk yet, and will try again", "error", err)
@@ -160,6 +161,9 @@ func (p *process) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer port.Close()
+	if err := p.awaitVolume(ctx); err != nil {
+		return err
+	}
 	if err := store.RefuseNewer(p.cfg.Data); err != nil {
 		return err
 	}

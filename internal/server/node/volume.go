@@ -8,35 +8,53 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/moby/sys/mountinfo"
 
-	"quorate/internal/store"
 	"quorate/internal/wake"
 )
 
-// volumeFile, in the state folder, names the mount point under which the data folder was at the last start.
-const volumeFile = "volume"
+// A node must not take the folder beneath a mount point for its disk, whether that is empty or an old copy. The folder would be
+// filled and count as a replica, and mounting the volume would then lose it. The map has the mount point, as the state folder may be on the volume too.
 
-// awaitVolume keeps a node from taking the folder beneath a mount point for a new disk. That folder would be
-// filled and count as a replica, and mounting the volume would then lose it.
+// noVolumeFile is what an operator puts in the state folder to say that the volume will not return. It serves once.
+const noVolumeFile = "no-volume"
+
+var errNoVolume = errors.New("the data folder's volume is not mounted")
+
+// volume says where the data folder is.
+type volume struct {
+	// path is the folder's, without symbolic links, and mountPoint the deepest one on that path.
+	path, mountPoint string
+	// givenUp is a mount point that the node no longer waits for.
+	givenUp string
+}
+
+// missingVolume returns the mount point that the node last reported, if the data folder is now beneath it.
+func (p *process) missingVolume() string {
+	last := string(p.control.View().Node(p.cfg.Name).GetInfo().GetMountPoint())
+	within, err := filepath.Rel(last, p.volume.path)
+	if err != nil || !filepath.IsLocal(within) || len(last) <= len(p.mountPoint) || last == p.volume.givenUp {
+		return ""
+	}
+	return last
+}
+
 func (p *process) awaitVolume(ctx context.Context) error {
-	file := filepath.Join(p.cfg.State, volumeFile)
+	file := filepath.Join(p.cfg.State, noVolumeFile)
 	for warnAt := time.Now(); ; {
-		last, err := os.ReadFile(file)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := p.findVolume(); err != nil {
 			return err
 		}
-		present, err := mountPointOf(p.cfg.Data)
-		if err != nil || present == string(last) {
-			return err
+		missing := p.missingVolume()
+		if missing == "" {
+			return nil
 		}
-		if mounted, _ := mountinfo.Mounted(string(last)); mounted || len(last) == 0 || store.InUse(p.cfg.Data) { // A missing path is not mounted.
-			return renameio.WriteFile(file, []byte(present), 0o600)
+		if err := os.Remove(file); !errors.Is(err, fs.ErrNotExist) {
+			p.volume.givenUp = missing
+			return err
 		}
 		if time.Now().After(warnAt) {
-			p.log.Warn("waiting for the data folder's volume to be mounted; to have the empty folder filled instead, delete the file",
-				"mount_point", string(last), "file", file)
+			p.log.Warn("waiting for the data folder's volume to be mounted; if it is gone for good, create the file", "mount_point", missing, "file", file)
 			warnAt = time.Now().Add(time.Minute)
 		}
 		if err := wake.After(ctx, retryGap); err != nil {
@@ -45,20 +63,26 @@ func (p *process) awaitVolume(ctx context.Context) error {
 	}
 }
 
-// mountPointOf returns the mount point under which a path is, or would be if it were made.
-func mountPointOf(path string) (string, error) {
-	path, err := filepath.Abs(path)
-	for ; err == nil; path = filepath.Dir(path) {
+// findVolume looks where the data folder is, or would be if it were made.
+func (p *process) findVolume() error {
+	path, err := filepath.Abs(p.cfg.Data)
+	for unmade := ""; err == nil; path, unmade = filepath.Dir(path), filepath.Join(filepath.Base(path), unmade) {
 		var resolved string
-		if resolved, err = filepath.EvalSymlinks(path); errors.Is(err, fs.ErrNotExist) {
+		if resolved, err = filepath.EvalSymlinks(path); err == nil {
+			p.volume.path = filepath.Join(resolved, unmade)
+			p.mountPoint, err = mountPointOf(resolved)
+			break
+		} else if errors.Is(err, fs.ErrNotExist) {
 			err = nil
-		} else if err == nil {
-			path = resolved
-			var mounted bool
-			if mounted, err = mountinfo.Mounted(path); mounted {
-				return path, nil
-			}
 		}
 	}
-	return "", err
+	return err
+}
+
+func mountPointOf(path string) (string, error) {
+	for ; ; path = filepath.Dir(path) {
+		if mounted, err := mountinfo.Mounted(path); mounted || err != nil {
+			return path, err
+		}
+	}
 }
