@@ -10,8 +10,8 @@ and one more failure left three running members without a quorum.
 **Fix.** A starting node now hears from enough members to make a majority with them, which it needs anyway. So two notes of three are enough among five. Groups of three are unchanged.
 The same rule serves for the withdrawal while control is down.
 
-**Tests.** The last two scenarios of `TestScenariosOfWaiting`, with two mutants. The one for safety let its mutant live three times: the node had learnt of the withdrawal
-from its own state folder, and from notes that the others sent it.
+**Tests.** The last two scenarios of `TestScenariosOfWaiting`, with two mutants. The one for safety let its mutant live four times: the node learnt of the withdrawal
+from its own state folder, or from notes that the others sent it, or never saw the keeper return.
 
 **Cost.** None.
 

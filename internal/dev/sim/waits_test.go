@@ -244,6 +244,8 @@ func (s *scene) onlyTheUnawareKeeperAnswers() {
 	for _, node := range s.nodes { // A reads control before the others' next reports.
 		s.a.process.withRecovery(func(r *recovery.Recovery) { r.PeerReported(node.name, reported[node.name]) })
 	}
+	s.wait(fifth.process.pausedUntil - s.now)
+	s.changed()
 	s.wait(10 * time.Second)
 	require.True(s.t, s.a.process.set.Recovery.Waits(0))
 	answer()

@@ -75,7 +75,7 @@ type process struct {
 	firstDisk uint64
 	// failedDisk is the id that the data folder had, if it was found damaged or put back in time.
 	failedDisk uint64
-	volume
+	volume     volume
 }
 
 // node is one run on one disk. A disk found damaged or dead ends the run, and another begins.

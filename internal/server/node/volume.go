@@ -33,7 +33,7 @@ type volume struct {
 func (p *process) missingVolume() string {
 	last := string(p.control.View().Node(p.cfg.Name).GetInfo().GetMountPoint())
 	within, err := filepath.Rel(last, p.volume.path)
-	if err != nil || !filepath.IsLocal(within) || len(last) <= len(p.mountPoint) || last == p.volume.givenUp {
+	if err != nil || !filepath.IsLocal(within) || len(last) <= len(p.volume.mountPoint) || last == p.volume.givenUp {
 		return ""
 	}
 	return last
@@ -70,7 +70,7 @@ func (p *process) findVolume() error {
 		var resolved string
 		if resolved, err = filepath.EvalSymlinks(path); err == nil {
 			p.volume.path = filepath.Join(resolved, unmade)
-			p.mountPoint, err = mountPointOf(resolved)
+			p.volume.mountPoint, err = mountPointOf(resolved)
 			break
 		} else if errors.Is(err, fs.ErrNotExist) {
 			err = nil
