@@ -55,7 +55,6 @@ func TestDeletedNamesDoNotStretchTheScrubsRound(t *testing.T) {
 		n.alter(name, func(meta *pb.Meta) { meta.DeletedMs = 1 })
 	}
 	flip(t, n.glob("packs/*/*.pack")[0], middle)
-	n.workers.Go(n.scrubLoop)
 	require.Eventually(t, found.Load, dead*round/4, 10*time.Millisecond, "with half a round for each name it would take twice as long")
 }
 

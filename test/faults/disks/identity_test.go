@@ -253,6 +253,7 @@ func TestADiskThatReturnsCountsThoughAnotherWasLostMeanwhile(t *testing.T) {
 	c.Kill("node3")
 	tip := work.Commit("on two").String()
 	work.Git("push", "origin", "main")
+	c.AwaitAbsence("node3", "node1", "node2") // Or node3 would wait for the lost disk, and so for an operator.
 	c.Stop("node1", "node2")
 	mount := unmount(c, "node1")
 	c.ReplaceDisk("node2", t.TempDir())
