@@ -130,14 +130,9 @@ func (r remote) hideSlices(ctx context.Context) error {
 	return r.changeHidden(ctx, func(hidden []string) []string { return union(hidden, []string{sliceRefs}) })
 }
 
-// unhideSlices undoes that once they are gone, unless the repository hides more. Their events would then show hidden commits.
+// unhideSlices undoes that once they are gone.
 func (r remote) unhideSlices(ctx context.Context) error {
-	return r.changeHidden(ctx, func(hidden []string) []string {
-		if slices.Equal(hidden, []string{sliceRefs}) {
-			return []string{}
-		}
-		return hidden
-	})
+	return r.changeHidden(ctx, func(hidden []string) []string { return missing(hidden, []string{sliceRefs}) })
 }
 
 func (r remote) changeHidden(ctx context.Context, change func(fromFetch []string) []string) error {

@@ -117,6 +117,11 @@ func mayHaveLost(there types.Description, at time.Time, next *types.Event) bool 
 		return reopened.After(at) && (next == nil || reopened.Before(next.Time.Add(clockSkew)))
 	}
 	// Earlier releases recorded no time, so all that is known of their reopenings is that they came before the others.
-	undated := protocol.Position(there.Position).Lineage() > uint64(len(there.Reopened))
+	undated := reopenings(there) > uint64(len(there.Reopened))
 	return slices.ContainsFunc(there.Reopened, between) || undated && (len(there.Reopened) == 0 || there.Reopened[0].After(at))
+}
+
+// reopenings returns how often a repository's group has been reopened.
+func reopenings(there types.Description) uint64 {
+	return protocol.Position(there.Position - there.PositionOffset).Lineage()
 }

@@ -20,7 +20,7 @@ import (
 func (t *Transfer) Import(ctx context.Context, name, source string) (Report, error) {
 	sources, unread := map[string]string{name: source}, []Failure(nil)
 	if info, err := os.Stat(source); err == nil && info.IsDir() && gitDir(source) == "" {
-		sources, unread, err = findRepos(name, source)
+		sources, unread, err = t.findRepos(ctx, name, source)
 		if err != nil {
 			return Report{}, err
 		}

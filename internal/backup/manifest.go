@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"quorate/internal/api/types"
-	"quorate/internal/consensus/protocol"
 )
 
 const manifestName = "manifest.json"
@@ -31,7 +30,7 @@ type manifest struct {
 
 // series names one unbroken history of a repository: its generation and, once its group has been reopened, its lineage.
 func (m manifest) series() string {
-	if lineage := protocol.Position(m.Position).Lineage(); lineage > 0 {
+	if lineage := reopenings(m.Description); lineage > 0 {
 		return fmt.Sprint(m.Generation, ".", lineage)
 	}
 	return fmt.Sprint(m.Generation)

@@ -130,6 +130,12 @@ func (r *rollback) fromBackup(ctx context.Context, at Point, dir string, why err
 		return err
 	}
 	updates := r.updatesTo(goal)
+	if !r.DryRun { // These come first, so that no landing finds the branches without them.
+		rewinds, err := r.lackedRewinds(ctx, f, state, r.there)
+		if err := cmp.Or(err, r.addRewinds(ctx, rewinds)); err != nil {
+			return fmt.Errorf("nothing was restored: %w", err)
+		}
+	}
 	return r.apply(updates, func() error {
 		return f.withUnbundled(ctx, state, r.format, func(scratch local) error { return r.sendLacking(ctx, scratch, updates) })
 	})

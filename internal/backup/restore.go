@@ -147,11 +147,16 @@ func (r restorer) run(ctx context.Context, tombstone types.Summary) (changed boo
 	}
 	updates, sameSettings := present.changes(goal), reflect.DeepEqual(there.Settings, settings)
 	resumes := there.Head == policy.RestoringHead && !slices.ContainsFunc(updates, func(u update) bool { return u.old != "" && !isSlice(u) })
-	switch {
-	case len(updates) == 0 && sameSettings && r.to.DryRun:
+	rewinds, err := r.lackedRewinds(ctx, there)
+	switch same := len(updates) == 0 && sameSettings; {
+	case err != nil:
+		return false, err
+	case same && r.to.DryRun && len(rewinds) > 0:
+		return r.plan("would add what the backup remembers of commits that were forced off")
+	case same && r.to.DryRun:
 		return false, r.from.check(r.saved, Checked)
-	case len(updates) == 0 && sameSettings:
-		return false, nil
+	case same: // That overwrites nothing, so it needs no --force.
+		return len(rewinds) > 0, r.to.addRewinds(ctx, rewinds)
 	case !r.to.Force && !resumes:
 		return false, r.needsForce("it exists, and differs from the backup in " + difference(updates, sameSettings))
 	case r.to.DryRun:
@@ -165,7 +170,12 @@ func (r restorer) run(ctx context.Context, tombstone types.Summary) (changed boo
 			return true, err
 		}
 	}
-	return true, r.fill(ctx, present, goal)
+	return true, r.fill(ctx, present, goal, rewinds)
+}
+
+func (r restorer) lackedRewinds(ctx context.Context, there types.Description) ([]types.RewindsPage, error) {
+	there.Settings = r.saved.Settings // It ends with their default branch and landing.
+	return r.to.lackedRewinds(ctx, r.from, r.saved, there)
 }
 
 func (r restorer) restoreAbsent(ctx context.Context, tombstone types.Summary, goal refs) (changed bool, _ error) {
@@ -198,7 +208,11 @@ func (r restorer) restoreAbsent(ctx context.Context, tombstone types.Summary, go
 	if created.Head != policy.RestoringHead {
 		return false, fmt.Errorf("it was created meanwhile: %w", errTransient)
 	}
-	return true, r.fill(ctx, nil, goal)
+	rewinds, err := r.lackedRewinds(ctx, types.Description{})
+	if err != nil {
+		return true, err
+	}
+	return true, r.fill(ctx, nil, goal, rewinds)
 }
 
 // createEmpty makes a fork a fork again where it can, so that the nodes come to share its objects with its relatives.
@@ -221,11 +235,17 @@ func (r restorer) createEmpty(ctx context.Context, tombstone types.Summary) (typ
 	return r.to.Client.Create(ctx, r.to.name, request)
 }
 
-// pastEveryPosition returns a position that the saved repository cannot have reached by now, in the cluster that it was saved from
-// or in one that it was restored into earlier. It allows ten entries for each millisecond since its generation, which is a time, began.
+// pastEveryPosition returns a position that the saved repository cannot have reached by now, in any cluster.
+// That is the time in microseconds, which outruns every repository's writes, so a later restore starts past an earlier one
+// whichever backups they took. It also outruns 1,600 reopenings of a repository that was never restored.
 func (m manifest) pastEveryPosition(now time.Time) uint64 {
 	const perMs, clocksDiffer = 10, time.Hour
-	return m.Position + perMs*uint64(max(now.UnixMilli()-int64(m.Generation), 0)+clocksDiffer.Milliseconds())
+	reached := m.Position + perMs*uint64(max(now.UnixMilli()-int64(m.Generation), 0)) // A generation is a time.
+	if clock := uint64(max(now.UnixMicro(), 0)); reached < clock {
+		return clock
+	}
+	// This clock is behind, or a reopening has put a restored repository ahead of it.
+	return reached + perMs*uint64(clocksDiffer.Milliseconds())
 }
 
 func (r restorer) needsForce(why string) error {
@@ -269,8 +289,8 @@ func (r restorer) closeToClients(ctx context.Context) error {
 }
 
 // fill turns the present references into goal, and then applies the settings.
-func (r restorer) fill(ctx context.Context, present, goal refs) error {
-	if err := r.restoreRewinds(ctx, len(present) == 0); err != nil {
+func (r restorer) fill(ctx context.Context, present, goal refs, rewinds []types.RewindsPage) error {
+	if err := r.to.addRewinds(ctx, rewinds); err != nil {
 		return err
 	}
 	if updates := present.changes(goal); len(updates) > 0 {

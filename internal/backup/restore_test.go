@@ -1,10 +1,14 @@
 package backup
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/dev/knownissue"
 )
 
 func TestALaterRestoreOfOneBackupStartsPastAnEarlierOne(t *testing.T) {
@@ -16,4 +20,34 @@ func TestALaterRestoreOfOneBackupStartsPastAnEarlierOne(t *testing.T) {
 	require.Greater(t, first, m.Position+entriesADay)
 	require.Greater(t, second, first+entriesADay)
 	require.Greater(t, m.pastEveryPosition(made.Add(-time.Hour)), m.Position, "with a clock that is behind")
+}
+
+func TestARestoreStartsPastWhatItsBackupCannotKnow(t *testing.T) {
+	now := time.Now()
+	saved := func(made time.Time, position uint64) (m manifest) {
+		m.Generation, m.Position = uint64(made.UnixMilli()), position
+		return m
+	}
+	original := saved(now.AddDate(-1, 0, 0), 100)
+	first := original.pastEveryPosition(now)
+	require.Greater(t, first, uint64(protocol.PositionIn(3, 200)), "after reopenings")
+	second := saved(now, first+5).pastEveryPosition(now.Add(time.Second))
+	require.Greater(t, second, first+5000)
+	require.Greater(t, original.pastEveryPosition(now.Add(2*time.Second)), second+5000, "after a restore of another backup")
+	require.Greater(t, saved(now, 7).pastEveryPosition(now.Add(time.Second)), first+5000, "with a younger generation")
+	reopened := first + uint64(protocol.PositionIn(1, 5))
+	require.Greater(t, saved(now, reopened).pastEveryPosition(now.Add(time.Second)), reopened+5000, "ahead of the clock")
+}
+
+func TestARestoreStartsPastTheReopeningOfAnEarlierRestore(t *testing.T) {
+	var m manifest
+	now := time.Now()
+	m.Generation, m.Position = uint64(now.UnixMilli()), 100
+	reopened := m.pastEveryPosition(now) + uint64(protocol.PositionIn(1, 5))
+	require.Greater(t, m.pastEveryPosition(now.Add(13*24*time.Hour)), reopened)
+	var broken error
+	if m.pastEveryPosition(now.Add(24*time.Hour)) <= reopened {
+		broken = errors.New("a day later, positions fall")
+	}
+	knownissue.Expect(t, "positions-fall-after-restore-and-reopening", "positions fall", broken)
 }

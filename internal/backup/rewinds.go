@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"quorate/internal/api/types"
@@ -21,21 +22,66 @@ func (r remote) rewinds(ctx context.Context) ([]types.RewindsPage, error) {
 	}
 }
 
-// restoreRewinds adds the backup's to those that the repository has. It may be repeated.
-// An earlier release saved none, so a repository that knows nothing itself must doubt every commit from before the backup.
-func (r restorer) restoreRewinds(ctx context.Context, created bool) error {
-	pages := r.saved.Rewinds
-	if pages == nil && created && len(r.saved.Bundles) > 0 {
-		r.from.date(r.saved)
-		saved := r.saved.stamp().Saved.Add(time.Second).Unix()
-		unknown := []*pb.Rewinds{{Ref: protocol.Branches, WholeFrom: saved}}
-		for _, branch := range protocol.AlwaysWatched(branches + types.UnescapeRef(*r.saved.Settings.DefaultBranch)) {
-			unknown = append(unknown, &pb.Rewinds{Ref: branch, WholeFrom: saved})
-		}
-		pages = append(pages, types.EncodeRewinds(unknown))
+// lackedRewinds returns what a repository must still be told of the commits that were forced off the branches of a saved one.
+// There has the settings under which those branches will be.
+func (r remote) lackedRewinds(ctx context.Context, f folder, saved manifest, there types.Description) (lacked []types.RewindsPage, _ error) {
+	if (manifest{Description: there}).follows(saved) { // It saw all that itself.
+		return nil, nil
 	}
+	pages, err := r.rewinds(ctx)
+	if err != nil {
+		return nil, err
+	}
+	present, err := types.DecodeRewinds(pages...)
+	if err != nil {
+		return nil, err
+	}
+	known := map[string]*pb.Rewinds{}
+	for _, rewinds := range present {
+		known[rewinds.Ref] = rewinds
+	}
+	f.date(saved)
+	for _, page := range append(slices.Clip(saved.Rewinds), saved.unwatched(there.Settings)) {
+		more, err := types.DecodeRewinds(page)
+		if err != nil {
+			return nil, err
+		}
+		more = slices.DeleteFunc(more, func(more *pb.Rewinds) bool {
+			had := known[more.Ref]
+			return had != nil && protocol.JoinRewinds(had, more).EqualVT(had)
+		})
+		if len(more) > 0 {
+			lacked = append(lacked, types.EncodeRewinds(more))
+		}
+	}
+	return lacked, nil
+}
+
+// unwatched returns Rewinds that doubt every commit from before a backup, for the branches that some settings watch and of which it knows nothing.
+// An earlier release saved no Rewinds at all.
+func (m manifest) unwatched(under types.Settings) types.RewindsPage {
+	always := func(s types.Settings) []string {
+		return protocol.AlwaysWatched(branches + types.UnescapeRef(*s.DefaultBranch))
+	}
+	var refs []string
+	if m.Rewinds == nil || *under.Landing && !*m.Settings.Landing {
+		refs = append(refs, protocol.Branches)
+	}
+	if m.Rewinds == nil {
+		refs = append(refs, always(under)...)
+	} else {
+		refs = append(refs, missing(always(under), always(m.Settings))...)
+	}
+	var doubts []*pb.Rewinds
+	for i := 0; i < len(refs) && len(m.Bundles) > 0; i++ {
+		doubts = append(doubts, &pb.Rewinds{Ref: refs[i], WholeFrom: m.stamp().Saved.Add(time.Second).Unix()})
+	}
+	return types.EncodeRewinds(doubts)
+}
+
+func (r remote) addRewinds(ctx context.Context, pages []types.RewindsPage) error {
 	for _, page := range pages {
-		if err := r.to.Client.AddRewinds(ctx, r.to.name, page); err != nil {
+		if err := r.Client.AddRewinds(ctx, r.name, page); err != nil {
 			return err
 		}
 	}

@@ -8,11 +8,13 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"quorate/internal/api/types"
 )
 
 const (
 	// sliceRefs hold the slices of a history until its own references do, so an interrupted run need not send them again.
-	sliceRefs = "refs/quorate/slices/"
+	sliceRefs = types.SliceRefs
 	// maxUpdates is the most references in one push.
 	maxUpdates = 50_000
 )

@@ -1,14 +1,18 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"quorate/internal/api/types"
 )
 
 // finder looks for the repositories in a folder. It follows links, as Git's servers do.
@@ -20,7 +24,7 @@ type finder struct {
 }
 
 // findRepos names each repository under dir by its path there, without .git.
-func findRepos(prefix, dir string) (found map[string]string, unread []Failure, _ error) {
+func (t *Transfer) findRepos(ctx context.Context, prefix, dir string) (found map[string]string, unread []Failure, _ error) {
 	f := finder{prefix: prefix, dir: dir, found: map[string]string{}}
 	if err := f.visit(".", nil); err != nil {
 		return nil, nil, err
@@ -28,7 +32,60 @@ func findRepos(prefix, dir string) (found map[string]string, unread []Failure, _
 	if len(f.found)+len(f.unread) == 0 {
 		return nil, nil, fmt.Errorf("there is no repository in %s", dir)
 	}
-	return f.found, f.unread, nil
+	return f.found, f.unread, t.dropSecondNames(ctx, f)
+}
+
+// dropSecondNames leaves each repository one name, by preference one without a link, as two copies would drift apart with the first push.
+// A second name that the cluster has already is kept, so that it does not fall behind.
+func (t *Transfer) dropSecondNames(ctx context.Context, f finder) error {
+	var direct, linked []string
+	for _, name := range slices.Sorted(maps.Keys(f.found)) {
+		if f.isLinked(f.found[name]) {
+			linked = append(linked, name)
+		} else {
+			direct = append(direct, name)
+		}
+	}
+	first := map[string]string{}
+	for _, name := range append(direct, linked...) {
+		place := resolved(gitDir(f.found[name]))
+		if first[place] == "" {
+			first[place] = name
+			continue
+		}
+		err := retry(ctx, func() error {
+			_, err := t.Client.Describe(ctx, name, types.DescribeRepoParams{})
+			return err
+		})
+		switch {
+		case err == nil:
+			t.note(name, "it is a second name of %s in the source, but a separate copy in the cluster", first[place])
+		case absent(err):
+			t.note(name, "it is a second name of %s, and gets no copy of its own: point its clients there, or import %s under this name", first[place], f.found[name])
+			delete(f.found, name)
+		case transient(err):
+			return err
+		} // Its import names any other fault, such as an invalid name.
+	}
+	return nil
+}
+
+// isLinked reports whether a path in f.dir leads through a link.
+func (f *finder) isLinked(full string) bool {
+	inner, _ := filepath.Rel(f.dir, full)
+	return resolved(full) != filepath.Join(resolved(f.dir), inner)
+}
+
+// resolved returns the one name of a path. What cannot be resolved stays as it is, and fails when it is read.
+func resolved(name string) string {
+	absolute, err := filepath.Abs(name)
+	if err == nil {
+		absolute, err = filepath.EvalSymlinks(absolute)
+	}
+	if err != nil {
+		return name
+	}
+	return absolute
 }
 
 // visit searches a path in f.dir, which is inside the folders above.
@@ -40,10 +97,11 @@ func (f *finder) visit(inner string, above []fs.FileInfo) error {
 	}
 	if gitDir(full) != "" {
 		name := path.Join(f.prefix, strings.TrimSuffix(inner, repoSuffix))
-		if f.found[name] != "" {
-			return fmt.Errorf("%s and %s would both be named %s", f.found[name], full, name)
+		if other := f.found[name]; other != "" && resolved(gitDir(other)) != resolved(gitDir(full)) {
+			return fmt.Errorf("%s and %s would both be named %s", other, full, name)
+		} else if other == "" || f.isLinked(other) {
+			f.found[name] = full
 		}
-		f.found[name] = full
 		return nil
 	}
 	var entries []fs.DirEntry

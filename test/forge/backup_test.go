@@ -338,6 +338,11 @@ func TestBundlesOfPushesThatAReopeningLostStay(t *testing.T) {
 	require.Contains(t, c.Quorate("repo", "restore", "app", beforeLoss, "--backup", dir, "--dry-run"), lost.String())
 	require.Contains(t, c.Quorate("repo", "restore", "app", "--time="+time.Now().Format(time.RFC3339Nano)), "No reference differs from position")
 
+	// Another cluster goes on past the reopening's positions, and does not take them for a reopening of its own.
+	other := harness.Start(t, "--gateways=1")
+	other.Quorate("restore", dir)
+	require.Contains(t, other.Quorate("repo", "restore", "app", "--time="+time.Now().Format(time.RFC3339Nano)), "No reference differs from position")
+
 	folder := filepath.Join(dir, "app.git")
 	require.NoError(t, os.Rename(filepath.Join(folder, fmt.Sprintf("manifest-%d.json", generation)), filepath.Join(folder, "manifest.json")))
 	c.Quorate("restore", dir, "app", "--force")

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
+	"quorate/internal/dev/knownissue"
+	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/test/harness"
 )
@@ -68,6 +70,40 @@ func TestWhatWasForcedOffStaysOff(t *testing.T) {
 			b.from.Quorate("restore", b.dir, "--force")
 			f.requireRefused("origin", known, "trunk")
 		},
+		"over-equal-references": func(b backups) {
+			f := forceOff(b, "--landing")
+			b.to.Quorate("repo", "create", b.repo)
+			b.to.Quorate("repo", "settings", b.repo, "--landing")
+			f.work.Git("push", b.to.Remote(0, b.repo), "refs/remotes/origin/*:refs/heads/*")
+			b.save()
+			require.Equal(b, 1, report(b.T, b.to, "restore", b.dir, "--dry-run").Changed)
+			require.Equal(b, 1, report(b.T, b.to, "restore", b.dir).Changed)
+			position := b.to.Show(b.repo).Position
+			require.Equal(b, 1, report(b.T, b.to, "restore", b.dir).Unchanged)
+			require.Equal(b, position, b.to.Show(b.repo).Position)
+			f.requireRefused(b.to.Remote(0, b.repo), known, "main", "release")
+		},
+		"made-the-default-by-a-restore": func(b backups) {
+			work := b.from.NewRepo(b.repo)
+			b.from.Quorate("repo", "settings", b.repo, "--landing", "--default-branch=trunk")
+			work.Commit("base", "file", "1")
+			work.Git("push", "origin", "HEAD:main", "HEAD:trunk")
+			b.save()
+			f := forceOff(b, "--landing=false", "--default-branch=main")
+			b.from.Quorate("restore", b.dir, "--force")
+			f.requireRefused("origin", doubted, "trunk")
+		},
+		"rolled-back-to-another-generation": func(b backups) {
+			f := forceOff(b, "--default-branch=trunk")
+			b.save()
+			then := "--time=" + time.Now().Format(time.RFC3339Nano)
+			time.Sleep(10 * time.Millisecond)
+			b.to.Quorate("repo", "create", b.repo)
+			b.to.Quorate("repo", "settings", b.repo, "--landing")
+			b.to.Quorate("repo", "restore", b.repo, then, "--backup", b.dir)
+			f.requireRefused(b.to.Remote(0, b.repo), known, "main")
+			f.requireRefused(b.to.Remote(0, b.repo), doubted, "release")
+		},
 		"forked": func(b backups) {
 			f := forceOff(b, "--default-branch=trunk")
 			_, err := b.from.API.Create(b.Context(), b.repo+"~ada", types.CreateRequest{ForkOf: b.repo, Landing: true})
@@ -101,6 +137,37 @@ func TestWhatWasForcedOffStaysOff(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			scenario(backups{t, from.For(t), to.For(t), name, t.TempDir()})
+		})
+	}
+}
+
+func TestARestoreDoubtsNoCommitThatItsBackupKnows(t *testing.T) {
+	t.Parallel()
+	from, to := harness.Start(t), harness.Start(t)
+	for name, restore := range map[string]func(backups){
+		"in-slices": func(b backups) { b.to.Quorate("restore", b.dir, "--slice-size=8KiB") },
+		"over-an-empty-one": func(b backups) {
+			b.to.Quorate("repo", "create", b.repo)
+			b.to.Quorate("restore", b.dir, "--force")
+		},
+		"over-itself": func(b backups) {
+			b.to.Quorate("restore", b.dir)
+			varied(b.T, git.SHA1).Git("push", b.to.Remote(0, b.repo), "trunk:refs/heads/newer")
+			b.to.Quorate("restore", b.dir, "--force", "--slice-size=8KiB")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b, source := backups{t, from.For(t), to.For(t), name, t.TempDir()}, varied(t, git.SHA1)
+			b.from.Quorate("repo", "create", b.repo)
+			b.from.Quorate("repo", "settings", b.repo, "--landing", "--default-branch=trunk")
+			source.Git("push", b.from.Remote(0, b.repo), "trunk", "trunk:refs/heads/release")
+			b.save()
+			restore(b)
+			old := source.Commit("from before the restore", "old", "1").String()
+			for _, branch := range []string{"trunk", "release"} {
+				source.Git("push", b.to.Remote(0, b.repo), old+":refs/land/"+branch)
+			}
 		})
 	}
 }
@@ -148,6 +215,23 @@ func TestARestoredRepositoryUsesNoPositionAgain(t *testing.T) {
 	to.Quorate("repo", "purge", "app", "--yes")
 	to.Quorate("repo", "create", "app")
 	require.Greater(t, to.Show("app").Position, written.Position)
+}
+
+func TestPositionsRiseThroughAFailback(t *testing.T) {
+	t.Parallel()
+	first, second, dir := harness.Start(t), harness.Start(t), t.TempDir()
+	work := first.NewRepo("app")
+	work.Commit("first", "file", "1")
+	work.Git("push", "origin", "main")
+	first.Quorate("backup", dir)
+	second.Quorate("restore", dir)
+	second.Quorate("backup", dir)
+	first.Quorate("restore", dir, "--force")
+	var broken error
+	if was, is := second.Show("app").Position, first.Show("app").Position; is <= was {
+		broken = fmt.Errorf("the position fell from %d to %d", was, is)
+	}
+	knownissue.Expect(t, "positions-fall-after-failback", "fell", broken)
 }
 
 func TestARestoreThatStopsAfterItsCreateKeepsStaleReads(t *testing.T) {

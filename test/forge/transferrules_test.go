@@ -27,6 +27,7 @@ func TestImportsAndRestoresBesideOthers(t *testing.T) {
 		"only-a-restore-writes-during-it":      onlyARestoreWritesDuringIt,
 		"a-push-just-before-a-restore":         aPushJustBeforeARestore,
 		"an-imports-slices-are-hidden":         anImportsSlicesAreHidden,
+		"a-restores-slices-are-hidden":         aRestoresSlicesAreHidden,
 		"a-rollbacks-slices-are-hidden":        aRollbacksSlicesAreHidden,
 		"a-refused-import-hides-what-it-shows": aRefusedImportHidesWhatAnEarlierOneShows,
 		"the-source-deletes-its-head":          theSourceDeletesItsHead,
@@ -99,6 +100,22 @@ func anImportsSlicesAreHidden(b backups) {
 	require.Equal(b, listing(source, "."), b.readersListing())
 	reader := b.to.REST(tokenFor(b.to, "read", b.repo), 0)
 	require.NotContains(b, reader.Call("GET repos/"+b.repo+"/-/events", "").Is(http.StatusOK).Body, "refs/quorate/slices/")
+}
+
+func aRestoresSlicesAreHidden(b backups) {
+	b.imported(git.SHA1)
+	b.to.Quorate("repo", "settings", b.repo, "--hidden-from-fetch=refs/pull/")
+	b.save()
+	b.to.Quorate("repo", "purge", b.repo, "--yes")
+	b.to.Quorate("restore", b.dir, "--force", "--slice-size=8KiB")
+	require.Equal(b, []string{"refs/pull/"}, *b.settings().HiddenFromFetch)
+	events := func(token string) string {
+		return b.to.REST(token, 0).Call("GET repos/"+b.repo+"/-/events", "").Is(http.StatusOK).Body
+	}
+	require.Contains(b, events(b.to.Token), types.SliceRefs)
+	for _, scope := range []string{"read", "write"} {
+		require.NotContains(b, events(tokenFor(b.to, scope, b.repo)), types.SliceRefs)
+	}
 }
 
 func aRollbacksSlicesAreHidden(b backups) {

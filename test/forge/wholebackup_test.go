@@ -32,6 +32,7 @@ func TestNothingIsLeftOutInSilence(t *testing.T) {
 		"earlier-bundles":       earlierBundlesAreChecked,
 		"deleted-meanwhile":     aDeleteBeforeTheFetchIsNoFailure,
 		"dry-run":               aDryRunChecksAnEqualRepository,
+		"second-names":          anImportCopiesARepositoryOnce,
 		"linked-and-unreadable": anImportFollowsLinksAndNamesTheRest,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -194,4 +195,27 @@ func anImportFollowsLinksAndNamesTheRest(b backups) {
 	result := b.from.Try("import", b.repo, b.dir)
 	result.Fails(b, "dangling: ")
 	result.Fails(b, "packed.git: it looks like a repository")
+}
+
+func anImportCopiesARepositoryOnce(b backups) {
+	source := gittest.New(b, git.SHA1)
+	source.Commit("first")
+	source.Git("clone", "--bare", source.Dir, filepath.Join(b.dir, "team", "app.git"))
+	for link, target := range map[string]string{"team/app": "app.git", "old": "team", "a.git": "team/app.git"} {
+		require.NoError(b, os.Symlink(target, filepath.Join(b.dir, link)))
+	}
+	first := report(b.T, b.from, "import", b.repo, b.dir)
+	require.Equal(b, 1, first.Changed)
+	require.Equal(b, listing(source, "."), listing(source, b.from.Remote(0, b.repo+"/team/app")))
+	require.Len(b, first.Notes, 2)
+	for i, name := range []string{"/a", "/old/app"} {
+		require.Equal(b, b.repo+name, first.Notes[i].Name)
+		require.Contains(b, first.Notes[i].Text, "a second name of "+b.repo+"/team/app")
+	}
+
+	b.from.Quorate("import", b.repo+"/a", filepath.Join(b.dir, "a.git"))
+	source.Commit("second")
+	source.Git("push", filepath.Join(b.dir, "a.git"), "main")
+	require.Equal(b, 2, report(b.T, b.from, "import", b.repo, b.dir).Changed)
+	require.Equal(b, listing(source, "."), listing(source, b.from.Remote(0, b.repo+"/a")))
 }

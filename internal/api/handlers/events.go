@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 	"time"
 
 	"quorate/internal/api/types"
@@ -53,7 +54,8 @@ func (s *Server) listEvents(c *call) error {
 	page := types.EventPage{Generation: state.Meta.Generation, Position: uint64(place.Shown(state.Position)), Events: []types.Event{}}
 	next, updates := max(after, state.Born-1), 0
 	hidden := func(u types.Update) bool {
-		return protocol.HidesFromReaders(state.Meta.Settings, types.UnescapeRef(u.Ref))
+		// A slice names a commit that only a hidden reference may reach, and its event outlives it.
+		return strings.HasPrefix(u.Ref, types.SliceRefs) || protocol.HidesFromReaders(state.Meta.Settings, types.UnescapeRef(u.Ref))
 	}
 	room := func() bool { return next < state.Position && len(page.Events) < limit && updates < pageUpdates }
 	for room() {

@@ -40,6 +40,14 @@ func (s *Server) positionOf(repo string, answer router.Answer) uint64 {
 	return uint64(s.Map.Position(repo, answer.Position)) + answer.Offset
 }
 
+// offsetPast returns the least offset with which every position of a repository is greater than after.
+func (s *Server) offsetPast(repo string, after uint64) (uint64, error) {
+	if after > maxAfterPosition {
+		return 0, invalid("after_position must be at most %d", uint64(maxAfterPosition))
+	}
+	return after - min(after, uint64(s.Map.Position(repo, 0))), nil
+}
+
 // summarize describes a repository whose HEAD points to head. It names a hidden branch only to an admin.
 func (s *Server) summarize(name string, state *pb.State, head string, admin bool) types.Summary {
 	meta := state.GetMeta()
@@ -85,10 +93,9 @@ func (s *Server) createRepo(c *call) error {
 	default:
 		return invalid(`object_format must be "sha1" or "sha256"`)
 	}
-	if request.AfterPosition > maxAfterPosition {
-		return invalid("after_position must be at most %d", uint64(maxAfterPosition))
+	if meta.PositionOffset, err = s.offsetPast(c.repo, request.AfterPosition); err != nil {
+		return err
 	}
-	meta.PositionOffset = request.AfterPosition
 	// The replicas check this too, but only once every node has version 2 of the rules.
 	before, _, err := s.state(c.Context(), c.repo)
 	if err != nil || undeletable(before) {

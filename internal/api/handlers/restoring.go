@@ -19,13 +19,31 @@ func ownSettings(meta *pb.Meta) *pb.Settings {
 	return own
 }
 
+// ownHead returns the default branch that a repository has, or had before a restore. It is empty if there was no reference.
+func ownHead(state *pb.State) string {
+	switch meta := state.Meta; {
+	case meta.Head != protocol.RestoringHead && !hasNoRef(state):
+		return meta.Head
+	case meta.Settings.GetSuspended() != nil && len(meta.Settings.Protections) > 0:
+		return meta.Settings.Protections[0].Pattern
+	}
+	return ""
+}
+
+func hasNoRef(state *pb.State) bool { return protocol.ParseDigest(state.Digest) == protocol.Digest{} }
+
 // inForce returns the settings to store for a change of a repository's own.
-func (c *call) inForce(old, change *pb.Meta) *pb.Settings {
+func (c *call) inForce(state *pb.State, change *pb.Meta) *pb.Settings {
+	old := state.Meta
 	own, wasRestoring := change.Settings, old.Head == protocol.RestoringHead
 	switch restoring := cmp.Or(change.Head, old.Head) == protocol.RestoringHead; {
 	case restoring && (wasRestoring || c.transfer()):
 		// With landing on, every branch remembers what the restore takes off it.
-		return &pb.Settings{Blocked: true, Landing: true, Hidden: own.Hidden, HiddenFromFetch: own.HiddenFromFetch, Suspended: own}
+		closed := &pb.Settings{Blocked: true, Landing: true, Hidden: own.Hidden, HiddenFromFetch: own.HiddenFromFetch, Suspended: own}
+		if head := ownHead(state); head != "" {
+			closed.Protections = []*pb.Protection{{Pattern: head}} // This rule restricts nothing. It keeps the name for ownHead.
+		}
+		return closed
 	case wasRestoring && !c.transfer() && old.Settings.GetBlocked():
 		own.Blocked = true // An admin who abandons a restore must open the repository on purpose.
 	}

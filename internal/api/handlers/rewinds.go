@@ -36,15 +36,11 @@ func (s *Server) addRewinds(c *call) error {
 	if err != nil {
 		return err
 	}
-	push, size := &pb.Push{Op: pb.Op_OP_CONFIGURE}, 0
-	for i, data := range page.Rewinds {
-		rewinds := &pb.Rewinds{}
-		if err := rewinds.UnmarshalVT(data); err != nil {
-			return invalid("rewinds[%d] is not one that was listed", i)
-		}
-		push.Rewinds, size = append(push.Rewinds, rewinds), size+len(data)
+	push := &pb.Push{Op: pb.Op_OP_CONFIGURE}
+	if push.Rewinds, err = types.DecodeRewinds(page); err != nil {
+		return invalid("%v", err)
 	}
-	if len(push.Rewinds) > types.MaxPage || size > maxRewindsBytes {
+	if len(push.Rewinds) > types.MaxPage || push.SizeVT() > maxRewindsBytes {
 		return invalid("rewinds has more than one page")
 	}
 	_, err = s.write(c, push)
@@ -60,24 +56,24 @@ func unwatchedUntilNow(ref string) *pb.Rewinds {
 }
 
 // newlyWatched returns the Rewinds for the branches that a change of a repository's own settings starts to watch.
-func (s *Server) newlyWatched(ctx context.Context, repo string, state *pb.State, change *pb.Meta) (added []*pb.Rewinds, _ error) {
-	old, restoring := state.Meta, state.Meta.Head == protocol.RestoringHead
-	// Nothing was forced off a repository with no reference, or off one that a restore has just made.
-	if protocol.ParseDigest(state.Digest) == (protocol.Digest{}) || restoring && old.Settings.GetSuspended() == nil {
+func (s *Server) newlyWatched(c *call, state *pb.State, change *pb.Meta) (added []*pb.Rewinds, _ error) {
+	old, oldHead := state.Meta, ownHead(state)
+	// Nothing was forced off a repository with no reference. A restore that found none brings the Rewinds that go with its settings.
+	if oldHead == "" && (hasNoRef(state) || c.transfer()) {
 		return nil, nil
 	}
 	landing, head := ownSettings(old).Landing, cmp.Or(change.Head, old.Head)
 	if change.Settings.Landing && !landing {
 		added = append(added, unwatchedUntilNow(protocol.Branches))
 	}
-	if restoring || head == protocol.RestoringHead || slices.Contains(protocol.AlwaysWatched(old.Head), head) {
+	if head == protocol.RestoringHead || slices.Contains(protocol.AlwaysWatched(oldHead), head) {
 		return added, nil
 	}
 	if !landing {
 		return append(added, unwatchedUntilNow(head)), nil
 	}
 	// As the default branch, it no longer goes by what the other branches share.
-	_, added, err := router.ReadRewinds(ctx, s.Cluster, repo, &pb.ReadRewinds{Refs: []string{protocol.Branches}})
+	_, added, err := router.ReadRewinds(c.Context(), s.Cluster, c.repo, &pb.ReadRewinds{Refs: []string{protocol.Branches}})
 	if len(added) > 0 {
 		added = []*pb.Rewinds{{Ref: head, WholeFrom: added[0].WholeFrom}}
 	}

@@ -107,11 +107,11 @@ func (s *Server) configure(c *call, edit func(change *pb.Meta) error) error {
 		if change.Settings.SizeVT() > maxSettingsBytes {
 			return invalid("the settings would be larger than %d bytes", maxSettingsBytes)
 		}
-		rewinds, err := s.newlyWatched(c.Context(), c.repo, state, change)
+		rewinds, err := s.newlyWatched(c, state, change)
 		if err != nil {
 			return err
 		}
-		change.Settings = c.inForce(state.Meta, change)
+		change.Settings = c.inForce(state, change)
 		generation = cmp.Or(generation, state.Meta.Generation)
 		push := &pb.Push{Op: pb.Op_OP_CONFIGURE, Generation: generation, Meta: change, OldSettings: old, Rewinds: rewinds}
 		answer, err := s.submit(c, push, nil)

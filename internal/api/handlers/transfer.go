@@ -30,6 +30,7 @@ func (s *Server) describeRepo(c *call) error {
 	}
 	d := types.Description{
 		Summary: s.summarize(c.repo, state, head.Name, c.admin()), Version: hex.EncodeToString(state.Id), Settings: types.SettingsOf(state.Meta),
+		PositionOffset: state.Meta.PositionOffset,
 	}
 	if state.Meta.PurgedMs != 0 {
 		d.Pruned = time.UnixMilli(state.Meta.PurgedMs).UTC()

@@ -35,6 +35,9 @@ const (
 	TransferAsRestore = "true"
 )
 
+// SliceRefs starts the names of the references that hold a history which is sent in several pushes. Each ends in its commit's id.
+const SliceRefs = "refs/quorate/slices/"
+
 // OnBehalfOfHeader names the user for whom an admin makes a write through the API.
 const OnBehalfOfHeader = "Quorate-On-Behalf-Of"
 

@@ -661,6 +661,7 @@ components:
           properties:
             version: {type: string, description: Changes with every write.}
             pruned: {$ref: "#/components/schemas/Time"}
+            position_offset: {type: integer, format: int64, minimum: 0, x-go-type: uint64, description: "What restores have added to its position."}
             reopened: {type: array, items: {$ref: "#/components/schemas/Time"}, description: "When its group was reopened, oldest first. Earlier releases recorded no time."}
             settings: {$ref: "#/components/schemas/Settings"}
     Repo:

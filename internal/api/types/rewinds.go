@@ -1,6 +1,10 @@
 package types
 
-import "quorate/internal/consensus/protocol/pb"
+import (
+	"fmt"
+
+	"quorate/internal/consensus/protocol/pb"
+)
 
 // EncodeRewinds returns a page of Rewinds. They are in their stored format, which backups thus share.
 func EncodeRewinds(all []*pb.Rewinds) RewindsPage {
@@ -10,4 +14,18 @@ func EncodeRewinds(all []*pb.Rewinds) RewindsPage {
 		page.Rewinds = append(page.Rewinds, data)
 	}
 	return page
+}
+
+// DecodeRewinds undoes EncodeRewinds, for any number of pages.
+func DecodeRewinds(pages ...RewindsPage) (all []*pb.Rewinds, _ error) {
+	for _, page := range pages {
+		for i, data := range page.Rewinds {
+			rewinds := &pb.Rewinds{}
+			if err := rewinds.UnmarshalVT(data); err != nil || len(rewinds.Commits) != len(rewinds.Dates) {
+				return nil, fmt.Errorf("rewinds[%d] is not one that was listed", i)
+			}
+			all = append(all, rewinds)
+		}
+	}
+	return all, nil
 }

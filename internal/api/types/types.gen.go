@@ -201,7 +201,9 @@ type Description struct {
 	// Embedded struct due to allOf(#/components/schemas/Summary)
 	Summary `yaml:",inline"`
 	// Embedded fields due to inline allOf schema
-	Pruned Time `json:"pruned,omitzero"`
+	// PositionOffset What restores have added to its position.
+	PositionOffset uint64 `json:"position_offset,omitempty"`
+	Pruned         Time   `json:"pruned,omitzero"`
 
 	// Reopened When its group was reopened, oldest first. Earlier releases recorded no time.
 	Reopened []Time `json:"reopened,omitempty"`
