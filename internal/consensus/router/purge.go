@@ -1,6 +1,7 @@
 package router
 
 import (
+	"fmt"
 	"time"
 
 	"quorate/internal/consensus/protocol"
@@ -16,10 +17,13 @@ const (
 
 // clearWay keeps telling the replicas that a purge waits. They then take an entry that is in its way even without its objects (rule 13).
 func (p *pendingPush) clearWay() {
-	c, done, answered := p.client, p.done, false
+	c, done, told, answered := p.client, p.done, false, false
 	p.deadline = p.deadline.Add(purgeGrace)
 	p.done = func(answer Answer) {
 		answered = true
+		if told && answer.Status == Refused { // They may have given up objects for it, so it has begun.
+			answer.Status, answer.Err = Unknown, fmt.Errorf("the purge may have begun, and must be sent again: %w", answer.Err)
+		}
 		done(answer)
 	}
 	var notify func()
@@ -27,6 +31,7 @@ func (p *pendingPush) clearWay() {
 		if answered {
 			return
 		}
+		told = true
 		m := c.message(pb.Role_REPLICA, p.repo, &pb.Message_PurgeWaits{PurgeWaits: protocol.WithID(p.push, nil, p.began)})
 		for _, node := range protocol.NodesOf(c.cluster.Config(p.group.id)) {
 			c.env.Send(node, m)

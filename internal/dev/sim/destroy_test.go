@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 )
 
 // divergeAll has every replica diverge, with no check that could clear it, until the result is called.
@@ -93,6 +94,34 @@ func (s *scene) purgeBehindALostEntry() {
 	s.jams = nil
 	s.wait(10 * time.Second)
 	s.takesPurgeInTheEnd()
+	s.c.start()
+}
+
+// Only A has recorded a push, and has lost its pack. C is down, so the entry cannot be left out. The purge clears its way, and then fails.
+func (s *scene) purgeFailsHalfway() {
+	s.twoRounds = true // In one round, the coordinator's replica is never the only one to record.
+	s.create(s.a)
+	s.c.process.kill()
+	s.withControl(3 * time.Second)
+	s.jam(traffic{to: s.b, kind: records})
+	s.pushX(s.g2, nil)
+	for _, m := range []*machine{s.g2, s.a, s.b} {
+		m.process.kill()
+	}
+	s.jams, s.a.disk.everDamaged[0] = nil, true
+	s.a.disk.alter(s.r, func(held *stored) { held.recordedPacks = nil })
+	s.startWithControl(s.a)
+	s.startWithControl(s.b)
+	s.withControl(3 * time.Second)
+
+	s.jam(traffic{from: s.g1, kind: kind[*pb.Message_Submit]()})
+	answer := s.push(s.g1, &pb.Push{Op: pb.Op_OP_PURGE})
+	s.withControl(time.Minute)
+	require.NotZero(s.t, s.counts["entries taken without their objects"])
+	require.Equal(s.t, router.Unknown, answer.Status)
+	s.jams = nil
+	s.takesPurgeInTheEnd()
+	s.g2.start()
 	s.c.start()
 }
 

@@ -61,6 +61,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 13 lets an entry hold up a purge", "consensus/router/push.go", "p.clearWay()", ""},
 	{"rule 13 does without objects though no purge waits", "consensus/replica/destroy.go", "return p.awaitsPurge() && (", "return ("},
 	{"rule 13 does without objects for any purge", "consensus/replica/destroy.go", " || !mayDestroy(verdicts[0].Outcome.Verdict)", ""},
+	{"rule 13 refuses a purge that has begun", "consensus/router/purge.go", "told && answer.Status", "told && false && answer.Status"},
 	{"rule 13 sends no entry without its packs", "consensus/replica/source.go", "noPack != nil && pull.PurgeWaits", "false"},
 	{"rule 17 waits for a lost pack", "consensus/coordinator/entry.go", "e.repo.coordinator.packless = e.parcel.Entry.Id", ""},
 	{"rule 13 clears a suspicion without a check", "consensus/replica/diverged.go", "return p.replica.Store.Verify(p.name)", "return nil"},
