@@ -9,4 +9,4 @@ Only the wants of a reader were tested for reachability. Now its haves are too, 
 The cost is that test in most fetches with a read token. Writers' fetches and pushes pay nothing. On a busy machine, a fetch of one commit with 16 haves went from 0.4 or 0.5 ms to about 1 ms
 at the median of 200. At first it took 36 ms among 30,000 references, as the test began by looking at every one. It now begins with HEAD and the graph of commits.
 
-`TestAReadTokenIsNotToldThatADeletedCommitIsStored` shows it.
+`TestNoNegotiationSaysThatADeletedCommitIsStored` shows it.

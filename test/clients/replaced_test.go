@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
 	"quorate/test/harness"
 )
 
@@ -81,7 +83,7 @@ func TestAReadTokenFetchesAllThatAReferenceReaches(t *testing.T) {
 	}
 }
 
-func TestAReadTokenIsNotToldThatADeletedCommitIsStored(t *testing.T) {
+func TestNoNegotiationSaysThatADeletedCommitIsStored(t *testing.T) {
 	t.Parallel()
 	f := newForge(t)
 	s := f.stage(t, way{version: 2})
@@ -92,6 +94,7 @@ func TestAReadTokenIsNotToldThatADeletedCommitIsStored(t *testing.T) {
 		s.work.Git("ls-remote", url)
 		return s.work.Git("fetch", "--negotiate-only", "--negotiation-tip="+gone, url)
 	}
-	require.Contains(t, common("write"), gone)
 	require.Equal(t, base, common("read"))
+	require.Equal(t, base, common("write"), "a pusher would leave out what the other replicas may have dropped")
+	gittest.New(t, git.SHA1).Git("fetch", f.Remote(0, s.name), gone) // It is stored.
 }

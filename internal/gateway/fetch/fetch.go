@@ -130,7 +130,8 @@ func (svc *Service) Upload(s *gateway.Session) error {
 // round has a current replica answer one round, and checks that the repository may answer q.
 // It also returns where to get the answer's Rest.
 func (svc *Service) round(s *gateway.Session, q *wire.Request, fetch *pb.Fetch) (*pb.Fetched, reads.Fetch, error) {
-	fetch.SeeHidden, fetch.Confined = s.Transfer, !s.MayWrite && !svc.namesOnlyTips(s.Repo, fetch)
+	// With no wants, a pusher asks what it may leave out. What no reference reaches may be on this one replica alone.
+	fetch.SeeHidden, fetch.Confined = s.Transfer, (!s.MayWrite || len(q.Fetch.Wants) == 0) && !svc.namesOnlyTips(s.Repo, fetch)
 	read := &pb.Read{}
 	if len(fetch.Wants)+len(fetch.Haves)+len(fetch.Shallows)+len(fetch.Deepen.GetExcluded()) <= maxMessageIDs {
 		sent := fetch
