@@ -21,7 +21,7 @@ var ErrGeneration = streams.Typed(errors.New("repository was deleted or made ane
 // ErrGitStopped says that stock Git gave up on a question. From a Client, it did so on a second replica too.
 var ErrGitStopped = streams.Typed(errors.New("git stops at these contents, perhaps for a line in .gitattributes or a file of over 1 GiB; the nodes' logs have its words"))
 
-// ErrTooCostly says that stock Git passed one of its limits. No other replica is asked, as it would only do the same.
+// ErrTooCostly says that stock Git passed one of its limits. From a Client, a second replica has given up too.
 var ErrTooCostly = streams.Typed(stock.ErrOverLimit)
 
 var retries = promauto.NewCounter(streams.Metric("read_retries_total", "Long reads that this gateway started again at another replica."))

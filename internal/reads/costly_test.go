@@ -14,7 +14,7 @@ import (
 	"quorate/internal/store"
 )
 
-func TestWorkThatPassesGitsLimitsIsNotTriedOnAnotherReplica(t *testing.T) {
+func TestWorkThatPassesGitsLimitsIsTriedOnOneMoreReplica(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	var attempts atomic.Int32
@@ -26,7 +26,7 @@ func TestWorkThatPassesGitsLimitsIsNotTriedOnAnotherReplica(t *testing.T) {
 			return stock.Run(cmd)
 		}
 	}
-	_, err := c.client.Compute(t.Context(), Question{From: c.source("a", "b"), Generation: 1}, c.spool(nodetest.Unlimited))
+	_, err := c.client.Compute(t.Context(), Question{From: c.source("a", "b", "c"), Generation: 1}, c.spool(nodetest.Unlimited))
 	require.ErrorIs(t, err, ErrTooCostly)
-	require.EqualValues(t, 1, attempts.Load())
+	require.EqualValues(t, 2, attempts.Load())
 }

@@ -100,16 +100,16 @@ func (c *Client) fromAny(ctx context.Context, nodes []string, read func(*attempt
 				return err
 			case errors.Is(err, ErrGeneration):
 				return ErrGeneration
-			case errors.Is(err, ErrTooCostly):
-				return ErrTooCostly
 			case taken:
 				takenUp++
 			}
-			if errors.Is(err, ErrGitStopped) {
-				stopped++
-			}
-			if stopped == min(2, len(nodes)) { // On one alone, the cause may be that replica's.
-				return ErrGitStopped
+			// On one alone, the cause may be that replica's: its packs, its disk, its machine's memory or its version of Git.
+			for _, gaveUp := range []error{ErrGitStopped, ErrTooCostly} {
+				if errors.Is(err, gaveUp) {
+					if stopped++; stopped == min(2, len(nodes)) {
+						return gaveUp
+					}
+				}
 			}
 			retries.Inc()
 			failures = append(failures, err)

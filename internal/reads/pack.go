@@ -147,13 +147,37 @@ func (s *Service) makePack(ctx context.Context, request *readspb.FetchRequest, w
 		return err
 	}
 	defer s.background.Go(func() { _ = dir.Close() }) // A stalled disk must not hold up the end of the answer.
-	err = packWithGit(ctx, w, dir, rest)
-	if errors.Is(err, ErrTooCostly) {
-		s.Views.Log.Warn("Git passed a limit while it made a pack", "repo", request.At.Repo, "error", err)
-	} else if err != nil && ctx.Err() == nil {
-		s.Views.Suspect(request.At.Repo, err)
+	out := &begunWriter{Writer: w}
+	stopped := packWithGit(ctx, out, dir, rest)
+	switch {
+	case stopped == nil || ctx.Err() != nil:
+		return stopped
+	case errors.Is(stopped, ErrTooCostly):
+		s.Views.Log.Warn("Git passed a limit while it made a pack", "repo", request.At.Repo, "error", stopped)
+	default:
+		s.Views.Suspect(request.At.Repo, stopped)
 	}
-	return err
+	if out.begun {
+		return stopped
+	}
+	// What Git refuses or cannot afford is on every replica. It walks all the contents before it writes anything.
+	return s.Views.With(request.At, func(view *store.View) error {
+		if err := suits(request, view); err != nil {
+			return err
+		}
+		return writeWithoutGit(ctx, w, view, rest, stopped)
+	})
+}
+
+// begunWriter notes whether anything has been written.
+type begunWriter struct {
+	io.Writer
+	begun bool
+}
+
+func (w *begunWriter) Write(p []byte) (int, error) {
+	w.begun = true
+	return w.Writer.Write(p)
 }
 
 func isWholeHistory(rest *pb.Fetch) bool { return len(rest.GetHaves())+len(rest.GetShallows()) == 0 }
@@ -170,11 +194,11 @@ func writeInProcess(ctx context.Context, w io.Writer, view *store.View, rest *pb
 	return buffered.Flush()
 }
 
-// writeWithoutGit returns full, which is why Git cannot run, if the pack is too large for that too.
-func writeWithoutGit(ctx context.Context, w io.Writer, view *store.View, rest *pb.Fetch, full error) error {
+// writeWithoutGit returns why, which is why Git cannot make the pack, if it is too large for that too.
+func writeWithoutGit(ctx context.Context, w io.Writer, view *store.View, rest *pb.Fetch, why error) error {
 	buffered := bufio.NewWriterSize(w, streams.ChunkBytes)
 	if err := view.WriteRestWithoutGit(ctx, buffered, rest); errors.Is(err, git.ErrLarge) {
-		return full
+		return why
 	} else if err != nil {
 		return err
 	}

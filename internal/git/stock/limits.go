@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// ErrOverLimit is wrapped by the error of a Git that passed one of its Limits. The same work would pass it on any replica.
+// ErrOverLimit is wrapped by the error of a Git that passed one of its Limits.
 var ErrOverLimit = errors.New("these contents take Git more time or memory than a node allows")
 
 // Limits bounds one run of Git.
