@@ -164,7 +164,7 @@ func TestAHangingEndpointDelaysNoOther(t *testing.T) {
 	id, dir := work.Commit("first").String(), t.TempDir()
 	const repos = 300
 	for i := range repos {
-		require.NoError(t, os.Symlink(work.Dir, fmt.Sprintf("%s/%d", dir, i)))
+		require.NoError(t, os.CopyFS(fmt.Sprintf("%s/%d", dir, i), os.DirFS(work.Dir)))
 	}
 	c.Quorate("import", "dead", dir)
 	for i := range repos {
