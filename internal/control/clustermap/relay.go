@@ -17,10 +17,10 @@ import (
 )
 
 // The tables hold rights, so a gateway does not act on its own copy alone. Invariants:
-//   - A copy is confirmed by control, or by a majority of the nodes that were asked.
+//   - A copy is confirmed by control, or by at least half of the nodes that were asked.
 //   - A request uses a copy that was confirmed within tablesLease, or else waits while the others are asked.
 //     A copy that was read from the saved file has never been confirmed.
-//   - If only a minority answers, the copy is in doubt, and does only for a stale read.
+//   - If fewer answer, the copy is in doubt, and does only for a stale read.
 //   - While a gateway is silent, a change is answered only once too few nodes lack it to confirm a copy.
 
 const (
@@ -166,38 +166,38 @@ type answer struct {
 	hasOurs bool
 }
 
-// confirmingNodes returns how many nodes confirm a copy, in a cluster of that many.
-func confirmingNodes(all int) int { return min(all, relayNodes)/2 + 1 }
+// confirmingNodes returns how many nodes confirm a copy, in a cluster of that many. Half do, since a change reaches more than the other half.
+func confirmingNodes(all int) int { return max(1, (min(all, relayNodes)+1)/2) }
 
 // round asks control and some nodes at once. Both are asked, as either may have gone back in time.
 func (r *Relay) round() (confirmed bool, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), tablesLease)
 	defer cancel()
 	nodes, up := r.choose()
-	majority := confirmingNodes(len(nodes))
+	enough := confirmingNodes(len(nodes))
 	answers := make(chan answer, 1+len(nodes))
 	go func() {
 		var control answer
 		if _, err := r.Client.pull(ctx, valueRows); err == nil {
-			control.weight = majority
+			control.weight = enough
 		}
 		answers <- control
 	}()
 	for _, node := range nodes {
 		go func() { answers <- r.exchange(ctx, node) }()
 	}
-	heard, clocks := gather(answers, majority, up)
-	if len(clocks) >= majority {
+	heard, clocks := gather(answers, enough, up)
+	if len(clocks) > len(nodes)/2 {
 		r.clock.compare(clocks)
 	}
 	if heard == 0 {
 		return false, ErrUnconfirmed
 	}
-	return heard >= majority, nil
+	return heard >= enough, nil
 }
 
-// gather waits for every answer, but the more it has heard, the less long. If a majority of nodes is up, it gives those all their time.
-func gather(answers <-chan answer, majority, up int) (heard int, clocks []time.Time) {
+// gather waits for every answer, but the more it has heard, the less long. If enough nodes are up, it gives those all their time.
+func gather(answers <-chan answer, enough, up int) (heard int, clocks []time.Time) {
 	patience := time.NewTimer(tablesLease)
 	for range cap(answers) {
 		select {
@@ -209,9 +209,9 @@ func gather(answers <-chan answer, majority, up int) (heard int, clocks []time.T
 		case <-patience.C:
 			return heard, clocks
 		}
-		if heard >= majority {
+		if heard >= enough {
 			patience.Reset(relayGrace)
-		} else if heard > 0 && up < majority {
+		} else if heard > 0 && up < enough {
 			patience.Reset(relayEvery)
 		}
 	}

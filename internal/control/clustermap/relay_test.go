@@ -3,9 +3,11 @@ package clustermap
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -17,8 +19,8 @@ import (
 	"quorate/internal/auth"
 )
 
-// withoutControl opens the client of a gateway that has three nodes in its saved map, and whose control hangs up.
-func withoutControl(t *testing.T) *Client {
+// withoutControl opens the client of a gateway that has so many nodes in its saved map, and whose control hangs up.
+func withoutControl(t *testing.T, nodes int) *Client {
 	control, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { control.Close() })
@@ -28,7 +30,7 @@ func withoutControl(t *testing.T) *Client {
 		}
 	}()
 	file := filepath.Join(t.TempDir(), "map")
-	require.NoError(t, os.WriteFile(file, placed(3, 6).Snapshot(), 0o600))
+	require.NoError(t, os.WriteFile(file, placed(nodes, 6).Snapshot(), 0o600))
 	c, err := Open(Options{Endpoints: []string{control.Addr().String()}, File: file, Process: types.Process{Role: string(auth.Gateway)}})
 	require.NoError(t, err)
 	t.Cleanup(c.Close)
@@ -51,6 +53,32 @@ func clockAt(skew time.Duration) []*Row {
 	return []*Row{{Key: clockRow, Version: uint64(time.Now().Add(skew).UnixMilli())}}
 }
 
+// Two nodes of four are a quorum of half the groups, or of all if one of the others has been drained.
+func TestHalfOfTheNodesConfirmRightsAndNoChangeIsAnsweredWithoutThem(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		nodes, up          int
+		confirms, answered bool
+	}{{3, 1, false, false}, {3, 2, true, true}, {4, 1, false, false}, {4, 2, true, false}, {4, 3, true, true}, {5, 2, false, false}, {5, 3, true, true}} {
+		t.Run(fmt.Sprint(c.up, " of ", c.nodes), func(t *testing.T) {
+			t.Parallel()
+			client := withoutControl(t, c.nodes)
+			up := func(name string) bool {
+				return slices.ContainsFunc(client.View().Nodes()[:c.up], func(n *Node) bool { return n.Info.Name == name })
+			}
+			relay := &Relay{Client: client, Up: up, Ask: func(_ context.Context, node string, _ uint64, _ []byte) ([]byte, error) {
+				if !up(node) {
+					return nil, errors.New("down")
+				}
+				return frame(clockAt(0)), nil
+			}}
+			require.NoError(t, relay.Await())
+			require.Equal(t, c.confirms, !relay.InDoubt())
+			require.Equal(t, c.answered, relay.spread(t.Context()) == nil)
+		})
+	}
+}
+
 func TestOneWrongClockDecidesNoExpiry(t *testing.T) {
 	t.Parallel()
 	const day = 24 * time.Hour
@@ -64,7 +92,7 @@ func TestOneWrongClockDecidesNoExpiry(t *testing.T) {
 		{[][]*Row{clockAt(-day), clockAt(0), nil}, 0},
 		{[][]*Row{clockAt(day), nil, nil}, 0},
 	} {
-		relay := relayOf(withoutControl(t), c.nodes...)
+		relay := relayOf(withoutControl(t, 3), c.nodes...)
 		eventually(t, "compared", func() bool {
 			_, err := relay.join()
 			return err == nil && time.Until(relay.Now()).Round(day) == c.skew
@@ -74,7 +102,7 @@ func TestOneWrongClockDecidesNoExpiry(t *testing.T) {
 
 func TestAGatewayWithAStalledDiskStillLearnsOfARevocation(t *testing.T) {
 	t.Parallel()
-	c := withoutControl(t)
+	c := withoutControl(t, 3)
 	// Opening a pipe that has no reader blocks, as a write to a stalled disk does.
 	stalled := c.options.File + ".new"
 	require.NoError(t, syscall.Mkfifo(stalled, 0o600))
