@@ -89,9 +89,6 @@ func TestOtherClientsBehindProxies(t *testing.T) {
 			s.work.Git("remote", "set-url", "origin", remote)
 			s.work.Git("config", "http.sslCAInfo", filepath.Join(dir, "tls.crt"))
 			s.work.Git("config", "http.version", version)
-			if version == "HTTP/2" { // Git 2.39 can deadlock there if curl asks again for a body of unknown length after its end.
-				s.work.Git("config", "http.postBuffer", "16M")
-			}
 			harness.Eventually(t, func() error { _, err := s.work.Try(nil, "ls-remote", "origin"); return err })
 			s.publish(3)
 			s.work.Git("-c", "http.sslCAInfo="+filepath.Join(dir, "tls.crt"), "-c", "http.version="+version, "clone", remote, t.TempDir())
