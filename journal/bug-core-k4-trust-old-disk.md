@@ -15,6 +15,8 @@ and names it until an operator has deleted it.
 The independent test of rule 20 found two holes in that. A node whose groups had moved meanwhile deleted its recorded entry with the group, and now keeps it
 first. And a truthful word went on letting the node do without keepers for the rest of its run. It now covers only the absences of its time.
 
+**What is left.** After a wrong word the push is still off its branch until an operator merges it, so the finder's check of the branch still fails.
+
 **Tests.** `TestARecordedEntryFromBeforeAnOperatorsWordOutlastsAMove`, a scenario in `TestScenariosOfWaiting`,
 `TestPushesThatAWrongTrustLostAreKeptAndNamed`, `TestARecordedEntryThatLosesAfterAnOperatorsWordIsKept`, and a mutant of rule 13.
 

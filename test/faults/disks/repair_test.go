@@ -62,13 +62,8 @@ func (f *family) forceAway(repo string) {
 }
 
 func (f *family) fork(parent, name string) {
-	harness.Eventually(f.t, func() error {
-		_, err := f.API.Create(f.t.Context(), name, types.CreateRequest{ForkOf: parent})
-		if err != nil { // The manual allows this one refusal, as when the parent still links to the name's purged packs.
-			require.ErrorContains(f.t, err, "its parent was being repaired, pruned or purged")
-		}
-		return err
-	})
+	_, err := f.API.Create(f.t.Context(), name, types.CreateRequest{ForkOf: parent})
+	require.NoError(f.t, err)
 	f.kept[name] = nil
 }
 
