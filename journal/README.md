@@ -10,6 +10,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 
 Each has a test that is expected to fail. [Known issues](../README.md#known-issues) says what to do meanwhile.
 
+- [A clone of over 650,000 objects cannot be made without Git](bug-large-clone-needs-git.md)
 - [A cursor of the cluster's feed can get 410 before it is older than history](bug-feed-cursor-expires-early.md)
 - [A few characters of old encodings are converted differently from Git](bug-encodings-differ-from-git.md)
 - [A fork's writer can confirm a guess at a hidden file](bug-fork-confirms-a-guess.md)
@@ -21,6 +22,8 @@ Each has a test that is expected to fail. [Known issues](../README.md#known-issu
 - [An overload changes coordinators with no fault](bug-overload-changes-coordinators.md)
 - [Damage just after a large pack's check fails fetches for a while](bug-checked-pack-is-trusted.md)
 - [Deleted data stays readable for a while](bug-deleted-data-stays-readable.md)
+- [Positions fall after a restore, a reopening and a second restore within 13 days](bug-positions-fall-after-restore-and-reopening.md)
+- [Positions fall when a backup of another cluster is restored over a repository](bug-positions-fall-after-failback.md)
 - [The check of a huge push can still pause a node with its disk](bug-huge-check-pauses-with-disk.md)
 - [The refusal of a push's copy hides that the push applied](bug-refused-copy-of-applied-push.md)
 
@@ -43,6 +46,7 @@ Each has a test that is expected to fail. [Known issues](../README.md#known-issu
 - [A full quota in etcd stopped every change in control for good](bug-etcd-quota.md)
 - [A gateway kept an outdated list of older commits, and a valid push was refused on every try](bug-clients-stale-haves.md)
 - [A gateway that was cut off honoured revoked tokens](bug-cut-off-gateway-honours-revoked.md)
+- [A gateway went on listing pushes that the cluster had lost](bug-gateway-lists-lost-pushes.md)
 - [A gateway with an old map gave a wrong list of repositories](bug-core-listing-old-map.md)
 - [A hidden default branch was named to readers](bug-rights-hidden-default-branch-named.md)
 - [A hung disk under XFS hung the clones that its node had taken up](bug-core2-hung-disk-hangs-clones.md)
@@ -52,23 +56,30 @@ Each has a test that is expected to fail. [Known issues](../README.md#known-issu
 - [A malformed request used up its key](bug-forge-malformed-uses-key.md)
 - [A node wrote in a folder of a newer format before it refused it](bug-repair3-map-copy-in-newer-folder.md)
 - [A panic in a router's event could leave other requests waiting for ever](bug-panic-in-an-event.md)
+- [A purge that was refused could have given up a push's objects](bug-failed-purge-gives-up-objects.md)
 - [A push just before a forced restore left the repository blocked](bug-forced-restore-beside-push-stays-blocked.md)
 - [A push that applied was told stale info](bug-applied-push-told-stale.md)
 - [A reader could learn of deleted commits through its haves](bug-haves-of-deleted-commits.md)
 - [A reader of the cluster's feed kept undone pushes until the repository's next event](bug-feed-silent-about-reopening.md)
+- [A relative's purge destroyed a fork's only copy of an overruled push](bug-purge-destroys-overruled-fork.md)
 - [A removed node came back after a restore](bug-repair3-removed-node-returns.md)
 - [A repair dropped the commits that only the history kept](bug-storage-repair-forgets-history.md)
+- [A replica that was overruled could not take a long history](bug-overruled-replica-with-long-history.md)
 - [A replica was shown as current before that was on its disk](bug-current-before-durable.md)
 - [A repository's first .mailmap could take a day to show](bug-first-mailmap-stays-unseen.md)
 - [A repository's waiting tasks kept its reads from starting](bug-review-held-no-quorum.md)
 - [A restarted node waited for ever for a peer whose disk hung](bug-hung-disk-blocks-restart.md)
 - [A restore left out a repository whose manifest was lost](bug-user-restore-skips-lost-manifest.md)
+- [A restore made an unwatched branch the default, and a secret landed on it](bug-restored-default-branch-unwatched.md)
+- [A restore that found equal references did not bring what was forced off](bug-equal-refs-restore-forgets-forced-off.md)
 - [A restore that was interrupted just after its create lost stale_reads](bug-resumed-restore-loses-stale-reads.md)
 - [A restore to a time missed a push that a reopening had lost](bug-operator-restore-time-after-reopen.md)
 - [A restore to a time took the oldest position left, after history was raised](bug-restore-time-after-raising-history.md)
 - [A restore to a time took the wrong state](bug-user-restore-to-shown-time.md)
+- [A restore to a time was refused in a restored repository](bug-time-restore-refused-after-restore.md)
 - [A restore, a delete or turning it off dropped a repository's waiting post-receive events](bug-operator-restore-drops-hook-events.md)
 - [A restored repository used its positions again](bug-user-positions-restart-after-restore.md)
+- [A restored repository's positions fell](bug-positions-fall-after-restore.md)
 - [A rolling restart refused a large push](bug-core2-large-push-two-restarts.md)
 - [A second grant to an SSH key removed the first granter](bug-rights-ssh-key-loses-issuer.md)
 - [A set-aside disk was deleted although it was ahead of the cluster](bug-expired-disk-was-ahead.md)
@@ -82,18 +93,22 @@ Each has a test that is expected to fail. [Known issues](../README.md#known-issu
 - [About one clone in a hundred through Caddy was cut off](bug-clients2-caddy-cuts-clones.md)
 - [Adding a machine undid the edits of cluster.json](bug-init-undoes-own-certificate.md)
 - [After a plain git pull, a landing brought back a reverted commit](bug-clients2-pull-undoes-revert.md)
+- [After a restore in slices, sound commits were too old to land](bug-sliced-restore-refuses-landings.md)
 - [An empty folder's answer ended the wait for its volume](bug-core-old-disk-late-mount.md)
 - [An empty new value deleted the reference](bug-user-api-empty-new-deletes.md)
 - [An erasure could pass without asking every node](bug-erase-old-list-of-nodes.md)
 - [An import after a restore undid people's pushes](bug-user-import-after-restore.md)
 - [An import by an earlier release shows what its source hid, and could not be mended once people had pushed](bug-earlier-imports-show-hidden.md)
 - [An import left out the repositories behind a link](bug-user-import-skips-linked-folder.md)
+- [An import made two repositories of one that had a second name](bug-import-alias-link.md)
 - [An undelete forgot idempotency keys](bug-undelete-forgets-keys.md)
 - [Behind nginx, a dead gateway machine stalled every push](bug-clients2-nginx-dead-machine.md)
 - [Behind nginx, a DELETE that applied was answered 404](bug-clients2-nginx-repeats-delete.md)
 - [Behind nginx, a gateway that was stopping never drained](bug-nginx-stop-never-drains.md)
 - [CI left tests out, and passed when it skipped a check](bug-ci-could-not-fail.md)
+- [Contents that Git could not afford made a repository unclonable](bug-contents-make-a-repository-unclonable.md)
 - [Control forgot a disk that was still a member](bug-core-real-volume-forgotten.md)
+- [Control panicked after one of its machines was put back](bug-put-back-panics-control.md)
 - [Copying an unpublished fork marked the sound source as damaged](bug-storage-fork-copy-false-damage.md)
 - [Damage that a snapshot met was ignored](bug-storage-damage-met-by-snapshot-is-ignored.md)
 - [Damage to the bundles of earlier states was never reported](bug-operator-kept-bundles-unchecked.md)
@@ -123,19 +138,27 @@ Each has a test that is expected to fail. [Known issues](../README.md#known-issu
 - [The API answered HEAD with 405](bug-api-refuses-head.md)
 - [The cluster's feed skipped pushes after a reopening](bug-forge-feed-skips-after-reopen.md)
 - [The cluster's post-receive webhook lost events without a call that said so](bug-cluster-webhook-loses-events.md)
+- [The events of a restore's slices named hidden commits](bug-restore-slices-show-hidden.md)
 - [The folder beneath a mount point was filled, and then hidden](bug-core-k3-late-volumes.md)
 - [The history checker passed "not found" for an acknowledged commit](bug-checker-passes-not-found.md)
 - [The refusal of a forced-off commit advised a command that brought it back](bug-clients2-advice-returns-secret.md)
 - [The scrub deleted replaced packs that a reader still held](bug-scrub-sweeps-held-packs.md)
 - [The status page and `quorate status` said untrue things](bug-status-wrong-statements.md)
 - [The undo of a restore did not bring back a push that raced with it](bug-operator-undo-position-misses-push.md)
+- [Three sound members of five refused pushes](bug-three-of-five-refuse.md)
 - [Three valid options of a clone were refused](bug-clients-refused-clone-options.md)
 - [Two backups to one folder could destroy each other's work](bug-backups-without-a-lock.md)
 - [Two forks that named each other as parent stalled a refill](bug-stress-fork-cycle-stalls-repair.md)
 - [Two pages differed on when a new webhook holds](bug-push-escapes-new-cluster-webhook.md)
 - [Two stale replicas of five were given a group after a restore](bug-repair3-two-of-five-recalled.md)
 - [Two wrong clocks ended an idempotency key early](bug-two-clocks-end-a-key.md)
+- [With `push.negotiate`, a valid landing got `missing necessary object`](bug-negotiated-landing-missing-object.md)
+- [With control and two of four nodes down, gateways refused everything](bug-half-the-nodes-confirm-no-rights.md)
 - [With its last megabyte gone, a node settled no entry and took no purge](bug-last-megabyte.md)
+
+### Suspected, and not a bug
+
+- [Damage to the only copy of a recorded entry was thought to wedge a repository](bug-only-copy-of-a-recorded-entry.md)
 
 ## Decisions, audits and measurements
 

@@ -1,6 +1,6 @@
 # Contents that Git could not afford made a repository unclonable
 
-State: fixed, apart from [the largest repositories](bug-large-clone-needs-git.md).
+State: fixed. What is left concerns [the largest repositories](bug-large-clone-needs-git.md).
 
 **Found by** a reading of the limits on stock Git.
 

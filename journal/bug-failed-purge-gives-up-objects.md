@@ -1,6 +1,6 @@
 # A purge that was refused could have given up a push's objects
 
-State: fixed. Known as K1, from [the design of the purge](purge-past-an-entry.md).
+State: fixed. Known from [the design of the purge](purge-past-an-entry.md).
 
 **How it showed.** In the simulator. One replica had recorded a push and lost its pack, and another was down. For a waiting purge the two live replicas committed that entry without its objects.
 The purge then failed, and was told `no quorum`, which says that nothing has happened. The repository could no longer be read.

@@ -16,7 +16,7 @@ of all its other repositories that they had lost pushes.
 
 **Cost.** Such positions have eight to thirteen digits. Logs and `control reopen` show entries' own numbers.
 
-**Not covered.** A reopening of the lost cluster after its last backup, which [a later fix](bug-positions-fall-after-restore.md) replaced this formula for, and
+**Not covered.** That formula missed a reopening of the lost cluster after its last backup, so [a later fix](bug-positions-fall-after-restore.md) replaced it. Nor did it cover
 [a restore over a repository that exists](bug-positions-fall-after-failback.md).
 
 **Tests.** `TestARestoredRepositoryUsesNoPositionAgain`, `TestALaterRestoreOfOneBackupStartsPastAnEarlierOne`.
