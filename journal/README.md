@@ -8,7 +8,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 
 ### Open
 
-Each has a test that is expected to fail. [Known issues](../README.md#known-issues) says what to do meanwhile.
+[Known issues](../README.md#known-issues) says what to do meanwhile.
 
 - [A clone of over 650,000 objects cannot be made without Git](bug-large-clone-needs-git.md)
 - [A cursor of the cluster's feed can get 410 before it is older than history](bug-feed-cursor-expires-early.md)
@@ -22,6 +22,7 @@ Each has a test that is expected to fail. [Known issues](../README.md#known-issu
 - [An overload changes coordinators with no fault](bug-overload-changes-coordinators.md)
 - [Damage just after a large pack's check fails fetches for a while](bug-checked-pack-is-trusted.md)
 - [Deleted data stays readable for a while](bug-deleted-data-stays-readable.md)
+- [In an overload, one paused node of three gave `no quorum`](bug-stress-k40-pause-in-overload.md)
 - [Positions fall after a restore, a reopening and a second restore within 13 days](bug-positions-fall-after-restore-and-reopening.md)
 - [Positions fall when a backup of another cluster is restored over a repository](bug-positions-fall-after-failback.md)
 - [The check of a huge push can still pause a node with its disk](bug-huge-check-pauses-with-disk.md)
@@ -119,7 +120,6 @@ Each has a test that is expected to fail. [Known issues](../README.md#known-issu
 - [Fetches from a damaged pack of over 256 MB failed unnoticed](bug-storage-k9-large-pack-fetch.md)
 - [Going from five replicas to three could keep a dead member](bug-shrink-keeps-dead-member.md)
 - [HAProxy and Caddy served no stale read in an outage](bug-clients2-proxy-blocks-stale-reads.md)
-- [In an overload, one paused node of three gave `no quorum`](bug-stress-k40-pause-in-overload.md)
 - [No import could follow a source whose HEAD names a branch that it has deleted](bug-user-reimport-after-head-renamed.md)
 - [One dead HTTP/2 connection to a webhook failed every call](bug-webhook-dead-connection.md)
 - [One flipped bit in a manifest restored an empty repository](bug-operator-manifest-bit-restores-empty.md)

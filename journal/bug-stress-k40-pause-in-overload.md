@@ -1,6 +1,6 @@
 # In an overload, one paused node of three gave `no quorum`
 
-State: fixed.
+State: open. Three causes are fixed, and it is much rarer than it was.
 
 **Found by** [the fault runs](fault-runs.md), and given a script by the independent stress test: two clusters on two cores, 1,000 clients pushing to each,
 and one node at a time paused for 7 s. Up to some hundreds of pushes were told `no quorum`, and some that their outcome was unknown.
@@ -19,6 +19,9 @@ sought for up to 30 s. Tests: `TestOneNodesQueueIsTheMajoritysWhileAnotherIsSile
 
 **Wrong guess.** With the first two fixed, the second pause still failed, and the slow repair of the node that had been paused first was blamed.
 Its metrics showed that it had caught up seconds before.
+
+**What is left.** In two later runs of the script, on a machine whose cores were all oversubscribed by other work, one pause of twelve still gave `no quorum` to nine pushes.
+The cause was not examined, and no test shows it.
 
 **Not changed.** The heartbeat's patience. Less would change coordinators in an overload with no fault.
 
