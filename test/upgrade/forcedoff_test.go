@@ -1,6 +1,7 @@
 package upgrade_test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/dev/knownissue"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/test/harness"
@@ -28,4 +30,31 @@ func TestAReleasedBackupLetsNoEarlierCommitLand(t *testing.T) {
 		work.Git("rebase", "--force-rebase", "HEAD~")
 		work.Git("push", remote, "HEAD:refs/land/main")
 	})
+}
+
+// landForcedOff lands the commit that a release forced off a branch before it turned landing on.
+func landForcedOff(c *harness.Cluster, r release) error {
+	work := gittest.New(r.T, git.SHA1)
+	work.Git("pull", "--quiet", filepath.Join(r.dir, "secret.bundle"), "release")
+	_, err := work.Try(nil, "push", c.Remote(0, "app"), "HEAD:refs/land/release")
+	return err
+}
+
+func TestWhatAReleaseForcedOffBeforeLandingWasOnStaysOff(t *testing.T) {
+	t.Parallel()
+	var broken error
+	if err := landForcedOff(start(t, "testdata/forcedoff/5379423.tar.xz")); err == nil {
+		broken = errors.New("the commit is back on its branch")
+	} else {
+		require.ErrorContains(t, err, "forced off")
+	}
+	knownissue.Expect(t, "forced-off-under-a-release", "is back", broken)
+}
+
+func TestTurningLandingOffAndOnKeepsOffWhatAReleaseForcedOff(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, "testdata/forcedoff/5379423.tar.xz")
+	c.Quorate("repo", "settings", "app", "--landing=false")
+	c.Quorate("repo", "settings", "app", "--landing")
+	require.ErrorContains(t, landForcedOff(c, r), "too old to tell")
 }
