@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,9 +15,21 @@ import (
 	"quorate/test/faults/trial"
 )
 
-// stopPacking has every node's Git end each pack for a reader with those words.
-func stopPacking(c *trial.Trial, words string) {
-	wrapGit(c, fmt.Sprintf(`case $* in *pack-objects*--stdout*) echo '%s' >&2; exit 128;; esac`, words))
+// beforePacking has every node's Git run a script before each pack for a reader.
+func beforePacking(c *trial.Trial, script string) {
+	wrapGit(c, fmt.Sprintf(`case $* in *pack-objects*--stdout*) %s;; esac`, script))
+}
+
+const outOfMemory = "echo 'fatal: Out of memory, strdup failed' >&2; exit 128"
+
+// setLeastBudget takes effect when the nodes next start.
+func setLeastBudget(c *trial.Trial) {
+	for _, node := range trial.Nodes {
+		path := filepath.Join(c.Dir, "config", node, "config.toml")
+		settings, err := os.ReadFile(path)
+		require.NoError(c.T, err)
+		require.NoError(c.T, os.WriteFile(path, append([]byte("memory_bytes = \"128MiB\"\n"), settings...), 0o600))
+	}
 }
 
 func tryClone(c *trial.Trial, repo string) error {
@@ -24,11 +38,13 @@ func tryClone(c *trial.Trial, repo string) error {
 }
 
 func TestContentsThatNoNodesGitCanPackAreCloned(t *testing.T) {
-	for name, words := range map[string]string{"too costly": "fatal: Out of memory, strdup failed", "refused": "fatal: a newer rule forbids this tree"} {
+	for name, script := range map[string]string{
+		"too costly": outOfMemory, "refused": "echo 'fatal: a newer rule forbids this tree' >&2; exit 128", "killed": "kill -KILL $$",
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := trial.New(t)
 			pushNoise(c, "app")
-			stopPacking(c, words)
+			beforePacking(c, script)
 			require.NoError(t, tryClone(c, "app"))
 			c.AwaitHealth()
 		})
@@ -45,12 +61,26 @@ func TestAnyNumberOfObjectsIsClonedWithoutGit(t *testing.T) {
 	work.Pipe(script.Bytes(), "fast-import", "--quiet")
 	work.Git("push", "origin", "main")
 	c.Converge("app")
-	for _, node := range trial.Nodes {
-		path := filepath.Join(c.Dir, "config", node, "config.toml")
-		settings, err := os.ReadFile(path)
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(path, append([]byte("memory_bytes = \"128MiB\"\n"), settings...), 0o600))
-	}
-	stopPacking(c, "fatal: Out of memory, strdup failed")
+	setLeastBudget(c)
+	beforePacking(c, outOfMemory)
 	knownissue.Expect(t, "large-clone-needs-git", "more time or memory than a node allows", tryClone(c, "app"))
+}
+
+func TestGitStaysWithinItsNodesBudget(t *testing.T) {
+	c := trial.New(t)
+	pushNoise(c, "app")
+	setLeastBudget(c)
+	noted := filepath.Join(t.TempDir(), "limit")
+	// The node sets the limit just after the start.
+	beforePacking(c, fmt.Sprintf(`while [ "$(ulimit -d)" = unlimited ]; do sleep 0.1; done; ulimit -d >'%s'`, noted))
+	require.NoError(t, tryClone(c, "app"))
+	text, err := os.ReadFile(noted)
+	require.NoError(t, err)
+	kibibytes, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	require.NoError(t, err)
+	var broken error
+	if kibibytes > 128<<10 {
+		broken = fmt.Errorf("one process may take %d MiB", kibibytes>>10)
+	}
+	knownissue.Expect(t, "git-outside-the-budget", "may take", broken)
 }
