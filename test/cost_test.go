@@ -22,7 +22,7 @@ type cost struct{ allocations, messages, detachments float64 }
 // rarely bounds the times that a task leaves the event loop for an operation that waits for nothing.
 const rarely = 0.5
 
-// The bounds are about 15% above what was measured. Lower them when a change makes that possible.
+// The bounds are 10 to 15% above what was measured. Lower them when a change makes that possible.
 func TestAPushAndAReadStayWithinTheirAllocationsAndMessages(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--gateways=1")
@@ -34,8 +34,8 @@ func TestAPushAndAReadStayWithinTheirAllocationsAndMessages(t *testing.T) {
 		most cost
 	}{
 		{"a push", user.push, cost{allocations: 860, messages: 13.8, detachments: rarely}},
-		{"a listing", user.list, cost{allocations: 105, messages: 4.6, detachments: rarely}},
-		{"a fetch", user.fetch, cost{allocations: 400, messages: 6.9, detachments: rarely}},
+		{"a listing", user.list, cost{allocations: 160, messages: 4.6, detachments: rarely}},
+		{"a fetch", user.fetch, cost{allocations: 360, messages: 6.9, detachments: rarely}},
 	} {
 		least := leastCost(c, operation.most, func() { user.run(operation.do) })
 		t.Logf("%s: %.0f allocations, %.1f messages, %.2f detachments", operation.name, least.allocations, least.messages, least.detachments)
@@ -46,12 +46,13 @@ func TestAPushAndAReadStayWithinTheirAllocationsAndMessages(t *testing.T) {
 	}
 }
 
-// leastCost returns the cost of one call in the cheapest of several rounds, of which it makes no more once that is low enough.
+// leastCost returns the cost of one call in the cheapest round. It makes rounds until that is low enough, or its time is up.
 // A busy machine only adds to a round, by hedges, pings and the chores of the time that it takes.
 func leastCost(c *harness.Cluster, enough cost, do func()) cost {
-	const rounds, calls = 15, 100
+	// A reading of the metrics varies by a few thousand allocations, which must be little beside those of a round.
+	calls := math.Ceil(100_000 / enough.allocations)
 	least := cost{math.Inf(1), math.Inf(1), math.Inf(1)}
-	for round := 0; round < rounds && least.exceeds(enough); round++ {
+	for end := time.Now().Add(harness.Timeout); time.Now().Before(end) && least.exceeds(enough); {
 		// Reading the metrics allocates too, which readings in a row show. A chore between two of them only adds to that.
 		before, reading := spent(c), math.Inf(1)
 		for range 3 {
@@ -59,7 +60,7 @@ func leastCost(c *harness.Cluster, enough cost, do func()) cost {
 			before = spent(c)
 			reading = min(reading, before.allocations-earlier.allocations)
 		}
-		for range calls {
+		for range int(calls) {
 			do()
 		}
 		after := spent(c)
@@ -75,12 +76,8 @@ func (c cost) exceeds(most cost) bool {
 }
 
 func spent(c *harness.Cluster) cost {
-	processes := []string{"node1", "node2", "node3", "gateway1"}
-	return cost{
-		allocations: c.Metric("go_memstats_mallocs_total", processes...),
-		messages:    c.Metric("quorate_transport_sent_messages_total", processes...),
-		detachments: c.Metric("quorate_loop_detached_total", processes...),
-	}
+	sums := c.Metrics([]string{"go_memstats_mallocs_total", "quorate_transport_sent_messages_total", "quorate_loop_detached_total"}, "node1", "node2", "node3", "gateway1")
+	return cost{allocations: sums[0], messages: sums[1], detachments: sums[2]}
 }
 
 // costUser makes Git's requests on kept connections, for one branch of one repository.
