@@ -11,6 +11,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 [Known issues](../README.md#known-issues) says what to do meanwhile.
 
 - [A clone of over 650,000 objects cannot be made without Git](bug-large-clone-needs-git.md)
+- [A commit that an earlier release forced off before landing was on can land again](bug-forced-off-under-a-release.md)
 - [A cursor of the cluster's feed can get 410 before it is older than history](bug-feed-cursor-expires-early.md)
 - [A few characters of old encodings are converted differently from Git](bug-encodings-differ-from-git.md)
 - [A fork's writer can confirm a guess at a hidden file](bug-fork-confirms-a-guess.md)
@@ -25,6 +26,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [In an overload, one paused node of three gave `no quorum`](bug-stress-k40-pause-in-overload.md)
 - [Positions fall after a restore, a reopening and a second restore within 13 days](bug-positions-fall-after-restore-and-reopening.md)
 - [Positions fall when a backup of another cluster is restored over a repository](bug-positions-fall-after-failback.md)
+- [Stock Git's memory is outside the node's budget](bug-git-outside-the-budget.md)
 - [The check of a huge push can still pause a node with its disk](bug-huge-check-pauses-with-disk.md)
 - [The refusal of a push's copy hides that the push applied](bug-refused-copy-of-applied-push.md)
 
@@ -144,6 +146,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [The refusal of a forced-off commit advised a command that brought it back](bug-clients2-advice-returns-secret.md)
 - [The scrub deleted replaced packs that a reader still held](bug-scrub-sweeps-held-packs.md)
 - [The status page and `quorate status` said untrue things](bug-status-wrong-statements.md)
+- [The test of allocations measured its own noise](bug-cost-test-measured-noise.md)
 - [The undo of a restore did not bring back a push that raced with it](bug-operator-undo-position-misses-push.md)
 - [Three sound members of five refused pushes](bug-three-of-five-refuse.md)
 - [Three valid options of a clone were refused](bug-clients-refused-clone-options.md)
@@ -159,6 +162,12 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 ### Suspected, and not a bug
 
 - [Damage to the only copy of a recorded entry was thought to wedge a repository](bug-only-copy-of-a-recorded-entry.md)
+- [Git 2.39 hangs in a large push over HTTP/2](bug-git-hangs-over-http2.md)
+- [Three limits that were listed as faults](bug-limits-that-are-no-bugs.md)
+
+### Not reproduced
+
+- [Four failures of older builds that were not seen again](bug-stalls-not-seen-again.md)
 
 ## Decisions, audits and measurements
 
@@ -223,6 +232,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [What a reader may see of deleted commits](deleted-commits.md)
 - [What an idle fleet costs control](idle-control.md)
 - [What gave at fleet size](fleet.md)
+- [What the fixes cost a push](cost-of-the-fixes.md)
 - [What the store does for a small push, around its check](lean-store.md)
 - [Where recent objects live](recent-objects.md)
 - [Which disk is believed](which-disk-is-believed.md)

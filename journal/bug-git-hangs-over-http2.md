@@ -1,6 +1,6 @@
 # Git 2.39 hangs in a large push over HTTP/2
 
-State: no bug of Quorate's.
+State: no bug. It is not Quorate's.
 
 **Found by** a test of the proxies, and blamed on the client without proof.
 
