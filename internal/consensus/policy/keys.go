@@ -23,14 +23,12 @@ func earliestMs(push *pb.Push) int64 {
 	return min(push.TimeMs, push.ReceivedMs)
 }
 
-// KeptFromMs returns the time from which an entry's age counts. History that
-// is trimmed by it still has every key that Repeat would honour.
+// KeptFromMs returns the time from which an entry's age counts: the latest that it has, so one slow
+// clock cannot shorten its keeping. History that is trimmed by it still has every key that Repeat would honour.
 func KeptFromMs(entry *pb.Entry) int64 {
 	from := entry.TimeMs
 	for _, v := range entry.Pushes {
-		if v.Push.Key != "" {
-			from = max(from, latestMs(v.Push))
-		}
+		from = max(from, latestMs(v.Push))
 	}
 	return from
 }

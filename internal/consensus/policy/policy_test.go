@@ -164,6 +164,13 @@ func TestOneWrongClockEndsNoKey(t *testing.T) {
 	}
 }
 
+func TestOneSlowClockDoesNotAgeAnEntry(t *testing.T) {
+	for _, times := range [][2]int64{{1, 1000}, {1000, 1}} {
+		entry := &pb.Entry{TimeMs: times[0], Pushes: []*pb.Voted{{Push: &pb.Push{TimeMs: times[1]}}}}
+		require.EqualValues(t, 1000, policy.KeptFromMs(entry))
+	}
+}
+
 func TestAKeyIsForOneRequestWhateverTheToken(t *testing.T) {
 	first := &pb.Voted{Push: pushOf(pb.Op_OP_UPDATE, 1, "refs/heads/main a b")}
 	verdict := func(push *pb.Push) pb.Verdict { return policy.Repeat(&pb.State{}, push, first, 1).Verdict }

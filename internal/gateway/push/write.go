@@ -81,7 +81,7 @@ func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) 
 	if rejection := svc.checkLimits(w.push); rejection != nil {
 		return decided(rejection, 0)
 	}
-	w.push.Rules = svc.rules(nil)
+	w.push.Rules, w.push.TimeMs = svc.rules(nil), svc.nowMs()
 	if op := w.push.Op; op != pb.Op_OP_PUSH && op != pb.Op_OP_UPDATE {
 		answer = svc.Repos.Cluster.Submit(ctx, w.repo, w.push, nil)
 		if outcomeOf(answer) == request.OK && gateway.EndsLease(w.push) {
@@ -207,15 +207,14 @@ func (svc *Service) submission(w *write) *pb.Push {
 	rules := svc.rules(w.pack.about)
 	// History that is imported or restored cannot be put right afterwards.
 	rules.Lenient = w.transfer && w.pack.about != nil && rules.Version >= 2
-	timeMs := p.TimeMs
-	if p.Key != "" { // A key expires as credentials do, by several machines' clocks.
-		timeMs = svc.Access.Now().UnixMilli()
-	}
 	return &pb.Push{
-		Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, TimeMs: timeMs, Updates: p.Updates, Key: p.Key, ComputedFrom: p.ComputedFrom,
+		Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, TimeMs: svc.nowMs(), Updates: p.Updates, Key: p.Key, ComputedFrom: p.ComputedFrom,
 		OnBehalfOf: p.OnBehalfOf, Options: w.options, Pack: w.pack.about, Rules: rules,
 	}
 }
+
+// nowMs dates a write. Its key and its place in history expire by that, so it is several machines' time, as for credentials.
+func (svc *Service) nowMs() int64 { return svc.Access.Now().UnixMilli() }
 
 // rules returns how a push with that pack is checked. The replicas inflate
 // the pack anyway, so a tight limit finds a costly one at no cost to the rest.
