@@ -21,10 +21,9 @@ type step struct {
 type skipped struct {
 	id  git.ID
 	why string
+	// landed says that a commit of the branch names it as its origin.
+	landed bool
 }
-
-// hasItsChanges is the reason for leaving out a commit that no one commit of the branch stands for.
-const hasItsChanges = "the branch has its changes already"
 
 // rebase lands commits, which are newest first and have one parent each.
 func (l *Landing) rebase(branch *upstream, commits []commit) (Result, error) {
@@ -50,7 +49,10 @@ func (l *Landing) rebase(branch *upstream, commits []commit) (Result, error) {
 	var traceless []git.ID
 	for _, s := range skips {
 		result.Skipped = append(result.Skipped, fmt.Sprintf("skipped %s: %s", s.id, s.why))
-		if s.why == hasItsChanges || s.id == branch.head { // The head stands for the landing's answer.
+		// A skip is its landing's answer, so a later landing does not replace it.
+		if remembered, err := branch.standingSkip(s.id); err != nil {
+			return Result{}, err
+		} else if remembered == nil && !s.landed {
 			traceless = append(traceless, s.id)
 		}
 	}
@@ -107,7 +109,7 @@ func (l *Landing) replay(branch *upstream, all []pushed) (steps []step, skips []
 			}
 			steps = append(steps, s)
 		} else {
-			skips = append(skips, skipped{p.id, why})
+			skips = append(skips, skipped{p.id, why, !p.landedAs.id.IsZero()})
 		}
 	}
 	return steps, skips, nil
@@ -142,7 +144,7 @@ func (l *Landing) pick(branch *upstream, m *merger, p pushed, before, tree git.I
 	case (refused || err == nil && next != tree) && l.skipOf(p.id) != nil:
 		return git.ID{}, "", conflict("%s was left out by an earlier landing, and its lines have changed since: git rebase --onto the branch from it, and land again", p.id)
 	case err == nil && next == tree && !landed:
-		skip = hasItsChanges
+		skip = "the branch has its changes already"
 	}
 	return next, skip, err
 }

@@ -1,6 +1,7 @@
 package land
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -12,7 +13,7 @@ import (
 // dropIt is the advice for a push with merges. Once the branch has been merged in, git pull --rebase no longer sees what that has had.
 const dropIt = "a merge cannot leave it out: drop it with git rebase -i, and land again"
 
-// refuseRepeated refuses a push with merges that brings a commit which has been through a landing before. The push may
+// refuseRepeated refuses a push with merges that brings a commit which has, or may have, been through a landing before. The push may
 // have merged that landing's result too, so what counts is all that the branch has gained since each commit's own base.
 func (l *Landing) refuseRepeated(head, tip git.ID) error {
 	if l.Version < 4 {
@@ -45,6 +46,9 @@ func (l *Landing) refuseRepeated(head, tip git.ID) error {
 			return err
 		}
 		for _, node := range gained {
+			if bytes.Equal(node.ID.Bytes(), l.Rewinds.GetSkipsWholeFrom()) {
+				return forgotten(head)
+			}
 			seen[node.ID] = true
 			origin := originOf(l.Objects.Format(), node.CommitHeader)
 			if _, pushed := why[origin]; pushed {

@@ -51,16 +51,27 @@ func keepSkips(after, before *pb.Rewinds, gone []*graph.Node, whole bool, to git
 	}
 }
 
-// skippedBefore answers a push whose head an earlier landing left out, unless that landing has been forced off since.
-func (u *upstream) skippedBefore() (result Result, found bool, err error) {
-	skip := u.landing.skipOf(u.head)
+// standingSkip is skipOf, but returns nil if that landing has been forced off since.
+func (u *upstream) standingSkip(id git.ID) (*pb.Skip, error) {
+	skip := u.landing.skipOf(id)
 	if skip == nil {
-		return Result{}, false, nil
+		return nil, nil
+	}
+	if stands, err := u.gained(git.IDOf(skip.New)); !stands || err != nil {
+		return nil, err
+	}
+	return skip, nil
+}
+
+// skippedBefore answers a push whose head an earlier landing left out.
+func (u *upstream) skippedBefore() (result Result, found bool, err error) {
+	skip, err := u.standingSkip(u.head)
+	if skip == nil {
+		return Result{}, false, err
 	}
 	result = Result{Tip: u.tip, Skipped: []string{"skipped " + u.head.String() + ": " + leftOutBefore}}
 	result.Before.Old, result.Before.New = git.IDOf(skip.Old), git.IDOf(skip.New)
-	found, err = u.gained(result.Before.New)
-	return result, found, err
+	return result, true, nil
 }
 
 const leftOutBefore = "an earlier landing left it out, as the branch had its changes"
@@ -74,9 +85,13 @@ func (u *upstream) refuseForgotten() error {
 	}
 	gained, err := u.gained(git.IDOf(mark))
 	if gained && err == nil {
-		return conflict("the base of %s is too old to tell what has landed since (over %d commits were left out): git pull --rebase, and land again", u.head, MaxSkips)
+		return forgotten(u.head)
 	}
 	return err
+}
+
+func forgotten(head git.ID) error {
+	return conflict("the base of %s is too old to tell what has landed since (over %d commits were left out): git pull --rebase, and land again", head, MaxSkips)
 }
 
 // gained reports whether a commit has come to the branch since the fork. It need not be stored.

@@ -49,6 +49,21 @@ func TestASkippedCommitDoesNotComeBackBelowALaterOne(t *testing.T) {
 	b.land(b.commit(b.tip, files{"f": "new\n"})) // Whoever has seen the revert may make the change again.
 }
 
+func TestACommitThatWasSkippedForItsTwinDoesNotComeBackByAMerge(t *testing.T) {
+	b, base := diverged(t)
+	twin, mine := b.push(b.commit(b.tip, files{"f": "new\n"})), b.commit(base, files{"f": "new\n"})
+	require.Contains(t, b.land(b.commit(mine, files{"one": "1\n"})).Reason, twin.String()+" has made the same change")
+	b.push(b.commit(b.tip, files{"f": ""}))
+	b.refuses(b.merge(b.commit(mine, files{"two": "2\n"}), b.tip), mine.String()+" was left out by an earlier landing")
+}
+
+func TestASkippedLandingKeepsItsAnswerWhenAnotherBuildsOnIt(t *testing.T) {
+	b, _, mine := absorbed(t)
+	first := b.land(mine)
+	b.land(b.commit(mine, files{"second": "2\n"}))
+	require.True(t, first.Landed.EqualVT(b.land(mine).LandedBefore))
+}
+
 func TestASkippedLandingIsNotSaidToBeOnATipThatWasForcedOff(t *testing.T) {
 	b, _, mine := absorbed(t)
 	b.land(mine)
@@ -67,6 +82,8 @@ func TestABaseFromBeforeAForgottenSkipIsRefused(t *testing.T) {
 	}
 	require.Len(t, b.rewinds.GetSkips(), land.MaxSkips)
 	b.refuses(mine, fmt.Sprint("over ", land.MaxSkips, " commits were left out"))
+	b.refuses(b.merge(mine, b.tip), "too old to tell")
+	b.land(b.merge(b.commit(base, files{"merged": "1\n"}), b.tip))
 	b.land(b.commit(base, files{"new": "1\n"}))
 	b.push(b.commit(older, files{"forced": "1\n"}))
 	b.refuses(mine, "too old to tell")
