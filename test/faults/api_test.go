@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -96,7 +97,12 @@ func TestDeletedRepositoryDoesNotReturnWithAStaleReplica(t *testing.T) {
 	c.Pause("node2")
 	c.Up()
 	for gateway := range trial.Gateways {
-		_, err := again.Try(nil, "ls-remote", c.Remote(gateway, "gone"))
+		// Up waits for no node while one is paused, so this is the first answer for which node1 has started.
+		var err error
+		require.Eventually(t, func() bool {
+			_, err = again.Try(nil, "ls-remote", c.Remote(gateway, "gone"))
+			return err == nil || !strings.Contains(err.Error(), "no quorum")
+		}, harness.Timeout, 25*time.Millisecond)
 		require.ErrorContains(t, err, "not found")
 		require.NotContains(t, again.Git("ls-remote", c.Remote(gateway, "again")), secret)
 		_, err = again.Try(nil, "fetch", c.Remote(gateway, "again"), secret)
