@@ -59,7 +59,7 @@ func nodeState(n types.NodeStatus) string {
 		state = "up"
 	}
 	switch {
-	case n.Drain != nil && n.Groups == 0:
+	case n.Drained():
 		return state + ",drained"
 	case n.Drain != nil:
 		return state + ",draining"
@@ -114,10 +114,16 @@ func (c *nodesDrain) follow(s *session) error {
 			return errors.New("one of these nodes has been undrained or removed")
 		}
 		var left, total, seconds int
+		var keepers []string
 		for _, d := range list.Drains {
+			if d.OverruledCount > 0 {
+				keepers = append(keepers, d.Node)
+			}
 			left, total, seconds = left+d.GroupsLeft, total+d.GroupsAtStart, max(seconds, d.SecondsLeft)
 		}
 		switch {
+		case left == 0 && len(keepers) > 0:
+			return fmt.Errorf("the groups have moved, but copies of pushes that the cluster went on without are still on %s; `quorate status` says what to do", report.Few(keepers))
 		case left == 0:
 			return output(s.json, list, func(w io.Writer) { fmt.Fprintf(w, "Drained, and safe to stop: %s\n", report.Few(c.Nodes)) })
 		case left != last && seconds == 0:
@@ -125,7 +131,7 @@ func (c *nodesDrain) follow(s *session) error {
 		case left != last:
 			fmt.Fprintf(os.Stderr, "%d of %d groups moved, about %v left\n", total-left, total, time.Duration(seconds)*time.Second)
 		case time.Since(changed) > stuckAfter:
-			fmt.Fprintf(os.Stderr, "no group has finished in %v; `quorate status` shows what is moving\n", stuckAfter)
+			fmt.Fprintf(os.Stderr, "no group has finished in %v; `quorate status` shows what is moving, and what a node keeps\n", stuckAfter)
 			changed = time.Now()
 		}
 		if left != last {

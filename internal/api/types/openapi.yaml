@@ -1330,7 +1330,8 @@ components:
       required: [node, groups_left, groups_at_start]
       properties:
         node: {type: string}
-        groups_left: {type: integer, description: "The node is safe to stop once none are left."}
+        groups_left: {type: integer, description: "Those that it is a member of, or has not yet deleted. The node is safe to stop once none are left and `overruled_count` is absent."}
+        overruled_count: {type: integer, description: "Its copies of pushes that the cluster went on without. They do not move, and wait for an operator."}
         groups_at_start: {type: integer}
         seconds_left: {type: integer, description: "Absent until there is progress to judge by."}
     DrainList:

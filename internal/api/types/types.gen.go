@@ -219,9 +219,12 @@ type Description struct {
 type Drain struct {
 	GroupsAtStart int `json:"groups_at_start"`
 
-	// GroupsLeft The node is safe to stop once none are left.
+	// GroupsLeft Those that it is a member of, or has not yet deleted. The node is safe to stop once none are left and `overruled_count` is absent.
 	GroupsLeft int    `json:"groups_left"`
 	Node       string `json:"node"`
+
+	// OverruledCount Its copies of pushes that the cluster went on without. They do not move, and wait for an operator.
+	OverruledCount int `json:"overruled_count,omitempty"`
 
 	// SecondsLeft Absent until there is progress to judge by.
 	SecondsLeft int `json:"seconds_left,omitempty"`

@@ -56,13 +56,15 @@ func (f *fleet) room() error {
 	return nil
 }
 
-func (f *fleet) drain(i int) *types.Drain {
+// drain counts what a node has said that it keeps, as well as what the map gives it. Either may be the only copy of a push.
+func (f *fleet) drain(i int, survey router.Survey) *types.Drain {
 	n := f.nodes[i]
 	if n.State != clustermap.State_DRAINING {
 		return nil
 	}
-	d := &types.Drain{Node: n.Info.Name, GroupsLeft: f.held[i], GroupsAtStart: max(int(n.DrainGroups), f.held[i])}
-	if done := d.GroupsAtStart - d.GroupsLeft; done > 0 && d.GroupsLeft > 0 {
+	left := f.held[i] + survey.LeftoverGroups
+	d := &types.Drain{Node: n.Info.Name, GroupsLeft: left, GroupsAtStart: max(int(n.DrainGroups), left), OverruledCount: survey.OverruledCount}
+	if done := d.GroupsAtStart - d.GroupsLeft; done > 0 && f.held[i] > 0 {
 		d.SecondsLeft = 1 + int(time.Since(time.UnixMilli(n.DrainBeganMs)).Seconds()*float64(d.GroupsLeft)/float64(done))
 	}
 	return d
@@ -75,12 +77,41 @@ func (a *Admin) Drains(ctx context.Context) ([]types.Drain, error) {
 		return nil, err
 	}
 	f, drains := supposing(view), []types.Drain{}
-	for i := range f.nodes {
-		if d := f.drain(i); d != nil {
+	emptied := slices.DeleteFunc(view.Nodes(), func(n *clustermap.Node) bool {
+		return n.State != clustermap.State_DRAINING || f.held[f.index[n.Info.Name]] > 0
+	})
+	surveys, err := a.remains(ctx, emptied)
+	if err != nil {
+		return nil, err
+	}
+	for i, n := range f.nodes {
+		if d := f.drain(i, surveys[n.Info.Name]); d != nil {
 			drains = append(drains, *d)
 		}
 	}
 	return drains, nil
+}
+
+// remains surveys nodes to which the map gives no group. One whose own map lags, or that this gateway cannot reach,
+// shows no leftovers. So while control hears a node, the groups in its report count as such.
+func (a *Admin) remains(ctx context.Context, nodes []*clustermap.Node) (map[string]router.Survey, error) {
+	if len(nodes) == 0 {
+		return nil, nil
+	}
+	var known knowledge
+	if err := a.readReports(ctx, &known); err != nil {
+		return nil, err
+	}
+	surveys := a.survey(ctx, nodes)
+	for _, n := range nodes {
+		name := n.Info.Name
+		if _, silent := known.plan.Silent[name]; !silent {
+			survey := surveys[name]
+			survey.LeftoverGroups = max(survey.LeftoverGroups, len(known.reports[name].GetUsage().GetGroups()))
+			surveys[name] = survey
+		}
+	}
+	return surveys, nil
 }
 
 // Drain starts to move every group off nodes. For one that is down, that is replacing it now.
@@ -115,9 +146,16 @@ func (a *Admin) Remove(ctx context.Context, names []string) error {
 			return nil, err
 		}
 		after := supposing(v, rows...)
-		for _, name := range running {
-			if held := after.held[after.index[name]]; held > 0 {
-				return nil, fmt.Errorf("%w: %s is up and holds %d groups; run `quorate nodes drain %s` first", clustermap.ErrRefused, name, held, name)
+		for _, name := range names {
+			switch survey, up := running[name]; {
+			case up && after.held[after.index[name]] > 0:
+				return nil, fmt.Errorf("%w: %s is up and holds %d groups; run `quorate nodes drain %s` first", clustermap.ErrRefused, name, after.held[after.index[name]], name)
+			case survey.LeftoverGroups > 0:
+				return nil, fmt.Errorf("%w: %s keeps %d groups whose members have not shown that they hold as much; `quorate status` says what to do",
+					clustermap.ErrRefused, name, survey.LeftoverGroups)
+			case survey.OverruledCount > 0:
+				return nil, fmt.Errorf("%w: %s keeps %d copies of pushes that the cluster went on without; `quorate status` says what to do",
+					clustermap.ErrRefused, name, survey.OverruledCount)
 			}
 		}
 		if n := len(after.closedGroups()) - len(supposing(v).closedGroups()); n > 0 {
@@ -148,7 +186,7 @@ func (a *Admin) Trust(ctx context.Context, request types.TrustRequest) error {
 			n.Trusted, n.TrustedMs = reports[n.Info.Name].Watermark, time.Now().UnixMilli()
 		})
 		for _, name := range names {
-			if err == nil && !slices.Contains(running, name) {
+			if _, up := running[name]; err == nil && !up {
 				err = fmt.Errorf("%w: %s is down; name the nodes that wait, and not those that they wait for", clustermap.ErrRefused, name)
 			}
 		}
@@ -156,11 +194,9 @@ func (a *Admin) Trust(ctx context.Context, request types.TrustRequest) error {
 	})
 }
 
-// running returns those of names that answer now.
-func (a *Admin) running(ctx context.Context, names []string) []string {
-	nodes := slices.DeleteFunc(a.View().Nodes(), func(n *clustermap.Node) bool { return !slices.Contains(names, n.Info.Name) })
-	surveys := a.survey(ctx, nodes)
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { _, up := surveys[name]; return !up })
+// running returns the surveys of those of names that answer now.
+func (a *Admin) running(ctx context.Context, names []string) map[string]router.Survey {
+	return a.survey(ctx, slices.DeleteFunc(a.View().Nodes(), func(n *clustermap.Node) bool { return !slices.Contains(names, n.Info.Name) }))
 }
 
 // Pin keeps a repository's whole group on some of these machines. With none, it lifts the pin.

@@ -114,6 +114,8 @@ type testNode struct {
 	watermark *pb.Watermark
 	stop      func()
 	running   atomic.Bool
+	// groups, unless nil, are those that it reports to have.
+	groups atomic.Pointer[[]uint32]
 }
 
 func (tc *testCluster) addNode() *testNode {
@@ -137,7 +139,11 @@ func (n *testNode) start() {
 		defer c.Close()
 		defer n.running.Store(false)
 		for wait := time.Duration(0); wake.After(ctx, wait) == nil; {
-			if wait = time.Second; c.Report(ctx, n.info, watermark, &clustermap.Usage{Reopenings: c.View().Reopenings()}) != nil {
+			usage := &clustermap.Usage{Reopenings: c.View().Reopenings()}
+			if groups := n.groups.Load(); groups != nil {
+				usage.Groups, usage.GroupSizes = *groups, slices.Repeat([]uint32{1}, len(*groups))
+			}
+			if wait = time.Second; c.Report(ctx, n.info, watermark, usage) != nil {
 				wait = 20 * time.Millisecond
 			}
 		}

@@ -3,6 +3,7 @@ package planner
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -218,7 +219,7 @@ func (a *Admin) planReopening(ctx context.Context, request types.ReopenRequest) 
 // fleetWithout returns the fleet as it would be with the named nodes lost, and all the nodes whose disks that gives up.
 func (a *Admin) fleetWithout(ctx context.Context, names []string) (_ *fleet, lost []string, _ error) {
 	if running := a.running(ctx, names); len(running) > 0 {
-		return nil, nil, fmt.Errorf("%w: these nodes are up, so they are not lost: %s", clustermap.ErrRefused, report.Few(running))
+		return nil, nil, fmt.Errorf("%w: these nodes are up, so they are not lost: %s", clustermap.ErrRefused, report.Few(slices.SortedFunc(maps.Keys(running), clustermap.CompareNames)))
 	}
 	view, err := a.Fresh(ctx)
 	if err != nil {

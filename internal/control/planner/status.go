@@ -142,7 +142,7 @@ func (f *fleet) describe(surveys map[string]router.Survey) (nodes []types.NodeSt
 		nodes = append(nodes, types.NodeStatus{
 			Name: info.Name, Address: info.Address, Zone: info.Zone, Machine: info.Machine, Weight: cmp.Or(info.Weight, 1),
 			Up: up, SilentSeconds: int(c.silence.Seconds()), WrongDisk: up && survey.Disk != n.Disk,
-			Drain: f.drain(i), Groups: f.held[i], Homes: homes[info.Name],
+			Drain: f.drain(i, survey), Groups: f.held[i], Homes: homes[info.Name],
 			Repositories: c.usage.GetRepositories(), FreeBytes: c.usage.GetFreeBytes(), TotalBytes: c.usage.GetTotalBytes(),
 			NearlyFull: c.full(), ReadOnly: c.usage.GetReadOnly(),
 			Stale: survey.Stale, StaleNames: survey.Names[:min(len(survey.Names), report.ShownNames)], Unchecked: unchecked[:min(len(unchecked), report.ShownNames)],

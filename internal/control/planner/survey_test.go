@@ -81,3 +81,35 @@ func TestADrainIsNamedWhileItLastsAndAfterwards(t *testing.T) {
 	require.Contains(t, problems(a.Status(t.Context())), "nodes being drained: node4")
 	require.Equal(t, []string{"node4"}, tc.settle(a, tc.nodes[0]).Drained())
 }
+
+func TestANodeThatKeepsGroupsIsNeitherDrainedNorRemoved(t *testing.T) {
+	t.Parallel()
+	tc := newCluster(t, 1, 4, testGroups)
+	ctx, a, names := tc.context(), tc.admin(), []string{"node4"}
+	require.NoError(t, a.Drain(ctx, names))
+	tc.settle(a, tc.nodes[0])
+	left := func() int {
+		drains, err := a.Drains(ctx)
+		require.NoError(t, err)
+		return drains[0].GroupsLeft
+	}
+	ask, leftovers := a.Survey, 2
+	a.Survey = func(ctx context.Context, node string, question *pb.Survey) (router.Survey, error) {
+		survey, err := ask(ctx, node, question)
+		if node == "node4" {
+			survey.LeftoverGroups = leftovers
+		}
+		return survey, err
+	}
+	require.Equal(t, 2, left())
+	require.Empty(t, a.Status(ctx).Drained())
+	require.ErrorContains(t, a.Remove(ctx, names), "node4 keeps 2 groups")
+
+	// A node whose map lags knows of no leftovers, and only its report tells.
+	leftovers = 0
+	tc.nodes[3].groups.Store(&[]uint32{1, 2, 3})
+	tc.eventually("reported", func() bool { return left() == 3 })
+	tc.nodes[3].groups.Store(nil)
+	tc.eventually("deleted", func() bool { return left() == 0 })
+	require.NoError(t, a.Remove(ctx, names))
+}

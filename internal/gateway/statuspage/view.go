@@ -119,7 +119,7 @@ func describe(n types.NodeStatus) node {
 		return node{n, "repairing", "warn"}
 	case len(n.Unchecked) > 0:
 		return node{n, "not compared", "warn"}
-	case n.Drain != nil && n.Groups == 0:
+	case n.Drained():
 		return node{n, "drained", "info"}
 	case n.Drain != nil:
 		return node{n, "draining", "info"}

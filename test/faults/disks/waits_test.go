@@ -1,6 +1,7 @@
 package disks_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -22,8 +23,13 @@ type endangered struct {
 }
 
 // endanger has control down while node1 and node2 take the push, so nobody but node2 can know that node1 ever had it.
-func endanger(t *testing.T) endangered {
-	c := trial.New(t)
+// Spare nodes begin drained.
+func endanger(t *testing.T, spares ...string) endangered {
+	c := trial.New(t, fmt.Sprint("--nodes=", len(trial.Nodes)+len(spares)))
+	if len(spares) > 0 {
+		c.Quorate(append([]string{"nodes", "drain"}, spares...)...)
+		c.AwaitHealth()
+	}
 	e := endangered{Trial: c, work: c.NewRepo("repo")}
 	e.base = e.work.Commit("A").String()
 	e.work.Git("push", "origin", "main")
