@@ -416,8 +416,9 @@ func (r *Recovery) Awaited() (nodes []string, groups int) {
 	for group := range r.waiting {
 		if config := r.Map.Config(group); r.isMember(config) {
 			groups++
+			toldAt, allTold := r.lastTold(config) // An earlier answer has to be given again.
 			for _, member := range r.needed(config) {
-				awaited[member] = awaited[member] || r.peer(member).askedAt[group] == 0
+				awaited[member] = awaited[member] || !allTold || r.peer(member).askedAt[group] <= toldAt
 			}
 		}
 	}

@@ -154,6 +154,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 20 takes an earlier word of an operator", "consensus/recovery/lasting.go", "compareWatermarks(r.Trusted(), b.since) >= 0", "r.Trusted() != nil"},
 	{"rule 20 takes one answer among five", "consensus/recovery/recovery.go", ">= leastAnswers(config.Members)", ">= 1"},
 	{"rule 20 needs every keeper of five", "consensus/recovery/excluded.go", ">= leastAnswers(members)", ">= 1"},
+	{"rule 20 names no member that must answer again", "consensus/recovery/recovery.go", "r.peer(member).askedAt[group] <= toldAt", "r.peer(member).askedAt[group] <= 0*toldAt"},
 	{"rule 20 asks no keeper", "consensus/recovery/lasting.go", "r.Env.UpFor(member.Node) >= reviewGap", "false"},
 	{"rule 20 takes any member for a keeper", "consensus/recovery/lasting.go", "a.ControlTerm != 0 || ", "true || "},
 	{"rule 20 forgets a former disk's absences", "consensus/witness/verdict.go", "a.Since.GetDisk() == disk", "true"},

@@ -17,6 +17,7 @@ func TestScenariosOfWaiting(t *testing.T) {
 		{"an empty folder's answer is not its member's", (*scene).holderStartsUnmounted},
 		{"nor is one to a question that was on its way", (*scene).questionReachesAStandIn},
 		{"nor does an empty folder make a node forget what it lacks", (*scene).holderRestartsUnmounted},
+		{"a member that must answer again is named", (*scene).answerIsOvertaken},
 		{"control that went back with a node shows no absence", (*scene).machineGoesBack},
 		{"a restart during a refill waits for nobody", (*scene).restartDuringRefill},
 		{"nor does the return of a node whose peer's disk was replaced meanwhile", (*scene).returnAfterAReplacement},
@@ -87,6 +88,24 @@ func (s *scene) holderRestartsUnmounted() {
 	mount := s.startUnmounted(s.a)
 	s.refusesRival()
 	mount()
+}
+
+// A answers B, and dies. A move then adds D, after which B must ask everyone again.
+func (s *scene) answerIsOvertaken() {
+	s.create(s.a)
+	s.b.process.kill()
+	s.jam(traffic{from: s.c, to: s.b, kind: kind[*pb.Message_Holdings]()})
+	s.startWithControl(s.b)
+	s.wait(100 * time.Millisecond)
+	s.a.process.kill()
+	s.move(s.b, s.c, s.d)
+	s.tell(s.b)
+	s.jams = nil
+	s.wait(10 * time.Second)
+	require.True(s.t, s.b.process.set.Recovery.Waits(0))
+	awaited, _ := s.b.process.set.Recovery.Awaited()
+	require.Equal(s.t, []string{s.a.name}, awaited)
+	s.a.start()
 }
 
 // B stops cleanly, and so reports A absent. Control goes back to that report, as it shares B's machine.
