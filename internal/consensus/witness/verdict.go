@@ -29,8 +29,11 @@ type Record struct {
 	Absences []*pb.Absence
 }
 
-// Unbroken returns the absences that were last reported in control's present term, and those that have keepers. Control loses a write
-// only together with a change of its term, so any other may have been withdrawn by a report that it has forgotten.
+// StartTermHeader, on the status of an embedded member of control, is the last Raft term that may have begun before that member's start.
+const StartTermHeader = "quorate-start-term"
+
+// Unbroken returns the absences that were last reported in a term that control vouches for, and those that have keepers.
+// Any other may have been withdrawn by a report that control has forgotten.
 func Unbroken(absences []*pb.Absence, term uint64) (kept []*pb.Absence) {
 	for _, a := range absences {
 		if a = a.CloneVT(); a.ControlTerm != term {

@@ -136,6 +136,7 @@ func (c *Client) ReportsOf(ctx context.Context, nodes []string) (map[string]*Rep
 		if err != nil {
 			return reports, err
 		}
+		c.dropUnvouched(ctx, s)
 		reports[node] = s.report
 	}
 	return reports, nil
@@ -155,13 +156,13 @@ func (c *Client) Recorded(ctx context.Context, node string) (witness.Record, err
 func (c *Client) FenceReports(ctx context.Context, node string) (witness.Record, error) {
 	for key := ReportKeys + node; ; {
 		s, err := c.readNode(ctx, node)
-		record := c.View().recordOf(s.row.GetNode(), s.report)
 		if err != nil || s.reportRevision == 0 {
-			return record, err
+			return c.View().recordOf(s.row.GetNode(), s.report), err
 		}
 		reply, err := c.link.Txn(ctx, Unchanged(key, s.reportRevision), etcd.OpPut(key, encode(s.report)))
 		if err != nil || reply.Succeeded {
-			return record, err
+			c.dropUnvouched(ctx, s)
+			return c.View().recordOf(s.row.GetNode(), s.report), err
 		}
 	}
 }

@@ -2,35 +2,68 @@ package clustermap
 
 import (
 	"context"
+	"slices"
+	"strconv"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	etcd "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
+	pb "quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/witness"
 	"quorate/internal/wake"
 )
+
+// Any one member of control may have gone back in time (rule 20). These are the questions that are put to each.
 
 // spreadGap is how long a member that has yet to apply a write is given before it is asked again.
 const spreadGap = 5 * time.Millisecond
 
 // HasSpread reports whether more than a majority of control's members have all that control had when it was called.
-// None of that is then lost if one of them goes back in time (rule 20).
+// None of that is then lost if one of them goes back in time.
 func (c *Client) HasSpread(ctx context.Context) bool {
+	_, revision, err := c.link.Get(ctx, etcd.OpGet(HeadKey, etcd.WithKeysOnly()))
+	return err == nil && c.link.majorityAnd(ctx, 1, func(ctx context.Context, conn *grpc.ClientConn) bool {
+		for {
+			reply, err := kv(conn).Get(ctx, HeadKey, etcd.WithSerializable(), etcd.WithKeysOnly())
+			if err != nil || reply.Header.Revision >= revision || wake.After(ctx, spreadGap) != nil {
+				return err == nil && reply.Header.Revision >= revision
+			}
+		}
+	})
+}
+
+// dropUnvouched keeps the absences that hold only within their term if a majority of the members are
+// in that term, and have run since before it began. Control can then have forgotten no withdrawal.
+func (c *Client) dropUnvouched(ctx context.Context, s stored) {
+	if slices.ContainsFunc(s.report.Absences, func(a *pb.Absence) bool { return a.ControlTerm != 0 }) &&
+		!c.link.majorityAnd(ctx, 0, func(ctx context.Context, conn *grpc.ClientConn) bool {
+			var header metadata.MD
+			status, err := etcdserverpb.NewMaintenanceClient(conn).Status(ctx, &etcdserverpb.StatusRequest{}, grpc.Header(&header))
+			return err == nil && status.RaftTerm == s.raftTerm && !slices.ContainsFunc(header.Get(witness.StartTermHeader), func(text string) bool {
+				started, err := strconv.ParseUint(text, 10, 64)
+				return err != nil || started >= s.raftTerm
+			})
+		}) {
+		s.report.Absences = witness.Unbroken(s.report.Absences, 0)
+	}
+}
+
+// majorityAnd reports whether a majority of control's members, and so many more, pass a test.
+func (l *Link) majorityAnd(ctx context.Context, more int, test func(context.Context, *grpc.ClientConn) bool) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	_, revision, err := c.link.Get(ctx, etcd.OpGet(HeadKey, etcd.WithKeysOnly()))
-	if err != nil {
-		return false
+	answers := make(chan *etcdserverpb.MemberListResponse, len(l.endpoints))
+	for _, endpoint := range l.endpoints {
+		go func() { answers <- l.membersIf(ctx, endpoint, test) }()
 	}
-	answers := make(chan *etcdserverpb.MemberListResponse, len(c.link.endpoints))
-	for _, endpoint := range c.link.endpoints {
-		go func() { answers <- c.link.membersAt(ctx, endpoint, revision) }()
-	}
-	holders, members := map[uint64]bool{}, 0
-	for range c.link.endpoints {
+	passed, members := map[uint64]bool{}, 0
+	for range l.endpoints {
 		if answer := <-answers; answer != nil {
-			holders[answer.Header.MemberId], members = true, max(members, len(answer.Members))
-			if len(holders) > members/2+1 {
+			passed[answer.Header.MemberId], members = true, max(members, len(answer.Members))
+			if len(passed) > members/2+more {
 				return true
 			}
 		}
@@ -38,21 +71,16 @@ func (c *Client) HasSpread(ctx context.Context) bool {
 	return false
 }
 
-// membersAt returns one member's own list of the members once it has applied a revision, or nil.
-func (l *Link) membersAt(ctx context.Context, endpoint string, revision int64) *etcdserverpb.MemberListResponse {
+// membersIf returns one member's own list of the members if it passes a test, or nil.
+func (l *Link) membersIf(ctx context.Context, endpoint string, test func(context.Context, *grpc.ClientConn) bool) *etcdserverpb.MemberListResponse {
 	conn, err := l.dial(endpoint)
 	if err != nil {
 		return nil
 	}
 	defer conn.Close()
-	for {
-		reply, err := kv(conn).Get(ctx, HeadKey, etcd.WithSerializable(), etcd.WithKeysOnly())
-		if err == nil && reply.Header.Revision >= revision {
-			list, _ := etcdserverpb.NewClusterClient(conn).MemberList(ctx, &etcdserverpb.MemberListRequest{})
-			return list
-		}
-		if err != nil || wake.After(ctx, spreadGap) != nil {
-			return nil
-		}
+	if !test(ctx, conn) {
+		return nil
 	}
+	list, _ := etcdserverpb.NewClusterClient(conn).MemberList(ctx, &etcdserverpb.MemberListRequest{})
+	return list
 }

@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+	"google.golang.org/grpc"
 
 	"quorate/internal/auth"
 	"quorate/internal/config"
@@ -46,7 +47,8 @@ func Run(ctx context.Context, cfg *config.Control, work func(context.Context, *c
 			return err
 		}
 	}
-	server, err := startEtcd(ctx, cfg, dir, func() { disown(ErrStartAgain) })
+	started := newStartTerm(dir)
+	server, err := startEtcd(ctx, cfg, dir, started, func() { disown(ErrStartAgain) })
 	if err != nil {
 		if errors.Is(err, context.Canceled) {
 			return nil
@@ -67,6 +69,7 @@ func Run(ctx context.Context, cfg *config.Control, work func(context.Context, *c
 	awaitVote(live, server.Server)
 	keeping, stopKeeping := context.WithCancel(live)
 	var keeper sync.WaitGroup
+	keeper.Go(func() { started.end(keeping, server.Server) })
 	keeper.Go(func() { keepSpace(keeping, server.Server) })
 	err = work(live, cfg)
 	stopKeeping()
@@ -102,7 +105,7 @@ func (h onPanic) OnWrite(entry *zapcore.CheckedEntry, _ []zapcore.Field) {
 	runtime.Goexit()
 }
 
-func startEtcd(ctx context.Context, cfg *config.Control, dir string, lostEntries func()) (*embed.Etcd, error) {
+func startEtcd(ctx context.Context, cfg *config.Control, dir string, started *startTerm, lostEntries func()) (*embed.Etcd, error) {
 	e := embed.NewConfig()
 	e.Name, e.Dir = cfg.Name, dir
 	e.ListenClientUrls, e.AdvertiseClientUrls = https(cfg.Listen), https(cfg.Advertise)
@@ -124,6 +127,7 @@ func startEtcd(ctx context.Context, cfg *config.Control, dir string, lostEntries
 	}
 	e.PeerTLSInfo = e.ClientTLSInfo
 	e.PeerTLSInfo.AllowedHostnames = []string{auth.Control.ServerName()}
+	e.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(started.tell)}
 	e.TlsMinVersion, e.EnableGRPCGateway = "TLS1.3", false
 
 	// Most of an idle member's time goes to waking up. Its log makes writes durable, so the database may commit them rarely.

@@ -67,7 +67,7 @@ func othersServe(ctx context.Context, cfg *config.Control, members int) bool {
 			continue
 		}
 		asking, cancel := context.WithTimeout(ctx, askTimeout)
-		if reply, err := etcdserverpb.NewKVClient(conn).Range(asking, &etcdserverpb.RangeRequest{Key: []byte{0}}); err == nil && address != cfg.Advertise {
+		if reply, err := etcdserverpb.NewKVClient(conn).DeleteRange(asking, &etcdserverpb.DeleteRangeRequest{Key: []byte{0}}); err == nil && address != cfg.Advertise {
 			serving[reply.Header.MemberId] = true
 		}
 		cancel()
