@@ -147,16 +147,16 @@ func (r restorer) run(ctx context.Context, tombstone types.Summary) (changed boo
 	}
 	updates, sameSettings := present.changes(goal), reflect.DeepEqual(there.Settings, settings)
 	resumes := there.Head == policy.RestoringHead && !slices.ContainsFunc(updates, func(u update) bool { return u.old != "" && !isSlice(u) })
-	rewinds, err := r.lackedRewinds(ctx, there)
+	past, err := r.lackedPast(ctx, there)
 	switch same := len(updates) == 0 && sameSettings; {
 	case err != nil:
 		return false, err
-	case same && r.to.DryRun && len(rewinds) > 0:
-		return r.plan("would add what the backup remembers of commits that were forced off")
+	case same && r.to.DryRun && past.any():
+		return r.plan("would only raise its positions, or add what the backup remembers of forced pushes")
 	case same && r.to.DryRun:
 		return false, r.from.check(r.saved, Checked)
 	case same: // That overwrites nothing, so it needs no --force.
-		return len(rewinds) > 0, r.to.addRewinds(ctx, rewinds)
+		return past.any(), r.addPast(ctx, past)
 	case !r.to.Force && !resumes:
 		return false, r.needsForce("it exists, and differs from the backup in " + difference(updates, sameSettings))
 	case r.to.DryRun:
@@ -170,12 +170,32 @@ func (r restorer) run(ctx context.Context, tombstone types.Summary) (changed boo
 			return true, err
 		}
 	}
-	return true, r.fill(ctx, present, goal, rewinds)
+	return true, r.fill(ctx, present, goal, past)
 }
 
-func (r restorer) lackedRewinds(ctx context.Context, there types.Description) ([]types.RewindsPage, error) {
+// past is what a repository lacks of the saved one's past.
+type past struct {
+	rewinds []types.RewindsPage
+	// positions says that it may yet use some that the saved one has used.
+	positions bool
+}
+
+func (p past) any() bool { return len(p.rewinds) > 0 || p.positions }
+
+func (r restorer) lackedPast(ctx context.Context, there types.Description) (p past, err error) {
+	// The saved one may have gone on after its backup. A restore since then has allowed for that.
+	p.positions = there.Position < r.saved.Position || there.Generation != r.saved.Generation && there.PositionOffset == 0
 	there.Settings = r.saved.Settings // It ends with their default branch and landing.
-	return r.to.lackedRewinds(ctx, r.from, r.saved, there)
+	p.rewinds, err = r.to.lackedRewinds(ctx, r.from, r.saved, there)
+	return p, err
+}
+
+func (r restorer) addPast(ctx context.Context, p past) error {
+	err := r.to.addRewinds(ctx, p.rewinds)
+	if err == nil && p.positions {
+		_, err = r.to.Client.RaisePositions(ctx, r.to.name, types.RaiseRequest{AfterPosition: r.saved.pastEveryPosition(time.Now())})
+	}
+	return err
 }
 
 func (r restorer) restoreAbsent(ctx context.Context, tombstone types.Summary, goal refs) (changed bool, _ error) {
@@ -201,28 +221,26 @@ func (r restorer) restoreAbsent(ctx context.Context, tombstone types.Summary, go
 	case r.to.DryRun:
 		return r.plan(fmt.Sprintf("would create it, with %d references", len(goal)))
 	}
-	created, err := r.createEmpty(ctx, tombstone)
+	created, err := r.createEmpty(ctx)
 	if err != nil {
 		return false, err
 	}
 	if created.Head != policy.RestoringHead {
 		return false, fmt.Errorf("it was created meanwhile: %w", errTransient)
 	}
-	rewinds, err := r.lackedRewinds(ctx, types.Description{})
+	rewinds, err := r.to.lackedRewinds(ctx, r.from, r.saved, types.Description{Settings: r.saved.Settings})
 	if err != nil {
 		return true, err
 	}
-	return true, r.fill(ctx, nil, goal, rewinds)
+	return true, r.fill(ctx, nil, goal, past{rewinds: rewinds})
 }
 
 // createEmpty makes a fork a fork again where it can, so that the nodes come to share its objects with its relatives.
-func (r restorer) createEmpty(ctx context.Context, tombstone types.Summary) (types.Summary, error) {
+func (r restorer) createEmpty(ctx context.Context) (types.Summary, error) {
 	request := types.CreateRequest{
 		DefaultBranch: policy.RestoringHead, ObjectFormat: r.saved.ObjectFormat, Blocked: true,
-		StaleReads: *r.saved.Settings.StaleReads, // The last step would take its absence for an admin's choice.
-	}
-	if tombstone.Generation != r.saved.Generation || tombstone.Position < r.saved.Position { // Otherwise its positions just go on.
-		request.AfterPosition = r.saved.pastEveryPosition(time.Now())
+		StaleReads:    *r.saved.Settings.StaleReads, // The last step would take its absence for an admin's choice.
+		AfterPosition: r.saved.pastEveryPosition(time.Now()),
 	}
 	if protocol.MayBeForkOf(r.to.name, r.saved.ForkOf) {
 		fork := request
@@ -289,8 +307,8 @@ func (r restorer) closeToClients(ctx context.Context) error {
 }
 
 // fill turns the present references into goal, and then applies the settings.
-func (r restorer) fill(ctx context.Context, present, goal refs, rewinds []types.RewindsPage) error {
-	if err := r.to.addRewinds(ctx, rewinds); err != nil {
+func (r restorer) fill(ctx context.Context, present, goal refs, lacked past) error {
+	if err := r.addPast(ctx, lacked); err != nil {
 		return err
 	}
 	if updates := present.changes(goal); len(updates) > 0 {

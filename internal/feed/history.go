@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 	"quorate/internal/feed/feedpb"
 )
@@ -16,14 +17,18 @@ import (
 // They are committed, so one replica's word is enough.
 func readHistory(ctx context.Context, cluster router.Cluster, place router.Place, after, through uint64) (*feedpb.History, error) {
 	reading, err := router.Entries(ctx, cluster, place, after, through-after)
-	place.Offset = reading.GetState().GetMeta().GetPositionOffset()
+	place.Meta = reading.GetState().GetMeta()
 	h := &feedpb.History{Repo: place.Repo, Entries: reading.GetEntries()}
 	if errors.Is(err, router.ErrTrimmed) {
 		if _, place, err = router.Current(ctx, cluster, place.Repo); err == nil {
 			h.LostThrough, err = router.LastTrimmed(ctx, cluster, place, after)
 		}
 	}
-	h.Zero = uint64(place.Shown(0))
+	zero := place.Zero(max(after+1, h.LostThrough))
+	if i := slices.IndexFunc(h.Entries, func(e *pb.Entry) bool { return place.Zero(e.Position) != zero }); i >= 0 {
+		h.Entries = h.Entries[:i] // A restore has raised the positions from there on.
+	}
+	h.Zero = uint64(zero)
 	return h, err
 }
 

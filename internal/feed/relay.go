@@ -130,7 +130,7 @@ func reopenedLag(place router.Place) lag {
 	if place.Lineage == 0 {
 		return lag{}
 	}
-	start := place.Shown(0)
+	start := place.Zero(place.Position)
 	return lag{start - 1, start, []types.FeedEvent{gapEvent(place.Repo, start)}}
 }
 

@@ -59,7 +59,7 @@ func (s *Session) mayReadStale(err error) bool {
 
 // acceptStale returns nil if state may be served in place of the failure noQuorum, and tells the client so.
 func (s *Session) acceptStale(place router.Place, state *pb.State, noQuorum error) error {
-	place.Offset = state.GetMeta().GetPositionOffset()
+	place.Meta = state.GetMeta()
 	at := place.Shown(state.GetPosition())
 	switch {
 	case !protocol.Exists(state) || state.Meta.Settings.GetBlocked() || !state.Meta.Settings.GetStaleReads():

@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
-	"quorate/internal/dev/knownissue"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/test/harness"
@@ -217,21 +217,97 @@ func TestARestoredRepositoryUsesNoPositionAgain(t *testing.T) {
 	require.Greater(t, to.Show("app").Position, written.Position)
 }
 
+// feedPositions returns those of the cluster's feed, once that has the last event of its one repository.
+func feedPositions(t *testing.T, c *harness.Cluster) (positions []uint64) {
+	last := c.Show("app").Position
+	harness.Eventually(t, func() error {
+		positions = nil
+		for cursor, more := "", true; more; {
+			page := harness.Decode[types.FeedPage](c.REST(c.Token, 0).Call("GET events"+cursor, "").Is(http.StatusOK))
+			for _, e := range page.Events {
+				positions = append(positions, e.Position)
+			}
+			cursor, more = "?cursor="+page.Cursor, page.More
+		}
+		if !slices.Contains(positions, last) {
+			return fmt.Errorf("the cluster's feed has %d, and not %d", positions, last)
+		}
+		return nil
+	})
+	return positions
+}
+
 func TestPositionsRiseThroughAFailback(t *testing.T) {
 	t.Parallel()
 	first, second, dir := harness.Start(t), harness.Start(t), t.TempDir()
-	work := first.NewRepo("app")
-	work.Commit("first", "file", "1")
-	work.Git("push", "origin", "main")
+	configure(t, first, "[webhooks]", allowLoopback, "node1", "node2", "node3")
+	l := &listener{T: t, c: first, work: first.NewRepo("app")}
+	server := httptest.NewServer(l)
+	defer server.Close()
+	_, err := first.API.Configure(t.Context(), "app", types.Settings{PostReceive: &types.Webhook{URL: server.URL, Secret: hookSecret}})
+	require.NoError(t, err)
+	l.push(2)
 	first.Quorate("backup", dir)
 	second.Quorate("restore", dir)
 	second.Quorate("backup", dir)
-	first.Quorate("restore", dir, "--force")
-	var broken error
-	if was, is := second.Show("app").Position, first.Show("app").Position; is <= was {
-		broken = fmt.Errorf("the position fell from %d to %d", was, is)
+	elsewhere := second.Show("app").Position
+
+	admin := first.REST(first.Token, 1)
+	branch := func(name string) uint64 {
+		update := fmt.Sprintf(`{"updates": [{"ref": "refs/heads/%s", "old": "", "new": %q}]}`, name, l.pushed[0])
+		return harness.Decode[types.Written](admin.Call("POST repos/app/-/refs", update, "Idempotency-Key", name).Is(http.StatusOK)).Position
 	}
-	knownissue.Expect(t, "positions-fall-after-failback", "fell", broken)
+	own := func(after uint64) (positions []uint64) {
+		for _, e := range harness.Decode[types.EventPage](admin.Call(fmt.Sprint("GET repos/app/-/events?all=true&after=", after), "").Is(http.StatusOK)).Events {
+			positions = append(positions, e.Position)
+		}
+		return positions
+	}
+	early := own(0)
+	require.Equal(t, 1, report(t, first, "restore", dir).Changed, "though the references are equal")
+	require.Equal(t, 1, report(t, first, "restore", dir).Unchanged)
+	require.Greater(t, first.Show("app").Position, elsewhere)
+	l.push(2)
+	l.awaitAll()
+	written := branch("one")
+	require.Greater(t, written, elsewhere)
+
+	// A second jump, with references to overwrite.
+	second.Quorate("repo", "purge", "app", "--yes")
+	second.Quorate("restore", dir, "--force")
+	second.Quorate("backup", dir)
+	first.Quorate("restore", dir, "--force")
+	require.Greater(t, first.Show("app").Position, second.Show("app").Position)
+	require.Equal(t, written, branch("one"), "a retry gets its first answer")
+
+	all := own(0)
+	require.Equal(t, early, all[:len(early)], "earlier events keep their positions")
+	require.Contains(t, all, written)
+	require.IsIncreasing(t, all)
+	for i, cursor := range all[:len(all)-1] {
+		require.Equal(t, all[i+1:], own(cursor))
+	}
+	admin.Call(fmt.Sprint("GET repos/app/-/events?after=", elsewhere), "").Is(http.StatusGone, "start again from 0")
+	require.Equal(t, all, feedPositions(t, first))
+	first.Quorate("repo", "restore", "app", fmt.Sprint("--position=", written))
+	require.Contains(t, first.Quorate("repo", "refs", "app"), "refs/heads/one")
+	first.Quorate("verify", "app")
+}
+
+func TestARestoreOverAPurgedNameRenumbersNoEvent(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	b := backups{t, c, c, "app", t.TempDir()}
+	work := c.NewRepo("app")
+	work.Commit("first", "file", "1")
+	work.Git("push", "origin", "main")
+	b.save()
+	c.Quorate("repo", "delete", "app")
+	c.Quorate("repo", "undelete", "app")
+	before := feedPositions(t, c)
+	c.Quorate("repo", "purge", "app", "--yes")
+	c.Quorate("restore", b.dir, "app", "--force")
+	require.Equal(t, before, feedPositions(t, c)[:len(before)])
 }
 
 func TestARestoreThatStopsAfterItsCreateKeepsStaleReads(t *testing.T) {

@@ -214,6 +214,12 @@ func (c *Client) ReadObjects(ctx context.Context, name string, body types.Object
 	return fetch[types.Objects](ctx, c, r)
 }
 
+// RaisePositions calls POST /repos/{name}/-/positions. Make the position of this write and of every later one greater than after_position, for a restore. Earlier events keep theirs.
+func (c *Client) RaisePositions(ctx context.Context, name string, body types.RaiseRequest, headers ...Header) (types.Settings, error) {
+	r := call{method: "POST", path: expand("/repos/{name}/-/positions", name), headers: headers, body: body}
+	return fetch[types.Settings](ctx, c, r)
+}
+
 // Unprotect calls DELETE /repos/{name}/-/protections. Remove a protection rule.
 func (c *Client) Unprotect(ctx context.Context, name string, pattern string, headers ...Header) (types.Settings, error) {
 	r := call{method: "DELETE", path: expand("/repos/{name}/-/protections", name), headers: headers, query: url.Values{}}

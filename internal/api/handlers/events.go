@@ -38,7 +38,7 @@ func (s *Server) listEvents(c *call) error {
 	switch err := c.readable(state); {
 	case err != nil:
 		return err
-	case cursor != 0 && cursor <= place.Offset:
+	case !present && cursor <= place.Meta.GetPositionOffset():
 		return errCursor
 	case !present:
 		e := problem(http.StatusGone, "the repository was reopened from one replica, and pushes may be lost: list the references, and resume from there")
@@ -69,7 +69,7 @@ func (s *Server) listEvents(c *call) error {
 			if !room() {
 				break
 			}
-			for _, event := range types.EventsOf(entry, place.Shown(0), all) {
+			for _, event := range types.EventsOf(entry, place.Zero(entry.Position), all) {
 				if !c.admin() {
 					event.Options, event.Settings = nil, nil // Pushers put secrets for CI in options.
 					if protocol.HidesFromReaders(state.Meta.Settings, types.UnescapeRef(event.Head)) {

@@ -64,7 +64,7 @@ func (s *Server) EachRepo(ctx context.Context, each func(router.Place)) error {
 		for listing, more := (inspect.Listing{Limit: types.MaxRepoPage, Deleted: deleted}), true; more; {
 			next, err := s.listPage(ctx, listing, func(name string, state *pb.State) {
 				lineage := s.Map.Config(s.Map.Group(name)).GetLineage()
-				each(router.Place{Repo: name, Position: state.Position, Lineage: lineage, Offset: state.Meta.GetPositionOffset()})
+				each(router.Place{Repo: name, Position: state.Position, Lineage: lineage, Meta: state.Meta})
 			})
 			if err != nil {
 				return err

@@ -37,7 +37,7 @@ func (s *Server) position(repo string, state *pb.State) uint64 {
 
 // positionOf is position for the state that shows a change of references.
 func (s *Server) positionOf(repo string, answer router.Answer) uint64 {
-	return uint64(s.Map.Position(repo, answer.Position)) + answer.Offset
+	return uint64(s.Map.Position(repo, answer.Position)) + protocol.OffsetAt(answer.Meta, answer.Position)
 }
 
 // offsetPast returns the least offset with which every position of a repository is greater than after.

@@ -3,6 +3,7 @@ package handlers
 import (
 	"cmp"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
@@ -48,4 +49,16 @@ func (c *call) inForce(state *pb.State, change *pb.Meta) *pb.Settings {
 		own.Blocked = true // An admin who abandons a restore must open the repository on purpose.
 	}
 	return own
+}
+
+func (s *Server) raisePositions(c *call) error {
+	request, err := decode[types.RaiseRequest](c)
+	if err != nil {
+		return err
+	}
+	return s.configure(c, func(change *pb.Meta) (err error) {
+		change.PositionOffset, err = s.offsetPast(c.repo, request.AfterPosition)
+		change.Settings.RaisedTo = max(change.Settings.RaisedTo, change.PositionOffset)
+		return err
+	})
 }

@@ -32,6 +32,7 @@ func (s *Server) operations() []route {
 		{"GET", "repos/{name}/-/events", "read", s.listEvents, inputs{query: map[string]arity{"after": one, "generation": one, "all": one, "limit": one}}},
 		{"POST", "repos/{name}/-/merge", "read", s.merge, inputs{body: true}},
 		{"POST", "repos/{name}/-/objects", "read", s.readObjects, inputs{body: true}},
+		{"POST", "repos/{name}/-/positions", "admin", s.raisePositions, inputs{body: true}},
 		{"DELETE", "repos/{name}/-/protections", "admin", s.unprotect, inputs{query: map[string]arity{"pattern": one}}},
 		{"PATCH", "repos/{name}/-/protections", "admin", s.tighten, inputs{body: true}},
 		{"PUT", "repos/{name}/-/protections", "admin", s.protect, inputs{body: true}},

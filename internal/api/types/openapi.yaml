@@ -142,6 +142,14 @@ paths:
       responses:
         "204": {description: It is added.}
         default: {$ref: "#/components/responses/Error"}
+  /repos/{name}/-/positions:
+    parameters: *write
+    post:
+      operationId: raisePositions
+      summary: Make the position of this write and of every later one greater than after_position, for a restore. Earlier events keep theirs.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RaiseRequest"}}}}
+      responses: *settings
   /repos/{name}/-/protections:
     parameters: *write
     put:
@@ -634,6 +642,12 @@ components:
         after_position: {type: integer, format: int64, minimum: 0, x-go-type: uint64, description: "Makes every position greater than this, for a restore."}
         fork_of: {type: string, description: "Makes a fork of this repository, which the caller must be able to read. The new name is that of the parent up to any ~, then ~ and more. The default branch and the object format are the parent's."}
         fork_refs: {type: string, enum: [all, default, none], x-go-type: string, description: "What a fork starts with: all the parent's branches and tags that are not hidden (the default), its default branch alone, or nothing."}
+    RaiseRequest:
+      type: object
+      additionalProperties: false
+      required: [after_position]
+      properties:
+        after_position: {$ref: "#/components/schemas/Count"}
     Summary:
       type: object
       required: [name, generation, head, position, object_format]

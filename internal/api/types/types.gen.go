@@ -622,6 +622,11 @@ type PushedObjectPage struct {
 	Position Count          `json:"position"`
 }
 
+// RaiseRequest defines model for RaiseRequest.
+type RaiseRequest struct {
+	AfterPosition Count `json:"after_position"`
+}
+
 // Ref defines model for Ref.
 type Ref struct {
 	Commit *Commit `json:"commit,omitempty"`
@@ -1158,6 +1163,15 @@ type MergeParams struct {
 
 	// IdempotencyKey For 24 hours, a request by the same subject with this key gets the first answer.
 	IdempotencyKey IdempotencyKey `json:"Idempotency-Key,omitempty"`
+}
+
+// RaisePositionsParams defines parameters for RaisePositions.
+type RaisePositionsParams struct {
+	// IfMatch The generation that the write is meant for.
+	IfMatch IfMatch `json:"If-Match,omitempty"`
+
+	// QuorateOnBehalfOf The user for whom an admin writes. It is recorded, and changes no rights.
+	QuorateOnBehalfOf OnBehalfOf `json:"Quorate-On-Behalf-Of,omitempty"`
 }
 
 // UnprotectParams defines parameters for Unprotect.

@@ -39,8 +39,9 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 			Generation: nextGeneration, StorageId: nextGeneration,
 			Format: asked.GetFormat(), Head: asked.GetHead(), Settings: asked.GetSettings(),
 			ForkOf: asked.GetForkOf(), ForkPosition: asked.GetForkPosition(),
-			PositionOffset: max(meta.GetPositionOffset(), asked.GetPositionOffset()),
+			PositionOffset: meta.GetPositionOffset(), EarlierOffsets: meta.GetEarlierOffsets(),
 		}
+		protocol.RaiseOffset(meta, state.GetPosition(), asked.GetPositionOffset())
 	case meta.GetStorageId() == 0:
 		return reject(pb.Verdict_NO_REPOSITORY, "", "repository not found")
 	case op == pb.Op_OP_DELETE:
@@ -52,7 +53,7 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 	case op == pb.Op_OP_EXPIRE && !Version1(push) && len(expiredBy(meta, push)) < int(push.ExpiryQuorum):
 		meta.ExpiredBy = expiredBy(meta, push)
 	case op == pb.Op_OP_PURGE || op == pb.Op_OP_EXPIRE:
-		meta = &pb.Meta{Generation: meta.Generation, DeletedMs: now, PositionOffset: meta.PositionOffset}
+		meta = &pb.Meta{Generation: meta.Generation, DeletedMs: now, PositionOffset: meta.PositionOffset, EarlierOffsets: meta.EarlierOffsets}
 	case op == pb.Op_OP_PRUNE:
 		meta.PurgedMs = max(meta.PurgedMs+1, now)
 	case op == pb.Op_OP_CONFIGURE:
@@ -62,6 +63,7 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 		if asked.GetSettings() != nil {
 			meta.Settings = asked.Settings
 		}
+		protocol.RaiseOffset(meta, state.GetPosition(), asked.GetPositionOffset())
 	case op == pb.Op_OP_DELIVERED:
 		meta.Delivered = max(meta.Delivered, asked.GetDelivered())
 	default:

@@ -19,19 +19,29 @@ func Current(ctx context.Context, c Cluster, repo string) (*pb.State, Place, err
 	}
 	reading, err := c.Read(ctx, place, &pb.Read{})
 	place.Position = max(place.Position, reading.GetState().GetPosition())
-	place.Offset = reading.GetState().GetMeta().GetPositionOffset()
+	place.Meta = reading.GetState().GetMeta()
 	return reading.GetState(), place, err
 }
 
 // Shown returns the position that clients are told for an entry's number.
 func (place Place) Shown(index uint64) protocol.Position {
-	return place.At(index) + protocol.Position(place.Offset)
+	return place.At(index) + protocol.Position(protocol.OffsetAt(place.Meta, index))
 }
 
-// IndexOf undoes Shown. It reports false for a position from before a reopening or a restore.
+// Zero returns the position from which the entry with a number is counted.
+func (place Place) Zero(index uint64) protocol.Position {
+	return place.Shown(index) - protocol.Position(index)
+}
+
+// IndexOf undoes Shown. It reports false for a position from before a reopening, or of another cluster.
 func (place Place) IndexOf(shown protocol.Position) (uint64, bool) {
-	position := shown - protocol.Position(place.Offset)
-	return position.Index(), uint64(shown) >= place.Offset && position.Lineage() == place.Lineage
+	for _, earlier := range place.Meta.GetEarlierOffsets() {
+		if index := (shown - protocol.Position(earlier.Offset)).Index(); place.Shown(index) == shown {
+			return index, true
+		}
+	}
+	offset := protocol.Position(place.Meta.GetPositionOffset())
+	return (shown - offset).Index(), shown >= offset && (shown-offset).Lineage() == place.Lineage
 }
 
 // ReadRewinds returns some of a repository's Rewinds, and the current state that has them.

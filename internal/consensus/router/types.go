@@ -53,8 +53,8 @@ type Answer struct {
 	// key they are the first push's.
 	Outcome  *pb.Outcome
 	Position uint64
-	// Offset is the repository's Meta.PositionOffset. A gateway sets it for a change of references.
-	Offset uint64
+	// Meta has the repository's position offsets. A gateway sets it for a change of references.
+	Meta *pb.Meta
 	// Err says why it was not. The cluster's reasons are ErrNoQuorum and admission.ErrBusy.
 	Err error
 }
@@ -65,8 +65,8 @@ type Place struct {
 	Repo     string
 	Position uint64
 	Lineage  uint64
-	// Offset is the repository's Meta.PositionOffset, if the place is from Current.
-	Offset uint64
+	// Meta has the repository's position offsets, if the place is from Current.
+	Meta *pb.Meta
 	// ID is protocol.ShortID of the entry at Position, or zero if that is not known.
 	ID uint64
 	// Nodes lists the group's nodes, those known to be at Position first.

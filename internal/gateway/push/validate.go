@@ -43,7 +43,7 @@ func (svc *Service) checkLimits(push *pb.Push) *pb.Outcome {
 // check returns the rejection that w meets at view, as far as the gateway can tell, or nil.
 func (w *write) check(view *refs.View) *pb.Outcome {
 	w.canLand = view.State.GetMeta().GetSettings().GetLanding()
-	w.offset = view.State.GetMeta().GetPositionOffset()
+	w.meta = view.State.GetMeta()
 	if rejection := policy.Permit(view.State, w.push); rejection != nil {
 		return rejection
 	}

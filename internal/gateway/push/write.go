@@ -46,8 +46,8 @@ type write struct {
 	message string
 	// canLand says that the repository allowed landing when w was last checked.
 	canLand bool
-	// offset is what the repository added to its positions then.
-	offset uint64
+	// meta has what the repository added to its positions then.
+	meta *pb.Meta
 	// usage and allowance are from the last look at the quota. Allowance is nil if no quota applies.
 	usage     usage
 	allowance *pb.Allowance
@@ -71,7 +71,7 @@ func (svc *Service) Write(ctx context.Context, repo string, push *pb.Push, pack 
 		w.pack.demote()
 	}
 	answer := svc.write(ctx, w)
-	answer.Offset = w.offset
+	answer.Meta = w.meta
 	return answer
 }
 
@@ -94,7 +94,7 @@ func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) 
 		if err != nil {
 			return failed(err)
 		}
-		w.offset = view.State.GetMeta().GetPositionOffset()
+		w.meta = view.State.GetMeta()
 		return svc.reject(ctx, w, w.push.Rejected, &pb.State{Meta: &pb.Meta{Generation: w.push.Generation}})
 	}
 	if rejection := policy.CheckNames(w.push); rejection != nil {

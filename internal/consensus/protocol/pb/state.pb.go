@@ -895,7 +895,9 @@ type Settings struct {
 	// If not zero, a pack is refused if it would take the repository past this size.
 	QuotaBytes uint64 `protobuf:"varint,51,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
 	// The repository's own settings, while those of a restore are in force. Only the API reads them.
-	Suspended     *Settings `protobuf:"bytes,60,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	Suspended *Settings `protobuf:"bytes,60,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// Changes when Meta.position_offset is raised, so that a gateway which has cached the earlier one is told that it is stale.
+	RaisedTo      uint64 `protobuf:"varint,61,opt,name=raised_to,json=raisedTo,proto3" json:"raised_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1028,6 +1030,13 @@ func (x *Settings) GetSuspended() *Settings {
 	return nil
 }
 
+func (x *Settings) GetRaisedTo() uint64 {
+	if x != nil {
+		return x.RaisedTo
+	}
+	return 0
+}
+
 // Meta is all that a repository is besides its references and objects.
 type Meta struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1051,6 +1060,8 @@ type Meta struct {
 	Owed bool `protobuf:"varint,110,opt,name=owed,proto3" json:"owed,omitempty"`
 	// Added to every position that clients see, so that a restored repository uses none of those that it had elsewhere. It never falls.
 	PositionOffset uint64 `protobuf:"varint,111,opt,name=position_offset,json=positionOffset,proto3" json:"position_offset,omitempty"`
+	// The offsets that it replaced, oldest first, so that an entry keeps its position.
+	EarlierOffsets []*EarlierOffset `protobuf:"bytes,112,rep,name=earlier_offsets,json=earlierOffsets,proto3" json:"earlier_offsets,omitempty"`
 	// In a tombstone, the nodes by whose clocks its time is up.
 	ExpiredBy []string `protobuf:"bytes,20,rep,name=expired_by,json=expiredBy,proto3" json:"expired_by,omitempty"`
 	// In a fork, its parent, and how far that had come when the fork was made.
@@ -1160,6 +1171,13 @@ func (x *Meta) GetPositionOffset() uint64 {
 	return 0
 }
 
+func (x *Meta) GetEarlierOffsets() []*EarlierOffset {
+	if x != nil {
+		return x.EarlierOffsets
+	}
+	return nil
+}
+
 func (x *Meta) GetExpiredBy() []string {
 	if x != nil {
 		return x.ExpiredBy
@@ -1177,6 +1195,59 @@ func (x *Meta) GetForkOf() string {
 func (x *Meta) GetForkPosition() uint64 {
 	if x != nil {
 		return x.ForkPosition
+	}
+	return 0
+}
+
+// EarlierOffset is the position offset of the entries up to a number.
+type EarlierOffset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierOffset) Reset() {
+	*x = EarlierOffset{}
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierOffset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierOffset) ProtoMessage() {}
+
+func (x *EarlierOffset) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierOffset.ProtoReflect.Descriptor instead.
+func (*EarlierOffset) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *EarlierOffset) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *EarlierOffset) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
 	}
 	return 0
 }
@@ -1202,7 +1273,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[10]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1285,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[10]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1298,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -1291,7 +1362,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[11]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1374,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[11]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1387,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ref) GetName() string {
@@ -1361,7 +1432,7 @@ type Rewinds struct {
 
 func (x *Rewinds) Reset() {
 	*x = Rewinds{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[12]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1444,7 @@ func (x *Rewinds) String() string {
 func (*Rewinds) ProtoMessage() {}
 
 func (x *Rewinds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[12]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1457,7 @@ func (x *Rewinds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewinds.ProtoReflect.Descriptor instead.
 func (*Rewinds) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Rewinds) GetRef() string {
@@ -1445,7 +1516,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1528,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[13]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1541,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Skip) GetCommit() uint64 {
@@ -1506,7 +1577,7 @@ type Rewound struct {
 
 func (x *Rewound) Reset() {
 	*x = Rewound{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1589,7 @@ func (x *Rewound) String() string {
 func (*Rewound) ProtoMessage() {}
 
 func (x *Rewound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[14]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1602,7 @@ func (x *Rewound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewound.ProtoReflect.Descriptor instead.
 func (*Rewound) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Rewound) GetOld() []byte {
@@ -1559,7 +1630,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1642,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[15]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1655,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Update) GetRef() string {
@@ -1621,7 +1692,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1704,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[16]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1717,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Pack) GetHash() []byte {
@@ -1688,7 +1759,7 @@ type Rules struct {
 
 func (x *Rules) Reset() {
 	*x = Rules{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1771,7 @@ func (x *Rules) String() string {
 func (*Rules) ProtoMessage() {}
 
 func (x *Rules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1784,7 @@ func (x *Rules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rules.ProtoReflect.Descriptor instead.
 func (*Rules) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Rules) GetVersion() uint32 {
@@ -1809,7 +1880,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1892,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1905,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Push) GetId() []byte {
@@ -1998,7 +2069,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2081,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2094,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Allowance) GetBytes() uint64 {
@@ -2074,7 +2145,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2157,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[20]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2170,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Outcome) GetVerdict() Verdict {
@@ -2192,7 +2263,7 @@ type Voted struct {
 
 func (x *Voted) Reset() {
 	*x = Voted{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2275,7 @@ func (x *Voted) String() string {
 func (*Voted) ProtoMessage() {}
 
 func (x *Voted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[21]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2288,7 @@ func (x *Voted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voted.ProtoReflect.Descriptor instead.
 func (*Voted) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Voted) GetPush() *Push {
@@ -2263,7 +2334,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[22]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2346,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[22]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2359,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -2344,7 +2415,7 @@ type Recorded struct {
 
 func (x *Recorded) Reset() {
 	*x = Recorded{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[23]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2427,7 @@ func (x *Recorded) String() string {
 func (*Recorded) ProtoMessage() {}
 
 func (x *Recorded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[23]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2440,7 @@ func (x *Recorded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recorded.ProtoReflect.Descriptor instead.
 func (*Recorded) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Recorded) GetEpoch() *Epoch {
@@ -2400,7 +2471,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[24]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2483,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[24]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2496,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Row) GetState() *State {
@@ -2464,7 +2535,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[25]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2547,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[25]
+	mi := &file_internal_consensus_protocol_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2560,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_consensus_protocol_pb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Snapshot) GetState() *State {
@@ -2566,7 +2637,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\apushers\x18\x04 \x03(\tR\apushers\"3\n" +
 	"\aWebhook\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\tR\x06secret\"\xc9\x04\n" +
+	"\x06secret\x18\x02 \x01(\tR\x06secret\"\xe6\x04\n" +
 	"\bSettings\x12\x18\n" +
 	"\alanding\x18\x01 \x01(\bR\alanding\x12\x16\n" +
 	"\x06hidden\x18\x02 \x03(\tR\x06hidden\x12>\n" +
@@ -2584,7 +2655,8 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x11hidden_from_fetch\x182 \x03(\tR\x0fhiddenFromFetch\x12\x1f\n" +
 	"\vquota_bytes\x183 \x01(\x04R\n" +
 	"quotaBytes\x128\n" +
-	"\tsuspended\x18< \x01(\v2\x1a.quorate.protocol.SettingsR\tsuspended\"\xbd\x03\n" +
+	"\tsuspended\x18< \x01(\v2\x1a.quorate.protocol.SettingsR\tsuspended\x12\x1b\n" +
+	"\traised_to\x18= \x01(\x04R\braisedTo\"\x87\x04\n" +
 	"\x04Meta\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2599,11 +2671,15 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\tpurged_ms\x18\a \x01(\x03R\bpurgedMs\x12\x1c\n" +
 	"\tdelivered\x18\b \x01(\x04R\tdelivered\x12\x12\n" +
 	"\x04owed\x18n \x01(\bR\x04owed\x12'\n" +
-	"\x0fposition_offset\x18o \x01(\x04R\x0epositionOffset\x12\x1d\n" +
+	"\x0fposition_offset\x18o \x01(\x04R\x0epositionOffset\x12H\n" +
+	"\x0fearlier_offsets\x18p \x03(\v2\x1f.quorate.protocol.EarlierOffsetR\x0eearlierOffsets\x12\x1d\n" +
 	"\n" +
 	"expired_by\x18\x14 \x03(\tR\texpiredBy\x12\x17\n" +
 	"\afork_of\x18P \x01(\tR\x06forkOf\x12#\n" +
-	"\rfork_position\x18Q \x01(\x04R\fforkPosition\"\xc6\x01\n" +
+	"\rfork_position\x18Q \x01(\x04R\fforkPosition\"A\n" +
+	"\rEarlierOffset\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xc6\x01\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
@@ -2772,38 +2848,39 @@ func file_internal_consensus_protocol_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_protocol_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_consensus_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_consensus_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_consensus_protocol_pb_state_proto_goTypes = []any{
-	(ObjectFormat)(0),  // 0: quorate.protocol.ObjectFormat
-	(Op)(0),            // 1: quorate.protocol.Op
-	(Verdict)(0),       // 2: quorate.protocol.Verdict
-	(Forced)(0),        // 3: quorate.protocol.Forced
-	(*Member)(nil),     // 4: quorate.protocol.Member
-	(*Config)(nil),     // 5: quorate.protocol.Config
-	(*Reopening)(nil),  // 6: quorate.protocol.Reopening
-	(*Epoch)(nil),      // 7: quorate.protocol.Epoch
-	(*Watermark)(nil),  // 8: quorate.protocol.Watermark
-	(*Absence)(nil),    // 9: quorate.protocol.Absence
-	(*Protection)(nil), // 10: quorate.protocol.Protection
-	(*Webhook)(nil),    // 11: quorate.protocol.Webhook
-	(*Settings)(nil),   // 12: quorate.protocol.Settings
-	(*Meta)(nil),       // 13: quorate.protocol.Meta
-	(*State)(nil),      // 14: quorate.protocol.State
-	(*Ref)(nil),        // 15: quorate.protocol.Ref
-	(*Rewinds)(nil),    // 16: quorate.protocol.Rewinds
-	(*Skip)(nil),       // 17: quorate.protocol.Skip
-	(*Rewound)(nil),    // 18: quorate.protocol.Rewound
-	(*Update)(nil),     // 19: quorate.protocol.Update
-	(*Pack)(nil),       // 20: quorate.protocol.Pack
-	(*Rules)(nil),      // 21: quorate.protocol.Rules
-	(*Push)(nil),       // 22: quorate.protocol.Push
-	(*Allowance)(nil),  // 23: quorate.protocol.Allowance
-	(*Outcome)(nil),    // 24: quorate.protocol.Outcome
-	(*Voted)(nil),      // 25: quorate.protocol.Voted
-	(*Entry)(nil),      // 26: quorate.protocol.Entry
-	(*Recorded)(nil),   // 27: quorate.protocol.Recorded
-	(*Row)(nil),        // 28: quorate.protocol.Row
-	(*Snapshot)(nil),   // 29: quorate.protocol.Snapshot
+	(ObjectFormat)(0),     // 0: quorate.protocol.ObjectFormat
+	(Op)(0),               // 1: quorate.protocol.Op
+	(Verdict)(0),          // 2: quorate.protocol.Verdict
+	(Forced)(0),           // 3: quorate.protocol.Forced
+	(*Member)(nil),        // 4: quorate.protocol.Member
+	(*Config)(nil),        // 5: quorate.protocol.Config
+	(*Reopening)(nil),     // 6: quorate.protocol.Reopening
+	(*Epoch)(nil),         // 7: quorate.protocol.Epoch
+	(*Watermark)(nil),     // 8: quorate.protocol.Watermark
+	(*Absence)(nil),       // 9: quorate.protocol.Absence
+	(*Protection)(nil),    // 10: quorate.protocol.Protection
+	(*Webhook)(nil),       // 11: quorate.protocol.Webhook
+	(*Settings)(nil),      // 12: quorate.protocol.Settings
+	(*Meta)(nil),          // 13: quorate.protocol.Meta
+	(*EarlierOffset)(nil), // 14: quorate.protocol.EarlierOffset
+	(*State)(nil),         // 15: quorate.protocol.State
+	(*Ref)(nil),           // 16: quorate.protocol.Ref
+	(*Rewinds)(nil),       // 17: quorate.protocol.Rewinds
+	(*Skip)(nil),          // 18: quorate.protocol.Skip
+	(*Rewound)(nil),       // 19: quorate.protocol.Rewound
+	(*Update)(nil),        // 20: quorate.protocol.Update
+	(*Pack)(nil),          // 21: quorate.protocol.Pack
+	(*Rules)(nil),         // 22: quorate.protocol.Rules
+	(*Push)(nil),          // 23: quorate.protocol.Push
+	(*Allowance)(nil),     // 24: quorate.protocol.Allowance
+	(*Outcome)(nil),       // 25: quorate.protocol.Outcome
+	(*Voted)(nil),         // 26: quorate.protocol.Voted
+	(*Entry)(nil),         // 27: quorate.protocol.Entry
+	(*Recorded)(nil),      // 28: quorate.protocol.Recorded
+	(*Row)(nil),           // 29: quorate.protocol.Row
+	(*Snapshot)(nil),      // 30: quorate.protocol.Snapshot
 }
 var file_internal_consensus_protocol_pb_state_proto_depIdxs = []int32{
 	4,  // 0: quorate.protocol.Config.members:type_name -> quorate.protocol.Member
@@ -2817,43 +2894,44 @@ var file_internal_consensus_protocol_pb_state_proto_depIdxs = []int32{
 	12, // 8: quorate.protocol.Settings.suspended:type_name -> quorate.protocol.Settings
 	0,  // 9: quorate.protocol.Meta.format:type_name -> quorate.protocol.ObjectFormat
 	12, // 10: quorate.protocol.Meta.settings:type_name -> quorate.protocol.Settings
-	13, // 11: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
-	17, // 12: quorate.protocol.Rewinds.skips:type_name -> quorate.protocol.Skip
-	16, // 13: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
-	1,  // 14: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
-	19, // 15: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
-	20, // 16: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
-	21, // 17: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
-	13, // 18: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
-	12, // 19: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
-	24, // 20: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
-	23, // 21: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
-	16, // 22: quorate.protocol.Push.rewinds:type_name -> quorate.protocol.Rewinds
-	2,  // 23: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
-	15, // 24: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
-	15, // 25: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
-	19, // 26: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
-	13, // 27: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
-	24, // 28: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
-	19, // 29: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
-	18, // 30: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
-	22, // 31: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
-	24, // 32: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
-	3,  // 33: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
-	25, // 34: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
-	7,  // 35: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
-	26, // 36: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
-	14, // 37: quorate.protocol.Row.state:type_name -> quorate.protocol.State
-	27, // 38: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
-	14, // 39: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
-	15, // 40: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
-	26, // 41: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
-	16, // 42: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	14, // 11: quorate.protocol.Meta.earlier_offsets:type_name -> quorate.protocol.EarlierOffset
+	13, // 12: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
+	18, // 13: quorate.protocol.Rewinds.skips:type_name -> quorate.protocol.Skip
+	17, // 14: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
+	1,  // 15: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
+	20, // 16: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
+	21, // 17: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
+	22, // 18: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
+	13, // 19: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
+	12, // 20: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
+	25, // 21: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
+	24, // 22: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
+	17, // 23: quorate.protocol.Push.rewinds:type_name -> quorate.protocol.Rewinds
+	2,  // 24: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
+	16, // 25: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
+	16, // 26: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
+	20, // 27: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
+	13, // 28: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
+	25, // 29: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
+	20, // 30: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
+	19, // 31: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
+	23, // 32: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
+	25, // 33: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
+	3,  // 34: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
+	26, // 35: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
+	7,  // 36: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
+	27, // 37: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
+	15, // 38: quorate.protocol.Row.state:type_name -> quorate.protocol.State
+	28, // 39: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
+	15, // 40: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
+	16, // 41: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
+	27, // 42: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
+	17, // 43: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_protocol_pb_state_proto_init() }
@@ -2867,7 +2945,7 @@ func file_internal_consensus_protocol_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_protocol_pb_state_proto_rawDesc), len(file_internal_consensus_protocol_pb_state_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
