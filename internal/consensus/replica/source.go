@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 
@@ -33,7 +34,8 @@ func (r *Replica) serveWaitingPulls() {
 // servePull sends a peer the entries that it lacks. They prove themselves, and
 // the peer runs each one, so even a diverged replica cannot pass on its fault.
 func (p *repo) servePull(req request, pull *pb.Pull) {
-	if p.replica.believes(req) {
+	// Only word of an entry that is here helps. Replicas that seek one which is gone would keep each other seeking.
+	if p.replica.believes(req) && p.holds(pull.Known) {
 		p.learn(pull.Known.GetPosition(), pull.Known.GetId(), "")
 	}
 	send := func() {
@@ -55,6 +57,12 @@ func (p *repo) servePull(req request, pull *pb.Pull) {
 	default:
 		p.awaitFor(req, pull.After+1, send)
 	}
+}
+
+// holds reports whether an entry is recorded or on offer here.
+func (p *repo) holds(commit *pb.Publish) bool {
+	id, o := commit.GetId(), p.offers[commit.GetPosition()]
+	return len(id) > 0 && (bytes.Equal(id, p.row.Recorded.GetEntry().GetId()) || o != nil && bytes.Equal(id, o.Entry.Id))
 }
 
 func (p *repo) sendPage(req request, pull *pb.Pull) {
