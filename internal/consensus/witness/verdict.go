@@ -29,7 +29,7 @@ type Record struct {
 	Absences []*pb.Absence
 }
 
-// StartTermHeader, on the status of an embedded member of control, is the last Raft term that may have begun before that member's start.
+// StartTermHeader gives, with the status of an embedded member of control, the last Raft term that may have begun before its start.
 const StartTermHeader = "quorate-start-term"
 
 // Unbroken returns the absences that were last reported in a term that control vouches for, and those that have keepers.
