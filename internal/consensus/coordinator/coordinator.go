@@ -30,6 +30,8 @@ import (
 type Options struct {
 	Env  protocol.Env
 	Self string
+	// Disk is the id of the node's disk.
+	Disk uint64
 	Map  *protocol.Map
 	Log  *slog.Logger
 	// Moved reports, perhaps repeatedly, that the new members of a moving

@@ -80,11 +80,11 @@ func (t *term) returnMoveLater() {
 }
 
 // abdicate offers a group that this node cannot lead to a member that it still reaches.
-// Those members stay loyal to it, and there may be no majority without them.
-func (c *Coordinator) abdicate(config *pb.Config, epoch *pb.Epoch) {
+// If it has led, those members stay loyal to it, and there may be no majority without them.
+func (c *Coordinator) abdicate(config *pb.Config, epoch *pb.Epoch, hasLed bool) {
 	heirs := without(c.candidates(config), c.Self)
 	if len(heirs) > 0 {
-		c.Env.Send(heirs[c.Env.Random()%uint64(len(heirs))], leadRequest(config, epoch, true))
+		c.Env.Send(heirs[c.Env.Random()%uint64(len(heirs))], leadRequest(config, epoch, hasLed))
 	}
 }
 

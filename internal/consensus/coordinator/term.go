@@ -70,11 +70,15 @@ func (c *Coordinator) lead(req request) {
 	switch t := c.current(req.Group, req.Epoch); {
 	case c.Env.UpFor(c.Self) == 0:
 		c.refuse(req, pb.Why_NOT_COORDINATOR, "")
-	case !protocol.MayCoordinate(config, c.Self):
+	case !c.votes(config):
+		// If it has asked itself, the others take it for the first candidate, and a move may be waiting.
+		if hasLed := req.Epoch.GetNode() == c.Self; protocol.MayCoordinate(config, c.Self) && (hasLed || req.from.Node == c.Self) {
+			c.abdicate(config, req.Epoch, hasLed)
+		}
 		c.answer(req, nil, &pb.Message_Refusal{Refusal: &pb.Refusal{Why: pb.Why_OUTDATED, Config: config}})
 	case !c.reachable(config):
 		if req.Epoch.GetNode() == c.Self {
-			c.abdicate(config, req.Epoch)
+			c.abdicate(config, req.Epoch, true)
 		}
 		c.refuse(req, pb.Why_NO_QUORUM, "")
 	case t == nil:
@@ -91,6 +95,11 @@ func (c *Coordinator) lead(req request) {
 	case len(t.askers) < maxAskers:
 		t.askers = append(t.askers, req)
 	}
+}
+
+// votes reports whether the node's disk does. No other may lead, since a member that restarts tells only those (rule 20).
+func (c *Coordinator) votes(config *pb.Config) bool {
+	return slices.ContainsFunc(protocol.Voters(config), func(m *pb.Member) bool { return m.Node == c.Self && m.Disk == c.Disk })
 }
 
 func (c *Coordinator) begin(config *pb.Config) *term {

@@ -71,7 +71,7 @@ func Voters(c *pb.Config) []*pb.Member {
 	return c.GetMembers()
 }
 
-// MayCoordinate reports whether node may lead a group. A learner may not, since a member that restarts tells only the voters (rule 20).
+// MayCoordinate reports whether node may lead a group, if it still has the disk that votes.
 func MayCoordinate(c *pb.Config, node string) bool {
 	return slices.ContainsFunc(Voters(c), func(m *pb.Member) bool { return m.Node == node })
 }

@@ -73,7 +73,7 @@ func Start(o Options) *Set {
 	o.Recovery.Env, o.Recovery.Self, o.Recovery.Map, o.Recovery.Log, o.Recovery.Disk = o.ReplicaLoop, o.Self, o.Map, o.Log, o.Disk
 	s.Recovery = recovery.New(o.Recovery)
 	s.Coordinator = coordinator.New(coordinator.Options{
-		Env: o.CoordinatorLoop, Self: o.Self, Map: o.Map, Log: o.Log, Moved: o.Moved, Excluded: s.Recovery.Excluded,
+		Env: o.CoordinatorLoop, Self: o.Self, Disk: o.Disk.Watermark().Disk, Map: o.Map, Log: o.Log, Moved: o.Moved, Excluded: s.Recovery.Excluded,
 		Holds: func(group uint32) bool { return o.Disk.GroupDigest(group) != 0 },
 	})
 	o.ReplicaLoop.Do(func() {

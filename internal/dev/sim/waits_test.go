@@ -23,6 +23,7 @@ func TestScenariosOfWaiting(t *testing.T) {
 		{"nor does the return of a node whose peer's disk was replaced meanwhile", (*scene).returnAfterAReplacement},
 		{"nor a restart beside a disk that was found old", (*scene).restartBesideAnOldDisk},
 		{"nor one beside a disk that hangs", (*scene).restartBesideAHungDisk},
+		{"a node whose disk is no member keeps nobody loyal", (*scene).formerMemberLeads},
 	})
 	playAll(t, []scenario{
 		{"a machine restarts beside a dead one", (*scene).machineRestartsBesideADeadOne},
@@ -285,6 +286,23 @@ func (s *scene) replaceDisk(node *machine) {
 	node.process.kill()
 	node.disk.erase()
 	s.startWithControl(node)
+}
+
+// A's new disk leads during its refill, which is then abandoned.
+func (s *scene) formerMemberLeads() {
+	s.create(s.b)
+	s.replaceDisk(s.a)
+	s.jam(traffic{from: s.a, kind: kind[*pb.Message_List]()})
+	s.move(s.a, s.b, s.c)
+	s.tell(s.machines...)
+	s.elect(s.a)
+	s.wait(time.Second)
+	s.control.write(s.control.config(0), s.control.config(0).Members, nil)
+	s.tell(s.machines...)
+	s.elect(s.a)
+	promised := s.b.disk.current().promises[0]
+	require.False(s.t, promised.Node == s.a.name && promised.Version == s.control.config(0).Version)
+	s.takesPush()
 }
 
 func (s *scene) restartDuringRefill() {
