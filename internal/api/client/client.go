@@ -25,7 +25,7 @@ import (
 
 const (
 	connectTimeout = 5 * time.Second
-	// headStart is how much later a gateway is probed if it has answered 503 and some other has not.
+	// headStart is how much later a gateway is probed if it is not ready, or has answered 503 and some other has not.
 	headStart     = time.Second
 	maxErrorBytes = 1 << 20
 )
@@ -40,7 +40,7 @@ type Client struct {
 	HTTP   *http.Client
 	urls   []string
 	chosen atomic.Pointer[string]
-	// unavailable has the gateways that have answered 503. One that is stopping or cut off still passes the probe.
+	// unavailable has the gateways that have answered 503. One that is cut off may still pass the probes.
 	unavailable sync.Map
 }
 
@@ -76,10 +76,10 @@ func (c *Client) URL(ctx context.Context) (string, error) {
 	}
 	for _, url := range c.urls {
 		go func() {
-			if !c.untried(url) {
+			url := strings.TrimSuffix(url, "/")
+			if len(c.urls) > 1 && (!c.untried(url) || Status(c.probe(ctx, url+"/readyz")) == http.StatusServiceUnavailable) {
 				_ = wake.After(ctx, headStart) // If that fails, so does the probe.
 			}
-			url := strings.TrimSuffix(url, "/")
 			answers <- answer{url, c.probe(ctx, url+"/healthz")}
 		}()
 	}
