@@ -115,7 +115,7 @@ func Recover(dir string, newKey bool) (*auth.Issued, error) {
 		if err := f.makeKey(tokenKey, auth.NewTokenKey); err != nil {
 			return nil, err
 		}
-		if err := f.certify(f.Plan.Of(auth.Gateway)); err != nil {
+		if err := f.certify(f.unretired(f.Plan.Of(auth.Gateway))); err != nil {
 			return nil, err
 		}
 	}

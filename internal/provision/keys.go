@@ -112,7 +112,15 @@ func (f *Folder) certifyOne(ca *auth.Authority, p Process) error {
 }
 
 // Renew gives every process new certificates, in place of those that the cluster issued.
-func (f *Folder) Renew() error { return f.certify(f.Plan.Processes) }
+func (f *Folder) Renew() error { return f.certify(f.unretired(f.Plan.Processes)) }
+
+// unretired leaves out the processes whose folders have been deleted.
+func (f *Folder) unretired(processes []Process) []Process {
+	return slices.DeleteFunc(slices.Clone(processes), func(p Process) bool {
+		_, err := os.Stat(f.processFile(p, ""))
+		return errors.Is(err, fs.ErrNotExist)
+	})
+}
 
 // The steps that replace the authority. Each must reach every machine before the next.
 

@@ -37,3 +37,11 @@ func TestRenewKeepsAnOperatorsOwnCertificateAndHostKeys(t *testing.T) {
 	require.NotEqual(t, inner, read(0, "tls.crt"))
 	require.NotEqual(t, issued, read(1, "https.crt"))
 }
+
+func TestRenewBringsNoRetiredProcessBack(t *testing.T) {
+	folder, _ := initMachines(t, t.TempDir(), "a", "b", "c")
+	retired := filepath.Dir(folder.ConfigFile(folder.Plan.Of(auth.Node)[2]))
+	require.NoError(t, os.RemoveAll(retired))
+	require.NoError(t, folder.Renew())
+	require.NoDirExists(t, retired)
+}
