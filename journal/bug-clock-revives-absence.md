@@ -18,7 +18,7 @@ A node takes an absence without keepers only if a majority of the members are in
 | Only force an election after the start | The old leader serves reads until then, just as the node beside it starts |
 | Take the clock out altogether | Tried. The member that returned with the lost history could then win the election, and the other two were stuck for good |
 
-So the time stays in the term, with a random step against its reuse. A stuck member now tests the others with a write before it sets its folder aside.
+So the time stays in the term, with a random step of up to a million against its reuse. The same test had seen reuse split control's data, in 5 runs of 20. A stuck member now tests the others with a write before it sets its folder aside.
 The first draft read the term just before etcd had noted it, and so sometimes skipped the election. It also had a new cluster's members take the lead in turn, which dropped their first writes.
 
 **Tests.** `TestAnAbsenceNeedsAMajorityThatHasRunThroughItsTerm`, and the last case of `TestControlShowsNoAbsenceFromBeforeAnyOfItsMembersStarted`.

@@ -24,7 +24,7 @@ import (
 )
 
 // termSpread is how many terms a starting member chooses among.
-const termSpread = 1000
+const termSpread = 1_000_000
 
 // A member's folder may be an older copy, and a leader that was paused meanwhile would go on with it as if nothing had been lost.
 // So a member vouches only for Raft terms that began after its start, and has one begin. Rule 20 goes by those.
@@ -106,6 +106,6 @@ func raiseTerm(log *zap.Logger, walDir string) (err error) {
 	}
 	// A term must not be used again after the folder has gone back, or Raft would take the two histories for one.
 	// With the time in it, the history that the cluster went on with also outranks one that it has lost.
-	term := max(state.GetTerm(), uint64(time.Now().UnixMilli())) + 1 + rand.Uint64N(termSpread)
+	term := max(state.GetTerm(), uint64(time.Now().UnixMicro())) + 1 + rand.Uint64N(termSpread)
 	return w.Save(&raftpb.HardState{Term: new(term), Commit: new(state.GetCommit())}, nil)
 }

@@ -58,7 +58,7 @@ func setTerm(t *testing.T, data string, at time.Time) {
 	require.NoError(t, err)
 	_, state, _, err := w.ReadAll()
 	require.NoError(t, err)
-	require.NoError(t, w.Save(&raftpb.HardState{Term: new(uint64(at.UnixMilli())), Commit: state.Commit}, nil))
+	require.NoError(t, w.Save(&raftpb.HardState{Term: new(uint64(at.UnixMicro())), Commit: state.Commit}, nil))
 	require.NoError(t, w.Close())
 }
 
