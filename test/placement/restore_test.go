@@ -2,6 +2,7 @@ package placement_test
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -48,6 +49,34 @@ func (f *forge) restore(snapshot string) {
 func (f *forge) replaceAllNodes() {
 	f.Up("--nodes=6")
 	f.Quorate("nodes", "drain", "node1", "node2", "node3")
+}
+
+func TestARestoredControlRevivesNoRevokedToken(t *testing.T) {
+	t.Parallel()
+	f := &forge{Cluster: harness.Start(t), t: t}
+	revoked, snapshot := f.Quorate("token", "create", "--repo=*", "--scope=admin"), filepath.Join(t.TempDir(), "snapshot")
+	f.Quorate("control", "snapshot", snapshot)
+	f.Quorate("token", "revoke", revoked)
+	f.loseControl()
+	f.restore(snapshot)
+	f.Start("gateway1")
+	harness.Eventually(t, func() error {
+		if result := f.Try("status"); !strings.Contains(result.Stdout, "node1") {
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
+	f.REST(revoked, 0).Call("GET tokens/self", "").Is(http.StatusServiceUnavailable)
+
+	// One node is enough to take an operator's commands.
+	f.Start("node1")
+	harness.Eventually(t, func() error {
+		if result := f.Try("token", "show"); result.Code != 0 {
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
+	f.REST(revoked, 0).Call("GET tokens/self", "").Is(http.StatusUnauthorized)
 }
 
 func TestAnOldSnapshotOfControlLosesNothing(t *testing.T) {

@@ -1,11 +1,14 @@
 package clustermap
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"sync"
+
+	etcd "go.etcd.io/etcd/client/v3"
 )
 
 // KeepCopy keeps a second copy of the view in a file, until stop is called. A node has one beside its data, so that the map of
@@ -58,4 +61,39 @@ func (c *Client) takeCopy(path string) error {
 		<-c.syncing
 	}
 	return nil
+}
+
+// offeredKey names the planner's term in which a recovering control last got a data folder's copy of the map.
+const offeredKey = "/quorate/offered"
+
+// NoteOffered is for a node that cannot serve yet, and so cannot tell a gateway its tables. It returns the term that it has noted, which the next call takes.
+func (c *Client) NoteOffered(ctx context.Context, noted string) string {
+	at, err := c.sync(ctx)
+	if err != nil || at.Term == noted || !c.View().Recovery().GetWaiting() {
+		return noted
+	}
+	if _, err = c.Fresh(ctx); err == nil {
+		_, err = c.link.Txn(ctx, nil, etcd.OpPut(offeredKey, at.Term))
+	}
+	if err != nil {
+		return noted
+	}
+	return at.Term
+}
+
+// leastWitnesses returns how many nodes must confirm the tables beside control: none, unless it is recovering. Up is how many could.
+func (c *Client) leastWitnesses(ctx context.Context, up int) (int, error) {
+	found, _, err := c.link.Get(ctx, etcd.OpGet(RowKeys+RecoveryRow), etcd.OpGet(TermKey), etcd.OpGet(offeredKey))
+	if err != nil {
+		return 0, err
+	}
+	row, err := parseRow(found[0])
+	term, _ := First(found[1])
+	switch offered, at := First(found[2]); {
+	case !row.GetRecovery().GetWaiting():
+		return 0, err
+	case at != 0 && bytes.Equal(offered, term):
+		return up, nil
+	}
+	return max(up, 1), nil
 }

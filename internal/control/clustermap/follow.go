@@ -192,7 +192,9 @@ func (c *Client) checkWatch(ctx context.Context, at *Loaded) error {
 		if tablesAt, err = c.catchUp(ctx, tablesAt, announced); err != nil {
 			return err
 		}
-		c.confirmed.extend(asked)
+		if !c.View().Recovery().GetWaiting() {
+			c.confirmed.extend(asked)
+		}
 	}
 	return errReload
 }

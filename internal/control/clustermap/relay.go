@@ -18,6 +18,7 @@ import (
 
 // The tables hold rights, so a gateway does not act on its own copy alone. Invariants:
 //   - A copy is confirmed by control, or by at least half of the nodes that were asked.
+//     A control that is recovering may have forgotten a change, and counts only beside the nodes that are up.
 //   - A request uses a copy that was confirmed within tablesLease, or else waits while the others are asked.
 //     A copy that was read from the saved file has never been confirmed.
 //   - If fewer answer, the copy is in doubt, and does only for a stale read.
@@ -178,8 +179,12 @@ func (r *Relay) round() (confirmed bool, _ error) {
 	answers := make(chan answer, 1+len(nodes))
 	go func() {
 		var control answer
-		if _, err := r.Client.pull(ctx, valueRows); err == nil {
-			control.weight = enough
+		witnesses, err := r.Client.leastWitnesses(ctx, up) // First, as the rows come back before the recovery says so.
+		if err == nil {
+			_, err = r.Client.pull(ctx, valueRows)
+		}
+		if err == nil {
+			control.weight = max(enough-witnesses, 0)
 		}
 		answers <- control
 	}()

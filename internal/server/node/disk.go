@@ -93,6 +93,7 @@ func (n *node) examine(ctx context.Context) (err error) {
 		return n.store.Start(firstDisk)
 	}
 	n.unconfirmed, err = store.ReadUnconfirmed(n.cfg.Data)
+	var offeredIn string
 	for warned := false; err == nil; err, warned = wake.After(ctx, retryGap), true {
 		evidence := witness.Evidence{Own: own, Unconfirmed: n.unconfirmed}
 		var controlErr error
@@ -123,6 +124,11 @@ func (n *node) examine(ctx context.Context) (err error) {
 			return n.store.Start(newDiskID())
 		case witness.Quarantine:
 			return errLost
+		}
+		if own.Disk != 0 && evidence.ControlUp {
+			offering, cancel := n.forControl(ctx)
+			offeredIn = n.control.NoteOffered(offering, offeredIn)
+			cancel()
 		}
 		if !warned {
 			n.log.Warn("waiting for control, or for every peer, to vouch for the disk", "empty", own.Disk == 0, "old", peers.Later || peers.Replaced,
