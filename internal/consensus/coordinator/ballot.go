@@ -56,7 +56,7 @@ type castVote struct {
 func (r *repo) hold(first *push) {
 	protocol.Assert(first.stage == queued && first.blocked == 0, "a push is voted on in its turn, and in one ballot")
 	if !r.env.Now().Before(first.deadline) {
-		r.finish(first, protocol.Refuse(pb.Why_BUSY, "the push waited too long for its turn"))
+		r.finish(first, overdue())
 		return
 	}
 	b := &ballot{repo: r, pushes: r.chain(first), before: r.coordinator.arrivals}

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"quorate/internal/consensus/policy"
@@ -91,6 +93,41 @@ func (r *repo) finish(p *push, answer protocol.Body) {
 	r.term.pushes--
 	r.coordinator.heldBytes -= p.bytes
 	r.turns.leave(p)
+}
+
+// overdueGap is how late a push may be told that its turn has not come in time.
+const overdueGap = 500 * time.Millisecond
+
+func overdue() protocol.Body {
+	return protocol.Refuse(pb.Why_BUSY, "the push waited too long for its turn")
+}
+
+// refuseOverdueLater ends the waits that pass their deadline, as a run ahead of them may take minutes.
+func (r *repo) refuseOverdueLater() {
+	if r.watching {
+		return
+	}
+	r.watching = true
+	r.env.After(overdueGap, func() {
+		r.watching = false
+		var late []*push
+		for _, p := range r.pending {
+			switch {
+			case p.stage != queued || p.blocked == 0:
+			case r.env.Now().Before(p.deadline):
+				r.refuseOverdueLater()
+			default:
+				late = append(late, p)
+			}
+		}
+		slices.SortFunc(late, func(a, b *push) int { return cmp.Compare(a.arrival, b.arrival) })
+		for _, p := range late {
+			r.finish(p, overdue())
+		}
+		if len(late) > 0 {
+			r.proceed()
+		}
+	})
 }
 
 func result(outcome *pb.Outcome, position uint64) protocol.Body {

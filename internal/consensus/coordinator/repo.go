@@ -37,6 +37,8 @@ type repo struct {
 	// pending holds the unanswered pushes by id.
 	pending      map[string]*push
 	pendingBytes int
+	// watching is set while a look for pushes that have waited too long is due.
+	watching bool
 	// accepted holds the ballots that wait for the next entry.
 	accepted []*ballot
 	// proposal is the entry in flight.

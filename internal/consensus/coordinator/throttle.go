@@ -65,6 +65,9 @@ func (r *repo) enqueue(p *push) {
 	join := func() {
 		if p.stage == queued {
 			r.turns.join(p)
+			if p.blocked > 0 {
+				r.refuseOverdueLater()
+			}
 			r.proceed()
 		}
 	}

@@ -1,0 +1,16 @@
+# A landing from far behind holds up its branch
+
+State: open.
+
+**Found by** [the measurements of landing](landing.md#a-base-that-is-thousands-of-merges-behind).
+
+**How it shows.** The first landing from thousands of merges behind runs for seconds, and other pushes to the branch are [told `busy`](bug-push-waits-out-a-long-run.md).
+If every merged topic began before the base, the work grows with the square of their number: 8,000 took nearly three minutes on a very busy machine. Nothing is lost.
+
+**Cause.** The replicas read all that the branch has gained while the landing has the branch's turn.
+
+**Tried.** No change was made. A lower limit would refuse landings that work today. A replica cannot give up when its cache is cold, as votes must not depend on caches.
+A fix needs a new step in the protocol: a replica says that it must prepare, the coordinator takes the landing out of the queue, and it joins again once a majority is ready.
+The walk would also need a copy of the branch's line, whose lock every landing takes.
+
+**Test.** `TestALandingFromFarBehindHoldsUpNoOther`, which is expected to fail.
