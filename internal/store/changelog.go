@@ -32,7 +32,7 @@ func (s *Store) loadChangeLog() (err error) {
 // submitChange gives the log a change's batch, with its place in the change log if it moves the position.
 func (c *change) submitChange(how durability) (end uint64, err error) {
 	if from, to := c.was.row.State.GetPosition(), c.row.State.GetPosition(); from != to {
-		defer c.s.changes.End(c.s.changes.Begin(c.batch, c.r.name, from, to))
+		defer c.s.changes.End(c.s.changes.Begin(c.batch, c.r.name, from, to, c.s.date()))
 	}
 	return c.s.submit(how, c.r.name, c.batch)
 }
@@ -43,7 +43,7 @@ func (s *Store) trimChanges(before time.Time) error {
 }
 
 func (s *Store) trimChangesAt(pace func() error, before time.Time) error {
-	for e := newExpiry(before); ; {
+	for e := s.newExpiry(before); ; {
 		trimmed, err := s.changes.Trimmed()
 		if err != nil {
 			return err

@@ -69,7 +69,7 @@ func TestAChangeWaitsForThoseWithLowerNumbers(t *testing.T) {
 	seen := must(n.changes.Last(t.Context()))
 	failed := n.db.NewBatch()
 	defer failed.Close()
-	slow := n.changes.Begin(failed, "other", 0, 1)
+	slow := n.changes.Begin(failed, "other", 0, 1, time.Now())
 	n.grow(demo, client, 1)
 	require.Empty(t, n.changesAfter(seen))
 	n.changes.End(slow)

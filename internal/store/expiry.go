@@ -12,8 +12,20 @@ type expiry struct {
 	through, filled uint64
 }
 
-func newExpiry(cutoff time.Time) *expiry {
-	return &expiry{cutoffMs: cutoff.UnixMilli(), nowMs: time.Now().UnixMilli()}
+func (s *Store) newExpiry(cutoff time.Time) *expiry {
+	return &expiry{cutoffMs: cutoff.UnixMilli(), nowMs: s.date().UnixMilli()}
+}
+
+// cutoff returns a time before which everything has left history, even if one clock is wrong.
+func (s *Store) cutoff() time.Time {
+	earliest, _ := s.options.Clock()
+	return earliest.Add(-s.options.History)
+}
+
+// date returns the time from which the age of something new counts.
+func (s *Store) date() time.Time {
+	_, latest := s.options.Clock()
+	return latest
 }
 
 // gather offers the log's next item for a batch, and reports whether to go on. Only the batch's items up to e.through may be trimmed.

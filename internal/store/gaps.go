@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
-	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/store/maintenance"
@@ -24,9 +22,9 @@ var ErrGap = errors.New("its history has a gap")
 
 // Gaps returns the values that the history keeps and the replica lacks.
 func (v *View) Gaps() ([][]byte, error) {
-	gaps, since := git.IDSet{}, time.Now().Add(-v.s.options.History).UnixMilli()
+	gaps := git.IDSet{}
 	err := v.eachFormerValue(func(entry *pb.Entry, id git.ID, held bool) {
-		if !held && policy.KeptFromMs(entry) >= since { // Peers may have trimmed an older entry, and dropped its objects.
+		if !held && !v.s.leftHistory(entry) {
 			gaps[id] = struct{}{}
 		}
 	})
@@ -45,13 +43,13 @@ func (v *View) verifyNoGaps() error {
 }
 
 // MendGapsWith has ask called for each repository with gaps, until it succeeds. Ask gives ImportHistory what the
-// other replicas have of them, and fails unless all of those have answered.
-func (s *Store) MendGapsWith(ask func(repo string, meta *pb.Meta, gaps [][]byte) error) {
+// other replicas have of them, and fails unless all of those have answered. Extend comes first, and does the same for ExtendHistory.
+func (s *Store) MendGapsWith(extend func(repo string) error, ask func(repo string, meta *pb.Meta, gaps [][]byte) error) {
 	const workers = 2
 	if s.options.readOnly {
 		return
 	}
-	s.serve(historyTask, workers, func(name string) error {
+	mend := func(name string) error {
 		meta, gaps, err := s.gapsOf(name)
 		if err != nil || len(gaps) == 0 {
 			return err
@@ -64,7 +62,8 @@ func (s *Store) MendGapsWith(ask func(repo string, meta *pb.Meta, gaps [][]byte)
 			s.options.Log.Error("no replica has some values that were forced away or deleted", "repo", name, "count", len(gaps), "first", git.IDOf(gaps[0]))
 		}
 		return failure
-	})
+	}
+	s.serve(historyTask, workers, func(name string) error { return errors.Join(extend(name), mend(name)) })
 }
 
 // gapsOf finds none in a diverged replica, as the end of its repair plans the chore again.

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/protocol"
@@ -129,7 +128,7 @@ func (v *View) Pack(position uint64, push *pb.Push) ([]byte, error) {
 
 // trim removes the entries that are older than the history that is kept.
 func (s *Store) trim(name string) error {
-	e := newExpiry(time.Now().Add(-s.options.History))
+	e := s.newExpiry(s.cutoff())
 	// Each trim is a range deletion, which slows the database for a while. So it waits until it has much to do.
 	overdue := e.cutoffMs - s.options.History.Milliseconds()/64
 	for {

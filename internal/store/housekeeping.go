@@ -124,7 +124,7 @@ func (s *Store) startHousekeeping() {
 	s.workers.Go(s.scrubLoop)
 	s.workers.Go(s.reclaimLoop)
 	s.chores.Every(time.Second, "measure", func() error { return errors.Join(s.measureSpace(), s.keepBallast()) })
-	s.chores.Every(trimChangesEvery, "changes", func() error { return s.trimChanges(time.Now().Add(-s.options.History)) })
+	s.chores.Every(trimChangesEvery, "changes", func() error { return s.trimChanges(s.cutoff()) })
 	s.chores.Every(idleLifetime, "forget", s.forgetIdle)
 	s.chores.Every(5*time.Second, "expire", func() error {
 		s.deleteRetired(objects.Retired.Held)

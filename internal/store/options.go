@@ -50,6 +50,9 @@ type Options struct {
 	// History is how long entries, and the objects that they name, are kept.
 	// The default is 14 days, and the least is 30 hours.
 	History time.Duration
+	// Clock bounds the time. What lasts for History is dated by the later bound, and expires by the earlier,
+	// which is zero while it is unknown. The default is this machine's clock alone.
+	Clock func() (earliest, latest time.Time)
 	// ScrubEvery is how long the scrub takes to visit every repository. The default is 7 days.
 	ScrubEvery time.Duration
 	// ReserveBytes is the free space below which pushes are refused. The
@@ -78,6 +81,9 @@ func (o Options) withDefaults() Options {
 	o.fs = cmp.Or(o.fs, vfs.Default)
 	o.zoneBytes = cmp.Or(o.zoneBytes, 32<<20)
 	o.cacheBytes = cmp.Or(o.cacheBytes, memory.Repositories.Bytes())
+	if o.Clock == nil {
+		o.Clock = func() (_, _ time.Time) { return time.Now(), time.Now() }
+	}
 	if o.Damaged == nil {
 		o.Damaged = func(error) {}
 	}

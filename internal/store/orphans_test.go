@@ -102,7 +102,7 @@ func TestOnlyAnOperatorDeletesACopyFromBeforeAReopening(t *testing.T) {
 			n.create(demo, git.SHA1)
 			n.alter(demo, func(m *pb.Meta) { m.Generation, m.StorageId, m.PurgedMs = 2, 2, 5 })
 			require.NoError(t, n.purge())
-			n.quarantine.History = -time.Hour
+			n.quarantine.Cutoff = func() time.Time { return time.Now().Add(time.Hour) }
 			require.NoError(t, n.quarantine.ExpireRepos(time.Now().Add(time.Hour)))
 			require.NoError(t, n.quarantine.ExpireDisks(t.Context(), current))
 
@@ -118,7 +118,7 @@ func TestOnlyAnOperatorDeletesACopyFromBeforeAReopening(t *testing.T) {
 
 func TestAQuarantinedDiskGoesOnceItIsOldOrInTheWayAndAQuorumAnswers(t *testing.T) {
 	for name, makeDue := range map[string]func(*node){
-		"old":        func(n *node) { n.quarantine.History = -time.Hour },
+		"old":        func(n *node) { n.quarantine.Cutoff = func() time.Time { return time.Now().Add(time.Hour) } },
 		"in the way": func(n *node) { n.space.Set(1<<30, n.space.TotalBytes(), 1<<30) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -45,7 +45,7 @@ func (s *Store) scrubNext(place *db.StoredScrub) error {
 	}
 	place.After = next
 	if next == "" {
-		return errors.Join(s.quarantine.ExpireRepos(time.Now().Add(-s.options.History)), s.paced(jobs.Maintenance, "scrub", s.db.Verify))
+		return errors.Join(s.quarantine.ExpireRepos(s.cutoff()), s.paced(jobs.Maintenance, "scrub", s.db.Verify))
 	}
 	_ = s.run("visit", next, func() error { return s.scrub(next) }) // One repository must not hold up the rest.
 	return s.write(lazily, func(b db.Batch) error { b.Put([]byte{db.ScrubKey}, place); return nil })

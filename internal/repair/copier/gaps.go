@@ -11,6 +11,7 @@ import (
 	"quorate/internal/repair/copier/copierpb"
 	"quorate/internal/store"
 	"quorate/internal/transport/streams"
+	"quorate/internal/transport/streams/streamspb"
 )
 
 // gapsPerRequest keeps a request well within a message.
@@ -19,7 +20,8 @@ const gapsPerRequest = 1 << 14
 // MendGaps has a store fill the gaps in its repositories' history from the nodes that others names. Closing c ends its copies.
 func MendGaps(c *streams.Client, into *store.Store, others func(repo string) []string) {
 	p := newPeers(c, into)
-	into.MendGapsWith(func(repo string, meta *pb.Meta, gaps [][]byte) (failures error) {
+	extend := func(repo string) error { return p.extendHistory(repo, others(repo)) }
+	into.MendGapsWith(extend, func(repo string, meta *pb.Meta, gaps [][]byte) (failures error) {
 		importPack := func(ctx context.Context, data io.Reader) error { return into.ImportHistory(ctx, repo, meta, data) }
 		for _, node := range others(repo) { // All of them, as one that has none of the values does not say so.
 			err := streams.Call(p.ctx, c, node, streams.Wide, copierpb.NewSourceClient, func(ctx context.Context, stub copierpb.SourceClient) error {
@@ -33,6 +35,26 @@ func MendGaps(c *streams.Client, into *store.Store, others func(repo string) []s
 		}
 		return failures
 	})
+}
+
+// extendHistory fails unless the history is whole, or every node has given what it has.
+func (p *peers) extendHistory(repo string, nodes []string) (failures error) {
+	for _, node := range nodes {
+		whole, err := p.store.ExtendHistory(repo, func(last uint64) (page []*pb.Entry, err error) {
+			err = streams.Call(p.ctx, p.streams, node, streams.Wide, copierpb.NewSourceClient, func(ctx context.Context, stub copierpb.SourceClient) error {
+				earlier, err := stub.Earlier(ctx, &streamspb.At{Repo: repo, Min: last})
+				page = earlier.GetEntries()
+				return err
+			})
+			return page, err
+		})
+		if whole {
+			return nil
+		} else if err != nil {
+			failures = errors.Join(failures, fmt.Errorf("from %s: %w", node, err))
+		}
+	}
+	return failures
 }
 
 // copyOwnHistory copies what was replaced by the entries that the replica has published itself. It lacks that once its objects were set aside.

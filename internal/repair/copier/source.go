@@ -82,6 +82,17 @@ func (s *Service) snapshot(at *streamspb.At, send func(*pb.Snapshot) error) erro
 	})
 }
 
+// Earlier sends the beginning that another replica's history lacks.
+func (s *Service) Earlier(_ context.Context, at *streamspb.At) (*pb.Snapshot, error) {
+	page := &pb.Snapshot{}
+	err := s.Views.With(&streamspb.At{Repo: at.Repo}, func(view *store.View) (err error) {
+		page.Entries, err = view.Earlier(at.Min)
+		return err
+	})
+	copiedBytes.Add(float64(page.SizeVT()))
+	return page, err
+}
+
 // Objects sends one pack.
 func (s *Service) Objects(request *copierpb.ObjectsRequest, stream grpc.ServerStreamingServer[streamspb.Chunk]) error {
 	return s.Jobs.Run(stream.Context(), s.walkFor(request.Repo), func(ctx context.Context) error {

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/roles"
 	"quorate/internal/consensus/router"
+	"quorate/internal/inspect"
 	"quorate/internal/repair/copier"
 	"quorate/internal/transport/streams"
 	"quorate/internal/wake"
@@ -43,6 +44,7 @@ func (n *node) doChores(ctx context.Context, set *roles.Set, moved *batch[*pb.Co
 			_ = wake.After(ctx, movedGap) // The drain ends with ctx.
 		})
 	})
+	chores.Go(func() { n.clock.Follow(ctx, n.control, n.cfg.Name, inspect.NewClient(peers).Tables) })
 	chores.Go(func() { n.keepReporting(ctx) })
 	chores.Go(func() { n.deliverer.Run(ctx, cluster) })
 	chores.Go(func() {

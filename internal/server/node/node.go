@@ -86,6 +86,7 @@ type node struct {
 	jobs      *jobs.Scheduler
 	network   *transport.Transport
 	heat      heatMeter
+	clock     clustermap.NodeClock
 	traced    *tracedNetwork
 	deliverer *feed.Deliverer
 
@@ -197,7 +198,7 @@ func (n *node) openStore() (err error) {
 	n.deliverer = feed.New(webhook.New(n.cfg.Webhooks.Allow, n.cfg.Webhooks.Timeout.Duration), n.firstUp, n.log)
 	n.jobs = jobs.New(jobs.Options{Delay: n.pushDelay})
 	n.store, err = store.Open(store.Options{
-		Dir: n.cfg.Data, Groups: n.control.Map().Groups(), Log: n.log, History: n.cfg.History.Duration,
+		Dir: n.cfg.Data, Groups: n.control.Map().Groups(), Log: n.log, History: n.cfg.History.Duration, Clock: n.clock.Bounds,
 		ScrubEvery: n.cfg.ScrubEvery.Duration, ReserveBytes: uint64(n.cfg.ReserveBytes),
 		Roomy:   func() { n.stop(errRoomy) },
 		Damaged: n.diskDamaged, Unsound: n.Damaged, Jobs: n.jobs, MemberDown: n.memberDown, Turn: n.turn,

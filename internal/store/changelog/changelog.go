@@ -68,12 +68,12 @@ func Open(core Core) (*Log, error) {
 }
 
 // Begin adds a change to a batch. Call End with its number once the batch has reached the write-ahead log or failed.
-func (l *Log) Begin(b db.Batch, repo string, from, to uint64) (sequence uint64) {
+func (l *Log) Begin(b db.Batch, repo string, from, to uint64, at time.Time) (sequence uint64) {
 	l.mu.Lock()
 	l.last++
 	sequence, l.open = l.last, append(l.open, l.last)
 	l.mu.Unlock()
-	b.Put(db.ChangeKey(sequence), &feedpb.Change{Repo: repo, From: from, To: to, TimeMs: time.Now().UnixMilli()})
+	b.Put(db.ChangeKey(sequence), &feedpb.Change{Repo: repo, From: from, To: to, TimeMs: at.UnixMilli()})
 	b.Set(db.RepoChangeKey(repo, sequence), binary.AppendUvarint(nil, from))
 	return sequence
 }

@@ -60,7 +60,7 @@ func (a *Area) keepOnce(ctx context.Context, r Replica, mark string, id []byte) 
 		if err := a.fill(scratch, r.Name, func(dir string) error { return a.layOutDiscarded(ctx, dir, r) }); err != nil {
 			return "", err
 		}
-		made = newPath(a.Dir, disk.NameOf(r.Name)) + suffix
+		made = newPath(a.Dir, disk.NameOf(r.Name), a.Date()) + suffix
 		if err := os.Rename(scratch, made); err != nil {
 			return "", errors.Join(err, os.RemoveAll(scratch))
 		}

@@ -39,11 +39,12 @@ type Core struct {
 	Dir      string
 	ReadOnly bool
 	Groups   uint32
-	History  time.Duration
 	Disk     *disk.Disk
 	Space    *space.Meter
 	Jobs     *jobs.Scheduler
 	Log      *slog.Logger
+	// Date returns the time that a new copy is named for. One from before Cutoff has been kept for long enough.
+	Date, Cutoff func() time.Time
 	// Reopened reports whether a group has ever been reopened.
 	Reopened func(group uint32) bool
 	Row      func(repo string) (*pb.Row, error)
@@ -63,7 +64,7 @@ func (a *Area) path(parts ...string) string {
 
 // SetDiskAside moves the contents of a closed store to a subfolder, which leaves an empty disk.
 func SetDiskAside(dir string) error {
-	to := newPath(dir, wholeDisk)
+	to := newPath(dir, wholeDisk, time.Now())
 	if err := os.MkdirAll(to, 0o700); err != nil {
 		return err
 	}
@@ -78,8 +79,8 @@ func SetDiskAside(dir string) error {
 }
 
 // newPath returns a new name under which to set something aside.
-func newPath(dir, what string) string {
-	return filepath.Join(dir, disk.QuarantineDir, what+"-"+time.Now().UTC().Format(timeLayout)+"-"+disk.UniqueName()[:6])
+func newPath(dir, what string, at time.Time) string {
+	return filepath.Join(dir, disk.QuarantineDir, what+"-"+at.UTC().Format(timeLayout)+"-"+disk.UniqueName()[:6])
 }
 
 // madeBefore reports whether a name from newPath is from before a time.
@@ -116,7 +117,7 @@ func (a *Area) MayHave(repo string) bool {
 
 // Keep sets a copy of a repository aside, which layOut makes in a new folder. It keeps what could be read of a damaged one.
 func (a *Area) Keep(repo string, layOut func(dir string) error) error {
-	dir := newPath(a.Dir, disk.NameOf(repo))
+	dir := newPath(a.Dir, disk.NameOf(repo), a.Date())
 	if err := a.fill(dir, repo, layOut); err != nil {
 		return err
 	}
@@ -144,7 +145,7 @@ func (a *Area) ExpireRepos(before time.Time) error {
 	})
 }
 
-// ExpireDisks deletes the disks that were set aside more than History ago, or at once if they
+// ExpireDisks deletes the disks that were set aside before Cutoff, or at once if they
 // stand in the way of the refill. The caller has found that no group is closed. A repository's
 // copy goes only if it is not irreplaceable, and a quorum has it at no lower position: see PurgeOrphans for current.
 func (a *Area) ExpireDisks(ctx context.Context, current func(repo string) *pb.State) error {
@@ -153,7 +154,7 @@ func (a *Area) ExpireDisks(ctx context.Context, current func(repo string) *pb.St
 		return err
 	}
 	for _, child := range children {
-		if isDisk(child) && (a.Space.Tight() || madeBefore(child, time.Now().Add(-a.History))) {
+		if isDisk(child) && (a.Space.Tight() || madeBefore(child, a.Cutoff())) {
 			err = errors.Join(err, a.expireDisk(ctx, a.path(child.Name()), current))
 		}
 	}

@@ -291,10 +291,11 @@ const file_internal_repair_copier_copierpb_copier_proto_rawDesc = "" +
 	"\n" +
 	"Milestones\x12/\n" +
 	"\x05items\x18\x01 \x03(\v2\x19.quorate.copier.MilestoneR\x05items\x12\x12\n" +
-	"\x04pack\x18\x02 \x01(\fR\x04pack2\x93\x02\n" +
+	"\x04pack\x18\x02 \x01(\fR\x04pack2\xcf\x02\n" +
 	"\x06Source\x12A\n" +
 	"\bCopyPack\x12\x1b.quorate.copier.CopyRequest\x1a\x16.quorate.streams.Chunk0\x01\x12=\n" +
-	"\bSnapshot\x12\x13.quorate.streams.At\x1a\x1a.quorate.protocol.Snapshot0\x01\x12B\n" +
+	"\bSnapshot\x12\x13.quorate.streams.At\x1a\x1a.quorate.protocol.Snapshot0\x01\x12:\n" +
+	"\aEarlier\x12\x13.quorate.streams.At\x1a\x1a.quorate.protocol.Snapshot\x12B\n" +
 	"\x04Plan\x12\x1e.quorate.copier.ObjectsRequest\x1a\x1a.quorate.copier.Milestones\x12C\n" +
 	"\aObjects\x12\x1e.quorate.copier.ObjectsRequest\x1a\x16.quorate.streams.Chunk0\x01B)Z'quorate/internal/repair/copier/copierpbb\x06proto3"
 
@@ -326,14 +327,16 @@ var file_internal_repair_copier_copierpb_copier_proto_depIdxs = []int32{
 	2, // 1: quorate.copier.Milestones.items:type_name -> quorate.copier.Milestone
 	0, // 2: quorate.copier.Source.CopyPack:input_type -> quorate.copier.CopyRequest
 	5, // 3: quorate.copier.Source.Snapshot:input_type -> quorate.streams.At
-	1, // 4: quorate.copier.Source.Plan:input_type -> quorate.copier.ObjectsRequest
-	1, // 5: quorate.copier.Source.Objects:input_type -> quorate.copier.ObjectsRequest
-	6, // 6: quorate.copier.Source.CopyPack:output_type -> quorate.streams.Chunk
-	7, // 7: quorate.copier.Source.Snapshot:output_type -> quorate.protocol.Snapshot
-	3, // 8: quorate.copier.Source.Plan:output_type -> quorate.copier.Milestones
-	6, // 9: quorate.copier.Source.Objects:output_type -> quorate.streams.Chunk
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
+	5, // 4: quorate.copier.Source.Earlier:input_type -> quorate.streams.At
+	1, // 5: quorate.copier.Source.Plan:input_type -> quorate.copier.ObjectsRequest
+	1, // 6: quorate.copier.Source.Objects:input_type -> quorate.copier.ObjectsRequest
+	6, // 7: quorate.copier.Source.CopyPack:output_type -> quorate.streams.Chunk
+	7, // 8: quorate.copier.Source.Snapshot:output_type -> quorate.protocol.Snapshot
+	7, // 9: quorate.copier.Source.Earlier:output_type -> quorate.protocol.Snapshot
+	3, // 10: quorate.copier.Source.Plan:output_type -> quorate.copier.Milestones
+	6, // 11: quorate.copier.Source.Objects:output_type -> quorate.streams.Chunk
+	7, // [7:12] is the sub-list for method output_type
+	2, // [2:7] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name

@@ -25,6 +25,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Source_CopyPack_FullMethodName = "/quorate.copier.Source/CopyPack"
 	Source_Snapshot_FullMethodName = "/quorate.copier.Source/Snapshot"
+	Source_Earlier_FullMethodName  = "/quorate.copier.Source/Earlier"
 	Source_Plan_FullMethodName     = "/quorate.copier.Source/Plan"
 	Source_Objects_FullMethodName  = "/quorate.copier.Source/Objects"
 )
@@ -36,6 +37,8 @@ type SourceClient interface {
 	CopyPack(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[streamspb.Chunk], error)
 	// The parts of a snapshot add up, and the last has the state.
 	Snapshot(ctx context.Context, in *streamspb.At, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.Snapshot], error)
+	// Earlier gives only entries: a page of those that are kept, which ends at the position min.
+	Earlier(ctx context.Context, in *streamspb.At, opts ...grpc.CallOption) (*pb.Snapshot, error)
 	// Plan says how to cut a long copy into packs that each stand on those before.
 	Plan(ctx context.Context, in *ObjectsRequest, opts ...grpc.CallOption) (*Milestones, error)
 	// Objects sends one pack, or nothing if the node has none of the wants.
@@ -88,6 +91,16 @@ func (c *sourceClient) Snapshot(ctx context.Context, in *streamspb.At, opts ...g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Source_SnapshotClient = grpc.ServerStreamingClient[pb.Snapshot]
 
+func (c *sourceClient) Earlier(ctx context.Context, in *streamspb.At, opts ...grpc.CallOption) (*pb.Snapshot, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(pb.Snapshot)
+	err := c.cc.Invoke(ctx, Source_Earlier_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *sourceClient) Plan(ctx context.Context, in *ObjectsRequest, opts ...grpc.CallOption) (*Milestones, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Milestones)
@@ -124,6 +137,8 @@ type SourceServer interface {
 	CopyPack(*CopyRequest, grpc.ServerStreamingServer[streamspb.Chunk]) error
 	// The parts of a snapshot add up, and the last has the state.
 	Snapshot(*streamspb.At, grpc.ServerStreamingServer[pb.Snapshot]) error
+	// Earlier gives only entries: a page of those that are kept, which ends at the position min.
+	Earlier(context.Context, *streamspb.At) (*pb.Snapshot, error)
 	// Plan says how to cut a long copy into packs that each stand on those before.
 	Plan(context.Context, *ObjectsRequest) (*Milestones, error)
 	// Objects sends one pack, or nothing if the node has none of the wants.
@@ -143,6 +158,9 @@ func (UnimplementedSourceServer) CopyPack(*CopyRequest, grpc.ServerStreamingServ
 }
 func (UnimplementedSourceServer) Snapshot(*streamspb.At, grpc.ServerStreamingServer[pb.Snapshot]) error {
 	return status.Error(codes.Unimplemented, "method Snapshot not implemented")
+}
+func (UnimplementedSourceServer) Earlier(context.Context, *streamspb.At) (*pb.Snapshot, error) {
+	return nil, status.Error(codes.Unimplemented, "method Earlier not implemented")
 }
 func (UnimplementedSourceServer) Plan(context.Context, *ObjectsRequest) (*Milestones, error) {
 	return nil, status.Error(codes.Unimplemented, "method Plan not implemented")
@@ -193,6 +211,24 @@ func _Source_Snapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Source_SnapshotServer = grpc.ServerStreamingServer[pb.Snapshot]
 
+func _Source_Earlier_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(streamspb.At)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SourceServer).Earlier(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Source_Earlier_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SourceServer).Earlier(ctx, req.(*streamspb.At))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Source_Plan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ObjectsRequest)
 	if err := dec(in); err != nil {
@@ -229,6 +265,10 @@ var Source_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "quorate.copier.Source",
 	HandlerType: (*SourceServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Earlier",
+			Handler:    _Source_Earlier_Handler,
+		},
 		{
 			MethodName: "Plan",
 			Handler:    _Source_Plan_Handler,
