@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,12 +23,16 @@ import (
 	"quorate/test/harness"
 )
 
+func sshConfig(key ssh.Signer) *ssh.ClientConfig {
+	return &ssh.ClientConfig{User: "git", Auth: []ssh.AuthMethod{ssh.PublicKeys(key)}, HostKeyCallback: ssh.InsecureIgnoreHostKey()}
+}
+
 func (f *forge) dial(t *testing.T, change func(*ssh.ClientConfig, ssh.Signer)) (*ssh.Client, error) {
 	keys, err := auth.HostKeys(f.keyFile)
 	require.NoError(t, err)
 	server, err := url.Parse(f.SSH[0])
 	require.NoError(t, err)
-	cfg := &ssh.ClientConfig{User: "git", Auth: []ssh.AuthMethod{ssh.PublicKeys(keys[0])}, HostKeyCallback: ssh.InsecureIgnoreHostKey()}
+	cfg := sshConfig(keys[0])
 	change(cfg, keys[0])
 	client, err := ssh.Dial("tcp", server.Host, cfg)
 	if err == nil {
@@ -121,4 +126,63 @@ func pausing(pause time.Duration) func(*ssh.ClientConfig, ssh.Signer) {
 			return []ssh.Signer{key}, nil
 		})}
 	}
+}
+
+// heldConn passes on nothing that it reads while it is locked.
+type heldConn struct {
+	net.Conn
+	sync.Mutex
+}
+
+func (c *heldConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.Lock()
+	defer c.Unlock()
+	return n, err
+}
+
+// A process that exits has its kernel answer the client's next packet with a reset, and drop what is not yet sent.
+func TestAStoppingGatewayWaitsUntilAnSSHClientHasItsAnswer(t *testing.T) {
+	t.Parallel()
+	f := newForge(t)
+	s := f.stage(t, way{ssh: true})
+	s.publish(1)
+	keys, err := auth.HostKeys(f.keyFile)
+	require.NoError(t, err)
+	server, err := url.Parse(f.SSH[0])
+	require.NoError(t, err)
+	link := &heldConn{}
+	link.Conn, err = net.Dial("tcp", server.Host)
+	require.NoError(t, err)
+	defer link.Close()
+	conn, channels, requests, err := ssh.NewClientConn(link, server.Host, sshConfig(keys[0]))
+	require.NoError(t, err)
+	session, err := ssh.NewClient(conn, channels, requests).NewSession()
+	require.NoError(t, err)
+	in, err := session.StdinPipe()
+	require.NoError(t, err)
+	out, err := session.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, session.Start("git-upload-pack '"+s.name+"'"))
+	_, err = out.Read(make([]byte, 1))
+	require.NoError(t, err)
+
+	link.Lock()
+	_, err = in.Write(slices.Concat(wire.Append(nil, "want ", s.work.ID("main").String(), "\n"), []byte(wire.FlushPacket), wire.Append(nil, "done\n")))
+	require.NoError(t, errors.Join(err, in.Close()))
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		f.Stop("gateway1")
+	}()
+	select {
+	case <-stopped:
+		t.Error("it stopped before the client had the end of its pack")
+	case <-time.After(15 * time.Second): // More than stop.notice.
+	}
+	link.Unlock()
+	answer, err := io.ReadAll(out)
+	require.NoError(t, errors.Join(err, session.Wait()))
+	require.Contains(t, string(answer), "PACK")
+	<-stopped // Though the connection is still open.
 }

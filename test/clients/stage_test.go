@@ -78,9 +78,7 @@ func runSSH(keyFile string, args []string) error {
 }
 
 func dialSSH(address string, key ssh.Signer) (*ssh.Client, error) {
-	return ssh.Dial("tcp", address, &ssh.ClientConfig{
-		User: "git", Auth: []ssh.AuthMethod{ssh.PublicKeys(key)}, HostKeyCallback: ssh.InsecureIgnoreHostKey(),
-	})
+	return ssh.Dial("tcp", address, sshConfig(key))
 }
 
 func newKey(t *testing.T) (_ ssh.Signer, file string) {

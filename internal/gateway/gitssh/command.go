@@ -17,6 +17,7 @@ import (
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
+	"quorate/internal/wake"
 )
 
 // closeInputTime is how long a channel stays open after the answer, unless the client closes its input.
@@ -38,12 +39,14 @@ type command struct {
 	advertised time.Duration
 	// served says that the command ended with an answer to Git, and not because the client had no more to ask.
 	served bool
+	// leave, unless nil, lets a stopping gateway exit.
+	leave func()
 }
 
 func (s *Server) serveChannel(ctx context.Context, client *ssh.ServerConn, c *sshConn, requests <-chan *ssh.Request) {
-	defer c.channel.Close()
 	line, v2, ok := c.awaitCommand(requests)
 	if !ok {
+		c.channel.Close()
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -57,6 +60,12 @@ func (s *Server) serveChannel(ctx context.Context, client *ssh.ServerConn, c *ss
 	c.exit(cmd.run(ctx, line))
 	if cmd.served {
 		c.drain(closeInputTime)
+	}
+	// Only the client's own close shows that it has all of the answer. Once the socket is closed, its next packet has the kernel drop the rest.
+	c.channel.Close()
+	_ = wake.After(ctx, c.idle)
+	if cmd.leave != nil {
+		cmd.leave()
 	}
 }
 
@@ -74,11 +83,10 @@ func (c *command) run(ctx context.Context, line string) error {
 	if service == gateway.ReceivePack {
 		opens, continues = request.AdvertisePush, request.Push
 	}
-	leave, err := c.server.Drain.Enter(opens)
+	c.leave, err = c.server.Drain.Enter(opens)
 	if err != nil {
 		return c.step(ctx, opens, func() error { return err })
 	}
-	defer leave()
 	err = c.step(ctx, opens, func() error { return c.server.Services.Advertise(c.session, service) })
 	for again := true; again && err == nil; again = c.session.V2 && service == gateway.UploadPack {
 		err = c.step(ctx, continues, func() error { return c.server.Services.Serve(c.session, service) })
