@@ -67,7 +67,8 @@ func (b Browser) Browse(ctx context.Context, repo string, q *pb.Browse, held *ad
 	question := reads.Question{From: refs.Source(place), Generation: reading.State.Meta.Generation, Subject: record.Subject, Body: encoded}
 	reading, body, err := b.Streams.Browse(ctx, question, b.Answers, take)
 	if err == nil && body != nil && q.Push == "" { // A push's objects are not stored yet.
-		b.Erasures.Watch(ctx, repo, question.Generation, reading.Browsed.GetResolved(), func() { _ = body.Close() }) // It only reads.
+		contents := Contents{Repo: repo, Generation: question.Generation, Roots: reading.Browsed.GetResolved()}
+		b.Erasures.Watch(ctx, contents, func() { _ = body.Close() }) // It only reads.
 	}
 	return reading, body, err
 }

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"time"
 
 	"quorate/internal/api/types"
@@ -23,15 +25,23 @@ type Erasures struct {
 	Streams PackStreams
 }
 
-// Watch calls withdraw, on another goroutine, if any of roots is destroyed before ctx ends. The answer must hold only what
-// they reach, in that generation of repo. A prune that keeps an object keeps all that it reaches.
-func (e Erasures) Watch(ctx context.Context, repo string, generation uint64, roots [][]byte, withdraw func()) {
+// Contents says what an answer may hold: only what Roots reach, in that generation of Repo. A prune that keeps an object keeps all that it reaches.
+type Contents struct {
+	Repo       string
+	Generation uint64
+	Roots      [][]byte
+	// TagsFrom, unless it is zero, adds what any tag has named at that position or since.
+	TagsFrom uint64
+}
+
+// Watch calls withdraw, on another goroutine, if any of the contents is destroyed before ctx ends.
+func (e Erasures) Watch(ctx context.Context, contents Contents, withdraw func()) {
 	// It has none of the values of ctx, as a request's record is for one goroutine.
 	watching, stop := context.WithCancel(context.Background())
 	context.AfterFunc(ctx, stop)
 	go func() {
 		for wake.After(watching, types.GatewayRecheck) == nil {
-			if e.destroyed(watching, repo, generation, roots) {
+			if e.destroyed(watching, &contents) {
 				withdraw()
 				return
 			}
@@ -40,18 +50,40 @@ func (e Erasures) Watch(ctx context.Context, repo string, generation uint64, roo
 }
 
 // destroyed says no if it cannot tell, so an answer that has begun needs no quorum.
-func (e Erasures) destroyed(ctx context.Context, repo string, generation uint64, roots [][]byte) bool {
-	state, place, err := router.Current(ctx, e.Cluster, repo)
+func (e Erasures) destroyed(ctx context.Context, c *Contents) bool {
+	state, place, err := router.Current(ctx, e.Cluster, c.Repo)
 	switch meta := state.GetMeta(); {
 	case err != nil:
 		return false
-	case meta.GetStorageId() == 0 || meta.StorageId > generation: // A storage id is the generation that created it.
+	case meta.GetStorageId() == 0 || meta.StorageId > c.Generation: // A storage id is the generation that created it.
 		return true
 	case !protocol.Exists(state) || time.Since(time.UnixMilli(meta.PurgedMs)) > pruneLasts:
 		return false
 	}
+	if err := e.addFormerTags(ctx, c, place); errors.Is(err, router.ErrTrimmed) {
+		return true
+	}
 	fetched, err := e.Streams.Round(ctx, reads.Fetch{
-		From: refs.Source(place), Generation: state.Meta.Generation, Request: &pb.Fetch{Wants: roots, WaitForDone: true, SeeHidden: true},
+		From: refs.Source(place), Generation: state.Meta.Generation, Request: &pb.Fetch{Wants: c.Roots, WaitForDone: true, SeeHidden: true},
 	})
 	return err == nil && len(fetched.Unknown) > 0
+}
+
+// addFormerTags adds to the roots the values that tags have given up, as far as place. No prune destroys one that a tag still has.
+func (e Erasures) addFormerTags(ctx context.Context, c *Contents, place router.Place) error {
+	for c.TagsFrom != 0 && c.TagsFrom < place.Position {
+		entries, err := router.StoredEntries(ctx, e.Cluster, place, c.TagsFrom, place.Position-c.TagsFrom)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			for old, ref := range protocol.RefsChangedBy(entry) {
+				if len(old) > 0 && strings.HasPrefix(ref.Name, "refs/tags/") {
+					c.Roots = append(c.Roots, old)
+				}
+			}
+		}
+		c.TagsFrom += uint64(len(entries))
+	}
+	return nil
 }

@@ -56,3 +56,27 @@ func TestEraseCutsOffOnlyTheReadersOfWhatItDestroys(t *testing.T) {
 		require.Greater(t, size, int64(bulk-64<<10))
 	}
 }
+
+func TestEraseCutsOffAReaderWhosePackIncludesTheTag(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work := c.NewRepo("app")
+	const bulk = 24 << 20
+	commit := work.Commit("clean", "a", noise(bulk)).String()
+	work.Git("tag", "--annotate", "--message", "a secret", "v1")
+	work.Git("tag", "--annotate", "--message", "no secret", "v2")
+	work.Git("push", "origin", "main", "v1", "v2")
+	reader := func() io.Reader {
+		return begin(t, c, http.MethodPost, "/app.git/git-upload-pack", packets("command=fetch", "--", "include-tag", "want "+commit, "done", ""))
+	}
+	withTag := reader()
+	work.Git("push", "origin", ":v1")
+	without := reader()
+	c.Quorate("repo", "erase", "app", work.ID("v1").String(), "--yes")
+
+	size, _ := io.Copy(io.Discard, withTag)
+	require.Less(t, size, int64(bulk-1<<20))
+	size, err := io.Copy(io.Discard, without)
+	require.NoError(t, err)
+	require.Greater(t, size, int64(bulk-64<<10))
+}

@@ -216,7 +216,11 @@ func (svc *Service) sendLong(s *gateway.Session, q *wire.Request, made []byte, r
 		defer pack.Close()
 		sending, sent := context.WithCancel(s.Ctx)
 		defer sent()
-		svc.Erasures.Watch(sending, s.Repo, rest.Generation, slices.Concat(q.Fetch.Wants, rest.Request.GetWants()), pack.Close)
+		contents := gateway.Contents{Repo: s.Repo, Generation: rest.Generation, Roots: slices.Concat(q.Fetch.Wants, rest.Request.GetWants())}
+		if q.Fetch.IncludeTag { // No want reaches the tags that this adds.
+			contents.TagsFrom = rest.From.Min
+		}
+		svc.Erasures.Watch(sending, contents, pack.Close)
 		piece := gateway.WriteBuffers.Get().(*[gateway.WriteBytes]byte)
 		defer gateway.WriteBuffers.Put(piece)
 		transfer := transfers().Begin(s.Repo, s.Subject)
