@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -103,4 +104,39 @@ func TestOverQuotaOnlyAForcedPushThatShrinksTheHistoryPasses(t *testing.T) {
 	c.Quorate("repo", "prune", "app", "--yes")
 	harness.Eventually(t, func() error { return force("main", "origin/main", "more", "1") })
 	c.Quorate("verify")
+}
+
+func TestALandingThatIsSentAgainIsNotRefusedForTheQuotaThatItFilled(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	configure(t, c, "[webhooks]", allowLoopback, "gateway1", "gateway2")
+	agrees := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer agrees.Close()
+	for name, size := range map[string]int{"inline": 300 << 10, "staged": 3 << 20, "hooked": 300 << 10} {
+		work := c.NewRepo(name)
+		base := work.Commit("base").String()
+		work.Commit("theirs", "theirs", "1")
+		work.Git("push", "origin", "HEAD:refs/heads/main")
+		c.Quorate("repo", "settings", name, "--quota", fmt.Sprint(size*3/2), "--landing")
+		if name == "hooked" {
+			_, err := c.API.Configure(t.Context(), name, types.Settings{PreReceive: &types.Webhook{URL: agrees.URL, Secret: hookSecret}})
+			require.NoError(t, err)
+		}
+		land := func(commit string) (tip string, _ error) {
+			_, err := work.Try(nil, "push", "origin", commit+":refs/land/main")
+			return work.Git("ls-remote", "origin", "main"), err
+		}
+		work.Git("checkout", "--quiet", "--detach", base)
+		mine := work.Commit("mine", "mine", noise(size)).String()
+		first, err := land(mine)
+		require.NoError(t, err)
+		again, err := land(mine)
+		require.NoError(t, err, name)
+		require.Equal(t, first, again)
+
+		work.Git("checkout", "--quiet", "--detach", base)
+		after, err := land(work.Commit("more", "more", noise(size)).String())
+		require.ErrorContains(t, err, "over quota", name)
+		require.Equal(t, first, after)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
@@ -19,6 +20,7 @@ const (
 	shrinkingQuotas = 2
 	// One with a pack up to this size may go further, so that a repository far over a new quota has a way out.
 	smallShrinkBytes = 64 << 10
+	overQuotaPrefix  = "over quota: "
 )
 
 // usage is a repository's size and quota when a push was last measured against them.
@@ -54,6 +56,21 @@ func (svc *Service) checkQuota(ctx context.Context, w *write, view *refs.View) e
 	return nil
 }
 
+// unlessLanded returns w's answer, unless that refuses for its quota a landing that needs no pack. A commit that was replayed
+// is not advertised, so Git sends all of its pack again. A landing with a key has had its first answer by now.
+func (svc *Service) unlessLanded(ctx context.Context, w *write, answer router.Answer) router.Answer {
+	if w.push.Op != pb.Op_OP_LAND || w.push.Key != "" || !strings.HasPrefix(answer.Outcome.GetReason(), overQuotaPrefix) {
+		return answer
+	}
+	bare := &write{repo: w.repo, push: w.push, prefixes: w.prefixes, options: w.options, approved: w.approved, submitting: w.submitting}
+	again := svc.update(ctx, bare)
+	if again.Status == router.Decided && again.Outcome.Verdict != pb.Verdict_ACCEPTED {
+		return answer
+	}
+	w.message = joinLines(w.message, bare.message)
+	return again
+}
+
 // mayShrink reports whether a push could take commits off a reference. Only the replicas can tell that it does.
 func mayShrink(push *pb.Push) bool {
 	return slices.ContainsFunc(push.Updates, func(u *pb.Update) bool { return len(u.Old) > 0 })
@@ -68,6 +85,6 @@ func (w *write) overQuota() string {
 	} else if w.usage.size+added <= w.usage.quota {
 		used += ", other pushes have just taken more"
 	}
-	return fmt.Sprintf("over quota: %s, and this push would add %s; "+
+	return overQuotaPrefix + fmt.Sprintf("%s, and this push would add %s; "+
 		"push less, or delete or rewrite branches and have an admin prune them, or have the quota raised", used, humanize.IBytes(added))
 }

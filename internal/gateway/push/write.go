@@ -108,7 +108,7 @@ func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) 
 			return decided(reject(pb.Verdict_DENIED, u.Ref, err.Error()), 0)
 		}
 	}
-	return svc.update(ctx, w)
+	return svc.unlessLanded(ctx, w, svc.update(ctx, w))
 }
 
 // update applies a valid change of references. A cached view may say "go on",
