@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -195,4 +196,27 @@ func TestABlockStopsAWebhooksToken(t *testing.T) {
 		}
 	})
 	require.ErrorContains(t, err, "blocked")
+}
+
+func TestAStoppingGatewayLetsAWebhookReadThePushThatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	configure(t, c, "[webhooks]", allowLoopback, "gateway1")
+	work := c.NewRepo("app")
+	work.Commit("first", "file", "1")
+	var stopping sync.WaitGroup
+	defer stopping.Wait()
+	var read harness.Answer
+	err := newScanner(t, c, "app").during(t, pushing(work, "main"), http.StatusOK, func(api harness.REST) {
+		stopping.Go(func() { c.Stop("gateway1") })
+		harness.Eventually(t, func() error {
+			if answer := c.REST(c.Token, 0).Call("GET repos/app", ""); answer.Status != http.StatusServiceUnavailable {
+				return fmt.Errorf("a new request gets %d", answer.Status)
+			}
+			return nil
+		})
+		read = c.REST(api.Token, 0).Call("GET repos/app/-/push/objects", "")
+	})
+	require.NoError(t, err)
+	read.Is(http.StatusOK, work.ID("HEAD:file").String())
 }

@@ -136,6 +136,11 @@ func (rs *routes) serveRecorded(w http.ResponseWriter, r *http.Request, operatio
 	record.Call = r.Method + " " + r.URL.Path
 	leave, err := g.drain.Enter(operation)
 	if err != nil {
+		if token, _ := g.Access.Authenticate(r); token != nil && token.InspectsPush { // A webhook's read is part of a push that has begun.
+			leave, err = g.drain.Enter(request.Push)
+		}
+	}
+	if err != nil {
 		unavailable(w, record, err)
 		return
 	}
