@@ -4,18 +4,22 @@ http:
     quorate:
       rule: PathPrefix(`/`)
       service: quorate
+      middlewares: [if-unsent]
       tls: {}
     with-body:
       rule: "!Method(`GET`) && !Method(`HEAD`)"
       priority: 100
       service: quorate
-      middlewares: [close]
+      middlewares: [close, if-unsent]
       tls: {}
   middlewares:
     # On a connection that it keeps, Go's server closes a request's body as the answer begins, which can cut off the answer.
     close:
       headers:
         customResponseHeaders: {Connection: close}
+    # Only a request that reached no gateway is sent to another. Others' requests move the round robin on, so a try may meet the same one.
+    if-unsent:
+      retry: {attempts: 8}
   services:
     quorate:
       # With no gateway ready, those that run still serve stale reads and the status, and say what is wrong.

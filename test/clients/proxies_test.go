@@ -21,12 +21,15 @@ import (
 	"quorate/test/harness"
 )
 
-// proxyFolder copies deploy/proxies with two gateways' URLs, a certificate, and a free port on loopback.
+// proxyFolder copies deploy/proxies with two gateways' URLs, a certificate, and free ports on loopback.
 func proxyFolder(t *testing.T, gateways []string) (dir, address string) {
 	dir = t.TempDir()
 	free := httptest.NewTLSServer(nil)
 	pair, address := free.TLS.Certificates[0], free.Listener.Addr().String()
+	inner := httptest.NewServer(nil)
+	_, innerPort, _ := strings.Cut(inner.Listener.Addr().String(), ":")
 	free.Close()
+	inner.Close()
 	_, port, _ := strings.Cut(address, ":")
 	der, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
 	require.NoError(t, err)
@@ -35,7 +38,7 @@ func proxyFolder(t *testing.T, gateways []string) (dir, address string) {
 	files := map[string]string{"tls.crt": cert, "tls.key": key, "tls.pem": cert + key}
 	local := strings.NewReplacer(
 		"edge1:7400", strings.TrimPrefix(gateways[0], "http://"), "edge2:7400", strings.TrimPrefix(gateways[1], "http://"),
-		"0.0.0.0", "127.0.0.1", ":443", ":"+port, "/etc/quorate-proxy", dir,
+		"0.0.0.0", "127.0.0.1", ":443", ":"+port, ":7499", ":"+innerPort, "/etc/quorate-proxy", dir,
 	)
 	shipped, err := filepath.Glob("../../deploy/proxies/*")
 	require.NoError(t, err)

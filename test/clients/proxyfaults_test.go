@@ -5,6 +5,7 @@ package clients
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -12,22 +13,27 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/dev/knownissue"
 	"quorate/test/harness"
 )
 
-// mockGateway answers with the length of a request's body, but drops the connection of a DELETE.
+// mockGateway answers with the length of a request's body, but drops the connection of a DELETE, and of any request for droppedPath.
 type mockGateway struct {
 	*httptest.Server
 	notReady, stopping atomic.Bool
 	posts, deletes     atomic.Int32
+	dropped            atomic.Int32
 }
 
 func newMockGateway(t *testing.T) *mockGateway {
@@ -35,8 +41,12 @@ func newMockGateway(t *testing.T) *mockGateway {
 	g.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		size, _ := io.Copy(io.Discard, r.Body)
 		switch {
-		case r.URL.Path == "/readyz" && g.notReady.Load(), r.Method == http.MethodGet && r.URL.Path != "/healthz" && g.stopping.Load():
+		case r.URL.Path == "/readyz" && g.notReady.Load(), r.URL.Path == busyPath,
+			g.stopping.Load() && (r.Method == http.MethodGet && r.URL.Path != "/healthz" || r.URL.Path == apiPath):
 			w.WriteHeader(http.StatusServiceUnavailable)
+		case r.URL.Path == droppedPath:
+			g.dropped.Add(1)
+			panic(http.ErrAbortHandler)
 		case r.Method == http.MethodDelete:
 			g.deletes.Add(1)
 			panic(http.ErrAbortHandler)
@@ -104,6 +114,9 @@ func (f *front) requireServed(method, path string, size int) answer {
 const (
 	gitPath = "/app.git/git-upload-pack"
 	apiPath = "/api/v1/repos/app"
+	// Every gateway answers 503 for busyPath.
+	busyPath    = "/api/v1/repos/busy"
+	droppedPath = "/api/v1/repos/dropped"
 )
 
 func TestOtherClientsProxiesSpeakHTTP1AndRepeatNoDelete(t *testing.T) {
@@ -175,4 +188,78 @@ func TestOtherClientsProxiesPassOverADeadMachine(t *testing.T) {
 			})
 		})
 	}
+}
+
+var writeMethods = []string{http.MethodPost, http.MethodPatch, http.MethodPut, http.MethodDelete}
+
+func TestOtherClientsProxiesRepeatNoWriteThatMayHaveApplied(t *testing.T) {
+	eachProxy(t, func(t *testing.T, start func(...string) (string, string)) {
+		a, b := newMockGateway(t), newMockGateway(t)
+		f := newFront(t, start, a.URL, b.URL)
+		for i, method := range slices.Repeat(writeMethods, 2) {
+			if i == len(writeMethods) { // Now some come to b only after an attempt that reached nobody.
+				a.Close()
+			}
+			got, _ := f.try(method, droppedPath, 100) // The proxy may drop the connection too.
+			sends := a.dropped.Swap(0) + b.dropped.Swap(0)
+			require.LessOrEqual(t, sends, int32(1), method)
+			require.False(t, sends == 1 && got.status == http.StatusServiceUnavailable, "a %s that was sent is said not to have applied", method)
+			require.True(t, sends == 1 || i >= len(writeMethods), "a %s reached no gateway", method)
+		}
+	})
+}
+
+func TestOtherClientsProxiesKeepAPIWritesFromAStoppingGateway(t *testing.T) {
+	eachProxy(t, func(t *testing.T, start func(...string) (string, string)) {
+		a, b := newMockGateway(t), newMockGateway(t)
+		a.stopping.Store(true)
+		f := newFront(t, start, a.URL, b.URL)
+		for range 4 {
+			f.requireServed(http.MethodPost, apiPath, 1<<20)
+		}
+	})
+}
+
+func TestOtherClientsProxiesServeTheAPIAfterA503WithAGatewayDown(t *testing.T) {
+	eachProxy(t, func(t *testing.T, start func(...string) (string, string)) {
+		a, b := newMockGateway(t), newMockGateway(t)
+		a.Close()
+		f := newFront(t, start, a.URL, b.URL)
+		for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut} {
+			got, err := f.try(method, busyPath, 0)
+			require.NoError(t, err)
+			assert.Equal(t, http.StatusServiceUnavailable, got.status, method)
+			var all sync.WaitGroup
+			for range 8 {
+				all.Go(func() {
+					for range 25 {
+						got, err := f.try(method, apiPath, 100)
+						assert.True(t, err == nil && got.text == "100", "%s got %d, %v", method, got.status, err)
+					}
+				})
+			}
+			all.Wait()
+		}
+	})
+}
+
+func TestOtherClientsProxiesTurnFromAGatewayThatHasJustDied(t *testing.T) {
+	eachProxy(t, func(t *testing.T, start func(...string) (string, string)) {
+		a, b := newMockGateway(t), newMockGateway(t)
+		f := newFront(t, start, a.URL, b.URL)
+		a.Close()
+		var failures error
+		count := 0
+		for range 100 { // A proxy may choose at random.
+			if got, err := f.try(http.MethodPost, apiPath, 100); got.text != "100" {
+				failures, count = errors.Join(failures, err, fmt.Errorf("status %d", got.status)), count+1
+			}
+		}
+		if strings.HasSuffix(t.Name(), "caddy") {
+			require.LessOrEqual(t, count, 1)
+			knownissue.Expect(t, "caddy-first-post-to-dead-gateway", "status 502", failures)
+		} else {
+			require.NoError(t, failures)
+		}
+	})
 }
