@@ -32,6 +32,7 @@ func (c *Client) ReadSpans(repo string, read *pb.ReadRefs, done func(Confirmed, 
 		done(Confirmed{reading, lineage}, err)
 	}
 	var readings []*pb.Reading
+	var readers []protocol.Peer
 	asked.Late = func() { end(nil, ErrUnconfirmed) }
 	asked.Answer = func(from protocol.Peer, m *pb.Message) {
 		config, reading, i := c.cluster.Config(group), m.GetReading(), slices.Index(unheard, from.Node)
@@ -40,17 +41,18 @@ func (c *Client) ReadSpans(repo string, read *pb.ReadRefs, done func(Confirmed, 
 		}
 		unheard = slices.Delete(unheard, i, i+1)
 		if reading != nil && config.GetLineage() == lineage && protocol.Believes(config, from, m.Epoch) {
-			latest, agreeing := reading, 1
-			for _, other := range readings {
+			latest, agreeing := reading, []protocol.Peer{from}
+			for i, other := range readings {
 				if protocol.SpansAgree(reading, other) {
-					latest, agreeing = later(latest, other), agreeing+1
+					latest, agreeing = later(latest, other), append(agreeing, readers[i])
 				}
 			}
-			if agreeing > max(len(config.Members), len(protocol.Target(config)))/2 {
+			// Two nodes of a moving group may be damaged alike, and yet be no majority of its old members or of its new ones.
+			if protocol.IsQuorum(config, agreeing) {
 				end(latest, nil)
 				return
 			}
-			readings = append(readings, reading)
+			readings, readers = append(readings, reading), append(readers, from)
 		}
 		if !slices.ContainsFunc(unheard, func(node string) bool { return c.env.UpFor(node) > 0 }) {
 			asked.Late()

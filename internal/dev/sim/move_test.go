@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 )
 
 // addLearner starts to replace C by D, which can copy nothing until release is called.
@@ -23,6 +24,24 @@ func (s *scene) stillLearning(d time.Duration) {
 	s.control.down = 0
 	s.wait(d)
 	require.NotEmpty(s.t, s.control.config(0).Planned)
+}
+
+func (s *scene) learnerIsDamagedAlike() {
+	s.addLearner()()
+	s.wait(time.Second)
+	wrong := s.r.child(nil)
+	for _, node := range []*machine{s.c, s.d} {
+		node.disk.everDamaged[0] = true
+		node.disk.alter(s.r, func(held *stored) { held.refs[refX], held.damaged = wrong, true })
+	}
+	s.jam(traffic{from: s.a, to: s.g1}, traffic{from: s.b, to: s.g1})
+	var result error
+	gateway := s.g1.process
+	gateway.clientLoop.Do(func() {
+		gateway.client.ReadSpans(s.r.name, &pb.ReadRefs{Have: 1, Spans: []*pb.Span{{Start: []byte("refs/")}}}, func(_ router.Confirmed, err error) { result = err })
+	})
+	s.wait(2 * time.Second)
+	require.ErrorIs(s.t, result, router.ErrUnconfirmed)
 }
 
 func (s *scene) slowLearner() {

@@ -26,6 +26,7 @@ func TestScenarios(t *testing.T) {
 		{"a new coordinator waits for a record in progress", (*scene).slowRecord},
 		{"a deposed coordinator rejects nobody on old votes", (*scene).oldVotes},
 		{"a repository created during a move is moved too", (*scene).createDuringMove},
+		{"a learner confirms no references", (*scene).learnerIsDamagedAlike},
 		{"no push waits for a learner's copy", (*scene).slowLearner},
 		{"nor does a push to a group of one", (*scene).loneMemberWithLearners},
 		{"a learner counts only once it has what came during its copy", (*scene).pushDuringTheCopy},
