@@ -7,9 +7,9 @@ It kept claiming, they stayed loyal to it, and pushes got `no quorum`.
 
 **Cause.** Who may coordinate went by the node's name, while [recovery had come to go by disks](bug-core-old-disk-late-mount.md). So a member that restarted did not tell such a coordinator either.
 
-**Fix.** Only a node whose disk votes leads. One that cannot offers the group to another member if it led before, or if the others take it for the first candidate.
-The first two drafts each lacked one of these, and failed a seed within the first 8,000.
+**Fix.** Only a node whose disk votes leads. Members are not loyal to any other, and such a node asks another member to lead if it is the first candidate itself.
+Three drafts left out one of these, or had the node hand the group over, which it cannot know to do once its promises are gone. Seeds showed each.
 
-**Tests.** The scenario `formerMemberLeads`, and two mutants.
+**Tests.** The scenarios `formerMemberLeads` and `coordinatorLosesItsDisk`, and three mutants.
 
 **Cost.** None measured. A push to a group whose home has a new disk asks one more node.

@@ -71,9 +71,8 @@ func (c *Coordinator) lead(req request) {
 	case c.Env.UpFor(c.Self) == 0:
 		c.refuse(req, pb.Why_NOT_COORDINATOR, "")
 	case !c.votes(config):
-		// If it has asked itself, the others take it for the first candidate, and a move may be waiting.
-		if hasLed := req.Epoch.GetNode() == c.Self; protocol.MayCoordinate(config, c.Self) && (hasLed || req.from.Node == c.Self) {
-			c.abdicate(config, req.Epoch, hasLed)
+		if req.from.Node == c.Self { // The others take this node for the first candidate, and a move may be waiting.
+			c.abdicate(config, req.Epoch, false)
 		}
 		c.answer(req, nil, &pb.Message_Refusal{Refusal: &pb.Refusal{Why: pb.Why_OUTDATED, Config: config}})
 	case !c.reachable(config):

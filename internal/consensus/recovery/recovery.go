@@ -164,6 +164,15 @@ func (r *Recovery) isUp(member protocol.Peer) bool {
 	return r.Env.UpFor(member.Node) > 0 && disk == member.Disk && syncDelay < hungAfter
 }
 
+// IsOnItsDisk reports whether a node was last heard from a disk that votes in a configuration.
+func (r *Recovery) IsOnItsDisk(config *pb.Config, node string) bool {
+	disk := r.disk
+	if node != r.Self {
+		disk, _ = r.DiskOf(node)
+	}
+	return votesIn(config, protocol.Peer{Node: node, Disk: disk})
+}
+
 // isAway reports whether no answer is to be expected from a member for now.
 func (r *Recovery) isAway(member protocol.Peer) bool {
 	return !r.isUp(member) || r.peer(member).failing

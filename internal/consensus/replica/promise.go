@@ -87,12 +87,12 @@ func (g *group) promiseAgain() {
 
 // pre-vote says whether the replica would welcome a new coordinator.
 func (g *group) preVote(req request) {
-	present := g.promised.GetNode()
+	present, config := g.promised.GetNode(), g.replica.Map.Config(g.id)
 	switch {
 	case req.Epoch.Version < g.promised.GetVersion():
 		g.replica.refuse(req, pb.Why_OUTDATED)
 	case req.Epoch.Version == g.promised.GetVersion() && present != "" && present != req.from.Node &&
-		!protocol.Avoids(g.replica.Map.Config(g.id), g.env, present):
+		!protocol.Avoids(config, g.env, present) && g.replica.Recovery.IsOnItsDisk(config, present):
 		g.env.Ping(present) // The asker may have noticed a silence first, and will ask again.
 		g.replica.refuse(req, pb.Why_LOYAL)
 	case !g.replica.mayAcknowledge(req):

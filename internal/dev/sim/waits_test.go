@@ -23,7 +23,8 @@ func TestScenariosOfWaiting(t *testing.T) {
 		{"nor does the return of a node whose peer's disk was replaced meanwhile", (*scene).returnAfterAReplacement},
 		{"nor a restart beside a disk that was found old", (*scene).restartBesideAnOldDisk},
 		{"nor one beside a disk that hangs", (*scene).restartBesideAHungDisk},
-		{"a node whose disk is no member keeps nobody loyal", (*scene).formerMemberLeads},
+		{"a node whose disk is no member does not lead", (*scene).formerMemberLeads},
+		{"nor does it keep anybody loyal", (*scene).coordinatorLosesItsDisk},
 	})
 	playAll(t, []scenario{
 		{"a machine restarts beside a dead one", (*scene).machineRestartsBesideADeadOne},
@@ -303,6 +304,16 @@ func (s *scene) formerMemberLeads() {
 	promised := s.b.disk.current().promises[0]
 	require.False(s.t, promised.Node == s.a.name && promised.Version == s.control.config(0).Version)
 	s.takesPush()
+}
+
+func (s *scene) coordinatorLosesItsDisk() {
+	s.create(s.a)
+	s.lies[s.b.index][s.a.index], s.lies[s.c.index][s.a.index] = 1, 1 // They never see it down.
+	s.replaceDisk(s.a)
+	s.wait(15 * time.Second)
+	s.takesPush()
+	s.lies = [maxMachines][maxMachines]int{}
+	s.changed()
 }
 
 func (s *scene) restartDuringRefill() {
