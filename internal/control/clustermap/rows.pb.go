@@ -878,7 +878,9 @@ type Usage struct {
 	// The disk that its data folder was, if this process found that damaged or put back in time.
 	FailedDisk uint64 `protobuf:"fixed64,42,opt,name=failed_disk,json=failedDisk,proto3" json:"failed_disk,omitempty"`
 	// The groups to which it has promised a later version than its map has.
-	Promised      []*Promised `protobuf:"bytes,140,rep,name=promised,proto3" json:"promised,omitempty"`
+	Promised []*Promised `protobuf:"bytes,140,rep,name=promised,proto3" json:"promised,omitempty"`
+	// The groups that lately did not fit on its disk as it was joining them, in order.
+	Declined      []uint32 `protobuf:"varint,141,rep,packed,name=declined,proto3" json:"declined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +995,13 @@ func (x *Usage) GetFailedDisk() uint64 {
 func (x *Usage) GetPromised() []*Promised {
 	if x != nil {
 		return x.Promised
+	}
+	return nil
+}
+
+func (x *Usage) GetDeclined() []uint32 {
+	if x != nil {
+		return x.Declined
 	}
 	return nil
 }
@@ -1223,7 +1232,7 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\rleast_version\x18\x02 \x01(\x04R\fleastVersion\"L\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12(\n" +
-	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\"\xb0\x03\n" +
+	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\"\xcd\x03\n" +
 	"\x05Usage\x12\"\n" +
 	"\frepositories\x18\x01 \x01(\x04R\frepositories\x12\x1d\n" +
 	"\n" +
@@ -1242,7 +1251,8 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\roverdue_names\x18\x1f \x03(\tR\foverdueNames\x12\x1f\n" +
 	"\vfailed_disk\x18* \x01(\x06R\n" +
 	"failedDisk\x126\n" +
-	"\bpromised\x18\x8c\x01 \x03(\v2\x19.quorate.control.PromisedR\bpromisedJ\x04\b(\x10)J\x04\b)\x10*\"\x82\x01\n" +
+	"\bpromised\x18\x8c\x01 \x03(\v2\x19.quorate.control.PromisedR\bpromised\x12\x1b\n" +
+	"\bdeclined\x18\x8d\x01 \x03(\rR\bdeclinedJ\x04\b(\x10)J\x04\b)\x10*\"\x82\x01\n" +
 	"\bPromised\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +

@@ -39,6 +39,8 @@ type Group struct {
 	Members []int
 	// Pin, unless empty, lists the only machines that may hold the group.
 	Pin []string
+	// Declined lists nodes that cannot join the group.
+	Declined []int
 	// Fixed groups count towards their nodes' loads, but stay as they are.
 	Fixed bool
 	// Hot, unless zero, is the group's place among those that keep their nodes busy. The first gets room first.

@@ -147,6 +147,11 @@ func (f *fleet) steps() (steps []step) {
 	for _, row := range f.view.Under(clustermap.PinRows) {
 		groups[row.Pin.Group].Pin = row.Pin.Machines
 	}
+	for n, c := range f.conditions {
+		for _, g := range c.usage.GetDeclined() {
+			groups[g].Declined = append(groups[g].Declined, n)
+		}
+	}
 	for i, hot := range hotGroups(f.view) {
 		groups[hot.Group].Hot = i + 1
 	}
@@ -166,14 +171,19 @@ func (f *fleet) renewed(m *pb.Member) bool {
 	return f.nodes[n].Disk != m.Disk && f.nodes[n].State == clustermap.State_ACTIVE && f.takes(n)
 }
 
-// hopeless reports whether a move has lost a member that it needs, or the majority that it needs to finish.
+// hopeless reports whether a move has lost a member that it needs or the majority that it needs to finish, or adds one that has no room.
 func (f *fleet) hopeless(c *pb.Config) bool {
 	lively := func(m *pb.Member) bool {
 		condition := f.conditions[f.index[m.Node]]
 		return f.view.Sound(m) && (condition.up || condition.silence < quietFor) && !condition.usage.GetReadOnly()
 	}
 	lost := func(m *pb.Member) bool { return !lively(m) }
-	return protocol.IsMoving(c) && (slices.ContainsFunc(protocol.Needed(c), lost) || !protocol.IsMajority(protocol.Target(c), lively))
+	declines := func(m *pb.Member) bool {
+		_, found := slices.BinarySearch(f.conditions[f.index[m.Node]].usage.GetDeclined(), c.Group)
+		return found
+	}
+	return protocol.IsMoving(c) && (slices.ContainsFunc(protocol.Needed(c), lost) || slices.ContainsFunc(protocol.Additions(c), declines) ||
+		!protocol.IsMajority(protocol.Target(c), lively))
 }
 
 func (f *fleet) member(n int) *pb.Member {

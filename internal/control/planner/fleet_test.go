@@ -132,6 +132,18 @@ func TestAMoveIsAbandonedWhenItsNewMemberFails(t *testing.T) {
 	}
 }
 
+func TestAGroupGoesElsewhereIfItsNewMemberHasNoRoom(t *testing.T) {
+	p := newPaper(t, 3, 1)
+	p.add()
+	p.add()
+	p.conditions["node3"] = condition{silence: time.Hour}
+	small := protocol.Additions(p.plan()[0].Config)[0].Node
+	p.conditions[small] = condition{up: true, usage: &clustermap.Usage{Declined: []uint32{0}}}
+	require.False(t, protocol.IsMoving(p.plan()[0].Config))
+	require.Equal(t, 1, p.settle())
+	require.Zero(t, p.held(small)+p.held("node3"))
+}
+
 func TestRebalancingIsBoundedForEachNodeButANewDiskIsNot(t *testing.T) {
 	p := newPaper(t, 3, 600)
 	for name := range p.conditions {

@@ -203,8 +203,8 @@ type situation struct {
 type standing struct {
 	up, quiet, expired, full, readOnly bool
 	reopenings                         uint64
-	// promised is the node's report, if that has promises past its map.
-	promised *clustermap.Usage
+	// report is the node's, if that has promises past its map or declines groups.
+	report *clustermap.Usage
 }
 
 func (p *planner) situation() situation {
@@ -212,12 +212,12 @@ func (p *planner) situation() situation {
 	grace := time.Duration(s.view.Cluster().GetGraceSeconds()) * time.Second
 	for name, c := range p.conditions(s.view) {
 		s.anyDown = s.anyDown || !c.up
-		var promised *clustermap.Usage
-		if len(c.usage.GetPromised()) > 0 {
-			promised = c.usage
+		var report *clustermap.Usage
+		if len(c.usage.GetPromised())+len(c.usage.GetDeclined()) > 0 {
+			report = c.usage
 		}
 		s.nodes[name] = standing{
-			c.up, c.silence > quietFor, !c.up && c.silence > grace, c.full(), c.usage.GetReadOnly(), c.usage.GetReopenings(), promised,
+			c.up, c.silence > quietFor, !c.up && c.silence > grace, c.full(), c.usage.GetReadOnly(), c.usage.GetReopenings(), report,
 		}
 	}
 	return s

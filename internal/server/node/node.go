@@ -87,6 +87,7 @@ type node struct {
 	network   *transport.Transport
 	heat      heatMeter
 	clock     clustermap.NodeClock
+	declines  declines
 	traced    *tracedNetwork
 	deliverer *feed.Deliverer
 
@@ -297,7 +298,7 @@ func (n *node) serve(ctx context.Context, streamsPort net.Listener) error {
 	set := roles.Start(roles.Options{
 		Self: n.cfg.Name, Map: n.control.Map(), Log: n.log,
 		CoordinatorLoop: n.coordinatorLoop, ReplicaLoop: n.replicaLoop, ClientLoop: n.clientLoop,
-		Disk: n.store, Peers: copier.Peers(peers, n.store), NotePush: n.jobs.NotePush, RepairSlots: n.repairSlots,
+		Disk: n.store, Peers: watchedPeers{copier.Peers(peers, n.store), n.copied}, NotePush: n.jobs.NotePush, RepairSlots: n.repairSlots,
 		Moved: func(c *pb.Config) { moved.add(c) }, Damaged: n.diskDamaged, Listening: n.roles.Store,
 		Recovery: recovery.Options{
 			SeveralControls: len(n.cfg.Controls) >= 3,

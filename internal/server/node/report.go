@@ -96,7 +96,7 @@ func (n *node) usage() *clustermap.Usage {
 		Repositories: usage.Repositories, FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, ReadOnly: !usage.Writable,
 		Reopenings: n.reopeningsHeeded(), Groups: groups, GroupSizes: sizes, Heat: n.heat.take(time.Now(), processorTime()),
 		Overdue: uint32(len(overdue)), OverdueNames: overdue[:min(len(overdue), report.ShownNames)],
-		FailedDisk: n.failedDisk, Promised: n.promisedPastTheMap(),
+		FailedDisk: n.failedDisk, Promised: n.promisedPastTheMap(), Declined: n.declines.at(time.Now()),
 	}
 }
 

@@ -3,6 +3,7 @@
 package disks_test
 
 import (
+	"crypto/rand"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -174,4 +175,32 @@ func TestANodeStopsWhenAVolumeIsMountedOverItsFolder(t *testing.T) {
 	run(c, "mount", "-t", "tmpfs", "-o", "size=1m", "none", data)
 	t.Cleanup(func() { run(c, "umount", data) })
 	awaitLog(c, "node1", "was exchanged")
+}
+
+func TestAMoveToADiskThatIsTooSmallIsAbandoned(t *testing.T) {
+	c := trial.New(t, "--groups=1")
+	work := c.NewRepo("repo")
+	large := make([]byte, 60<<20)
+	_, _ = rand.Read(large) // It never fails.
+	require.NoError(t, os.WriteFile(filepath.Join(work.Dir, "large"), large, 0o600))
+	work.Git("add", "large")
+	work.Commit("large")
+	work.Git("push", "origin", "main")
+	small := filepath.Join(c.Dir, "node4")
+	require.NoError(t, os.Mkdir(small, 0o700))
+	run(c, "mount", "-t", "tmpfs", "-o", "size=40m", "none", small)
+	t.Cleanup(func() {
+		c.Try("down")
+		run(c, "umount", small)
+	})
+	c.Up("--nodes=5")
+	c.Quorate("nodes", "drain", "node5")
+	c.AwaitHealth()
+
+	c.Kill("node3")
+	c.Quorate("nodes", "drain", "node3", "--no-wait")
+	awaitLog(c, "node4", "declining a group")
+	c.Quorate("nodes", "undrain", "node5")
+	c.Quorate("nodes", "drain", "node3")
+	c.AwaitReplica("repo", "node5", "current")
 }
