@@ -9,7 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/dev/knownissue"
+	"quorate/internal/api/types"
+	"quorate/internal/dev/nodetest"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/test/harness"
@@ -32,29 +33,52 @@ func TestAReleasedBackupLetsNoEarlierCommitLand(t *testing.T) {
 	})
 }
 
-// landForcedOff lands the commit that a release forced off a branch before it turned landing on.
-func landForcedOff(c *harness.Cluster, r release) error {
-	work := gittest.New(r.T, git.SHA1)
-	work.Git("pull", "--quiet", filepath.Join(r.dir, "secret.bundle"), "release")
-	_, err := work.Try(nil, "push", c.Remote(0, "app"), "HEAD:refs/land/release")
-	return err
+// awaitUpgrade returns once a gateway knows that every node has the present rules.
+func awaitUpgrade(t *testing.T, c *harness.Cluster, repo string) {
+	harness.Eventually(t, func() error {
+		page, err := c.API.ListRewinds(t.Context(), repo, types.ListRewindsParams{})
+		if err == nil && len(page.Rewinds) == 0 {
+			return errors.New("its branches doubt nothing")
+		}
+		return err
+	})
 }
 
 func TestWhatAReleaseForcedOffBeforeLandingWasOnStaysOff(t *testing.T) {
 	t.Parallel()
-	var broken error
-	if err := landForcedOff(start(t, "testdata/forcedoff/5379423.tar.xz")); err == nil {
-		broken = errors.New("the commit is back on its branch")
-	} else {
-		require.ErrorContains(t, err, "forced off")
-	}
-	knownissue.Expect(t, "forced-off-under-a-release", "is back", broken)
-}
-
-func TestTurningLandingOffAndOnKeepsOffWhatAReleaseForcedOff(t *testing.T) {
-	t.Parallel()
 	c, r := start(t, "testdata/forcedoff/5379423.tar.xz")
-	c.Quorate("repo", "settings", "app", "--landing=false")
-	c.Quorate("repo", "settings", "app", "--landing")
-	require.ErrorContains(t, landForcedOff(c, r), "too old to tell")
+	awaitUpgrade(t, c, "app")
+	work := gittest.New(t, git.SHA1)
+	work.Git("pull", "--quiet", filepath.Join(r.dir, "secret.bundle"), "release")
+	requireRefused := func(remote, branch string) {
+		t.Helper()
+		_, err := work.Try(nil, "push", remote, "HEAD:refs/land/"+branch)
+		require.ErrorContains(t, err, "too old to tell")
+	}
+	requireRefused(c.Remote(0, "app"), "release")
+	work.Commit("too large to travel inline", "large", nodetest.Noise(3<<20))
+	requireRefused(c.Remote(0, "app"), "release")
+	work.Git("reset", "--hard", "HEAD~")
+	// Earlier releases watched the default branch only while it was that, or not at all.
+	requireRefused(c.Remote(0, "app"), "main")
+
+	c.Quorate("repo", "fork", "app", "app~f")
+	c.Quorate("repo", "settings", "app~f", "--landing")
+	requireRefused(c.Remote(0, "app~f"), "main")
+
+	backup, other := t.TempDir(), harness.Start(t, "--gateways=1")
+	c.Quorate("backup", backup)
+	other.Quorate("restore", backup, "app")
+	requireRefused(other.Remote(0, "app"), "release")
+	requireRefused(other.Remote(0, "app"), "main")
+
+	c.Quorate("repo", "create", "new")
+	c.Quorate("repo", "settings", "new", "--landing")
+	work.Git("push", c.Remote(0, "new"), "HEAD~:refs/heads/release")
+	work.Git("push", c.Remote(0, "new"), "HEAD:refs/land/release")
+
+	work.Env = []string{fmt.Sprintf("GIT_COMMITTER_DATE=%d +0000", time.Now().Add(time.Minute).Unix())}
+	work.Git("rebase", "--force-rebase", "HEAD~")
+	work.Git("push", c.Remote(0, "app"), "HEAD:refs/land/release")
+	c.Quorate("verify")
 }

@@ -168,6 +168,7 @@ func TestAReleasedClusterOpensWhole(t *testing.T) {
 
 		work := gittest.New(t, git.SHA1)
 		work.Git("pull", c.Remote(0, "team/app"), "main")
+		work.Env = []string{fmt.Sprintf("GIT_COMMITTER_DATE=%d +0000", time.Now().Add(time.Minute).Unix())}
 		work.Commit("after the upgrade", "new", "1")
 		work.Git("push", c.RemoteAs(tokens["writer"], 0, "team/app"), "HEAD:refs/land/main")
 		_, err = work.Try(nil, "push", "--force", c.Remote(0, "team/app"), "HEAD~2:main")

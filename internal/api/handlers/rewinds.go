@@ -3,6 +3,7 @@ package handlers
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -17,18 +18,42 @@ import (
 // and a branch that comes to be watched is told that it knows nothing of the time before.
 
 func (s *Server) listRewinds(c *call) error {
-	state, found, err := router.ReadRewinds(c.Context(), s.Cluster, c.repo, &pb.ReadRewinds{After: types.UnescapeRef(c.query("after"))})
+	after := types.UnescapeRef(c.query("after"))
+	state, found, err := router.ReadRewinds(c.Context(), s.Cluster, c.repo, &pb.ReadRewinds{After: after})
 	if err != nil {
 		return err
 	}
 	if !protocol.Exists(state) {
 		return errNoRepo
 	}
+	// Every other branch goes by the record that they share.
+	inPage := slices.DeleteFunc(append(protocol.AlwaysWatched(ownHead(state)), protocol.Branches), func(ref string) bool {
+		return ref <= after || len(found) > 0 && ref > found[len(found)-1].Ref
+	})
+	found = s.withUnknownPast(state.Meta, found, inPage)
+	// A page must fit one request.
+	found = found[:min(len(found), types.MaxPage)]
 	page := types.EncodeRewinds(found)
 	if len(found) > 0 {
 		page.Next = types.EscapeRef(found[len(found)-1].Ref)
 	}
 	return reply(c, http.StatusOK, page)
+}
+
+// withUnknownPast returns Rewinds, in order, in which those of refs also doubt what landings on the repository do for its age.
+func (s *Server) withUnknownPast(meta *pb.Meta, all []*pb.Rewinds, refs []string) []*pb.Rewinds {
+	from := s.Control.WatchedFrom(meta)
+	if from == 0 {
+		return all
+	}
+	byRef := map[string]*pb.Rewinds{}
+	for _, rewinds := range all {
+		byRef[rewinds.Ref] = rewinds
+	}
+	for _, ref := range refs {
+		byRef[ref] = protocol.JoinRewinds(byRef[ref], &pb.Rewinds{Ref: ref, WholeFrom: from})
+	}
+	return slices.SortedFunc(maps.Values(byRef), func(a, b *pb.Rewinds) int { return cmp.Compare(a.Ref, b.Ref) })
 }
 
 func (s *Server) addRewinds(c *call) error {
@@ -92,9 +117,9 @@ func (s *Server) inheritedRewinds(ctx context.Context, push *pb.Push) ([]*pb.Rew
 		if err != nil {
 			return nil, err
 		}
-		inherited = found
+		inherited = s.withUnknownPast(parent.GetMeta(), found, watched)
 		if slices.Contains(watched, meta.Head) && !slices.Contains(protocol.AlwaysWatched(parent.GetMeta().GetHead()), meta.Head) {
-			inherited = append(slices.DeleteFunc(found, func(r *pb.Rewinds) bool { return r.Ref == meta.Head }), unwatchedUntilNow(meta.Head))
+			inherited = append(slices.DeleteFunc(inherited, func(r *pb.Rewinds) bool { return r.Ref == meta.Head }), unwatchedUntilNow(meta.Head))
 		}
 	}
 	if meta.Settings.Landing && len(push.Updates) > 0 {

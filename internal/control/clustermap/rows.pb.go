@@ -196,9 +196,11 @@ type Cluster struct {
 	// How long a node may be silent before its groups move elsewhere.
 	GraceSeconds uint32 `protobuf:"varint,6,opt,name=grace_seconds,json=graceSeconds,proto3" json:"grace_seconds,omitempty"`
 	// About how many repositories a node helps to move at a time.
-	MovesPerNode  uint32 `protobuf:"varint,7,opt,name=moves_per_node,json=movesPerNode,proto3" json:"moves_per_node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MovesPerNode uint32 `protobuf:"varint,7,opt,name=moves_per_node,json=movesPerNode,proto3" json:"moves_per_node,omitempty"`
+	// When the rules rose from a version before 4. Zero in a cluster that never had those.
+	WatchedSinceMs int64 `protobuf:"varint,20,opt,name=watched_since_ms,json=watchedSinceMs,proto3" json:"watched_since_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -276,6 +278,13 @@ func (x *Cluster) GetGraceSeconds() uint32 {
 func (x *Cluster) GetMovesPerNode() uint32 {
 	if x != nil {
 		return x.MovesPerNode
+	}
+	return 0
+}
+
+func (x *Cluster) GetWatchedSinceMs() int64 {
+	if x != nil {
+		return x.WatchedSinceMs
 	}
 	return 0
 }
@@ -1178,7 +1187,7 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\x03pin\x18\x06 \x01(\v2\x14.quorate.control.PinR\x03pin\x125\n" +
 	"\brecovery\x18\a \x01(\v2\x19.quorate.control.RecoveryR\brecovery\x12\x14\n" +
 	"\x05value\x18\b \x01(\fR\x05value\x12&\n" +
-	"\x03hot\x18\x14 \x01(\v2\x14.quorate.control.HotR\x03hot\"\xc6\x01\n" +
+	"\x03hot\x18\x14 \x01(\v2\x14.quorate.control.HotR\x03hot\"\xf0\x01\n" +
 	"\aCluster\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x16\n" +
@@ -1186,7 +1195,8 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x14\n" +
 	"\x05rules\x18\x05 \x01(\rR\x05rules\x12#\n" +
 	"\rgrace_seconds\x18\x06 \x01(\rR\fgraceSeconds\x12$\n" +
-	"\x0emoves_per_node\x18\a \x01(\rR\fmovesPerNode\"\xb1\x01\n" +
+	"\x0emoves_per_node\x18\a \x01(\rR\fmovesPerNode\x12(\n" +
+	"\x10watched_since_ms\x18\x14 \x01(\x03R\x0ewatchedSinceMs\"\xb1\x01\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

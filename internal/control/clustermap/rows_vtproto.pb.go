@@ -69,6 +69,7 @@ func (m *Cluster) CloneVT() *Cluster {
 	r.Rules = m.Rules
 	r.GraceSeconds = m.GraceSeconds
 	r.MovesPerNode = m.MovesPerNode
+	r.WatchedSinceMs = m.WatchedSinceMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -464,6 +465,9 @@ func (this *Cluster) EqualVT(that *Cluster) bool {
 		return false
 	}
 	if this.MovesPerNode != that.MovesPerNode {
+		return false
+	}
+	if this.WatchedSinceMs != that.WatchedSinceMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1097,6 +1101,13 @@ func (m *Cluster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WatchedSinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WatchedSinceMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.MovesPerNode != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovesPerNode))
@@ -2092,6 +2103,9 @@ func (m *Cluster) SizeVT() (n int) {
 	if m.MovesPerNode != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MovesPerNode))
 	}
+	if m.WatchedSinceMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WatchedSinceMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2954,6 +2968,25 @@ func (m *Cluster) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MovesPerNode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchedSinceMs", wireType)
+			}
+			m.WatchedSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WatchedSinceMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -271,7 +271,7 @@ func (p *planner) move(ctx context.Context, view *clustermap.View) error {
 		slog.Info("changing groups", "now", len(rows), "later", len(steps)-len(rows))
 	}
 	if rules := f.rules(); rules > view.Cluster().Rules {
-		rows = append(rows, view.EditCluster(func(c *clustermap.Cluster) { c.Rules = rules }))
+		rows = append(rows, view.EditCluster(func(c *clustermap.Cluster) { c.RaiseRules(rules, time.Now()) }))
 	}
 	if _, err := p.Link().Swap(ctx, view, rows, p.reigning(), clustermap.Holds(clustermap.RecoveryRow, view.Row(clustermap.RecoveryRow))); err != nil {
 		return err

@@ -39,9 +39,11 @@ type Options struct {
 	// Spool bounds the packs that wait on disk.
 	Spool *admission.Budget
 	// Rules returns the newest version of the checking rules that every node has.
-	Rules    func() uint32
-	Requests *request.Log
-	Log      *slog.Logger
+	Rules func() uint32
+	// WatchedFrom is clustermap.Client.WatchedFrom.
+	WatchedFrom func(*pb.Meta) int64
+	Requests    *request.Log
+	Log         *slog.Logger
 }
 
 // Service applies pushes. It is safe for concurrent use.

@@ -179,6 +179,11 @@ func (svc *Service) submit(ctx context.Context, w *write, meta *pb.Meta) (answer
 	push := svc.submission(w)
 	push.Generation, push.OldSettings = meta.Generation, cmp.Or(meta.Settings, noSettings)
 	push.Allowance = w.allowance
+	if push.Op == pb.Op_OP_LAND {
+		if from := svc.WatchedFrom(meta); from != 0 {
+			push.Rewinds = []*pb.Rewinds{{Ref: push.Updates[0].Ref, WholeFrom: from}}
+		}
+	}
 	if w.submitting != nil {
 		w.submitting()
 	}

@@ -29,9 +29,13 @@ func (c *Checked) Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds) (
 	if err != nil {
 		return nil, err
 	}
+	heeded := rewinds
+	for _, doubt := range c.push.Rewinds { // The gateway brings what the branch cannot know of its past.
+		heeded = protocol.JoinRewinds(heeded, doubt)
+	}
 	landing := land.Landing{
 		Objects: c.lander(), HeadPaths: c.headPaths, Graph: c.repo.Graph, Branch: graph.Branch(c.repo.Name, update.Ref),
-		Pusher: c.push.Pusher, TimeMs: c.push.TimeMs, MaxTreeDepth: int(c.limits.treeDepth), Settings: settings, Rewinds: rewinds,
+		Pusher: c.push.Pusher, TimeMs: c.push.TimeMs, MaxTreeDepth: int(c.limits.treeDepth), Settings: settings, Rewinds: heeded,
 		Version: c.push.Rules.GetVersion(),
 	}
 	var result land.Result

@@ -55,6 +55,8 @@ type options struct {
 	Backlog func(nodes []string) time.Duration
 	Access  *auth.Access
 	Rules   func() uint32
+	// WatchedFrom is clustermap.Client.WatchedFrom.
+	WatchedFrom func(*pb.Meta) int64
 	// PreReceive returns the cluster's webhook, if it has one. It may be nil.
 	PreReceive func() *pb.Webhook
 	// Log gets a line for each request, by way of LogLater. Neither should block.
@@ -116,7 +118,7 @@ func assemble(o options) *parts {
 	}
 	g.pushes = push.New(push.Options{
 		Config: o.Config, Repos: repos, Advertiser: g.advertiser, Stager: o.Stager, Map: o.Map, Access: o.Access,
-		Spool: g.spool, Rules: o.Rules, PreReceive: o.PreReceive, Requests: g.requests, Log: o.Log,
+		Spool: g.spool, Rules: o.Rules, WatchedFrom: o.WatchedFrom, PreReceive: o.PreReceive, Requests: g.requests, Log: o.Log,
 	})
 	packs := spool.InDir(cmp.Or(o.Config.Spool, o.Config.State), keepPacksFor, int64(limits.SpoolBytes))
 	packs.IdleFor = types.GatewayPackIdle

@@ -197,8 +197,9 @@ func newRig(t testing.TB, tweaks ...func(*config.Gateway)) *rig {
 	log := &lines{}
 	g := assemble(options{
 		Config: cfg, Cluster: c, Reads: c, Stager: c, Map: protocol.NewMap(1), Access: access, Up: func(string) bool { return true },
-		Backlog: func([]string) time.Duration { return 0 },
-		Rules:   func() uint32 { return 1 }, Log: slog.New(slog.NewTextHandler(log, nil)), LogLater: telemetry.Line.Log,
+		Backlog:     func([]string) time.Duration { return 0 },
+		WatchedFrom: func(*pb.Meta) int64 { return 0 },
+		Rules:       func() uint32 { return 1 }, Log: slog.New(slog.NewTextHandler(log, nil)), LogLater: telemetry.Line.Log,
 	})
 	g.Map.Learn(&pb.Config{Version: 1, Members: []*pb.Member{{Node: "node1"}}})
 	routes := newRoutes()

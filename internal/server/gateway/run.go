@@ -102,7 +102,8 @@ func Run(ctx context.Context, cfg *config.Gateway) error {
 	}
 
 	g := assemble(options{
-		Config: cfg, Cluster: cluster, Reads: reads.NewClient(nodes), Stager: staging.NewClient(nodes, slog.Default()), Map: ctl.Map(), Access: access, Rules: ctl.Rules, Log: slog.Default(), LogLater: telemetry.Later, Tracer: tracer,
+		Config: cfg, Cluster: cluster, Reads: reads.NewClient(nodes), Stager: staging.NewClient(nodes, slog.Default()), Map: ctl.Map(), Access: access, Rules: ctl.Rules,
+		WatchedFrom: ctl.WatchedFrom, Log: slog.Default(), LogLater: telemetry.Later, Tracer: tracer,
 		Up: up, Backlog: cluster.Backlog, PreReceive: func() *pb.Webhook { return hooks.Get().PreReceive },
 	})
 	ctl.Describe(func() ([]types.Busy, string) { return g.busiest(), g.fault() })
