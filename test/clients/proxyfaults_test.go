@@ -33,13 +33,16 @@ type mockGateway struct {
 	*httptest.Server
 	notReady, stopping atomic.Bool
 	posts, deletes     atomic.Int32
-	dropped            atomic.Int32
+	dropped, probes    atomic.Int32
 }
 
 func newMockGateway(t *testing.T) *mockGateway {
 	g := &mockGateway{}
 	g.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		size, _ := io.Copy(io.Discard, r.Body)
+		if r.URL.Path == "/readyz" {
+			g.probes.Add(1)
+		}
 		switch {
 		case r.URL.Path == "/readyz" && g.notReady.Load(), r.URL.Path == busyPath,
 			g.stopping.Load() && (r.Method == http.MethodGet && r.URL.Path != "/healthz" || r.URL.Path == apiPath):
@@ -247,6 +250,11 @@ func TestOtherClientsProxiesTurnFromAGatewayThatHasJustDied(t *testing.T) {
 	eachProxy(t, func(t *testing.T, start func(...string) (string, string)) {
 		a, b := newMockGateway(t), newMockGateway(t)
 		f := newFront(t, start, a.URL, b.URL)
+		isCaddy := strings.HasSuffix(t.Name(), "caddy")
+		if before := a.probes.Load(); isCaddy { // Its bug shows only if no health check comes first, so the gateway dies just after one.
+			require.Eventually(t, func() bool { return a.probes.Load() >= before+2 }, time.Minute, time.Millisecond)
+			time.Sleep(100 * time.Millisecond)
+		}
 		a.Close()
 		var failures error
 		count := 0
@@ -255,7 +263,7 @@ func TestOtherClientsProxiesTurnFromAGatewayThatHasJustDied(t *testing.T) {
 				failures, count = errors.Join(failures, err, fmt.Errorf("status %d", got.status)), count+1
 			}
 		}
-		if strings.HasSuffix(t.Name(), "caddy") {
+		if isCaddy {
 			require.LessOrEqual(t, count, 1)
 			knownissue.Expect(t, "caddy-first-post-to-dead-gateway", "status 502", failures)
 		} else {
