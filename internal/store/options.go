@@ -45,8 +45,8 @@ type Options struct {
 	Reopened func(group uint32) bool
 	// Superseded reports whether what the store holds of a group may be from before the group's last reopening.
 	Superseded func(group uint32) bool
-	// TrustedSince reports whether an operator has vouched for the disk of one of a repository's members since about some time.
-	TrustedSince func(repo string, timeMs int64) bool
+	// TrustedSince reports whether an operator has vouched for the disk of any node since about some time.
+	TrustedSince func(timeMs int64) bool
 	// History is how long entries, and the objects that they name, are kept.
 	// The default is 14 days, and the least is 30 hours.
 	History time.Duration
@@ -106,7 +106,7 @@ func (o Options) withDefaults() Options {
 		o.Reopened = func(uint32) bool { return false }
 	}
 	if o.TrustedSince == nil {
-		o.TrustedSince = func(string, int64) bool { return false }
+		o.TrustedSince = func(int64) bool { return false }
 	}
 	if o.Superseded == nil {
 		o.Superseded = func(uint32) bool { return false }

@@ -15,7 +15,7 @@ import (
 // It is common for a recorded entry to lose, so only one from before an operator's word is kept.
 func (c *change) keepIfOverruled(successor *pb.Entry) error {
 	recorded := c.row.Recorded.GetEntry()
-	if recorded == nil || bytes.Equal(recorded.Id, successor.GetId()) || !acceptsAPush(recorded) || !c.s.options.TrustedSince(c.r.name, recorded.TimeMs) {
+	if recorded == nil || bytes.Equal(recorded.Id, successor.GetId()) || !acceptsAPush(recorded) || !c.s.options.TrustedSince(recorded.TimeMs) {
 		return nil
 	}
 	loop.Detach()

@@ -16,7 +16,7 @@ func TestARecordedEntryThatLosesAfterAnOperatorsWordIsKept(t *testing.T) {
 	for name, run := range map[string]func(*node, string, *gittest.Repo) proposal{"inline": (*node).runHead, "staged": (*node).stageHead} {
 		t.Run(name, func(t *testing.T) {
 			trusted := false
-			n, client := started(t, Options{TrustedSince: func(string, int64) bool { return trusted }})
+			n, client := started(t, Options{TrustedSince: func(int64) bool { return trusted }})
 			base := client.Git("rev-parse", "HEAD")
 			record := func(message string) string {
 				client.Git("reset", "--hard", base)
@@ -47,7 +47,7 @@ func TestARecordedEntryThatLosesAfterAnOperatorsWordIsKept(t *testing.T) {
 }
 
 func TestAPruneOfItsParentLeavesAForksOverruledCopy(t *testing.T) {
-	n, client := started(t, Options{TrustedSince: func(string, int64) bool { return true }})
+	n, client := started(t, Options{TrustedSince: func(int64) bool { return true }})
 	n.proposeFork().commit()
 	now := n.row(demo).State.CloneVT()
 	lost := client.Commit("acknowledged", "new", "content")
@@ -68,7 +68,7 @@ func TestAPruneOfItsParentLeavesAForksOverruledCopy(t *testing.T) {
 }
 
 func TestARecordedEntryFromBeforeAnOperatorsWordOutlastsAMove(t *testing.T) {
-	n, client := started(t, Options{TrustedSince: func(string, int64) bool { return true }})
+	n, client := started(t, Options{TrustedSince: func(int64) bool { return true }})
 	lost := client.Commit("acknowledged", "new", "content")
 	require.NoError(t, n.runHead(demo, client).record())
 	require.NoError(t, n.Drop(n.group(demo)))

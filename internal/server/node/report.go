@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"quorate/internal/consensus/eventloop"
@@ -146,9 +145,12 @@ func (n *node) trusted() *pb.Watermark {
 }
 
 // trustedSince is store.Options.TrustedSince. A wrong clock costs a needless copy, or that of a push which the operator has given up.
-func (n *node) trustedSince(repo string, timeMs int64) bool {
-	view, cluster := n.control.View(), n.control.Map()
-	return slices.ContainsFunc(protocol.NodesOf(cluster.Config(cluster.Group(repo))), func(node string) bool {
-		return view.Node(node).GetTrustedMs() >= timeMs
-	})
+// The word for any node counts, since the trusted one may have left the repository's group, or the cluster, by now.
+func (n *node) trustedSince(timeMs int64) bool {
+	for _, row := range n.control.View().Under(clustermap.NodeRows) {
+		if row.Node.TrustedMs >= timeMs {
+			return true
+		}
+	}
+	return false
 }

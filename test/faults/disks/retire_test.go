@@ -40,3 +40,11 @@ func TestANodeIsNotRetiredWithAnOverruledCopy(t *testing.T) {
 	e.Quorate("nodes", "drain", "node2")
 	e.Quorate("nodes", "remove", "node2")
 }
+
+// Node2 is killed right after the push, when its disk has as a rule only recorded it.
+func TestAnOverruledPushIsKeptThoughTheTrustedNodesHaveLeft(t *testing.T) {
+	e := mistrust(t, "node4", "node5")
+	e.Quorate("nodes", "drain", "node1", "node3")
+	restart(e.Trial, "node2")
+	e.awaitOverruled()
+}
