@@ -44,9 +44,7 @@ func (s forksCore) PackAll(name string) {
 	_ = s.run("complete", name, func() error { return s.complete(s.ctx, name, objects.Pack.Thin) })
 }
 
-func (s forksCore) Enlist(name string) error {
-	return s.update(name, durably, func(c *change) error { c.ensureListed(); return nil })
-}
+func (s forksCore) Enlist(name string) error { return s.enlist(name) }
 
 func (s forksCore) AddLinks(name string, storageID uint64, inherited bool, link forks.Linker) error {
 	return s.update(name, durably, func(c *change) error {

@@ -63,6 +63,11 @@ func (s *Store) importDownTo(
 	if err := s.staged.SyncChecked(raw); err != nil { // Now, as the repository's writes wait during the change.
 		return err
 	}
+	if !v.state.listed {
+		if err := s.enlist(repo); err != nil {
+			return err
+		}
+	}
 	return s.update(repo, durably, func(c *change) error {
 		if allow != nil {
 			if err := allow(c.meta()); err != nil {
@@ -82,6 +87,11 @@ func (s *Store) importDownTo(
 		c.ensureListed()
 		return nil
 	})
+}
+
+// enlist gives a repository a row before it gets its first file. Only by the row do the scrub and a purge find what a crash leaves.
+func (s *Store) enlist(name string) error {
+	return s.update(name, durably, func(c *change) error { c.ensureListed(); return nil })
 }
 
 // Lacks returns those of ids that a storage id does not hold. What it holds, it holds with all that it refers to.

@@ -7,6 +7,7 @@ import (
 	"quorate/internal/jobs"
 	"quorate/internal/store/db"
 	"quorate/internal/store/disk"
+	"quorate/internal/store/maintenance"
 	"quorate/internal/store/purge"
 	"quorate/internal/store/wal"
 )
@@ -73,6 +74,14 @@ func (s *Store) Remains(repo string, now *pb.State, objects [][]byte) (Remains, 
 		return r, err
 	}
 	r.Purging = r.Purging || s.purges.InFamily(repo)
+	// No entry tells a store without the repository of the purge, and a crash may have left it part of a copy.
+	if row.State.Position == 0 {
+		if err := s.sweepUnlessBusy(repo); errors.Is(err, maintenance.ErrOvertaken) {
+			r.Purging = true
+		} else if err != nil {
+			return r, err
+		}
+	}
 
 	if len(objects) == 0 {
 		return r, nil
