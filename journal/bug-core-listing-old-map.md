@@ -9,7 +9,8 @@ Two nodes were a majority of the gateway's configuration, but not of the present
 Now it does, and such a node does not count. A listing that falls short for this reason waits up to 2 s for the newer map and asks again, so a move fails none.
 The names were also settled by the map of a moment later, and now by the one with which the nodes were asked.
 
-`TestListCountsNoMajorityOfAnOutdatedMap` and `TestListWaitsForAMapThatIsOnItsWay` show both sides. A gateway that has missed a move cannot list until it reaches control. A node of an earlier release sends no versions, and counts as before.
+`TestListCountsNoMajorityOfAnOutdatedMap` and `TestListWaitsForAMapThatIsOnItsWay` show both sides, and `TestANodesListingHasTheVersionThatItPromisedInAMove` that a real node sends its versions.
+The script that found the bug no longer reaches this rule, as a later check of rights refuses first. The first test still gets 200 without it. A gateway that has missed a move cannot list until it reaches control. A node of an earlier release sends no versions, and counts as before.
 
 The others that ask several nodes were read. `verify` takes the replicas from the map that a quorum read has just confirmed. `status` reads the map from control, and is unhealthy without it.
 The feed counts no majority, and reads a disk that it learns of late from its start.
