@@ -175,7 +175,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"a claim carries no map", "consensus/replica/replica.go", "r.Map.Learn(m.GetClaim().Config)", ""},
 	{"nobody steps aside", "consensus/coordinator/poll.go", "p.resend > stuckAfter", "false"},
 	{"an early acknowledgement is not asked for again", "consensus/coordinator/acks.go", " || a.early", ""},
-	{"nobody abdicates", "consensus/coordinator/term.go", "c.abdicate(config, req.Epoch)", ""},
+	{"nobody abdicates", "consensus/coordinator/term.go", "c.abdicate(config, req.Epoch, true)", ""},
 	{"a refusal does not wait for its probe", "consensus/router/locate.go", " && p.client.now().Sub(p.began) >= probeGap", ""},
 	{"a snapshot is sought from the next source", "consensus/replica/repair.go", "p.repair.needSnapshot = p.published() == after", "p.repair.needSnapshot, p.repair.unhelpful = p.published() == after, source"},
 	{"an abstention withdraws nothing", "consensus/coordinator/ballot.go", "return v.by == from })", "return v.by == from && vote.Vote != nil })"},
@@ -212,8 +212,14 @@ func TestMutants(t *testing.T) {
 			require.NoError(t, os.WriteFile(overlay, replace, 0o600))
 			require.NoError(t, os.WriteFile(mutated, []byte(strings.Replace(string(source), m.from, m.to, 1)), 0o600))
 
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=0", "-failfast", "-run=Scenarios|Seeds", ".",
-				"-failures=1", fmt.Sprintf("-seeds=%d", *mutantSeeds)).CombinedOutput()
+			run := func(tests string) ([]byte, error) {
+				return exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=0", "-failfast", "-run="+tests, ".",
+					"-failures=1", fmt.Sprintf("-seeds=%d", *mutantSeeds)).CombinedOutput()
+			}
+			output, err := run("Scenarios") // They take seconds, and the seeds up to half an hour.
+			if err == nil {
+				output, err = run("Seeds")
+			}
 			require.Error(t, err, "the mutant survived %d seeds", *mutantSeeds)
 			require.Regexp(t, firstFailure, string(output), "the mutant failed, but not on a seed or scenario")
 			failure := firstFailure.FindStringSubmatch(string(output))
