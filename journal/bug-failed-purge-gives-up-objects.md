@@ -15,4 +15,6 @@ was rejected. They can die too, and it would destroy a repository long after the
 
 **Test.** The scenario `purgeFailsHalfway`, with a mutant. The first two drafts showed nothing: a node waited for control, and then the second replica still had the pack from its vote.
 
+One seed in a million reopened a group on the one replica that had given up objects, and its refill then never ended. The simulator's admin now sends the purge again, as the answer says.
+
 **Cost.** A purge that fails after more than a second is told `outcome unknown` in place of `no quorum`.

@@ -24,6 +24,7 @@ func (w *world) heal() {
 	}
 	w.tracef("sim", "no more faults")
 	w.await(w.disturbed, func() {
+		w.repeatPurges()
 		w.await(w.unconverged, func() {
 			left := len(w.repos)
 			for _, r := range w.repos {
@@ -41,6 +42,18 @@ func (w *world) heal() {
 			})
 		})
 	})
+}
+
+// repeatPurges is the admin whose purge had an unknown outcome, after every member that is left gave up objects for it (rule 13).
+func (w *world) repeatPurges() {
+	for _, r := range w.repos {
+		if !slices.ContainsFunc(w.control.config(r.group).Members, func(m *pb.Member) bool {
+			d := w.named[m.Node].disk
+			return !d.purgeWaited[r.index] || d.copyOf(r.name).sound()
+		}) {
+			r.push(w.gateways[0].process, &pb.Push{Op: pb.Op_OP_PURGE}, nil, func(router.Answer) {})
+		}
+	}
 }
 
 // await calls then once nothing is amiss, and fails the run if that takes too long.
