@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -22,6 +23,7 @@ func TestEveryWriteIsDatedByTheClockOfCredentials(t *testing.T) {
 	r := newRig(t)
 	agreed := time.Now().Add(15 * 24 * time.Hour)
 	r.gateway.Access.UseClock(func() time.Time { return agreed })
+	r.serve("http://", nil, &http.Client{Transport: &http.Transport{}}) // The clock must be set before the server starts.
 	require.Contains(t, r.push(smallPack, create(trunk)), "ok ")
 	r.gateway.Write(t.Context(), "r", &pb.Push{Op: pb.Op_OP_DELETE}, nil)
 	require.Len(t, r.pushes, 2)
