@@ -300,7 +300,9 @@ type Info struct {
 	Weight float64 `protobuf:"fixed64,5,opt,name=weight,proto3" json:"weight,omitempty"`
 	Rules  uint32  `protobuf:"varint,6,opt,name=rules,proto3" json:"rules,omitempty"`
 	// The mount point under which its data folder is.
-	MountPoint    []byte `protobuf:"bytes,7,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	MountPoint []byte `protobuf:"bytes,7,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	// The folder of its filesystem that is mounted there.
+	MountRoot     []byte `protobuf:"bytes,8,opt,name=mount_root,json=mountRoot,proto3" json:"mount_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +382,13 @@ func (x *Info) GetRules() uint32 {
 func (x *Info) GetMountPoint() []byte {
 	if x != nil {
 		return x.MountPoint
+	}
+	return nil
+}
+
+func (x *Info) GetMountRoot() []byte {
+	if x != nil {
+		return x.MountRoot
 	}
 	return nil
 }
@@ -1196,7 +1205,7 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\x05rules\x18\x05 \x01(\rR\x05rules\x12#\n" +
 	"\rgrace_seconds\x18\x06 \x01(\rR\fgraceSeconds\x12$\n" +
 	"\x0emoves_per_node\x18\a \x01(\rR\fmovesPerNode\x12(\n" +
-	"\x10watched_since_ms\x18\x14 \x01(\x03R\x0ewatchedSinceMs\"\xb1\x01\n" +
+	"\x10watched_since_ms\x18\x14 \x01(\x03R\x0ewatchedSinceMs\"\xd0\x01\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1205,7 +1214,9 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\x06weight\x18\x05 \x01(\x01R\x06weight\x12\x14\n" +
 	"\x05rules\x18\x06 \x01(\rR\x05rules\x12\x1f\n" +
 	"\vmount_point\x18\a \x01(\fR\n" +
-	"mountPoint\"\xef\x02\n" +
+	"mountPoint\x12\x1d\n" +
+	"\n" +
+	"mount_root\x18\b \x01(\fR\tmountRoot\"\xef\x02\n" +
 	"\x04Node\x12)\n" +
 	"\x04info\x18\x01 \x01(\v2\x15.quorate.control.InfoR\x04info\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.quorate.control.StateR\x05state\x12\x12\n" +

@@ -97,6 +97,11 @@ func (m *Info) CloneVT() *Info {
 		copy(tmpBytes, rhs)
 		r.MountPoint = tmpBytes
 	}
+	if rhs := m.MountRoot; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.MountRoot = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -505,6 +510,9 @@ func (this *Info) EqualVT(that *Info) bool {
 		return false
 	}
 	if string(this.MountPoint) != string(that.MountPoint) {
+		return false
+	}
+	if string(this.MountRoot) != string(that.MountRoot) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1177,6 +1185,13 @@ func (m *Info) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MountRoot) > 0 {
+		i -= len(m.MountRoot)
+		copy(dAtA[i:], m.MountRoot)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MountRoot)))
+		i--
+		dAtA[i] = 0x42
 	}
 	if len(m.MountPoint) > 0 {
 		i -= len(m.MountPoint)
@@ -2139,6 +2154,10 @@ func (m *Info) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rules))
 	}
 	l = len(m.MountPoint)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.MountRoot)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3232,6 +3251,40 @@ func (m *Info) UnmarshalVT(dAtA []byte) error {
 			m.MountPoint = append(m.MountPoint[:0], dAtA[iNdEx:postIndex]...)
 			if m.MountPoint == nil {
 				m.MountPoint = []byte{}
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MountRoot", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MountRoot = append(m.MountRoot[:0], dAtA[iNdEx:postIndex]...)
+			if m.MountRoot == nil {
+				m.MountRoot = []byte{}
 			}
 			iNdEx = postIndex
 		default:

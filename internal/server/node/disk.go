@@ -203,7 +203,7 @@ func (n *node) watermark() *pb.Watermark {
 func (p *process) info() *clustermap.Info {
 	return &clustermap.Info{
 		Name: p.cfg.Name, Address: p.cfg.Advertise, Zone: p.cfg.Zone, Machine: p.cfg.Machine,
-		Weight: p.cfg.Weight, Rules: protocol.RulesVersion, MountPoint: []byte(p.volume.mountPoint),
+		Weight: p.cfg.Weight, Rules: protocol.RulesVersion, MountPoint: []byte(p.volume.mountPoint), MountRoot: []byte(p.volume.root),
 	}
 }
 

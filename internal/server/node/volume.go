@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/moby/sys/mountinfo"
@@ -25,15 +26,19 @@ var errNoVolume = errors.New("the data folder's volume is not mounted")
 type volume struct {
 	// path is the folder's, without symbolic links, and mountPoint the deepest one on that path.
 	path, mountPoint string
+	// root is the folder of its filesystem that is mounted there.
+	root string
 	// givenUp is a mount point that the node no longer waits for.
 	givenUp string
 }
 
 // missingVolume returns the mount point that the node last reported, if the data folder is now beneath it.
 func (p *process) missingVolume() string {
-	last := string(p.control.View().Node(p.cfg.Name).GetInfo().GetMountPoint())
-	within, err := filepath.Rel(last, p.volume.path)
-	if err != nil || !filepath.IsLocal(within) || len(last) <= len(p.volume.mountPoint) || last == p.volume.givenUp {
+	info := p.control.View().Node(p.cfg.Name).GetInfo()
+	last, lastRoot := string(info.GetMountPoint()), string(info.GetMountRoot())
+	// In a container the folder is always a mount point. Bound from beneath a volume's own mount point, its root has that in front.
+	bound := last == p.volume.mountPoint && lastRoot != "" && p.volume.root != lastRoot && strings.HasSuffix(p.volume.root, strings.TrimSuffix(lastRoot, "/"))
+	if !isWithin(last, p.volume.path) || len(last) <= len(p.volume.mountPoint) && !bound || last == p.volume.givenUp {
 		return ""
 	}
 	return last
@@ -70,7 +75,7 @@ func (p *process) findVolume() error {
 		var resolved string
 		if resolved, err = filepath.EvalSymlinks(path); err == nil {
 			p.volume.path = filepath.Join(resolved, unmade)
-			p.volume.mountPoint, err = mountPointOf(resolved)
+			p.volume.mountPoint, p.volume.root, err = mountOf(resolved)
 			break
 		} else if errors.Is(err, fs.ErrNotExist) {
 			err = nil
@@ -79,10 +84,18 @@ func (p *process) findVolume() error {
 	return err
 }
 
-func mountPointOf(path string) (string, error) {
-	for ; ; path = filepath.Dir(path) {
-		if mounted, err := mountinfo.Mounted(path); mounted || err != nil {
-			return path, err
+// mountOf returns the deepest mount on a path, and the last one if there are several there.
+func mountOf(path string) (point, root string, _ error) {
+	mounts, err := mountinfo.GetMounts(nil)
+	for _, m := range mounts {
+		if isWithin(m.Mountpoint, path) && len(m.Mountpoint) >= len(point) {
+			point, root = m.Mountpoint, m.Root
 		}
 	}
+	return point, root, err
+}
+
+func isWithin(folder, path string) bool {
+	within, err := filepath.Rel(folder, path)
+	return err == nil && filepath.IsLocal(within)
 }

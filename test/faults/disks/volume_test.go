@@ -56,6 +56,15 @@ func TestANodeWaitsForAVolumeThatWasMountedOverItsFolder(t *testing.T) {
 		require.Zero(t, c.Rejoins("node1"))
 	}
 
+	// A container is given the folder beneath the volume's mount point.
+	c.Stop("node1")
+	run(c, "umount", data)
+	beneathVolume := filepath.Join(t.TempDir(), volume)
+	require.NoError(t, os.MkdirAll(beneathVolume, 0o700))
+	run(c, "mount", "--bind", beneathVolume, data)
+	restart(c, "node1")
+	awaitLog(c, "node1", "waiting for the data folder's volume to be mounted")
+
 	c.Stop("node1")
 	run(c, "umount", data)
 	require.NoError(t, os.WriteFile(filepath.Join(state, "no-volume"), nil, 0o600))
