@@ -14,4 +14,5 @@ Such a node now notes in control that it has handed over its copy.
 **Test.** `TestARestoredControlRevivesNoRevokedToken`.
 
 **Cost.** After a restore, gateways serve only the status until a node is up. While control recovers, each gateway asks five nodes every second.
-A first node that had itself missed the revocation still lets the token through until a second is up.
+
+**What is left.** [A first node that lacks the revocation](bug-empty-node-revives-token.md) still lets the token through.
