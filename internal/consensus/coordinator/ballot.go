@@ -170,7 +170,7 @@ func (b *ballot) dissent(v castVote) {
 	}
 	outvoted.Inc()
 	b.repo.coordinator.Log.Warn("replica outvoted", "repo", b.repo.name, "node", v.by.Node, "push", protocol.PushID(b.pushes[0].Id))
-	b.repo.env.Send(v.by.Node, b.repo.term.message(b.repo.name, &pb.Message_Dissent{Dissent: &pb.Dissent{Outvoted: true}}))
+	b.repo.env.Send(v.by.Node, b.repo.term.message(b.repo.name, &pb.Message_Dissent{Dissent: &pb.Dissent{Outvoted: true, Disk: v.by.Disk}}))
 }
 
 func (b *ballot) decide(winner *pb.Vote) {

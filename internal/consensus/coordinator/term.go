@@ -75,6 +75,9 @@ func (c *Coordinator) lead(req request) {
 			c.abdicate(config, req.Epoch, false)
 		}
 		c.answer(req, nil, &pb.Message_Refusal{Refusal: &pb.Refusal{Why: pb.Why_OUTDATED, Config: config}})
+	case req.From == pb.Role_CLIENT && req.GetLead().Config.GetVersion() < config.Version:
+		// A gateway must know the lineage of the epoch in which it submits, or it would compare positions of two.
+		c.answer(req, nil, &pb.Message_Refusal{Refusal: &pb.Refusal{Why: pb.Why_OUTDATED, Config: config}})
 	case !c.reachable(config):
 		if req.Epoch.GetNode() == c.Self {
 			c.abdicate(config, req.Epoch, true)

@@ -215,7 +215,7 @@ func (r *Recovery) haveOthersCatchUp(a *pb.Absence) {
 	for _, node := range unasked {
 		delete(groups, node)
 	}
-	if r.SeveralControls && len(unasked) == 0 {
+	if r.SeveralControls {
 		keepers = slices.Sorted(maps.Keys(groups))
 	}
 	if r.mapLags() {

@@ -11,16 +11,16 @@ import (
 type exclusions struct {
 	absent, onRecord []protocol.Peer
 	notedBy          []string
-	// keepers has, for each member with a binding, those that have not noted its withdrawal.
-	keepers       map[protocol.Peer][]string
+	// keepers has those of each member with a binding.
+	keepers       map[protocol.Peer]keeping
 	recordUnknown bool
 }
 
 func (r *Recovery) updateExcluded() {
-	keepers := map[protocol.Peer][]string{}
+	keepers := map[protocol.Peer]keeping{}
 	for member, b := range r.bindings {
 		if unnoted := r.unnoted(b); len(unnoted) > 0 {
-			keepers[member] = unnoted
+			keepers[member] = keeping{b.keepers, unnoted}
 		}
 	}
 	if len(r.absent)+len(r.onRecord)+len(keepers) == 0 && !r.recordUnknown {
@@ -41,20 +41,25 @@ func (r *Recovery) Excluded(config *pb.Config) []protocol.Peer {
 	}
 	others := r.others(config)
 	return slices.DeleteFunc(slices.Clone(others), func(member protocol.Peer) bool {
-		withdrawn := !mayGoUnheard(config, others, member, func(node string) bool { return !slices.Contains(e.notedBy, node) })
+		withdrawn := !eitherSide(config, func(members []*pb.Member) bool {
+			return mayGoUnheard(members, others, member, func(node string) bool { return !slices.Contains(e.notedBy, node) })
+		})
 		onRecord := e.recordUnknown || slices.Contains(e.onRecord, member)
-		kept := mayGoUnheard(config, others, member, func(node string) bool { return slices.Contains(e.keepers[member], node) })
+		kept := e.keepers[member].bind(config, others, member)
 		return !kept && !slices.Contains(e.absent, member) && (!onRecord || withdrawn)
 	})
 }
 
-// mayGoUnheard reports whether this node or an absent member, at a later start, could hear only from others that are unaware of the absence's withdrawal.
-func mayGoUnheard(config *pb.Config, others []protocol.Peer, absent protocol.Peer, unaware func(node string) bool) bool {
-	return slices.ContainsFunc([][]*pb.Member{config.Members, config.Next}, func(members []*pb.Member) bool {
-		return countNodes(others, func(other protocol.Peer) bool {
-			return other.Node != absent.Node && hasNode(members, other.Node) && unaware(other.Node)
-		}) >= leastAnswers(members)
-	})
+// mayGoUnheard reports whether this node or an absent member, at a later start, could hear only from those of some members that are unaware of the absence's withdrawal.
+func mayGoUnheard(members []*pb.Member, others []protocol.Peer, absent protocol.Peer, unaware func(node string) bool) bool {
+	return countNodes(others, func(other protocol.Peer) bool {
+		return other.Node != absent.Node && hasNode(members, other.Node) && unaware(other.Node)
+	}) >= leastAnswers(members)
+}
+
+// eitherSide reports whether something holds of a group's old members or of its new ones.
+func eitherSide(config *pb.Config, holds func([]*pb.Member) bool) bool {
+	return holds(config.Members) || holds(config.Next)
 }
 
 // ExcludedAnywhere is Excluded for a configuration that this node does not know. It is not ok if any node might be.

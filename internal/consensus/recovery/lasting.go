@@ -8,8 +8,8 @@ import (
 )
 
 // Control vouches for an absence only within one term, and a machine's restart ends the term if it has a member of control.
-// So that a machine can restart beside a dead one, an absence that all the other members have caught up with names those as its keepers.
-// It then holds in any term, since its withdrawal must be where no one machine can lose it: on more than a
+// So that a machine can restart beside a dead one, an absence names as its keepers the other members that have caught up with it.
+// In a group with enough of them it holds in any term, since its withdrawal must be where no one machine can lose it: on more than a
 // majority of control's members, or on so many of the group's keepers that a starting node hears from one. Until then it stays in the reports, marked as withdrawn.
 
 // binding is an absence with keepers that some member of control may have.
@@ -22,9 +22,24 @@ type binding struct {
 
 // covers reports whether an absence between this node and a member holds in a group.
 func (r *Recovery) covers(a *pb.Absence, member protocol.Peer, config *pb.Config) bool {
-	return r.stands(a) && (a.ControlTerm != 0 || !slices.ContainsFunc(config.Members, func(m *pb.Member) bool {
-		return m.Node != r.Self && m.Node != member.Node && !slices.Contains(a.Keepers, m.Node)
-	}))
+	return r.stands(a) && (a.ControlTerm != 0 || keep(a.Keepers, config.Members, r.others(config), member))
+}
+
+// keep reports whether so many of a group's members are keepers that a node which starts hears from one.
+func keep(keepers []string, members []*pb.Member, others []protocol.Peer, absent protocol.Peer) bool {
+	return !mayGoUnheard(members, others, absent, func(node string) bool { return !slices.Contains(keepers, node) })
+}
+
+// keeping is a binding's keepers, and those of them that have not noted its withdrawal.
+type keeping struct{ all, unnoted []string }
+
+// bind reports whether a node that starts could still take the absence to hold in a group.
+func (k keeping) bind(config *pb.Config, others []protocol.Peer, absent protocol.Peer) bool {
+	return len(k.unnoted) > 0 && eitherSide(config, func(members []*pb.Member) bool {
+		return keep(k.all, members, others, absent) && mayGoUnheard(members, others, absent, func(node string) bool {
+			return !slices.Contains(k.all, node) || slices.Contains(k.unnoted, node)
+		})
+	})
 }
 
 // bind takes note of those of the absences that are this disk's, and have keepers.
@@ -132,7 +147,7 @@ func (r *Recovery) awaitedKeepers() (members []protocol.Peer) {
 		}
 		for _, group := range r.sharedWith()[member] {
 			config := r.Map.Config(group)
-			if others := r.others(config); mayGoUnheard(config, others, member, func(node string) bool { return slices.Contains(down, node) }) {
+			if others := r.others(config); (keeping{b.keepers, down}).bind(config, others, member) {
 				members = append(members, slices.DeleteFunc(others, func(other protocol.Peer) bool { return !slices.Contains(down, other.Node) })...)
 			}
 		}

@@ -145,6 +145,7 @@ func (p *repo) dissent(d *pb.Dissent) {
 	now := p.env.Now()
 	switch {
 	case !p.group.member(): // The flag would outlive the group's data.
+	case d.Disk != 0 && d.Disk != p.replica.Recovery.Disk.Watermark().Disk:
 	case d.Outvoted:
 		p.markDiverged("outvoted")
 	case now.Sub(p.doubt.refsCheckedAt) >= recheckGap:

@@ -131,6 +131,32 @@ func (s *scene) lateWordOfADiscardedEntry() {
 }
 
 // The survivor acknowledges a push, and crashes before it publishes that.
+// The gateway has located the repository before the loss, at a position that the survivor never had. Control does not tell it of the reopening.
+func (s *scene) pushAcrossTheReopening() {
+	s.create(s.a)
+	s.wait(time.Second)
+	s.jam(traffic{to: s.c})
+	for range 4 {
+		s.accepted(s.pushX(s.g1, s.r.head().refs[refX]))
+	}
+	s.r.locateAndRead(s.g1.process, &pb.Read{}, func() {})
+	s.wait(moment)
+	lost := s.loseAAndB()
+	s.jams = nil
+	s.lies[s.g1.index][s.a.index], s.lies[s.g1.index][s.b.index] = -1, -1
+	s.changed()
+	s.wait(260 * time.Millisecond)
+	pushed := s.r.child(nil)
+	answer := s.push(s.g1, pushOf(update(refY, nil, pushed)), pushed)
+	s.reopenOnC(lost)
+	s.control.down = 1
+	s.wait(10 * time.Second)
+	s.accepted(answer)
+	require.NotZero(s.t, s.g1.process.cluster.Config(0).Lineage, "it would look for a lost answer by the old positions")
+	s.lies = [maxMachines][maxMachines]int{}
+	s.changed()
+}
+
 func (s *scene) recordedAfterTheReopening() {
 	s.create(s.a)
 	s.wait(time.Second)

@@ -60,6 +60,7 @@ func TestScenarios(t *testing.T) {
 		{"unless no survivor can read its pack", (*scene).chosenEntryWithoutItsPack},
 		{"it discards an entry that was recorded after the listing", (*scene).recordedAfterTheListing},
 		{"a late word from the lost lineage does not bring a discarded entry back", (*scene).lateWordOfADiscardedEntry},
+		{"a gateway learns of it before it submits a push", (*scene).pushAcrossTheReopening},
 		{"it discards nothing of the new lineage", (*scene).recordedAfterTheReopening},
 		{"a replica catches up with a parent before it votes on a fork", (*scene).forkOfAStaleParent},
 		{"a push that has won is not confined again", (*scene).forkWithAShortHistory},

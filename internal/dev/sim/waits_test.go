@@ -36,7 +36,8 @@ func TestScenariosOfWaiting(t *testing.T) {
 	})
 	playWith(t, 5, 3, []scenario{
 		{"of five, a member that returns beside a dead keeper counts", (*scene).returnBesideOneOfThreeKeepers},
-		{"so one keeper's answer shows no withdrawal", (*scene).onlyTheUnawareKeeperAnswers},
+		{"a machine restarts beside two dead ones", (*scene).machineRestartsBesideTwoDead},
+		{"one keeper's answer shows no withdrawal", (*scene).onlyTheUnawareKeeperAnswers},
 	})
 }
 
@@ -238,6 +239,21 @@ func (s *scene) returnBesideOneOfThreeKeepers() {
 	fourth.start()
 	fifth.start()
 	s.control.short = 0
+}
+
+func (s *scene) machineRestartsBesideTwoDead() {
+	fourth, fifth := s.fourthAndFifth()
+	s.create(s.a)
+	for _, node := range []*machine{fourth, fifth} {
+		node.process.kill()
+		s.withControl(8 * time.Second)
+	}
+	s.a.process.kill()
+	s.control.term++
+	s.startWithControl(s.a)
+	s.needsNoOperator()
+	fourth.start()
+	fifth.start()
 }
 
 // A's machine goes back to when all had reported it absent. The fifth has missed its return, and the fourth its last push.

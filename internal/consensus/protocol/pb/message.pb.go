@@ -3126,7 +3126,9 @@ func (x *SetAside) GetBeforeVersion() uint64 {
 type Dissent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A majority agreed against it. Otherwise it should check itself.
-	Outvoted      bool `protobuf:"varint,1,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
+	Outvoted bool `protobuf:"varint,1,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
+	// The disk that voted, or zero for the present one.
+	Disk          uint64 `protobuf:"fixed64,2,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3166,6 +3168,13 @@ func (x *Dissent) GetOutvoted() bool {
 		return x.Outvoted
 	}
 	return false
+}
+
+func (x *Dissent) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
 }
 
 // List asks for every repository of the group.
@@ -4600,9 +4609,10 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"\x05packs\x18\x02 \x03(\fR\x05packs\x12:\n" +
 	"\rmay_have_held\x18\x03 \x01(\v2\x16.quorate.protocol.HeldR\vmayHaveHeld\"1\n" +
 	"\bSetAside\x12%\n" +
-	"\x0ebefore_version\x18\x01 \x01(\x04R\rbeforeVersion\"%\n" +
+	"\x0ebefore_version\x18\x01 \x01(\x04R\rbeforeVersion\"9\n" +
 	"\aDissent\x12\x1a\n" +
-	"\boutvoted\x18\x01 \x01(\bR\boutvoted\"\x06\n" +
+	"\boutvoted\x18\x01 \x01(\bR\boutvoted\x12\x12\n" +
+	"\x04disk\x18\x02 \x01(\x06R\x04disk\"\x06\n" +
 	"\x04List\"\x81\x01\n" +
 	"\aSummary\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x1a\n" +

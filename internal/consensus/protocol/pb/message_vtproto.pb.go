@@ -1306,6 +1306,7 @@ func (m *Dissent) CloneVT() *Dissent {
 	}
 	r := new(Dissent)
 	r.Outvoted = m.Outvoted
+	r.Disk = m.Disk
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4163,6 +4164,9 @@ func (this *Dissent) EqualVT(that *Dissent) bool {
 		return false
 	}
 	if this.Outvoted != that.Outvoted {
+		return false
+	}
+	if this.Disk != that.Disk {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7922,6 +7926,12 @@ func (m *Dissent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Disk != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Disk))
+		i--
+		dAtA[i] = 0x11
+	}
 	if m.Outvoted {
 		i--
 		if m.Outvoted {
@@ -10495,6 +10505,9 @@ func (m *Dissent) SizeVT() (n int) {
 	_ = l
 	if m.Outvoted {
 		n += 2
+	}
+	if m.Disk != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17673,6 +17686,16 @@ func (m *Dissent) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Outvoted = bool(v != 0)
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
+			}
+			m.Disk = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Disk = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1872,7 +1872,7 @@ type Push struct {
 	// The user for whom the pusher says that it writes. No rule reads it. Earlier releases encode
 	// the fields that they do not know last, so with the highest number it leaves their votes equal.
 	OnBehalfOf string `protobuf:"bytes,100,opt,name=on_behalf_of,json=onBehalfOf,proto3" json:"on_behalf_of,omitempty"`
-	// What OP_CREATE or OP_CONFIGURE adds to the branches' Rewinds, in order of name.
+	// What OP_CREATE or OP_CONFIGURE adds to the branches' Rewinds, in order of name. In OP_LAND, what the landing also heeds.
 	Rewinds       []*Rewinds `protobuf:"bytes,110,rep,name=rewinds,proto3" json:"rewinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
