@@ -36,6 +36,7 @@ func TestScenariosOfRecovery(t *testing.T) {
 		{"nor does it for a learner that is asked to coordinate", (*scene).lateSecondAckToALearner},
 		{"nor for a coordinator whose move was abandoned", (*scene).lateSecondAckAfterAnAbandonedMove},
 		{"nor for one that had declared the node absent", (*scene).lateSecondAckAfterAnAbsence},
+		{"an acknowledgement counts once its sender's absence is withdrawn", (*scene).earlyAck},
 		{"a node whose map lags does not say that the others have caught up", (*scene).absenceOnALaggingMap},
 		{"a node whose map may be old declares nobody absent", (*scene).noAbsenceByASavedMap},
 		{"a new member cannot tell that no absence was withdrawn", (*scene).withdrawalBeforeAMove},
@@ -398,7 +399,29 @@ func (s *scene) ackIsLost(coordinator *machine, meanwhile func()) {
 
 func (s *scene) lateSecondAckToALearner() {
 	s.addLearner()
+	s.elect(s.d)
+	require.NotEqual(s.t, s.d.name, s.b.disk.current().promises[0].Node)
 	s.ackIsLost(s.d, func() {})
+}
+
+// A's own disk is full, and B acknowledges before A has withdrawn its absence.
+func (s *scene) earlyAck() {
+	s.twoRounds = true
+	s.create(s.a)
+	s.lies[s.a.index][s.b.index] = -1
+	s.changed()
+	s.withControl(3 * time.Second)
+	withdraw := s.jam(traffic{kind: kind[*pb.Message_Withdraw]()})
+	s.lies[s.a.index][s.b.index] = 0
+	s.changed()
+	s.wait(time.Second)
+	s.during(5*time.Second, nil, &s.a.disk.full)
+	answer := s.pushX(s.g1, nil)
+	s.wait(200 * time.Millisecond)
+	require.Nil(s.t, answer.Outcome)
+	withdraw()
+	s.withControl(2 * time.Second)
+	s.accepted(answer)
 }
 
 // Only B learns that D is no longer a member.
