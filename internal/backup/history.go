@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -67,6 +68,7 @@ func (r remote) requireObjects(ctx context.Context, ids []string) error {
 func (r remote) positionAt(ctx context.Context, there types.Description, at time.Time) (position uint64, _ error) {
 	var later *types.Event
 	var since time.Time
+	nextPush := uint64(math.MaxUint64)
 	for after := uint64(0); after < there.Position; {
 		page, err := r.Client.ListEvents(ctx, r.name, types.ListEventsParams{After: after, Generation: there.Generation, All: true, Limit: types.MaxPage})
 		if gone, ok := errors.AsType[*types.Error](err); ok && gone.Resume != nil && after == 0 {
@@ -81,13 +83,16 @@ func (r remote) positionAt(ctx context.Context, there types.Description, at time
 			later = &page.Events[i]
 		}
 		for _, e := range page.Events {
-			if later == nil || e.Position < later.Position { // The events of one position apply together.
+			switch {
+			case later == nil || e.Position < later.Position: // The events of one position apply together.
 				position, since = e.Position, e.Time
-			} else if e.Time.Equal(at) {
+			case e.Time.Equal(at):
 				return 0, fmt.Errorf("the event of that time is at position %d, but position %d has a later one: give --position", e.Position, later.Position)
+			case len(e.Updates) > 0:
+				nextPush = min(nextPush, e.Position)
 			}
 		}
-		if later != nil && len(page.Events) > 0 && page.Events[len(page.Events)-1].Time.After(at.Add(longestWrite)) {
+		if nextPush <= there.Position && len(page.Events) > 0 && page.Events[len(page.Events)-1].Time.After(at.Add(longestWrite)) {
 			break
 		}
 		after = page.Next
@@ -96,19 +101,28 @@ func (r remote) positionAt(ctx context.Context, there types.Description, at time
 		return 0, errNotKept
 	}
 	if mayHaveLost(there, at, later) {
-		return 0, &gapError{position, since}
+		return 0, &gapError{"a reopening may have lost pushes of that time", position, since}
+	}
+	if raisedBetween(there, position, nextPush) { // A restore raises the positions before it changes any reference.
+		return 0, &gapError{"another cluster may have served the repository at that time", position, since}
 	}
 	return position, nil
 }
 
+// raisedBetween reports whether positions jumped between two of them, as they do when another cluster's backup is restored.
+func raisedBetween(there types.Description, from, to uint64) bool {
+	return slices.ContainsFunc(there.RaisedAfter, func(last uint64) bool { return from <= last && last < to })
+}
+
 // gapError says that the history may lack writes between a position, whose time is since, and the time that was asked for.
 type gapError struct {
+	why      string
 	position uint64
 	since    time.Time
 }
 
 func (e *gapError) Error() string {
-	return fmt.Sprintf("a reopening may have lost pushes of that time (the last state that survived is --position %d)", e.position)
+	return fmt.Sprintf("%s (the last state that survived is --position %d)", e.why, e.position)
 }
 
 // mayHaveLost reports whether the group may have been reopened between a time and the next event, which is nil if there is none.

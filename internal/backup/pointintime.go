@@ -121,6 +121,9 @@ func (r *rollback) fromBackup(ctx context.Context, at Point, dir string, why err
 	if gap, ok := errors.AsType[*gapError](why); ok && state.stamp().Saved.Before(gap.since) {
 		return fmt.Errorf("%w, and the backup has nothing newer than that", why)
 	}
+	if raisedBetween(r.there, state.stamp().Position, at.Position) {
+		return fmt.Errorf("position %d may be another cluster's, and the backup's state before it is from before a restore: give --time", at.Position)
+	}
 	r.Position, r.Saved = 0, state.stamp().Saved
 	if state.Generation == r.there.Generation {
 		r.Position = state.stamp().Position

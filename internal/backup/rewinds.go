@@ -46,6 +46,11 @@ func (r remote) lackedRewinds(ctx context.Context, f folder, saved manifest, the
 		if err != nil {
 			return nil, err
 		}
+		for _, rewinds := range more {
+			if !protocol.HasSkipsOf(protocol.JoinRewinds(known[rewinds.Ref], rewinds), rewinds) { // The branch has no room for them.
+				rewinds.WholeFrom = max(rewinds.WholeFrom, saved.pastEveryCommit())
+			}
+		}
 		more = slices.DeleteFunc(more, func(more *pb.Rewinds) bool {
 			had := known[more.Ref]
 			return had != nil && protocol.JoinRewinds(had, more).EqualVT(had)
@@ -74,10 +79,13 @@ func (m manifest) unwatched(under types.Settings) types.RewindsPage {
 	}
 	var doubts []*pb.Rewinds
 	for i := 0; i < len(refs) && len(m.Bundles) > 0; i++ {
-		doubts = append(doubts, &pb.Rewinds{Ref: refs[i], WholeFrom: m.stamp().Saved.Add(time.Second).Unix()})
+		doubts = append(doubts, &pb.Rewinds{Ref: refs[i], WholeFrom: m.pastEveryCommit()})
 	}
 	return types.EncodeRewinds(doubts)
 }
+
+// pastEveryCommit returns the WholeFrom that doubts every commit from before a backup.
+func (m manifest) pastEveryCommit() int64 { return m.stamp().Saved.Add(time.Second).Unix() }
 
 func (r remote) addRewinds(ctx context.Context, pages []types.RewindsPage) error {
 	for _, page := range pages {

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"quorate/internal/api/types"
+	"quorate/internal/consensus/protocol"
 )
 
 // finder looks for the repositories in a folder. It follows links, as Git's servers do.
@@ -35,22 +36,40 @@ func (t *Transfer) findRepos(ctx context.Context, prefix, dir string) (found map
 	return f.found, f.unread, t.dropSecondNames(ctx, f)
 }
 
-// dropSecondNames leaves each repository one name, by preference one without a link, as two copies would drift apart with the first push.
-// A second name that the cluster has already is kept, so that it does not fall behind.
+// dropSecondNames leaves each repository one name, as two copies would drift apart with the first push.
 func (t *Transfer) dropSecondNames(ctx context.Context, f finder) error {
-	var direct, linked []string
+	var direct, linked, invalid []string
 	for _, name := range slices.Sorted(maps.Keys(f.found)) {
-		if f.isLinked(f.found[name]) {
+		switch {
+		case protocol.ValidRepoName(name) != nil:
+			invalid = append(invalid, name)
+		case f.isLinked(f.found[name]):
 			linked = append(linked, name)
-		} else {
+		default:
 			direct = append(direct, name)
 		}
 	}
-	first := map[string]string{}
-	for _, name := range append(direct, linked...) {
+	names := map[string][]string{}
+	for _, name := range slices.Concat(direct, linked, invalid) {
 		place := resolved(gitDir(f.found[name]))
-		if first[place] == "" {
-			first[place] = name
+		names[place] = append(names[place], name)
+	}
+	for _, place := range slices.Sorted(maps.Keys(names)) {
+		if len(names[place]) > 1 {
+			if err := t.chooseName(ctx, f, names[place]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// chooseName keeps those of one repository's names that the cluster has already, so that none falls behind, or else the first.
+func (t *Transfer) chooseName(ctx context.Context, f finder, names []string) error {
+	var had, others []string
+	for _, name := range names {
+		if protocol.ValidRepoName(name) != nil {
+			others = append(others, name)
 			continue
 		}
 		err := retry(ctx, func() error {
@@ -59,13 +78,20 @@ func (t *Transfer) dropSecondNames(ctx context.Context, f finder) error {
 		})
 		switch {
 		case err == nil:
-			t.note(name, "it is a second name of %s in the source, but a separate copy in the cluster", first[place])
+			had = append(had, name)
 		case absent(err):
-			t.note(name, "it is a second name of %s, and gets no copy of its own: point its clients there, or import %s under this name", first[place], f.found[name])
-			delete(f.found, name)
+			others = append(others, name)
 		case transient(err):
 			return err
-		} // Its import names any other fault, such as an invalid name.
+		} // Its import names any other fault.
+	}
+	first := slices.Concat(had, names)[0]
+	for _, name := range missing(had, []string{first}) {
+		t.note(name, "it is a second name of %s in the source, but a separate copy in the cluster", first)
+	}
+	for _, name := range missing(others, []string{first}) {
+		t.note(name, "it is a second name of %s, and gets no copy of its own: point its clients there, or import %s under this name", first, f.found[name])
+		delete(f.found, name)
 	}
 	return nil
 }

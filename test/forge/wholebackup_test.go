@@ -33,6 +33,7 @@ func TestNothingIsLeftOutInSilence(t *testing.T) {
 		"deleted-meanwhile":     aDeleteBeforeTheFetchIsNoFailure,
 		"dry-run":               aDryRunChecksAnEqualRepository,
 		"second-names":          anImportCopiesARepositoryOnce,
+		"best-name":             anImportPrefersANameThatIsValidOrInUse,
 		"linked-and-unreadable": anImportFollowsLinksAndNamesTheRest,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -218,4 +219,17 @@ func anImportCopiesARepositoryOnce(b backups) {
 	source.Git("push", filepath.Join(b.dir, "a.git"), "main")
 	require.Equal(b, 2, report(b.T, b.from, "import", b.repo, b.dir).Changed)
 	require.Equal(b, listing(source, "."), listing(source, b.from.Remote(0, b.repo+"/a")))
+}
+
+func anImportPrefersANameThatIsValidOrInUse(b backups) {
+	source := gittest.New(b, git.SHA1)
+	source.Commit("first")
+	source.Git("clone", "--bare", source.Dir, filepath.Join(b.dir, "@hashed", "ab.git"))
+	for _, link := range []string{"m.git", "a.git"} {
+		require.NoError(b, os.Symlink("@hashed/ab.git", filepath.Join(b.dir, link)))
+		b.from.Quorate("import", b.repo, b.dir)
+		names := b.from.Quorate("repo", "list")
+		require.Contains(b, names, b.repo+"/m")
+		require.NotContains(b, names, b.repo+"/a")
+	}
 }

@@ -38,6 +38,9 @@ func (s *Server) describeRepo(c *call) error {
 	for _, ms := range s.Map.Config(s.Map.Group(c.repo)).GetReopening().GetTimesMs() {
 		d.Reopened = append(d.Reopened, time.UnixMilli(ms).UTC())
 	}
+	for _, earlier := range state.Meta.EarlierOffsets {
+		d.RaisedAfter = append(d.RaisedAfter, uint64(s.Map.Position(c.repo, earlier.Through))+earlier.Offset)
+	}
 	settings := ownSettings(state.Meta)
 	d.Settings.Blocked = &settings.Blocked
 	if secrets {

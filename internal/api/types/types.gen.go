@@ -205,6 +205,9 @@ type Description struct {
 	PositionOffset uint64 `json:"position_offset,omitempty"`
 	Pruned         Time   `json:"pruned,omitzero"`
 
+	// RaisedAfter The positions after which a restore made them jump, oldest first. The last 32 are kept.
+	RaisedAfter []uint64 `json:"raised_after,omitempty"`
+
 	// Reopened When its group was reopened, oldest first. Earlier releases recorded no time.
 	Reopened []Time `json:"reopened,omitempty"`
 

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -11,8 +12,11 @@ import (
 // MaxRewound is how many commits a branch's Rewinds name. The oldest are then known only by their date.
 const MaxRewound = 1024
 
+// MaxSkips is how many commits that were left out a branch remembers. Each such landing stores them all.
+const MaxSkips = 256
+
 // JoinRewinds returns Rewinds with the name of more, which remember all that both say was forced off. Before may be nil.
-// Skips are of one line of landings and cannot be mixed, so they are before's if it has any.
+// They have all of before's skips, and more's too if those fit: see HasSkipsOf.
 func JoinRewinds(before, more *pb.Rewinds) *pb.Rewinds {
 	dates := map[uint64]int64{}
 	for _, r := range []*pb.Rewinds{before, more} {
@@ -21,11 +25,13 @@ func JoinRewinds(before, more *pb.Rewinds) *pb.Rewinds {
 		}
 	}
 	joined := &pb.Rewinds{Ref: more.Ref, WholeFrom: max(before.GetWholeFrom(), more.WholeFrom)}
-	skips := more
-	if len(before.GetSkips()) > 0 {
-		skips = before
+	joined.Skips, joined.SkipsWholeFrom = before.GetSkips(), before.GetSkipsWholeFrom()
+	if all := slices.Concat(joined.Skips, lackedSkips(before, more)); len(all) <= MaxSkips {
+		joined.Skips = all
+		if len(joined.SkipsWholeFrom) == 0 {
+			joined.SkipsWholeFrom = more.SkipsWholeFrom
+		}
 	}
-	joined.Skips, joined.SkipsWholeFrom = skips.Skips, skips.SkipsWholeFrom
 	joined.Commits = slices.SortedFunc(maps.Keys(dates), func(a, b uint64) int { return cmp.Or(cmp.Compare(dates[b], dates[a]), cmp.Compare(a, b)) })
 	if len(joined.Commits) > MaxRewound {
 		joined.WholeFrom = max(joined.WholeFrom, dates[joined.Commits[MaxRewound]]+1)
@@ -35,6 +41,15 @@ func JoinRewinds(before, more *pb.Rewinds) *pb.Rewinds {
 		joined.Dates = append(joined.Dates, dates[id])
 	}
 	return joined
+}
+
+// HasSkipsOf reports whether r stops every landing that other's skips do.
+func HasSkipsOf(r, other *pb.Rewinds) bool {
+	return len(lackedSkips(r, other)) == 0 && (len(other.SkipsWholeFrom) == 0 || bytes.Equal(r.SkipsWholeFrom, other.SkipsWholeFrom))
+}
+
+func lackedSkips(r, other *pb.Rewinds) []*pb.Skip {
+	return slices.DeleteFunc(slices.Clone(other.Skips), func(s *pb.Skip) bool { return slices.ContainsFunc(r.GetSkips(), s.EqualVT) })
 }
 
 // AlwaysWatched returns, in order, the branches whose Rewinds are kept even while landing is off, given the default branch.

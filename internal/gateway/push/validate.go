@@ -68,7 +68,7 @@ func (w *write) check(view *refs.View) *pb.Outcome {
 // needsCurrentView reports whether a cached view may not let w go on. The replicas would not notice that it is out of date.
 func (w *write) needsCurrentView() bool {
 	deletesUsualHead := func(u *pb.Update) bool { return len(u.New) == 0 && protocol.IsUsualHead(u.Ref) }
-	return slices.ContainsFunc(w.push.Updates, deletesUsualHead)
+	return w.mayRepeatPosition || slices.ContainsFunc(w.push.Updates, deletesUsualHead)
 }
 
 // names returns the references that w changes.

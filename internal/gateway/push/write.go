@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"quorate/internal/admission"
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/protocol"
@@ -48,6 +50,8 @@ type write struct {
 	canLand bool
 	// meta has what the repository added to its positions then.
 	meta *pb.Meta
+	// mayRepeatPosition says that the answer may be a key's first, with a position. That comes even if meta is out of date.
+	mayRepeatPosition bool
 	// usage and allowance are from the last look at the quota. Allowance is nil if no quota applies.
 	usage     usage
 	allowance *pb.Allowance
@@ -59,7 +63,7 @@ type write struct {
 func (svc *Service) Write(ctx context.Context, repo string, push *pb.Push, pack []byte) router.Answer {
 	ctx, r := svc.Requests.BeginPart(ctx, request.Write, repo)
 	defer r.Finish()
-	w := &write{repo: repo, push: push}
+	w := &write{repo: repo, push: push, mayRepeatPosition: push.Key != ""}
 	defer w.pack.discard()
 	if int64(len(pack)) > int64(svc.limits.MaxPackBytes) {
 		return failed(svc.packTooLarge())
@@ -106,6 +110,9 @@ func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) 
 	for _, u := range w.push.Updates { // By now a landing names its branch.
 		if err := w.writable.Check(u.Ref); err != nil {
 			return decided(reject(pb.Verdict_DENIED, u.Ref, err.Error()), 0)
+		}
+		if len(u.New) > 0 && strings.HasPrefix(u.Ref, types.SliceRefs) && !w.transfer { // Only admins see its events.
+			return decided(reject(pb.Verdict_DENIED, u.Ref, types.SliceRefs+" is reserved for imports and restores"), 0)
 		}
 	}
 	return svc.unlessLanded(ctx, w, svc.update(ctx, w))

@@ -141,7 +141,7 @@ func (l *Landing) pick(branch *upstream, m *merger, p pushed, before, tree git.I
 	// Merging changed its patch, so Git would not know it again: it would stop here, or undo a revert.
 	case landed && (refused || err == nil && next != tree):
 		return git.ID{}, "", conflict("%s has landed as %s, and its lines have changed since: git rebase --onto the branch from it, and land again", p.id, p.landedAs.id)
-	case (refused || err == nil && next != tree) && l.skipOf(p.id) != nil:
+	case (refused || err == nil && next != tree) && len(l.skipsOf(p.id)) > 0:
 		return git.ID{}, "", conflict("%s was left out by an earlier landing, and its lines have changed since: git rebase --onto the branch from it, and land again", p.id)
 	case err == nil && next == tree && !landed:
 		skip = "the branch has its changes already"

@@ -28,7 +28,7 @@ func (l *Landing) refuseRepeated(head, tip git.ID) error {
 	why := make(map[git.ID]string, len(nodes))
 	for _, node := range nodes {
 		why[node.ID] = ""
-		if l.skipOf(node.ID) != nil {
+		if len(l.skipsOf(node.ID)) > 0 {
 			why[node.ID] = "was left out by an earlier landing"
 		}
 	}

@@ -6,21 +6,20 @@ import (
 	"bytes"
 	"slices"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
 )
 
-// MaxSkips is how many commits that were left out a branch remembers. Each such landing stores them all.
-const MaxSkips = 256
-
-// skipOf returns what the branch remembers of a landing that left a commit out, or nil.
-func (l *Landing) skipOf(id git.ID) *pb.Skip {
-	skips := l.Rewinds.GetSkips()
-	if i := slices.IndexFunc(skips, func(s *pb.Skip) bool { return s.Commit == rewindID(id) }); i >= 0 && l.Version >= 4 {
-		return skips[i]
+// skipsOf returns what the branch remembers of the landings that left a commit out. After a restore there may be one of each cluster.
+func (l *Landing) skipsOf(id git.ID) (found []*pb.Skip) {
+	for _, skip := range l.Rewinds.GetSkips() {
+		if skip.Commit == rewindID(id) && l.Version >= 4 {
+			found = append(found, skip)
+		}
 	}
-	return nil
+	return found
 }
 
 // remember returns the rewinds with commits, oldest first, that a move of the branch has left out. It returns nil for none.
@@ -36,7 +35,7 @@ func (l *Landing) remember(commits []git.ID, from, to git.ID) *pb.Rewinds {
 		skip := &pb.Skip{Commit: rewindID(id), Old: from.Append(nil), New: to.Append(nil)}
 		rewinds.Skips = append(slices.DeleteFunc(rewinds.Skips, func(s *pb.Skip) bool { return s.Commit == skip.Commit }), skip)
 	}
-	if over := len(rewinds.Skips) - MaxSkips; over > 0 {
+	if over := len(rewinds.Skips) - protocol.MaxSkips; over > 0 {
 		rewinds.SkipsWholeFrom, rewinds.Skips = rewinds.Skips[over-1].Old, rewinds.Skips[over:]
 	}
 	return rewinds
@@ -51,16 +50,16 @@ func keepSkips(after, before *pb.Rewinds, gone []*graph.Node, whole bool, to git
 	}
 }
 
-// standingSkip is skipOf, but returns nil if that landing has been forced off since.
+// standingSkip returns the skip of a commit whose landing has not been forced off since, or nil.
 func (u *upstream) standingSkip(id git.ID) (*pb.Skip, error) {
-	skip := u.landing.skipOf(id)
-	if skip == nil {
-		return nil, nil
+	for _, skip := range u.landing.skipsOf(id) {
+		if stands, err := u.gained(git.IDOf(skip.New)); err != nil {
+			return nil, err
+		} else if stands {
+			return skip, nil
+		}
 	}
-	if stands, err := u.gained(git.IDOf(skip.New)); !stands || err != nil {
-		return nil, err
-	}
-	return skip, nil
+	return nil, nil
 }
 
 // skippedBefore answers a push whose head an earlier landing left out.
@@ -91,7 +90,7 @@ func (u *upstream) refuseForgotten() error {
 }
 
 func forgotten(head git.ID) error {
-	return conflict("the base of %s is too old to tell what has landed since (over %d commits were left out): git pull --rebase, and land again", head, MaxSkips)
+	return conflict("the base of %s is too old to tell what has landed since (over %d commits were left out): git pull --rebase, and land again", head, protocol.MaxSkips)
 }
 
 // gained reports whether a commit has come to the branch since the fork. It need not be stored.

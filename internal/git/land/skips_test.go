@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/land"
@@ -77,11 +78,11 @@ func TestABaseFromBeforeAForgottenSkipIsRefused(t *testing.T) {
 	b.land(mine)
 	base := b.push(b.commit(b.tip, files{"f": ""}))
 	b.push(b.commit(base, files{"h": "1\n", "i": "1\n"}))
-	for range land.MaxSkips {
+	for range protocol.MaxSkips {
 		b.land(b.commit(base, files{"h": "1\n"}))
 	}
-	require.Len(t, b.rewinds.GetSkips(), land.MaxSkips)
-	b.refuses(mine, fmt.Sprint("over ", land.MaxSkips, " commits were left out"))
+	require.Len(t, b.rewinds.GetSkips(), protocol.MaxSkips)
+	b.refuses(mine, fmt.Sprint("over ", protocol.MaxSkips, " commits were left out"))
 	b.refuses(b.merge(mine, b.tip), "too old to tell")
 	b.land(b.merge(b.commit(base, files{"merged": "1\n"}), b.tip))
 	b.land(b.commit(base, files{"new": "1\n"}))

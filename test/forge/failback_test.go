@@ -1,0 +1,151 @@
+package forge_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api/types"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/dev/knownissue"
+	"quorate/internal/git/gittest"
+	"quorate/test/harness"
+)
+
+// failover has a repository that starts on from, is served by to for a while, and comes back.
+type failover struct {
+	backups
+	work *gittest.Repo
+}
+
+func TestAFailback(t *testing.T) {
+	t.Parallel()
+	from, to := harness.Start(t), harness.Start(t)
+	for name, scenario := range map[string]func(failover){
+		"keeps-the-skips-of-both": aFailbackKeepsTheSkipsOfBoth,
+		"doubts-what-has-no-room": aFailbackDoubtsTheSkipsThatDoNotFit,
+		"then-a-rollback":         aRollbackPassesOverNoFailover,
+		"then-a-retry":            aRetryAtAnotherGatewayGetsTheRaisedPosition,
+		"then-another-failover":   positionsRiseThroughASecondFailover,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := failover{backups: backups{t, from.For(t), to.For(t), name, t.TempDir()}}
+			f.work = f.from.NewRepo(name)
+			f.from.Quorate("repo", "settings", name, "--landing")
+			f.push(f.from, "first")
+			scenario(f)
+		})
+	}
+}
+
+func (f failover) push(c *harness.Cluster, text string) string {
+	id := f.work.Commit(text, "file", text).String()
+	f.work.Git("push", c.Remote(0, f.repo), "HEAD:refs/heads/main")
+	return id
+}
+
+func (f failover) move(from, to *harness.Cluster) {
+	from.Quorate("backup", f.dir, "--prefix", f.repo)
+	to.Quorate("restore", f.dir, f.repo, "--force")
+}
+
+// skipAndRevert returns a commit that a landing has left out, and whose change has been undone since.
+func (f failover) skipAndRevert(c *harness.Cluster, text string) string {
+	skipped := f.work.Commit("to be left out", "file", text).String()
+	f.work.Git("reset", "--hard", "HEAD~")
+	f.work.Commit("its twin", "file", text, "other", text)
+	f.work.Git("push", c.Remote(0, f.repo), "HEAD:refs/heads/main")
+	f.work.Git("push", c.Remote(0, f.repo), skipped+":refs/land/main")
+	f.push(c, "first")
+	return skipped
+}
+
+func aFailbackKeepsTheSkipsOfBoth(f failover) {
+	here := f.skipAndRevert(f.from, "here")
+	f.move(f.from, f.to)
+	elsewhere := f.skipAndRevert(f.to, "elsewhere")
+	f.move(f.to, f.from)
+	before := f.from.Quorate("repo", "refs", f.repo)
+	for _, id := range []string{here, elsewhere} {
+		f.work.Git("push", "origin", id+":refs/land/main")
+		require.Equal(f, before, f.from.Quorate("repo", "refs", f.repo))
+	}
+	require.Equal(f, 1, report(f.T, f.from, "restore", f.dir, f.repo).Unchanged)
+}
+
+func aFailbackDoubtsTheSkipsThatDoNotFit(f failover) {
+	f.move(f.from, f.to)
+	full, off := &pb.Rewinds{Ref: "refs/heads/main"}, make([]byte, 20)
+	for i := range uint64(protocol.MaxSkips) {
+		full.Skips = append(full.Skips, &pb.Skip{Commit: i, Old: off, New: off})
+	}
+	require.NoError(f, f.from.API.AddRewinds(f.Context(), f.repo, types.EncodeRewinds([]*pb.Rewinds{full})))
+	skipped := f.skipAndRevert(f.to, "elsewhere")
+	f.move(f.to, f.from)
+	_, err := f.work.Try(nil, "push", "origin", skipped+":refs/land/main")
+	require.ErrorContains(f, err, "too old to tell")
+}
+
+func aRollbackPassesOverNoFailover(f failover) {
+	now := func() string {
+		defer time.Sleep(10 * time.Millisecond)
+		return "--time=" + time.Now().Format(time.RFC3339Nano)
+	}
+	early, beforeFailover := f.push(f.from, "early"), now()
+	f.push(f.from, "last")
+	f.move(f.from, f.to)
+	good := f.push(f.to, "good")
+	f.to.Quorate("backup", f.dir, "--prefix", f.repo)
+	position, meanwhile := fmt.Sprint("--position=", f.to.Show(f.repo).Position), now()
+	f.push(f.to, "bad")
+	f.from.Quorate("repo", "settings", f.repo, "--stale-reads") // An event that is no push does not show who served.
+	f.move(f.to, f.from)
+
+	f.from.Try("repo", "restore", f.repo, position, "--backup", f.dir).Fails(f, "give --time")
+	f.from.Try("repo", "restore", f.repo, meanwhile).Fails(f, "another cluster may have served")
+	f.from.Quorate("repo", "restore", f.repo, meanwhile, "--backup", f.dir)
+	require.Contains(f, f.from.Quorate("repo", "refs", f.repo), good)
+	f.from.Quorate("repo", "restore", f.repo, beforeFailover)
+	require.Contains(f, f.from.Quorate("repo", "refs", f.repo), early)
+}
+
+func aRetryAtAnotherGatewayGetsTheRaisedPosition(f failover) {
+	update := fmt.Sprintf(`{"updates": [{"ref": "refs/heads/topic", "old": "", "new": %q}]}`, f.push(f.from, "second"))
+	write := func(gateway int) types.Written {
+		answer := f.from.REST(f.from.Token, gateway).Call("POST repos/"+f.repo+"/-/refs", update, "Idempotency-Key", "k")
+		return harness.Decode[types.Written](answer.Is(http.StatusOK))
+	}
+	f.move(f.from, f.to)
+	f.work.Git("ls-remote", f.from.Remote(1, f.repo)) // This fills its cache.
+	f.move(f.to, f.from)
+	require.Equal(f, write(0), write(1))
+}
+
+func positionsRiseThroughASecondFailover(f failover) {
+	f.move(f.from, f.to)
+	f.move(f.to, f.from)
+	f.push(f.from, "lost with its cluster")
+	f.to.Quorate("restore", f.dir, f.repo, "--force")
+	var broken error
+	if was, is := f.from.Show(f.repo).Position, f.to.Show(f.repo).Position; is <= was {
+		broken = fmt.Errorf("positions fall from %d to %d", was, is)
+	}
+	knownissue.Expect(f.T, "positions-fall-at-second-failover", "positions fall", broken)
+}
+
+func TestOnlyImportsAndRestoresMakeSlices(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work, ref := c.NewRepo("app"), types.SliceRefs+"mine"
+	id := work.Commit("first", "file", "1")
+	work.Git("push", "origin", "main")
+	_, err := work.Try(nil, "push", "origin", "HEAD:"+ref)
+	require.ErrorContains(t, err, "is reserved")
+	update := fmt.Sprintf(`{"updates": [{"ref": %q, "old": "", "new": %q}]}`, ref, id.String())
+	c.REST(c.Token, 0).Call("POST repos/app/-/refs", update).Is(http.StatusForbidden, "is reserved")
+}
