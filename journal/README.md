@@ -11,21 +11,22 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 [Known issues](../README.md#known-issues) says what to do meanwhile.
 
 - [A clone of over 650,000 objects cannot be made without Git](bug-large-clone-needs-git.md)
-- [A commit that an earlier release forced off before landing was on can land again](bug-forced-off-under-a-release.md)
 - [A cursor of the cluster's feed can get 410 before it is older than history](bug-feed-cursor-expires-early.md)
 - [A few characters of old encodings are converted differently from Git](bug-encodings-differ-from-git.md)
 - [A fork's writer can confirm a guess at a hidden file](bug-fork-confirms-a-guess.md)
+- [A landing from far behind holds up its branch](bug-far-landing-holds-its-branch.md)
 - [A refusal takes longer for a deleted object than for an unknown one](bug-refusal-is-slower-for-stored.md)
 - [A restore into a new cluster brings back SSH keys that were removed after the backup](bug-restore-brings-back-removed-key.md)
 - [A stopping gateway does not wait for a client that is busy](bug-stop-cuts-conversations.md)
+- [After `control restore`, an empty node confirms a revoked token](bug-empty-node-revives-token.md)
 - [After a joint crash, two live nodes of three refuse](bug-joint-crash-waits.md)
 - [An export of a replica that is behind exits 0](bug-export-behind.md)
 - [An overload changes coordinators with no fault](bug-overload-changes-coordinators.md)
+- [Behind Caddy, the first write that is given to a dead gateway gets 502](bug-caddy-first-post-to-dead-gateway.md)
 - [Damage just after a large pack's check fails fetches for a while](bug-checked-pack-is-trusted.md)
 - [Deleted data stays readable for a while](bug-deleted-data-stays-readable.md)
 - [In an overload, one paused node of three gave `no quorum`](bug-stress-k40-pause-in-overload.md)
 - [Positions fall after a restore, a reopening and a second restore within 13 days](bug-positions-fall-after-restore-and-reopening.md)
-- [Positions fall when a backup of another cluster is restored over a repository](bug-positions-fall-after-failback.md)
 - [Stock Git's memory is outside the node's budget](bug-git-outside-the-budget.md)
 - [The check of a huge push can still pause a node with its disk](bug-huge-check-pauses-with-disk.md)
 - [The refusal of a push's copy hides that the push applied](bug-refused-copy-of-applied-push.md)
@@ -36,9 +37,14 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A backup exited 1 when a repository was deleted just before its fetch](bug-backup-fails-beside-delete.md)
 - [A backup stayed with a gateway that was stopping](bug-backup-sticks-to-stopping-gateway.md)
 - [A clone in progress kept a secret through an erase](bug-secret-outlives-erase.md)
+- [A clone under way was sent a tag after its erasure](bug-erase-misses-included-tag.md)
 - [A cluster's token was shown to the forge](bug-rights-forge-is-shown-token.md)
+- [A commit that an earlier release forced off before landing was on could land again](bug-forced-off-under-a-release.md)
 - [A commit that lost to a forced update got 404](bug-forge-lost-race-is-404.md)
+- [A commit that was left out for its twin came back by a merge, and undid a revert](bug-left-out-twin-returns.md)
 - [A commit was served just after it was hidden](bug-rights-lease-serves-just-hidden.md)
+- [A crash in a repository's first copy could leave a pack that nothing deleted](bug-first-copy-leaves-stray-pack.md)
+- [A damaged learner confirmed a damaged member's references](bug-learner-confirms-references.md)
 - [A damaged pack gave a wrong size](bug-storage-k9-unchecked-kind.md)
 - [A damaged replica that was one push behind was never repaired](bug-storage-damaged-and-behind-never-repaired.md)
 - [A drain did not end if a node had lost only its link to control](bug-core-home-cut-from-control.md)
@@ -51,17 +57,26 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A gateway that was cut off honoured revoked tokens](bug-cut-off-gateway-honours-revoked.md)
 - [A gateway went on listing pushes that the cluster had lost](bug-gateway-lists-lost-pushes.md)
 - [A gateway with an old map gave a wrong list of repositories](bug-core-listing-old-map.md)
+- [A graceful stop cut off the end of an SSH clone on a slow link](bug-stop-cuts-ssh-clone.md)
 - [A hidden default branch was named to readers](bug-rights-hidden-default-branch-named.md)
 - [A hung disk under XFS hung the clones that its node had taken up](bug-core2-hung-disk-hangs-clones.md)
 - [A landing brought back a forced-off secret after a restore, in a fork, or once landing was turned on](bug-user-restore-forgets-forced-off.md)
 - [A landing that had been skipped, and was sent again, undid a revert](bug-clients-skipped-landing-returns.md)
+- [A landing that was left out got a later landing's answer when it was sent again](bug-skip-answer-overwritten.md)
+- [A landing that was sent again was refused for the quota that it had filled](bug-resent-landing-over-quota.md)
 - [A machine that was put back took control's memory with it](bug-core-machine-put-back.md)
+- [A machine's reboot beside two dead nodes stopped repositories with a live majority](bug-reboot-beside-two-dead.md)
 - [A malformed request used up its key](bug-forge-malformed-uses-key.md)
+- [A move to a disk that was too small was retried without end](bug-move-retries-small-disk.md)
+- [A node coordinated a group in which its disk did not vote](bug-node-leads-from-another-disk.md)
 - [A node wrote in a folder of a newer format before it refused it](bug-repair3-map-copy-in-newer-folder.md)
 - [A panic in a router's event could leave other requests waiting for ever](bug-panic-in-an-event.md)
 - [A purge that was refused could have given up a push's objects](bug-failed-purge-gives-up-objects.md)
 - [A push just before a forced restore left the repository blocked](bug-forced-restore-beside-push-stays-blocked.md)
+- [A push that a wrong `nodes trust` lost was not kept, once the trusted nodes had left its group](bug-overruled-push-dropped-after-move.md)
 - [A push that applied was told stale info](bug-applied-push-told-stale.md)
+- [A push that began before a reopening could be submitted twice](bug-push-across-a-reopening-runs-twice.md)
+- [A push waited for minutes behind a far landing, to be told `busy`](bug-push-waits-out-a-long-run.md)
 - [A reader could learn of deleted commits through its haves](bug-haves-of-deleted-commits.md)
 - [A reader of the cluster's feed kept undone pushes until the repository's next event](bug-feed-silent-about-reopening.md)
 - [A relative's purge destroyed a fork's only copy of an overruled push](bug-purge-destroys-overruled-fork.md)
@@ -71,9 +86,11 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A replica was shown as current before that was on its disk](bug-current-before-durable.md)
 - [A repository's first .mailmap could take a day to show](bug-first-mailmap-stays-unseen.md)
 - [A repository's waiting tasks kept its reads from starting](bug-review-held-no-quorum.md)
+- [A restarted node waited for a disk that `status` did not name](bug-wait-that-status-does-not-name.md)
 - [A restarted node waited for ever for a peer whose disk hung](bug-hung-disk-blocks-restart.md)
 - [A restore left out a repository whose manifest was lost](bug-user-restore-skips-lost-manifest.md)
 - [A restore made an unwatched branch the default, and a secret landed on it](bug-restored-default-branch-unwatched.md)
+- [A restore over a purged name renumbered its earlier events](bug-restore-renumbers-events.md)
 - [A restore that found equal references did not bring what was forced off](bug-equal-refs-restore-forgets-forced-off.md)
 - [A restore that was interrupted just after its create lost stale_reads](bug-resumed-restore-loses-stale-reads.md)
 - [A restore to a time missed a push that a reopening had lost](bug-operator-restore-time-after-reopen.md)
@@ -90,6 +107,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A stalled disk froze a node that was checking a large push](bug-storage-k30-stall-freezes-node.md)
 - [A stalled log stopped a gateway](bug-review-stalled-log.md)
 - [A step in the manual made the next backup delete the live bundles](bug-operator-old-generation-destroys-states.md)
+- [A stopping gateway waited for a push, and failed it by refusing its webhook's reads](bug-stop-refuses-inspection.md)
 - [A valid request with from was refused beside a prune](bug-forge-from-beside-prune.md)
 - [A webhook's token read a blocked repository](bug-rights-inspection-reads-blocked.md)
 - [A wrong `nodes trust` lost pushes in silence](bug-core-k4-trust-old-disk.md)
@@ -97,6 +115,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Adding a machine undid the edits of cluster.json](bug-init-undoes-own-certificate.md)
 - [After a plain git pull, a landing brought back a reverted commit](bug-clients2-pull-undoes-revert.md)
 - [After a restore in slices, sound commits were too old to land](bug-sliced-restore-refuses-landings.md)
+- [All replicas stayed stale after one with a longer history was overruled](bug-stale-for-good-after-overruling.md)
 - [An empty folder's answer ended the wait for its volume](bug-core-old-disk-late-mount.md)
 - [An empty new value deleted the reference](bug-user-api-empty-new-deletes.md)
 - [An erasure could pass without asking every node](bug-erase-old-list-of-nodes.md)
@@ -105,17 +124,23 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [An import left out the repositories behind a link](bug-user-import-skips-linked-folder.md)
 - [An import made two repositories of one that had a second name](bug-import-alias-link.md)
 - [An undelete forgot idempotency keys](bug-undelete-forgets-keys.md)
+- [Behind Caddy or Traefik, a gateway's death failed half of the requests that were sent after it](bug-proxies-fail-after-gateway-dies.md)
+- [Behind Caddy, a write that may have applied got 503](bug-caddy-503-for-a-sent-write.md)
 - [Behind nginx, a dead gateway machine stalled every push](bug-clients2-nginx-dead-machine.md)
 - [Behind nginx, a DELETE that applied was answered 404](bug-clients2-nginx-repeats-delete.md)
 - [Behind nginx, a gateway that was stopping never drained](bug-nginx-stop-never-drains.md)
+- [Behind nginx, API requests failed while one gateway was down or stopping](bug-nginx-fails-api-requests.md)
 - [CI left tests out, and passed when it skipped a check](bug-ci-could-not-fail.md)
+- [Commands failed at random while one gateway stopped](bug-commands-fail-on-stopping-gateway.md)
 - [Contents that Git could not afford made a repository unclonable](bug-contents-make-a-repository-unclonable.md)
 - [Control forgot a disk that was still a member](bug-core-real-volume-forgotten.md)
 - [Control panicked after one of its machines was put back](bug-put-back-panics-control.md)
+- [`control restore` made a revoked token work again](bug-restore-revives-revoked-token.md)
 - [Copying an unpublished fork marked the sound source as damaged](bug-storage-fork-copy-false-damage.md)
 - [Damage that a snapshot met was ignored](bug-storage-damage-met-by-snapshot-is-ignored.md)
 - [Damage to the bundles of earlier states was never reported](bug-operator-kept-bundles-unchecked.md)
 - [Deleted and purged names slowed the scrub for good](bug-storage-scrub-slowed-by-purged-names.md)
+- [`drain` and `remove` retired a node that kept the only copy of a push](bug-drain-remove-ignore-leftovers.md)
 - [During a forced restore, any admin's update passed every rule](bug-operator-restore-lifts-rules.md)
 - [Erase exited 0 for a folder that it had not searched](bug-user-erase-searches-no-backup.md)
 - [`export` failed on a read-only disk, and tidied a writable one](bug-storage-export-needs-writable-disk.md)
@@ -123,15 +148,21 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Going from five replicas to three could keep a dead member](bug-shrink-keeps-dead-member.md)
 - [HAProxy and Caddy served no stale read in an outage](bug-clients2-proxy-blocks-stale-reads.md)
 - [No import could follow a source whose HEAD names a branch that it has deleted](bug-user-reimport-after-head-renamed.md)
+- [Once a skip was forgotten, a merge brought the reverted change back](bug-forgotten-skip-returns.md)
 - [One dead HTTP/2 connection to a webhook failed every call](bug-webhook-dead-connection.md)
 - [One flipped bit in a manifest restored an empty repository](bug-operator-manifest-bit-restores-empty.md)
+- [One node's fast clock, and a later refill, made a keyed write apply twice](bug-fast-clock-refill-forgets-keys.md)
 - [One repository's rebased branches stalled the cluster's feed for all](bug-forge-feed-stalled-by-rebases.md)
 - [One repository's slow reads took every place for reads on a node](bug-review-held-neighbours.md)
+- [One slow clock made every replica drop a new event, and the commit that it forced away](bug-slow-clock-ends-history.md)
 - [One very large push took a small node's peers down, and stopped other repositories](bug-largest-push-takes-peers-down.md)
+- [One wrong clock in control let a machine that was put back lose a push](bug-clock-revives-absence.md)
 - [Past capacity, requests timed out and were not told `busy`](bug-overload-ends-in-timeouts.md)
+- [Positions fall when a backup of another cluster is restored over a repository](bug-positions-fall-after-failback.md)
 - [Protocol 2 opened with an object format that the repository no longer had](bug-stress-clone-told-old-format.md)
 - [Pushes could use up a disk's inodes](bug-core2-no-inodes.md)
 - [Removing a node ended the wait for it](bug-core-remove-ends-the-wait.md)
+- [`renew` brought back the folders of retired processes](bug-renew-revives-retired.md)
 - [Restoring an old snapshot of control deleted repositories](bug-operator-old-snapshot-destroys.md)
 - [--shallow-exclude sent excluded commits when dates were equal](bug-clients-shallow-exclude-equal-dates.md)
 - [Slices showed hidden history to every reader](bug-user-import-slices-show-hidden.md)
@@ -168,6 +199,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 ### Not reproduced
 
 - [Four failures of older builds that were not seen again](bug-stalls-not-seen-again.md)
+- [Known faults that have no record of their own](bug-known-faults-not-reached.md)
 
 ## Decisions, audits and measurements
 
