@@ -15,8 +15,12 @@ import (
 	"quorate/internal/consensus/protocol/pb"
 )
 
-// readTimeout bounds a Locate and a Read.
-const readTimeout = 3 * time.Second
+const (
+	// readTimeout bounds a Locate and a Read.
+	readTimeout = 3 * time.Second
+	// longQueue is the delay from which an overload explains why a call is late.
+	longQueue = readTimeout / 10
+)
 
 // Client is called only from its Env's events, and calls back in later ones or at once.
 type Client struct {
@@ -102,7 +106,7 @@ func (c *Client) nearFirst(config *pb.Config, nodes []string) {
 // noteQueue is called while a call is late. A queue that used up its time may be gone by the time that it is given up.
 // The queues of processes that get no processor are in the kernel, and show only in the round trips.
 func (c *Client) noteQueue(group uint32) {
-	if _, nodes := c.cluster.ConfigAndNodes(group); max(protocol.BacklogOf(nodes, c.env), c.env.RoundTrip()) > readTimeout/10 {
+	if _, nodes := c.cluster.ConfigAndNodes(group); max(protocol.BacklogOf(nodes, c.env), c.env.RoundTrip()) > longQueue {
 		c.group(group).queuedAt = c.env.Now()
 	}
 }

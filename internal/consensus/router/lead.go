@@ -38,7 +38,7 @@ type group struct {
 	// lost is set once a read has waited in vain for a majority to be up. Later
 	// ones are refused sooner, or they would crowd out other groups' work.
 	lost bool
-	// queuedAt is when a late call last found a long queue on the way to a majority.
+	// queuedAt is when a late call last found a long queue on the way to a majority, or a failover held up by one.
 	queuedAt time.Time
 	// loyalAt is when a member last said that it keeps a coordinator which this client finds down or slow.
 	loyalAt time.Time
@@ -195,6 +195,10 @@ func (s *search) next() {
 // loyal follows a member's word that the group keeps a coordinator which this client finds down or slow.
 func (s *search) loyal(config *pb.Config) {
 	s.group.loyalAt = s.client.env.Now()
+	// Members are that patient only after an overload. Their backlog need not show it, as the group's work waits here.
+	if !s.ended && s.client.now().Sub(s.began) > longQueue {
+		s.group.queuedAt = s.group.loyalAt
+	}
 	if r := s.group.knownRoute(); r != nil && !s.afresh || s.ended {
 		s.end(r)
 		return

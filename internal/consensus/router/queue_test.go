@@ -62,29 +62,72 @@ func TestAPushInALongQueueIsNotSoonGivenUpAsUnknown(t *testing.T) {
 	require.Equal(t, Unknown, answers[0].Status)
 }
 
+// pauseCoordinator has the coordinator "a" fall silent. The function that it returns lets a millisecond pass, in which the
+// other members keep "a" for loyalFor, and after that take the group if lead is set. It reports whether a push was submitted.
+func (s *stage) pauseCoordinator(loyalFor time.Duration, lead bool) (step func() (submitted bool)) {
+	paused, began, next := &pb.Epoch{Version: 1, Round: 1, Node: "a"}, s.now, 0
+	s.unwell = map[string]protocol.Health{"a": protocol.Overdue}
+	s.group(0).note(paused)
+	s.located.put(s.now, "r", knownPosition{position: 1})
+	return func() (submitted bool) {
+		for end := len(s.sent); next < end; next++ {
+			m, loyal := s.sent[next], s.now.Sub(began) <= loyalFor
+			if submitted = submitted || m.GetSubmit() != nil; m.to == "a" || m.GetLead() == nil || !loyal && !lead {
+				continue
+			}
+			answer := protocol.AnswerTo(m.Message, protocol.Refuse(pb.Why_LOYAL, ""))
+			if answer.Epoch = paused; !loyal {
+				answer.Body, answer.Epoch = protocol.Yes, &pb.Epoch{Version: 1, Round: 2, Node: m.to}
+			}
+			s.Receive(protocol.Peer{Node: m.to, Disk: 1}, answer)
+		}
+		s.pass(time.Millisecond)
+		return submitted
+	}
+}
+
 func TestAPushOutlastsMembersThatAreSlowToGiveUpTheirCoordinator(t *testing.T) {
 	for loyalFor, submitted := range map[time.Duration]bool{6 * time.Second: true, time.Minute: false} {
-		s, paused := newStage(1), &pb.Epoch{Version: 1, Round: 1, Node: "a"}
-		s.unwell = map[string]protocol.Health{"a": protocol.Overdue}
-		s.group(0).note(paused)
-		s.located.put(s.now, "r", knownPosition{position: 1})
+		s := newStage(1)
+		step := s.pauseCoordinator(loyalFor, true)
 		var refusal error
 		s.Push("r", &pb.Push{}, nil, func(a Answer) { refusal = a.Err })
 		seen := false
-		for began, next := s.now, 0; !seen && refusal == nil && s.now.Sub(began) < 20*time.Second; s.pass(time.Millisecond) {
-			for end := len(s.sent); next < end; next++ {
-				m := s.sent[next]
-				if seen = seen || m.GetSubmit() != nil; m.to == "a" || m.GetLead() == nil {
-					continue
-				}
-				answer := protocol.AnswerTo(m.Message, protocol.Refuse(pb.Why_LOYAL, ""))
-				if answer.Epoch = paused; s.now.Sub(began) > loyalFor {
-					answer.Body, answer.Epoch = protocol.Yes, &pb.Epoch{Version: 1, Round: 2, Node: m.to}
-				}
-				s.Receive(protocol.Peer{Node: m.to, Disk: 1}, answer)
-			}
+		for began := s.now; !seen && refusal == nil && s.now.Sub(began) < 20*time.Second; {
+			seen = step()
 		}
 		require.Equal(t, submitted, seen)
 		require.Equal(t, submitted, refusal == nil, refusal)
+	}
+}
+
+// The nodes report no backlog, as the work of a group without a coordinator waits at the gateway.
+func TestTimeLostInASlowFailoverIsNotCalledNoQuorum(t *testing.T) {
+	for name, c := range map[string]struct {
+		loyalFor time.Duration
+		down     bool
+		want     error
+	}{
+		"the members still keep it":          {time.Minute, false, admission.ErrBusy},
+		"they have just given it up":         {7 * time.Second, false, admission.ErrBusy},
+		"they gave it up at once, in vain":   {100 * time.Millisecond, false, ErrNoQuorum},
+		"they kept it, and then fell silent": {7 * time.Second, true, ErrNoQuorum},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(1)
+			step := s.pauseCoordinator(c.loyalFor, false)
+			var errs []error
+			s.Push("r", &pb.Push{}, nil, func(a Answer) { errs = append(errs, a.Err) })
+			for began := s.now; s.now.Sub(began) < 20*time.Second; step() {
+				if s.now.Sub(began) == 5*time.Second {
+					s.Locate("other", nil, func(_ Place, err error) { errs = append(errs, err) })
+				}
+				s.down = c.down && s.now.Sub(began) > c.loyalFor
+			}
+			require.Len(t, errs, 2)
+			for _, err := range errs {
+				require.ErrorIs(t, err, c.want)
+			}
+		})
 	}
 }
