@@ -1,6 +1,6 @@
 # Past capacity, requests timed out and were not told `busy`
 
-State: fixed.
+State: open. One cause is fixed, which ends most timeouts on two cores, and few of them on 16.
 
 **Found by** the benchmark: at 5,000 pushes a second with reads on 16 cores, 2,900 were served and the rest timed out.
 It shows on two cores too, with `bench fleet --repos 200 --rate 900` for 25 s, which is three times their capacity.
@@ -17,11 +17,22 @@ refused at once, and so are those already in line who could not start within the
 | Refusing only newcomers, one run | 265 | 84,473 | 634 |
 | After, two runs | 280 and 314 | 89,094 and 84,016 | 198 and 82 |
 
-It was not run again on 16 cores.
+On 16 vCPUs of a quiet machine, the fix (`9e13f97`) and its parent took turns at `DURATION=30 RATE=5000 scripts/targets ./quorate peak --seed 1 --warmup 0s`, which makes 898,656 requests.
+
+| Build | Reads told `busy` | Pushes told `busy` | Reads timed out | Pushes timed out | Pushes a second |
+|---|---|---|---|---|---|
+| Before | 0, 0, 0 | 0, 0, 0 | 161,659, 0, 0 | 48,948, 18,221, 18,551 | 2,772, 3,638, 3,636 |
+| After | 811, 6,022, 44,066 | 27, 192, 7,427 | 38,336, 0, 0 | 27,717, 19,382, 9,693 | 3,350, 3,602, 3,759 |
+
+In the first pair the vCPUs waited for the host for 93 and 15 s. [Other runs](cost-of-the-fixes.md#past-capacity) on 8 vCPUs ended about half of their failures in timeouts.
 
 **Considered.** A short patience for everyone once a line has stood for a while. Clients in a closed loop always keep a line standing, and would be refused for good.
 
-**Left.** A command that has begun may still wait for twice `limits.queue_time` at each step, which is longer than the benchmark's 10 s.
+**Left.** Nearly all of those timeouts are the generator's `not sent`. It keeps at most 8,192 requests in flight, and began its work 4 to 7.5 s late at p99.
+By reading, so few requests seldom make a line of 2.5 s at the gate. So little is refused, and the excess waits in the clients, where the gateway cannot see it. No test shows that.
+
+A command that has begun may still wait for twice `limits.queue_time` at each step, which is longer than the benchmark's 10 s.
 With two such clusters on the same two cores, at about thirteen times their capacity, 2 to 18% of the failures were still timeouts.
 
-**Cost.** If a line does not move at all, its newcomers are refused after 2.5 s of that, and not 5.
+**Cost.** Reads that would have been served late are refused: up to 6% in these runs. That is the fix's price, and no false answer, as the load was a third over capacity.
+But a line is cut at half of `limits.queue_time`, so some of them would have started within the whole of it. If a line does not move at all, its newcomers are refused after 2.5 s of that, and not 5.

@@ -1,6 +1,6 @@
 # In an overload, one paused node of three gave `no quorum`
 
-State: open. Three causes are fixed, and it is much rarer than it was.
+State: open. Four causes are fixed, and it still shows now and then.
 
 **Found by** [the fault runs](fault-runs.md), and given a script by the independent stress test: two clusters on two cores, 1,000 clients pushing to each,
 and one node at a time paused for 7 s. Up to some hundreds of pushes were told `no quorum`, and some that their outcome was unknown.
@@ -20,8 +20,14 @@ sought for up to 30 s. Tests: `TestOneNodesQueueIsTheMajoritysWhileAnotherIsSile
 **Wrong guess.** With the first two fixed, the second pause still failed, and the slow repair of the node that had been paused first was blamed.
 Its metrics showed that it had caught up seconds before.
 
-**What is left.** In two later runs of the script, on a machine whose cores were all oversubscribed by other work, one pause of twelve still gave `no quorum` to nine pushes.
-The cause was not examined, and no test shows it.
+**A fourth cause.** On a machine whose cores were all oversubscribed, two of seven later runs failed, with 96 and 19 refusals in the gateways' logs.
+In those that were read, the members had kept the paused coordinator until it woke. They count only the silence that they have lived through, which was as little as a third of the time,
+and were waiting for up to 4.8 s of it. Meanwhile the group's work waited at the gateway, so the nodes reported no long backlog.
+Now a search for a coordinator that the members hold up for over 300 ms counts as a queue. Test: `TestTimeLostInASlowFailoverIsNotCalledNoQuorum`.
+
+**What is left.** With that fix, one of nine runs on the same machine still told three pushes `no quorum`, at the advertisement. So few runs do not show that it is rarer.
+That build did not log its state, so the cause is not known. One gap is: before the fix, probes were seen to take 750 ms while pings took 56 ms, and slow probes do not count as a queue.
+`TestAQueueThatOnlyProbesShowIsNotCalledNoQuorum` shows that, and is expected to fail. And a failover can still outlast a pause of 7 s, so that requests fail with `busy` or time out.
 
 **Not changed.** The heartbeat's patience. Less would change coordinators in an overload with no fault.
 

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/dev/knownissue"
 )
 
 // failures starts one call of each kind that nobody answers, and returns their errors after meanwhile and their timeouts.
@@ -130,4 +132,21 @@ func TestTimeLostInASlowFailoverIsNotCalledNoQuorum(t *testing.T) {
 			}
 		})
 	}
+}
+
+// In an overload, probes have taken 750 ms while pings took 56 ms and no node reported a long backlog.
+func TestAQueueThatOnlyProbesShowIsNotCalledNoQuorum(t *testing.T) {
+	s := newStage(1)
+	s.pingTime = 56 * time.Millisecond
+	for range 200 {
+		s.observe(750 * time.Millisecond)
+	}
+	var got error
+	s.Locate("r", nil, func(_ Place, err error) { got = err })
+	s.pass(2 * readTimeout)
+	require.Error(t, got)
+	if errors.Is(got, admission.ErrBusy) {
+		got = nil
+	}
+	knownissue.Expect(t, "stress-k40-pause-in-overload", "no quorum", got)
 }
