@@ -32,7 +32,7 @@ func (l *Landing) refuseRepeated(head, tip git.ID) error {
 			why[node.ID] = "was left out by an earlier landing"
 		}
 	}
-	bases, err := l.basesOf(nodes, why)
+	bases, err := l.basesOf(nodes, why, tip)
 	if err != nil {
 		return err
 	}
@@ -69,10 +69,21 @@ func (l *Landing) refuseRepeated(head, tip git.ID) error {
 }
 
 // basesOf returns, the oldest first, the commits outside pushed on which nodes build. A merge is never replayed, so its own do not count.
-func (l *Landing) basesOf(nodes []*graph.Node, pushed map[git.ID]string) (bases []commit, _ error) {
+// Where dates are wrong, nodes may go down to a root of the branch, which is then a base too.
+func (l *Landing) basesOf(nodes []*graph.Node, pushed map[git.ID]string, tip git.ID) (bases []commit, _ error) {
 	for _, node := range nodes {
 		parent := node.FirstParent()
-		if _, inside := pushed[parent]; inside || parent.IsZero() || node.IsMerge() {
+		if parent.IsZero() {
+			reached, err := l.reaches(tip, node.ID)
+			if err != nil {
+				return nil, err
+			}
+			if reached {
+				bases = append(bases, commit{node.ID, node.CommitHeader})
+			}
+			continue
+		}
+		if _, inside := pushed[parent]; inside || node.IsMerge() {
 			continue
 		}
 		base, err := l.readCommit(parent)
