@@ -12,7 +12,8 @@ It goes on by itself once the volume is there. An emptied or new volume on that 
 
 The first fix kept the mount point in the state folder, and let a folder with data pass. The independent test of recovery got round it twice: with the state folder on the same volume,
 and with an old copy left beneath the mount point. A second test got round that with a folder that is bound into a container, and so is always a mount point.
-The node now also reports which folder of its filesystem is mounted, and waits if that has gained a prefix. A volume that is a btrfs subvolume was not tried there.
+The node now also reports which folder of its filesystem is mounted, and waits if that has changed to anything but a whole filesystem.
+A first draft waited only if the path had gained a prefix, and failed the test's own script.
 
 Waiting on every empty folder was rejected: emptying the folder is the documented way to replace a disk. The test's first script exchanged plain folders
 with `mv`, which no node can tell from two replaced disks followed by two old ones. That is the loss of a majority. `status` now says to put the filled folders back,

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/moby/sys/mountinfo"
@@ -36,8 +35,8 @@ type volume struct {
 func (p *process) missingVolume() string {
 	info := p.control.View().Node(p.cfg.Name).GetInfo()
 	last, lastRoot := string(info.GetMountPoint()), string(info.GetMountRoot())
-	// In a container the folder is always a mount point. Bound from beneath a volume's own mount point, its root has that in front.
-	bound := last == p.volume.mountPoint && lastRoot != "" && p.volume.root != lastRoot && strings.HasSuffix(p.volume.root, strings.TrimSuffix(lastRoot, "/"))
+	// In a container the folder is always a mount point. What is bound there may be from beneath the volume, unless it is a whole filesystem.
+	bound := last == p.volume.mountPoint && last != "/" && p.volume.root != lastRoot && p.volume.root != "/"
 	if !isWithin(last, p.volume.path) || len(last) <= len(p.volume.mountPoint) && !bound || last == p.volume.givenUp {
 		return ""
 	}
@@ -51,12 +50,11 @@ func (p *process) awaitVolume(ctx context.Context) error {
 			return err
 		}
 		missing := p.missingVolume()
-		if missing == "" {
-			return nil
-		}
-		if err := os.Remove(file); !errors.Is(err, fs.ErrNotExist) {
+		if err := os.Remove(file); err == nil && missing != "" {
 			p.volume.givenUp = missing
-			return err
+			return nil
+		} else if missing == "" { // A file that was not needed is gone too, or it would end a later wait.
+			return nil
 		}
 		if time.Now().After(warnAt) {
 			p.log.Warn("waiting for the data folder's volume to be mounted; if it is gone for good, create the file", "mount_point", missing, "file", file)

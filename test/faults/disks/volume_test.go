@@ -39,6 +39,10 @@ func TestANodeWaitsForAVolumeThatWasMountedOverItsFolder(t *testing.T) {
 	mount()
 	c.AwaitHealth()
 	require.Zero(t, c.Rejoins("node1"))
+	c.Stop("node1")
+	require.NoError(t, os.WriteFile(filepath.Join(c.Dir, "state", "node1", "no-volume"), nil, 0o600))
+	c.Up()
+	require.NoFileExists(t, filepath.Join(c.Dir, "state", "node1", "no-volume"))
 
 	// Nor does an old copy beneath the mount point end the wait, or a state folder that is old or empty.
 	state := filepath.Join(c.Dir, "state", "node1")
@@ -59,9 +63,7 @@ func TestANodeWaitsForAVolumeThatWasMountedOverItsFolder(t *testing.T) {
 	// A container is given the folder beneath the volume's mount point.
 	c.Stop("node1")
 	run(c, "umount", data)
-	beneathVolume := filepath.Join(t.TempDir(), volume)
-	require.NoError(t, os.MkdirAll(beneathVolume, 0o700))
-	run(c, "mount", "--bind", beneathVolume, data)
+	run(c, "mount", "--bind", t.TempDir(), data)
 	restart(c, "node1")
 	awaitLog(c, "node1", "waiting for the data folder's volume to be mounted")
 
