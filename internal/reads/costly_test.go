@@ -20,10 +20,13 @@ func TestWorkThatPassesGitsLimitsIsTriedOnOneMoreReplica(t *testing.T) {
 	var attempts atomic.Int32
 	for _, service := range c.services {
 		service.Answer = func(ctx context.Context, _ *store.View, _ []byte, _ io.Writer) error {
-			attempts.Add(1)
 			cmd := stock.Git{Config: []string{"alias.linger=!sleep 600"}}.Command(ctx, "linger")
 			cmd.Limits.Deadline = time.Millisecond
-			return stock.Run(cmd)
+			err := stock.Run(cmd)
+			if ctx.Err() == nil { // On a busy machine the client may give a slow replica up, and so never hear of the limit.
+				attempts.Add(1)
+			}
+			return err
 		}
 	}
 	_, err := c.client.Compute(t.Context(), Question{From: c.source("a", "b", "c"), Generation: 1}, c.spool(nodetest.Unlimited))

@@ -36,10 +36,7 @@ func awaitStuck(ctx context.Context, cfg *config.Control, server *etcdserver.Etc
 			continue
 		}
 		if err == nil {
-			select {
-			case <-newLeader:
-			case <-ctx.Done():
-			}
+			awaitDoubt(ctx, server, newLeader)
 		}
 		// A new member has applied nothing while it receives its snapshot.
 		if leader := server.Leader(); err == nil || leader == 0 || leader == server.MemberID() || server.AppliedIndex() != applied || applied == 0 {
@@ -50,6 +47,20 @@ func awaitStuck(ctx context.Context, cfg *config.Control, server *etcdserver.Etc
 		_ = wake.After(ctx, retryGap) // The loop checks ctx.
 	}
 	return false
+}
+
+// awaitDoubt returns at a change of leader, or once the member has applied nothing for a while. One that was paused sees no change if the same member was elected again.
+func awaitDoubt(ctx context.Context, server *etcdserver.EtcdServer, newLeader <-chan struct{}) {
+	for before := uint64(0); server.AppliedIndex() != before; {
+		before = server.AppliedIndex()
+		select {
+		case <-newLeader:
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(wake.OnBeat(stuckAfter)):
+		}
+	}
 }
 
 // othersServe reports whether a majority of the members, without this one, are up to date. Only then can this one's data go:

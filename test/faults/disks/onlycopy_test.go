@@ -48,13 +48,23 @@ func TestDamageToTheOnlyCopyOfRecordedEntriesWedgesNothing(t *testing.T) {
 	coordinator := c.AwaitShown("a", func(shown types.Repo) bool { return shown.Coordinator != "" }).Coordinator
 	holder, third := trial.Except(trial.Nodes, coordinator)[0], trial.Except(trial.Nodes, coordinator)[1]
 
+	// The pushes must arrive before the nodes miss each other's heartbeats. So Git waits with its advertisement read.
+	hooks := t.TempDir()
+	hook := "#!/bin/sh\nmktemp " + hooks + "/ready.XXXXXX\nuntil [ -e " + hooks + "/go ] || [ ! -d " + hooks + " ]; do sleep 0.01; done\n"
+	require.NoError(t, os.WriteFile(filepath.Join(hooks, "pre-push"), []byte(hook), 0o700))
+	var pushing sync.WaitGroup
+	for _, work := range works {
+		pushing.Go(func() { _, _ = work.Try(nil, "-c", "core.hooksPath="+hooks, "push", "origin", "main") }) // Its gateway is killed.
+	}
+	require.Eventually(t, func() bool {
+		ready, _ := filepath.Glob(hooks + "/ready.*")
+		return len(ready) == len(works)
+	}, harness.Timeout, 10*time.Millisecond)
+
 	// The holder records each push first, and its word of that never arrives.
 	network.Split([]string{third}, []string{coordinator, holder})
 	network.Block([]string{holder}, []string{coordinator})
-	var pushing sync.WaitGroup
-	for _, work := range works {
-		pushing.Go(func() { _, _ = work.Try(nil, "push", "origin", "main") }) // Its gateway is killed.
-	}
+	require.NoError(t, os.WriteFile(filepath.Join(hooks, "go"), nil, 0o600))
 	harness.Eventually(t, func() error {
 		for repo, mark := range marks {
 			if path, _ := inLog(c, holder, mark); path == "" {

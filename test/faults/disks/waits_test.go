@@ -2,6 +2,8 @@ package disks_test
 
 import (
 	"fmt"
+	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/dev/knownissue"
 	"quorate/internal/git/gittest"
 	"quorate/test/faults/trial"
 	"quorate/test/harness"
@@ -114,8 +117,9 @@ func TestAPushSurvivesAWholeMachineBeingPutBack(t *testing.T) {
 	e.requireKept()
 }
 
-func TestAControlThatHasMoreThanTheOthersWentOnWithRejoins(t *testing.T) {
-	c := trial.New(t, "--controls", "3")
+// goOnWithoutControl2 has the other two go on from before writes that it has committed. Silence kills or pauses it.
+func goOnWithoutControl2(c *trial.Trial, silence func(...string)) {
+	t := c.T
 	write := func() {
 		require.Eventually(t, func() bool { return c.Try("token", "rotate").Code == 0 }, harness.Timeout, time.Millisecond)
 	}
@@ -127,12 +131,36 @@ func TestAControlThatHasMoreThanTheOthersWentOnWithRejoins(t *testing.T) {
 	for range 30 {
 		write()
 	}
-	c.Kill("control1", "control2")
+	silence("control2")
+	c.Kill("control1")
 	require.NoError(t, os.RemoveAll(data))
 	require.NoError(t, os.CopyFS(data, os.DirFS(snapshot)))
 	restart(c, "control1", "control3")
 	write()
+}
 
+func TestAControlThatIsStuckIsNotHealthy(t *testing.T) {
+	c := trial.New(t, "--controls", "3")
+	goOnWithoutControl2(c, c.Pause)
+	c.Resume("control2")
+	var broken error
+	harness.Eventually(t, func() error {
+		healthy := c.Try("status").Code == 0
+		if log, err := os.ReadFile(c.Process("control2").Log); err != nil || bytes.Contains(log, []byte("joining the others afresh")) {
+			return err
+		}
+		if healthy {
+			broken = errors.New("status passes while a member of control is stuck")
+		}
+		return errors.New("control2 has not set its folder aside")
+	})
+	c.AwaitHealth()
+	knownissue.Expect(t, "stuck-control-looks-healthy", "is stuck", broken)
+}
+
+func TestAControlThatHasMoreThanTheOthersWentOnWithRejoins(t *testing.T) {
+	c := trial.New(t, "--controls", "3")
+	goOnWithoutControl2(c, c.Kill)
 	restart(c, "control2")
 	awaitLog(c, "control2", "joining the others afresh")
 	c.AwaitHealth()
