@@ -82,7 +82,7 @@ func (g *group) lead(done func(*route)) {
 // knownRoute returns nil if the members must be asked who coordinates.
 func (g *group) knownRoute() *route {
 	node, config := g.epoch.GetNode(), g.client.cluster.Config(g.id)
-	if node == "" || protocol.CompareEpochs(g.epoch, g.over) == 0 || g.epoch.Version < config.GetVersion() {
+	if node == "" || protocol.CompareEpochs(g.epoch, g.over) == 0 || g.epoch.Version != config.GetVersion() {
 		return nil
 	}
 	if !protocol.Avoids(config, g.client.env, node) {
