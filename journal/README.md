@@ -15,21 +15,29 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A few characters of old encodings are converted differently from Git](bug-encodings-differ-from-git.md)
 - [A fork's writer can confirm a guess at a hidden file](bug-fork-confirms-a-guess.md)
 - [A landing from far behind holds up its branch](bug-far-landing-holds-its-branch.md)
+- [A long storm of landings outruns the fetches, and slows to under half](bug-landing-storm-outruns-fetches.md)
+- [A member of control that is stuck counts as up](bug-stuck-control-looks-healthy.md)
 - [A refusal takes longer for a deleted object than for an unknown one](bug-refusal-is-slower-for-stored.md)
 - [A restore into a new cluster brings back SSH keys that were removed after the backup](bug-restore-brings-back-removed-key.md)
 - [A stopping gateway does not wait for a client that is busy](bug-stop-cuts-conversations.md)
 - [After `control restore`, an empty node confirms a revoked token](bug-empty-node-revives-token.md)
 - [After a joint crash, two live nodes of three refuse](bug-joint-crash-waits.md)
+- [After a prune, a landing that is sent again is refused for the quota that it filled](bug-resent-landing-over-quota-after-prune.md)
 - [An export of a replica that is behind exits 0](bug-export-behind.md)
 - [An overload changes coordinators with no fault](bug-overload-changes-coordinators.md)
 - [Behind Caddy, the first write that is given to a dead gateway gets 502](bug-caddy-first-post-to-dead-gateway.md)
+- [Caddy and Traefik send a write twice if it has an Idempotency-Key and no body](bug-caddy-repeats-keyed-delete.md)
 - [Damage just after a large pack's check fails fetches for a while](bug-checked-pack-is-trusted.md)
 - [Deleted data stays readable for a while](bug-deleted-data-stays-readable.md)
 - [In an overload, one paused node of three gave `no quorum`](bug-stress-k40-pause-in-overload.md)
+- [Past capacity, requests timed out and were not told `busy`](bug-overload-ends-in-timeouts.md)
 - [Positions fall after a restore, a reopening and a second restore within 13 days](bug-positions-fall-after-restore-and-reopening.md)
+- [Positions fall at a second failover](bug-positions-fall-at-second-failover.md)
+- [Positions fall when a reopening's survivor missed a failback](bug-positions-fall-after-missed-failback.md)
 - [Stock Git's memory is outside the node's budget](bug-git-outside-the-budget.md)
 - [The check of a huge push can still pause a node with its disk](bug-huge-check-pauses-with-disk.md)
 - [The refusal of a push's copy hides that the push applied](bug-refused-copy-of-applied-push.md)
+- [The supplied nginx sends a write to control twice](bug-nginx-repeats-control-write.md)
 
 ### Fixed
 
@@ -43,11 +51,13 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A commit that lost to a forced update got 404](bug-forge-lost-race-is-404.md)
 - [A commit that was left out for its twin came back by a merge, and undid a revert](bug-left-out-twin-returns.md)
 - [A commit was served just after it was hidden](bug-rights-lease-serves-just-hidden.md)
+- [A commit with an old date let a landing with a merge undo a revert](bug-old-date-undoes-revert.md)
 - [A crash in a repository's first copy could leave a pack that nothing deleted](bug-first-copy-leaves-stray-pack.md)
 - [A damaged learner confirmed a damaged member's references](bug-learner-confirms-references.md)
 - [A damaged pack gave a wrong size](bug-storage-k9-unchecked-kind.md)
 - [A damaged replica that was one push behind was never repaired](bug-storage-damaged-and-behind-never-repaired.md)
 - [A drain did not end if a node had lost only its link to control](bug-core-home-cut-from-control.md)
+- [A failback forgets which commits landings left out](bug-failback-forgets-skips.md)
 - [A forge that hung stopped all TLS handshakes from one address](bug-review-forge-holds-handshakes.md)
 - [A fork of a parent with a damaged index never got its third copy](bug-storage-fork-of-damaged-parent-stays-stale.md)
 - [A fork of very many references stopped its nodes](bug-forge-big-fork-livelock.md)
@@ -76,6 +86,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A push that a wrong `nodes trust` lost was not kept, once the trusted nodes had left its group](bug-overruled-push-dropped-after-move.md)
 - [A push that applied was told stale info](bug-applied-push-told-stale.md)
 - [A push that began before a reopening could be submitted twice](bug-push-across-a-reopening-runs-twice.md)
+- [A push under refs/quorate/slices/ is left out of the repository's feed](bug-slice-name-evades-feed.md)
 - [A push waited for minutes behind a far landing, to be told `busy`](bug-push-waits-out-a-long-run.md)
 - [A reader could learn of deleted commits through its haves](bug-haves-of-deleted-commits.md)
 - [A reader of the cluster's feed kept undone pushes until the repository's next event](bug-feed-silent-about-reopening.md)
@@ -113,6 +124,9 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A wrong `nodes trust` lost pushes in silence](bug-core-k4-trust-old-disk.md)
 - [About one clone in a hundred through Caddy was cut off](bug-clients2-caddy-cuts-clones.md)
 - [Adding a machine undid the edits of cluster.json](bug-init-undoes-own-certificate.md)
+- [After a failback, a keyed retry at another gateway is told a wrong position](bug-keyed-retry-old-offset.md)
+- [After a failback, a restore to a time gives the state from before the failover](bug-time-during-failover.md)
+- [After a failback, a restore to the other cluster's position gives a wrong state](bug-foreign-position-wrong-state.md)
 - [After a plain git pull, a landing brought back a reverted commit](bug-clients2-pull-undoes-revert.md)
 - [After a restore in slices, sound commits were too old to land](bug-sliced-restore-refuses-landings.md)
 - [All replicas stayed stale after one with a longer history was overruled](bug-stale-for-good-after-overruling.md)
@@ -121,6 +135,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [An erasure could pass without asking every node](bug-erase-old-list-of-nodes.md)
 - [An import after a restore undid people's pushes](bug-user-import-after-restore.md)
 - [An import by an earlier release shows what its source hid, and could not be mended once people had pushed](bug-earlier-imports-show-hidden.md)
+- [An import chooses badly among a linked repository's names](bug-import-picks-wrong-name.md)
 - [An import left out the repositories behind a link](bug-user-import-skips-linked-folder.md)
 - [An import made two repositories of one that had a second name](bug-import-alias-link.md)
 - [An undelete forgot idempotency keys](bug-undelete-forgets-keys.md)
@@ -157,7 +172,6 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [One slow clock made every replica drop a new event, and the commit that it forced away](bug-slow-clock-ends-history.md)
 - [One very large push took a small node's peers down, and stopped other repositories](bug-largest-push-takes-peers-down.md)
 - [One wrong clock in control let a machine that was put back lose a push](bug-clock-revives-absence.md)
-- [Past capacity, requests timed out and were not told `busy`](bug-overload-ends-in-timeouts.md)
 - [Positions fall when a backup of another cluster is restored over a repository](bug-positions-fall-after-failback.md)
 - [Protocol 2 opened with an object format that the repository no longer had](bug-stress-clone-told-old-format.md)
 - [Pushes could use up a disk's inodes](bug-core2-no-inodes.md)
