@@ -37,7 +37,6 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Stock Git's memory is outside the node's budget](bug-git-outside-the-budget.md)
 - [The check of a huge push can still pause a node with its disk](bug-huge-check-pauses-with-disk.md)
 - [The refusal of a push's copy hides that the push applied](bug-refused-copy-of-applied-push.md)
-- [The supplied nginx sends a write to control twice](bug-nginx-repeats-control-write.md)
 
 ### Fixed
 
@@ -191,6 +190,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [The refusal of a forced-off commit advised a command that brought it back](bug-clients2-advice-returns-secret.md)
 - [The scrub deleted replaced packs that a reader still held](bug-scrub-sweeps-held-packs.md)
 - [The status page and `quorate status` said untrue things](bug-status-wrong-statements.md)
+- [The supplied nginx sent a write to control twice](bug-nginx-repeats-control-write.md)
 - [The test of allocations measured its own noise](bug-cost-test-measured-noise.md)
 - [The undo of a restore did not bring back a push that raced with it](bug-operator-undo-position-misses-push.md)
 - [Three sound members of five refused pushes](bug-three-of-five-refuse.md)

@@ -40,25 +40,21 @@ func TestOtherClientsProxiesRepeatNoKeyedDeleteNorWriteToControl(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, response.Body.Close())
 		}
-		requireOnce := func(sent int32, issue string, known bool) {
-			require.Positive(t, sent)
-			var broken error
-			if sent > 1 {
-				broken = fmt.Errorf("it was sent again, %d times in all", sent)
-			}
-			if known {
-				knownissue.Expect(t, issue, "sent again", broken)
-			} else {
-				require.NoError(t, broken, issue)
-			}
-		}
-		proxy := path.Base(t.Name())
 		send(http.MethodPost, keysPath)
-		requireOnce(keys.Load(), "nginx-repeats-control-write", proxy == "nginx")
+		require.EqualValues(t, 1, keys.Load())
 		for range 40 { // The proxy then has a connection to each gateway.
 			send(http.MethodPut, apiPath)
 		}
 		send(http.MethodDelete, apiPath)
-		requireOnce(deletes.Load(), "caddy-repeats-keyed-delete", proxy == "caddy" || proxy == "traefik")
+		require.Positive(t, deletes.Load())
+		var broken error
+		if deletes.Load() > 1 {
+			broken = fmt.Errorf("it was sent again, %d times in all", deletes.Load())
+		}
+		if proxy := path.Base(t.Name()); proxy == "caddy" || proxy == "traefik" {
+			knownissue.Expect(t, "caddy-repeats-keyed-delete", "sent again", broken)
+		} else {
+			require.NoError(t, broken)
+		}
 	})
 }
