@@ -106,6 +106,8 @@ type disk struct {
 	everDamaged [maxRepos]bool
 	// purgeWaited marks those for which the node has heard of a waiting purge that could apply. It may then do without objects.
 	purgeWaited [maxRepos]bool
+	// gaveUpObjects is set once it has taken an entry without its objects for that.
+	gaveUpObjects [maxRepos]bool
 	// verified marks those that have passed a full check.
 	verified [maxRepos]bool
 }
@@ -284,7 +286,7 @@ func (d *disk) takeIn(r *repo, s *stored, e *pb.Entry, checks []replica.Checked)
 		switch {
 		case s.damaged || held.plus(brought).covers(d.objects.find(ref.Id).reach()):
 		case s.row.Diverged && d.purgeWaited[r.index]:
-			s.damaged, d.everDamaged[r.index] = true, true
+			s.damaged, d.everDamaged[r.index], d.gaveUpObjects[r.index] = true, true, true
 			d.counts["entries taken without their objects"]++
 		default:
 			d.failf("promise 1: %s writes entry %d without the objects of %s", d.name, e.Position, ref.Id)

@@ -14,7 +14,7 @@ import (
 const healTimeout = 2 * time.Minute
 
 // heal lets the faults end. The cluster must then converge with no client's
-// help, take a push and a read on every repository, and come to rest.
+// help but repeatPurges, take a push and a read on every repository, and come to rest.
 func (w *world) heal() {
 	w.calm = true
 	if w.roughness > 0 {
@@ -49,7 +49,7 @@ func (w *world) repeatPurges() {
 	for _, r := range w.repos {
 		if !slices.ContainsFunc(w.control.config(r.group).Members, func(m *pb.Member) bool {
 			d := w.named[m.Node].disk
-			return !d.purgeWaited[r.index] || d.copyOf(r.name).sound()
+			return !d.gaveUpObjects[r.index] || d.copyOf(r.name).sound()
 		}) {
 			r.push(w.gateways[0].process, &pb.Push{Op: pb.Op_OP_PURGE}, nil, func(router.Answer) {})
 		}
