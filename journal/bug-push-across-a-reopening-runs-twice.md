@@ -13,4 +13,4 @@ applied by position 5 if at all. As that is before 7, it submitted the push agai
 
 **Cost.** One more round trip for a gateway whose map of that group is old.
 
-Another seed of that run had a node's empty folder marked as diverged for a vote of the disk that it hid. That ends by itself. Word of a lost vote now names the disk, and has no test but the seeds.
+Another seed of that run had a node's empty folder marked as diverged for a vote of the disk that it hid. That ends by itself. Word of a lost vote now names the disk, which the scenario `lateWordOfALostVote` and a mutant show.

@@ -19,8 +19,9 @@ import (
 const (
 	// maxAsking bounds the groups whose members are being asked, as a node may leave thousands at once.
 	maxAsking = 16
-	// leaveTimeout is how long silent members are waited for.
-	leaveTimeout = 2 * time.Second
+	// leaveTimeout is how long silent members are waited for at first. That doubles whenever one of them
+	// was up, as a large group or a slow disk would otherwise be late at every attempt.
+	leaveTimeout, maxLeaveTimeout = 2 * time.Second, time.Minute
 	// The pause between two attempts to leave doubles from failurePause up to maxLeavePause.
 	maxLeavePause = 4 * time.Second
 )
@@ -30,8 +31,8 @@ var errChanged = errors.New("the group has changed since its members were asked"
 // departure is a group's progress toward being deleted.
 type departure struct {
 	// due is set from the start of an attempt until it has succeeded or the pause after it has ended.
-	due   bool
-	pause time.Duration
+	due            bool
+	pause, timeout time.Duration
 	// heldElsewhere is the listing that the members have shown to hold.
 	heldElsewhere []*pb.Summary
 	// leaving is set while the group's data is being deleted.
@@ -113,23 +114,29 @@ func (g *group) askMembers(config *pb.Config, own []*pb.Summary, done func(held 
 			return answered && !lacks
 		})
 	}
-	asked, silent := &call.Call{Among: nodes}, len(nodes)
+	asked, silent := &call.Call{Among: nodes}, slices.Clone(nodes)
 	end := func(held bool) {
 		r.calls.Close(asked)
 		done(held)
 	}
-	asked.Late = func() { end(false) }
+	g.timeout = max(g.timeout, leaveTimeout)
+	asked.Late = func() {
+		if slices.ContainsFunc(silent, func(node string) bool { return g.env.UpFor(node) >= g.timeout }) {
+			g.timeout = min(2*g.timeout, maxLeaveTimeout)
+		}
+		end(false)
+	}
 	asked.Answer = func(from protocol.Peer, m *pb.Message) {
 		if answer := m.GetLacking(); answer != nil {
 			lacking[from] = answer.Repos
 		}
-		silent--
-		if all := !slices.ContainsFunc(own, func(s *pb.Summary) bool { return !held(s) }); all || silent == 0 {
+		silent = slices.DeleteFunc(silent, func(node string) bool { return node == from.Node })
+		if all := !slices.ContainsFunc(own, func(s *pb.Summary) bool { return !held(s) }); all || len(silent) == 0 {
 			end(all)
 		}
 	}
 	m := &pb.Message{
-		Id: r.calls.Open(asked, leaveTimeout), To: pb.Role_REPLICA, From: pb.Role_REPLICA, Group: g.id,
+		Id: r.calls.Open(asked, g.timeout), To: pb.Role_REPLICA, From: pb.Role_REPLICA, Group: g.id,
 		Body: &pb.Message_Leaving{Leaving: &pb.Leaving{Lineage: config.Lineage, Repos: own}},
 	}
 	for _, node := range nodes {
@@ -213,7 +220,7 @@ func (g *group) left(err error) {
 	if g.leaving && err != nil {
 		g.leaveLater()
 	} else if g.leaving {
-		g.pause = 0
+		g.pause, g.timeout = 0, 0
 	}
 	g.leaving, g.dropping, g.heldElsewhere = false, false, nil
 }

@@ -24,6 +24,24 @@ func (s *scene) allSuspected() {
 	s.takesPush()
 }
 
+func (s *scene) lateWordOfALostVote() {
+	s.create(s.a)
+	s.wait(time.Second)
+	s.twoRounds, s.c.disk.everDamaged[0] = true, true
+	s.c.disk.alter(s.r, func(held *stored) { held.damaged, held.refs[refX] = true, s.r.child(nil) })
+	release := s.jam(traffic{to: s.c, kind: kind[*pb.Message_Dissent]()})
+	word := s.jams[0]
+	s.pushX(s.g1, s.r.child(nil))
+	s.pushX(s.g1, nil)
+	require.NotEmpty(s.t, word.held)
+	s.replaceDisk(s.c)
+	s.withControl(5 * time.Second)
+	require.Equal(s.t, s.r.head().Position, s.c.disk.copyOf(s.r.name).position())
+	s.c.disk.everDamaged[0] = false // So a mark fails the run.
+	release()
+	s.wait(moment)
+}
+
 func (s *scene) rejectedOnReplay() {
 	s.create(s.a)
 	s.jam(traffic{kind: kind[*pb.Message_Publish]()})

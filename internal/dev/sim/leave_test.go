@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 )
 
@@ -16,6 +17,7 @@ func TestScenariosOfLeaving(t *testing.T) {
 		{"or to members that are silent", (*scene).dismissedInSilence},
 		{"or to members that have diverged", (*scene).dismissedForSuspects},
 		{"nodes whose maps dismiss them in each other's favour keep the group", (*scene).dismissedForEachOther},
+		{"a node leaves though the members take long to list the group", (*scene).leaveBesideSlowMembers},
 	})
 }
 
@@ -76,4 +78,17 @@ func (s *scene) dismissedForEachOther() {
 	s.misinform(s.a, s.b)
 	s.misinform(s.b, s.a)
 	s.keep(s.a, s.b)
+}
+
+func (s *scene) leaveBesideSlowMembers() {
+	s.create(s.a)
+	s.jam(traffic{kind: kind[*pb.Message_Leaving]()})
+	s.move(s.b, s.c, s.d)
+	s.withControl(3 * time.Second)
+	require.False(s.t, protocol.IsMoving(s.control.config(0)))
+	require.NotZero(s.t, s.a.disk.copyOf(s.r.name).position())
+	s.jams, s.b.process.sluggish, s.c.process.sluggish = nil, 7*time.Second, 7*time.Second
+	s.wait(time.Minute)
+	require.Zero(s.t, s.a.disk.copyOf(s.r.name).position())
+	s.b.process.sluggish, s.c.process.sluggish = 0, 0
 }

@@ -172,6 +172,8 @@ var mutants = []struct{ name, file, from, to string }{
 	{"a fork's creation makes losers", "consensus/coordinator/ballot.go", " || ran.Op == pb.Op_OP_CREATE", ""},
 	{"a vote after the data is gone", "consensus/replica/vote.go", "at < position {", "false {"},
 	{"a replay runs rejections", "consensus/replica/replay.go", "won.Outcome.Verdict == pb.Verdict_ACCEPTED {", "true {"},
+	{"slow members are always late for a leave", "consensus/replica/leave.go", "min(2*g.timeout, maxLeaveTimeout)", "leaveTimeout"},
+	{"a new disk answers for the old one's vote", "consensus/replica/diverged.go", "d.Disk != 0 && ", "false && "},
 	{"a failed leave is not tried again", "consensus/replica/leave.go", "g.leaving && err != nil", "false"},
 	{"only the first objectSource is asked", "consensus/replica/trial.go", "== nil || answered\n", "== nil || answered\nif answered { break }\n"},
 	{"a claim carries no map", "consensus/replica/replica.go", "r.Map.Learn(m.GetClaim().Config)", ""},

@@ -67,6 +67,7 @@ func TestScenarios(t *testing.T) {
 		{"a fork is created though only one replica has linked its parent before a purge", (*scene).forkDuringAPurge},
 		{"a push behind the creation of a fork is no loser", (*scene).pushBehindAFork},
 		{"a pull does not wait for a stalled source", (*scene).stalledSource},
+		{"a new disk is not blamed for the old one's vote", (*scene).lateWordOfALostVote},
 		{"replicas that are all suspected clear themselves", (*scene).allSuspected},
 		{"replicas that have all diverged take a purge", (*scene).purgeWhileDiverged},
 		{"they commit first the entry that they had recorded", (*scene).purgeAfterARecordedEntry},
