@@ -105,7 +105,7 @@ func (f folder) adoptStrays(now manifest) error {
 	// Only the first of a chain stands alone. The others need bundles with lower numbers, and more of those do no harm.
 	if last := kept[manifestName]; last.series() == now.series() {
 		now.Bundles = append(now.Bundles, last.Bundles...)
-		if last.Pruned.Before(now.Pruned) {
+		if last.precedesPruneOf(now) {
 			now.Pruned = last.Pruned
 		}
 	}
@@ -119,9 +119,9 @@ func (f folder) expire(repo string, keep time.Duration) error {
 	if err != nil {
 		return fmt.Errorf("%w; no earlier state expires until that file is put back from a copy, or removed", err)
 	}
-	expired, pruned := map[string]manifest{}, kept[manifestName].Pruned
+	expired, latest := map[string]manifest{}, kept[manifestName]
 	for name, m := range kept {
-		if expires(name) && (time.Since(m.Replaced) >= keep || pruned.After(m.Pruned)) {
+		if expires(name) && (time.Since(m.Replaced) >= keep || m.precedesPruneOf(latest)) {
 			expired[name] = m
 			delete(kept, name)
 		}
@@ -134,6 +134,16 @@ func (f folder) expire(repo string, keep time.Duration) error {
 		err = errors.Join(err, f.remove(fileOf(repo, name)))
 	}
 	return err
+}
+
+// precedesPruneOf reports whether m's chain began before the last prune that another manifest knows of. Another generation
+// may be another cluster's, which never heard of that prune, so there only the clocks can tell.
+func (m manifest) precedesPruneOf(other manifest) bool {
+	began := m.Empty.Saved
+	if len(m.Bundles) > 0 {
+		began = m.Bundles[0].Saved
+	}
+	return m.Pruned.Before(other.Pruned) && (m.Generation == other.Generation || !began.After(other.Pruned))
 }
 
 func expires(manifest string) bool { return strings.Contains(manifest, replacedMark) }
