@@ -5,8 +5,8 @@ State: fixed. The manual admitted it, and the independent test of storage showed
 Stock Git copies stored bytes unchecked, and the node skipped its own check of a large pack unless the fetch was a clone. The client's Git refused the result, and
 the node cached it. The exception is gone. A copy for a peer checks the packs too: the peer refused bad bytes before, but the source did not learn of them.
 
-Cost: a fetch that needs stock Git may wait for a checksum of the whole pack. A pack that has passed is still trusted for a second for each 32 MB, so damage that
-arises in that time fails fetches in the client until the next check. Without that, each such fetch would read all of a large repository.
+Cost: a fetch that needs stock Git may wait for a checksum of the whole pack. A pack that has passed is still trusted for a second for each 32 MB, or each such fetch
+would read all of a large repository. [A check of Git's output](bug-checked-pack-is-trusted.md) finds damage that arises in that time.
 
 Test: `TestALargePackIsCheckedForAFetch`.
 

@@ -148,9 +148,12 @@ func (s *Service) makePack(ctx context.Context, request *readspb.FetchRequest, w
 	}
 	defer s.background.Go(func() { _ = dir.Close() }) // A stalled disk must not hold up the end of the answer.
 	out := &begunWriter{Writer: w}
-	stopped := packWithGit(ctx, out, dir, rest)
+	stopped := dir.SendPack(ctx, out, func(w io.Writer) error { return packWithGit(ctx, w, dir, rest) })
 	switch {
 	case stopped == nil || ctx.Err() != nil:
+		return stopped
+	case errors.Is(stopped, git.ErrDamaged):
+		s.Views.Report(request.At.Repo, stopped)
 		return stopped
 	case errors.Is(stopped, ErrTooCostly):
 		s.Views.Log.Warn("Git passed a limit while it made a pack", "repo", request.At.Repo, "error", stopped)

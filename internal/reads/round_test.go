@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/dev/nodetest"
+	"quorate/internal/store"
 )
 
 func TestAWantIsRefusedOnlyIfNoReplicaThatAnswersHasIt(t *testing.T) {
@@ -47,5 +49,25 @@ func TestALargePackIsCheckedForAFetch(t *testing.T) {
 	request.Haves = [][]byte{have.Bytes()}
 	_, err = c.packIn(c.spool(nodetest.Unlimited), c.fetchOf(request, "a"))
 	require.Error(t, err)
+	require.True(t, c.A.Reported.Load())
+}
+
+func TestDamageJustAfterAPacksCheckIsFoundByTheNextFetch(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.Work.Git("config", "core.compression", "0")
+	tip := c.Commit(200 << 20) // It is trusted for 6 s.
+	c.Push(nodetest.Main, c.A, c.B)
+	packs, err := filepath.Glob(filepath.Join(c.A.Dir, "packs", "*", "*.pack"))
+	require.NoError(t, err)
+	file, err := os.OpenFile(packs[0], os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, c.A.Views.With(c.source().request(), (*store.View).VerifyPacks))
+	_, err = file.WriteAt([]byte("damage"), 1<<20)
+	require.NoError(t, err)
+	fetched, err := c.packIn(c.spool(nodetest.Unlimited), c.firstTo("a", cloneOf(tip), "a", "b"))
+	require.NoError(t, err)
+	require.False(t, bytes.Contains(fetched[:2<<20], []byte("damage")), "the reader gets another replica's pack")
 	require.True(t, c.A.Reported.Load())
 }

@@ -106,6 +106,7 @@ func (v *View) gitDirWith(refs func(io.Writer) error, loan *memory.Loan) (*gitdi
 	}
 	dir := &gitdir.Dir{Path: v.s.path(disk.TempDir, disk.UniqueName()), ScatteredBytes: published.Size().Bytes - largest}
 	dir.Space, dir.Floor, dir.Loan = &v.s.space, published.Floor(), loan
+	dir.Format, dir.Scratch, dir.Distrust = v.state.format(), published.Scratch(), published.Distrust
 	copied := v.state.copiedBytes()
 	if loan != nil {
 		st := *v.state

@@ -161,6 +161,9 @@ func (v *View) searchMerged(ctx context.Context, dir *gitdir.Dir) error {
 func (v *View) packReachable(ctx context.Context, dir *gitdir.Dir, base string, flags []string) (string, error) {
 	args := []string{"pack-objects", "--quiet", "--all", "--revs", "--delta-base-offset", "--threads=2", "--window-memory=64m"}
 	name, err := dir.RunOn(ctx, v.writeNamed, slices.Concat(args, flags, []string{base})...)
+	if err == nil {
+		err = dir.VerifyIndexes(ctx) // Git checks the entries that it copies to a file.
+	}
 	if err != nil {
 		return "", fmt.Errorf("%w: %w", errGitFailed, err)
 	}

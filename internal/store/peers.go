@@ -145,7 +145,9 @@ func (v *View) WritePack(ctx context.Context, w io.Writer, wants, haves [][]byte
 		return err
 	}
 	defer dir.Close()
-	cmd := dir.Git().Command(ctx, "pack-objects", "--quiet", "--revs", "--thin", "--delta-base-offset", "--stdout")
-	cmd.Stdin, cmd.Stdout = stock.Revisions(wants, haves), w
-	return stock.Run(cmd)
+	return dir.SendPack(ctx, w, func(w io.Writer) error {
+		cmd := dir.Git().Command(ctx, "pack-objects", "--quiet", "--revs", "--thin", "--delta-base-offset", "--stdout")
+		cmd.Stdin, cmd.Stdout = stock.Revisions(wants, haves), w
+		return stock.Run(cmd)
+	})
 }

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,7 +15,6 @@ import (
 
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/replica"
-	"quorate/internal/dev/knownissue"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/store/objects"
@@ -119,21 +117,4 @@ func TestTheScrubSparesAReplacedPackThatAReaderHolds(t *testing.T) {
 	require.NoError(t, n.sweep(demo))
 	require.FileExists(t, replaced)
 	reader.Close()
-}
-
-func TestDamageJustAfterAPacksCheckIsFoundByTheNextFetch(t *testing.T) {
-	n, client := started(t, Options{})
-	plain(client)
-	client.Commit("large", "file", strings.Repeat("x", 130<<20)) // It is trusted for 4 s.
-	n.stageHead(demo, client).commit()
-	file := must(os.OpenFile(n.glob("packs/*/*.pack")[0], os.O_WRONLY, 0))
-	defer file.Close()
-	v := n.view(demo)
-	require.NoError(t, v.VerifyPacks())
-	must(file.WriteAt([]byte("damage"), 1<<20))
-	var broken error
-	if v.VerifyPacks() == nil {
-		broken = errors.New("the damaged pack is still trusted")
-	}
-	knownissue.Expect(t, "checked-pack-is-trusted", "still trusted", broken)
 }

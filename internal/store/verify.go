@@ -27,8 +27,8 @@ func (v *View) Verify(ctx context.Context) error {
 	return v.verifyNoGaps()
 }
 
-// VerifyPacks checks the packs that stock Git is about to copy to a reader. Git checks nothing there, and damaged bytes that
-// have been sent cannot be taken back.
+// VerifyPacks checks the packs that stock Git is about to copy to a reader. The check that follows, in gitdir.Dir.SendPack,
+// comes too late for a reader whose pack is passed on as it is made.
 func (v *View) VerifyPacks() error { return v.state.published().VerifyPacks() }
 
 // confirmed passes on the result of a round of a fetch, unless only damage has made a want unknown.

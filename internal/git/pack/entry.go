@@ -18,6 +18,8 @@ const (
 	typeRefDelta = 7
 	// maxSizeBytes is the longest size that Git reads, after an entry's first byte.
 	maxSizeBytes = 8
+	// maxEntryHeaderBytes is enough for the size and the base of any entry.
+	maxEntryHeaderBytes = 64
 )
 
 var errEntry = errors.New("malformed entry")

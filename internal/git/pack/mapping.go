@@ -91,9 +91,8 @@ func (m *Mapping) NeedEnds(data []byte) []byte {
 
 // Entry is ParseEntry for data that is the start of Data.
 func (m *Mapping) Entry(data []byte, offset int, format git.Format) (Entry, error) {
-	const maxHeaderBytes = 64
 	if offset >= 0 && offset < len(data) {
-		m.Need(data[offset:min(len(data), offset+maxHeaderBytes)])
+		m.Need(data[offset:min(len(data), offset+maxEntryHeaderBytes)])
 	}
 	return ParseEntry(data, offset, format)
 }

@@ -175,7 +175,7 @@ func (s *Source) verifyWhole(l *link, id git.ID) error {
 		return err
 	}
 	new(Work).Add(l.Size)
-	sum := l.file.objectHash(l.Kind, l.Size)
+	sum := objectHash(l.file.format, l.Kind, l.Size)
 	if _, err := new(l.stream()).inflate(copying(sum, l.Size)); err != nil {
 		return l.blame(err)
 	}
@@ -185,7 +185,7 @@ func (s *Source) verifyWhole(l *link, id git.ID) error {
 // verifyHash checks an object that was made of the file's entries. Whether it
 // is an attack on SHA-1 was checked when it came, so the plain hash will do.
 func (f *File) verifyHash(id git.ID, object Loaded) error {
-	sum := f.objectHash(object.Kind, uint64(len(object.Data)))
+	sum := objectHash(f.format, object.Kind, uint64(len(object.Data)))
 	for piece := range Pieces(object.Data) {
 		sum.Write(piece)
 	}
@@ -193,8 +193,8 @@ func (f *File) verifyHash(id git.ID, object Loaded) error {
 }
 
 // objectHash returns a hash that awaits an object's content.
-func (f *File) objectHash(kind git.Kind, size uint64) hash.Hash {
-	sum := f.format.Checksum()
+func objectHash(format git.Format, kind git.Kind, size uint64) hash.Hash {
+	sum := format.Checksum()
 	header := append(append(make([]byte, 0, 32), kind.String()...), ' ')
 	sum.Write(append(strconv.AppendUint(header, size, 10), 0))
 	return sum

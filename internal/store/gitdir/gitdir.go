@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"quorate/internal/git"
+	"quorate/internal/git/pack"
 	"quorate/internal/git/stock"
 	"quorate/internal/memory"
 	"quorate/internal/store/space"
@@ -19,7 +20,11 @@ import (
 
 // Dir has one view's references, HEAD and objects. Its packs are hard links, so housekeeping cannot take them away.
 type Dir struct {
-	Path string
+	Path    string
+	Format  git.Format
+	Scratch pack.Scratch
+	// Distrust has the packs checked before their next use.
+	Distrust func()
 	// ScatteredBytes is the size of all packs but the largest. Git looks for deltas only between packs.
 	ScatteredBytes uint64
 	// Space, unless nil, stops a Git that writes to the folder once the free space falls under Floor.

@@ -33,6 +33,16 @@ func (s Set) VerifyPacks() error {
 	return s.eachGitPack(func(p Pack) error { return s.verifyUnlessTrusted(p, &p.trust.pack, PackExt) })
 }
 
+// Distrust ends the trust in earlier checks.
+func (s Set) Distrust() {
+	for _, p := range s.Packs {
+		if !p.Thin() {
+			p.trust.pack.Store(0)
+			p.trust.indexes.Store(0)
+		}
+	}
+}
+
 // VerifyFiles checks every checksum of every pack and index, apart from those of a thin pack's objects. It trusts no earlier check.
 func (s Set) VerifyFiles() error {
 	for _, p := range s.Packs {
@@ -42,9 +52,8 @@ func (s Set) VerifyFiles() error {
 			}
 		}
 	}
+	s.Distrust()
 	return s.eachGitPack(func(p Pack) error {
-		p.trust.pack.Store(0)
-		p.trust.indexes.Store(0)
 		return errors.Join(p.Probe(), p.file.VerifyIndex(),
 			s.verifyUnlessTrusted(p, &p.trust.indexes, indexExts...), s.verifyUnlessTrusted(p, &p.trust.pack, PackExt))
 	})

@@ -1,0 +1,93 @@
+package gitdir
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"quorate/internal/git/pack"
+	"quorate/internal/git/stock"
+	"quorate/internal/store/objects"
+)
+
+// Git copies stored bytes to its output without a check, and they may have been damaged since the last one. So a pack
+// counts as made only after a check that ends later than Git's reads: of its entries if they are few, or else of the files.
+
+const (
+	// Checking entries is given up at this share of the packs' size, where it has cost less than their checksums do.
+	entryCheckShare = 16
+	baseCacheBytes  = 8 << 20
+)
+
+// SendPack calls write, which has Git write a pack of the folder's objects to out. If it returns nil, the
+// pack is sound. If it finds damage it returns git.ErrDamaged, and the pack must not be used.
+func (d *Dir) SendPack(ctx context.Context, out io.Writer, write func(io.Writer) error) error {
+	copied, copying := io.Pipe()
+	checked := make(chan error, 1)
+	go func() {
+		checked <- d.verifyEntries(copied)
+		_ = copied.Close() // It never fails.
+	}()
+	err := write(io.MultiWriter(out, optional{copying}))
+	_ = copying.Close()
+	vouched := <-checked == nil
+	if err == nil {
+		err = d.verifyFiles(ctx, !vouched)
+	}
+	if err != nil { // A reader that has been passed damaged bytes may be why it ended.
+		d.Distrust()
+	}
+	return err
+}
+
+// optional is a writer that may stop listening.
+type optional struct{ io.Writer }
+
+func (o optional) Write(p []byte) (int, error) {
+	_, _ = o.Writer.Write(p)
+	return len(p), nil
+}
+
+func (d *Dir) verifyEntries(copied io.Reader) error {
+	source := pack.Source{ObjectFormat: d.Format, Cache: pack.NewCache(baseCacheBytes), Scratch: d.Scratch}
+	folder := filepath.Join(d.Path, "objects", "pack")
+	names, _ := fs.Glob(os.DirFS(folder), "*"+objects.PackExt) // The pattern is well formed.
+	for _, name := range names {
+		file, err := pack.Open(filepath.Join(folder, name), d.Format)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		source.Files = append(source.Files, file)
+	}
+	return source.VerifyCopy(copied, stock.SizeOf(d.Path).PackBytes/entryCheckShare)
+}
+
+// VerifyIndexes checks the files from which Git has learned what to pack.
+func (d *Dir) VerifyIndexes(ctx context.Context) error { return d.verifyFiles(ctx, false) }
+
+// verifyFiles checks the checksums of all indexes, and optionally of the packs.
+func (d *Dir) verifyFiles(ctx context.Context, packs bool) error {
+	return filepath.WalkDir(filepath.Join(d.Path, "objects"), func(path string, entry fs.DirEntry, err error) error {
+		if err := cmp.Or(err, ctx.Err()); err != nil || entry.IsDir() || !packs && filepath.Ext(path) == objects.PackExt {
+			return err
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		size, err := file.Seek(0, io.SeekEnd)
+		if err == nil {
+			err = pack.VerifyTrailer(file, size, d.Format)
+		}
+		if err := errors.Join(err, file.Close()); err != nil {
+			return fmt.Errorf("%s: %w", entry.Name(), err)
+		}
+		return nil
+	})
+}
