@@ -6,7 +6,7 @@ A check kept tables of over 16 MB in mapped scratch files. A write to one waited
 
 The tables are now in anonymous memory, lent from the quarter of the budget that reads use on a full disk. Cost: up to that much more resident memory during such checks.
 
-Two ways remain, and neither fails a request. Tables beyond that quarter [still go to files](bug-huge-check-pauses-with-disk.md), since the alternatives are to refuse the push or to risk the
-node's memory. And a read that misses the page cache just as the device hangs can still hold the event loop; that was not tried.
+Tables beyond that quarter go to files, which [are no longer mapped](bug-huge-check-pauses-with-disk.md).
+One way remains, and it fails no request: a read that misses the page cache just as the device hangs can still hold the event loop. That was not tried.
 
-Test: `TestATableIsMappedFromTheDiskOnlyIfNoMemoryCanBeLent`.
+Test: `TestATableIsNeverMappedFromTheDisk`.

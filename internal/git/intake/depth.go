@@ -57,29 +57,29 @@ func (j *job) checkDepth(all *pack.Source) error {
 	if !j.limits.version3 {
 		return nil
 	}
-	items := j.items.all[1:]
-	if len(items) > itemsPerShare {
+	items := j.items.len - 1
+	if items > itemsPerShare {
 		all = new(*all)
 		all.KeepBases = true
 	}
 	// The shares are the same on every machine, so the sum of their work is too.
-	return j.inParallel(2+len(items)/itemsPerShare, func(w *worker, share int32) (err error) {
+	return j.inParallel(2+items/itemsPerShare, func(w *worker, share int32) (err error) {
 		d := depthCheck{worker: w, folders: &w.folders, all: all}
 		if d.seen == nil {
 			d.seen = map[change]uint64{}
 		}
 		defer d.forget()
-		for i := int(share-1) * itemsPerShare; err == nil && i < min(int(share)*itemsPerShare, len(items)); i++ {
-			err = d.checkItem(items[i])
+		for i := int(share-1) * itemsPerShare; err == nil && i < min(int(share)*itemsPerShare, items); i++ {
+			err = d.checkItem(j.items.at(1 + i))
 		}
 		return err
 	})
 }
 
 // checkItem checks the tree of a commit or a tag, or a tree that nothing in the pack refers to.
-func (d *depthCheck) checkItem(it item) error {
-	root := change{after: d.slots.all[it.tree].id}
-	if s := &d.slots.all[it.slot]; s.kind == git.Tree && !s.linked {
+func (d *depthCheck) checkItem(it *item) error {
+	root := change{after: d.slot(it.tree).id}
+	if s := d.slot(it.slot); s.kind == git.Tree && !s.linked {
 		root.after = s.id
 	}
 	var err error
@@ -87,20 +87,18 @@ func (d *depthCheck) checkItem(it item) error {
 	if err == nil && !root.after.IsZero() {
 		err = d.meet(folder{change: root})
 	}
-	for err == nil && len(d.pending.all) > 0 {
-		last := len(d.pending.all) - 1
-		next := d.pending.all[last]
-		d.pending.all = d.pending.all[:last]
-		err = d.enter(next)
+	for err == nil && d.pending.len > 0 {
+		d.pending.len--
+		err = d.enter(*d.pending.at(d.pending.len))
 	}
 	return err
 }
 
 // treeOf returns the tree of the commit in a slot, or the zero ID for no slot.
 func (d *depthCheck) treeOf(commit int32) (git.ID, error) {
-	s := &d.slots.all[commit]
+	s := d.slot(commit)
 	if commit == 0 || s.item != 0 {
-		return d.slots.all[d.items.all[s.item].tree].id, nil
+		return d.slot(d.item(s.item).tree).id, nil
 	}
 	object, err := d.read(s.id, git.Commit)
 	defer object.Free()

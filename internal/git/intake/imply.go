@@ -1,8 +1,6 @@
 package intake
 
 import (
-	"slices"
-
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
 )
@@ -18,9 +16,9 @@ const (
 // stored tree refers to is stored.
 func (j *job) imply(all *pack.Source) error {
 	im := implier{job: j, all: all, compared: map[git.ID]bool{}}
-	oldest := map[git.ID]git.ID{}                         // For a commit, the tree of its first stored first-parent ancestor.
-	for _, it := range slices.Backward(j.items.all[1:]) { // Git sends the oldest commits last.
-		s := &j.slots.all[it.slot]
+	oldest := map[git.ID]git.ID{}          // For a commit, the tree of its first stored first-parent ancestor.
+	for i := j.items.len - 1; i > 0; i-- { // Git sends the oldest commits last.
+		s := j.slot(j.items.at(i).slot)
 		if s.kind != git.Commit || im.readBytes > maxImplyBytes {
 			continue
 		}
@@ -50,7 +48,7 @@ type implier struct {
 }
 
 func (im *implier) storedTree(parent git.ID, oldest map[git.ID]git.ID) (git.ID, error) {
-	if parent.IsZero() || im.slots.all[im.find(parent)].item != 0 {
+	if parent.IsZero() || im.slot(im.find(parent)).item != 0 {
 		return oldest[parent], nil
 	}
 	if kind, err := im.source.Kind(parent); kind != git.Commit {
@@ -61,7 +59,7 @@ func (im *implier) storedTree(parent git.ID, oldest map[git.ID]git.ID) (git.ID, 
 }
 
 func (im *implier) compare(tree, stored git.ID) error {
-	entry := im.slots.all[im.find(tree)].item
+	entry := im.slot(im.find(tree)).item
 	if entry == 0 || im.compared[tree] || im.readBytes > maxImplyBytes {
 		return nil
 	}
@@ -76,9 +74,11 @@ func (im *implier) compare(tree, stored git.ID) error {
 	}
 	im.readBytes += len(before) + objectCostBytes
 	im.work.Add(uint64(len(before)))
-	for e := im.format.Entries(before); im.items.all[entry].wide && e.Exists(); e.Next() {
-		if number := im.find(e.ID()); number != 0 && im.slots.all[number].kind == e.Kind() {
-			im.slots.all[number].implied = true
+	for e, wide := im.format.Entries(before), im.item(entry).wide; wide && e.Exists(); e.Next() {
+		number := im.find(e.ID())
+		if s := im.slot(number); number != 0 && s.kind == e.Kind() && !s.implied {
+			s.implied = true
+			im.slots.put(int(number), s)
 		}
 	}
 	for was, now := range im.format.Changes(before, after) {

@@ -41,7 +41,8 @@ func (r Repo) Check(push *pb.Push, data []byte, earlier *Checked) (*Checked, err
 	return r.orMaskedRefusal(func(r Repo) (*Checked, error) { return r.checkInTurn(push, data, earlier) })
 }
 
-func (r Repo) checkInTurn(push *pb.Push, data []byte, earlier *Checked) (*Checked, error) {
+func (r Repo) checkInTurn(push *pb.Push, data []byte, earlier *Checked) (_ *Checked, err error) {
+	defer pack.Guard(debug.SetPanicOnFault(true), &err)
 	c, err := r.begin(push, earlier)
 	if err != nil || len(data) == 0 {
 		return c, err
@@ -53,7 +54,7 @@ func (r Repo) checkInTurn(push *pb.Push, data []byte, earlier *Checked) (*Checke
 	if err := j.start(push.GetRules(), data); err != nil {
 		return nil, err
 	}
-	c.objects = make([]object, 0, len(j.items.all)-1)
+	c.objects = make([]object, 0, j.items.len-1)
 	err = j.runMasked(r.mask, data)
 	if err == nil {
 		err = j.finish(&c.all)

@@ -2,7 +2,6 @@ package intake
 
 import (
 	"iter"
-	"slices"
 
 	"quorate/internal/git"
 	"quorate/internal/git/fsck"
@@ -26,19 +25,21 @@ func (s *slot) expect(kind git.Kind) error {
 
 func wrongKind(id git.ID) error { return git.Invalid("object %s is referred to as what it is not", id) }
 
-func (j *job) link(from int32, links []fsck.Link) error {
-	kind, it := j.slots.all[from].kind, &j.items.all[j.slots.all[from].item]
+// link enters the links of an item, which it changes.
+func (j *job) link(it *item, kind git.Kind, links []fsck.Link) error {
 	it.wide = kind == git.Tree && len(links) > wideAboveLinks
 	for _, link := range links {
 		to, err := j.intern(link.ID)
 		if err != nil {
 			return err
 		}
-		j.slots.all[to].role |= link.Role
-		if err := j.slots.all[to].expect(link.Kind); err != nil {
-			return err
+		if s := j.slot(to); !s.linked || s.kind != link.Kind || s.role&link.Role != link.Role { // Most links say nothing new.
+			if err := s.expect(link.Kind); err != nil {
+				return err
+			}
+			s.role, s.linked = s.role|link.Role, true
+			j.slots.put(int(to), s)
 		}
-		j.slots.all[to].linked = true
 		switch {
 		case kind == git.Commit && link.Kind == git.Commit && it.parent == 0:
 			it.parent = to
@@ -46,7 +47,7 @@ func (j *job) link(from int32, links []fsck.Link) error {
 		case kind != git.Tree:
 			it.tree = to
 		case !j.limits.version3:
-			if err := j.nestings.add(j.scratch, nesting{from, to}); err != nil {
+			if err := j.nestings.add(j.scratch, nesting{it.slot, to}); err != nil {
 				return err
 			}
 		}
@@ -58,8 +59,8 @@ func (j *job) link(from int32, links []fsck.Link) error {
 // the pack, and reports whether there were any. The job must then run again, or
 // its verdict would depend on what this replica happens to hold.
 func (j *job) ownsBorrowed() (found bool) {
-	for i := range j.slots.all {
-		if s := &j.slots.all[i]; s.borrowed && s.item != 0 {
+	for i := range j.slots.len {
+		if s := j.slots.at(i); s.borrowed && s.item != 0 {
 			if j.own == nil {
 				j.own = map[git.ID]bool{}
 			}
@@ -75,8 +76,8 @@ func (j *job) finish(all *pack.Source) error {
 		return err
 	}
 	outside := 0
-	for i := range j.slots.all {
-		s := &j.slots.all[i]
+	for i := range j.slots.len {
+		s := j.slots.at(i)
 		if s.item == 0 {
 			outside++
 		}
@@ -86,8 +87,10 @@ func (j *job) finish(all *pack.Source) error {
 			}
 		}
 	}
-	if outside > implyAboveLinks && slices.ContainsFunc(j.items.all, func(it item) bool { return it.wide }) {
-		return j.imply(all)
+	for i := 0; outside > implyAboveLinks && i < j.items.len; i++ {
+		if j.items.at(i).wide {
+			return j.imply(all)
+		}
 	}
 	return nil
 }
@@ -109,40 +112,41 @@ func checkRole(all *pack.Source, s *slot) error {
 
 // checkOwnDepth is checkDepth before version 3 of the rules. It counts only the folders that the pack changes.
 func (j *job) checkOwnDepth() error {
-	nestings := j.nestings.all
-	if uint64(len(nestings)) <= uint64(j.limits.treeDepth) {
+	nestings := &j.nestings
+	if uint64(nestings.len) <= uint64(j.limits.treeDepth) {
 		return nil
 	}
 	// A tree's nestings are side by side. Its state is the first of them, plus
 	// one, and once it has been measured its depth, negated.
 	var states array[int32]
-	if err := states.reserve(j.scratch, len(j.slots.all)); err != nil {
+	defer states.reset()
+	if err := states.zeroed(j.scratch, j.slots.len); err != nil {
 		return err
 	}
-	defer states.buffer.Free()
-	state := states.all[:len(j.slots.all)]
-	for i, n := range slices.Backward(nestings) {
-		state[n.outer] = int32(i + 1)
+	for i := nestings.len; i > 0; i-- {
+		states.set(int(nestings.at(i-1).outer), int32(i))
 	}
+	state := func(tree int32) int32 { return *states.at(int(tree)) }
 	var measure func(tree int32, room uint32) bool
 	measure = func(tree int32, room uint32) bool {
-		if first := int(state[tree]) - 1; first >= 0 {
+		if first := int(state(tree)) - 1; first >= 0 {
 			deepest := int32(0)
-			for _, n := range nestings[first:] {
+			for i := first; i < nestings.len; i++ {
+				n := nestings.at(i)
 				if n.outer != tree {
 					break
 				}
 				if room == 0 || !measure(n.inner, room-1) {
 					return false
 				}
-				deepest = min(deepest, state[n.inner])
+				deepest = min(deepest, state(n.inner))
 			}
-			state[tree] = deepest - 1
+			states.set(int(tree), deepest-1)
 		}
-		return uint32(-state[tree]) <= room
+		return uint32(-state(tree)) <= room
 	}
-	for _, n := range nestings {
-		if !measure(n.outer, j.limits.treeDepth) {
+	for i := range nestings.len {
+		if !measure(nestings.at(i).outer, j.limits.treeDepth) {
 			return j.limits.tooDeep()
 		}
 	}
@@ -157,8 +161,8 @@ func (j *job) unreadEdge() iter.Seq2[git.ID, git.Kind] { return j.edgeWith(false
 
 func (j *job) edgeWith(bases bool) iter.Seq2[git.ID, git.Kind] {
 	return func(yield func(git.ID, git.Kind) bool) {
-		for i := 1; i < len(j.slots.all); i++ {
-			if s := &j.slots.all[i]; s.item == 0 && (s.borrowed && bases || !s.borrowed && !s.implied) && !yield(s.id, s.kind) {
+		for i := 1; i < j.slots.len; i++ {
+			if s := j.slots.at(i); s.item == 0 && (s.borrowed && bases || !s.borrowed && !s.implied) && !yield(s.id, s.kind) {
 				return
 			}
 		}

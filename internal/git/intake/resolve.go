@@ -47,8 +47,8 @@ type base struct {
 // resolve works from each whole object, and then from each base that the
 // repository has, through all the deltas that rest on it.
 func (j *job) resolve() error {
-	err := j.inParallel(len(j.items.all), func(w *worker, i int32) error {
-		if !w.items.all[i].whole {
+	err := j.inParallel(j.items.len, func(w *worker, i int32) error {
+		if !w.item(i).whole {
 			return nil
 		}
 		return w.whole(i)
@@ -58,16 +58,16 @@ func (j *job) resolve() error {
 	}
 	// The source is for one goroutine.
 	w := &j.solo
-	for number := 1; number < len(j.slots.all); number++ {
-		if s := j.slots.all[number]; s.deltas != 0 && !j.own[s.id] {
+	for number := 1; number < j.slots.len; number++ {
+		if s := j.slots.at(number); s.deltas != 0 && !j.own[s.id] {
 			if err := w.borrow(int32(number)); err != nil {
 				return err
 			}
 		}
 	}
 	var missing [][]byte
-	for i := range j.slots.all {
-		if s := &j.slots.all[i]; s.deltas != 0 && j.own[s.id] {
+	for i := range j.slots.len {
+		if s := j.slots.at(i); s.deltas != 0 && j.own[s.id] {
 			return git.Invalid("the deltas of object %s form a cycle", s.id)
 		} else if s.deltas != 0 && len(missing) < maxMissing {
 			missing = append(missing, s.id.Append(nil))
@@ -144,7 +144,7 @@ func (w *worker) whole(i int32) (err error) {
 }
 
 func (w *worker) borrow(number int32) error {
-	s := &w.slots.all[number]
+	s := w.slot(number)
 	stored, err := w.source.Load(s.id)
 	if stored.Kind == git.None {
 		return err
@@ -155,6 +155,7 @@ func (w *worker) borrow(number int32) error {
 		w.release(&object)
 		return err
 	}
+	w.slots.put(int(number), s)
 	return w.descend(object)
 }
 
@@ -184,7 +185,7 @@ func (w *worker) nextDelta(object *base) int32 {
 		first = &object.byID
 	}
 	i := *first
-	*first = w.items.all[i].sibling
+	*first = w.item(i).sibling
 	return i
 }
 
@@ -217,7 +218,7 @@ func (w *worker) patch(i int32, result, from *base) error {
 	if errors.Is(err, pack.ErrScratch) {
 		return err
 	} else if err != nil {
-		return corrupt(w.items.all[i].offset, err)
+		return corrupt(w.item(i).offset, err)
 	}
 	return w.check(i, result, from)
 }
@@ -270,18 +271,23 @@ func (w *worker) admit(i int32, object, from *base) error {
 	if err != nil {
 		return err
 	}
-	s := &w.slots.all[number]
+	s, it := w.slot(number), w.item(i)
 	if s.item != 0 {
 		return git.Invalid("object %s is in the pack twice", s.id)
 	}
-	s.item, w.items.all[i].slot = i, number
-	object.byOffset, object.byID, s.deltas = w.items.all[i].deltas, s.deltas, 0
+	s.item, it.slot = i, number
+	object.byOffset, object.byID, s.deltas = it.deltas, s.deltas, 0
 	links := w.links
 	w.links = w.links[:0]
 	if err := s.expect(object.kind); err != nil {
 		return err
 	}
-	return w.link(number, links)
+	w.slots.put(int(number), s)
+	if err := w.link(it, object.kind, links); err != nil {
+		return err
+	}
+	w.items.put(int(i), it)
+	return nil
 }
 
 func (w *worker) inflate(i int32, object *base) error {

@@ -111,12 +111,15 @@ func (j *job) carve(size uint64) (piece []byte) {
 	return piece
 }
 
+// item is array.at for an item.
+func (j *job) item(i int32) *item { return j.items.at(int(i)) }
+
 // entry returns the header and the zlib stream of an item that scan has accepted.
 func (j *job) entry(i int32) (pack.Entry, []byte) {
-	e, _ := j.mapping.Entry(j.data, j.items.all[i].offset, j.format)
+	e, _ := j.mapping.Entry(j.data, j.item(i).offset, j.format)
 	end := len(j.data)
-	if int(i)+1 < len(j.items.all) {
-		end = j.items.all[i+1].offset
+	if int(i)+1 < j.items.len {
+		end = j.item(i + 1).offset
 	}
 	return e, j.mapping.Need(j.data[e.Start:end:end])
 }
@@ -162,7 +165,9 @@ func (j *job) scanEntries(count int) error {
 	if err := cmp.Or(j.items.reserve(j.scratch, count+1), j.slots.reserve(j.scratch, count+8), j.spread(count+8)); err != nil {
 		return err
 	}
-	j.items.all, j.slots.all, j.kept = append(j.items.all, item{}), append(j.slots.all, slot{}), append(j.kept, nil)
+	j.items.push(item{})
+	j.slots.push(slot{})
+	j.kept = append(j.kept, nil)
 	s := scanner{job: j, offset: pack.HeaderBytes}
 	for range count {
 		if err := cmp.Or(j.ctx.Err(), s.next()); err != nil {
@@ -207,40 +212,40 @@ func (s *scanner) next() error {
 		}
 	}
 	if !next.whole {
-		first, err := s.delta(e, head)
+		next.sibling, err = s.delta(e, head)
 		if err != nil {
 			return err
 		}
-		next.sibling, *first = *first, int32(len(s.items.all))
 	}
-	s.items.all, s.offset = append(s.items.all, next), end
+	s.items.push(next)
+	s.offset = end
 	return nil
 }
 
-// delta holds a delta that begins with head against the limits, and returns the start of the list to which it belongs.
-func (s *scanner) delta(e pack.Entry, head []byte) (first *int32, _ error) {
+// delta holds a delta that begins with head against the limits, and is chain.
+func (s *scanner) delta(e pack.Entry, head []byte) (sibling int32, _ error) {
 	baseSize, size, err := pack.DeltaSizes(head)
 	if err != nil {
-		return nil, corrupt(s.offset, err)
+		return 0, corrupt(s.offset, err)
 	}
 	if err := s.expand(size); err != nil {
-		return nil, err
+		return 0, err
 	}
-	first, err = s.deltasOfBase(e)
+	sibling, err = s.chain(e)
 	switch {
 	case err != nil || !s.limits.version3:
-		return first, err
+		return sibling, err
 	case size == 0 && !s.limits.lenient: // An old backup may have one, and Git cannot mend it. The store does, before Git sees it.
-		return nil, corrupt(s.offset, errors.New("a delta makes an empty object, which Git cannot read"))
+		return 0, corrupt(s.offset, errors.New("a delta makes an empty object, which Git cannot read"))
 	case max(baseSize, size) > pack.MaxDeltaBytes:
-		return nil, git.Invalid("an object over the fixed limit of %d is part of a delta: send it whole, as Git does by default", pack.MaxDeltaBytes)
-	case e.BaseOffset == 0 && *first == 0:
+		return 0, git.Invalid("an object over the fixed limit of %d is part of a delta: send it whole, as Git does by default", pack.MaxDeltaBytes)
+	case e.BaseOffset == 0 && sibling == 0:
 		s.baseBytes += baseSize
 	}
 	if s.baseBytes > s.limits.expandedBytes {
-		return nil, overLimit("the size of the objects that the pack's deltas build on", s.limits.expandedBytes, "max_expanded_bytes")
+		return 0, overLimit("the size of the objects that the pack's deltas build on", s.limits.expandedBytes, "max_expanded_bytes")
 	}
-	return first, nil
+	return sibling, nil
 }
 
 // expand counts bytes before they are made, so that a bomb is refused unopened.
@@ -273,17 +278,26 @@ func (s *scanner) inflate(e pack.Entry) (head []byte, length int, err error) {
 	return start, length, err
 }
 
-// deltasOfBase returns the start of the list of deltas to which e belongs.
-func (s *scanner) deltasOfBase(e pack.Entry) (*int32, error) {
+// chain makes e, which will be the next item, the first delta of its base, and returns the one that was.
+func (s *scanner) chain(e pack.Entry) (sibling int32, _ error) {
 	if e.BaseOffset == 0 {
 		number, err := s.intern(e.BaseID)
-		return &s.slots.all[number].deltas, err
+		if err != nil {
+			return 0, err
+		}
+		base := s.slot(number)
+		sibling, base.deltas = base.deltas, int32(s.items.len)
+		s.slots.put(int(number), base)
+		return sibling, nil
 	}
-	i, found := sort.Find(len(s.items.all), func(i int) int { return e.BaseOffset - s.items.all[i].offset })
+	i, found := sort.Find(s.items.len, func(i int) int { return e.BaseOffset - s.items.at(i).offset })
 	if !found {
-		return nil, corrupt(s.offset, errors.New("no entry is at the offset of its base"))
+		return 0, corrupt(s.offset, errors.New("no entry is at the offset of its base"))
 	}
-	return &s.items.all[i].deltas, nil
+	base := s.items.at(i)
+	sibling, base.deltas = base.deltas, int32(s.items.len)
+	s.items.put(i, base)
+	return sibling, nil
 }
 
 func corrupt(offset int, err error) error {

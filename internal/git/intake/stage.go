@@ -70,8 +70,8 @@ func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err erro
 func (j *job) finishStaged(file *pack.File) error {
 	// Entries of a file are cached by their place, so this never reads the stored object in its stead.
 	alone := pack.Source{ObjectFormat: j.format, Files: []*pack.File{file}, Cache: j.source.Cache, Scratch: j.scratch}
-	for _, it := range j.items.all[1:] {
-		id := j.slots.all[it.slot].id
+	for i := 1; i < j.items.len; i++ {
+		id := j.slot(j.items.at(i).slot).id
 		_, err := j.sameAsStored(id, func(meter meter) (pack.Loaded, error) {
 			alone.Meter = meter
 			return alone.Load(id)
@@ -95,12 +95,13 @@ func (j *job) finishStaged(file *pack.File) error {
 func (j *job) complete(path string, original origin) error {
 	var places array[pack.Place]
 	borrowed := j.idsWhere(func(s *slot) bool { return s.borrowed })
-	if err := places.reserve(j.scratch, len(j.items.all)+len(borrowed)); err != nil {
+	if err := places.reserve(j.scratch, j.items.len+len(borrowed)); err != nil {
 		return err
 	}
-	defer places.buffer.Free()
-	for _, it := range j.items.all[1:] {
-		places.all = append(places.all, pack.Place{ID: j.slots.all[it.slot].id, Offset: uint64(it.offset), CRC: it.crc})
+	defer places.reset()
+	for i := 1; i < j.items.len; i++ {
+		it := j.items.at(i)
+		places.push(pack.Place{ID: j.slot(it.slot).id, Offset: uint64(it.offset), CRC: it.crc})
 	}
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
@@ -109,41 +110,45 @@ func (j *job) complete(path string, original origin) error {
 	defer file.Close()
 	checksum := original.checksum
 	if len(borrowed) > 0 {
-		places.all, checksum, err = j.appendBases(file, places.all, borrowed)
+		checksum, err = j.appendBases(file, &places, borrowed)
 		if err != nil {
 			return err
 		}
 	}
 	return j.writeFile(pack.Sibling(path, ".idx"), func(out io.Writer) error {
-		return pack.WriteIndex(out, j.format, places.all, checksum)
+		return pack.WriteSortedIndex(out, j.format, places.sorted(pack.Place.Compare), checksum)
 	})
 }
 
-func (j *job) appendBases(file *os.File, places []pack.Place, bases []git.ID) (_ []pack.Place, checksum []byte, err error) {
+func (j *job) appendBases(file *os.File, places *array[pack.Place], bases []git.ID) (checksum []byte, err error) {
 	out := bufio.NewWriter(j.scratch.Metered(io.NewOffsetWriter(file, int64(len(j.data)))))
-	w := pack.Extend(out, j.format, j.mapping.Need(j.data), places, len(bases))
+	w := pack.Extend(out, j.format, j.mapping.Need(j.data), places.len, len(bases))
 	for _, id := range bases {
 		object, err := j.source.Load(id)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		w.Object(id, object.Kind, object.Data)
 		object.Free()
 	}
 	checksum, err = w.Close()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	_, err = file.WriteAt(pack.AppendHeader(nil, len(w.Places())), 0)
-	return w.Places(), checksum, errors.Join(err, out.Flush())
+	for _, place := range w.Places() {
+		places.push(place)
+	}
+	_, err = file.WriteAt(pack.AppendHeader(nil, places.len), 0)
+	return checksum, errors.Join(err, out.Flush())
 }
 
-func (j *job) writeFile(path string, write func(io.Writer) error) error {
+func (j *job) writeFile(path string, write func(io.Writer) error) (err error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	return errors.Join(write(j.scratch.Metered(file)), file.Close())
+	defer func() { err = errors.Join(err, file.Close()) }()
+	return write(j.scratch.Metered(file))
 }
 
 // CheckStaged is Check for a pack that Stage has accepted, and that the caller

@@ -2,67 +2,11 @@ package intake
 
 import (
 	"hash/maphash"
-	"unsafe"
 
 	"quorate/internal/git"
 	"quorate/internal/git/fsck"
 	"quorate/internal/git/pack"
 )
-
-// array is a slice that leaves the heap for a scratch file when it grows large,
-// so that a push of ten million objects costs a node little memory of its own.
-// T must hold no pointers.
-type array[T item | slot | nesting | folder | int32 | pack.Place] struct {
-	all    []T
-	buffer pack.Buffer
-}
-
-// reserve makes room for n more.
-func (a *array[T]) reserve(scratch pack.Scratch, n int) error {
-	if len(a.all)+n <= cap(a.all) {
-		return nil
-	}
-	var buffer pack.Buffer
-	var all []T
-	count := max(len(a.all)+n, 2*cap(a.all))
-	if size := count * int(unsafe.Sizeof(*new(T))); size <= pack.MaxHeapBytes {
-		all = make([]T, count)
-	} else {
-		var err error
-		buffer, err = scratch.Spill(size)
-		if err != nil {
-			return err
-		}
-		all = unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(buffer.Data))), count)
-	}
-	all = all[:copy(all, a.all)]
-	a.buffer.Free()
-	a.all, a.buffer = all, buffer
-	return nil
-}
-
-// reset empties the array, and keeps its memory if that is little.
-func (a *array[T]) reset() {
-	a.buffer.Free()
-	a.all = emptied(a.all)
-}
-
-// emptied returns a slice of no length, which has the memory of s if that is little. A mapped array is never so short.
-func emptied[T any](s []T) []T {
-	const maxReused = 1 << 10
-	if cap(s) > maxReused {
-		return nil
-	}
-	return s[:0]
-}
-
-func (a *array[T]) add(scratch pack.Scratch, value T) error {
-	err := a.reserve(scratch, 1)
-	if err == nil {
-		a.all = append(a.all, value)
-	}
-	return err
-}
 
 // slot is all that is known of an id that a pack holds or names.
 type slot struct {
@@ -90,56 +34,73 @@ type table struct {
 // Links need not be the hashes of anything, so their bytes cannot choose a bucket.
 var seed = maphash.MakeSeed()
 
-func (t *table) bucket(id git.ID) *int32 {
-	mask := uint64(len(t.buckets.all) - 1)
-	for at := maphash.Bytes(seed, id.Bytes()); ; at++ {
-		if b := &t.buckets.all[at&mask]; *b == 0 || t.slots.all[*b].id == id {
-			return b
+// slot is array.at for a slot.
+func (t *table) slot(number int32) *slot { return t.slots.at(int(number)) }
+
+// bucket returns where in buckets an id belongs, and the number that is there.
+func (t *table) bucket(buckets *array[int32], id git.ID) (at int, number int32) {
+	for hash := maphash.Bytes(seed, id.Bytes()); ; hash++ {
+		at = int(hash & uint64(buckets.len-1))
+		if number = *buckets.at(at); number == 0 || t.slot(number).id == id {
+			return at, number
 		}
 	}
 }
 
 // find returns the number of an id's slot, or zero.
-func (t *table) find(id git.ID) int32 { return *t.bucket(id) }
+func (t *table) find(id git.ID) int32 {
+	_, number := t.bucket(&t.buckets, id)
+	return number
+}
 
-// intern is find that adds a slot if need be. Slots may move.
+// intern is find that adds a slot if need be. Slots may move. Other workers go on after an error, so the table stays usable.
 func (t *table) intern(id git.ID) (int32, error) {
-	b := t.bucket(id)
-	if *b != 0 {
-		return *b, nil
+	if err := t.spread(t.slots.len + 1); err != nil {
+		return 0, err
 	}
-	number := int32(len(t.slots.all))
+	at, number := t.bucket(&t.buckets, id)
+	if number != 0 {
+		return number, nil
+	}
+	number = int32(t.slots.len)
 	if number == maxSlots {
 		return 0, git.Invalid("the pack names too many objects")
 	}
 	if err := t.slots.add(t.scratch, slot{id: id}); err != nil {
 		return 0, err
 	}
-	*b = number
-	return number, t.spread(len(t.slots.all))
+	t.buckets.set(at, number)
+	return number, nil
 }
 
 const maxSlots = 1<<31 - 1
 
 // spread keeps at least half of the buckets empty with that many slots.
 func (t *table) spread(slots int) error {
-	size := max(len(t.buckets.all), 16)
+	size := max(t.buckets.len, 16)
 	for size < 2*slots {
 		size *= 2
 	}
-	if size == len(t.buckets.all) {
+	switch t.buckets.len {
+	case size:
 		return nil
+	case 0:
+		return t.buckets.zeroed(t.scratch, size)
+	default:
+		return t.rehash(size)
 	}
-	t.buckets.reset()
-	if err := t.buckets.reserve(t.scratch, size); err != nil {
+}
+
+func (t *table) rehash(size int) error {
+	var other array[int32]
+	defer other.reset()
+	if err := other.zeroed(t.scratch, size); err != nil {
 		return err
 	}
-	t.buckets.all = t.buckets.all[:size]
-	if !t.buckets.buffer.Mapped {
-		clear(t.buckets.all)
+	for number := int32(1); int(number) < t.slots.len; number++ {
+		at, _ := t.bucket(&other, t.slot(number).id)
+		other.set(at, number)
 	}
-	for number := 1; number < len(t.slots.all); number++ {
-		*t.bucket(t.slots.all[number].id) = int32(number)
-	}
+	t.buckets, other = other, t.buckets
 	return nil
 }

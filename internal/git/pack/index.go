@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -30,26 +31,40 @@ type Place struct {
 	ID  git.ID
 }
 
+// Compare orders places as an index does.
+func (p Place) Compare(other Place) int { return p.ID.Compare(other.ID) }
+
 // WriteIndex sorts places, and writes them as the index of the pack with that checksum.
 func WriteIndex(out io.Writer, format git.Format, places []Place, checksum []byte) error {
-	slices.SortFunc(places, func(a, b Place) int { return a.ID.Compare(b.ID) })
+	slices.SortFunc(places, Place.Compare)
+	return WriteSortedIndex(out, format, slices.Values(places), checksum)
+}
+
+// WriteSortedIndex is WriteIndex for places that are in order, and need not be in memory. It reads them several times.
+func WriteSortedIndex(out io.Writer, format git.Format, places iter.Seq[Place], checksum []byte) error {
 	sum := format.Checksum()
 	w := bufio.NewWriterSize(io.MultiWriter(out, sum), 64<<10) // Keeps its first error for Flush.
 	put := func(n uint32) { _, _ = w.Write(binary.BigEndian.AppendUint32(w.AvailableBuffer(), n)) }
 
 	_, _ = w.WriteString(indexSignature)
-	for first := range 256 {
-		put(uint32(sort.Search(len(places), func(i int) bool { return int(places[i].ID.Bytes()[0]) > first })))
+	var counts [256]uint32
+	for p := range places {
+		counts[p.ID.Bytes()[0]]++
 	}
-	for i := range places {
-		_, _ = w.Write(places[i].ID.Append(w.AvailableBuffer()))
+	var upTo uint32
+	for _, count := range counts {
+		upTo += count
+		put(upTo)
 	}
-	for i := range places {
-		put(places[i].CRC)
+	for p := range places {
+		_, _ = w.Write(p.ID.Append(w.AvailableBuffer()))
+	}
+	for p := range places {
+		put(p.CRC)
 	}
 	var large []byte
-	for i := range places {
-		if offset := places[i].Offset; offset < largeOffset {
+	for p := range places {
+		if offset := p.Offset; offset < largeOffset {
 			put(uint32(offset))
 		} else {
 			put(largeOffset | uint32(len(large)/8))

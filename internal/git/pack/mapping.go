@@ -49,7 +49,7 @@ func Map(path string) (*Mapping, error) {
 	if err != nil {
 		return nil, err
 	}
-	buffer, err := mapFile(file, int(info.Size()), unix.PROT_READ)
+	buffer, err := mapFile(file, int(info.Size()))
 	return &Mapping{buffer, make([]atomic.Uint32, (info.Size()+stretchBytes-1)/stretchBytes)}, err
 }
 

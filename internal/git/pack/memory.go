@@ -46,23 +46,25 @@ func (b *Buffer) Free() {
 // hold up the garbage collector, and with it every goroutine.
 func Pieces(data []byte) iter.Seq[[]byte] { return slices.Chunk(data, 1<<20) }
 
-func mapFile(file *os.File, size, access int) (Buffer, error) {
+func mapFile(file *os.File, size int) (Buffer, error) {
 	if size == 0 {
 		return Buffer{}, nil
 	}
-	data, err := unix.Mmap(int(file.Fd()), 0, size, access, unix.MAP_SHARED)
+	data, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
 		return Buffer{}, &os.PathError{Op: "mmap", Path: file.Name(), Err: err}
 	}
 	return Buffer{Data: data, Mapped: true}, nil
 }
 
-// Guard turns a mapped page that cannot be read into an error, where it would
+// Guard turns a mapped page that cannot be read, or the failure of a Spill, into an error, where it would
 // end the process. Use it as: defer Guard(debug.SetPanicOnFault(true), &err).
 func Guard(before bool, err *error) {
 	debug.SetPanicOnFault(before)
 	switch cause := recover().(type) {
 	case nil:
+	case *spillFailure:
+		*err = cause.error
 	case interface{ Addr() uintptr }:
 		*err = fmt.Errorf("%w: a mapped file cannot be read", git.ErrDamaged)
 	default:
@@ -112,7 +114,7 @@ func (s Scratch) keep(size uint64, fill func(io.Writer) error) (Buffer, error) {
 	if loan := new(memory.Loan); size > 0 && s.Fits != nil && !s.Fits(size) && loan.Take(int64(size)) == nil {
 		return keepInMemory(loan, int(size), fill)
 	}
-	buffer, err := s.mapped(unix.PROT_READ, fill)
+	buffer, err := s.mapped(fill)
 	if buffer.Mapped {
 		buffer.done = shed(buffer.Data, 10*time.Millisecond) // Copying from it touches 20 MB in that time.
 	}
@@ -142,33 +144,15 @@ func mapLent(loan *memory.Loan, size int) (Buffer, error) {
 	return Buffer{Data: data, Mapped: true, done: loan.Close}, nil
 }
 
-// Spill returns size zero bytes that may be changed. They are in a file only if no memory can be lent: a write
-// to a file's mapping waits in a page fault if the disk stalls, and that stops the process at its next collection.
-func (s Scratch) Spill(size int) (Buffer, error) {
-	if loan := new(memory.Loan); size > 0 && loan.Take(int64(size)) == nil {
-		return mapLent(loan, size)
-	}
-	// Writing every block now makes a full disk an error here, not a fault later.
-	return s.mapped(unix.PROT_READ|unix.PROT_WRITE, func(file io.Writer) (err error) {
-		zeros := make([]byte, min(size, 256<<10))
-		for left := size; left > 0 && err == nil; left -= len(zeros) {
-			_, err = file.Write(zeros[:min(left, len(zeros))])
-		}
-		return err
-	})
-}
-
 // ErrScratch is wrapped by a failure of the scratch folder, which says nothing of the bytes on their way there.
 var ErrScratch = errors.New("no scratch file")
 
-func (s Scratch) mapped(access int, fill func(io.Writer) error) (Buffer, error) {
-	loop.Detach()
-	file, err := os.CreateTemp(s.Dir, "scratch-")
+func (s Scratch) mapped(fill func(io.Writer) error) (Buffer, error) {
+	file, err := s.create()
 	if err != nil {
-		return Buffer{}, fmt.Errorf("%w: %w", ErrScratch, err)
+		return Buffer{}, err
 	}
 	defer file.Close()
-	removing := os.Remove(file.Name())
 	out := bufio.NewWriterSize(s.Metered(file), 32<<10) // Keeps its first error for Flush.
 	filling := fill(out)
 	writing := out.Flush()
@@ -177,9 +161,9 @@ func (s Scratch) mapped(access int, fill func(io.Writer) error) (Buffer, error) 
 	}
 	var buffer Buffer
 	size, err := file.Seek(0, io.SeekCurrent)
-	err = cmp.Or(removing, writing, err)
+	err = cmp.Or(writing, err)
 	if err == nil {
-		buffer, err = mapFile(file, int(size), access)
+		buffer, err = mapFile(file, int(size))
 	}
 	if err != nil {
 		return Buffer{}, fmt.Errorf("%w: %w", ErrScratch, err)

@@ -53,17 +53,17 @@ func NewWriter(out io.Writer, format git.Format, count int) *Writer {
 	return w
 }
 
-// Extend goes on with a pack, given without its checksum and with the places
-// of its objects, for count more. The caller must give the pack its new header.
-func Extend(out io.Writer, format git.Format, data []byte, places []Place, count int) *Writer {
-	w := &Writer{deflaters: fastDeflaters, out: tally{out: io.Discard, sum: format.Checksum()}, format: format, count: len(places) + count, places: places}
-	_, _ = w.out.Write(AppendHeader(w.header[:0], w.count))
+// Extend goes on with a pack, given without its checksum, for count more objects
+// than it has. The caller must give the pack its new header.
+func Extend(out io.Writer, format git.Format, data []byte, has, count int) *Writer {
+	w := &Writer{deflaters: fastDeflaters, out: tally{out: io.Discard, sum: format.Checksum()}, format: format, count: count}
+	_, _ = w.out.Write(AppendHeader(w.header[:0], has+count))
 	_, _ = w.out.Write(data[HeaderBytes:])
 	w.out.out = out
 	return w
 }
 
-// Places returns where the objects are.
+// Places returns where the objects that it has written are.
 func (w *Writer) Places() []Place { return w.places }
 
 // Object adds a whole object.
