@@ -108,6 +108,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		r = r.Clone(r.Context())
 		r.Method = http.MethodGet
 	}
+	if r.Method != http.MethodGet && !strings.HasPrefix(r.URL.Path, types.Prefix+"repos/") { // No repository is stored in control.
+		r = r.WithContext(clustermap.TrackWrites(r.Context()))
+	}
 	c := &call{Request: r, w: w}
 	if err := s.serve(c); err != nil {
 		c.discardBody()

@@ -70,6 +70,9 @@ func (c *call) fail(err error) {
 	case errors.Is(err, auth.ErrNotFound):
 		e.Status = http.StatusNotFound
 	}
+	if e.Status == http.StatusServiceUnavailable && clustermap.MayHaveWritten(c.Context()) {
+		e = problem(http.StatusGatewayTimeout, "outcome unknown, as control may store all or part of the change; send it again: %s", e.Message)
+	}
 	if e.Status == http.StatusServiceUnavailable {
 		c.w.Header().Set("Retry-After", "1")
 	}

@@ -39,7 +39,9 @@ type Options struct {
 	File string
 	// Process, if it has a name, answers when status asks who is up. Nodes are asked directly.
 	Process types.Process
-	Log     *slog.Logger
+	// Probe, unless nil, must succeed before each answer. An answer goes through any member of etcd, and so says nothing of a control's own.
+	Probe func(context.Context) error
+	Log   *slog.Logger
 }
 
 // Change says what differs in a new view.
@@ -373,6 +375,11 @@ func (c *Client) Amend(ctx context.Context, propose func(*View) ([]*Row, error))
 // Connect opens the client that a process's configuration describes. A node
 // passes no self; a gateway passes its role and address.
 func Connect(cfg *config.Process, self types.Process) (*Client, error) {
+	return ConnectProbed(cfg, self, nil)
+}
+
+// ConnectProbed is Connect with an Options.Probe.
+func ConnectProbed(cfg *config.Process, self types.Process, probe func(context.Context) error) (*Client, error) {
 	dialling, err := DialTLS(cfg)
 	if err != nil {
 		return nil, err
@@ -380,7 +387,7 @@ func Connect(cfg *config.Process, self types.Process) (*Client, error) {
 	if self.Role != "" {
 		self.Name = cfg.Name
 	}
-	return Open(Options{Endpoints: cfg.Controls, TLS: dialling, File: filepath.Join(cfg.State, "map"), Process: self})
+	return Open(Options{Endpoints: cfg.Controls, TLS: dialling, File: filepath.Join(cfg.State, "map"), Process: self, Probe: probe})
 }
 
 // DialTLS reads the files with which a process proves itself to control.

@@ -53,7 +53,10 @@ func startEtcd(t *testing.T) (connect func() *Client) {
 	cfg.Peers, cfg.Controls = map[string]string{cfg.Name: cfg.PeerListen}, addresses[:1]
 	var running sync.WaitGroup
 	running.Go(func() {
-		assert.NoError(t, member.Run(t.Context(), cfg, func(ctx context.Context, _ *config.Control) error { <-ctx.Done(); return nil }))
+		assert.NoError(t, member.Run(t.Context(), cfg, func(ctx context.Context, _ *config.Control, _ func(context.Context) error) error {
+			<-ctx.Done()
+			return nil
+		}))
 	})
 	t.Cleanup(running.Wait)
 	eventually(t, "placed", func() bool { return Restore(t.Context(), &cfg.Process, placed(3, 256).Snapshot()) == nil })

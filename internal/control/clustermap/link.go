@@ -73,7 +73,7 @@ func newLink(endpoints []string, config *tls.Config) (*Link, error) {
 
 func (l *Link) dial(endpoint string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+endpoint, grpc.WithNoProxy(), grpc.WithDisableServiceConfig(),
-		grpc.WithTransportCredentials(credentials.NewTLS(l.tls)),
+		grpc.WithTransportCredentials(credentials.NewTLS(l.tls)), grpc.WithUnaryInterceptor(noteWrites),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			return keepAlive.DialContext(ctx, "tcp", address)
 		}),

@@ -28,7 +28,7 @@ func (c *Client) answerRollCalls(ctx context.Context) {
 
 func (c *Client) watchRollCalls(ctx context.Context) error {
 	answer := rollCallAnswer{Process: c.options.Process}
-	reply, err := c.link.Txn(ctx, nil, answer.put())
+	reply, err := c.send(ctx, answer)
 	if err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func (c *Client) watchRollCalls(ctx context.Context) error {
 			answer.Busiest, answer.Fault = (*describe)()
 		}
 		if err == nil {
-			_, err = c.link.Txn(ctx, nil, answer.put())
+			_, err = c.send(ctx, answer)
 		}
 		return err
 	})
@@ -64,9 +64,16 @@ func (c *Client) Describe(describe func() (busiest []types.Busy, fault string)) 
 	c.describe.Store(&describe)
 }
 
-func (answer rollCallAnswer) put() etcd.Op {
+func (c *Client) send(ctx context.Context, answer rollCallAnswer) (*etcd.TxnResponse, error) {
+	if probe := c.options.Probe; probe != nil {
+		probing, cancel := context.WithTimeout(ctx, AttemptTimeout)
+		defer cancel()
+		if err := probe(probing); err != nil {
+			return nil, err
+		}
+	}
 	text, _ := json.Marshal(answer) // Strings and numbers always encode.
-	return etcd.OpPut(ProcessKeys+answer.Name, string(text))
+	return c.link.Txn(ctx, nil, etcd.OpPut(ProcessKeys+answer.Name, string(text)))
 }
 
 // RollCall asks every process that has ever run, and gives them timeout to answer.

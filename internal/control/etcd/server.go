@@ -31,11 +31,14 @@ var ErrStartAgain = errors.New("this control's data does not fit the others' his
 // maxLearners is high, so that a control that was added and never ran keeps no other out.
 const maxLearners = 64
 
+// Work is what a control does beside its member of etcd. Probe returns nil once that member has applied a write of its own.
+type Work func(ctx context.Context, cfg *config.Control, probe func(context.Context) error) error
+
 // Run calls work beside a member of etcd, which it stops when work returns. If
 // the operator has an etcd of their own, it only calls work.
-func Run(ctx context.Context, cfg *config.Control, work func(context.Context, *config.Control) error) error {
+func Run(ctx context.Context, cfg *config.Control, work Work) error {
 	if cfg.Etcd != nil {
-		return work(ctx, cfg)
+		return work(ctx, cfg, func(context.Context) error { return nil })
 	}
 	live, disown := context.WithCancelCause(ctx)
 	defer disown(nil)
@@ -71,7 +74,7 @@ func Run(ctx context.Context, cfg *config.Control, work func(context.Context, *c
 	var keeper sync.WaitGroup
 	keeper.Go(func() { started.end(keeping, server.Server) })
 	keeper.Go(func() { keepSpace(keeping, server.Server) })
-	err = work(live, cfg)
+	err = work(live, cfg, func(ctx context.Context) error { return writeNothing(ctx, server.Server) })
 	stopKeeping()
 	if !errors.Is(context.Cause(live), ErrStartAgain) {
 		keeper.Wait()

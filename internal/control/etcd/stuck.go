@@ -29,14 +29,13 @@ func awaitStuck(ctx context.Context, cfg *config.Control, server *etcdserver.Etc
 	for ctx.Err() == nil {
 		newLeader := server.LeaderChangedNotify()
 		probe, cancel := context.WithTimeout(ctx, probeGap)
-		// This adds an entry and changes nothing. A read would succeed for as long as the leader's log is the shorter.
-		_, err := server.DeleteRange(probe, &etcdserverpb.DeleteRangeRequest{Key: []byte{0}})
+		err := writeNothing(probe, server)
 		cancel()
 		if err == nil && server.AppliedIndex() <= firstSnapshot {
 			continue
 		}
 		if err == nil {
-			awaitDoubt(ctx, server, newLeader)
+			awaitDoubt(ctx, server.AppliedIndex, newLeader)
 		}
 		// A new member has applied nothing while it receives its snapshot.
 		if leader := server.Leader(); err == nil || leader == 0 || leader == server.MemberID() || server.AppliedIndex() != applied || applied == 0 {
@@ -49,10 +48,17 @@ func awaitStuck(ctx context.Context, cfg *config.Control, server *etcdserver.Etc
 	return false
 }
 
+// writeNothing adds an entry that changes nothing, and waits until this member has applied it.
+// A read would succeed on a stuck member for as long as the leader's log is the shorter.
+func writeNothing(ctx context.Context, server *etcdserver.EtcdServer) error {
+	_, err := server.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte{0}})
+	return err
+}
+
 // awaitDoubt returns at a change of leader, or once the member has applied nothing for a while. One that was paused sees no change if the same member was elected again.
-func awaitDoubt(ctx context.Context, server *etcdserver.EtcdServer, newLeader <-chan struct{}) {
-	for before := uint64(0); server.AppliedIndex() != before; {
-		before = server.AppliedIndex()
+func awaitDoubt(ctx context.Context, applied func() uint64, newLeader <-chan struct{}) {
+	for before := uint64(0); applied() != before; {
+		before = applied()
 		select {
 		case <-newLeader:
 			return

@@ -250,9 +250,14 @@ func (a *Admin) Configure(ctx context.Context, s types.ControlSettings) (types.C
 
 // Forget stops status from expecting a gateway or a control, until it runs again.
 func (a *Admin) Forget(ctx context.Context, name string) error {
-	reply, err := a.Link().Txn(ctx, nil, etcd.OpDelete(clustermap.ProcessKeys+name))
-	if err == nil && reply.Responses[0].GetResponseDeleteRange().Deleted == 0 {
+	// The delete may run twice, so its own count does not say whether there was one.
+	found, _, err := a.Link().Get(ctx, etcd.OpGet(clustermap.ProcessKeys+name))
+	if err != nil {
+		return err
+	}
+	if len(found[0].Kvs) == 0 {
 		return fmt.Errorf("%w: there is no gateway or control %q", clustermap.ErrRefused, name)
 	}
+	_, err = a.Link().Txn(ctx, nil, etcd.OpDelete(clustermap.ProcessKeys+name))
 	return err
 }

@@ -78,9 +78,9 @@ type heard struct {
 	watermark *pb.Watermark
 }
 
-// Run plans whenever no other member does, until ctx ends.
-func Run(ctx context.Context, cfg *config.Control) error {
-	c, err := clustermap.Connect(&cfg.Process, types.Process{Role: string(auth.Control), Address: cfg.Advertise})
+// Run plans whenever no other member does, until ctx ends. It answers a roll call only once probe has succeeded.
+func Run(ctx context.Context, cfg *config.Control, probe func(context.Context) error) error {
+	c, err := clustermap.ConnectProbed(&cfg.Process, types.Process{Role: string(auth.Control), Address: cfg.Advertise}, probe)
 	if err != nil {
 		return err
 	}

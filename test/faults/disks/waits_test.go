@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/dev/knownissue"
 	"quorate/internal/git/gittest"
 	"quorate/test/faults/trial"
 	"quorate/test/harness"
@@ -143,19 +142,15 @@ func TestAControlThatIsStuckIsNotHealthy(t *testing.T) {
 	c := trial.New(t, "--controls", "3")
 	goOnWithoutControl2(c, c.Pause)
 	c.Resume("control2")
-	var broken error
 	harness.Eventually(t, func() error {
 		healthy := c.Try("status").Code == 0
 		if log, err := os.ReadFile(c.Process("control2").Log); err != nil || bytes.Contains(log, []byte("joining the others afresh")) {
 			return err
 		}
-		if healthy {
-			broken = errors.New("status passes while a member of control is stuck")
-		}
+		require.False(t, healthy, "status passes while a member of control is stuck")
 		return errors.New("control2 has not set its folder aside")
 	})
 	c.AwaitHealth()
-	knownissue.Expect(t, "stuck-control-looks-healthy", "is stuck", broken)
 }
 
 func TestAControlThatHasMoreThanTheOthersWentOnWithRejoins(t *testing.T) {
