@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quorate/internal/api/types"
+	"quorate/internal/control/planner"
 	"quorate/internal/control/report"
 	"quorate/internal/wake"
 )
@@ -81,16 +82,11 @@ type nodesDrain struct {
 
 func (c *nodesDrain) Run(s *session) error {
 	if c.Down {
-		status, err := s.Status(s.ctx, 0)
+		down, err := downNodes(s)
 		if err != nil {
 			return err
 		}
-		for _, n := range status.Nodes {
-			if !n.Up {
-				c.Nodes = append(c.Nodes, n.Name)
-			}
-		}
-		if len(c.Nodes) == 0 {
+		if c.Nodes = append(c.Nodes, down...); len(c.Nodes) == 0 {
 			return errors.New("no node is down")
 		}
 	}
@@ -98,6 +94,30 @@ func (c *nodesDrain) Run(s *session) error {
 		return s.done(err, "Draining. `quorate nodes list` shows \"drained\" when it is safe to stop.")
 	}
 	return c.follow(s)
+}
+
+// downNodes returns those that neither the gateway nor control hears. It waits for control to miss one that has just died.
+func downNodes(s *session) ([]string, error) {
+	for began := time.Now(); ; {
+		asked := time.Now()
+		status, err := s.Status(s.ctx, 0)
+		if err != nil {
+			return nil, err
+		}
+		if !status.ControlUp {
+			return nil, errors.New("control is not answering; `quorate status` says what to do")
+		}
+		down, unclear := planner.Down(&status)
+		switch {
+		case len(unclear) == 0:
+			return down, nil
+		case asked.Sub(began) > planner.MissedWithin(len(status.Nodes)+len(status.Removed)):
+			return nil, planner.OutOfReach(unclear)
+		}
+		if err := wake.After(s.ctx, time.Second); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // follow prints progress until the nodes are empty.

@@ -76,6 +76,8 @@ type Access struct {
 	AwaitChanges func() error
 	// InDoubt reports whether too few could be asked for AwaitChanges to have found every change. It never blocks. Set it before the first request.
 	InDoubt func() bool
+	// Provisional reports whether the doubt is only about nodes that a recovering control waits for. The same holds for it.
+	Provisional func() bool
 
 	tables   Tables
 	first    ed25519.PrivateKey
@@ -96,7 +98,7 @@ func NewAccess(keyFile string, tables Tables) (*Access, error) {
 		Size: func(secret string, _ *Token) int64 { return 2 * int64(len(secret)) },
 	})
 	return &Access{
-		AwaitChanges: func() error { return nil }, InDoubt: func() bool { return false },
+		AwaitChanges: func() error { return nil }, InDoubt: func() bool { return false }, Provisional: func() bool { return false },
 		tables: tables, first: first, firstID: keyID(first), verified: verified, now: time.Now,
 	}, nil
 }

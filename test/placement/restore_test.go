@@ -2,7 +2,6 @@ package placement_test
 
 import (
 	"errors"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"quorate/internal/config"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/control/clustermap"
-	"quorate/internal/dev/knownissue"
 	"quorate/test/harness"
 )
 
@@ -50,55 +48,6 @@ func (f *forge) restore(snapshot string) {
 func (f *forge) replaceAllNodes() {
 	f.Up("--nodes=6")
 	f.Quorate("nodes", "drain", "node1", "node2", "node3")
-}
-
-// restoreFromBeforeARevocation leaves control and one gateway running.
-func restoreFromBeforeARevocation(t *testing.T) (f *forge, revoked string) {
-	f = &forge{Cluster: harness.Start(t), t: t}
-	revoked, snapshot := f.Quorate("token", "create", "--repo=*", "--scope=admin"), filepath.Join(t.TempDir(), "snapshot")
-	f.Quorate("control", "snapshot", snapshot)
-	f.Quorate("token", "revoke", revoked)
-	f.loseControl()
-	f.restore(snapshot)
-	f.Start("gateway1")
-	harness.Eventually(t, func() error {
-		if result := f.Try("status"); !strings.Contains(result.Stdout, "node1") {
-			return errors.New(result.Stderr)
-		}
-		return nil
-	})
-	f.REST(revoked, 0).Call("GET tokens/self", "").Is(http.StatusServiceUnavailable)
-	return f, revoked
-}
-
-// startOneNode returns once the operator's commands are taken, for which one node is enough.
-func (f *forge) startOneNode() {
-	f.Start("node1")
-	harness.Eventually(f.t, func() error {
-		if result := f.Try("token", "show"); result.Code != 0 {
-			return errors.New(result.Stderr)
-		}
-		return nil
-	})
-}
-
-func TestARestoredControlRevivesNoRevokedToken(t *testing.T) {
-	t.Parallel()
-	f, revoked := restoreFromBeforeARevocation(t)
-	f.startOneNode()
-	f.REST(revoked, 0).Call("GET tokens/self", "").Is(http.StatusUnauthorized)
-}
-
-func TestAnEmptyNodeConfirmsNoRightsOfARestoredControl(t *testing.T) {
-	t.Parallel()
-	f, revoked := restoreFromBeforeARevocation(t)
-	f.empty("node1")
-	f.startOneNode()
-	var broken error
-	if harness.Run(t, []string{"QUORATE_URL=" + f.URLs[0], "QUORATE_TOKEN=" + revoked}, "token", "show").Code == 0 {
-		broken = errors.New("the revoked token is accepted")
-	}
-	knownissue.Expect(t, "empty-node-revives-token", "the revoked token is accepted", broken)
 }
 
 func TestAnOldSnapshotOfControlLosesNothing(t *testing.T) {

@@ -22,6 +22,13 @@ type rightsCheck struct {
 	at     time.Time
 }
 
+// InDoubt reports whether the gateway's rights are unfit to decide a request.
+// A recovery that waits for nodes which are gone is ended by two commands, so those cannot wait for the same nodes.
+func InDoubt(access *auth.Access, r *http.Request) bool {
+	endsRecovery := r.URL.Path == types.Prefix+"nodes/remove" || r.URL.Path == types.Prefix+"control/reopen"
+	return access.InDoubt() && (!endsRecovery || !access.Provisional())
+}
+
 // checkRights is called after a wait that the client controls, during which its rights may have been taken away.
 func (c *call) checkRights() error {
 	was := c.admitted
@@ -29,7 +36,7 @@ func (c *call) checkRights() error {
 		return nil
 	}
 	access := was.access.AsOf(was.at)
-	if access.InDoubt() {
+	if InDoubt(access, c.Request) {
 		return gateway.ErrRightsInDoubt
 	}
 	if c.repo == "" {

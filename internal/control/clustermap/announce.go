@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 
 	etcd "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
@@ -29,12 +29,13 @@ func (c *Client) AnnounceThrough(r *Relay) { c.relay.Store(r) }
 
 // announce returns nil once every gateway has the changes that were written before the call, or cannot serve again without learning of them.
 func (c *Client) announce(ctx context.Context) error {
+	lists, unlisted := c.gatewaysNodes(ctx)
 	waiting, stop := context.WithCancel(ctx)
 	defer stop()
 	lapsed := make(chan error, 1)
 	go func() {
 		defer stop()
-		lapsed <- c.outlastLeases(waiting)
+		lapsed <- cmp.Or(c.outlastLeases(waiting, lists), unlisted)
 	}()
 	roll, err := c.call(waiting, tablesCallKey, relayEvery+2*tablesLease, func(answer rollCallAnswer, _, asked int64) bool {
 		return answer.Role != string(auth.Gateway) || answer.TablesAt >= asked
@@ -51,45 +52,56 @@ func (c *Client) announce(ctx context.Context) error {
 }
 
 // outlastLeases returns nil once no gateway can hold a lease on tables that lack a row of this client's.
-func (c *Client) outlastLeases(ctx context.Context) error {
+func (c *Client) outlastLeases(ctx context.Context, lists []nodeList) error {
 	// Nearly always every gateway has answered by then, and no node is troubled.
 	if err := wake.After(ctx, relayEvery); err != nil {
 		return err
 	}
 	if r := c.relay.Load(); r != nil {
-		if err := r.spread(ctx); err != nil {
+		if err := r.spread(ctx, lists...); err != nil {
 			return err
 		}
 	}
 	return wake.After(ctx, tablesLease)
 }
 
-// spread returns nil once too few nodes lack a row of this gateway's for their word to confirm a copy.
-func (r *Relay) spread(ctx context.Context) error {
+// spread returns nil once too few nodes lack a row of this gateway's for their word to confirm a copy, by the present list or by these.
+func (r *Relay) spread(ctx context.Context, lists ...nodeList) error {
 	ctx, cancel := context.WithTimeout(ctx, tablesLease)
 	defer cancel()
-	nodes := r.Client.View().Nodes()
-	var reached atomic.Int64
-	enough := func() bool { return len(nodes)-int(reached.Load()) < confirmingNodes(len(nodes)) }
+	present := r.Client.View().nodeList()
+	lists = append(lists, present)
+	// A node that was removed runs until it hears of that.
+	nodes := slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+	var mu sync.Mutex
+	told := map[string]bool{}
+	enough := func() bool {
+		return !slices.ContainsFunc(lists, func(old nodeList) bool { return !outvoted(old, present, told) })
+	}
 	var sends errgroup.Group
 	sends.SetLimit(spreadAtOnce)
 	for _, node := range nodes {
 		sends.Go(func() error {
-			for !r.exchange(ctx, node.Info.Name).hasOurs {
+			for !r.exchange(ctx, node).hasOurs {
 				if err := wake.After(ctx, relayGrace); err != nil {
 					return err
 				}
 			}
-			if reached.Add(1); enough() {
+			mu.Lock()
+			defer mu.Unlock()
+			if told[node] = true; len(present)-len(told) < relayNodes && enough() { // The first only saves time in a large fleet.
 				cancel()
 			}
 			return nil
 		})
 	}
-	if sends.Wait() != nil && !enough() {
-		return fmt.Errorf("only %d of %d nodes could be told", reached.Load(), len(nodes))
+	switch {
+	case sends.Wait() == nil || enough():
+		return nil
+	case outvoted(present, present, told):
+		return fmt.Errorf("only %d of %d nodes could be told, counting those that a gateway last knew (`quorate control forget` retires one)", len(told), len(nodes))
 	}
-	return nil
+	return fmt.Errorf("only %d of %d nodes could be told", len(told), len(nodes))
 }
 
 // catchUp takes in a gateway's tables if they were announced after the revision at. It returns the revision that they then have.

@@ -79,6 +79,8 @@ type Client struct {
 	incoming rowQueue
 	// unsaved holds, in a gateway, rows that are in view and not yet saved.
 	unsaved rowQueue
+	// saved is the last view that is known to be in the file.
+	saved atomic.Pointer[View]
 	// copied holds, in a node, rows that are in view and not yet in the file of KeepCopy.
 	copied atomic.Pointer[rowQueue]
 	// confirmed is for a gateway's Relay.
@@ -115,11 +117,15 @@ func (q *rowQueue) add(rows []*Row) int {
 }
 
 // take waits for rows or for the end of ctx, and returns all that there are.
-func (q *rowQueue) take(ctx context.Context) (rows []*Row) {
+func (q *rowQueue) take(ctx context.Context) []*Row {
 	select {
 	case <-q.wake:
 	case <-ctx.Done():
 	}
+	return q.drain()
+}
+
+func (q *rowQueue) drain() (rows []*Row) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	rows, q.rows = q.rows, nil
@@ -136,6 +142,7 @@ func Open(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.saved.Store(saved)
 	c.install(saved, saved.all())
 	c.start()
 	return c, nil
@@ -172,7 +179,11 @@ func (c *Client) start() {
 			for ended := false; !ended; {
 				ended = ctx.Err() != nil
 				rows := c.unsaved.take(ctx)
-				c.save(c.View(), rows)
+				c.publishing.Lock() // The view must have no row but these.
+				view, rows := c.View(), append(rows, c.unsaved.drain()...)
+				c.publishing.Unlock()
+				c.save(view, rows)
+				c.changed.Fire() // For those that wait on lastingNodes.
 			}
 		})
 	}
@@ -311,7 +322,9 @@ func (c *Client) save(view *View, changed []*Row) {
 	}
 	if err := c.file.save(view, changed); err != nil {
 		c.log.Error("cannot save the map", "error", err)
+		return
 	}
+	c.saved.Store(view)
 }
 
 func (c *Client) install(view *View, taken []*Row) {

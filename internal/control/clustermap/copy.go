@@ -81,19 +81,15 @@ func (c *Client) NoteOffered(ctx context.Context, noted string) string {
 	return at.Term
 }
 
-// leastWitnesses returns how many nodes must confirm the tables beside control: none, unless it is recovering. Up is how many could.
-func (c *Client) leastWitnesses(ctx context.Context, up int) (int, error) {
+// Recovering reports whether control waits to hear from every node, and whether one that cannot serve yet has called NoteOffered.
+func (c *Client) Recovering(ctx context.Context) (waiting, offered bool, _ error) {
 	found, _, err := c.link.Get(ctx, etcd.OpGet(RowKeys+RecoveryRow), etcd.OpGet(TermKey), etcd.OpGet(offeredKey))
 	if err != nil {
-		return 0, err
+		return false, false, err
 	}
 	row, err := parseRow(found[0])
 	term, _ := First(found[1])
-	switch offered, at := First(found[2]); {
-	case !row.GetRecovery().GetWaiting():
-		return 0, err
-	case at != 0 && bytes.Equal(offered, term):
-		return up, nil
-	}
-	return max(up, 1), nil
+	noted, at := First(found[2])
+	waiting = row.GetRecovery().GetWaiting()
+	return waiting, waiting && at != 0 && bytes.Equal(noted, term), err
 }

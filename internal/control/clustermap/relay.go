@@ -12,16 +12,18 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/singleflight"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/loop"
 	"quorate/internal/wake"
 )
 
 // The tables hold rights, so a gateway does not act on its own copy alone. Invariants:
 //   - A copy is confirmed by control, or by at least half of the nodes that were asked.
-//     A control that is recovering may have forgotten a change, and counts only beside the nodes that are up.
+//     A control that is recovering may have forgotten a change, and does not count. Nor does a node that may have its copy from that control alone.
 //   - A request uses a copy that was confirmed within tablesLease, or else waits while the others are asked.
 //     A copy that was read from the saved file has never been confirmed.
 //   - If fewer answer, the copy is in doubt, and does only for a stale read.
+//     The commands that end a recovery cannot wait for nodes that are gone. For those it is enough that control and the nodes that are up have answered.
 //   - While a gateway is silent, a change is answered only once too few nodes lack it to confirm a copy.
 
 const (
@@ -34,6 +36,8 @@ const (
 	relayGrace = 100 * time.Millisecond
 	// clockRow is in a node's answer and is never stored. Its version is the node's time in milliseconds.
 	clockRow = "clock"
+	// unsureRow is in the answer of a node that does not count, and is never stored.
+	unsureRow = "unsure"
 )
 
 // ErrUnconfirmed says that nobody could be asked whether rights have changed.
@@ -63,14 +67,19 @@ func (v *View) tables() (rows []*Row, digest uint64) {
 }
 
 // Tables takes in the rows that a gateway offers, if any. It returns this process's time and, unless
-// the gateway's digest shows that it has the same, the cluster's row and this process's copy of every Table.
-func (c *Client) Tables(theirs uint64, offered []byte) []byte {
+// the gateway's digest shows that it has the same, the cluster's row and this process's copy of every Table. Self is the node and its disk.
+func (c *Client) Tables(self protocol.Peer, theirs uint64, offered []byte) []byte {
 	if view, err := parseSnapshot(offered); err == nil {
 		rows, _ := view.tables()
 		c.publish(rows...)
 	}
 	answer := []*Row{{Key: clockRow, Version: uint64(time.Now().UnixMilli())}}
-	if rows, digest := c.View().tables(); digest != theirs {
+	view := c.View()
+	// No group moves during a recovery, so a disk that is a member of any is from before it.
+	if view.Recovery().GetWaiting() && !view.isMember(self) {
+		answer = append(answer, &Row{Key: unsureRow})
+	}
+	if rows, digest := view.tables(); digest != theirs {
 		answer = append(append(answer, &Row{Key: ClusterRow}), rows...)
 	}
 	return frame(answer)
@@ -104,7 +113,12 @@ type Relay struct {
 	clock  clock
 	// unconfirmed says that the last round did not confirm the tables.
 	unconfirmed atomic.Bool
+	// provisional says that it would have, had the unsure counted.
+	provisional atomic.Bool
 }
+
+// Provisional reports whether tables that are in doubt have all that a recovering control and the nodes that are up know.
+func (r *Relay) Provisional() bool { return r.provisional.Load() }
 
 // InDoubt reports whether the tables may lack a change that was answered, even after Await.
 func (r *Relay) InDoubt() bool {
@@ -147,10 +161,11 @@ func (r *Relay) Await() error {
 func (r *Relay) join() (time.Time, error) {
 	began, err, _ := r.rounds.Do("", func() (any, error) {
 		began := time.Now()
-		confirmed, err := r.round()
+		confirmed, provisional, err := r.round()
 		if confirmed {
 			r.Client.confirmed.at.Store(&began)
 		}
+		r.provisional.Store(provisional)
 		r.unconfirmed.Store(!confirmed)
 		return began, err
 	})
@@ -161,6 +176,8 @@ func (r *Relay) join() (time.Time, error) {
 type answer struct {
 	// weight is the number of nodes that it counts for, which is zero if it failed.
 	weight int
+	// unsure says that it comes from a recovering control, or may have.
+	unsure bool
 	// clock is zero unless a node told its time.
 	clock time.Time
 	// hasOurs says that the node now has every row of this gateway's.
@@ -171,56 +188,66 @@ type answer struct {
 func confirmingNodes(all int) int { return max(1, (min(all, relayNodes)+1)/2) }
 
 // round asks control and some nodes at once. Both are asked, as either may have gone back in time.
-func (r *Relay) round() (confirmed bool, _ error) {
+func (r *Relay) round() (confirmed, provisional bool, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), tablesLease)
 	defer cancel()
 	nodes, up := r.choose()
 	enough := confirmingNodes(len(nodes))
 	answers := make(chan answer, 1+len(nodes))
-	go func() {
-		var control answer
-		witnesses, err := r.Client.leastWitnesses(ctx, up) // First, as the rows come back before the recovery says so.
-		if err == nil {
-			_, err = r.Client.pull(ctx, valueRows)
-		}
-		if err == nil {
-			control.weight = max(enough-witnesses, 0)
-		}
-		answers <- control
-	}()
+	go func() { answers <- r.askControl(ctx, enough, up) }()
 	for _, node := range nodes {
 		go func() { answers <- r.exchange(ctx, node) }()
 	}
-	heard, clocks := gather(answers, enough, up)
+	heard, sure, clocks := gather(answers, enough, up)
 	if len(clocks) > len(nodes)/2 {
 		r.clock.compare(clocks)
 	}
 	if heard == 0 {
-		return false, ErrUnconfirmed
+		return false, false, ErrUnconfirmed
 	}
-	return heard >= enough, nil
+	return sure >= enough, heard >= enough, nil
+}
+
+// askControl takes in control's tables. One that is recovering leaves room for the answer of each node that is up, and of at least one with data.
+func (r *Relay) askControl(ctx context.Context, enough, up int) answer {
+	recovering, offered, err := r.Client.Recovering(ctx) // First, as the rows come back before the recovery says so.
+	if err == nil {
+		_, err = r.Client.pull(ctx, valueRows)
+	}
+	switch {
+	case err != nil:
+		return answer{}
+	case !recovering:
+		return answer{weight: enough}
+	case !offered:
+		up = max(up, 1)
+	}
+	return answer{weight: max(enough-up, 0), unsure: true}
 }
 
 // gather waits for every answer, but the more it has heard, the less long. If enough nodes are up, it gives those all their time.
-func gather(answers <-chan answer, enough, up int) (heard int, clocks []time.Time) {
+func gather(answers <-chan answer, enough, up int) (heard, sure int, clocks []time.Time) {
 	patience := time.NewTimer(tablesLease)
 	for range cap(answers) {
 		select {
 		case a := <-answers:
 			heard += a.weight
+			if !a.unsure {
+				sure += a.weight
+			}
 			if !a.clock.IsZero() {
 				clocks = append(clocks, a.clock)
 			}
 		case <-patience.C:
-			return heard, clocks
+			return heard, sure, clocks
 		}
-		if heard >= enough {
+		if sure >= enough {
 			patience.Reset(relayGrace)
 		} else if heard > 0 && up < enough {
 			patience.Reset(relayEvery)
 		}
 	}
-	return heard, clocks
+	return heard, sure, clocks
 }
 
 // choose draws the nodes to ask, from those that are up if there are enough. It also counts those.
@@ -254,6 +281,7 @@ func (r *Relay) exchange(ctx context.Context, node string) answer {
 		r.Client.log.Error("cannot read a node's tables", "node", node, "error", err)
 		return answer{}
 	}
+	heard.unsure = theirs.Row(unsureRow) != nil
 	if row := theirs.Row(clockRow); row != nil {
 		heard.clock = time.UnixMilli(int64(row.Version))
 	}

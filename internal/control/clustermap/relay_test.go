@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -63,15 +62,7 @@ func TestHalfOfTheNodesConfirmRightsAndNoChangeIsAnsweredWithoutThem(t *testing.
 		t.Run(fmt.Sprint(c.up, " of ", c.nodes), func(t *testing.T) {
 			t.Parallel()
 			client := withoutControl(t, c.nodes)
-			up := func(name string) bool {
-				return slices.ContainsFunc(client.View().Nodes()[:c.up], func(n *Node) bool { return n.Info.Name == name })
-			}
-			relay := &Relay{Client: client, Up: up, Ask: func(_ context.Context, node string, _ uint64, _ []byte) ([]byte, error) {
-				if !up(node) {
-					return nil, errors.New("down")
-				}
-				return frame(clockAt(0)), nil
-			}}
+			relay := reaching(client, client.View().nodeList()[:c.up]...)
 			require.NoError(t, relay.Await())
 			require.Equal(t, c.confirms, !relay.InDoubt())
 			require.Equal(t, c.answered, relay.spread(t.Context()) == nil)

@@ -22,10 +22,12 @@ const (
 	freeSpaceParts = 200
 )
 
-// longestRest is zero in a small cluster.
-func (v *View) longestRest() time.Duration {
-	return time.Duration(min(v.nodes/nodesPerRestSecond, maxRestSeconds)) * time.Second
+// LongestRest is that of a cluster that has ever had so many nodes. It is zero in a small one.
+func LongestRest(nodes int) time.Duration {
+	return time.Duration(min(nodes/nodesPerRestSecond, maxRestSeconds)) * time.Second
 }
+
+func (v *View) longestRest() time.Duration { return LongestRest(v.nodes) }
 
 // restAfter returns the seconds of rest that a report announces. They vary, so that a fleet does not stay in step.
 func (v *View) restAfter(previous, report *Report) uint32 {

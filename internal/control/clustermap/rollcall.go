@@ -6,16 +6,18 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	etcd "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/api/types"
 	"quorate/internal/wake"
 )
 
-// answerRollCalls rewrites the process's key now and whenever anyone asks.
+// answerRollCalls rewrites the process's key now, whenever anyone asks, and when a gateway's list of nodes changes.
 // Asking through etcd needs no route from one gateway to another.
 func (c *Client) answerRollCalls(ctx context.Context) {
 	for {
@@ -27,27 +29,51 @@ func (c *Client) answerRollCalls(ctx context.Context) {
 }
 
 func (c *Client) watchRollCalls(ctx context.Context) error {
-	answer := rollCallAnswer{Process: c.options.Process}
+	answer := rollCallAnswer{Process: c.options.Process, Nodes: c.lastingNodes()}
 	reply, err := c.send(ctx, answer)
 	if err != nil {
 		return err
 	}
-	return c.link.Watch(ctx, rollCallKey, reply.Header.Revision, func(calls Entries) (err error) {
-		for _, call := range calls.Kvs {
-			if string(call.Key) == tablesCallKey && err == nil {
-				answer.TablesAt, err = c.catchUp(ctx, answer.TablesAt, call.ModRevision)
+	tasks, ctx := errgroup.WithContext(ctx)
+	var answering sync.Mutex
+	sent := answer.Nodes
+	tasks.Go(func() (err error) {
+		for err == nil {
+			if err = c.Await(ctx, func(*View) bool { return !slices.Equal(c.lastingNodes(), sent) }); err == nil {
+				sent = c.lastingNodes()
+				answering.Lock()
+				answer.Nodes = sent
+				_, err = c.send(ctx, answer)
+				answering.Unlock()
 			}
-		}
-		// Describing may wait for a disk, so a change to the tables does not ask for it.
-		byStatus := slices.ContainsFunc(calls.Kvs, func(call *mvccpb.KeyValue) bool { return string(call.Key) == rollCallKey })
-		if describe := c.describe.Load(); describe != nil && byStatus {
-			answer.Busiest, answer.Fault = (*describe)()
-		}
-		if err == nil {
-			_, err = c.send(ctx, answer)
 		}
 		return err
 	})
+	tasks.Go(func() error {
+		return c.link.Watch(ctx, rollCallKey, reply.Header.Revision, func(calls Entries) error {
+			answering.Lock()
+			defer answering.Unlock()
+			return c.answerCalls(ctx, &answer, calls)
+		})
+	})
+	return tasks.Wait()
+}
+
+func (c *Client) answerCalls(ctx context.Context, answer *rollCallAnswer, calls Entries) (err error) {
+	for _, call := range calls.Kvs {
+		if string(call.Key) == tablesCallKey && err == nil {
+			answer.TablesAt, err = c.catchUp(ctx, answer.TablesAt, call.ModRevision)
+		}
+	}
+	// Describing may wait for a disk, so a change to the tables does not ask for it.
+	byStatus := slices.ContainsFunc(calls.Kvs, func(call *mvccpb.KeyValue) bool { return string(call.Key) == rollCallKey })
+	if describe := c.describe.Load(); describe != nil && byStatus {
+		answer.Busiest, answer.Fault = (*describe)()
+	}
+	if err == nil {
+		_, err = c.send(ctx, *answer)
+	}
+	return err
 }
 
 // rollCallAnswer is the value of a process's key.
@@ -57,6 +83,8 @@ type rollCallAnswer struct {
 	Fault   string       `json:"fault,omitempty"`
 	// TablesAt is a revision up to which a gateway has every change to the tables.
 	TablesAt int64 `json:"tables_at,omitempty"`
+	// Nodes is the oldest list by which a gateway may count the nodes that confirm its tables.
+	Nodes nodeList `json:"nodes,omitempty"`
 }
 
 // Describe has the process add its busiest repositories to its answers, and what keeps it from serving.

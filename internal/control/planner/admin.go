@@ -139,7 +139,10 @@ func (a *Admin) Undrain(ctx context.Context, names []string) error {
 
 // Remove takes out nodes that are empty or down, unless that would close a group.
 func (a *Admin) Remove(ctx context.Context, names []string) error {
-	running := a.running(ctx, names)
+	running, err := a.runningOrSilent(ctx, names)
+	if err != nil {
+		return err
+	}
 	return a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) {
 		rows, err := v.EditNodes(names, func(n *clustermap.Node) { n.State = clustermap.State_REMOVED })
 		if err != nil {

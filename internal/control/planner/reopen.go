@@ -151,6 +151,19 @@ func lose(v *clustermap.View, names []string) ([]*clustermap.Row, error) {
 // Pushes that no survivor has are lost. Unless the request accepts that, it only describes it.
 func (a *Admin) Reopen(ctx context.Context, request types.ReopenRequest) (*types.Reopening, error) {
 	r, plans, err := a.planReopening(ctx, request)
+	if err == nil && request.AcceptLoss && len(plans) == 0 && len(request.Lost) > 0 {
+		// After a restore, a survivor lists nothing until its peers have vouched for its disk or are lost.
+		var waits bool
+		if _, waits, err = a.Recovering(ctx); waits {
+			if err := a.giveUp(ctx, request.Lost); err != nil {
+				return nil, err
+			}
+			lost := r.Lost
+			if r, plans, err = a.planReopening(ctx, request); err == nil {
+				r.Lost = lost
+			}
+		}
+	}
 	switch {
 	case err != nil || !request.AcceptLoss:
 		return r, err
@@ -162,18 +175,26 @@ func (a *Admin) Reopen(ctx context.Context, request types.ReopenRequest) (*types
 		return nil, err
 	}
 	// The disks die first, so that none can come back to a group of a later lineage.
-	if err := a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) { return lose(v, request.Lost) }); err != nil {
+	if err := a.giveUp(ctx, request.Lost); err != nil {
 		return nil, err
-	}
-	wait, cancel := context.WithTimeout(ctx, quietFor)
-	defer cancel()
-	if a.Await(wait, func(v *clustermap.View) bool { return !v.Recovery().GetWaiting() }) != nil {
-		return nil, fmt.Errorf("%w: the disks are now lost, but control is waiting for other nodes; "+
-			"see `quorate status`, and then run this again", clustermap.ErrUnavailable)
 	}
 	err = a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) { return supposing(v).reopen(plans) })
 	r.Done = err == nil
 	return r, err
+}
+
+// giveUp declares the disks of nodes lost, and returns once control waits for nobody.
+func (a *Admin) giveUp(ctx context.Context, lost []string) error {
+	if err := a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) { return lose(v, lost) }); err != nil {
+		return err
+	}
+	wait, cancel := context.WithTimeout(ctx, quietFor)
+	defer cancel()
+	if a.Await(wait, func(v *clustermap.View) bool { return !v.Recovery().GetWaiting() }) != nil {
+		return fmt.Errorf("%w: the disks are now lost, but control is waiting for other nodes; "+
+			"see `quorate status`, and then run this again", clustermap.ErrUnavailable)
+	}
+	return nil
 }
 
 // planReopening changes nothing. It plans only for the groups whose heirs all answer: the others could not serve anyway.
@@ -218,7 +239,11 @@ func (a *Admin) planReopening(ctx context.Context, request types.ReopenRequest) 
 
 // fleetWithout returns the fleet as it would be with the named nodes lost, and all the nodes whose disks that gives up.
 func (a *Admin) fleetWithout(ctx context.Context, names []string) (_ *fleet, lost []string, _ error) {
-	if running := a.running(ctx, names); len(running) > 0 {
+	running, err := a.runningOrSilent(ctx, names)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(running) > 0 {
 		return nil, nil, fmt.Errorf("%w: these nodes are up, so they are not lost: %s", clustermap.ErrRefused, report.Few(slices.SortedFunc(maps.Keys(running), clustermap.CompareNames)))
 	}
 	view, err := a.Fresh(ctx)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/api/handlers"
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
@@ -75,7 +76,7 @@ func (h *endpoints) admits(w http.ResponseWriter, r *http.Request) bool {
 		return true
 	}
 	err := h.awaitRights()
-	if err == nil && strings.HasPrefix(r.URL.Path, types.Prefix) && h.parts.Access.InDoubt() { // Git's sessions ask for themselves.
+	if err == nil && strings.HasPrefix(r.URL.Path, types.Prefix) && handlers.InDoubt(h.parts.Access, r) { // Git's sessions ask for themselves.
 		err = gateway.ErrRightsInDoubt
 	}
 	if err == nil || r.URL.Path == statuspage.Path || r.URL.Path == types.Prefix+"status" {

@@ -30,3 +30,7 @@ func (n *node) memberOf() (groups []uint32) {
 }
 
 func (n *node) nodesVersion() uint64 { return n.control.View().NodesVersion() }
+
+func (n *node) tables(digest uint64, offered []byte) []byte {
+	return n.control.Tables(protocol.Peer{Node: n.cfg.Name, Disk: n.store.Watermark().Disk}, digest, offered)
+}

@@ -331,7 +331,7 @@ func (n *node) serveStreams(port net.Listener) (stop func()) {
 	n.reads.Store(reader)
 	events, stopFeed := n.newFeed()
 	server := streams.NewServer(reader, &staging.Service{Views: opener, Jobs: n.jobs}, &copier.Service{Views: opener, Jobs: n.jobs},
-		&inspect.Service{Views: opener, Jobs: n.jobs, Groups: n.listed, ControlTables: n.control.Tables, NodesVersion: n.nodesVersion}, events)
+		&inspect.Service{Views: opener, Jobs: n.jobs, Groups: n.listed, ControlTables: n.tables, NodesVersion: n.nodesVersion}, events)
 	go func() { n.stop(server.Serve(port)) }()
 	return func() {
 		server.Close()
