@@ -104,11 +104,14 @@ func (s *Store) room() error {
 	if err := s.space.AllowsOpening(); err != nil {
 		return err
 	}
-	// Free bytes say nothing of inodes and quotas.
-	probe := s.path(disk.TempDir, disk.UniqueName())
-	defer os.Remove(probe)
-	if err := space.AsFull(os.WriteFile(probe, make([]byte, 4<<10), 0o600)); errors.Is(err, ErrFull) {
-		return err
+	// Free bytes say nothing of inodes and quotas. The database ends the process if it cannot make its files as it opens.
+	const files = 16
+	for range files {
+		probe := s.path(disk.TempDir, disk.UniqueName())
+		defer os.Remove(probe)
+		if err := space.AsFull(os.WriteFile(probe, make([]byte, 4<<10), 0o600)); errors.Is(err, ErrFull) {
+			return err
+		}
 	}
 	return nil
 }

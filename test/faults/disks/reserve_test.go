@@ -42,6 +42,33 @@ func TestPushesLeaveFullDisksInodesForReadsAndPurges(t *testing.T) {
 	require.NoError(t, c.API.Purge(t.Context(), "r1"))
 }
 
+func TestNodesWithAFewInodesLeftStartAndServeReads(t *testing.T) {
+	c := trial.New(t)
+	mountImages(c, "256M", "-N", "400")
+	work := c.NewRepo("app")
+	tip := work.Commit("first", "a", "1").String()
+	work.Git("push", "origin", "main")
+	c.Stop(trial.Nodes...)
+	for _, node := range trial.Nodes {
+		folder, made := filepath.Join(c.Process(node).Data, "fillers"), 0
+		require.NoError(t, os.RemoveAll(filepath.Join(c.Process(node).Data, "ballast"))) // So one inode is left, whether it was made or not.
+		require.NoError(t, os.Mkdir(folder, 0o700))
+		for os.WriteFile(filepath.Join(folder, fmt.Sprint(made)), nil, 0o600) == nil {
+			made++
+		}
+		require.NoError(t, os.Remove(filepath.Join(folder, "0")))
+	}
+	c.Start(trial.Nodes...)
+	harness.Eventually(t, func() error { _, err := work.Try(nil, "ls-remote", "origin"); return err })
+	require.Contains(t, work.Git("ls-remote", "origin"), tip)
+
+	for _, node := range trial.Nodes {
+		require.NoError(t, os.RemoveAll(filepath.Join(c.Process(node).Data, "fillers")))
+	}
+	work.Commit("second", "a", "2")
+	harness.Eventually(t, func() error { _, err := work.Try(nil, "push", "origin", "main"); return err })
+}
+
 // leaveUnderAMegabyte fills each node's disk, but for its ballast and 256 KB.
 func leaveUnderAMegabyte(c *trial.Trial) {
 	for _, node := range trial.Nodes {
