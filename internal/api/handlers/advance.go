@@ -96,12 +96,17 @@ func (s *Server) compute(c *call, push *pb.Push, q *pb.Browse, held *admission.R
 		return nil, 0, cmp.Or[error](err, errBranchUnsteady)
 	case a.Failure != pb.Browsed_NONE:
 		return nil, 0, failureOf(a.Browsed)
+	case update.Old != nil && !bytes.Equal(a.Resolved[0], update.Old):
+		return nil, 0, errAnnotatedTag
 	}
 	update.New = a.Made
 	return a.Pack, s.position(c.repo, state), nil
 }
 
-var errBranchUnsteady = problem(http.StatusServiceUnavailable, "the branch was moved away from old and back again meanwhile: try again")
+var (
+	errBranchUnsteady = problem(http.StatusServiceUnavailable, "the branch was moved away from old and back again meanwhile: try again")
+	errAnnotatedTag   = invalid("branch names an annotated tag, whose message and signature a commit in its place would destroy")
+)
 
 // checkBranch returns a current state in which a push's one update is allowed, and its branch has the old value.
 func (s *Server) checkBranch(c *call, push *pb.Push) (*pb.State, error) {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"net/http"
+	"strings"
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
@@ -153,6 +154,15 @@ func (c *call) parseMerge(request types.MergeRequest) (*pb.Update, *pb.Browse, e
 func (s *Server) tryMerge(c *call, update *pb.Update, q *pb.Browse) error {
 	held := s.Memory.For(c.repo)
 	defer held.Release()
+	var value []byte
+	if !strings.HasPrefix(update.Ref, "refs/heads/") { // Only a branch is sure to name a commit.
+		var err error
+		if _, value, err = s.valueOf(c, update.Ref); err != nil {
+			return err
+		} else if value != nil {
+			q.Revs[0] = hex.AppendEncode(nil, value)
+		}
+	}
 	a, err := s.browse(c, q, &held)
 	a.close()
 	switch {
@@ -160,6 +170,8 @@ func (s *Server) tryMerge(c *call, update *pb.Update, q *pb.Browse) error {
 		return err
 	case a.Failure != pb.Browsed_NONE && a.Failure != pb.Browsed_CONFLICT:
 		return failureOf(a.Browsed)
+	case value != nil && !bytes.Equal(value, a.Resolved[0]):
+		return errAnnotatedTag
 	case update.Old != nil && !bytes.Equal(update.Old, a.Resolved[0]):
 		return rejection(&pb.Push{Updates: []*pb.Update{update}}, stale(update, a.Resolved[0]))
 	}
