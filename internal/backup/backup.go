@@ -81,7 +81,7 @@ func (t *Transfer) Backup(ctx context.Context, dir, prefix string, mode Mode, re
 			}
 		}
 		// Only a tombstone says that a repository was deleted: an empty cluster must not empty its backup.
-		return f.keep(name, deleted[name].Deleted, mode)
+		return f.keep(name, deleted[name], mode)
 	}
 	var mu sync.Mutex
 	var forgotten []string
@@ -121,11 +121,13 @@ func (t *Transfer) list(ctx context.Context, prefix string, deleted bool) (map[s
 }
 
 // keep checks the bundles of a repository that the cluster does not have. If it was deleted, they stay, but out of a restore.
-func (f folder) keep(name string, deleted time.Time, mode Mode) (changed bool, _ error) {
+func (f folder) keep(name string, tombstone types.Summary, mode Mode) (changed bool, _ error) {
 	m, err := f.latest(name)
-	changed = err == nil && m.Deleted.IsZero() && !deleted.IsZero()
+	// An earlier generation's tombstone is that of another cluster, which has not served the saved repository.
+	changed = err == nil && m.Deleted.IsZero() && !tombstone.Deleted.IsZero() &&
+		(tombstone.Generation >= m.Generation || tombstone.Deleted.After(m.stamp().Saved))
 	if changed {
-		m.Deleted = deleted
+		m.Deleted = tombstone.Deleted
 		err = f.putManifest(m, manifestName)
 	}
 	if err != nil {
@@ -162,7 +164,7 @@ func (t *Transfer) save(ctx context.Context, f folder, now types.Description, mo
 		case damage != nil:
 			t.note(now.Name, "%v, so the repository is saved afresh", damage)
 			mends = last.Version == now.Version && len(last.Bundles) == 1
-		case last.Version == now.Version && last.Layout == layout && last.Rewinds != nil:
+		case last.Version == now.Version && last.Layout == layout && last.Rewinds != nil && last.Deleted.IsZero():
 			return false, nil
 		default:
 			m.Bundles, m.Empty = last.Bundles, last.Empty
