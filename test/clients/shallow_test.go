@@ -116,3 +116,29 @@ func TestShallowFetchesEndWhereStockGitsDo(t *testing.T) {
 		})
 	}
 }
+
+func TestAFetchSinceADateAndOutsideATagEndsAsGitsDoesWhereDatesAreWrong(t *testing.T) {
+	t.Parallel()
+	f := newForge(t)
+	play := func(s *stage) {
+		tree, ids := s.literal("tree", "").String(), map[string]string{}
+		commit := func(name string, date int, parents ...string) {
+			text := "tree " + tree + "\n"
+			for _, parent := range parents {
+				text += "parent " + ids[parent] + "\n"
+			}
+			ids[name] = s.literal("commit", fmt.Sprintf("%sauthor A <a@b> %d +0000\ncommitter A <a@b> %[2]d +0000\n\n%s\n", text, day(date), name)).String()
+			s.work.Git("push", "origin", ids[name]+":refs/tags/"+name)
+		}
+		commit("root", 10)
+		commit("shared", 11, "root")
+		commit("misdated", 1, "shared")
+		commit("release", 13, "misdated")
+		commit("tip", 14, "shared")
+		s.work.Git("push", "origin", ids["tip"]+":refs/heads/main")
+		reader := s.clone("--bare", "--no-tags", fmt.Sprint("--shallow-since=", day(5)), "--shallow-exclude=release")
+		require.Equal(s, "tip", reader.Git("log", "--format=%s", "main"))
+	}
+	play(stockStage(t, ways[0]))
+	play(f.stage(t, ways[0]))
+}

@@ -200,7 +200,11 @@ const slopCommits = 5
 
 // outside finds the history that excluded does not reach and that is no older than since.
 func outside(source git.Source, wanted, excluded []git.ID, since int64, budget Budget) (boundary, error) {
-	walk := graph.NewWalk(youngerThan{source, since})
+	// Given both, Git excludes what a commit that is too old reaches, whatever the dates there. A date alone only ends the walk.
+	if len(excluded) == 0 {
+		source = youngerThan{source, since}
+	}
+	walk := graph.NewWalk(source)
 	for i, id := range slices.Concat(wanted, excluded) {
 		if err := walk.Add(id, i >= len(wanted)); err != nil {
 			return boundary{}, err
@@ -209,6 +213,12 @@ func outside(source git.Source, wanted, excluded []git.ID, since int64, budget B
 	// An excluded commit may lead to any that is not newer, so the walk goes on until those left are older than all that it has shown.
 	limit, oldest, spare := walk.Len()+budget.commits(), int64(math.MaxInt64), slopCommits
 	for next := walk.Next(); next != nil && spare > 0; next = walk.Next() {
+		if !next.Hidden && next.Time() < since {
+			excluded = append(excluded, next.ID)
+			if err := walk.Add(next.ID, true); err != nil {
+				return boundary{}, err
+			}
+		}
 		if !next.Hidden {
 			oldest = min(oldest, next.Time())
 		}
@@ -222,7 +232,8 @@ func outside(source git.Source, wanted, excluded []git.ID, since int64, budget B
 			return boundary{}, err
 		}
 	}
-	leftOut := func(id git.ID) bool { return walk.Node(id).Hidden || walk.Node(id).Time() < since }
+	behind := metBehind(walk, excluded)
+	leftOut := func(id git.ID) bool { return behind[id] || walk.Node(id).Time() < since }
 	b, seen := boundary{inner: map[git.ID]bool{}}, map[git.ID]bool{}
 	for queue := slices.Clone(wanted); len(queue) > 0; queue = queue[1:] {
 		id := queue[0]
@@ -241,6 +252,17 @@ func outside(source git.Source, wanted, excluded []git.ID, since int64, budget B
 		return boundary{}, refusal("no commits selected for shallow requests")
 	}
 	return b, nil
+}
+
+// metBehind returns starts, and what they reach among the commits that a walk has met. One that ends early has not hidden all of those.
+func metBehind(walk *graph.Walk, starts []git.ID) map[git.ID]bool {
+	behind := map[git.ID]bool{}
+	for queue := slices.Clone(starts); len(queue) > 0; queue = queue[1:] {
+		if node := walk.Node(queue[0]); node != nil && !behind[node.ID] {
+			behind[node.ID], queue = true, slices.AppendSeq(queue, node.Parents())
+		}
+	}
+	return behind
 }
 
 // resolve returns the commits that short names of references stand for, by the rules of gitrevisions(7).
