@@ -75,8 +75,8 @@ func (l *Landing) rebase(branch *upstream, commits []commit) (Result, error) {
 		}
 		branch.line.Extend(result.Tip, s.summary)
 	}
-	result.Rewinds = l.remember(traceless, branch.tip, result.Tip)
-	return result, nil
+	result.Rewinds, err = l.remember(branch.line, traceless, branch.tip, result.Tip)
+	return result, err
 }
 
 // startingTrees returns the tree from which commits start, and the tip's.

@@ -23,9 +23,9 @@ func (l *Landing) skipsOf(id git.ID) (found []*pb.Skip) {
 }
 
 // remember returns the rewinds with commits, oldest first, that a move of the branch has left out. It returns nil for none.
-func (l *Landing) remember(commits []git.ID, from, to git.ID) *pb.Rewinds {
+func (l *Landing) remember(line *graph.Line, commits []git.ID, from, to git.ID) (*pb.Rewinds, error) {
 	if len(commits) == 0 || l.Version < 4 {
-		return nil
+		return nil, nil
 	}
 	rewinds := &pb.Rewinds{}
 	if l.Rewinds != nil {
@@ -35,10 +35,20 @@ func (l *Landing) remember(commits []git.ID, from, to git.ID) *pb.Rewinds {
 		skip := &pb.Skip{Commit: rewindID(id), Old: from.Append(nil), New: to.Append(nil)}
 		rewinds.Skips = append(slices.DeleteFunc(rewinds.Skips, func(s *pb.Skip) bool { return s.Commit == skip.Commit }), skip)
 	}
-	if over := len(rewinds.Skips) - protocol.MaxSkips; over > 0 {
-		rewinds.SkipsWholeFrom, rewinds.Skips = rewinds.Skips[over-1].Old, rewinds.Skips[over:]
+	over := len(rewinds.Skips) - protocol.MaxSkips
+	if over <= 0 {
+		return rewinds, nil
 	}
-	return rewinds
+	rewinds.SkipsWholeFrom, rewinds.Skips = rewinds.Skips[over-1].Old, rewinds.Skips[over:]
+	mark := git.IDOf(rewinds.SkipsWholeFrom)
+	if onLine, _ := line.Find(mark); onLine || l.Version < 5 {
+		return rewinds, nil
+	}
+	reached, err := graph.Reaches(l.Objects, from, mark)
+	if !reached {
+		rewinds.SkipsWholeFrom = from.Append(nil) // A mark that is off the branch would stop nobody.
+	}
+	return rewinds, err
 }
 
 // keepSkips copies the skips to the rewinds of a forced move. Gone is what that takes off the branch, and whole says that it is all.

@@ -90,6 +90,24 @@ func TestABaseFromBeforeAForgottenSkipIsRefused(t *testing.T) {
 	b.refuses(mine, "too old to tell")
 }
 
+func TestAForgottenSkipStaysRefusedWhenALaterOneWasForcedOff(t *testing.T) {
+	b, _, mine := absorbed(t)
+	b.land(mine)
+	base := b.push(b.commit(b.tip, files{"f": ""}))
+	b.push(b.commit(base, files{"g": "forced\n", "off": "1\n"}))
+	b.land(b.commit(base, files{"g": "forced\n"}))
+	b.push(base)
+	b.push(b.commit(base, files{"h": "1\n", "i": "1\n"}))
+	for range protocol.MaxSkips - 1 {
+		b.land(b.commit(base, files{"h": "1\n"}))
+	}
+	last, forcedOff := b.commit(base, files{"h": "1\n"}), b.rewinds.Skips[0].Old
+	require.Equal(t, forcedOff, b.byVersion(4, last).Rewinds.SkipsWholeFrom, "a stored entry must run as it did")
+	b.land(last)
+	b.refuses(mine, "too old to tell")
+	b.land(b.commit(b.tip, files{"new": "1\n"}))
+}
+
 // merge returns a merge of commits that have added different files.
 func (b *branch) merge(first, second git.ID) git.ID {
 	return b.commitTree(b.header(b.commit(first, b.files(second))).Tree, first, second)
@@ -102,7 +120,7 @@ func TestAMergeBringsNoLandedCommitBackEvenByFastForward(t *testing.T) {
 	b.land(mine)
 	b.push(b.revert(b.tip))
 	pulled, topic := b.commit(b.merge(mine, b.tip), files{"more": "1\n"}), b.merge(b.tip, mine)
-	require.Equal(t, pulled, b.byVersion3(pulled).Tip, "a stored entry must run as it did")
+	require.Equal(t, pulled, b.byVersion(3, pulled).Tip, "a stored entry must run as it did")
 	for range 2 { // By fast-forward, and then under a merge commit.
 		b.refuses(pulled, mine.String()+" is on the branch already")
 		b.refuses(topic, mine.String()+" is on the branch already")
@@ -113,8 +131,8 @@ func TestAMergeBringsNoLandedCommitBackEvenByFastForward(t *testing.T) {
 	require.Equal(t, fresh, b.tip)
 }
 
-func (b *branch) byVersion3(head git.ID) land.Result {
-	l := land.Landing{Objects: stored{b.store}, MaxTreeDepth: 10, Settings: &pb.Settings{}, Rewinds: b.rewinds, Version: 3}
+func (b *branch) byVersion(version uint32, head git.ID) land.Result {
+	l := land.Landing{Objects: stored{b.store}, MaxTreeDepth: 10, Settings: &pb.Settings{}, Rewinds: b.rewinds, Version: version}
 	result, err := l.Land(head, b.tip)
 	require.NoError(b.t, err)
 	return result
@@ -122,8 +140,8 @@ func (b *branch) byVersion3(head git.ID) land.Result {
 
 func TestVersion3KnowsNothingOfSkips(t *testing.T) {
 	b, _, mine := absorbed(t)
-	require.Nil(t, b.byVersion3(mine).Rewinds)
+	require.Nil(t, b.byVersion(3, mine).Rewinds)
 	b.land(mine)
 	b.push(b.revert(b.tip))
-	require.NotEqual(t, b.tip, b.byVersion3(mine).Tip)
+	require.NotEqual(t, b.tip, b.byVersion(3, mine).Tip)
 }
