@@ -1,14 +1,14 @@
-# Behind Caddy, the first write that is given to a dead gateway gets 502
+# Behind Caddy, the first write that was given to a dead gateway got 502
 
-State: open.
+State: fixed.
 
-**Found by** the independent test of the clients, with Caddy 2.6.2. Later versions were not tried.
+**Found by** the independent test of the clients, with Caddy 2.6.2. A gateway died, and within the 2 s until the health check a write got 502 though it had reached nobody. Nothing was lost or repeated.
 
-**How it shows.** A gateway dies. If the first request that Caddy gives it, within the 2 s until the health check, is neither a GET nor a HEAD, that gets 502 though it reached nobody. So do any that Caddy gives it at the same moment.
-Nothing is lost or repeated, and later requests are served. Send it again, or use another of the supplied proxies.
+**Cause.** The failure to connect closes the body, so Caddy cannot send it elsewhere. With `lb_retries`, the second try failed with `invalid Read on closed Body`, and [took the other gateway out of use](bug-proxies-fail-after-gateway-dies.md).
 
-**Cause.** The failure to connect closes the body, so Caddy cannot send it elsewhere.
+**Fix.** Caddy first asks `/healthz`, which it can try again, and sends the write to the gateway that answered. So it does when no gateway is ready, where the same bug showed.
+Buffering was not tried: it would hold packs in memory, and is spelled differently after Caddy 2.6.
 
-**Tried.** With `lb_retries`, the second try fails with `invalid Read on closed Body`, and [takes the other gateway out of use](bug-proxies-fail-after-gateway-dies.md).
+**Cost.** One more round trip to the gateway for each request but a GET or HEAD. A gateway that dies within that round trip still fails the write, like those that it is serving.
 
-**Test.** `TestOtherClientsProxiesTurnFromAGatewayThatHasJustDied/caddy`, expected to fail.
+**Test.** `TestOtherClientsProxiesTurnFromAGatewayThatHasJustDied`, which passed with Caddy 2.6.2 and 2.11.2.

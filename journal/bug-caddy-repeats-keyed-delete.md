@@ -1,11 +1,14 @@
-# Caddy and Traefik send a write twice if it has an Idempotency-Key and no body
+# Caddy and Traefik sent a write twice if it had an Idempotency-Key and no body
 
-State: open.
+State: fixed.
 
 **Found by** the independent test of landings and proxies. A kept connection from Caddy to the gateway broke in place of the answer to a repository's DELETE with a key. The gateway got it twice, and the client got 404 for a delete that applied.
+By reading, the copy would also delete a repository that was brought back in the moment between, unless it had `If-Match`. So it went for every write without a body, such as a purge.
 
-**Cause.** By reading, Go's `http.Transport` takes such a request for safe to repeat on a kept connection. The delete ignores the key.
+**Cause.** Go's `http.Transport` takes such a request for safe to repeat if a kept connection breaks. Those endpoints ignore the key.
 
-**Fix.** None was tried. The proxies could keep no connections for writes, or the endpoints without a body could honour the key.
+**Fix.** Both proxies give every request but a GET or HEAD a new connection to the gateway, on which Go repeats nothing.
 
-**Test.** `TestOtherClientsProxiesRepeatNoKeyedDeleteNorWriteToControl` is expected to fail for Caddy and Traefik.
+**Cost.** One TCP handshake for each such request, Git's POSTs among them.
+
+**Test.** `TestOtherClientsProxiesRepeatNoKeyedDeleteNorWriteToControl`.

@@ -7,6 +7,6 @@ State: fixed.
 **Cause.** A failure to connect closes the request's body, so Caddy's second try failed too, and counted against the gateway that was well. With both out, it chose among all, with no second try.
 Traefik's settings had no second try at all.
 
-**Fix.** Caddy tries again only for GET and HEAD. [One request with a body still fails](bug-caddy-first-post-to-dead-gateway.md). Traefik tries again while nothing has been sent.
+**Fix.** Caddy tries again only for GET and HEAD. [Requests with a body were mended later](bug-caddy-first-post-to-dead-gateway.md). Traefik tries again while nothing has been sent.
 
 **Test.** `TestOtherClientsProxiesTurnFromAGatewayThatHasJustDied`.

@@ -9,6 +9,13 @@ http:
     with-body:
       rule: "!Method(`GET`) && !Method(`HEAD`)"
       priority: 100
+      service: writes
+      middlewares: [close, if-unsent]
+      tls: {}
+    # If a kept connection breaks, Git sends its push again, and reports only what became of the copy.
+    opens-push:
+      rule: "Query(`service`, `git-receive-pack`) && HeaderRegexp(`Authorization`, `.`)"
+      priority: 50
       service: quorate
       middlewares: [close, if-unsent]
       tls: {}
@@ -24,18 +31,25 @@ http:
     quorate:
       # With no gateway ready, those that run still serve stale reads and the status, and say what is wrong.
       failover: {service: ready, fallback: running}
+    writes:
+      failover: {service: ready-once, fallback: running-once}
     ready:
       loadBalancer:
-        healthCheck: {path: /readyz, interval: 2s, timeout: 1s}
-        servers:
+        healthCheck: &ready {path: /readyz, interval: 2s, timeout: 1s}
+        servers: &gateways
           - url: http://edge1:7400
           - url: http://edge2:7400
     running:
       loadBalancer:
-        healthCheck: {path: /healthz, interval: 2s, timeout: 1s}
-        servers:
-          - url: http://edge1:7400
-          - url: http://edge2:7400
+        healthCheck: &running {path: /healthz, interval: 2s, timeout: 1s}
+        servers: *gateways
+    ready-once:
+      loadBalancer: {healthCheck: *ready, servers: *gateways, serversTransport: once}
+    running-once:
+      loadBalancer: {healthCheck: *running, servers: *gateways, serversTransport: once}
+  serversTransports:
+    # If a kept connection breaks, Go sends a request again that has an Idempotency-Key and no body.
+    once: {maxIdleConnsPerHost: -1}
 tls:
   options:
     default:

@@ -5,7 +5,6 @@ package clients
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -24,7 +23,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/dev/knownissue"
 	"quorate/test/harness"
 )
 
@@ -247,27 +245,23 @@ func TestOtherClientsProxiesServeTheAPIAfterA503WithAGatewayDown(t *testing.T) {
 }
 
 func TestOtherClientsProxiesTurnFromAGatewayThatHasJustDied(t *testing.T) {
-	eachProxy(t, func(t *testing.T, start func(...string) (string, string)) {
-		a, b := newMockGateway(t), newMockGateway(t)
-		f := newFront(t, start, a.URL, b.URL)
-		isCaddy := strings.HasSuffix(t.Name(), "caddy")
-		if before := a.probes.Load(); isCaddy { // Its bug shows only if no health check comes first, so the gateway dies just after one.
-			require.Eventually(t, func() bool { return a.probes.Load() >= before+2 }, time.Minute, time.Millisecond)
-			time.Sleep(100 * time.Millisecond)
-		}
-		a.Close()
-		var failures error
-		count := 0
-		for range 100 { // A proxy may choose at random.
-			if got, err := f.try(http.MethodPost, apiPath, 100); got.text != "100" {
-				failures, count = errors.Join(failures, err, fmt.Errorf("status %d", got.status)), count+1
-			}
-		}
-		if isCaddy {
-			require.LessOrEqual(t, count, 1)
-			knownissue.Expect(t, "caddy-first-post-to-dead-gateway", "status 502", failures)
-		} else {
-			require.NoError(t, failures)
-		}
-	})
+	for name, ready := range map[string]bool{"ready": true, "unready": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			eachProxy(t, func(t *testing.T, start func(...string) (string, string)) {
+				a, b := newMockGateway(t), newMockGateway(t)
+				a.notReady.Store(!ready)
+				b.notReady.Store(!ready)
+				f := newFront(t, start, a.URL, b.URL)
+				if before := a.probes.Load(); strings.HasSuffix(t.Name(), "caddy") { // It dies just after a health check, so that a write comes before the next.
+					require.Eventually(t, func() bool { return a.probes.Load() >= before+2 }, time.Minute, time.Millisecond)
+					time.Sleep(100 * time.Millisecond)
+				}
+				a.Close()
+				for range 100 { // A proxy may choose at random.
+					f.requireServed(http.MethodPost, apiPath, 100)
+				}
+			})
+		})
+	}
 }

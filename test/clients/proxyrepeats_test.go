@@ -3,16 +3,19 @@
 package clients
 
 import (
-	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
-	"path"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/dev/knownissue"
+	"quorate/internal/dev/relay"
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/internal/git/wire"
 )
 
 func TestOtherClientsProxiesRepeatNoKeyedDeleteNorWriteToControl(t *testing.T) {
@@ -46,15 +49,40 @@ func TestOtherClientsProxiesRepeatNoKeyedDeleteNorWriteToControl(t *testing.T) {
 			send(http.MethodPut, apiPath)
 		}
 		send(http.MethodDelete, apiPath)
-		require.Positive(t, deletes.Load())
-		var broken error
-		if deletes.Load() > 1 {
-			broken = fmt.Errorf("it was sent again, %d times in all", deletes.Load())
-		}
-		if proxy := path.Base(t.Name()); proxy == "caddy" || proxy == "traefik" {
-			knownissue.Expect(t, "caddy-repeats-keyed-delete", "sent again", broken)
-		} else {
-			require.NoError(t, broken)
-		}
+		require.EqualValues(t, 1, deletes.Load())
+	})
+}
+
+// Git sends a push again if a connection that it has used before breaks with nothing answered, and no gateway can tell the copy.
+func TestOtherClientsProxiesLetGitRepeatNoPush(t *testing.T) {
+	eachProxy(t, func(t *testing.T, start func(...string) (string, string)) {
+		var pushes atomic.Int32
+		var cut atomic.Pointer[func()]
+		handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case !strings.HasPrefix(r.URL.Path, "/app.git/"):
+			case r.Header.Get("Authorization") == "":
+				w.Header().Set("WWW-Authenticate", `Basic realm="Quorate"`)
+				w.WriteHeader(http.StatusUnauthorized)
+			case r.Method == http.MethodGet:
+				w.Header().Set("Content-Type", "application/x-git-receive-pack-advertisement")
+				listing := append(wire.Append(nil, "# service=git-receive-pack\n"), wire.FlushPacket...)
+				listing = wire.Append(listing, strings.Repeat("0", 40)+" capabilities^{}\x00report-status\n")
+				_, _ = w.Write(append(listing, wire.FlushPacket...))
+			case pushes.Add(1) == 1:
+				_, _ = io.Copy(io.Discard, r.Body)
+				(*cut.Load())()
+			}
+		})
+		a, b := httptest.NewServer(handler), httptest.NewServer(handler)
+		t.Cleanup(a.Close)
+		t.Cleanup(b.Close)
+		address, cutAll := relay.Start(t, newFront(t, start, a.URL, b.URL).address)
+		cut.Store(&cutAll)
+		work := gittest.New(t, git.SHA1)
+		work.Commit("one")
+		_, err := work.Try(nil, "-c", "http.sslVerify=false", "push", "https://git:token@"+address+"/app.git", "main")
+		require.EqualValues(t, 1, pushes.Load())
+		require.ErrorContains(t, err, "hung up unexpectedly")
 	})
 }
