@@ -12,6 +12,6 @@ To ask whether the pushed commit is stored would have been one small read, but s
 
 **Cost.** A push that loses over HTTP makes one more quorum read, and mostly one read of eight entries. A push that applies pays nothing.
 
-A copy that is refused for another reason, such as `no quorum`, still speaks only for itself: Git marks no copy, and without a quorum no history can be read.
+A copy that is refused for another reason, such as `no quorum`, is [another bug](bug-refused-copy-of-applied-push.md).
 
 `TestAPushThatAppliedIsNotToldStaleOnceOthersHaveMovedOn` shows it.

@@ -1,11 +1,14 @@
-# After a prune, a landing that is sent again is refused for the quota that it filled
+# After a prune, a landing that was sent again was refused for the quota that it had filled
 
-State: open.
+State: fixed.
 
 **Found by** the independent test of landings. A landing of 3 MB was replayed under a quota of 5 MiB. Sent again after `repo prune`, it got `over quota`, though it was on the branch.
 
-**Cause.** By reading, `unlessLanded` submits the landing without its pack. The replicas need the pushed commit, which is garbage after a replay, and the prune has removed it.
+**Cause.** `unlessLanded` submits the landing without its pack. The replicas need the pushed commit, which is garbage after a replay, and the prune had removed it.
 
-**Fix.** None was tried. The second try could carry only the pack's commits.
+**Fix.** If they lack it, the gateway searches the history for an accepted landing of that commit on that branch, and asks a replica whether the branch still reaches its result. If so, that is the answer.
+To send only the pack's commits would not do, as the prune removes their trees too.
 
-**Test.** `TestALandingThatIsSentAgainAfterAPruneIsNotRefusedForTheQuota` is expected to fail.
+**Cost.** A landing that is over the quota makes up to 16 reads of the history. One that lies further back than those, or in history that is trimmed, is still told `over quota`.
+
+**Test.** `TestALandingThatIsSentAgainAfterAPruneIsNotRefusedForTheQuota`.

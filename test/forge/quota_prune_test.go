@@ -3,7 +3,8 @@ package forge_test
 import (
 	"testing"
 
-	"quorate/internal/dev/knownissue"
+	"github.com/stretchr/testify/require"
+
 	"quorate/test/harness"
 )
 
@@ -12,7 +13,7 @@ func TestALandingThatIsSentAgainAfterAPruneIsNotRefusedForTheQuota(t *testing.T)
 	c := harness.Start(t)
 	work := c.NewRepo("app")
 	base := work.Commit("base").String()
-	work.Commit("theirs", "theirs", "1")
+	theirs := work.Commit("theirs", "theirs", "1").String()
 	work.Git("push", "origin", "HEAD:refs/heads/main")
 	c.Quorate("repo", "settings", "app", "--quota", "5MiB", "--landing")
 	work.Git("checkout", "--quiet", "--detach", base)
@@ -21,6 +22,14 @@ func TestALandingThatIsSentAgainAfterAPruneIsNotRefusedForTheQuota(t *testing.T)
 	c.Converge("app")
 	c.Quorate("repo", "prune", "app", "--yes")
 	c.Converge("app")
+	landed := work.Git("ls-remote", "origin", "main")
+	first := work.Git("push", "--porcelain", "origin", "HEAD:refs/land/main")
+	require.Contains(t, first, theirs[:7]+".."+landed[:7])
+	require.Equal(t, landed, work.Git("ls-remote", "origin", "main"))
+
+	// Its answer no longer holds once the branch has lost it, even if another has it.
+	work.Git("fetch", "origin")
+	work.Git("push", "origin", "origin/main:refs/heads/kept", "+"+theirs+":refs/heads/main")
 	_, err := work.Try(nil, "push", "origin", "HEAD:refs/land/main")
-	knownissue.Expect(t, "resent-landing-over-quota-after-prune", "over quota", err)
+	require.ErrorContains(t, err, "over quota")
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,8 @@ type connection struct {
 	pushes expected
 	// midway is set while stock Git has had an answer that another request may follow. It closes the connection when it is done.
 	midway atomic.Pointer[step]
+	// answered says that a request of Git's protocol has been served on it.
+	answered atomic.Bool
 }
 
 // step is such an answer. Its pusher is zero unless it is a push's advertisement.
@@ -94,9 +97,23 @@ func (h *Handler) isProxied(r *http.Request) bool {
 
 // noteStep notes the answer to r, or nil if no request follows it. Other clients than Git keep their connections for later commands.
 func (h *Handler) noteStep(r *http.Request, last *step) {
-	if strings.HasPrefix(r.UserAgent(), "git/") && !h.isProxied(r) {
-		connectionOf(r).midway.Store(last)
+	if !strings.HasPrefix(r.UserAgent(), "git/") || h.isProxied(r) {
+		return
 	}
+	c := connectionOf(r)
+	c.midway.Store(last)
+	if last != nil {
+		c.answered.Store(true)
+	}
+}
+
+// stockGit matches Git's User-Agent. Libraries that borrow its name give no version, or 1.0 or 2.0.
+var stockGit = regexp.MustCompile(`^git/(\d+\.[1-9]|[3-9])`)
+
+// mayBeCopy reports whether Git may have sent the push r before. A first send mostly follows its advertisement on one connection,
+// and a copy never does. A proxy hides that, so it must close the connection after the advertisement: Git then sends no copy.
+func (h *Handler) mayBeCopy(r *http.Request) bool {
+	return !h.isProxied(r) && !connectionOf(r).answered.Load() && stockGit.MatchString(r.UserAgent())
 }
 
 // takePush returns how long the advertisement before a push took, or 0 if there was none.

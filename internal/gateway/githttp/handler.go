@@ -154,6 +154,7 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 		return fmt.Errorf("%w: %s needs admin scope over %s", auth.ErrForbidden, types.TransferHeader, repo)
 	}
 	if service == gateway.ReceivePack {
+		s.MayBeCopy = c.route == &postPush && h.mayBeCopy(c.r)
 		s.Prefixes, err = gateway.ParsePrefixes(header[PrefixesHeader]...)
 		if err != nil {
 			return err

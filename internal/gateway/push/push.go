@@ -34,6 +34,8 @@ type Options struct {
 	Advertiser *advertise.Service
 	Stager     Stager
 	Map        *protocol.Map
+	// Browse asks a replica a question whose answer is small and has no body.
+	Browse func(ctx context.Context, repo string, q *pb.Browse) (*pb.Reading, error)
 	// Access makes the tokens of pre-receive webhooks.
 	Access *auth.Access
 	// Spool bounds the packs that wait on disk.

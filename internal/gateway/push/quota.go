@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/dustin/go-humanize"
 
@@ -54,21 +53,6 @@ func (svc *Service) checkQuota(ctx context.Context, w *write, view *refs.View) e
 	}
 	w.allowance = allowance
 	return nil
-}
-
-// unlessLanded returns w's answer, unless that refuses for its quota a landing that needs no pack. A commit that was replayed
-// is not advertised, so Git sends all of its pack again. A landing with a key has had its first answer by now.
-func (svc *Service) unlessLanded(ctx context.Context, w *write, answer router.Answer) router.Answer {
-	if w.push.Op != pb.Op_OP_LAND || w.push.Key != "" || !strings.HasPrefix(answer.Outcome.GetReason(), overQuotaPrefix) {
-		return answer
-	}
-	bare := &write{repo: w.repo, push: w.push, prefixes: w.prefixes, options: w.options, approved: w.approved, submitting: w.submitting}
-	again := svc.update(ctx, bare)
-	if again.Status == router.Decided && again.Outcome.Verdict != pb.Verdict_ACCEPTED {
-		return answer
-	}
-	w.message = joinLines(w.message, bare.message)
-	return again
 }
 
 // mayShrink reports whether a push could take commits off a reference. Only the replicas can tell that it does.

@@ -83,11 +83,15 @@ func (svc *Service) apply(s *gateway.Session, p *wire.Push, w *write) error {
 	// push again, and the pusher would be told only what became of the copy.
 	w.submitting = keepAlive.Begin
 	answer := svc.write(s.Ctx, w)
-	if !s.Stateful && isPlainLoss(w.push, answer.Outcome) && svc.mayHaveApplied(s.Ctx, w) {
+	if !s.Stateful && isPlainLoss(w.push, answer.Outcome) && svc.mayHaveApplied(s.Ctx, w, s.MayBeCopy) {
 		answer.Outcome = &pb.Outcome{Verdict: pb.Verdict_STALE, Reason: movedOn}
 	}
+	inDoubt := s.MayBeCopy && isRejection(answer) && !svc.leftNoTrace(s.Ctx, w)
 	keepAlive.Stop()
 	svc.Advertiser.Pushed(s, p.Updates, answer.Outcome.GetVerdict())
+	if inDoubt {
+		return reportUnknown(s, p, refusedCopy(reasonOf(answer)))
+	}
 	if w.canLand {
 		w.message = joinLines(w.message, landingHint(p.Updates, answer.Outcome))
 	}

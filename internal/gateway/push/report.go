@@ -22,10 +22,10 @@ import (
 func report(s *gateway.Session, p *wire.Push, answer router.Answer, message string) error {
 	r := wire.Report{Message: message}
 	switch {
-	case answer.Status == router.Unknown && p.SideBand:
-		return s.Answer(p.AppendMessage(nil, wire.BandError, gateway.Explain(request.From(s.Ctx), gateway.ErrUnknown)))
 	case answer.Status == router.Unknown:
-		return gateway.ErrUnknown
+		return reportUnknown(s, p, gateway.ErrUnknown)
+	case answer.Status == router.Refused && s.MayBeCopy: // The first send may even be in flight still.
+		return reportUnknown(s, p, refusedCopy(reasonOf(answer)))
 	case answer.Outcome.GetVerdict() != pb.Verdict_ACCEPTED:
 		if answer.Status == router.Refused {
 			answer.Err = errors.New(gateway.Explain(request.From(s.Ctx), answer.Err))
@@ -39,6 +39,14 @@ func report(s *gateway.Session, p *wire.Push, answer router.Answer, message stri
 		r.Message = joinLines(message, answer.Outcome.Reason, fmt.Sprintf("landed on %s as %x", r.Landed.Ref, r.Landed.New))
 	}
 	return s.Answer(p.AppendReport(make([]byte, 0, 256), r))
+}
+
+// reportUnknown sends no report, as either would claim too much.
+func reportUnknown(s *gateway.Session, p *wire.Push, why error) error {
+	if !p.SideBand {
+		return why
+	}
+	return s.Answer(p.AppendMessage(nil, wire.BandError, gateway.Explain(request.From(s.Ctx), why)))
 }
 
 // joinLines puts those texts that are not empty one below another.

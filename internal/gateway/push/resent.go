@@ -9,6 +9,8 @@ import (
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway"
+	"quorate/internal/gateway/request"
 )
 
 // Git over HTTP sends a push again if its connection breaks before any answer, and reports only what became of the copy.
@@ -21,35 +23,81 @@ const (
 	maxSearchReads = 16
 )
 
-// mayHaveApplied reports whether an earlier send of a push that has lost may have applied. In doubt it says yes.
-func (svc *Service) mayHaveApplied(ctx context.Context, w *write) bool {
+// errSearchCut ends a search that has used up its reads.
+var errSearchCut = errors.New("the history is too long to search")
+
+// searchBack shows a repository's entries to visit, in runs from the newest, until one run has an entry of which it says true.
+func (svc *Service) searchBack(ctx context.Context, repo string, visit func(*pb.Entry) (enough bool)) error {
 	// The push has been admitted, and a refusal now would only leave the question open.
 	cluster := svc.Repos.Cluster.Cluster
-	place, err := cluster.Locate(ctx, w.repo, nil)
+	place, err := cluster.Locate(ctx, repo, nil)
 	if err != nil {
-		return true
+		return err
 	}
-	search, reads := newSearch(w.push), 0
-	for end, count := place.Position, uint64(firstSearch); end > 0 && !search.metWinner; count *= 4 {
+	enough, reads := false, 0
+	for end, count := place.Position, uint64(firstSearch); end > 0 && !enough; count *= 4 {
 		start := end - min(end, count)
 		for after := start; after < end; reads++ {
 			if reads == maxSearchReads {
-				return true
+				return errSearchCut
 			}
 			entries, err := router.StoredEntries(ctx, cluster, place, after, end-after)
 			if errors.Is(err, router.ErrTrimmed) {
 				after, err = router.LastTrimmed(ctx, cluster, place, after)
 				start = 0 // Nothing earlier is kept.
 			}
-			if err != nil || slices.ContainsFunc(entries, search.finds) {
-				return true
+			if err != nil {
+				return err
+			}
+			for _, entry := range entries {
+				enough = visit(entry) || enough
 			}
 			after += uint64(len(entries))
 		}
 		end = start
 	}
-	return false
+	return nil
 }
+
+// mayHaveApplied reports whether an earlier send of a push that has lost may have applied. In doubt it says yes.
+// For a likely copy it looks on past the winner while its reads last, as a reference can come back to a value.
+func (svc *Service) mayHaveApplied(ctx context.Context, w *write, likelyCopy bool) bool {
+	search, found := newSearch(w.push), false
+	err := svc.searchBack(ctx, w.repo, func(entry *pb.Entry) bool {
+		found = found || search.finds(entry)
+		return found || search.metWinner && !likelyCopy
+	})
+	if likelyCopy && search.metWinner && errors.Is(err, errSearchCut) {
+		return found
+	}
+	return found || err != nil
+}
+
+// isRejection reports whether a push was turned down without a look at what an earlier send may have done.
+func isRejection(answer router.Answer) bool {
+	return outcomeOf(answer) == request.Rejected && answer.Status == router.Decided
+}
+
+// leftNoTrace reports whether the repository shows that no send of a push has applied.
+func (svc *Service) leftNoTrace(ctx context.Context, w *write) bool {
+	if w.push.Op == pb.Op_OP_LAND {
+		first, err := svc.earlierLanding(ctx, w)
+		return first == nil && (err == nil || errors.Is(err, errSearchCut))
+	}
+	_, view, err := svc.Repos.Refs.Current(ctx, w.repo, w.names())
+	return err == nil && protocol.Exists(view.State) && slices.ContainsFunc(w.push.Updates, func(u *pb.Update) bool {
+		return !bytes.Equal(u.Old, u.New) && bytes.Equal(view.Lookup(u.Ref), u.Old)
+	})
+}
+
+// refusedCopy is the unknown outcome of a push whose second send may be the one that was refused, for this reason.
+type refusedCopy string
+
+func (r refusedCopy) Error() string {
+	return "outcome unknown: Git may have sent this push twice, and only the last send is known to be refused; push again to settle it: " + string(r)
+}
+
+func (refusedCopy) Unwrap() error { return gateway.ErrUnknown }
 
 // search looks for a push among entries.
 type search struct {

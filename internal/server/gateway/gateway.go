@@ -117,7 +117,7 @@ func assemble(o options) *parts {
 		advertiser: advertise.New(repos, limits.RaceWait.Duration),
 	}
 	g.pushes = push.New(push.Options{
-		Config: o.Config, Repos: repos, Advertiser: g.advertiser, Stager: o.Stager, Map: o.Map, Access: o.Access,
+		Config: o.Config, Repos: repos, Advertiser: g.advertiser, Stager: o.Stager, Map: o.Map, Access: o.Access, Browse: g.browseBriefly,
 		Spool: g.spool, Rules: o.Rules, WatchedFrom: o.WatchedFrom, PreReceive: o.PreReceive, Requests: g.requests, Log: o.Log,
 	})
 	packs := spool.InDir(cmp.Or(o.Config.Spool, o.Config.State), keepPacksFor, int64(limits.SpoolBytes))
@@ -133,6 +133,22 @@ func assemble(o options) *parts {
 		BehindProxy: o.Config.BehindProxy, Requests: g.requests, Drain: &g.drain,
 	}
 	return g
+}
+
+// browseBriefly is push.Options.Browse.
+func (g *parts) browseBriefly(ctx context.Context, repo string, q *pb.Browse) (*pb.Reading, error) {
+	held := g.memory.For(repo)
+	defer held.Release()
+	reading, body, err := g.Browse(ctx, repo, q, &held, func(state *pb.State) error {
+		if !protocol.Exists(state) {
+			return gateway.ErrNoRepository
+		}
+		return nil
+	})
+	if body != nil {
+		err = cmp.Or(err, body.Close())
+	}
+	return reading, err
 }
 
 // Write is for the API.

@@ -1,14 +1,11 @@
 package gateway
 
 import (
-	"errors"
 	"io"
-	"net"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,7 +13,7 @@ import (
 	"quorate/internal/config"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
-	"quorate/internal/dev/knownissue"
+	"quorate/internal/dev/relay"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 
@@ -63,30 +60,10 @@ func TestAPushBehindASlowGoProxyIsReported(t *testing.T) {
 
 // relay puts a TCP proxy before the gateway, and returns what breaks the connections that it has so far. It goes on taking new ones.
 func (r *rig) relay() (cut func()) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(r.t, err)
-	r.t.Cleanup(func() { listener.Close() })
 	scheme, backend, _ := strings.Cut(r.url, "://")
-	r.url = scheme + "://" + listener.Addr().String()
-	var open sync.Map
-	pass := func(to, from net.Conn) {
-		open.Store(to, nil)
-		_, _ = io.Copy(to, from)
-		to.Close()
-	}
-	go func() {
-		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			if server, err := net.Dial("tcp", backend); err == nil {
-				go pass(server, client)
-				go pass(client, server)
-			}
-		}
-	}()
-	return func() {
-		for socket := range open.Range {
-			socket.(net.Conn).Close()
-		}
-	}
+	address, cut := relay.Start(r.t, backend)
+	r.url = scheme + "://" + address
+	return cut
 }
 
 // Git's curl sends a request again if a connection that it has used before breaks with nothing answered.
@@ -162,16 +139,93 @@ func TestAPushThatAppliedIsNotToldStaleOnceOthersHaveMovedOn(t *testing.T) {
 	}
 }
 
+// asGit has the rig's requests come from stock Git.
+func (r *rig) asGit() { r.header.Set("User-Agent", "git/2.39.5") }
+
+// copyOf sends a push as Git does after its connection has broken.
+func (r *rig) copyOf(updates ...*pb.Update) string {
+	r.client.CloseIdleConnections()
+	return r.push(smallPack, updates...)
+}
+
 func TestTheCopyOfAPushThatAppliedIsNotPlainlyRefused(t *testing.T) {
+	for reason, trouble := range map[string]func(*rig){
+		"no quorum": func(r *rig) {
+			r.change(func(*pb.Meta, map[string][]byte) {
+				r.onLocate = func() error { return router.ErrNoQuorum }
+				r.answer = &router.Answer{Status: router.Refused, Err: router.ErrNoQuorum}
+			})
+		},
+		"read-only": func(r *rig) { r.configure(&pb.Settings{ReadOnly: true}) },
+	} {
+		r := newRig(t)
+		r.asGit()
+		r.advertisement()
+		require.Contains(t, r.push(smallPack, create(trunk)), "ok "+trunk)
+		trouble(r)
+		require.Regexp(t, "ng refs/heads/next .*"+reason, r.push(smallPack, create("refs/heads/next")), "on its own connection a push is no copy")
+		report := r.copyOf(create(trunk))
+		require.Regexp(t, "outcome unknown: .*"+reason, report)
+		require.NotContains(t, report, "ng "+trunk)
+	}
+}
+
+func TestAPushAfterASlowHookIsPlainlyRefusedIfNothingHasApplied(t *testing.T) {
+	r := newRig(t)
+	r.asGit()
+	r.configure(&pb.Settings{ReadOnly: true})
+	require.Regexp(t, "ng "+trunk+" .*read-only", r.copyOf(create(trunk)))
+	r.configure(&pb.Settings{})
+	r.set(trunk, id(2))
+	require.Contains(t, r.copyOf(create(trunk)), "ng "+trunk+" stale info: ")
+}
+
+func TestTheCopyOfAPushThatWasUndoneAndReplacedIsNotToldStale(t *testing.T) {
+	r := newRig(t)
+	r.asGit()
+	r.set(trunk, id(1))
+	move := func(from, to byte) *pb.Update { return &pb.Update{Ref: trunk, Old: id(from), New: id(to)} }
+	require.Contains(t, r.push(smallPack, move(1, 2)), "ok "+trunk)
+	for range 20 {
+		r.set("refs/heads/other", id(4))
+	}
+	require.Contains(t, r.push(smallPack, move(2, 1)), "ok "+trunk)
+	require.Contains(t, r.push(smallPack, move(1, 3)), "ok "+trunk)
+	require.Contains(t, r.copyOf(move(1, 2)), "ng "+trunk+" already at your value: ")
+}
+
+func TestALoserIsNotToldStaleIfTheSearchOfHistoryGivesUp(t *testing.T) {
 	r := newRig(t)
 	require.Contains(t, r.push(smallPack, create(trunk)), "ok "+trunk)
-	r.change(func(*pb.Meta, map[string][]byte) {
-		r.onLocate = func() error { return router.ErrNoQuorum }
+	r.set(trunk, id(2))
+	r.change(func(*pb.Meta, map[string][]byte) { r.position, r.pageEntries = r.position+1000, 10 })
+	require.Contains(t, r.push(smallPack, create(trunk)), "ng "+trunk+" already at your value: ")
+}
+
+func TestGitIsNotToldThatAPushWasRefusedWhoseAnswerWasLost(t *testing.T) {
+	eachHTTP(t, func(*config.Gateway) {}, func(t *testing.T, r *rig) {
+		work := gittest.New(t, git.SHA1)
+		work.Commit("one")
+		var submitted atomic.Int32
+		cut := r.relay()
+		r.mu.Lock()
 		r.answer = &router.Answer{Status: router.Refused, Err: router.ErrNoQuorum}
+		r.mu.Unlock()
+		_, err := work.Try(nil, "-c", "http.sslVerify=false", "push", r.gitURL(), "main")
+		require.ErrorContains(t, err, "[remote rejected] main -> main (no quorum")
+
+		r.advertisement()
+		r.mu.Lock()
+		r.meta.Settings = &pb.Settings{QuotaBytes: 1 << 30} // So the gateway asks the replicas before its answer begins.
+		r.position++
+		r.onLocate = func() error {
+			if submitted.Add(1) == 2 {
+				cut()
+			}
+			return nil
+		}
+		r.mu.Unlock()
+		_, err = work.Try(nil, "-c", "http.sslVerify=false", "push", r.gitURL(), "main")
+		require.ErrorContains(t, err, "outcome unknown: Git may have sent this push twice")
 	})
-	var broken error
-	if report := r.push(smallPack, create(trunk)); !strings.Contains(report, "may have applied") {
-		broken = errors.New(report)
-	}
-	knownissue.Expect(t, "refused-copy-of-applied-push", "ng "+trunk+" no quorum", broken)
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha1"
 	"crypto/tls"
@@ -48,6 +49,8 @@ type cluster struct {
 	// applied has the accepted pushes by position. Entries up to trimmed are not served.
 	applied map[uint64][]*pb.Voted
 	trimmed uint64
+	// pageEntries, unless it is zero, is the most entries that one read gives.
+	pageEntries uint32
 	// answer, if set, is given to every push.
 	answer *router.Answer
 	// onStage, if set, is called as a pack is staged, and says how that ends.
@@ -116,7 +119,7 @@ func (c *cluster) Read(_ context.Context, _ router.Place, read *pb.Read) (*pb.Re
 		if asked.After < c.trimmed {
 			return nil, router.ErrTrimmed
 		}
-		for at := asked.After + 1; at <= min(c.position, asked.After+uint64(asked.Limit)); at++ {
+		for at := asked.After + 1; at <= min(c.position, asked.After+uint64(min(asked.Limit, cmp.Or(c.pageEntries, asked.Limit)))); at++ {
 			reading.Entries = append(reading.Entries, &pb.Entry{Position: at, Pushes: c.applied[at]})
 		}
 	}
