@@ -206,7 +206,7 @@ func TestGitIsNotToldThatAPushWasRefusedWhoseAnswerWasLost(t *testing.T) {
 	eachHTTP(t, func(*config.Gateway) {}, func(t *testing.T, r *rig) {
 		work := gittest.New(t, git.SHA1)
 		work.Commit("one")
-		var submitted atomic.Int32
+		var locates atomic.Int32
 		cut := r.relay()
 		r.mu.Lock()
 		r.answer = &router.Answer{Status: router.Refused, Err: router.ErrNoQuorum}
@@ -214,12 +214,10 @@ func TestGitIsNotToldThatAPushWasRefusedWhoseAnswerWasLost(t *testing.T) {
 		_, err := work.Try(nil, "-c", "http.sslVerify=false", "push", r.gitURL(), "main")
 		require.ErrorContains(t, err, "[remote rejected] main -> main (no quorum")
 
-		r.advertisement()
+		r.configure(&pb.Settings{QuotaBytes: 1 << 30}) // So the gateway asks the replicas before its answer begins.
 		r.mu.Lock()
-		r.meta.Settings = &pb.Settings{QuotaBytes: 1 << 30} // So the gateway asks the replicas before its answer begins.
-		r.position++
 		r.onLocate = func() error {
-			if submitted.Add(1) == 2 {
+			if locates.Add(1) == 2 { // The first is the advertisement's.
 				cut()
 			}
 			return nil
