@@ -10,6 +10,9 @@ A reading of the docs listed this. No code was changed, as each part is what ano
 | A writer, for the whole `history` | Undoing a forced push points a reference at the old commit, which any writer may do, and may then fetch |
 | A stale read, after a block, a delete or a prune | The one replica that it reaches has not heard of that, and the setting asks that it serve without asking others |
 
+Git can be made to carry something over HTTP, by a redirect of the listing to an address that holds its time. That would not end the grace. The manual also promises it to a job that fetches the commit
+of an event, and to a partial clone that fetches its files. Each begins anew, after the commit has gone, and then sends the very requests that any other holder of a read token would.
+
 Whoever wants the other side of each choice has it: `repo prune` ends the first two at once, `hidden_from_fetch` gives no grace, and stale reads are off by default.
 
 `TestACommitThatWasForcedAwayIsServedToNoReader` shows the first, and is expected to fail. It also holds that a prune ends it.

@@ -10,7 +10,17 @@ No run in a container with a memory limit was made.
 
 **Cause.** The limit must hold the largest delta that a push may bring, with its base. A job that does not fit also starts, one for each class, so that every job ends.
 
-**Tried.** No change was made. A limit of what the budget leaves would fail, on every replica alike, repacks that work today because the node seldom uses all of its budget. It would not bound several processes together either.
-That takes a cgroup for the children, which [containers seldom delegate](stored-content.md#limits-on-git).
+**Tried.** Git was run with the node's commands and with a whole budget as its limit (`ulimit -d`), which is more than a budget could give it.
+
+| Limit | Repository | Result |
+|---|---|---|
+| 128 MiB, the least budget | Git's own history | A clone works. The repack and the scrub's `index-pack` run out of memory |
+| 512 MiB | The same | All three work |
+| 512 MiB | Two versions of a file of 300 MB, one a delta | `index-pack` runs out of memory |
+
+So no limit within the budget fits what a push may bring, and it would fail on every replica alike. Clones and the scrub can do without Git. An ordinary repack, blame and archives cannot.
+Nor would such a limit bound several processes together. That takes a cgroup for the children, which [containers seldom delegate](stored-content.md#limits-on-git). No change was kept.
+
+**Left to try.** A node could watch its container's use of memory, and stop its largest Git before the kernel acts. That would spare the node, though Git would still pass the budget.
 
 **Tests.** `TestGitStaysWithinItsNodesBudget`, which is expected to fail, and the case `killed` of `TestContentsThatNoNodesGitCanPackAreCloned`.

@@ -42,6 +42,38 @@ func TestAForksWriterCannotConfirmAGuessAtAHiddenFile(t *testing.T) {
 	knownissue.Expect(t, "fork-confirms-a-guess", "tells the right guess", broken)
 }
 
+// A guess that is stored already takes no room, so a second push fits only after the right one.
+func TestAForksQuotaCannotConfirmAGuessAtAHiddenFile(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work := c.NewRepo("app")
+	right := noise(100 << 10)
+	work.Commit("public", "bulk", noise(600<<10))
+	work.Commit("embargoed", "key", right)
+	work.Git("push", "origin", "main~:refs/heads/main", "main:refs/private/fix")
+	c.Quorate("repo", "settings", "app", "--hidden-from-fetch", "refs/private/")
+	leavesRoom := func(fork, guess string) bool {
+		c.Quorate("repo", "fork", "app", fork)
+		c.Quorate("repo", "settings", fork, "--quota", "150KiB")
+		guesser, remote := gittest.New(t, git.SHA1), c.RemoteAs(tokenFor(c, "write", fork), 0, fork)
+		guesser.Commit("a guess", "guess", guess)
+		guesser.Git("push", remote, "main:guess")
+		c.Converge(fork)
+		guesser.Commit("a filler", "filler", noise(101<<10))
+		_, err := guesser.Try(nil, "push", remote, "main:guess")
+		if err != nil {
+			require.ErrorContains(t, err, "over quota")
+		}
+		return err == nil
+	}
+	require.False(t, leavesRoom("app~wrong", right+"!"))
+	var broken error
+	if leavesRoom("app~right", right) {
+		broken = errors.New("the quota tells the right guess from the wrong one")
+	}
+	knownissue.Expect(t, "fork-confirms-a-guess", "tells the right guess", broken)
+}
+
 func TestACommitThatWasForcedAwayIsServedToNoReader(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t)
