@@ -1,6 +1,6 @@
 # Contents that Git could not afford made a repository unclonable
 
-State: fixed. What is left concerns [the largest repositories](bug-large-clone-needs-git.md).
+State: fixed. [The largest repositories](bug-large-clone-needs-git.md) have a fix of their own.
 
 **Found by** a reading of the limits on stock Git.
 

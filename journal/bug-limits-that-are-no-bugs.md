@@ -5,7 +5,7 @@ State: no bug.
 **Found by** a reading of the journal and the manual.
 
 **A burst of clones is partly refused.** Of 200 different clones of 6 MB at once, on a machine at thirteen times its cores, 165 were served and 35 told `busy`, all within 7 s. None timed out or was cut off.
-That is what [scheduling](../docs/scheduling.md) promises past capacity. [A large clone on full disks](bug-large-clone-needs-git.md) is a bug of its own.
+That is what [scheduling](../docs/scheduling.md) promises past capacity. [A large clone on full disks](bug-large-clone-needs-git.md) was a bug of its own.
 
 **Forced pushes can pass a quota.** A loop copied a branch and shrank the copy, under a quota of 512 KiB. With packs of 150 KB, 4 of 20 were taken, and the size stopped under twice the quota.
 With 60 KB all 20 were taken, and the size reached 2.2 MB. Both are [the documented rule](../docs/git.md#size-and-quota). A ceiling for small ones would leave a repository that is far over a new quota no rewrite,

@@ -131,8 +131,8 @@ func (v *View) WriteRest(ctx context.Context, out io.Writer, rest *pb.Fetch, bud
 	return fetch.Write(out, v.sourceFor(ctx), rest, v, budget)
 }
 
-// WriteRestWithoutGit is WriteRest for a disk that has no room for stock Git's folder. It takes any pack whose list of objects
-// fits in borrowed memory. A filter that only Git knows is left out, as a reader may be sent more than it asked for.
+// WriteRestWithoutGit is WriteRest for a disk that has no room for stock Git's folder. It takes a slower
+// way if the list of objects does not fit in borrowed memory, or the filter is one that only Git knows.
 func (v *View) WriteRestWithoutGit(ctx context.Context, out io.Writer, rest *pb.Fetch) error {
 	const bytesPerObject = 400
 	most := memory.FullDisk.Bytes() / 2 // The other half is for large objects.
@@ -144,10 +144,8 @@ func (v *View) WriteRestWithoutGit(ctx context.Context, out io.Writer, rest *pb.
 	}
 	budget := fetch.Budget{Objects: int(count), Commits: 2 * int(count), Bytes: int(most)}
 	err := fetch.Write(out, v.state.source(), rest, v, budget)
-	if errors.Is(err, git.ErrLarge) && rest.Filter != "" {
-		rest = rest.CloneVT()
-		rest.Filter, rest.Thin = "", false // Such a reader may lack any base.
-		err = fetch.Write(out, v.state.source(), rest, v, budget)
+	if errors.Is(err, git.ErrLarge) {
+		err = fetch.WriteHuge(out, v.sourceFor(ctx), rest, v, budget)
 	}
 	return err
 }

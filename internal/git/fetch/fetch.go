@@ -137,19 +137,20 @@ func Write(out io.Writer, stored *pack.Source, rest *pb.Fetch, refs Refs, budget
 	if err != nil {
 		return err
 	}
-	tooLarge := func(id git.ID) bool {
-		if size, err := stored.Size(id); err != nil || size <= uint64(budget.Bytes) {
-			return false // Assemble meets any error again.
-		}
-		// A blob that is stored whole is held only as its stream.
-		packed, err := limited(stored, budget).Packed(id)
-		return errors.Is(err, git.ErrLarge) || !packed.Base.IsZero() || len(packed.Deflated) > budget.Bytes
-	}
-	if slices.ContainsFunc(s.blobs, tooLarge) {
+	if slices.ContainsFunc(s.blobs, func(id git.ID) bool { return tooLargeToHold(stored, id, budget) }) {
 		return git.ErrLarge
 	}
 	_, err = pack.Assemble(out, stored, s.Selection)
 	return err
+}
+
+func tooLargeToHold(stored *pack.Source, blob git.ID, budget Budget) bool {
+	if size, err := stored.Size(blob); err != nil || size <= uint64(budget.Bytes) {
+		return false // Assemble meets any error again.
+	}
+	// A blob that is stored whole is held only as its stream.
+	packed, err := limited(stored, budget).Packed(blob)
+	return errors.Is(err, git.ErrLarge) || !packed.Base.IsZero() || len(packed.Deflated) > budget.Bytes
 }
 
 func limited(stored *pack.Source, budget Budget) *pack.Source {

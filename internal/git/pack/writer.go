@@ -15,8 +15,9 @@ type Writer struct {
 	deflaters *sync.Pool
 	out       tally
 	format    git.Format
-	count     int
-	places    []Place
+	// left counts the objects that are still to come. Places is nil if the pack gets no index.
+	left   int
+	places []Place
 	// offsets, unless nil, has where each object begins, for the deltas that follow it.
 	offsets  map[git.ID]uint64
 	checksum []byte
@@ -48,7 +49,13 @@ func (t *tally) Write(p []byte) (int, error) {
 
 // NewWriter starts a pack of count objects. Give it a buffered writer.
 func NewWriter(out io.Writer, format git.Format, count int) *Writer {
-	w := &Writer{deflaters: fastDeflaters, out: tally{out: out, sum: format.Checksum()}, format: format, count: count, places: make([]Place, 0, count)}
+	w := newWriter(out, format, count)
+	w.places = make([]Place, 0, count)
+	return w
+}
+
+func newWriter(out io.Writer, format git.Format, count int) *Writer {
+	w := &Writer{deflaters: fastDeflaters, out: tally{out: out, sum: format.Checksum()}, format: format, left: count}
 	_, _ = w.out.Write(AppendHeader(w.header[:0], count))
 	return w
 }
@@ -56,8 +63,8 @@ func NewWriter(out io.Writer, format git.Format, count int) *Writer {
 // Extend goes on with a pack, given without its checksum, for count more objects
 // than it has. The caller must give the pack its new header.
 func Extend(out io.Writer, format git.Format, data []byte, has, count int) *Writer {
-	w := &Writer{deflaters: fastDeflaters, out: tally{out: io.Discard, sum: format.Checksum()}, format: format, count: count}
-	_, _ = w.out.Write(AppendHeader(w.header[:0], has+count))
+	w := newWriter(io.Discard, format, has+count)
+	w.left, w.places = count, make([]Place, 0, count)
 	_, _ = w.out.Write(data[HeaderBytes:])
 	w.out.out = out
 	return w
@@ -96,12 +103,14 @@ func (w *Writer) add(id git.ID, p git.Packed, data []byte) {
 	} else {
 		_ = deflateWith(w.deflaters, &w.out, data)
 	}
-	w.places = append(w.places, Place{ID: id, Offset: offset, CRC: w.out.crc})
+	if w.left--; w.places != nil {
+		w.places = append(w.places, Place{ID: id, Offset: offset, CRC: w.out.crc})
+	}
 }
 
 // Close ends the pack and returns its checksum.
 func (w *Writer) Close() ([]byte, error) {
-	if w.out.err == nil && len(w.places) != w.count {
+	if w.out.err == nil && w.left != 0 {
 		return nil, errors.New("pack does not hold the declared number of objects")
 	}
 	w.checksum = w.out.sum.Sum(nil)

@@ -55,7 +55,7 @@ func TestAnyNumberOfObjectsIsClonedWithoutGit(t *testing.T) {
 	c := trial.New(t)
 	work := c.NewRepo("app")
 	script := bytes.NewBufferString("commit refs/heads/main\ncommitter a <a@example.com> 1 +0000\ndata 0\n")
-	for i := range 45_000 { // The least budget has room for 41,000.
+	for i := range 45_000 { // The least budget has room for a list of 41,000.
 		fmt.Fprintf(script, "M 100644 inline %d/%d\ndata 6\n%06d\n", i/200, i, i)
 	}
 	work.Pipe(script.Bytes(), "fast-import", "--quiet")
@@ -63,7 +63,7 @@ func TestAnyNumberOfObjectsIsClonedWithoutGit(t *testing.T) {
 	c.Converge("app")
 	setLeastBudget(c)
 	beforePacking(c, outOfMemory)
-	knownissue.Expect(t, "large-clone-needs-git", "more time or memory than a node allows", tryClone(c, "app"))
+	require.NoError(t, tryClone(c, "app"))
 }
 
 func TestGitStaysWithinItsNodesBudget(t *testing.T) {

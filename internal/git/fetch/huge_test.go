@@ -1,0 +1,101 @@
+package fetch_test
+
+import (
+	"bytes"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/git"
+	"quorate/internal/git/fetch"
+	"quorate/internal/git/gittest"
+	"quorate/internal/git/pack"
+)
+
+// hugeObjects returns the ids that Git finds in the pack of WriteHuge, each as often as it is there.
+func hugeObjects(t *testing.T, store *gittest.Store, rest *pb.Fetch, refs fetch.Refs) []string {
+	var out bytes.Buffer
+	require.NoError(t, fetch.WriteHuge(&out, &store.Source, rest, refs, fetch.Budget{Objects: 30, Bytes: 1 << 20}))
+	client := gittest.New(t, store.ObjectFormat)
+	client.Pipe(out.Bytes(), "index-pack", "--stdin")
+	ids := strings.Fields(client.Git("cat-file", "--batch-all-objects", "--batch-check=%(objectname)"))
+	require.Len(t, ids, count(t, store.ObjectFormat, out.Bytes()))
+	return ids
+}
+
+func TestAHugePackHasExactlyWhatTheReaderLacks(t *testing.T) {
+	gittest.EachFormat(t, func(t *testing.T, format git.Format) {
+		random := rand.New(rand.NewPCG(2, uint64(format)))
+		server := gittest.New(t, format)
+		ids := tangle(server, random)
+		store := server.Store("main")
+		store.Files = slices.Concat(server.Store(ids[15].String()).Files, store.Files) // Some objects are stored twice.
+		for round := range 12 {
+			rest := &pb.Fetch{Filter: []string{"", "blob:none", "tree:0"}[round%3]}
+			reached := func(id git.ID) []string {
+				args := []string{"rev-list", "--objects", "--no-object-names", "--no-filter", id.String()}
+				if rest.Filter != "" {
+					args[3] = "--filter=" + rest.Filter
+				}
+				return strings.Fields(server.Git(args...))
+			}
+			want, have := ids[20+random.IntN(20)], ids[random.IntN(25)]
+			rest.Wants = raw(want)
+			lacking := reached(want)
+			if round%2 == 0 {
+				theirs := reached(have)
+				rest.Haves, lacking = raw(have), slices.DeleteFunc(lacking, func(id string) bool { return slices.Contains(theirs, id) })
+			}
+			require.ElementsMatch(t, lacking, hugeObjects(t, store, rest, nil))
+		}
+	})
+}
+
+type oneTag struct {
+	fetch.Refs
+	tag, target git.ID
+}
+
+func (o oneTag) TagsOf(peeled git.ID, each func(git.ID)) error {
+	if peeled == o.target {
+		each(o.tag)
+	}
+	return nil
+}
+
+func TestAHugePackEndsAtShallowCommitsAndFollowsTags(t *testing.T) {
+	server := gittest.New(t, git.SHA1)
+	first, second := server.Commit("first", "file", "one"), server.Commit("second", "file", "two")
+	server.Git("tag", "--message", "a tag", "v2")
+	store, refs := server.Store("v2"), oneTag{tag: server.ID("v2"), target: second}
+	objectsOf := func(rev string) []string {
+		return strings.Fields(server.Git("rev-parse", rev, rev+"^{tree}", rev+":file"))
+	}
+	require.ElementsMatch(t, append(objectsOf("main"), refs.tag.String()),
+		hugeObjects(t, store, &pb.Fetch{Wants: raw(second), Shallows: raw(second), IncludeTag: true}, refs))
+	require.ElementsMatch(t, objectsOf("main~"),
+		hugeObjects(t, store, &pb.Fetch{Wants: raw(second, first), Haves: raw(second), Shallows: raw(second), IncludeTag: true}, refs))
+	require.ElementsMatch(t, objectsOf("main")[2:],
+		hugeObjects(t, store, &pb.Fetch{Wants: raw(server.ID("main:file")), Haves: raw(second), Filter: "blob:limit=1"}, nil))
+}
+
+func TestAHugePackHasNoCycleOfDeltas(t *testing.T) {
+	server, shared := gittest.New(t, git.SHA1), strings.Repeat("a line that both versions have\n", 50)
+	short, long := gittest.Blob(shared), gittest.Blob(shared+"and one more\n")
+	server.Commit("first", "file", string(short.Data))
+	tip := server.Commit("second", "file", string(long.Data))
+	store, shortID, longID := server.Store("main"), gittest.Hash(git.SHA1, short), gittest.Hash(git.SHA1, long)
+	stored, err := store.Packed(shortID)
+	require.NoError(t, err)
+	require.Equal(t, longID, stored.Base)
+	delta := pack.Diff(short.Data, long.Data, 100)
+	store.Publish(maps.All(map[git.ID]git.Packed{
+		longID: {Kind: git.Blob, Base: shortID, Depth: 1, Size: uint64(len(delta)), Deflated: pack.Deflate(delta)},
+	}))
+	require.Len(t, hugeObjects(t, store, &pb.Fetch{Wants: raw(tip)}, nil), 6)
+}
