@@ -60,6 +60,8 @@ type Replica interface {
 	Reached(repo string, position uint64) bool
 	// WhenDurable has what is published of a repository, or of all if that is "", put on the disk. It soon says whether it is.
 	WhenDurable(repo string, done func(durable bool))
+	// IsSpare reports whether only its deletion is left of a group that the node has left.
+	IsSpare(group uint32) bool
 }
 
 // Options is what a Finder is made from.

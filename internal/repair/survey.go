@@ -28,7 +28,7 @@ func (f *Finder) leftovers() (groups []uint32) {
 
 func (f *Finder) isLeftover(group uint32) bool {
 	_, nodes := f.Map.ConfigAndNodes(group)
-	return f.Disk.GroupDigest(group) != 0 && !slices.Contains(nodes, f.Self)
+	return f.Disk.GroupDigest(group) != 0 && !slices.Contains(nodes, f.Self) && !f.Replica.IsSpare(group)
 }
 
 // namesIn returns some of the repositories of groups. It blocks.

@@ -35,6 +35,8 @@ type departure struct {
 	pause, timeout time.Duration
 	// heldElsewhere is the listing that the members have shown to hold.
 	heldElsewhere []*pb.Summary
+	// spareAt is the group's digest at the last attempt, if that found it held. Otherwise it is zero.
+	spareAt uint64
 	// leaving is set while the group's data is being deleted.
 	leaving, dropping bool
 }
@@ -69,19 +71,27 @@ func (r *Replica) Leave(id uint32, holds bool) (gone bool) {
 	return false
 }
 
+// IsSpare reports whether the members have shown that they hold all that this node, which is none of them, has of a group.
+// Only the deletion is then left, which a broken disk may never make.
+func (r *Replica) IsSpare(id uint32) bool {
+	g := r.groups[id]
+	return g != nil && g.spareAt != 0 && g.spareAt == r.Recovery.Disk.GroupDigest(id) && !slices.Contains(protocol.NodesOf(r.Map.Config(id)), r.Self)
+}
+
 func (r *Replica) askForDepartures() {
 	for d := &r.departures; len(d.queued) > 0 && d.asking < maxAsking; {
 		g := d.queued[0]
 		d.queued = d.queued[1:]
 		d.asking++
-		config := r.Map.Config(g.id)
+		config, digest := r.Map.Config(g.id), r.Recovery.Disk.GroupDigest(g.id)
 		work(r, "", func() ([]*pb.Summary, error) { return publishedIn(r.Store, g.id) }, func(own []*pb.Summary, err error) {
 			done := func(held bool) {
 				d.asking--
 				if held && config == r.Map.Config(g.id) && !g.leaving && !g.member() {
-					g.due = false
+					g.due, g.spareAt = false, digest
 					g.leave(own)
 				} else {
+					g.spareAt = 0
 					g.leaveLater()
 				}
 				r.askForDepartures()
@@ -220,7 +230,7 @@ func (g *group) left(err error) {
 	if g.leaving && err != nil {
 		g.leaveLater()
 	} else if g.leaving {
-		g.pause, g.timeout = 0, 0
+		g.pause, g.timeout, g.spareAt = 0, 0, 0
 	}
 	g.leaving, g.dropping, g.heldElsewhere = false, false, nil
 }

@@ -84,11 +84,18 @@ func (n *node) awaitsSpread() (awaits bool) {
 
 func (n *node) usage() *clustermap.Usage {
 	usage := n.store.Usage()
-	groups, sizes := n.store.GroupSizes()
+	var groups, sizes []uint32
+	stored, storedSizes := n.store.GroupSizes()
 	overdue := n.store.Overdue()
 	n.replicaLoop.Do(func() {
-		for _, repo := range n.roles.Load().Replica.FailingRepairs() {
+		replica := n.roles.Load().Replica
+		for _, repo := range replica.FailingRepairs() {
 			overdue = append(overdue, "repair of "+repo)
+		}
+		for i, group := range stored {
+			if !replica.IsSpare(group) { // A drain waits for the groups in a report.
+				groups, sizes = append(groups, group), append(sizes, storedSizes[i])
+			}
 		}
 	})
 	return &clustermap.Usage{

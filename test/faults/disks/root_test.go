@@ -204,3 +204,17 @@ func TestAMoveToADiskThatIsTooSmallIsAbandoned(t *testing.T) {
 	c.Quorate("nodes", "drain", "node3")
 	c.AwaitReplica("repo", "node5", "current")
 }
+
+func TestANodeThatCannotDeleteIsDrainedAndRemoved(t *testing.T) {
+	c := trial.New(t, "--nodes=4", "--groups=1")
+	mountImages(c, "256M")
+	c.NewRepo("app")
+	broken := c.Converge("app").Replicas[0].Node
+	if !slices.Contains(trial.Nodes, broken) {
+		broken = c.Show("app").Replicas[1].Node
+	}
+	run(c, "mount", "-o", "remount,abort", c.Process(broken).Data)
+	c.Quorate("nodes", "drain", broken)
+	c.Quorate("verify")
+	c.Quorate("nodes", "remove", broken)
+}
