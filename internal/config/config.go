@@ -29,6 +29,8 @@ type Process struct {
 	Etcd    *TLS    `toml:"etcd,omitempty"`
 	Log     Log     `toml:"log"`
 	Tracing Tracing `toml:"tracing"`
+	// Folder is where the file was loaded from.
+	Folder string `toml:"-"`
 }
 
 // Tracing sends OpenTelemetry traces from a gateway or a node. It is off unless Endpoint is set.

@@ -38,6 +38,7 @@ func Load(path string, cfg File) error {
 	if err != nil {
 		return err
 	}
+	cfg.Common().Folder = dir
 	c := &checker{file: path, dir: dir, text: text}
 
 	var unknown *toml.StrictMissingError

@@ -44,7 +44,7 @@ func TestAnAbsenceNeedsAMajorityThatHasRunThroughItsTerm(t *testing.T) {
 		kept   int
 	}{
 		"both have":                       {&mockMember{term: term, startTerm: []string{"6"}}, 2},
-		"an etcd of the operator's":       {&mockMember{term: term}, 2},
+		"an etcd of the operator's":       {&mockMember{term: term}, 1},
 		"one has joined a paused leader":  {&mockMember{term: term, startTerm: []string{"7"}}, 1},
 		"one has gone on to a later term": {&mockMember{term: term + 1, startTerm: []string{"6"}}, 1},
 	} {

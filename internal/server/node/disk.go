@@ -34,6 +34,9 @@ func newDiskID() uint64 { return rand.Uint64N(1<<53-1) + 1 } // Exact as a JSON 
 // join waits for the map. A new cluster is placed only once its nodes have
 // reported, so there the node reports the id that its disk is about to get.
 func (p *process) join(ctx context.Context) error {
+	if err := p.awaitNotedVolume(ctx); err != nil {
+		return err
+	}
 	if p.control.Map() == nil && store.InUse(p.cfg.Data) {
 		// Reporting a new disk could found a new cluster on top of this one's data.
 		p.log.Warn("this node has data but no saved map, and waits for control; if control's data is lost, run `quorate control restore`")

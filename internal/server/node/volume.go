@@ -1,6 +1,8 @@
 package node
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -8,13 +10,16 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/google/renameio/v2"
 	"github.com/moby/sys/mountinfo"
 
+	"quorate/internal/control/clustermap"
 	"quorate/internal/wake"
 )
 
 // A node must not take the folder beneath a mount point for its disk, whether that is empty or an old copy. The folder would be
 // filled and count as a replica, and mounting the volume would then lose it. The map has the mount point, as the state folder may be on the volume too.
+// Control's may be as well, and empty nodes would then found a new cluster. So a note beside the node's settings has it too.
 
 // noVolumeFile is what an operator puts in the state folder to say that the volume will not return. It serves once.
 const noVolumeFile = "no-volume"
@@ -29,11 +34,13 @@ type volume struct {
 	root string
 	// givenUp is a mount point that the node no longer waits for.
 	givenUp string
+	// noted is from the note of the last start.
+	noted *clustermap.Info
 }
 
 // missingVolume returns the mount point that the node last reported, if the data folder is now beneath it.
 func (p *process) missingVolume() string {
-	info := p.control.View().Node(p.cfg.Name).GetInfo()
+	info := cmp.Or(p.control.View().Node(p.cfg.Name).GetInfo(), p.volume.noted)
 	last, lastRoot := string(info.GetMountPoint()), string(info.GetMountRoot())
 	// In a container the folder is always a mount point. What is bound there may be from beneath the volume, unless it is a whole filesystem.
 	bound := last == p.volume.mountPoint && last != "/" && p.volume.root != lastRoot && p.volume.root != "/"
@@ -50,10 +57,10 @@ func (p *process) awaitVolume(ctx context.Context) error {
 			return err
 		}
 		missing := p.missingVolume()
-		if err := os.Remove(file); err == nil && missing != "" {
-			p.volume.givenUp = missing
-			return nil
-		} else if missing == "" { // A file that was not needed is gone too, or it would end a later wait.
+		// A file that was not needed goes too, or it would end a later wait.
+		if err := os.Remove(file); err == nil || missing == "" {
+			p.volume.givenUp = cmp.Or(missing, p.volume.givenUp)
+			p.noteVolume()
 			return nil
 		}
 		if time.Now().After(warnAt) {
@@ -63,6 +70,32 @@ func (p *process) awaitVolume(ctx context.Context) error {
 		if err := wake.After(ctx, retryGap); err != nil {
 			return err
 		}
+	}
+}
+
+// awaitNotedVolume keeps a node that has no map from founding a cluster while its volume is missing.
+func (p *process) awaitNotedVolume(ctx context.Context) error {
+	text, err := os.ReadFile(p.volumeNote())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	point, root, _ := bytes.Cut(text, []byte{0})
+	p.volume.noted = &clustermap.Info{MountPoint: point, MountRoot: root}
+	if err != nil || p.control.Map() != nil || p.missingVolume() == "" {
+		return err
+	}
+	return p.awaitVolume(ctx)
+}
+
+func (p *process) volumeNote() string { return filepath.Join(p.cfg.Folder, p.cfg.Name+".volume") }
+
+// noteVolume may fail, as settings are often read-only.
+func (p *process) noteVolume() {
+	if p.volume.noted == nil && p.volume.mountPoint == "/" {
+		return
+	}
+	if err := renameio.WriteFile(p.volumeNote(), []byte(p.volume.mountPoint+"\x00"+p.volume.root), 0o600); err != nil {
+		p.log.Info("cannot note the data folder's mount point beside the settings, so only control has it", "error", err)
 	}
 }
 

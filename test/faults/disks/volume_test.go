@@ -3,12 +3,16 @@
 package disks_test
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/dev/knownissue"
 	"quorate/test/faults/trial"
 )
 
@@ -74,4 +78,69 @@ func TestANodeWaitsForAVolumeThatWasMountedOverItsFolder(t *testing.T) {
 	c.RequireIdenticalDisks("repo")
 	require.Equal(t, 1, c.Rejoins("node1"))
 	mount()
+}
+
+// startAllUnmounted gives each node a volume, and then starts everything without those, and without control's data or any saved map.
+func startAllUnmounted(c *trial.Trial) (mount func()) {
+	c.NewRepo("repo")
+	c.Quorate("down")
+	volumes := map[string]string{}
+	for _, node := range trial.Nodes {
+		volumes[node] = c.CopyDisk(node)
+		c.ReplaceDisk(node, c.T.TempDir())
+		c.T.Cleanup(func() { _ = exec.Command("umount", "--lazy", c.Process(node).Data).Run() }) // It fails unless the test left it mounted.
+	}
+	attach := func() {
+		for node, volume := range volumes {
+			run(c, "mount", "--bind", volume, c.Process(node).Data)
+		}
+	}
+	attach()
+	c.Up()
+	c.Quorate("down")
+	for _, node := range trial.Nodes {
+		run(c, "umount", c.Process(node).Data)
+	}
+	hidden := c.T.TempDir()
+	late := []string{"control1", "state"}
+	for _, name := range late {
+		require.NoError(c.T, os.Rename(filepath.Join(c.Dir, name), filepath.Join(hidden, name)))
+	}
+	restart(c, slices.Concat([]string{"control1"}, trial.Nodes)...)
+	return func() {
+		c.Quorate("down")
+		for _, name := range late {
+			require.NoError(c.T, os.RemoveAll(filepath.Join(c.Dir, name)))
+			require.NoError(c.T, os.Rename(filepath.Join(hidden, name), filepath.Join(c.Dir, name)))
+		}
+		attach()
+	}
+}
+
+const waitsForItsVolume, serves = "waiting for the data folder's volume", "msg=serving"
+
+func TestVolumesThatAreAllLateFoundNoNewCluster(t *testing.T) {
+	c := trial.New(t, "--controls=1")
+	mount := startAllUnmounted(c)
+	for _, node := range trial.Nodes {
+		require.Equal(t, waitsForItsVolume, awaitLog(c, node, waitsForItsVolume, serves))
+	}
+	mount()
+	c.Up()
+	c.Show("repo")
+}
+
+func TestVolumesThatAreAllLateFoundNoNewClusterWithReadOnlySettings(t *testing.T) {
+	c := trial.New(t, "--controls=1")
+	for _, node := range trial.Nodes {
+		settings := filepath.Join(c.Dir, "config", node)
+		run(c, "mount", "--bind", "--read-only", settings, settings)
+		t.Cleanup(func() { run(c, "umount", "--lazy", settings) })
+	}
+	startAllUnmounted(c)
+	var broken error
+	if awaitLog(c, "node1", waitsForItsVolume, serves) == serves {
+		broken = fmt.Errorf("node1 serves a new cluster from the folder beneath %s", c.Process("node1").Data)
+	}
+	knownissue.Expect(t, "all-volumes-late-with-read-only-settings", "serves a new cluster", broken)
 }
