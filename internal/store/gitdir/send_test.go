@@ -23,10 +23,10 @@ func TestDamageWhileGitSendsAPackIsFound(t *testing.T) {
 		sent, ext, damaged string
 		found              bool
 	}{
-		"in a small part of the packs": {small, ".pack", "small", true},
-		"in most of them":              {large, ".pack", "large", true},
+		"in a small part of the packs": {small, ".pack", "small small", true},
+		"in most of them":              {large, ".pack", "large large", true},
 		"in an index":                  {small, ".idx", "\x00\x00\x00\x02", true},
-		"not beside a small part, which is all that is read": {small, ".pack", "large", false},
+		"not beside a small part, which is all that is read": {small, ".pack", "large large", false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			distrusted := false
@@ -40,9 +40,12 @@ func TestDamageWhileGitSendsAPackIsFound(t *testing.T) {
 			damage := func() {
 				data, err := os.ReadFile(path)
 				require.NoError(t, err)
-				data[bytes.Index(data, []byte(c.damaged))+1]++
 				require.NoError(t, os.Chmod(path, 0o600))
-				require.NoError(t, os.WriteFile(path, data, 0o600))
+				file, err := os.OpenFile(path, os.O_WRONLY, 0)
+				require.NoError(t, err)
+				defer file.Close()
+				_, err = file.WriteAt([]byte("!"), int64(bytes.Index(data, []byte(c.damaged))))
+				require.NoError(t, err)
 			}
 			err := dir.SendPack(t.Context(), io.Discard, func(out io.Writer) error {
 				if c.ext == ".pack" {
