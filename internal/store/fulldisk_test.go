@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -77,4 +79,20 @@ func TestADivergedReplicaTakesAnEntryWithoutItsObjectsAndIsThenPurged(t *testing
 	require.ErrorIs(t, n.Verify(demo), git.ErrDamaged)
 	n.alter(demo, func(m *pb.Meta) { m.StorageId = 0 })
 	require.NoError(t, errors.Join(n.purge(), n.Verify(demo)))
+}
+
+func TestAPeerGetsItsCopyWhenGitCannotMakeIt(t *testing.T) {
+	n, client := newNode(t, Options{}), gittest.New(t, git.SHA1)
+	n.create(demo, git.SHA1)
+	plain(client)
+	tip := client.Commit("large", "large", strings.Repeat("x", inProcess.Bytes+1))
+	n.stageHead(demo, client).commit()
+	bin := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(bin, "git"), []byte("#!/bin/sh\necho 'fatal: Out of memory' >&2; exit 128\n"), 0o700))
+	t.Setenv("PATH", bin)
+	var copied bytes.Buffer
+	require.NoError(t, n.view(demo).WritePack(t.Context(), &copied, rawIDs([]git.ID{tip}), nil))
+	peer := newNode(t, Options{})
+	require.NoError(t, peer.Import(t.Context(), demo, 1, pb.ObjectFormat_SHA1, &copied))
+	require.Empty(t, must(peer.Lacks(demo, 1, pb.ObjectFormat_SHA1, rawIDs([]git.ID{tip}))))
 }

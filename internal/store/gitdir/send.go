@@ -33,7 +33,8 @@ func (d *Dir) SendPack(ctx context.Context, out io.Writer, write func(io.Writer)
 		checked <- d.verifyEntries(copied)
 		_ = copied.Close() // It never fails.
 	}()
-	err := write(io.MultiWriter(out, optional{copying}))
+	beside := &tap{to: copying}
+	err := write(io.MultiWriter(beside, out))
 	_ = copying.Close()
 	vouched := <-checked == nil
 	if err == nil {
@@ -42,14 +43,26 @@ func (d *Dir) SendPack(ctx context.Context, out io.Writer, write func(io.Writer)
 	if err != nil { // A reader that has been passed damaged bytes may be why it ended.
 		d.Distrust()
 	}
+	if err != nil && !beside.begun {
+		return UnsentError{err}
+	}
 	return err
 }
 
-// optional is a writer that may stop listening.
-type optional struct{ io.Writer }
+// UnsentError is a failure of SendPack before it has written anything, so the pack can still be made in another way.
+type UnsentError struct{ error }
 
-func (o optional) Write(p []byte) (int, error) {
-	_, _ = o.Writer.Write(p)
+func (e UnsentError) Unwrap() error { return e.error }
+
+// tap passes bytes to a writer that may stop listening.
+type tap struct {
+	to    io.Writer
+	begun bool
+}
+
+func (t *tap) Write(p []byte) (int, error) {
+	t.begun = true
+	_, _ = t.to.Write(p)
 	return len(p), nil
 }
 
