@@ -141,11 +141,21 @@ func (t *term) leaveMove() {
 
 // listRepos learns the group's repositories from a majority. Each of those has
 // promised this epoch, so any repository that they omit has nothing committed
-// in an earlier one, and never will.
+// in an earlier one, and never will. Learners must answer too, even if there is nothing to copy:
+// one that became a voter before it had ended its wait (rule 20) would need the member that it replaces.
 func (t *term) listRepos() {
 	var members []protocol.Peer
 	names := map[string]bool{}
 	p := t.termPoll(&pb.Message_List{List: &pb.List{}})
+	silent := func(m *pb.Member) bool { return !protocol.IsJoint(t.config) && !protocol.IsAmong(m, members) }
+	endTerm := p.expired
+	p.expired = func() {
+		if protocol.IsQuorum(t.config, members) {
+			t.leaveMove()
+		} else {
+			endTerm()
+		}
+	}
 	p.heard = func(from protocol.Peer, m *pb.Message) bool {
 		if m.GetListed() == nil {
 			return false
@@ -154,7 +164,7 @@ func (t *term) listRepos() {
 			names[s.Repo] = true
 		}
 		members = append(members, from)
-		if protocol.IsQuorum(t.config, members) {
+		if protocol.IsQuorum(t.config, members) && !slices.ContainsFunc(protocol.Additions(t.config), silent) {
 			p.close()
 			(&copying{term: t, left: slices.Sorted(maps.Keys(names))}).more()
 		}

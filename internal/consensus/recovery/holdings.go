@@ -237,7 +237,7 @@ func (r *Recovery) aheadOfDisk(theirs []*pb.Held) (ahead []*pb.Held, _ error) {
 func (r *Recovery) learn(configs []*pb.Config) {
 	for _, config := range configs {
 		if r.Map.Learn(config) {
-			r.shared = nil
+			r.MapChanged()
 		}
 	}
 }
@@ -279,6 +279,10 @@ func (r *Recovery) listHoldings(question *pb.AskHoldings, answer func(protocol.B
 		if config := r.Map.Config(group); config.GetVersion() > asked.Version {
 			holdings.Configs = append(holdings.Configs, config)
 		}
+	}
+	if len(question.Digests) == 0 { // A learner needs only the promises.
+		answer(&pb.Message_Holdings{Holdings: holdings})
+		return
 	}
 	// These are found first. An entry that is published meanwhile then shows in its group's digest or list.
 	unfinished := map[uint32]bool{}

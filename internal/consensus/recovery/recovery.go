@@ -4,6 +4,7 @@
 // has lost its last writes. Each write that counted toward a majority is also on a peer, and the node asks for those:
 //
 //	recovery.go  a group waits until its members have answered
+//	joining.go   so does one that the node joins later, as it may have done so before
 //	holdings.go  the question, the answer, and what the node then knows that it lacks
 //	absence.go   a peer that is down is declared absent, so that a later restart need not wait for it
 //	lasting.go   when an absence outlasts a restart of control
@@ -108,7 +109,10 @@ type Recovery struct {
 	disk    uint64
 	// waiting holds the groups in which the replica does not count yet.
 	waiting map[uint32]bool
-	// mapIsCurrent is set once the map is known to name every group that the node was in before its start.
+	// dormant holds those of them that the node is not in, in place of waiting. It may have joined one if mayHaveJoined is set.
+	dormant       map[uint32]bool
+	mayHaveJoined bool
+	// mapIsCurrent is set once the map is as new as control's.
 	mapIsCurrent bool
 	peers        map[protocol.Peer]*peer
 	// lacking holds, for each peer, what it had and this node may have lost.
@@ -130,6 +134,9 @@ type peer struct {
 	toldAt uint64
 	// askedAt has, for each waiting group that it has answered about, the step at which it was asked.
 	askedAt map[uint32]uint64
+	// promisedUpTo has, for each waiting group of which this node is a learner, a version past which it had promised none.
+	promisedUpTo   map[uint32]uint64
+	askedAsLearner bool
 	// busy is set while a question is out, and failing if the last one got no answer.
 	busy, failing bool
 	// absent is this node's last report of it before the start, and absentFrom its report of this node.
@@ -140,7 +147,7 @@ type peer struct {
 func New(o Options) *Recovery {
 	r := &Recovery{
 		Options: o, calls: call.NewTable(o.Env), disk: o.Disk.Watermark().Disk, mapIsCurrent: o.Start.ControlUp,
-		waiting: map[uint32]bool{}, peers: map[protocol.Peer]*peer{}, lacking: map[protocol.Peer]*holdings{},
+		waiting: map[uint32]bool{}, dormant: map[uint32]bool{}, peers: map[protocol.Peer]*peer{}, lacking: map[protocol.Peer]*holdings{},
 	}
 	if !o.Start.NewDisk {
 		for group := range o.Map.Groups() {
@@ -153,7 +160,7 @@ func New(o Options) *Recovery {
 
 func (r *Recovery) peer(member protocol.Peer) *peer {
 	if r.peers[member] == nil {
-		r.peers[member] = &peer{askedAt: map[uint32]uint64{}}
+		r.peers[member] = &peer{askedAt: map[uint32]uint64{}, promisedUpTo: map[uint32]uint64{}}
 	}
 	return r.peers[member]
 }
@@ -179,7 +186,7 @@ func (r *Recovery) isAway(member protocol.Peer) bool {
 }
 
 // Waits reports whether the replica must not yet count in a group.
-func (r *Recovery) Waits(group uint32) bool { return r.waiting[group] }
+func (r *Recovery) Waits(group uint32) bool { return r.waiting[group] || r.dormant[group] }
 
 // Receive handles a message addressed to the recovery.
 func (r *Recovery) Receive(from protocol.Peer, m *pb.Message) {
@@ -213,7 +220,7 @@ func (r *Recovery) Changed(node string, up bool) {
 // MapChanged tells the recovery that configurations have changed. A review walks every group, and refilling a disk
 // changes thousands of them, a few at a time. So the changes share one review, or they would keep the replica from all other work.
 func (r *Recovery) MapChanged() {
-	r.shared = nil
+	r.shared, r.mayHaveJoined = nil, true
 	r.reviewAfter(reviewGap, &r.reviewing)
 }
 
@@ -243,16 +250,22 @@ func (r *Recovery) reviewAfter(wait time.Duration, due *bool) {
 }
 
 func (r *Recovery) reviewGroups() {
-	questions := map[protocol.Peer][]uint32{}
+	r.wakeGroups()
+	questions, asLearner := map[protocol.Peer][]uint32{}, map[protocol.Peer][]uint32{}
 	for _, group := range slices.Sorted(maps.Keys(r.waiting)) {
 		config := r.Map.Config(group)
-		if r.endWait(group) || !r.isMember(config) {
+		if r.endWait(group) {
 			continue
 		}
 		toldAt, allTold := r.lastTold(config)
 		for _, member := range r.others(config) {
 			switch p := r.peer(member); {
-			case p.busy || !r.isUp(member):
+			case !r.isUp(member):
+			case !r.isMember(config):
+				if !p.askedAsLearner && p.promisedUpTo[group] != config.Version {
+					asLearner[member] = append(asLearner[member], group)
+				}
+			case p.busy:
 			case p.toldAt == 0:
 				r.tellOfRestart(member)
 			case allTold && p.askedAt[group] <= toldAt:
@@ -262,6 +275,9 @@ func (r *Recovery) reviewGroups() {
 	}
 	for _, member := range inOrder(questions) {
 		r.recoverFrom(member, r.occupiedFirst(questions[member]))
+	}
+	for _, member := range inOrder(asLearner) {
+		r.askAsLearner(member, asLearner[member])
 	}
 }
 
@@ -338,15 +354,19 @@ func (r *Recovery) lastTold(config *pb.Config) (step uint64, all bool) {
 	return step, true
 }
 
-// endWait lets the replica count in a group if it may, and reports whether it does.
+// endWait lets the replica count in a group if it may, and reports whether there is nothing more to ask about that.
 func (r *Recovery) endWait(group uint32) bool {
 	config := r.Map.Config(group)
-	if r.isMember(config) && !r.hasAnswers(config) || !r.isMember(config) && !r.mapIsCurrent {
+	switch votes := r.isMember(config); {
+	case !r.takesPart(config):
+		r.dormant[group] = true
+	case votes && !r.hasAnswers(config), !votes && !r.hasNotVoted(config):
 		return false
 	}
 	delete(r.waiting, group)
 	for _, member := range r.others(config) {
 		delete(r.peer(member).askedAt, group)
+		delete(r.peer(member).promisedUpTo, group)
 	}
 	return true
 }
@@ -443,9 +463,11 @@ func (r *Recovery) Awaited() (nodes []string, groups int) {
 
 // Idle reports whether the replica counts in all its groups, and has caught up with all that it may have lost.
 func (r *Recovery) Idle() bool {
-	for group := range r.waiting {
-		if r.isMember(r.Map.Config(group)) {
-			return false
+	for _, groups := range []map[uint32]bool{r.waiting, r.dormant} {
+		for group := range groups {
+			if r.isMember(r.Map.Config(group)) {
+				return false
+			}
 		}
 	}
 	return len(r.lacking) == 0

@@ -24,7 +24,7 @@ func (p *repo) probe(req request, probe *pb.Probe) {
 			p.replica.refuse(req, pb.Why_OUTDATED)
 			return
 		}
-		if p.replica.Recovery.Waits(p.group.id) {
+		if p.replica.Recovery.MustWait(p.group.id) {
 			p.replica.abstain(req)
 			return
 		}

@@ -28,7 +28,7 @@ func (r *Replica) excluded(req request) (nodes []string, ok bool) {
 	}
 	// The sender's former disk gives no acknowledgement while the sender runs.
 	nodes = slices.DeleteFunc(protocol.NamesOf(members), func(node string) bool { return node == req.from.Node })
-	return nodes, ok && !slices.Contains(members, req.from) && !r.Recovery.Waits(req.Group)
+	return nodes, ok && !slices.Contains(members, req.from) && !r.Recovery.MustWait(req.Group)
 }
 
 // mayAcknowledge reports whether the replica's word counts for the sender of req.

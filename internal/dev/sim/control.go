@@ -26,6 +26,8 @@ type control struct {
 	short int
 	// past has what it knew before each report that is not on every member.
 	past [][maxMachines]record
+	// oldMap is what it shows after it has gone back in time, until the processes' copies have brought the map back.
+	oldMap []*pb.Config
 	// waiting holds the calls that wait for control to come back.
 	waiting []func()
 }
@@ -113,6 +115,13 @@ func (c *control) configs() []*pb.Config {
 	return configs
 }
 
+func (c *control) shown() []*pb.Config {
+	if c.oldMap != nil {
+		return c.oldMap
+	}
+	return c.configs()
+}
+
 func (c *control) newDiskID(m *machine) uint64 {
 	c.lastDisk++
 	return uint64(m.index+1)*100 + c.lastDisk
@@ -156,7 +165,7 @@ func (c *control) resume() {
 
 // inform has the map as it is now reach p later, unless control is down by then.
 func (c *control) inform(p *process) {
-	configs, most := c.configs(), 20*time.Millisecond
+	configs, most := c.shown(), 20*time.Millisecond
 	if c.slow > 0 || c.w.roughness > 0 && c.w.chance(0.5) {
 		most = 5 * time.Second
 	}
@@ -189,7 +198,7 @@ func (c *control) recordOf(p *process) (witness.Record, bool) {
 		return witness.Record{Usable: []*pb.Watermark{{Disk: saved.watermark.GetDisk()}}, Replaced: saved.dead}, false
 	}
 	p.savedRecords = c.records
-	p.learn(c.configs())
+	p.learn(c.shown())
 	return c.evidence(p.machine), true
 }
 

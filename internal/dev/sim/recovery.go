@@ -228,10 +228,14 @@ func (b blow) putBackMachine() {
 	if b.rollBackUnwitnessed(); b.disk.old && !wasOld && len(b.control.past) > 0 {
 		b.counts["controls put back"]++
 		b.control.putBack(pick(b.world, b.control.past...))
+		b.control.oldMap = slices.Clone(b.saved)
+		d := b.between(time.Second, 20*time.Second)
+		b.unsettle(d)
+		b.during(d, func() { b.control.oldMap = nil; b.control.resume() })
 	}
 }
 
-// putBack has control forget the reports since an earlier time. The map comes back from the processes' copies.
+// putBack has control forget the reports since an earlier time.
 func (c *control) putBack(earlier [maxMachines]record) {
 	c.term, c.past = c.term+1, nil
 	for i, was := range earlier {

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+)
+
+// These are about groups that a node is not in when it starts.
+func TestScenariosOfJoining(t *testing.T) {
+	playWithEither(t, []scenario{
+		{"a machine that goes back to before it joined a group recovers it", func(s *scene) { s.goBackToBeforeJoining(1) }},
+		{"so does one that goes back to when it was a learner", func(s *scene) { s.goBackToBeforeJoining(2) }},
+		{"a node that has restarted replaces a dead member", (*scene).restartedNodeReplacesADeadOne},
+		{"even in a group that gets its first repository meanwhile", (*scene).emptyGroupAwaitsItsLearner},
+	})
+}
+
+// loseAJoining has D replace C while B hears nothing, and take a push with A alone. A then dies, and D goes back
+// together with control, which knows only so many versions. It returns a function that gives everybody the present map.
+func (s *scene) loseAJoining(versions int) (tellAll func()) {
+	s.create(s.a)
+	s.withControl(time.Second)
+	s.d.disk.syncTo(len(s.d.disk.images) - 1)
+	powerCut, before, records := s.forgetAfter(), s.d.disk.synced, s.control.records
+	s.jam(traffic{to: s.b})
+	s.control.beginMove(s.control.config(0), membersOf([]*machine{s.a, s.b, s.d}))
+	s.withControl(5 * time.Second)
+	require.False(s.t, protocol.IsMoving(s.control.config(0)))
+	s.accepted(s.pushX(s.g1, nil))
+	powerCut(s.a, s.d)
+	s.d.disk.putBack(s.d.disk.synced - before)
+	s.control.putBack(records)
+	all := s.control.versions[0]
+	s.jams, s.control.oldMap, s.d.saved = nil, []*pb.Config{all[versions-1]}, slices.Clone(all[:1])
+	s.jam(traffic{kind: kind[*pb.Message_Recall]()})
+	s.jam(traffic{to: s.d, kind: claims}, traffic{to: s.d, kind: kind[*pb.Message_Holdings]()})
+	s.startWithControl(s.d)
+	s.wait(time.Second)
+	return func() {
+		s.control.oldMap, s.jams = nil, s.jams[:1]
+		s.tell(s.machines...)
+	}
+}
+
+func (s *scene) goBackToBeforeJoining(versions int) {
+	s.loseAJoining(versions)()
+	s.refusesRival()
+	s.a.start()
+}
+
+func (s *scene) restartDAndReplaceDeadC() {
+	s.d.process.kill()
+	s.startWithControl(s.d)
+	s.c.process.kill()
+	s.withControl(time.Second)
+	s.control.beginMove(s.control.config(0), membersOf([]*machine{s.a, s.b, s.d}))
+}
+
+func (s *scene) requireMoved() {
+	s.withControl(10 * time.Second)
+	require.False(s.t, protocol.IsMoving(s.control.config(0)))
+	require.Zero(s.t, s.counts["nodes trusted"])
+	s.c.start()
+}
+
+func (s *scene) restartedNodeReplacesADeadOne() {
+	s.create(s.a)
+	s.restartDAndReplaceDeadC()
+	s.requireMoved()
+}
+
+func (s *scene) emptyGroupAwaitsItsLearner() {
+	s.restartDAndReplaceDeadC()
+	answers := s.jam(traffic{to: s.d, kind: kind[*pb.Message_Holdings]()})
+	s.stillLearning(5 * time.Second)
+	s.accepted(s.push(s.g1, creation()))
+	answers()
+	s.requireMoved()
+}
