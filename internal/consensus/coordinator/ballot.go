@@ -145,14 +145,13 @@ func (b *ballot) lacksPack(replica protocol.Peer) {
 	}
 }
 
-// split has replicas that disagree, with no majority yet, check themselves and vote again.
+// split has replicas that disagree, with no majority yet, check themselves and vote again. One that misses an object may be the one that is right.
 func (b *ballot) split() {
-	objectsOnly := slices.ContainsFunc(b.cast, castVote.missesObjects)
+	missing := slices.ContainsFunc(b.cast, castVote.missesObjects)
 	for _, v := range b.cast {
 		b.poll.await(v.by.Node)
-		if !objectsOnly {
-			b.repo.env.Send(v.by.Node, b.repo.term.message(b.repo.name, &pb.Message_Dissent{Dissent: &pb.Dissent{}}))
-		} else if !v.missesObjects() {
+		b.repo.env.Send(v.by.Node, b.repo.term.message(b.repo.name, &pb.Message_Dissent{Dissent: &pb.Dissent{}}))
+		if missing && !v.missesObjects() {
 			b.objectSource = v.by.Node
 		}
 	}

@@ -148,6 +148,9 @@ func (t *term) preVote(highest *pb.Epoch) {
 	}
 	p.expired = func() {
 		if len(loyal) == 0 {
+			if highest.GetNode() == t.coordinator.Self { // Members that are up may not count, as its own does while it waits (rule 20).
+				t.coordinator.abdicate(t.config, highest, true)
+			}
 			t.end(pb.Why_NO_QUORUM)
 			return
 		}

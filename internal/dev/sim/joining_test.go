@@ -16,6 +16,7 @@ func TestScenariosOfJoining(t *testing.T) {
 	playWithEither(t, []scenario{
 		{"a machine that goes back to before it joined a group recovers it", func(s *scene) { s.goBackToBeforeJoining(1) }},
 		{"so does one that goes back to when it was a learner", func(s *scene) { s.goBackToBeforeJoining(2) }},
+		{"a member's promise tells it so, though every map is old", (*scene).onlyAPromiseShowsTheJoining},
 		{"a node that has restarted replaces a dead member", (*scene).restartedNodeReplacesADeadOne},
 		{"even in a group that gets its first repository meanwhile", (*scene).emptyGroupAwaitsItsLearner},
 	})
@@ -51,6 +52,22 @@ func (s *scene) loseAJoining(versions int) (tellAll func()) {
 func (s *scene) goBackToBeforeJoining(versions int) {
 	s.loseAJoining(versions)()
 	s.refusesRival()
+	s.a.start()
+}
+
+func (s *scene) onlyAPromiseShowsTheJoining() {
+	tellAll := s.loseAJoining(2)
+	for _, node := range []*machine{s.b, s.c} {
+		node.process.kill()
+		node.saved = slices.Clone(s.control.oldMap)
+	}
+	s.jams = s.jams[:1]
+	s.startWithControl(s.b)
+	s.startWithControl(s.c)
+	s.wait(3 * time.Second)
+	require.False(s.t, protocol.IsJoint(s.d.process.cluster.Config(0)))
+	require.True(s.t, s.d.process.set.Recovery.Waits(0))
+	tellAll()
 	s.a.start()
 }
 

@@ -126,6 +126,10 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 20 presumes past what it may have held", "consensus/coordinator/oneround.go", "m.GetSettled().MayHaveHeld != nil || ", ""},
 	{"rule 20 lists a group that lacks repositories", "consensus/replica/promise.go", "g.replica.Recovery.IsIncomplete(g.id)", "false"},
 	{"rule 20 asks for no recorded entry", "consensus/recovery/holdings.go", "if s.Recorded {", "if false {"},
+	{"rule 20 trusts a map that leaves it out", "consensus/recovery/recovery.go", "r.dormant[group] = true", ""},
+	{"rule 20 asks nobody as a learner", "consensus/recovery/recovery.go", "!votes && !r.hasNotVoted(config)", "false"},
+	{"rule 20 has a learner overlook later promises", "consensus/recovery/joining.go", "promise.Epoch.Version > config.Version", "false"},
+	{"rule 20 lets a learner vote before it has asked", "consensus/coordinator/move.go", "!protocol.IsJoint(t.config) && !protocol.IsAmong(m, members)", "false"},
 	{"rule 20 takes up no promise", "consensus/recovery/holdings.go", "if r.isMember(r.Map.Config(promise.Group)) {", "if false {"},
 	{"rule 20 counts an earlier run's acknowledgement", "consensus/coordinator/acks.go", "c.restarts[req.from.Node]++", ""},
 	{"rule 20 lets a learner coordinate", "consensus/coordinator/term.go", "protocol.Voters(config)", "slices.Concat(config.Members, protocol.Target(config))"},
@@ -179,6 +183,9 @@ var mutants = []struct{ name, file, from, to string }{
 	{"a claim carries no map", "consensus/replica/replica.go", "r.Map.Learn(m.GetClaim().Config)", ""},
 	{"nobody steps aside", "consensus/coordinator/poll.go", "p.resend > stuckAfter", "false"},
 	{"an early acknowledgement is not asked for again", "consensus/coordinator/acks.go", " || a.early", ""},
+	{"a coordinator that waits keeps the others loyal", "consensus/coordinator/term.go", "highest.GetNode() == t.coordinator.Self {", "false {"},
+	{"nobody checks itself beside a missing object", "consensus/coordinator/ballot.go", "b.poll.await(v.by.Node)\n\t\tb.repo.env.Send(v.by.Node,",
+		"b.poll.await(v.by.Node)\n\t\tb.repo.env.Send(map[bool]string{false: v.by.Node}[missing],"},
 	{"nobody abdicates", "consensus/coordinator/term.go", "c.abdicate(config, req.Epoch, true)", ""},
 	{"a refusal does not wait for its probe", "consensus/router/locate.go", " && p.client.now().Sub(p.began) >= probeGap", ""},
 	{"a snapshot is sought from the next source", "consensus/replica/repair.go", "p.repair.needSnapshot = p.published() == after", "p.repair.needSnapshot, p.repair.unhelpful = p.published() == after, source"},
@@ -197,6 +204,7 @@ func TestMutants(t *testing.T) {
 	require.True(t, t.Run("and those of leaving", TestScenariosOfLeaving))
 	require.True(t, t.Run("and those of a move's stages", TestScenariosOfStages))
 	require.True(t, t.Run("and those of waiting", TestScenariosOfWaiting))
+	require.True(t, t.Run("and those of joining", TestScenariosOfJoining))
 	assertions, err := filepath.Abs("../../consensus/protocol/assert.go")
 	require.NoError(t, err)
 	noAssertions := filepath.Join(t.TempDir(), "assert.go")

@@ -44,6 +44,8 @@ func TestScenarios(t *testing.T) {
 		{"so does one whose replica is wrong and cannot be repaired", (*scene).wrongAndFull},
 		{"a coordinator without a majority keeps nobody loyal", (*scene).cutOffInMove},
 		{"nor does one that would need its own lost disk for a majority", (*scene).newDiskCutOff},
+		{"nor one that waits for the member that it cannot reach", (*scene).restartedAndCutOff},
+		{"a wrong coordinator checks itself though its one peer lacks an object", (*scene).wrongBesideAMissingObject},
 		{"two stale replicas do not keep taking snapshots of each other", (*scene).staleTogether},
 		{"a push is not refused on the word of a lagging failure detector", (*scene).laggingDetector},
 		{"a member that seems down can still be the witness", (*scene).doubtedWitness},
@@ -345,6 +347,30 @@ func (s *scene) newDiskCutOff() {
 	s.elect(s.a)
 	s.cutOff(s.a, s.b)
 	s.takesPush()
+}
+
+func (s *scene) restartedAndCutOff() {
+	s.create(s.a)
+	s.wait(time.Second)
+	s.a.process.kill()
+	s.jam(traffic{from: s.c, kind: kind[*pb.Message_Holdings]()})
+	s.startWithControl(s.a)
+	s.cutOff(s.a, s.c)
+	s.wait(time.Second)
+	s.takesPush()
+}
+
+func (s *scene) wrongBesideAMissingObject() {
+	s.create(s.a)
+	s.twoRounds = true
+	s.cutOff(s.a, s.b)
+	s.wait(time.Second)
+	s.a.disk.everDamaged[0] = true
+	s.a.disk.alter(s.r, func(held *stored) { held.damaged, held.refs[refX] = true, s.r.child(nil) })
+	c := s.r.child(s.r.child(nil))
+	answer := s.push(s.g1, pushOf(update(refX, nil, c)), c)
+	s.wait(5 * time.Second)
+	require.Equal(s.t, pb.Verdict_MISSING_OBJECT, answer.Outcome.GetVerdict(), answer.Err)
 }
 
 func (s *scene) staleTogether() {
