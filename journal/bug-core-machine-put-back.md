@@ -35,5 +35,5 @@ The simulator now puts control back together with a node.
 - All of control restarts after a clean stop of the nodes, and one node does not return.
 - With one member of control, that member and a node restart beside a dead peer.
 
-**What is left.** [An etcd of the operator's own](bug-own-etcd-put-back-loses-push.md) was a hole of its own.
-A node that was added to a group after its machine's snapshot relies on its peers' watermarks there. That was not tried.
+**What was left.** [An etcd of the operator's own](bug-own-etcd-put-back-loses-push.md) was a hole of its own.
+So was [a group that the node joined after the snapshot](bug-put-back-after-move-loses-push.md).
