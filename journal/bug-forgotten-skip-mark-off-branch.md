@@ -6,8 +6,8 @@ State: fixed.
 
 **Cause.** A branch remembers 256 skips, and refuses any base from before the tip of the last that it has forgotten. `remember` moved that mark to a tip that was off the branch, where it stops nobody.
 
-**Fix.** If the branch does not reach that tip, the mark goes to the present one. Replicas vote on the mark, so this is version 5 of the checking rules.
+**Fix.** If the branch does not reach that tip, the mark stays, and the skip's commit [counts as forced off](bug-skipped-landing-after-force.md). Replicas vote on the mark, so this is version 5 of the checking rules.
 
-**Cost.** Each time that happens, landings whose base is older than the present tip must pull first.
+**Cost.** It takes one of the 1,024 places for such commits.
 
 **Test.** `TestAForgottenSkipStaysRefusedWhenALaterOneWasForcedOff`.

@@ -64,7 +64,7 @@ func (c *Checked) Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds) (
 
 // Rewind returns a branch's rewinds with up to limit commits that u takes off it, or nil if it takes none.
 func (c *Checked) Rewind(u *pb.Update, rewinds *pb.Rewinds, limit int) (*pb.Rewinds, error) {
-	after, err := land.Rewind(&c.all, rewinds, git.IDOf(u.Old), git.IDOf(u.New), limit)
+	after, err := land.Rewind(&c.all, c.push, rewinds, git.IDOf(u.Old), git.IDOf(u.New), limit)
 	if after != nil {
 		after.Ref = u.Ref
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
@@ -100,6 +101,9 @@ func (b *branch) files(commit git.ID) files {
 	return all
 }
 
+// now is the date of the newest commit that the test may have made.
+func (b *branch) now() int64 { return int64(1000 + len(b.made) - 1) }
+
 // commitTree makes a commit unlike any other.
 func (b *branch) commitTree(tree git.ID, parents ...git.ID) git.ID {
 	return b.add(gittest.Commit(tree, 1000+len(b.made), fmt.Sprint("change ", len(b.made)), parents...))
@@ -115,7 +119,7 @@ func (b *branch) commit(parent git.ID, changes files) git.ID {
 
 // push moves the branch by a plain push, forced or not. It returns the new tip.
 func (b *branch) push(to git.ID) git.ID {
-	checked, err := intake.Repo{Source: &b.store.Source}.Check(&pb.Push{}, nil, nil)
+	checked, err := intake.Repo{Source: &b.store.Source}.Check(&pb.Push{TimeMs: b.now() * 1000, Rules: &pb.Rules{Version: protocol.RulesVersion}}, nil, nil)
 	require.NoError(b.t, err)
 	rewinds, err := checked.Rewind(&pb.Update{Old: b.tip.Bytes(), New: to.Bytes()}, b.rewinds, 4096)
 	require.NoError(b.t, err)

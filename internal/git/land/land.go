@@ -135,7 +135,9 @@ func (l *Landing) land(line *graph.Line, head, tip git.ID) (Result, error) {
 	}
 	if forward {
 		err := l.refuseRewound(commits, tip)
-		if err == nil && !isLinear(commits) {
+		if err == nil && isLinear(commits) {
+			err = l.refuseLeftOut(commits)
+		} else if err == nil {
 			err = l.refuseRepeated(head, tip)
 		}
 		return Result{Tip: head}, err

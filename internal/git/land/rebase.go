@@ -142,7 +142,11 @@ func (l *Landing) pick(branch *upstream, m *merger, p pushed, before, tree git.I
 	case landed && (refused || err == nil && next != tree):
 		return git.ID{}, "", conflict("%s has landed as %s, and its lines have changed since: git rebase --onto the branch from it, and land again", p.id, p.landedAs.id)
 	case (refused || err == nil && next != tree) && len(l.skipsOf(p.id)) > 0:
-		return git.ID{}, "", conflict("%s was left out by an earlier landing, and its lines have changed since: git rebase --onto the branch from it, and land again", p.id)
+		from := "it"
+		if l.Version >= 5 {
+			from = l.dropFrom(p.commit, branch.firsts).String()
+		}
+		return git.ID{}, "", conflict("%s was left out by an earlier landing, and its lines have changed since: git rebase --onto the branch from %s, and land again", p.id, from)
 	case err == nil && next == tree && !landed:
 		skip = "the branch has its changes already"
 	}

@@ -14,9 +14,9 @@ import (
 
 func rewindID(id git.ID) uint64 { return binary.BigEndian.Uint64(id.Bytes()) }
 
-// Rewind returns a branch's rewinds with what a move takes off it, or nil if that is
+// Rewind returns a branch's rewinds with what a move by push takes off it, or nil if that is
 // nothing. A zero to is a delete. It reads about limit of those commits at most.
-func Rewind(source git.Source, before *pb.Rewinds, from, to git.ID, limit int) (*pb.Rewinds, error) {
+func Rewind(source git.Source, push *pb.Push, before *pb.Rewinds, from, to git.ID, limit int) (*pb.Rewinds, error) {
 	var kept []git.ID
 	if !to.IsZero() {
 		if forward, err := graph.Reaches(source, to, from); forward || err != nil {
@@ -40,23 +40,30 @@ func Rewind(source git.Source, before *pb.Rewinds, from, to git.ID, limit int) (
 		more.WholeFrom = nodes[len(nodes)-1].Time() + 1
 	}
 	rewinds := protocol.JoinRewinds(before, more)
-	keepSkips(rewinds, before, nodes, whole, to)
+	keepSkips(rewinds, before, nodes, whole, to, push)
 	return rewinds, nil
+}
+
+func (l *Landing) wasForcedOff(c commit) bool {
+	return slices.Contains(l.Rewinds.GetCommits(), rewindID(c.id))
+}
+
+// dropFrom returns the commit from which to rebase, so as to be rid of c and of all that went with it. A copy of any would pass.
+// So would the one that a pull with --rebase makes of a commit that landed under another id.
+func (l *Landing) dropFrom(c commit, firsts []commit) git.ID {
+	if i := slices.IndexFunc(firsts, func(c commit) bool { return l.wasForcedOff(c) || l.wasLeftOut(c) }); i >= 0 {
+		return firsts[i].id
+	}
+	return c.id
 }
 
 // checkRewound refuses a commit, which the branch does not reach, if it once did or may have. Firsts are the push's first parents, newest first.
 func (l *Landing) checkRewound(c commit, firsts []commit) error {
-	forcedOff := func(c commit) bool { return slices.Contains(l.Rewinds.Commits, rewindID(c.id)) }
 	switch {
 	case l.Rewinds == nil:
 		return nil
-	case forcedOff(c):
-		// A copy would pass. A pull with --rebase makes one of a commit that landed under another id, and a rebase from c of any that went with it.
-		last := c
-		if i := slices.IndexFunc(firsts, forcedOff); i >= 0 {
-			last = firsts[i]
-		}
-		return conflict("%s was forced off the branch: git rebase --onto the branch from %s, and land again", c.id, last.id)
+	case l.wasForcedOff(c):
+		return conflict("%s was forced off the branch: git rebase --onto the branch from %s, and land again", c.id, l.dropFrom(c, firsts))
 	case c.Time() < l.Rewinds.WholeFrom:
 		return conflict("%s is too old to tell whether it was forced off the branch: if it belongs there, git rebase --force-rebase, and land again", c.id)
 	default:

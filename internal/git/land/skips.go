@@ -39,26 +39,65 @@ func (l *Landing) remember(line *graph.Line, commits []git.ID, from, to git.ID) 
 	if over <= 0 {
 		return rewinds, nil
 	}
-	rewinds.SkipsWholeFrom, rewinds.Skips = rewinds.Skips[over-1].Old, rewinds.Skips[over:]
-	mark := git.IDOf(rewinds.SkipsWholeFrom)
-	if onLine, _ := line.Find(mark); onLine || l.Version < 5 {
+	dropped := rewinds.Skips[:over]
+	rewinds.Skips = rewinds.Skips[over:]
+	if l.Version < 5 {
+		rewinds.SkipsWholeFrom = dropped[over-1].Old
 		return rewinds, nil
 	}
-	reached, err := graph.Reaches(l.Objects, from, mark)
-	if !reached {
-		rewinds.SkipsWholeFrom = from.Append(nil) // A mark that is off the branch would stop nobody.
-	}
-	return rewinds, err
+	return l.forget(line, rewinds, dropped, from)
 }
 
-// keepSkips copies the skips to the rewinds of a forced move. Gone is what that takes off the branch, and whole says that it is all.
-func keepSkips(after, before *pb.Rewinds, gone []*graph.Node, whole bool, to git.ID) {
+// forget returns rewinds that still refuse the commits of skips that they have dropped.
+// The mark does that only while it is on the branch, so a commit whose landing has been forced off counts as forced off itself.
+func (l *Landing) forget(line *graph.Line, rewinds *pb.Rewinds, dropped []*pb.Skip, tip git.ID) (_ *pb.Rewinds, err error) {
+	forcedOff, stands := &pb.Rewinds{}, false
+	for i, skip := range dropped {
+		if old := git.IDOf(skip.Old); i == 0 || !bytes.Equal(skip.Old, dropped[i-1].Old) {
+			if stands, _ = line.Find(old); !stands {
+				stands, err = graph.Reaches(l.Objects, tip, old)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		if stands {
+			rewinds.SkipsWholeFrom = skip.Old
+		} else { // A skip has no date, but its commit was made before now.
+			forcedOff.Commits, forcedOff.Dates = append(forcedOff.Commits, skip.Commit), append(forcedOff.Dates, l.TimeMs/1000)
+		}
+	}
+	if len(forcedOff.Commits) == 0 {
+		return rewinds, nil
+	}
+	return protocol.JoinRewinds(rewinds, forcedOff), nil
+}
+
+// keepSkips copies the skips to the rewinds of a forced move by push. Gone is what that takes off the branch, and whole says that it is all.
+func keepSkips(after, before *pb.Rewinds, gone []*graph.Node, whole bool, to git.ID, push *pb.Push) {
 	after.Skips, after.SkipsWholeFrom = before.GetSkips(), before.GetSkipsWholeFrom()
 	isMark := func(node *graph.Node) bool { return bytes.Equal(node.ID.Bytes(), after.SkipsWholeFrom) }
-	if len(after.SkipsWholeFrom) > 0 && (!whole || slices.ContainsFunc(gone, isMark)) {
-		after.SkipsWholeFrom = to.Append(nil) // A mark that is off the branch would stop nobody.
+	if len(after.SkipsWholeFrom) == 0 || whole && !slices.ContainsFunc(gone, isMark) {
+		return
+	}
+	after.SkipsWholeFrom = to.Append(nil) // A mark that is off the branch would stop nobody.
+	if push.Rules.GetVersion() >= 5 {
+		// A forgotten commit may build on the new mark itself, and only its date can tell it now.
+		after.WholeFrom = max(after.WholeFrom, push.TimeMs/1000+1)
 	}
 }
+
+// refuseLeftOut refuses a fast-forward by a line of commits of which one has been left out.
+// The branch is then back at that commit's base or before, so what stood for the commit has been forced off.
+func (l *Landing) refuseLeftOut(firsts []commit) error {
+	if i := slices.IndexFunc(firsts, l.wasLeftOut); i >= 0 {
+		return conflict("%s was left out by an earlier landing, and its changes were forced off the branch: git rebase --onto the branch from %[1]s, and land again", firsts[i].id)
+	}
+	return nil
+}
+
+// wasLeftOut is for the rules that came with version 5.
+func (l *Landing) wasLeftOut(c commit) bool { return l.Version >= 5 && len(l.skipsOf(c.id)) > 0 }
 
 // standingSkip returns the skip of a commit whose landing has not been forced off since, or nil.
 func (u *upstream) standingSkip(id git.ID) (*pb.Skip, error) {

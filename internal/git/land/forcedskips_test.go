@@ -1,0 +1,80 @@
+package land_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/git"
+)
+
+// leftOut returns a branch that has left out mine for a twin, which is its tip. Both build on base.
+func leftOut(t *testing.T) (b *branch, base, mine git.ID) {
+	b, _ = diverged(t)
+	base = b.push(b.commit(b.tip, files{"h": "1\n", "i": "1\n"}))
+	b.push(b.commit(base, files{"key": "secret\n"}))
+	mine = b.commit(base, files{"key": "secret\n"})
+	require.Contains(t, b.land(mine).Reason, "has made the same change")
+	return b, base, mine
+}
+
+// forgetSkips has the branch leave out as many commits as it remembers.
+func (b *branch) forgetSkips(base git.ID) {
+	for range protocol.MaxSkips {
+		b.land(b.commit(b.header(base).FirstParent(), files{"h": "1\n"}))
+	}
+}
+
+// refusesEveryWay requires that a commit comes back neither alone nor below another, and returns with the branch moved on.
+func (b *branch) refusesEveryWay(mine git.ID, reason string) {
+	b.settings.LandingMergeCommits = true
+	next := b.commit(mine, files{"next": "1\n"})
+	for range 2 { // By fast-forward, and then on a tip that has moved.
+		for _, head := range []git.ID{mine, next, b.signed(next), b.merge(b.tip, mine), b.merge(next, b.tip)} {
+			b.refuses(head, reason)
+		}
+		b.push(b.commit(b.tip, files{"other": b.tip.String()}))
+	}
+}
+
+func TestACommitThatWasLeftOutStaysOffOnceItsTwinIsForcedOff(t *testing.T) {
+	b, base, mine := leftOut(t)
+	b.push(base)
+	require.Equal(t, mine, b.byVersion(4, mine).Tip, "a stored entry must run as it did")
+	b.refusesEveryWay(mine, mine.String()+" was left out by an earlier landing")
+	b.land(b.commit(base, files{"key": "secret\n"})) // Another commit may make the change again.
+}
+
+func TestASkipThatIsForgottenAfterAForcedPushStaysOff(t *testing.T) {
+	b, base, mine := leftOut(t)
+	b.push(base)
+	b.forgetSkips(base)
+	require.Equal(t, base, b.tip)
+	b.refusesEveryWay(mine, mine.String()+" was forced off")
+	b.land(b.commit(base, files{"new": "1\n"}))
+}
+
+func TestASkipThatIsForgottenBeforeAForcedPushStaysOff(t *testing.T) {
+	b, base, mine := leftOut(t)
+	b.forgetSkips(base)
+	b.push(base)
+	b.refusesEveryWay(mine, "is too old to tell whether it was forced off")
+	b.land(b.commit(base, files{"new": "1\n"}))
+}
+
+func TestTheAdviceAfterAForcedPushDropsEveryCommitThatWasLeftOut(t *testing.T) {
+	for name, change := range map[string]files{"landed": {"own": "1\n"}, "left out": {"one": "1\n"}} {
+		b, _ := diverged(t)
+		base := b.tip
+		b.push(b.commit(b.commit(base, files{"one": "1\n"}), files{"key": "secret\n"}))
+		second := b.commit(b.commit(base, change), files{"key": "secret\n"})
+		b.land(second)
+		b.push(base)
+		for range 2 {
+			_, refusal := b.try(b.commit(second, files{"next": "1\n"}))
+			require.Contains(t, refusal, "git rebase --onto the branch from "+second.String(), name)
+			b.push(b.commit(b.tip, files{"other": b.tip.String()}))
+		}
+	}
+}
