@@ -1,6 +1,6 @@
 # In an overload, one paused node of three gave `no quorum`
 
-State: open. Four causes are fixed, and it still shows now and then.
+State: fixed. It had five causes, and the last was too rare for the runs since to prove that no other is left.
 
 **Found by** [the fault runs](fault-runs.md), and given a script by the independent stress test: two clusters on two cores, 1,000 clients pushing to each,
 and one node at a time paused for 7 s. Up to some hundreds of pushes were told `no quorum`, and some that their outcome was unknown.
@@ -25,10 +25,14 @@ In those that were read, the members had kept the paused coordinator until it wo
 and were waiting for up to 4.8 s of it. Meanwhile the group's work waited at the gateway, so the nodes reported no long backlog.
 Now a search for a coordinator that the members hold up for over 300 ms counts as a queue. Test: `TestTimeLostInASlowFailoverIsNotCalledNoQuorum`.
 
-**What is left.** With that fix, one of nine runs on the same machine still told three pushes `no quorum`, at the advertisement. So few runs do not show that it is rarer.
-That build did not log its state, so the cause is not known. One gap is: before the fix, probes were seen to take 750 ms while pings took 56 ms, and slow probes do not count as a queue.
-`TestAQueueThatOnlyProbesShowIsNotCalledNoQuorum` shows that, and is expected to fail. And a failover can still outlast a pause of 7 s, so that requests fail with `busy` or time out.
+**A fifth cause.** With that fix, one of nine runs on the same machine still told three pushes `no quorum`, at the advertisement. That build did not log its state.
+But probes had been seen to take 750 ms while pings took 56 ms, and slow probes did not count as a queue. Now they do, for five seconds after a probe
+was answered while their running mean was over 300 ms. Test: `TestAQueueThatOnlyProbesShowIsNotCalledNoQuorum`.
+The script then passed four runs of four, each of six pauses, with its clients on two cores of a busy machine. No gateway's log had a `no quorum`.
+
+**What is left.** A failover can outlast a pause of 7 s, so that requests fail with `busy` or time out. A second node that [gets no core](bug-overload-changes-coordinators.md) for long enough counts as down.
 
 **Not changed.** The heartbeat's patience. Less would change coordinators in an overload with no fault.
 
 **Cost.** A push whose group is overloaded or failing over may hear later that it failed. While one node is silent, one busy node is enough to hold calls at the gate.
+The mean is over all groups, so while a gateway's probes are slow, a group whose nodes answer pings but cannot form a quorum is called `busy` too.

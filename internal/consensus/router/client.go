@@ -42,6 +42,8 @@ type Client struct {
 	stranded int
 	// roundTrip is a running mean of the time that a majority takes to answer a probe.
 	roundTrip time.Duration
+	// slowProbesAt is when a probe was last answered while that mean was over longQueue.
+	slowProbesAt time.Time
 }
 
 // New returns a client that knows no coordinator yet.
@@ -89,6 +91,9 @@ func (c *Client) slowAfter(calm time.Duration) time.Duration {
 
 func (c *Client) observe(roundTrip time.Duration) {
 	c.roundTrip += (min(max(roundTrip, 0), 2*c.roundTrip+10*time.Millisecond) - c.roundTrip) / 16
+	if c.roundTrip > longQueue {
+		c.slowProbesAt = c.env.Now()
+	}
 }
 
 // isNear reports whether a node is in this process's zone, is well and has time.
@@ -112,9 +117,11 @@ func (c *Client) noteQueue(group uint32) {
 }
 
 // isQueued reports whether a group has a majority up, whose queues explain why calls are late.
+// Probes also wait where pings do not and no backlog is measured, as behind other messages or for a repository to be loaded.
 func (c *Client) isQueued(group uint32) bool {
 	c.noteQueue(group)
-	return protocol.Reachable(c.cluster.Config(group), c.env) && c.env.Now().Sub(c.group(group).queuedAt) < resolveTimeout
+	now := c.env.Now()
+	return protocol.Reachable(c.cluster.Config(group), c.env) && min(now.Sub(c.group(group).queuedAt), now.Sub(c.slowProbesAt)) < resolveTimeout
 }
 
 // timedOut returns why a group has not answered in time, which is otherwise unless that time went in queues.

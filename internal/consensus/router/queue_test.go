@@ -1,7 +1,6 @@
 package router
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"quorate/internal/admission"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
-	"quorate/internal/dev/knownissue"
 )
 
 // failures starts one call of each kind that nobody answers, and returns their errors after meanwhile and their timeouts.
@@ -138,15 +136,28 @@ func TestTimeLostInASlowFailoverIsNotCalledNoQuorum(t *testing.T) {
 func TestAQueueThatOnlyProbesShowIsNotCalledNoQuorum(t *testing.T) {
 	s := newStage(1)
 	s.pingTime = 56 * time.Millisecond
-	for range 200 {
-		s.observe(750 * time.Millisecond)
+	probe := func(took time.Duration) {
+		s.sent = nil
+		served := s.read(t, "probed")
+		s.pass(took)
+		s.stand(0, 1)
+		s.stand(1, 1)
+		require.Len(t, *served, 1)
 	}
-	var got error
-	s.Locate("r", nil, func(_ Place, err error) { got = err })
-	s.pass(2 * readTimeout)
-	require.Error(t, got)
-	if errors.Is(got, admission.ErrBusy) {
-		got = nil
+	requireFailures := func(want error, why string) {
+		t.Helper()
+		for _, err := range s.failures(t, func() {}) {
+			require.ErrorIs(t, err, want, why)
+		}
 	}
-	knownissue.Expect(t, "stress-k40-pause-in-overload", "no quorum", got)
+	probe(2 * time.Second)
+	requireFailures(ErrNoQuorum, "one slow probe is no queue")
+	for range 100 {
+		probe(750 * time.Millisecond)
+	}
+	requireFailures(admission.ErrBusy, "probes are slow")
+	requireFailures(ErrNoQuorum, "none has been answered for long")
+	probe(750 * time.Millisecond)
+	s.down = true
+	requireFailures(ErrNoQuorum, "no majority is up")
 }
