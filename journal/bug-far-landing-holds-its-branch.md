@@ -13,4 +13,7 @@ If every merged topic began before the base, the work grows with the square of t
 A fix needs a new step in the protocol: a replica says that it must prepare, the coordinator takes the landing out of the queue, and it joins again once a majority is ready.
 The walk would also need a copy of the branch's line, whose lock every landing takes.
 
+Warming the caches does not do without that step. Replicas first hear of a small push when it has the turn, and a gateway has no commits by which to tell that a base is far.
+To read ahead unasked would cost that walk for every branch that takes landings, after each start. And a line keeps at most 65,536 commits, with those that merges brought, so it would not always stay warm.
+
 **Test.** `TestALandingFromFarBehindHoldsUpNoOther`, which is expected to fail.

@@ -1,6 +1,6 @@
 # Past capacity, requests timed out and were not told `busy`
 
-State: open. One cause is fixed, which ends most timeouts on two cores, and few of them on 16.
+State: open. Two causes are fixed, which ends most timeouts on two cores, and few of them on 16.
 
 **Found by** the benchmark: at 5,000 pushes a second with reads on 16 cores, 2,900 were served and the rest timed out.
 It shows on two cores too, with `bench fleet --repos 200 --rate 900` for 25 s, which is three times their capacity.
@@ -28,11 +28,18 @@ In the first pair the vCPUs waited for the host for 93 and 15 s. [Other runs](co
 
 **Considered.** A short patience for everyone once a line has stood for a while. Clients in a closed loop always keep a line standing, and would be refused for good.
 
-**Left.** Nearly all of those timeouts are the generator's `not sent`. It keeps at most 8,192 requests in flight, and began its work 4 to 7.5 s late at p99.
-By reading, so few requests seldom make a line of 2.5 s at the gate. So little is refused, and the excess waits in the clients, where the gateway cannot see it. No test shows that.
+**A second cause.** A command that had begun could wait for twice `limits.queue_time` at each call to the cluster, and one request makes several.
+A fetch that was refused under the read lease went on to wait for a probe, and then for another read. Now the calls of a Git request or a write share that time.
+Test: `TestTheStepsOfARequestShareItsWaitAtTheGate`. Its effect under load was not measured.
 
-A command that has begun may still wait for twice `limits.queue_time` at each step, which is longer than the benchmark's 10 s.
-With two such clusters on the same two cores, at about thirteen times their capacity, 2 to 18% of the failures were still timeouts.
+**Left.** Nearly all of those timeouts are the generator's `not sent`. It keeps at most 8,192 requests in flight, and began its work 4 to 7.5 s late at p99.
+By reading, so few requests seldom make a line of 2.5 s at the gate. So little is refused, and the excess waits in the clients, where the gateway cannot see it.
+`TestAClientWithFewConnectionsIsToldBusyBeforeItsRequestsTimeOut` shows that on the gate's own line, and is expected to fail. With ten times the connections, none of its requests times out.
+To the gateway such a client looks like a crowd in a closed loop that is served in 0.4 s, so any rule that refuses the one refuses the other.
+
+Each request of a command still has its own wait, as the next may go to another gateway. So a push may wait for 15 s in all, which is longer than the benchmark's 10 s.
+Before the second fix, with two such clusters on the same two cores, at about thirteen times their capacity, 2 to 18% of the failures were still timeouts.
 
 **Cost.** Reads that would have been served late are refused: up to 6% in these runs. That is the fix's price, and no false answer, as the load was a third over capacity.
 But a line is cut at half of `limits.queue_time`, so some of them would have started within the whole of it. If a line does not move at all, its newcomers are refused after 2.5 s of that, and not 5.
+A read of references that several requests share has the time that is left to the first of them.

@@ -69,6 +69,8 @@ type Call struct {
 	Repo, Subject string
 	// Begun says that its Git command has already cost something, which a refusal would waste.
 	Begun bool
+	// Waited is how long its request has waited for earlier calls, which counts against its own wait.
+	Waited time.Duration
 }
 
 // repoCalls exists while a repository has calls in progress or waiting.
@@ -173,7 +175,7 @@ func (g *Gate) wait(ctx context.Context, r *repoCalls, c Call) error {
 		return errTooLong
 	}
 	g.add(r, w)
-	ctx, cancel := context.WithTimeoutCause(ctx, patience, errTooLong)
+	ctx, cancel := context.WithTimeoutCause(ctx, patience-c.Waited, errTooLong)
 	defer cancel()
 	for w.line != nil && ctx.Err() == nil {
 		g.mu.Unlock()

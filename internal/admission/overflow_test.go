@@ -2,10 +2,13 @@ package admission
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quorate/internal/dev/knownissue"
 )
 
 func TestACallThatCouldNotStartInTimeIsRefusedAtOnce(t *testing.T) {
@@ -46,4 +49,38 @@ func TestAnOverloadedLineKeepsItsWaitShortAndNeverRunsDry(t *testing.T) {
 			require.InDelta(t, most, now.Sub(w.began), float64(most/4))
 		}
 	}
+}
+
+// A client is due a third more requests than are served. Its connections make a line of only 0.4 s, so the rest wait in the client.
+func TestAClientWithFewConnectionsIsToldBusyBeforeItsRequestsTimeOut(t *testing.T) {
+	const queueTime, timeout, perStart = 5 * time.Second, 10 * time.Second, 4 * time.Millisecond
+	timedOut := func(connections int) (count int) {
+		var r rotation
+		var unsent []time.Time
+		began := time.Unix(1e9, 0)
+		for at := time.Duration(0); at < time.Minute; at += time.Millisecond {
+			now := began.Add(at)
+			if at%(perStart*3/4) == 0 {
+				unsent = append(unsent, now)
+			}
+			for ; len(unsent) > 0 && now.Sub(unsent[0]) > timeout; unsent = unsent[1:] {
+				count++
+			}
+			for ; len(unsent) > 0 && r.length < connections; unsent = unsent[1:] {
+				if !r.isFull("crowd", now, queueTime/2) {
+					r.add(&waiter{subject: "crowd", began: now})
+				}
+			}
+			if at%perStart == 0 && r.length > 0 {
+				r.remove(r.next())
+			}
+		}
+		return count
+	}
+	require.Zero(t, timedOut(1000), "with enough connections the gate sees the excess")
+	var broken error
+	if count := timedOut(100); count > 0 {
+		broken = fmt.Errorf("%d requests timed out unsent", count)
+	}
+	knownissue.Expect(t, "overload-ends-in-timeouts", "timed out unsent", broken)
 }

@@ -74,6 +74,10 @@ func (c Cluster) Submit(ctx context.Context, repo string, push *pb.Push, pack []
 }
 
 func (c Cluster) enter(ctx context.Context, r *request.Request, repo string, begun bool) (admission.Permit, error) {
+	call := admission.Call{Repo: repo, Subject: r.Subject, Begun: begun}
+	if r.Operation != request.API && r.Operation != request.Other { // Those may follow a feed for days, or read many repositories side by side.
+		call.Waited = r.Spent(request.Queue)
+	}
 	defer r.Start(request.Queue).Stop()
-	return c.Gate.Enter(ctx, admission.Call{Repo: repo, Subject: r.Subject, Begun: begun})
+	return c.Gate.Enter(ctx, call)
 }

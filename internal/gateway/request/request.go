@@ -152,6 +152,9 @@ func (r *Request) End(outcome Outcome, reason string) {
 // Add counts time toward a phase.
 func (r *Request) Add(phase Phase, took time.Duration) { r.spent[phase].Add(int64(took)) }
 
+// Spent returns the time that has been counted toward a phase.
+func (r *Request) Spent(phase Phase) time.Duration { return time.Duration(r.spent[phase].Load()) }
+
 // Timer is a phase in progress.
 type Timer struct {
 	request *Request
