@@ -1,6 +1,6 @@
 # A long storm of landings outruns the fetches, and slows to under half
 
-State: open.
+State: open. What put the clones behind is fixed. One that is far behind for another reason still does not catch up if it gives up each fetch after a fixed time.
 
 **Found by** the benchmark, and suspected again by the independent test of the core, on a machine too busy to judge.
 
@@ -21,9 +21,36 @@ quorate bench monorepo --land --clone --reads 0 --max-pack 2048 --seed 1 --durat
 Nothing landed from second 268 to 279, nor in many single seconds later. In the fifth minute 2,383 landings were refused, as their base was over 50,000 commits behind. No other push failed.
 1,810,992 commits landed, and the checker found no broken promise. The replicas were at one position in each minute's sample, and the cluster ended healthy. The slowest clone took 236 s.
 
-**Cause,** not isolated. After the fifth minute no landing took over 430 ms, so the way of a push did not stall. A bot waits until its clone has fetched its last change.
-Eighteen timeouts of 10 s a minute fit three of the four clones never finishing a fetch again: each try is given up, and the next is from further behind.
-A fetch beyond the budget of `View.WriteRest` goes to stock Git, which is quick only for what a bitmap covers.
+**Cause.** One subject's jobs went in order of arrival, and the benchmark's fetches and its `git clone` have one token. While pushes fill a node, requests get only their floor,
+which can be one core. So a fetch of half a second that went to the clone's node waited for the clone. Within seconds all four fetchers had gone there:
+in each of three runs the nodes' metrics showed one node with one job running and three to five waiting, and the other two nodes idle.
 
-**Not done.** No fix was tried, as it needs faster fetches from far behind. No test shows it: it takes minutes at thousands of landings a second.
-The slowdown that the test of the core saw at 30 landings a second, on aged data with faults, was not run again.
+The rest follows. A bot waits until its clone has fetched its last change, and the bots have 57,600 files, so landings stop once the clones are that many commits behind.
+A fetch is given up after 10 s, and then lacks 37,000 more commits. That is more than one thread can send in 10 s, so every later try fails too.
+
+**Fix.** A subject's share is split equally among its clones of a whole history, its other fetches and its API reads.
+Tests: `TestASubjectsFetchesDoNotWaitOutItsClone` and `TestAFetchIsNotInOneLineWithClonesOrTheAPI`.
+
+`0ff81dc` took turns with a trial of the fix, which gave clones a subject of their own. With one subject that is the same schedule, but the fix itself was not timed.
+Each run was the command above for 320 s with no warm-up, on the same kind of machine.
+
+| | Commits landed | Fetches that failed | Landings a second in the last 40 s | Slowest clone, s |
+|---|---|---|---|---|
+| Before | 754,919, 794,804, 929,053 | 75, 43, 34 | 2,335, 0, 0 | 74, 98, 112 |
+| The trial | 1,169,798, 1,221,202, 1,224,988 | 0, 0, 0 | 3,557, 3,651, 3,802 | 127, 118, 116 |
+
+In the trial a fetch still took up to 8.5 s, and no run lasted 12 minutes. In the first run before it, the vCPUs waited for the host for 39 s.
+
+**Wrong guesses.** That the cost of a fetch jumps at the budget of `View.WriteRest`, and that abandoned work goes on. On a busy machine, after 126,686 landings:
+
+| Commits behind | 5,000 | 10,000 | 20,000 | 30,000 | 50,000 | 100,000 |
+|---|---|---|---|---|---|---|
+| The node's processor time, s | 0.6 | 1.5 | 5.7 | 9.7 | 17 | 29 |
+
+Three fetches that were given up after 1, 4 and 9 s cost at most 0.02 s more. No push was running. By reading, the folder for stock Git is finished even if its asker has left.
+
+**Left.** A fetch that is given up leaves nothing for the next, as Git takes a pack whole or not at all, and the next wants a newer tip. Faster fetches would only move that limit.
+`git fetch` has no time limit of its own, and so gets its pack. `TestACloneThatMissedAFetchCatchesUpWithABusyBranch` shows it by counting steps, and is expected to fail.
+One subject's short fetches still wait for its far ones. The slowdown that the test of the core saw at 30 landings a second, on aged data with faults, was not run again.
+
+**Cost.** Beside its own subject's fetches, a clone on a full node may take twice as long.

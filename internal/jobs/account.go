@@ -8,7 +8,7 @@ import (
 // maxLag bounds how far an account is ahead of its share or behind it, so that the distant past does not count.
 const maxLag = 200 * time.Millisecond
 
-// account is the processor time of a class, of a repository in a class, or of a subject in a repository. It lasts while it has jobs.
+// account is the processor time of a class, of a repository in a class, of a subject in a repository, or of one kind of its work. It lasts while it has jobs.
 type account struct {
 	children map[string]*account
 	jobs     int

@@ -35,8 +35,9 @@ func (c Class) floor(cores float64) float64 {
 // Spec describes a job.
 type Spec struct {
 	Class Class
-	// Repo and then Subject say whose share of the class the job uses. One subject's jobs go in order of arrival.
-	Repo, Subject string
+	// Repo, then Subject and then Kind say whose share of the class the job uses. Jobs that are equal in those go in order of arrival,
+	// so work that may take minutes must not be of one kind with work that takes a moment.
+	Repo, Subject, Kind string
 	// MemoryBytes is about the most that the job and its children hold. It counts as at least leastMemoryBytes.
 	MemoryBytes int64
 	// DiskPart is about how much of the disk's spare room the job fills, from 0 to 1.
@@ -75,12 +76,14 @@ func newClass(kind Class, o Options) class {
 func (c *class) add(j *job) {
 	j.repo = c.accounts.open(j.Repo, j.arrived)
 	j.subject = j.repo.open(j.Subject, j.arrived)
+	j.kind = j.subject.open(j.Kind, j.arrived)
 	c.jobs = append(c.jobs, j)
 }
 
 func (c *class) remove(j *job) {
 	c.collect(j)
 	c.unreserve(j)
+	j.subject.close(j.Kind)
 	j.repo.close(j.Subject)
 	c.accounts.close(j.Repo)
 	c.jobs = slices.DeleteFunc(c.jobs, func(other *job) bool { return other == j })
@@ -93,6 +96,7 @@ func (c *class) collect(j *job) time.Duration {
 	c.accounts.used += used
 	j.repo.used += used
 	j.subject.used += used
+	j.kind.used += used
 	c.metrics.seconds.Add(used.Seconds())
 	return used
 }
@@ -116,7 +120,7 @@ func (c *class) charge(elapsed time.Duration) {
 func (c *class) plan(now time.Time, cores float64) (busy float64) {
 	c.cores = max(cores, c.floor)
 	slices.SortFunc(c.jobs, func(a, b *job) int {
-		return cmp.Or(a.repo.compare(b.repo), a.subject.compare(b.subject), a.arrived.Compare(b.arrived))
+		return cmp.Or(a.repo.compare(b.repo), a.subject.compare(b.subject), a.kind.compare(b.kind), a.arrived.Compare(b.arrived))
 	})
 	for _, j := range c.jobs {
 		if j.mustRun() {

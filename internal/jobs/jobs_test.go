@@ -81,6 +81,17 @@ func TestRepositoriesAndThenSubjectsGetEqualTime(t *testing.T) {
 	require.InDeltaSlice(t, []float64{0.25, 0, 0.25, 0.5}, m.run(time.Minute, false, 0, all...), 0.02)
 }
 
+func TestASubjectsFetchesDoNotWaitOutItsClone(t *testing.T) {
+	m := newModel(Options{Cores: 8})
+	of := func(subject, kind string) *job { return m.job(Spec{Class: Request, Subject: subject, Kind: kind}, 1) }
+	all := []*job{of("bot", "clone"), of("bot", "clone")}
+	m.run(time.Second, true, time.Second) // Pushes leave the class only its floor, of one core.
+	all = append(all, of("bot", "fetch"))
+	require.InDeltaSlice(t, []float64{0.5, 0, 0.5}, m.run(time.Minute, true, time.Second, all...), 0.02)
+	all = append(all, of("ann", "fetch"))
+	require.InDeltaSlice(t, []float64{0.25, 0, 0.25, 0.5}, m.run(time.Minute, true, time.Second, all...), 0.02, "a subject has one share")
+}
+
 func TestNewcomersDoNotStarveALongJob(t *testing.T) {
 	m := newModel(Options{Cores: 1})
 	long, total := m.job(Spec{Class: Request, Repo: "long"}, 1), 0.0

@@ -106,7 +106,18 @@ type request interface {
 const answerBytes = 32 << 20
 
 func jobFor(r request) jobs.Spec {
-	return jobs.Spec{Class: jobs.Request, Repo: r.GetAt().GetRepo(), Subject: r.GetSubject(), MemoryBytes: answerBytes}
+	return jobs.Spec{Class: jobs.Request, Repo: r.GetAt().GetRepo(), Subject: r.GetSubject(), Kind: kindOf(r), MemoryBytes: answerBytes}
+}
+
+// kindOf keeps a subject's fetches from waiting out its clones and archives. A busy branch would leave them ever further behind.
+func kindOf(r request) string {
+	switch f, isFetch := r.(*readspb.FetchRequest); {
+	case !isFetch:
+		return "api"
+	case isWholeHistory(f.Fetch):
+		return "clone"
+	}
+	return "fetch"
 }
 
 func suits(r request, view *store.View) error {
