@@ -111,6 +111,9 @@ func (r remote) positionAt(ctx context.Context, there types.Description, at time
 
 // raisedBetween reports whether positions jumped between two of them, as they do when another cluster's backup is restored.
 func raisedBetween(there types.Description, from, to uint64) bool {
+	if len(there.RaisedAfter) == protocol.MaxEarlierOffsets && from < min(to, there.RaisedAfter[0]) {
+		return true // Earlier jumps are forgotten.
+	}
 	return slices.ContainsFunc(there.RaisedAfter, func(last uint64) bool { return from <= last && last < to })
 }
 

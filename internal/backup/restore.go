@@ -176,15 +176,18 @@ func (r restorer) run(ctx context.Context, tombstone types.Summary) (changed boo
 // past is what a repository lacks of the saved one's past.
 type past struct {
 	rewinds []types.RewindsPage
-	// positions says that it may yet use some that the saved one has used.
-	positions bool
+	// after, unless zero, is the position that it must jump past.
+	after uint64
+	// behind says that the saved one is known to have used later positions. Any other jump is not reported as a change.
+	behind bool
 }
 
-func (p past) any() bool { return len(p.rewinds) > 0 || p.positions }
+func (p past) any() bool { return len(p.rewinds) > 0 || p.behind }
 
 func (r restorer) lackedPast(ctx context.Context, there types.Description) (p past, err error) {
-	// The saved one may have gone on after its backup. A restore since then has allowed for that.
-	p.positions = there.Position < r.saved.Position || there.Generation != r.saved.Generation && there.PositionOffset == 0
+	// Even if the backup is its own, another cluster may have served since. If this one is ahead of the clock, a short jump still marks the restore.
+	p.after = max(r.saved.pastEveryPosition(time.Now()), there.Position+perSecond)
+	p.behind = there.Position < r.saved.Position
 	there.Settings = r.saved.Settings // It ends with their default branch and landing.
 	p.rewinds, err = r.to.lackedRewinds(ctx, r.from, r.saved, there)
 	return p, err
@@ -192,8 +195,8 @@ func (r restorer) lackedPast(ctx context.Context, there types.Description) (p pa
 
 func (r restorer) addPast(ctx context.Context, p past) error {
 	err := r.to.addRewinds(ctx, p.rewinds)
-	if err == nil && p.positions {
-		_, err = r.to.Client.RaisePositions(ctx, r.to.name, types.RaiseRequest{AfterPosition: r.saved.pastEveryPosition(time.Now())})
+	if err == nil && p.after > 0 {
+		_, err = r.to.Client.RaisePositions(ctx, r.to.name, types.RaiseRequest{AfterPosition: p.after})
 	}
 	return err
 }
@@ -253,17 +256,20 @@ func (r restorer) createEmpty(ctx context.Context) (types.Summary, error) {
 	return r.to.Client.Create(ctx, r.to.name, request)
 }
 
+// perSecond is more entries than a repository makes in a second.
+const perSecond = 10_000
+
 // pastEveryPosition returns a position that the saved repository cannot have reached by now, in any cluster.
 // That is the time in microseconds, which outruns every repository's writes, so a later restore starts past an earlier one
 // whichever backups they took. It also outruns 1,600 reopenings of a repository that was never restored.
 func (m manifest) pastEveryPosition(now time.Time) uint64 {
-	const perMs, clocksDiffer = 10, time.Hour
-	reached := m.Position + perMs*uint64(max(now.UnixMilli()-int64(m.Generation), 0)) // A generation is a time.
-	if clock := uint64(max(now.UnixMicro(), 0)); reached < clock {
+	if clock := uint64(max(now.UnixMicro(), 0)); m.Position < clock {
 		return clock
 	}
-	// This clock is behind, or a reopening has put a restored repository ahead of it.
-	return reached + perMs*uint64(clocksDiffer.Milliseconds())
+	// This clock is behind, or an earlier release's reopening has put a restored repository ahead of it.
+	const clocksDiffer = time.Hour
+	age := max(now.Sub(time.UnixMilli(int64(m.Generation))), 0) // A generation is a time.
+	return m.Position + perSecond*uint64((age+clocksDiffer)/time.Second)
 }
 
 func (r restorer) needsForce(why string) error {

@@ -1,14 +1,13 @@
 package backup
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/consensus/protocol"
-	"quorate/internal/dev/knownissue"
+	"quorate/internal/consensus/protocol/pb"
 )
 
 func TestALaterRestoreOfOneBackupStartsPastAnEarlierOne(t *testing.T) {
@@ -43,11 +42,14 @@ func TestARestoreStartsPastTheReopeningOfAnEarlierRestore(t *testing.T) {
 	var m manifest
 	now := time.Now()
 	m.Generation, m.Position = uint64(now.UnixMilli()), 100
-	reopened := m.pastEveryPosition(now) + uint64(protocol.PositionIn(1, 5))
-	require.Greater(t, m.pastEveryPosition(now.Add(13*24*time.Hour)), reopened)
-	var broken error
-	if m.pastEveryPosition(now.Add(24*time.Hour)) <= reopened {
-		broken = errors.New("a day later, positions fall")
-	}
-	knownissue.Expect(t, "positions-fall-after-restore-and-reopening", "positions fall", broken)
+	restored := &pb.Meta{PositionOffset: protocol.Numbering{}.OffsetPast(nil, protocol.Position(m.pastEveryPosition(now)))}
+	reopened := protocol.Numbering{Lineage: 1, Floors: protocol.NextFloors(nil, now.Add(time.Minute), true)}
+	require.Greater(t, m.pastEveryPosition(now.Add(2*time.Minute)), uint64(reopened.Shown(restored, 5)))
+}
+
+func TestARestoreOfAnOldRepositoryDoesNotOvertakeTheClock(t *testing.T) {
+	var m manifest
+	now := time.Now()
+	m.Generation, m.Position = uint64(now.AddDate(-1, 0, 0).UnixMilli()), uint64(now.Add(-time.Hour).UnixMicro())
+	require.EqualValues(t, now.UnixMicro(), m.pastEveryPosition(now))
 }

@@ -31,6 +31,8 @@ type repo struct {
 	state   *pb.State
 	entries []*pb.Entry
 	trimmed uint64
+	// floors has one for each reopening.
+	floors []uint64
 }
 
 func newRepo(t *testing.T) *repo {
@@ -52,6 +54,7 @@ func newRepo(t *testing.T) *repo {
 func (r *repo) commit(push *pb.Push, meta *pb.Meta) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	push.Lineage = uint64(len(r.floors))
 	entry, next := protocol.NextEntry(r.state, []*pb.Voted{{Push: push, Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Meta: meta}}}, 1)
 	r.state, r.entries = next, append(r.entries, entry)
 	r.deliverer.Note("app", next)
@@ -77,7 +80,7 @@ func (r *repo) Push(_ string, push *pb.Push, _ []byte) router.Answer {
 }
 
 func (r *repo) Locate(_ context.Context, name string, _ *pb.Read) (router.Place, error) {
-	return router.Place{Repo: name, Position: r.current().Position}, nil
+	return router.Place{Repo: name, Position: r.current().Position, Lineage: uint64(len(r.floors)), Floors: r.floors}, nil
 }
 
 func (r *repo) Read(_ context.Context, _ router.Place, read *pb.Read) (*pb.Reading, error) {
@@ -131,6 +134,27 @@ func TestAWebhookIsToldOfEventsThatLeftHistory(t *testing.T) {
 	require.Empty(t, calls[0].Events)
 	require.Len(t, calls[1].Events, 3)
 	require.EqualValues(t, 9, calls[1].Events[0].Position)
+}
+
+func TestAWebhookIsToldOfAReopeningThatMakesAShortJump(t *testing.T) {
+	t.Parallel()
+	r := newRepo(t)
+	r.pushTimes(1)
+	const first, second = 1 << 50, 1<<50 + 1<<30
+	r.floors = []uint64{first}
+	require.Len(t, r.deliver(t), 1, "a long jump is the sign")
+
+	r.floors = []uint64{first, second}
+	r.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE}, r.current().Meta.CloneVT())
+	r.pushTimes(1)
+	pushed, calls := second+r.current().Position, r.deliver(t)
+	require.Len(t, calls, 2)
+	require.Greater(t, calls[0].LostThrough, uint64(second))
+	require.Less(t, calls[0].LostThrough, pushed)
+	require.Equal(t, pushed, calls[1].Events[0].Position)
+
+	r.pushTimes(1)
+	require.Len(t, r.deliver(t), 1, "it is told once")
 }
 
 func TestRaisingTheCursorSkipsNoPushOfTheSameEntry(t *testing.T) {

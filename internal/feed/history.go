@@ -36,6 +36,7 @@ func readHistory(ctx context.Context, cluster router.Cluster, place router.Place
 func (s *Service) readSpan(ctx context.Context, span *feedpb.Span) *feedpb.History {
 	config := s.Map.Config(s.Map.Group(span.Repo))
 	place := router.Place{Repo: span.Repo, Position: span.Through, Lineage: config.GetLineage(), Nodes: protocol.NodesOf(config)}
+	place.Floors = config.GetReopening().GetFloors()
 	if i := slices.Index(place.Nodes, s.Self.Node); i > 0 {
 		place.Nodes = slices.Concat(place.Nodes[i:], place.Nodes[:i])
 	}

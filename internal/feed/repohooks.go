@@ -2,9 +2,12 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
@@ -20,6 +23,8 @@ const (
 	// takeOverAfter is how long the cursor may stand still before every replica
 	// tries, since the first may be up, and yet stale or cut off from the webhook.
 	takeOverAfter = 2 * time.Minute
+	// maxLookBack bounds the search for the last event that the webhook took.
+	maxLookBack = 100
 )
 
 // Deliverer is the ledger of the webhooks of one node's repositories. Its cursor is Meta.Delivered, which is replicated.
@@ -41,6 +46,9 @@ type account struct {
 	idle pause
 	// sent is the position that the webhook has taken from this node.
 	sent protocol.Position
+	// warned is the last lineage whose reopening the webhook is known to have heard of, and warning is set if this turn tells of it.
+	warned  uint64
+	warning bool
 	// saved is the cursor as this node last published it, and savedAt when that was first seen.
 	saved   uint64
 	savedAt time.Time
@@ -89,7 +97,7 @@ func (d *Deliverer) account(repo string) (_ *account, local *pb.State) {
 // owed asks a majority, so that a stale node neither repeats much nor calls an old URL.
 func (d *Deliverer) owed(ctx context.Context, repo string) (debt, error) {
 	a, local := d.account(repo)
-	a.current, a.idle = nil, pause{maxRetry, true} // If a majority shows nothing to do, this node will hear when it catches up.
+	a.current, a.warning, a.idle = nil, false, pause{maxRetry, true} // If a majority shows nothing to do, this node will hear when it catches up.
 	if !protocol.HasUndelivered(local) {
 		return debt{}, nil
 	}
@@ -109,7 +117,36 @@ func (d *Deliverer) owed(ctx context.Context, repo string) (debt, error) {
 		return debt{}, nil
 	}
 	owed := lag{After: a.sent, Through: place.Shown(state.Position)}
+	if a.warning, err = d.owesWarning(ctx, a); err != nil {
+		return debt{}, err
+	} else if a.warning {
+		owed = lag{a.sent, a.sent, []types.FeedEvent{gapEvent(repo, a.sent)}}
+	}
 	return debt{lag: owed, hook: hookOf(state), place: place, generation: state.Meta.Generation, hears: underWebhook}, nil
+}
+
+// owesWarning reports whether the group may have been reopened since the last event that the webhook took, with no jump of 2⁴⁰ to show it.
+func (d *Deliverer) owesWarning(ctx context.Context, a *account) (bool, error) {
+	place, last := a.place, a.current.Meta.Delivered
+	if a.warned == place.Lineage || !place.Numbering().HidesReopening(place.Meta) {
+		return false, nil
+	}
+	earlier := func(v *pb.Voted) bool { return v.Push.GetLineage() != place.Lineage }
+	for index := last; index >= max(a.current.Born, 1); index-- { // The cursor also passes entries that have no event.
+		entry, err := router.Entry(ctx, d.cluster, place, index)
+		switch {
+		case errors.Is(err, router.ErrTrimmed):
+			return true, nil
+		case err != nil:
+			return false, err
+		case slices.ContainsFunc(entry.Pushes, earlier), last-index == maxLookBack:
+			return true, nil
+		case len(types.EventsOf(withPushes([]*pb.Entry{entry}, underWebhook)[0], 0, false)) > 0:
+			a.warned = place.Lineage
+			return false, nil
+		}
+	}
+	return false, nil
 }
 
 // underWebhook reports whether a post-receive webhook was in force for a write. None is during a restore.
@@ -123,6 +160,9 @@ func (d *Deliverer) took(repo string, through protocol.Position) pause {
 	a, _ := d.account(repo)
 	if a.current == nil {
 		return a.idle
+	}
+	if a.warning && through > 0 {
+		a.warned = a.place.Lineage
 	}
 	a.sent = max(a.sent, through)
 	wait := saveGap - time.Since(a.savedAt)

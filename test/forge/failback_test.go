@@ -11,7 +11,6 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
-	"quorate/internal/dev/knownissue"
 	"quorate/internal/git/gittest"
 	"quorate/test/harness"
 )
@@ -31,6 +30,7 @@ func TestAFailback(t *testing.T) {
 		"then-a-rollback":         aRollbackPassesOverNoFailover,
 		"then-a-retry":            aRetryAtAnotherGatewayGetsTheRaisedPosition,
 		"then-another-failover":   positionsRiseThroughASecondFailover,
+		"twice-then-a-rollback":   aRollbackPassesOverNoSecondFailover,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -131,11 +131,21 @@ func positionsRiseThroughASecondFailover(f failover) {
 	f.move(f.to, f.from)
 	f.push(f.from, "lost with its cluster")
 	f.to.Quorate("restore", f.dir, f.repo, "--force")
-	var broken error
-	if was, is := f.from.Show(f.repo).Position, f.to.Show(f.repo).Position; is <= was {
-		broken = fmt.Errorf("positions fall from %d to %d", was, is)
-	}
-	knownissue.Expect(f.T, "positions-fall-at-second-failover", "positions fall", broken)
+	require.Greater(f, f.to.Show(f.repo).Position, f.from.Show(f.repo).Position)
+	f.from.Quorate("restore", f.dir, f.repo, "--force")
+	f.to.Quorate("restore", f.dir, f.repo)
+	require.Greater(f, f.to.Show(f.repo).Position, f.from.Show(f.repo).Position, "without --force")
+}
+
+func aRollbackPassesOverNoSecondFailover(f failover) {
+	f.move(f.from, f.to)
+	f.push(f.to, "second")
+	f.move(f.to, f.from)
+	f.push(f.from, "served elsewhere")
+	meanwhile := "--time=" + time.Now().Format(time.RFC3339Nano)
+	f.push(f.from, "last")
+	f.to.Quorate("restore", f.dir, f.repo, "--force")
+	f.to.Try("repo", "restore", f.repo, meanwhile).Fails(f, "another cluster may have served")
 }
 
 func TestOnlyImportsAndRestoresMakeSlices(t *testing.T) {

@@ -80,7 +80,10 @@ func TestWhatWasForcedOffStaysOff(t *testing.T) {
 			require.Equal(b, 1, report(b.T, b.to, "restore", b.dir).Changed)
 			position := b.to.Show(b.repo).Position
 			require.Equal(b, 1, report(b.T, b.to, "restore", b.dir).Unchanged)
-			require.Equal(b, position, b.to.Show(b.repo).Position)
+			page, err := b.to.API.Events(b.Context(), b.repo, position, true)
+			require.NoError(b, err)
+			require.Len(b, page.Events, 1, "it writes only the jump")
+			require.Empty(b, page.Events[0].Updates)
 			f.requireRefused(b.to.Remote(0, b.repo), known, "main", "release")
 		},
 		"made-the-default-by-a-restore": func(b backups) {

@@ -294,6 +294,15 @@ func TestRefusedAndUnknownWritesAreToldApart(t *testing.T) {
 	}
 }
 
+func TestAWriteThatAReopeningOvertakesKeepsItsLineage(t *testing.T) {
+	w := newWorld(t, 3)
+	before := w.groups.Config(w.groups.Group("a"))
+	w.answer = router.Answer{Status: router.Decided, Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED}, Position: 7, Config: before}
+	w.groups.Learn(protocol.Reopened(before, 2, before.Members[:1], nil))
+	written := ask[types.Written](w, "POST repos/a/-/refs", `{"updates": [{"ref": "refs/heads/main", "new": "`+strings.Repeat("0", 40)+`"}]}`, http.StatusOK)
+	require.EqualValues(t, 7, written.Position, "the new lineage gives its seventh entry to another write")
+}
+
 func TestErrorsShowNoFilePaths(t *testing.T) {
 	const fault = "git --git-dir=/srv/node1/tmp/a rev-list: open /srv/node1/packs/b.pack: input/output error"
 	w := newWorld(t, 3)

@@ -38,7 +38,7 @@ func (s *Server) listEvents(c *call) error {
 	switch err := c.readable(state); {
 	case err != nil:
 		return err
-	case !present && cursor <= place.Meta.GetPositionOffset():
+	case !present && protocol.PrecedesRestore(place.Meta, protocol.Position(cursor)):
 		return errCursor
 	case !present:
 		e := problem(http.StatusGone, "the repository was reopened from one replica, and pushes may be lost: list the references, and resume from there")

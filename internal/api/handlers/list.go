@@ -63,8 +63,8 @@ func (s *Server) EachRepo(ctx context.Context, each func(router.Place)) error {
 	for _, deleted := range []bool{false, true} {
 		for listing, more := (inspect.Listing{Limit: types.MaxRepoPage, Deleted: deleted}), true; more; {
 			next, err := s.listPage(ctx, listing, func(name string, state *pb.State) {
-				lineage := s.Map.Config(s.Map.Group(name)).GetLineage()
-				each(router.Place{Repo: name, Position: state.Position, Lineage: lineage, Meta: state.Meta})
+				n := s.Map.Numbering(name)
+				each(router.Place{Repo: name, Position: state.Position, Lineage: n.Lineage, Floors: n.Floors, Meta: state.Meta})
 			})
 			if err != nil {
 				return err

@@ -22,8 +22,6 @@ const (
 	branches = "refs/heads/"
 	// maxHeadBytes is small because HEAD travels with every state.
 	maxHeadBytes = 1024
-	// maxAfterPosition leaves room for positions that are exact as JSON numbers.
-	maxAfterPosition = 1 << 52
 	// showTimeout bounds the wait for a quorum, without which show still describes the replicas.
 	showTimeout = 2 * time.Second
 	// publishLag is how long a replica on the live stream may take to publish what is committed.
@@ -32,20 +30,13 @@ const (
 
 // position returns what clients are told of a state's number.
 func (s *Server) position(repo string, state *pb.State) uint64 {
-	return uint64(s.Map.Position(repo, state.GetPosition())) + state.GetMeta().GetPositionOffset()
+	return uint64(s.Map.Numbering(repo).Shown(state.GetMeta(), state.GetPosition()))
 }
 
 // positionOf is position for the state that shows a change of references.
 func (s *Server) positionOf(repo string, answer router.Answer) uint64 {
-	return uint64(s.Map.Position(repo, answer.Position)) + protocol.OffsetAt(answer.Meta, answer.Position)
-}
-
-// offsetPast returns the least offset with which every position of a repository is greater than after.
-func (s *Server) offsetPast(repo string, after uint64) (uint64, error) {
-	if after > maxAfterPosition {
-		return 0, invalid("after_position must be at most %d", uint64(maxAfterPosition))
-	}
-	return after - min(after, uint64(s.Map.Position(repo, 0))), nil
+	config := cmp.Or(answer.Config, s.Map.Config(s.Map.Group(repo)))
+	return uint64(protocol.NumberingOf(config).Shown(answer.Meta, answer.Position))
 }
 
 // summarize describes a repository whose HEAD points to head. It names a hidden branch only to an admin.
@@ -93,13 +84,13 @@ func (s *Server) createRepo(c *call) error {
 	default:
 		return invalid(`object_format must be "sha1" or "sha256"`)
 	}
-	if meta.PositionOffset, err = s.offsetPast(c.repo, request.AfterPosition); err != nil {
-		return err
-	}
 	// The replicas check this too, but only once every node has version 2 of the rules.
-	before, _, err := s.state(c.Context(), c.repo)
+	before, place, err := s.state(c.Context(), c.repo)
 	if err != nil || undeletable(before) {
 		return cmp.Or[error](err, errDeleted)
+	}
+	if meta.PositionOffset, err = s.prepareJump(c.Context(), before, place, request.AfterPosition); err != nil {
+		return err
 	}
 	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta}
 	if request.ForkOf != "" || request.ForkRefs != "" {

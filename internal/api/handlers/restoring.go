@@ -2,10 +2,12 @@ package handlers
 
 import (
 	"cmp"
+	"context"
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/consensus/router"
 )
 
 // While a repository is restored, the settings in force block it and let the restore write anything.
@@ -56,9 +58,29 @@ func (s *Server) raisePositions(c *call) error {
 	if err != nil {
 		return err
 	}
-	return s.configure(c, func(change *pb.Meta) (err error) {
-		change.PositionOffset, err = s.offsetPast(c.repo, request.AfterPosition)
-		change.Settings.RaisedTo = max(change.Settings.RaisedTo, change.PositionOffset)
+	state, place, err := s.state(c.Context(), c.repo)
+	if err != nil {
 		return err
+	}
+	offset, err := s.prepareJump(c.Context(), state, place, request.AfterPosition)
+	if err != nil {
+		return err
+	}
+	return s.configure(c, func(change *pb.Meta) error {
+		change.PositionOffset, change.Settings.RaisedTo = offset, max(change.Settings.RaisedTo, offset)
+		return nil
 	})
+}
+
+// prepareJump returns the offset that puts the positions which follow a state past after, or zero if they need none.
+// Control hears of it first, as the survivor of a reopening may not.
+func (s *Server) prepareJump(ctx context.Context, state *pb.State, place router.Place, after uint64) (uint64, error) {
+	if after > protocol.MaxJump {
+		return 0, invalid("after_position must be at most %d", uint64(protocol.MaxJump))
+	}
+	offset := place.Numbering().OffsetPast(state, protocol.Position(after))
+	if offset == 0 {
+		return 0, nil
+	}
+	return offset, s.Control.NoteRestore(ctx)
 }

@@ -30,8 +30,8 @@ func (s *Server) describeRepo(c *call) error {
 	}
 	d := types.Description{
 		Summary: s.summarize(c.repo, state, head.Name, c.admin()), Version: hex.EncodeToString(state.Id), Settings: types.SettingsOf(state.Meta),
-		PositionOffset: state.Meta.PositionOffset,
 	}
+	d.PositionOffset = d.Position - uint64(s.Map.Position(c.repo, state.Position))
 	if state.Meta.PurgedMs != 0 {
 		d.Pruned = time.UnixMilli(state.Meta.PurgedMs).UTC()
 	}
@@ -39,7 +39,7 @@ func (s *Server) describeRepo(c *call) error {
 		d.Reopened = append(d.Reopened, time.UnixMilli(ms).UTC())
 	}
 	for _, earlier := range state.Meta.EarlierOffsets {
-		d.RaisedAfter = append(d.RaisedAfter, uint64(s.Map.Position(c.repo, earlier.Through))+earlier.Offset)
+		d.RaisedAfter = append(d.RaisedAfter, uint64(s.Map.Numbering(c.repo).Shown(state.Meta, earlier.Through)))
 	}
 	settings := ownSettings(state.Meta)
 	d.Settings.Blocked = &settings.Blocked

@@ -201,7 +201,7 @@ type Description struct {
 	// Embedded struct due to allOf(#/components/schemas/Summary)
 	Summary `yaml:",inline"`
 	// Embedded fields due to inline allOf schema
-	// PositionOffset What restores have added to its position.
+	// PositionOffset What restores have added to its position, and reopenings beyond 2⁴⁰ each.
 	PositionOffset uint64 `json:"position_offset,omitempty"`
 	Pruned         Time   `json:"pruned,omitzero"`
 

@@ -1,11 +1,5 @@
 package protocol
 
-import (
-	"slices"
-
-	"quorate/internal/consensus/protocol/pb"
-)
-
 // Position is a place in a repository's history that is never used twice.
 //
 // Replicas number a repository's entries 1, 2, 3 and so on. When a group is
@@ -14,7 +8,7 @@ import (
 // above the entry's number. Every position of a later lineage is greater than
 // all of an earlier one, and until the first reopening it is just the number.
 //
-// Whatever outlives one request, such as a cache or a client's cursor, holds a Position.
+// Whatever outlives one request, such as a cache, holds a Position. Clients see those that Numbering gives.
 type Position uint64
 
 // indexBits allows a trillion entries, and leaves positions exact as JSON numbers for 8,191 reopenings.
@@ -40,29 +34,4 @@ func (p Position) IndexIn(lineage uint64) uint64 {
 // Position returns the position of a repository's entry in its present lineage.
 func (m *Map) Position(repo string, index uint64) Position {
 	return PositionIn(m.Config(m.Group(repo)).GetLineage(), index)
-}
-
-// maxEarlierOffsets keeps states small. Entries from before that many restores take a later offset.
-const maxEarlierOffsets = 32
-
-// OffsetAt returns what is added to the position of the entry with a number, for clients.
-func OffsetAt(meta *pb.Meta, index uint64) uint64 {
-	for _, earlier := range meta.GetEarlierOffsets() {
-		if index <= earlier.Through {
-			return earlier.Offset
-		}
-	}
-	return meta.GetPositionOffset()
-}
-
-// RaiseOffset gives the entries that follow the one with a number an offset, unless theirs is higher.
-func RaiseOffset(meta *pb.Meta, index, offset uint64) {
-	if offset <= meta.PositionOffset {
-		return
-	}
-	if index > 0 {
-		all := append(slices.Clip(meta.EarlierOffsets), &pb.EarlierOffset{Through: index, Offset: meta.PositionOffset})
-		meta.EarlierOffsets = all[max(len(all)-maxEarlierOffsets, 0):]
-	}
-	meta.PositionOffset = offset
 }

@@ -23,9 +23,14 @@ func Current(ctx context.Context, c Cluster, repo string) (*pb.State, Place, err
 	return reading.GetState(), place, err
 }
 
+// Numbering returns that of the place's lineage.
+func (place Place) Numbering() protocol.Numbering {
+	return protocol.Numbering{Lineage: place.Lineage, Floors: place.Floors}
+}
+
 // Shown returns the position that clients are told for an entry's number.
 func (place Place) Shown(index uint64) protocol.Position {
-	return place.At(index) + protocol.Position(protocol.OffsetAt(place.Meta, index))
+	return place.Numbering().Shown(place.Meta, index)
 }
 
 // Zero returns the position from which the entry with a number is counted.
@@ -35,13 +40,7 @@ func (place Place) Zero(index uint64) protocol.Position {
 
 // IndexOf undoes Shown. It reports false for a position from before a reopening, or of another cluster.
 func (place Place) IndexOf(shown protocol.Position) (uint64, bool) {
-	for _, earlier := range place.Meta.GetEarlierOffsets() {
-		if index := (shown - protocol.Position(earlier.Offset)).Index(); place.Shown(index) == shown {
-			return index, true
-		}
-	}
-	offset := protocol.Position(place.Meta.GetPositionOffset())
-	return (shown - offset).Index(), shown >= offset && (shown-offset).Lineage() == place.Lineage
+	return place.Numbering().IndexOf(place.Meta, shown)
 }
 
 // ReadRewinds returns some of a repository's Rewinds, and the current state that has them.

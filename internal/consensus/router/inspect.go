@@ -43,7 +43,7 @@ func (c *Client) Inspect(repo string, done func(Inspection, error)) {
 			left--
 			if left == 0 {
 				inspection := summarize(replicas, g.epoch.GetNode())
-				inspection.Lineage = config.Lineage
+				inspection.Numbering = protocol.NumberingOf(config)
 				done(inspection, nil)
 			}
 		})

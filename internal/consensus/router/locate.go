@@ -298,6 +298,7 @@ func (p *probe) makeWay() {
 
 func (p *probe) found(position uint64) {
 	place := Place{Repo: p.repo, Position: position, Lineage: p.config.Lineage, Nodes: slices.Clone(p.call.Among), Early: p.early}
+	place.Floors = p.config.Reopening.GetFloors()
 	if p.split {
 		place.Early, place.Nodes = Early{}, slices.DeleteFunc(place.Nodes, func(node string) bool { return slices.Contains(p.outvoted, node) })
 	}

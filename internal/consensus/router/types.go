@@ -55,6 +55,8 @@ type Answer struct {
 	Position uint64
 	// Meta has the repository's position offsets. A gateway sets it for a change of references.
 	Meta *pb.Meta
+	// Config is the group's when the push was submitted. Position is of its lineage, even if the group has been reopened since.
+	Config *pb.Config
 	// Err says why it was not. The cluster's reasons are ErrNoQuorum and admission.ErrBusy.
 	Err error
 }
@@ -65,6 +67,8 @@ type Place struct {
 	Repo     string
 	Position uint64
 	Lineage  uint64
+	// Floors are those of the lineage's protocol.Numbering.
+	Floors []uint64
 	// Meta has the repository's position offsets, if the place is from Current.
 	Meta *pb.Meta
 	// ID is protocol.ShortID of the entry at Position, or zero if that is not known.
@@ -98,7 +102,7 @@ type Inspection struct {
 	// Coordinator is the node that coordinates the group, or would if asked.
 	Coordinator string
 	Replicas    []Replica
-	Lineage     uint64
+	Numbering   protocol.Numbering
 }
 
 // Replica is one node's copy. State is nil if the node is down or the name was never used there.

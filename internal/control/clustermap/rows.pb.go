@@ -199,8 +199,10 @@ type Cluster struct {
 	MovesPerNode uint32 `protobuf:"varint,7,opt,name=moves_per_node,json=movesPerNode,proto3" json:"moves_per_node,omitempty"`
 	// When the rules rose from a version before 4. Zero in a cluster that never had those.
 	WatchedSinceMs int64 `protobuf:"varint,20,opt,name=watched_since_ms,json=watchedSinceMs,proto3" json:"watched_since_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set before a restore first makes positions jump. Reopenings then move them to the clock: see protocol.Numbering.
+	Restored      bool `protobuf:"varint,30,opt,name=restored,proto3" json:"restored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -287,6 +289,13 @@ func (x *Cluster) GetWatchedSinceMs() int64 {
 		return x.WatchedSinceMs
 	}
 	return 0
+}
+
+func (x *Cluster) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 // Info is what a node says about itself.
@@ -1196,7 +1205,7 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\x03pin\x18\x06 \x01(\v2\x14.quorate.control.PinR\x03pin\x125\n" +
 	"\brecovery\x18\a \x01(\v2\x19.quorate.control.RecoveryR\brecovery\x12\x14\n" +
 	"\x05value\x18\b \x01(\fR\x05value\x12&\n" +
-	"\x03hot\x18\x14 \x01(\v2\x14.quorate.control.HotR\x03hot\"\xf0\x01\n" +
+	"\x03hot\x18\x14 \x01(\v2\x14.quorate.control.HotR\x03hot\"\x8c\x02\n" +
 	"\aCluster\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x16\n" +
@@ -1205,7 +1214,8 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\x05rules\x18\x05 \x01(\rR\x05rules\x12#\n" +
 	"\rgrace_seconds\x18\x06 \x01(\rR\fgraceSeconds\x12$\n" +
 	"\x0emoves_per_node\x18\a \x01(\rR\fmovesPerNode\x12(\n" +
-	"\x10watched_since_ms\x18\x14 \x01(\x03R\x0ewatchedSinceMs\"\xd0\x01\n" +
+	"\x10watched_since_ms\x18\x14 \x01(\x03R\x0ewatchedSinceMs\x12\x1a\n" +
+	"\brestored\x18\x1e \x01(\bR\brestored\"\xd0\x01\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

@@ -70,6 +70,7 @@ func (m *Cluster) CloneVT() *Cluster {
 	r.GraceSeconds = m.GraceSeconds
 	r.MovesPerNode = m.MovesPerNode
 	r.WatchedSinceMs = m.WatchedSinceMs
+	r.Restored = m.Restored
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -473,6 +474,9 @@ func (this *Cluster) EqualVT(that *Cluster) bool {
 		return false
 	}
 	if this.WatchedSinceMs != that.WatchedSinceMs {
+		return false
+	}
+	if this.Restored != that.Restored {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1109,6 +1113,18 @@ func (m *Cluster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Restored {
+		i--
+		if m.Restored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.WatchedSinceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WatchedSinceMs))
@@ -2121,6 +2137,9 @@ func (m *Cluster) SizeVT() (n int) {
 	if m.WatchedSinceMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WatchedSinceMs))
 	}
+	if m.Restored {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3010,6 +3029,26 @@ func (m *Cluster) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Restored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

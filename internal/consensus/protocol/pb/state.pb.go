@@ -455,7 +455,9 @@ type Reopening struct {
 	// The ids of the entries to apply. Any other that was recorded under an earlier version is discarded.
 	Applied [][]byte `protobuf:"bytes,2,rep,name=applied,proto3" json:"applied,omitempty"`
 	// When each reopening of the group was made, oldest first. Earlier releases recorded none.
-	TimesMs       []int64 `protobuf:"varint,3,rep,packed,name=times_ms,json=timesMs,proto3" json:"times_ms,omitempty"`
+	TimesMs []int64 `protobuf:"varint,3,rep,packed,name=times_ms,json=timesMs,proto3" json:"times_ms,omitempty"`
+	// The clock in microseconds at each of the last reopenings, from the first that came after a restore: see Numbering.
+	Floors        []uint64 `protobuf:"varint,4,rep,packed,name=floors,proto3" json:"floors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +509,13 @@ func (x *Reopening) GetApplied() [][]byte {
 func (x *Reopening) GetTimesMs() []int64 {
 	if x != nil {
 		return x.TimesMs
+	}
+	return nil
+}
+
+func (x *Reopening) GetFloors() []uint64 {
+	if x != nil {
+		return x.Floors
 	}
 	return nil
 }
@@ -1058,7 +1067,8 @@ type Meta struct {
 	// Events were waiting for the webhook when it was turned off or the repository was deleted, so delivered
 	// moves only as they are taken. In a push, it asks for that: earlier releases' pushes dropped those events.
 	Owed bool `protobuf:"varint,110,opt,name=owed,proto3" json:"owed,omitempty"`
-	// Added to every position that clients see, so that a restored repository uses none of those that it had elsewhere. It never falls.
+	// Moves the positions that clients see, so that a restored repository uses none of those that it had elsewhere. It never falls.
+	// Only Numbering reads it.
 	PositionOffset uint64 `protobuf:"varint,111,opt,name=position_offset,json=positionOffset,proto3" json:"position_offset,omitempty"`
 	// The offsets that it replaced, oldest first, so that an entry keeps its position.
 	EarlierOffsets []*EarlierOffset `protobuf:"bytes,112,rep,name=earlier_offsets,json=earlierOffsets,proto3" json:"earlier_offsets,omitempty"`
@@ -1873,7 +1883,9 @@ type Push struct {
 	// the fields that they do not know last, so with the highest number it leaves their votes equal.
 	OnBehalfOf string `protobuf:"bytes,100,opt,name=on_behalf_of,json=onBehalfOf,proto3" json:"on_behalf_of,omitempty"`
 	// What OP_CREATE or OP_CONFIGURE adds to the branches' Rewinds, in order of name. In OP_LAND, what the landing also heeds.
-	Rewinds       []*Rewinds `protobuf:"bytes,110,rep,name=rewinds,proto3" json:"rewinds,omitempty"`
+	Rewinds []*Rewinds `protobuf:"bytes,110,rep,name=rewinds,proto3" json:"rewinds,omitempty"`
+	// The lineage in which it was submitted. No rule reads it, and earlier releases set none.
+	Lineage       uint64 `protobuf:"varint,120,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2053,6 +2065,13 @@ func (x *Push) GetRewinds() []*Rewinds {
 		return x.Rewinds
 	}
 	return nil
+}
+
+func (x *Push) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
 }
 
 // Allowance is the room that a gateway has found under a repository's quota. The coordinator holds pushes to it.
@@ -2606,11 +2625,12 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x04next\x18\x04 \x03(\v2\x18.quorate.protocol.MemberR\x04next\x12\x18\n" +
 	"\alineage\x18\x05 \x01(\x04R\alineage\x122\n" +
 	"\aplanned\x18\x06 \x03(\v2\x18.quorate.protocol.MemberR\aplanned\x129\n" +
-	"\treopening\x18\a \x01(\v2\x1b.quorate.protocol.ReopeningR\treopening\"Z\n" +
+	"\treopening\x18\a \x01(\v2\x1b.quorate.protocol.ReopeningR\treopening\"r\n" +
 	"\tReopening\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\aapplied\x18\x02 \x03(\fR\aapplied\x12\x19\n" +
-	"\btimes_ms\x18\x03 \x03(\x03R\atimesMs\"a\n" +
+	"\btimes_ms\x18\x03 \x03(\x03R\atimesMs\x12\x16\n" +
+	"\x06floors\x18\x04 \x03(\x04R\x06floors\"a\n" +
 	"\x05Epoch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
@@ -2723,7 +2743,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x0fmax_delta_depth\x18\x04 \x01(\rR\rmaxDeltaDepth\x12,\n" +
 	"\x12max_expanded_bytes\x18\x05 \x01(\x04R\x10maxExpandedBytes\x12$\n" +
 	"\x0emax_tree_depth\x18\x06 \x01(\rR\fmaxTreeDepth\x12\x18\n" +
-	"\alenient\x18\a \x01(\bR\alenient\"\x97\x06\n" +
+	"\alenient\x18\a \x01(\bR\alenient\"\xb1\x06\n" +
 	"\x04Push\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x14.quorate.protocol.OpR\x02op\x12\x16\n" +
@@ -2750,7 +2770,8 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\tallowance\x18Z \x01(\v2\x1b.quorate.protocol.AllowanceR\tallowance\x12 \n" +
 	"\fon_behalf_of\x18d \x01(\tR\n" +
 	"onBehalfOf\x123\n" +
-	"\arewinds\x18n \x03(\v2\x19.quorate.protocol.RewindsR\arewinds\"^\n" +
+	"\arewinds\x18n \x03(\v2\x19.quorate.protocol.RewindsR\arewinds\x12\x18\n" +
+	"\alineage\x18x \x01(\x04R\alineage\"^\n" +
 	"\tAllowance\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1f\n" +
