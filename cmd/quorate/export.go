@@ -1,21 +1,39 @@
 package main
 
 import (
+	"cmp"
+	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
 
+	"quorate/internal/api/types"
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/provision"
+	"quorate/internal/server/node"
 	"quorate/internal/store"
 )
 
+// confirmTimeout bounds the wait for a cluster, which an export does not need.
+const confirmTimeout = 10 * time.Second
+
+var errBehind = errors.New("this replica is behind")
+
 type exportCommand struct {
 	Data string `required:"" type:"existingdir" placeholder:"NODE_DATA" help:"The stopped node's data folder."`
+	Dir  string `type:"path" placeholder:"DIR" help:"Fail unless the cluster in this folder confirms that the replica is current."`
 	JSON bool   `help:"Print JSON."`
 	Name string `arg:"" help:"The repository."`
 	Out  string `arg:"" type:"path" help:"Where to write it: an absent or empty folder."`
 }
 
-func (c *exportCommand) Run() error {
+func (c *exportCommand) Run(ctx context.Context) error {
 	exported, err := store.Export(c.Data, c.Name, c.Out)
 	if err != nil {
 		return err
@@ -28,8 +46,66 @@ func (c *exportCommand) Run() error {
 	if exported.Diverged {
 		doubts = append(doubts, errors.New("this replica was outvoted or found damaged, so what was written may be wrong: export another replica"))
 	}
-	return errors.Join(append(doubts, output(c.JSON, exported, func(w io.Writer) {
+	config, err := node.LastConfig(c.Data, c.Name) // The first releases kept no map here.
+	isThisDisk := func(m *pb.Member) bool { return m.Disk == exported.Disk }
+	if err == nil && !slices.ContainsFunc(slices.Concat(config.Members, config.Next), isThisDisk) {
+		doubts = append(doubts, errors.New("this disk was still being filled, or had left the repository's group, so it may be behind: export another replica"))
+	}
+	unconfirmed := c.confirm(ctx, exported.State, protocol.NumberingOf(config))
+	if errors.Is(unconfirmed, errBehind) {
+		doubts = append(doubts, unconfirmed)
+	} else if unconfirmed != nil && c.Dir != "" {
+		doubts = append(doubts, fmt.Errorf("the cluster did not confirm that this replica is current: %w", unconfirmed))
+	}
+	result := struct {
+		store.Exported
+		Confirmed bool `json:"confirmed"`
+	}{exported, unconfirmed == nil}
+	return errors.Join(append(doubts, output(c.JSON, result, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote %s at position %d to %s. References: %d\n", c.Name, exported.Position, c.Out, exported.Refs)
-		fmt.Fprintln(w, "A replica cannot know of pushes that it missed. Export a majority of them, and take the highest position.")
+		if !result.Confirmed {
+			fmt.Fprintln(w, "No cluster confirmed that this replica is current. Export a majority of them, and take the highest position.")
+		}
 	}))...)
+}
+
+// confirm returns nil if a majority has the references of a state, and errBehind if any replica has later ones.
+func (c *exportCommand) confirm(ctx context.Context, own *pb.State, numbering protocol.Numbering) error {
+	flags := clusterFlags{Dir: cmp.Or(c.Dir, clusterOf(c.Data))}
+	if flags.Dir == "" && os.Getenv("QUORATE_URL") == "" {
+		return errors.New("no cluster is known")
+	}
+	cluster, err := flags.client()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	repo, err := cluster.Show(ctx, c.Name)
+	if err != nil {
+		return err
+	}
+	position, digest := uint64(numbering.Shown(own.Meta, own.Position)), hex.EncodeToString(own.Digest)
+	confirmed := false
+	for _, r := range repo.Replicas {
+		same := r.Digest == digest || r.Digest == "" && r.Position == position // Not every token sees digests.
+		if r.State != types.Down && r.Position > position && !same {
+			return fmt.Errorf("%w: it is at position %d, and %s has other references at %d. Clone from the cluster, or export that node", errBehind, position, r.Node, r.Position)
+		}
+		confirmed = confirmed || same && repo.Quorum && r.State == types.Current
+	}
+	if !confirmed {
+		return errors.New("no majority has its references")
+	}
+	return nil
+}
+
+// clusterOf returns the folder of the cluster for which up made a data folder, or nothing.
+func clusterOf(data string) string {
+	dir := filepath.Dir(data)
+	cluster, err := provision.ReadCluster(dir)
+	if err != nil || !slices.ContainsFunc(cluster.Processes, func(p provision.Running) bool { return filepath.Base(p.Data) == filepath.Base(data) }) {
+		return ""
+	}
+	return dir
 }

@@ -10,9 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
 	"quorate/internal/git/stock"
+	"quorate/internal/store/db"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/space"
 )
@@ -25,6 +27,9 @@ type Exported struct {
 	Recorded bool `json:"recorded"`
 	// Diverged says that the replica was waiting for repair.
 	Diverged bool `json:"wrong"`
+	// State is what was written, and Disk the id of the disk that had it.
+	State *pb.State `json:"-"`
+	Disk  uint64    `json:"-"`
 }
 
 // Export writes one replica in a stopped node's data folder as an ordinary
@@ -63,13 +68,17 @@ func Export(dir, repo, out string) (Exported, error) {
 	if err != nil {
 		return Exported{}, err
 	}
+	boot := &pb.Watermark{}
+	if _, err := s.db.Get([]byte{db.BootKey}, boot); err != nil {
+		return Exported{}, err
+	}
 	if err := s.disk.SyncTree(out); err != nil {
 		return Exported{}, err
 	}
 	if err := v.state.published().VerifyFiles(); err != nil {
 		return Exported{}, fmt.Errorf("%s was written from damaged files, so export another replica: %w", out, err)
 	}
-	return Exported{row.State.Position, len(all), row.Recorded != nil, row.Diverged}, nil
+	return Exported{row.State.Position, len(all), row.Recorded != nil, row.Diverged, row.State, boot.Disk}, nil
 }
 
 // dropUnreached keeps what only a fork's relatives have out of its export.

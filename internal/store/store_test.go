@@ -339,7 +339,7 @@ func TestExportWritesABareRepositoryAndChangesNoCounter(t *testing.T) {
 
 	exported, err := Export(n.path(), demo, out)
 	require.NoError(t, err)
-	require.Equal(t, Exported{Position: 3, Refs: 1, Recorded: true}, exported)
+	require.Equal(t, Exported{Position: 3, Refs: 1, Recorded: true, State: exported.State, Disk: exported.Disk}, exported)
 	requireFsck(t, out)
 	head, err := stock.Git{Dir: out}.Output(t.Context(), nil, "rev-parse", "HEAD")
 	require.NoError(t, err)

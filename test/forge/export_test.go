@@ -1,6 +1,7 @@
 package forge_test
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -39,4 +40,52 @@ func TestExportFailsForAReplicaThatMayBeIncompleteOrWrong(t *testing.T) {
 	export("sound").OK(t)
 	export("recorded").Fails(t, "may have been acknowledged")
 	export("diverged").Fails(t, "may be wrong")
+}
+
+// withReplicaBehind returns a cluster whose node1 is stopped, and has missed a push to app but none to other.
+func withReplicaBehind(t *testing.T) *harness.Cluster {
+	c := harness.Start(t, "--gateways=1")
+	work := c.NewRepo("app")
+	c.NewRepo("other")
+	c.Converge("app")
+	c.Converge("other")
+	c.Stop("node1")
+	work.Commit("missed")
+	work.Git("push", "origin", "main")
+	return c
+}
+
+func TestExportOfAReplicaThatIsBehindFails(t *testing.T) {
+	t.Parallel()
+	c := withReplicaBehind(t)
+	data, copied := c.Process("node1").Data, filepath.Join(t.TempDir(), "copy")
+	export := func(env []string, data, name string, flags ...string) harness.Result {
+		return harness.Run(t, env, append([]string{"export", "--json", "--data", data, name, t.TempDir()}, flags...)...)
+	}
+	export(nil, data, "app").Fails(t, "is behind")
+	c.Quorate("repo", "settings", "other", "--stale-reads")
+	require.Contains(t, export(nil, data, "other").OK(t), `"confirmed": true`)
+
+	require.NoError(t, os.CopyFS(copied, os.DirFS(data)))
+	export([]string{"QUORATE_URL=" + c.URLs[0], "QUORATE_TOKEN=" + c.Token}, copied, "app").Fails(t, "is behind")
+	export(nil, copied, "app", "--dir", c.Dir).Fails(t, "is behind")
+
+	c.Stop("node2")
+	export(nil, data, "app").Fails(t, "node3 has other references")
+	export(nil, data, "other", "--dir", c.Dir).Fails(t, "did not confirm")
+	require.Contains(t, export(nil, data, "other").OK(t), `"confirmed": false`)
+}
+
+func TestExportOfADiskThatIsNoMemberFails(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--gateways=1")
+	c.NewRepo("app")
+	c.Converge("app")
+	c.Stop("node1")
+	data := c.Process("node1").Data
+	s, err := store.Open(store.Options{Dir: data, Groups: 256})
+	require.NoError(t, err)
+	require.NoError(t, s.Start(s.Watermark().Disk+1)) // So does a node that finds its disk old.
+	require.NoError(t, s.Close())
+	harness.Run(t, nil, "export", "--data", data, "app", t.TempDir()).Fails(t, "may be behind")
 }

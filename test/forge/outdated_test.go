@@ -9,14 +9,10 @@ import (
 	"quorate/test/harness"
 )
 
-func TestExportOfAReplicaThatIsBehindFails(t *testing.T) {
+func TestExportOfAReplicaThatIsBehindFailsWithNoCluster(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, "--gateways=1")
-	work := c.NewRepo("app")
-	c.Converge("app")
-	c.Stop("node1")
-	work.Commit("missed")
-	work.Git("push", "origin", "main")
+	c := withReplicaBehind(t)
+	c.Stop("node2", "node3")
 	var broken error
 	if harness.Run(t, nil, "export", "--data", c.Process("node1").Data, "app", t.TempDir()).Code == 0 {
 		broken = errors.New("export exited with 0, and lacks an acknowledged push")

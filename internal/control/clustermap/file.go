@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"quorate/internal/config"
@@ -52,6 +53,19 @@ func parseSnapshot(data []byte) (*View, error) {
 		return nil, errNoSnapshot
 	}
 	return viewOf(rows), nil
+}
+
+// ReadCopy returns the view in a file that KeepCopy wrote, if it has every group.
+func ReadCopy(path string) (*View, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	v, err := parseSnapshot(data)
+	if err == nil && (v.Cluster() == nil || len(v.groups) != int(v.Cluster().Groups) || slices.Contains(v.groups, nil)) {
+		return nil, errNoSnapshot
+	}
+	return v, err
 }
 
 func checkFormat(found uint32) error {

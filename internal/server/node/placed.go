@@ -1,0 +1,18 @@
+package node
+
+import (
+	"path/filepath"
+
+	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/control/clustermap"
+)
+
+// LastConfig returns the configuration of a repository's group, as the node last knew it, from its data folder.
+func LastConfig(dir, repo string) (*pb.Config, error) {
+	view, err := clustermap.ReadCopy(filepath.Join(dir, mapCopyFile))
+	if err != nil {
+		return nil, err
+	}
+	return view.Configs()[protocol.GroupOf(repo, view.Cluster().Groups)], nil
+}
