@@ -87,7 +87,7 @@ func openPack(a *attempt, f Fetch, packs *spool.Spool) (*spool.Reader, error) {
 	if len(key.Data) != len(spool.Key{}) {
 		return nil, errors.New("the node did not name the pack")
 	}
-	r, w := packs.Open(f.From.Repo, spool.Key(key.Data))
+	r, w := packs.OpenSince(f.From.Repo, spool.Key(key.Data), key.Since)
 	if w == nil {
 		a.end()
 		return r, nil

@@ -2,6 +2,7 @@ package reads
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -61,24 +62,27 @@ func (s *Service) Pack(stream grpc.BidiStreamingServer[readspb.FetchRequest, str
 		return err
 	}
 	var key spool.Key
+	var position uint64
 	spec := jobFor(request)
 	if err := s.takeUp(stream, request.At, func(view *store.View) (err error) {
 		if isWholeHistory(request.Fetch) {
 			spec.MemoryBytes += view.WalkBytes()
 		}
 		key, err = s.keyOf(request, view)
+		position = view.Row().State.GetPosition()
 		return err
 	}); err != nil {
 		return err
 	}
-	if err := stream.Send(&streamspb.Chunk{Data: key[:]}); err != nil {
+	// A pack is made after its key, so it may have a tag that has come and gone since, of which the key shows nothing.
+	if err := stream.Send(&streamspb.Chunk{Data: key[:], Since: cmp.Or(s.packs.Since(key), position)}); err != nil {
 		return err
 	}
 	if _, err := stream.Recv(); err != nil {
 		cacheHits.Inc()
 		return nil // The gateway has that pack already.
 	}
-	r, w := s.packs.Open(request.At.Repo, key)
+	r, w := s.packs.OpenSince(request.At.Repo, key, position)
 	defer r.Close()
 	if w == nil {
 		cacheHits.Inc()

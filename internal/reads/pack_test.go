@@ -14,11 +14,15 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/wire"
 	"quorate/internal/jobs"
+	"quorate/internal/reads/readspb"
 	"quorate/internal/reads/spool"
 	"quorate/internal/transport/streams"
+	"quorate/internal/transport/streams/streamspb"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 )
 
 type cluster struct {
@@ -262,4 +266,51 @@ func TestLongListingWithNamesThatAreNotUTF8(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, refs, len(push.Updates)+1)
 	require.True(t, protocol.MatchesDigest(state, refs))
+}
+
+func TestASharedPackSaysSinceWhenItMayHaveTags(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	request := cloneOf(c.Commit(100))
+	request.IncludeTag = true
+	c.Push(nodetest.Main, c.A)
+	first := c.fetchOf(request, "a")
+
+	// A tag comes between the key and the pack, and goes after them.
+	const ref = "refs/tags/v1"
+	c.Work.Git("tag", "--annotate", "--message", "a secret", "v1")
+	require.NoError(t, c.services[c.A].Pack(&packStream{ctx: t.Context(), request: first.request(), afterKey: func() { c.Push(ref, c.A) }}))
+	removal := &pb.Push{Updates: []*pb.Update{{Ref: ref, Old: c.Work.ID(ref).Bytes()}}}
+	c.Publish(nodetest.Repo, removal, &pb.Outcome{}, nil, []*nodetest.Node{c.A})
+
+	later, packs := c.fetchOf(request, "a"), c.spool(nodetest.Unlimited)
+	require.EqualValues(t, 4, c.objectsIn(later), "the pack has the tag")
+	for _, cache := range []string{"the node's", "the gateway's"} {
+		r, err := c.client.Pack(t.Context(), later, packs)
+		require.NoError(t, err)
+		require.NoError(t, r.Await(t.Context()))
+		require.Equal(t, first.From.Min, r.Since(), "from %s cache", cache)
+		r.Close()
+	}
+}
+
+// packStream asks for a pack, and drops it.
+type packStream struct {
+	grpc.BidiStreamingServer[readspb.FetchRequest, streamspb.Chunk]
+	ctx      context.Context
+	request  *readspb.FetchRequest
+	afterKey func()
+	asked    bool
+}
+
+func (s *packStream) Context() context.Context   { return s.ctx }
+func (*packStream) Send(*streamspb.Chunk) error  { return nil }
+func (*packStream) SendHeader(metadata.MD) error { return nil }
+
+func (s *packStream) Recv() (*readspb.FetchRequest, error) {
+	if s.asked {
+		s.afterKey()
+	}
+	s.asked = true
+	return s.request, nil
 }

@@ -3,6 +3,7 @@ package fetch
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -217,8 +218,8 @@ func (svc *Service) sendLong(s *gateway.Session, q *wire.Request, made []byte, r
 		sending, sent := context.WithCancel(s.Ctx)
 		defer sent()
 		contents := gateway.Contents{Repo: s.Repo, Generation: rest.Generation, Roots: slices.Concat(q.Fetch.Wants, rest.Request.GetWants())}
-		if q.Fetch.IncludeTag { // No want reaches the tags that this adds.
-			contents.TagsFrom = rest.From.Min
+		if q.Fetch.IncludeTag { // No want reaches the tags that this adds, and a shared pack is older than this fetch.
+			contents.TagsFrom = min(rest.From.Min, cmp.Or(pack.Since(), rest.From.Min))
 		}
 		svc.Erasures.Watch(sending, contents, pack.Close)
 		piece := gateway.WriteBuffers.Get().(*[gateway.WriteBytes]byte)

@@ -17,6 +17,9 @@ type Reader struct {
 // ErrClosed ends the reading of an answer that another goroutine has closed.
 var ErrClosed = errors.New("the answer was withdrawn, as its objects have been pruned or purged")
 
+// Since returns the position with which the answer was begun, or zero.
+func (r *Reader) Since() uint64 { return r.answer.since }
+
 // Await waits until the answer is whole or has overflowed, and returns its writer's error.
 func (r *Reader) Await(ctx context.Context) error {
 	a := r.answer

@@ -54,6 +54,7 @@ type answer struct {
 	spool *Spool
 	key   Key
 	repo  string
+	since uint64
 	// ctx ends when nobody needs more.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -79,13 +80,16 @@ func New(dir string, keepFor time.Duration, room func() int64) *Spool {
 }
 
 // Open returns a reader, which must be closed. If nobody has begun the answer it returns a writer too, which must be ended.
-func (s *Spool) Open(repo string, key Key) (*Reader, *Writer) {
+func (s *Spool) Open(repo string, key Key) (*Reader, *Writer) { return s.OpenSince(repo, key, 0) }
+
+// OpenSince is Open for an answer that, if it is new, is made from the repository at a position or later.
+func (s *Spool) OpenSince(repo string, key Key, position uint64) (*Reader, *Writer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var w *Writer
 	a := s.shared[key]
 	if a == nil {
-		a = &answer{spool: s, key: key, repo: repo, readers: map[*Reader]struct{}{}}
+		a = &answer{spool: s, key: key, repo: repo, since: position, readers: map[*Reader]struct{}{}}
 		a.changed.L = &s.mu
 		a.ctx, a.cancel = context.WithCancel(context.Background())
 		w = &Writer{answer: a}
@@ -97,6 +101,16 @@ func (s *Spool) Open(repo string, key Key) (*Reader, *Writer) {
 	a.readers[r] = struct{}{}
 	stop(a.idle)
 	return r, w
+}
+
+// Since returns the position with which a shared answer was begun, or zero.
+func (s *Spool) Since(key Key) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if a := s.shared[key]; a != nil {
+		return a.since
+	}
+	return 0
 }
 
 // Forget stops sharing the answers of some repositories. Their readers go on.

@@ -63,7 +63,9 @@ type Chunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// Where in a copied pack the data starts.
-	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// With the key of a shared pack: the pack is made from a state at this position or later.
+	Since         uint64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +110,13 @@ func (x *Chunk) GetData() []byte {
 func (x *Chunk) GetOffset() uint64 {
 	if x != nil {
 		return x.Offset
+	}
+	return 0
+}
+
+func (x *Chunk) GetSince() uint64 {
+	if x != nil {
+		return x.Since
 	}
 	return 0
 }
@@ -170,10 +179,11 @@ var File_internal_transport_streams_streamspb_streams_proto protoreflect.FileDes
 const file_internal_transport_streams_streamspb_streams_proto_rawDesc = "" +
 	"\n" +
 	"2internal/transport/streams/streamspb/streams.proto\x12\x0fquorate.streams\"\a\n" +
-	"\x05Empty\"3\n" +
+	"\x05Empty\"I\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"*\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x04R\x05since\"*\n" +
 	"\x02At\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x10\n" +
 	"\x03min\x18\x02 \x01(\x04R\x03min2B\n" +
