@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"quorate/internal/dev/knownissue"
 	"quorate/internal/feed/feedpb"
 )
@@ -31,7 +33,16 @@ func TestACursorOfVersion1OutlivesAllItsDisks(t *testing.T) {
 			c.move()
 		}
 		c.edit(func() { c.disks = slices.Clone(c.members[0]) })
+		c.cursor = cursor
+		c.push("a")
+		c.requireAll()
+
+		c.edit(func() {
+			for _, d := range c.disks {
+				d.trimmed = &feedpb.Trimmed{Sequence: 1}
+			}
+		})
 		_, err := c.page(cursor, 100)
-		knownissue.Expect(t, "feed-cursor-expires-early", "another cluster", err)
+		require.ErrorContains(t, err, "no longer kept", "once the new disks have trimmed their logs")
 	})
 }

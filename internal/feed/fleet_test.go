@@ -108,7 +108,18 @@ func (f *fleet) newDisk() *stubDisk {
 }
 
 func (f *fleet) options(d *stubDisk) Options {
-	return Options{Self: d.Peer, Log: d, Cluster: f, Map: f.groups, Nodes: f.call, ClusterID: f.id, Disks: f.peers, Reopenings: f.reopenings.Load}
+	return Options{
+		Self: d.Peer, Log: d, Cluster: f, Map: f.groups, Nodes: f.call, ClusterID: f.id, Disks: f.peers, EveryDisk: f.everyDisk, Reopenings: f.reopenings.Load,
+	}
+}
+
+func (f *fleet) everyDisk() (disks []uint64) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	for _, d := range f.byName {
+		disks = append(disks, d.Disk)
+	}
+	return disks
 }
 
 func (f *fleet) start(d *stubDisk) {

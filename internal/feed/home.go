@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quorate/internal/consensus/protocol"
 	"quorate/internal/feed/feedpb"
 )
 
@@ -70,7 +69,7 @@ func (s *Service) issued(c cursor) bool {
 		return c.Cluster == s.ClusterID
 	}
 	return len(c.places) == 0 || c.places[s.ClusterID] != nil ||
-		slices.ContainsFunc(s.Disks(), func(peer protocol.Peer) bool { return c.places[peer.Disk] != nil })
+		slices.ContainsFunc(s.EveryDisk(), func(disk uint64) bool { return c.places[disk] != nil })
 }
 
 // ends returns the end of each log that answers. Any other is read from its start, and its peers keep that from the reader.

@@ -54,6 +54,8 @@ type Options struct {
 	ClusterID uint64
 	// Disks returns every node's present disk.
 	Disks func() []protocol.Peer
+	// EveryDisk returns the id of each disk that the cluster has or has had.
+	EveryDisk func() []uint64
 	// Reopenings returns the sum of the groups' lineages.
 	Reopenings func() uint64
 }
