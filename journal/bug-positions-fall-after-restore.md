@@ -13,6 +13,6 @@ the reopenings of the new group, or each would have put the repository ahead of 
 
 **Cost.** Such positions have 16 digits. They are exact as JSON numbers, and the API takes such a start until 2112.
 
-**Left open.** [A reopening of a restored repository](bug-positions-fall-after-restore-and-reopening.md).
+**Fixed later.** [A reopening of a restored repository](bug-positions-fall-after-restore-and-reopening.md).
 
 **Test.** `TestARestoreStartsPastWhatItsBackupCannotKnow`.

@@ -2,9 +2,13 @@ package placement_test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
+	"time"
 
-	"quorate/internal/dev/knownissue"
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api/types"
 	"quorate/test/harness"
 )
 
@@ -28,9 +32,19 @@ func TestPositionsRiseThroughAReopeningThatMissedAFailback(t *testing.T) {
 		return nil
 	})
 	f.requireWhole()
-	var broken error
-	if is := f.Show("repo0").Position; is <= was {
-		broken = fmt.Errorf("positions fall from %d to %d", was, is)
-	}
-	knownissue.Expect(t, "positions-fall-after-missed-failback", "positions fall", broken)
+	reopened := f.Show("repo0").Position
+	require.Greater(t, reopened, was)
+	gone := f.REST(f.Token, 0).Call(fmt.Sprint("GET repos/repo0/-/events?after=", was), "").Is(http.StatusGone, "reopened")
+	require.Equal(t, reopened, *harness.Decode[types.Error](gone).Resume)
+
+	f.push()
+	page := harness.Decode[types.EventPage](f.REST(f.Token, 1).Call(fmt.Sprint("GET repos/repo0/-/events?after=", reopened), "").Is(http.StatusOK))
+	require.Len(t, page.Events, 1)
+	require.Equal(t, reopened+1, page.Events[0].Position)
+
+	standby.Quorate("restore", dir, "--force")
+	require.Greater(t, standby.Show("repo0").Position, reopened+1, "a backup from before the reopening")
+	f.Quorate("restore", dir, "--force")
+	require.Greater(t, f.Show("repo0").Position, standby.Show("repo0").Position)
+	require.Less(t, f.Show("repo0").Position, uint64(time.Now().Add(time.Second).UnixMicro()))
 }

@@ -302,6 +302,7 @@ func (f *fleet) reopen(plans []*reopening) (rows []*clustermap.Row, err error) {
 		version := f.view.Successor(c, nil, nil).Version
 		next := protocol.Reopened(c, version, plan.heirs, plan.applied)
 		next.Reopening.TimesMs = append(slices.Clone(c.GetReopening().GetTimesMs()), time.Now().UnixMilli())
+		next.Reopening.Floors = protocol.NextFloors(c, time.Now(), f.view.Cluster().GetRestored())
 		rows = append(rows, clustermap.GroupRow(next))
 	}
 	return rows, nil
