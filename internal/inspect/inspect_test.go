@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"quorate/internal/consensus/replica"
 	"quorate/internal/dev/nodetest"
 	"quorate/internal/git"
+	"quorate/internal/inspect/inspectpb"
 	"quorate/internal/transport/streams"
 )
 
@@ -94,4 +96,54 @@ func TestListHasACreateThatIsOnlyRecorded(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, page.Repos, 1)
 	require.True(t, page.Repos[0].Changing)
+}
+
+// A node on an old disk speaks for a group once it has caught up. The scan may have passed a name before that.
+func TestListSpeaksOnlyForGroupsThatWereWholeThroughoutItsScan(t *testing.T) {
+	t.Parallel()
+	const caughtUp, whole, left = 1, 2, 3
+	c := newCluster(t)
+	require.NoError(t, c.A.Store.Sync())
+	groups, versions := []uint32{whole, left}, []uint64{5, 5}
+	service := &Service{Views: c.A.Views, Groups: func() ([]uint32, []uint64) { return groups, versions }}
+	scanning := onErr{t.Context(), func() { groups, versions = []uint32{caughtUp, whole}, []uint64{6, 7} }}
+	page, err := service.List(scanning, &inspectpb.ListRequest{Limit: 10})
+	require.NoError(t, err)
+	require.Equal(t, []uint32{whole}, page.Groups)
+	require.Equal(t, []uint64{7}, page.Versions)
+}
+
+// onErr calls a function whenever its Err is, as a scan does after each row.
+type onErr struct {
+	context.Context
+	call func()
+}
+
+func (c onErr) Err() error {
+	c.call()
+	return c.Context.Err()
+}
+
+// A replica that catches up publishes entries that it never recorded, and counts as whole before they are durable.
+func TestListHasACreateThatIsOnlyPublished(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	service := &Service{Views: c.A.Views}
+	create := &pb.Voted{Push: &pb.Push{Op: pb.Op_OP_CREATE}, Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Meta: c.Meta(1)}}
+	entry, state := protocol.NextEntry(nil, []*pb.Voted{create}, 0)
+	for _, name := range []string{"p2", "p4", "p1", "p3", "p5", "q"} {
+		require.NoError(t, c.A.Store.Publish(name, state, entry, []replica.Checked{nil}))
+		if name == "p4" {
+			require.NoError(t, c.A.Store.Sync())
+		}
+	}
+	for limit, want := range map[uint32][]string{2: {"p2", "p3"}, 9: {"p2", "p3", "p4", "p5"}} {
+		page, err := service.List(t.Context(), &inspectpb.ListRequest{Prefix: "p", After: "p1", Limit: limit})
+		require.NoError(t, err)
+		var names []string
+		for _, item := range page.Items {
+			names = append(names, item.Name)
+		}
+		require.Equal(t, want, names)
+	}
 }

@@ -25,7 +25,7 @@ type Service struct {
 	inspectpb.UnimplementedInspectServer
 	Views *views.Opener
 	Jobs  *jobs.Scheduler
-	// Groups returns, in order, the groups of which the node's disk is a member, and the version that it has promised to each.
+	// Groups returns, in order, the groups that the node's disk is a member of and can list in full, and the version that it has promised to each.
 	Groups func() (groups []uint32, versions []uint64)
 	// NodesVersion is that of the node's view of control.
 	NodesVersion func() uint64
@@ -72,8 +72,10 @@ func (s *Service) Verify(request *inspectpb.VerifyRequest, stream grpc.ServerStr
 // List returns a page of the node's repositories.
 func (s *Service) List(ctx context.Context, request *inspectpb.ListRequest) (*inspectpb.Repos, error) {
 	page, limit := &inspectpb.Repos{Disk: s.Views.Store.Watermark().GetDisk()}, int(min(request.Limit, MaxListed))
+	// A group must be whole before the scan, as an old disk may catch up behind it, and after, as a node may leave the group and drop it.
+	before, _ := s.groups()
 	var failure error
-	err := s.Views.Store.Repos(request.Prefix, request.After, func(name string, row *pb.Row) bool {
+	err := s.Views.Store.LatestRepos(request.Prefix, request.After, func(name string, row *pb.Row) bool {
 		changing := slices.ContainsFunc(row.GetRecorded().GetEntry().GetPushes(), func(v *pb.Voted) bool { return v.Outcome.GetMeta() != nil })
 		if changing || request.Deleted && row.State.GetMeta().GetDeletedMs() != 0 || !request.Deleted && protocol.Exists(row.State) {
 			var state *pb.State
@@ -82,11 +84,20 @@ func (s *Service) List(ctx context.Context, request *inspectpb.ListRequest) (*in
 		}
 		return len(page.Items) < limit && ctx.Err() == nil && failure == nil
 	})
-	// Asked last, since a node drops a group's repositories only after it has left the group.
-	if s.Groups != nil {
-		page.Groups, page.Versions = s.Groups()
+	after, versions := s.groups()
+	for i, group := range after {
+		if _, found := slices.BinarySearch(before, group); found {
+			page.Groups, page.Versions = append(page.Groups, group), append(page.Versions, versions[i])
+		}
 	}
 	return page, errors.Join(err, failure, ctx.Err())
+}
+
+func (s *Service) groups() (groups []uint32, versions []uint64) {
+	if s.Groups == nil {
+		return nil, nil
+	}
+	return s.Groups()
 }
 
 // summarize returns a row's state for a listing. Its Head is the branch that HEAD points to, which need not be the default.

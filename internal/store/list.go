@@ -3,6 +3,7 @@ package store
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	pb "quorate/internal/consensus/protocol/pb"
@@ -80,18 +81,49 @@ func (s *Store) List(group uint32) ([]*pb.Summary, error) {
 // whose names start with prefix and come after another. It leaves out a
 // repository of which nothing is durable yet.
 func (s *Store) Repos(prefix, after string, each func(name string, row *pb.Row) bool) error {
+	return s.reposWith(nil, prefix, after, each)
+}
+
+// LatestRepos is Repos, and leaves out none. A replica that catches up has published a repository before any of it is durable.
+func (s *Store) LatestRepos(prefix, after string, each func(name string, row *pb.Row) bool) error {
+	unapplied := slices.DeleteFunc(s.log.Unapplied(), func(name string) bool { return name <= after || !strings.HasPrefix(name, prefix) })
+	slices.Sort(unapplied)
+	return s.reposWith(slices.Compact(unapplied), prefix, after, each)
+}
+
+// reposWith merges sorted names with those of the database.
+func (s *Store) reposWith(extra []string, prefix, after string, each func(name string, row *pb.Row) bool) (err error) {
 	lower, upper := db.NamedKey(db.NameKeys, max(prefix, after+"\x00")), db.PrefixEnd(db.NamedKey(db.NameKeys, prefix))
 	if slices.Compare(lower, upper) >= 0 {
 		return nil
 	}
-	return s.db.Between(lower, upper, func(key, _ []byte) error {
+	more := true
+	visit := func(name string) {
+		if more {
+			var row *pb.Row
+			row, err = s.Row(name)
+			more = err == nil && each(name, row)
+		}
+	}
+	scanErr := s.db.Between(lower, upper, func(key, _ []byte) error {
 		name := string(key[1:])
-		row, err := s.Row(name)
-		if err == nil && !each(name, row) {
+		for ; len(extra) > 0 && extra[0] <= name; extra = extra[1:] {
+			if extra[0] != name {
+				visit(extra[0])
+			}
+		}
+		if visit(name); !more {
 			return db.ErrStop
 		}
-		return err
+		return nil
 	})
+	if scanErr != nil {
+		return scanErr
+	}
+	for _, name := range extra {
+		visit(name)
+	}
+	return err
 }
 
 // Tombstones lists the repositories that were deleted before a time and still have contents.
