@@ -34,6 +34,20 @@ const maxFormer = 8
 // counts. It is the next best thing to Recorded when control is down.
 func (v *View) Record(node string) witness.Record { return v.recordOf(v.Node(node), nil) }
 
+// GivesUp reports whether no restart need wait for a disk. A node that restarts asks for each of its groups,
+// and a record can take a walk over all groups, so a view makes each only once.
+func (v *View) GivesUp(disk protocol.Peer) bool {
+	if v.Node(disk.Node) == nil {
+		return false
+	}
+	record, found := v.records.Load(disk.Node)
+	if !found {
+		record = v.Record(disk.Node)
+		v.records.Store(disk.Node, record)
+	}
+	return record.(witness.Record).GivesUp(disk.Disk)
+}
+
 func (v *View) recordOf(node *Node, report *Report) witness.Record {
 	r := witness.Record{Replaced: node.GetDead(), Reopened: node.GetLost() || v.Reopenings() > 0, Absences: report.GetAbsences()}
 	for _, former := range v.Returnable(node) {

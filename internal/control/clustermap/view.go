@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -49,6 +50,8 @@ type View struct {
 	nodes, moves int
 	// digest is the sum of the rows' hashes.
 	digest uint64
+	// records keeps each node's witness.Record for GivesUp. It is nil in the empty view.
+	records *sync.Map
 }
 
 // Cluster returns the cluster's settings, or nil before the first placement.
@@ -142,6 +145,7 @@ func (v *View) Like(row *Row) *Row {
 // With returns v with those of rows that it lacks and that are no older than its own, and those rows.
 func (v *View) With(rows []*Row) (*View, []*Row) {
 	next := new(*v)
+	next.records = new(sync.Map)
 	next.groups, next.rows = slices.Clone(v.groups), make(map[string]*Row, len(v.rows))
 	maps.Copy(next.rows, v.rows)
 	var taken []*Row

@@ -29,3 +29,24 @@ func TestPeersAndReopeningsFollowTheView(t *testing.T) {
 	require.Equal(t, []string{"b", "e"}, c.Peers(self))
 	require.EqualValues(t, 3, c.View().Reopenings())
 }
+
+func TestAskingWhetherADiskIsGivenUpWalksNoGroups(t *testing.T) {
+	former := protocol.Peer{Node: "a", Disk: 1}
+	groups := func(lineage uint64) (rows []*Row) {
+		for group := range uint32(16384) {
+			rows = append(rows, GroupRow(&pb.Config{Group: group, Version: 1 + lineage, Lineage: lineage, Members: []*pb.Member{{Node: "a", Disk: 2}}}))
+		}
+		return rows
+	}
+	require.False(t, new(View).GivesUp(former))
+	node := &Node{Info: &Info{Name: "a"}, Disk: 2, Dead: []uint64{1}, Former: []*FormerDisk{{Watermark: &pb.Watermark{Disk: 1}}}}
+	replaced := viewOf(append(groups(0), &Row{Key: NodeRows + "a", Version: 1, Node: node}))
+	require.False(t, replaced.GivesUp(former), "the disk may yet return")
+
+	reopened, _ := replaced.With(groups(1))
+	require.True(t, reopened.GivesUp(former))
+	require.False(t, reopened.GivesUp(protocol.Peer{Node: "a", Disk: 2}))
+	require.False(t, replaced.GivesUp(former), "a view never changes")
+	// A walk gathers the reopened groups, so allocations count it without a clock.
+	require.Less(t, testing.AllocsPerRun(100, func() { reopened.GivesUp(former) }), 5.0)
+}

@@ -138,9 +138,7 @@ func (n *node) reportStop(ctx context.Context) error {
 	return n.report(ctx, true)
 }
 
-func (n *node) givenUp(member protocol.Peer) bool {
-	return n.control.View().Record(member.Node).GivesUp(member.Disk)
-}
+func (n *node) givenUp(member protocol.Peer) bool { return n.control.View().GivesUp(member) }
 
 // trusted is recovery.Options.Trusted.
 func (n *node) trusted() *pb.Watermark {
