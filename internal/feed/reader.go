@@ -86,34 +86,57 @@ func (r *Reader) Read(ctx context.Context, text string, limit int, wait time.Dur
 		}
 		text = page.Cursor
 	}
+	for {
+		page, cutOff, err := r.askNodes(ctx, text, limit, deadline)
+		if !cutOff || ended(ctx) || time.Until(deadline) < time.Millisecond { // A node cannot be asked to wait less.
+			return page, err
+		}
+		text = page.Cursor
+	}
+}
+
+// askNodes returns the page of the first node that has events or is not cut off from its peers.
+// If those that answer are all cut off, as when most nodes are down, it says so and returns an empty page.
+func (r *Reader) askNodes(ctx context.Context, text string, limit int, deadline time.Time) (_ types.FeedPage, cutOff bool, _ error) {
 	at, err := parseCursor(text)
 	if err != nil {
-		return types.FeedPage{}, err
+		return types.FeedPage{}, false, err
 	}
-	var failed []string
-	for err = errors.New("no node is answering"); len(failed) < maxAttempts; {
-		node := r.choose(at.Home, failed)
+	var asked []string
+	for err = errNoDisk; len(asked) < maxAttempts; {
+		node := r.choose(at.Home, asked)
 		if node == "" {
 			break
 		}
+		asked = append(asked, node)
 		var page *feedpb.Page
 		request := &feedpb.ReadRequest{Cursor: text, Limit: uint32(limit), WaitMs: uint32(max(time.Until(deadline), 0).Milliseconds())}
 		err = r.Nodes(ctx, node, true, func(ctx context.Context, stub feedpb.FeedClient) (err error) {
 			page, err = stub.Read(ctx, request)
 			return err
 		})
-		if ctx.Err() != nil && err != nil && text != Now {
+		if ended(ctx) && err != nil && text != Now {
 			page, err = &feedpb.Page{Cursor: text}, nil
 		}
 		if page.GetReopened() {
 			err = ErrReopened
 		}
-		if err == nil || errors.Is(err, ErrExpired) || errors.Is(err, ErrReopened) {
-			return types.FeedPage{Events: eventsOf(page.GetHistories()...), Cursor: page.GetCursor(), More: page.GetMore()}, err
+		switch {
+		case err == nil && !ended(ctx) && len(page.Histories) == 0 && !page.More && namesNoNode(page.Cursor):
+			text, cutOff = page.Cursor, true
+		case err == nil || errors.Is(err, ErrExpired) || errors.Is(err, ErrReopened):
+			return types.FeedPage{Events: eventsOf(page.GetHistories()...), Cursor: page.GetCursor(), More: page.GetMore()}, false, err
 		}
-		failed = append(failed, node)
 	}
-	return types.FeedPage{}, fmt.Errorf("%w: %w", router.ErrNoQuorum, err)
+	if cutOff {
+		return types.FeedPage{Events: eventsOf(), Cursor: text}, true, nil
+	}
+	return types.FeedPage{}, false, fmt.Errorf("%w: %w", router.ErrNoQuorum, err)
+}
+
+func namesNoNode(text string) bool {
+	at, err := parseCursor(text)
+	return err == nil && at.Home == ""
 }
 
 // choose returns the cursor's node if that is up, and otherwise one of the first few that are.

@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol"
@@ -430,6 +432,82 @@ func TestANodeThatIsCutOffFromItsPeersLosesItsReader(t *testing.T) {
 			c.read(7)
 		}
 		require.Equal(c, c.committed, c.heard)
+	})
+}
+
+// silenced is a node behind a network that drops all it sends once cut is set.
+type silenced struct {
+	feedpb.FeedClient
+	cut *atomic.Bool
+}
+
+func (s silenced) Follow(ctx context.Context, _ ...grpc.CallOption) (feedpb.Feed_FollowClient, error) {
+	stream, err := s.FeedClient.Follow(ctx)
+	return silencedStream{stream, ctx, s.cut}, err
+}
+
+type silencedStream struct {
+	feedpb.Feed_FollowClient
+	ctx context.Context
+	cut *atomic.Bool
+}
+
+func (s silencedStream) Recv() (*feedpb.Batch, error) {
+	batch, err := s.Feed_FollowClient.Recv()
+	if s.cut.Load() {
+		<-s.ctx.Done()
+		return nil, s.ctx.Err()
+	}
+	return batch, err
+}
+
+func TestAWaitingReaderLeavesANodeWhoseLinksGoSilent(t *testing.T) {
+	for _, nodes := range []int{3, 60} {
+		withFleet(t, 0, nodes, 1, func(c *client) {
+			c.catchUp()
+			home, cut := c.home(), new(atomic.Bool)
+			noticed, notice := context.WithCancel(c.Context())
+			defer notice()
+			home.kill(false)
+			c.start(home)
+			home.run.Load().Nodes = func(ctx context.Context, node string, watch bool, call func(context.Context, feedpb.FeedClient) error) error {
+				if node == home.Node {
+					return c.call(ctx, node, watch, call)
+				}
+				ctx, cancel := context.WithCancel(ctx)
+				defer cancel()
+				if watch {
+					defer context.AfterFunc(noticed, cancel)()
+				}
+				return c.call(ctx, node, watch, func(ctx context.Context, stub feedpb.FeedClient) error { return call(ctx, silenced{stub, cut}) })
+			}
+			c.catchUp()
+			require.Equal(c, home, c.home())
+
+			cut.Store(true)
+			time.AfterFunc(5*time.Second, notice)
+			c.edit(func() { c.members[0] = slices.DeleteFunc(c.members[0], func(d *stubDisk) bool { return d == home }) })
+			c.push("a")
+			began := time.Now()
+			page, err := c.reader().Read(c.Context(), c.cursor, 7, time.Minute)
+			require.NoError(c, err)
+			require.Len(c, page.Events, 1)
+			require.Less(c, time.Since(began), 10*time.Second)
+		})
+	}
+}
+
+func TestAReaderWaitsItsWholeTimeWhileMostNodesAreDown(t *testing.T) {
+	withGroup(t, 0, func(c *client) {
+		c.catchUp()
+		c.disks[0].kill(false)
+		c.disks[1].kill(false)
+		began := time.Now()
+		page, err := c.reader().Read(c.Context(), c.cursor, 7, time.Minute)
+		require.NoError(c, err)
+		require.Empty(c, page.Events)
+		require.InDelta(c, 60, time.Since(began).Seconds(), 1)
+		require.Less(c, c.messages.Load(), int64(200))
 	})
 }
 

@@ -28,6 +28,8 @@ const (
 	maxGap     = 200 * time.Millisecond
 	// disksGap is how often a session looks for new disks.
 	disksGap = time.Second
+	// maxWatched is how many of a session's streams end when their nodes go silent. That costs pings, and a sample shows as much.
+	maxWatched = 16
 )
 
 // session makes one reader's pages. It keeps a stream from every disk, so a page costs nothing for a disk that has not changed.
@@ -43,6 +45,7 @@ type session struct {
 	gap    time.Duration
 	// followed has what stops the following of each disk.
 	followed           map[protocol.Peer]context.CancelFunc
+	watched            map[protocol.Peer]bool
 	listedAt, filledAt time.Time
 	delivered          recent
 	// checked is set once the disks are known to be able to go on from the cursor.
@@ -83,7 +86,7 @@ func newSession(options *Options, from cursor, limit int) *session {
 	s := &session{
 		Options: options, links: withNewLink(from.Links, time.Now()), news: make(chan struct{}, 1),
 		window: windowFor(limit, disks), gap: min(time.Duration(disks)*gapPerDisk, maxGap),
-		followed: map[protocol.Peer]context.CancelFunc{}, sources: map[protocol.Peer]*source{},
+		followed: map[protocol.Peer]context.CancelFunc{}, watched: map[protocol.Peer]bool{}, sources: map[protocol.Peer]*source{},
 		ready: map[*source]bool{}, awaited: map[protocol.Peer]bool{},
 		checked:    len(from.Links) == 0 && len(from.places) == 0,
 		reopenings: *cmp.Or(from.Reopenings, new(options.Reopenings())),
@@ -99,8 +102,9 @@ func newSession(options *Options, from cursor, limit int) *session {
 func windowFor(limit, disks int) int { return min(limit, 16+6*limit/max(disks, 1)) }
 
 // read returns the next page. If it has no events, it first waits for some until a deadline.
+// A node that is cut off waits only for nodeTimeout, since the events may be where it cannot see them.
 func (s *session) read(ctx context.Context, limit int, deadline time.Time) (*feedpb.Page, error) {
-	for {
+	for began := time.Now(); ; {
 		s.followDisks()
 		_ = wake.After(ctx, s.gap-time.Since(s.filledAt)) // The end of ctx shows below.
 		s.awaitBatches(ctx)
@@ -121,7 +125,7 @@ func (s *session) read(ctx context.Context, limit int, deadline time.Time) (*fee
 		if more {
 			s.filledAt = time.Time{}
 		}
-		if p.events > 0 || ended(ctx) || !time.Now().Before(deadline) {
+		if p.events > 0 || ended(ctx) || !time.Now().Before(deadline) || time.Since(began) >= nodeTimeout && s.isCutOff() {
 			return &feedpb.Page{Histories: p.histories, Cursor: s.cursor(), More: more}, nil
 		}
 		if !more {
@@ -130,15 +134,30 @@ func (s *session) read(ctx context.Context, limit int, deadline time.Time) (*fee
 	}
 }
 
-// cursor names this node only if it reaches most disks. A node that is cut off from its peers thus loses its readers to others.
+// cursor does not name a node that is cut off, which thus loses its readers to others.
 func (s *session) cursor() string {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c := &feedpb.Cursor{Cluster: s.ClusterID, Links: s.links, Reopenings: &s.reopenings}
-	if 2*len(s.sources) > len(s.followed) {
+	c := &feedpb.Cursor{Cluster: s.ClusterID, Reopenings: &s.reopenings}
+	if !s.isCutOff() {
 		c.Home = s.Self.Node
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c.Links = s.links
 	return formatCursor(c)
+}
+
+// isCutOff reports whether this node reaches no more than half of the disks. A stream that is not watched outlasts
+// a silent network, so in a large fleet the sample counts too, with a margin for chance.
+func (s *session) isCutOff() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	silent := 0
+	for peer := range s.watched {
+		if s.sources[peer] == nil {
+			silent++
+		}
+	}
+	return 2*len(s.sources) <= len(s.followed) || 4*silent >= 3*maxWatched
 }
 
 // ended reports whether the reader has stopped waiting. The session then stays, as the reader may ask again.
@@ -206,11 +225,15 @@ func (s *session) followDisks() {
 			var ctx context.Context
 			ctx, s.followed[peer] = context.WithCancel(s.ctx)
 			s.change(func() { s.awaited[peer] = true })
-			go s.follow(ctx, peer)
+			if len(s.watched) < maxWatched {
+				s.watched[peer] = true
+			}
+			go s.follow(ctx, peer, s.watched[peer])
 		}
 		delete(gone, peer)
 	}
-	for _, stop := range gone {
+	for peer, stop := range gone {
+		delete(s.watched, peer)
 		stop()
 	}
 }
@@ -224,10 +247,10 @@ func (s *session) change(edit func()) {
 }
 
 // follow keeps a stream open to a disk until ctx ends. Each stream goes on from the disk's own mark, and never from the stream before.
-func (s *session) follow(ctx context.Context, peer protocol.Peer) {
+func (s *session) follow(ctx context.Context, peer protocol.Peer, watch bool) {
 	for rest := time.Duration(0); wake.After(ctx, rest) == nil; rest = min(2*rest+MaxRedial/32, MaxRedial) {
 		src := &source{Peer: peer, window: s.window}
-		err := s.Nodes(ctx, peer.Node, false, func(ctx context.Context, stub feedpb.FeedClient) error { return s.receive(ctx, stub, src) })
+		err := s.Nodes(ctx, peer.Node, watch, func(ctx context.Context, stub feedpb.FeedClient) error { return s.receive(ctx, stub, src) })
 		s.change(func() {
 			if s.sources[peer] == src {
 				delete(s.sources, peer)
