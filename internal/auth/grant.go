@@ -156,6 +156,10 @@ type Table[T any] interface {
 	// Update stores what change makes of the present row, with no other write in between.
 	Update(ctx context.Context, key string, change func(row T, found bool) (T, error)) error
 	Delete(ctx context.Context, key string) error
+	// DeletedAt says when each key that has no row any more lost it, in Unix milliseconds.
+	DeletedAt() map[string]int64
+	// DeleteOlder deletes each row that was written before the time given, or only by AddNew.
+	DeleteOlder(ctx context.Context, times map[string]int64) error
 }
 
 // Tables is what gateways share about access.

@@ -14,6 +14,8 @@ type Rights struct {
 	SSHKeys []SSHKey `json:"ssh_keys"`
 	// RemovedSSHKeys are fingerprints. They tell a key that was removed from one that the cluster never had.
 	RemovedSSHKeys []string `json:"removed_ssh_keys,omitempty"`
+	// RemovedAt says when each of those was removed, in Unix milliseconds.
+	RemovedAt map[string]int64 `json:"ssh_keys_removed_at,omitempty"`
 	// Revoked has the ids of tokens and the names of certificates.
 	Revoked []string `json:"revoked"`
 	// RetiredKeys has the ids of signing keys.
@@ -23,6 +25,7 @@ type Rights struct {
 // Rights returns the present ones, each list in order.
 func (a *Access) Rights() Rights {
 	r := Rights{SSHKeys: []SSHKey{}, Revoked: append([]string{}, a.tables.Revoked.Keys()...), RetiredKeys: []string{}}
+	r.RemovedAt = a.tables.SSHKeys.DeletedAt()
 	for _, fingerprint := range a.tables.SSHKeys.Keys() {
 		if key, ok := a.tables.SSHKeys.Get(fingerprint); ok {
 			r.SSHKeys = append(r.SSHKeys, key)
@@ -38,7 +41,7 @@ func (a *Access) Rights() Rights {
 	return r
 }
 
-// Restore adds a backup's revocations and retirements, and then those of its SSH keys that the cluster has never had.
+// Restore adds a backup's revocations and retirements, removes the SSH keys that are older than their removal, and then adds those of its SSH keys that the cluster has never had.
 func (a *Access) Restore(ctx context.Context, by *Token, saved Rights) error {
 	revoked := map[string]Revocation{}
 	for _, id := range saved.Revoked {
@@ -53,7 +56,7 @@ func (a *Access) Restore(ctx context.Context, by *Token, saved Rights) error {
 	if err != nil {
 		return err
 	}
-	err = a.tables.Revoked.AddNew(ctx, revoked)
+	err = errors.Join(a.tables.Revoked.AddNew(ctx, revoked), a.tables.SSHKeys.DeleteOlder(ctx, saved.RemovedAt))
 	for _, id := range saved.RetiredKeys {
 		row, _ := a.tables.Keys.Get(id)
 		err = errors.Join(err, a.tables.Keys.Put(ctx, id, SigningKey{Created: row.Created, Retired: true}))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 
@@ -48,6 +49,12 @@ func (t *Transfer) saveAccess(ctx context.Context, f folder) error {
 		Revoked:     append(now.Rights.Revoked, older.Revoked...),
 		RetiredKeys: append(now.Rights.RetiredKeys, older.RetiredKeys...),
 	}}}
+	saved.Rights.RemovedAt = map[string]int64{}
+	maps.Copy(saved.Rights.RemovedAt, last.Rights.RemovedAt)
+	for _, key := range now.Rights.SSHKeys {
+		delete(saved.Rights.RemovedAt, key.Fingerprint)
+	}
+	maps.Copy(saved.Rights.RemovedAt, now.Rights.RemovedAt)
 	if saved.Webhooks == nil {
 		saved.Webhooks = last.Webhooks
 	}
@@ -96,6 +103,8 @@ func (t *Transfer) restoreAccess(ctx context.Context, f folder, everything bool)
 			t.note(wholeCluster, "it has other repositories, so only a restore of everything brings back %s", lacking)
 		}
 		rights.SSHKeys, hooks = nil, types.Webhooks{}
+	} else {
+		rights.RemovedAt = removalsOf(now.Rights.SSHKeys, saved.Rights)
 	}
 	if gained := describeAccess(rights, hooks); gained != "" {
 		t.note(wholeCluster, "from the backup it gets %s", gained)
@@ -107,6 +116,17 @@ func (t *Transfer) restoreAccess(ctx context.Context, f folder, everything bool)
 		return types.Webhooks{}, nil
 	}
 	return hooks, t.sendRights(ctx, rights)
+}
+
+// removalsOf returns the saved removals of keys that a cluster has, as from an earlier restore.
+func removalsOf(present []auth.SSHKey, saved auth.Rights) map[string]int64 {
+	removals := map[string]int64{}
+	for _, key := range present {
+		if at, removed := saved.RemovedAt[key.Fingerprint]; removed {
+			removals[key.Fingerprint] = at
+		}
+	}
+	return removals
 }
 
 // succeeds reports whether the cluster takes the saved one's place: it gets everything, or has no repository yet.
@@ -146,6 +166,9 @@ func describeAccess(rights auth.Rights, hooks types.Webhooks) string {
 	if n := len(rights.Revoked) + len(rights.RetiredKeys); n > 0 {
 		parts = append(parts, fmt.Sprintf("revocations (%d)", n))
 	}
+	if n := len(rights.RemovedAt); n > 0 {
+		parts = append(parts, fmt.Sprintf("removals of SSH keys (%d), unless they were added again since", n))
+	}
 	if hooks.PreReceive != nil {
 		parts = append(parts, "the pre-receive webhook "+hooks.PreReceive.URL)
 	}
@@ -163,6 +186,13 @@ func (t *Transfer) sendRights(ctx context.Context, rights auth.Rights) error {
 	}
 	for some := range slices.Chunk(rights.Revoked, rightsPerRequest) {
 		requests = append(requests, auth.Rights{Revoked: some})
+	}
+	for some := range slices.Chunk(slices.Sorted(maps.Keys(rights.RemovedAt)), rightsPerRequest) {
+		request := auth.Rights{RemovedAt: map[string]int64{}}
+		for _, fingerprint := range some {
+			request.RemovedAt[fingerprint] = rights.RemovedAt[fingerprint]
+		}
+		requests = append(requests, request)
 	}
 	for some := range slices.Chunk(rights.SSHKeys, rightsPerRequest) {
 		requests = append(requests, auth.Rights{SSHKeys: some})

@@ -137,7 +137,7 @@ func TestANewClusterGetsTheOldOnesKeysRevocationsAndWebhooks(t *testing.T) {
 	require.Zero(t, asked.Load())
 	access := func(c *harness.Cluster) types.Access {
 		access := harness.Decode[types.Access](c.REST(c.Token, 0).Call("GET access", "").Is(http.StatusOK))
-		access.Rights.RemovedSSHKeys = nil
+		access.Rights.RemovedSSHKeys, access.Rights.RemovedAt = nil, nil
 		return access
 	}
 	require.Equal(t, access(from), access(to))

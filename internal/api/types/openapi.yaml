@@ -1181,6 +1181,7 @@ components:
       properties:
         ssh_keys: {type: array, nullable: true, items: {$ref: "#/components/schemas/SSHKey"}}
         removed_ssh_keys: {type: array, items: {type: string}, description: Fingerprints. A restore ignores them.}
+        ssh_keys_removed_at: {type: object, additionalProperties: {type: integer, format: int64}, description: "When each was removed, in Unix milliseconds. A restore removes a key unless it was added here since."}
         revoked: {type: array, nullable: true, items: {type: string}, description: The ids of tokens and the names of SSH certificates.}
         retired_keys: {type: array, nullable: true, items: {type: string}, description: The ids of signing keys.}
     Access:

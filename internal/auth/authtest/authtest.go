@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -93,11 +94,11 @@ func write(t testing.TB, text []byte) string {
 type table[T any] struct {
 	mu   sync.RWMutex
 	rows map[string]T
-	// deleted has the keys that once had a row.
-	deleted map[string]T
+	// changed says when each key that has ever had a row was last written.
+	changed map[string]int64
 }
 
-func newTable[T any]() *table[T] { return &table[T]{rows: map[string]T{}, deleted: map[string]T{}} }
+func newTable[T any]() *table[T] { return &table[T]{rows: map[string]T{}, changed: map[string]int64{}} }
 
 func (t *table[T]) Get(key string) (T, bool) {
 	t.mu.RLock()
@@ -115,34 +116,55 @@ func (t *table[T]) All() map[string]T {
 func (t *table[T]) Had(key string) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	_, has := t.rows[key]
-	_, had := t.deleted[key]
-	return has || had
+	_, had := t.changed[key]
+	return had
 }
 
 func (t *table[T]) Keys() []string {
-	keys := t.All()
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	maps.Copy(keys, t.deleted)
-	return slices.Sorted(maps.Keys(keys))
+	return slices.Sorted(maps.Keys(t.changed))
 }
 
 func (*table[T]) Refresh(context.Context, string) error { return nil }
 
-func (t *table[T]) AddNew(ctx context.Context, rows map[string]T) (err error) {
+func (t *table[T]) AddNew(_ context.Context, rows map[string]T) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	for key, row := range rows {
-		if !t.Had(key) {
-			err = errors.Join(err, t.Put(ctx, key, row))
+		if t.changed[key] == 0 {
+			t.rows[key], t.changed[key] = row, 1
 		}
 	}
-	return err
+	return nil
+}
+
+func (t *table[T]) DeletedAt() map[string]int64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	times := maps.Clone(t.changed)
+	for key := range t.rows {
+		delete(times, key)
+	}
+	return times
+}
+
+func (t *table[T]) DeleteOlder(_ context.Context, times map[string]int64) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for key, at := range times {
+		if _, has := t.rows[key]; has && at > t.changed[key] {
+			delete(t.rows, key)
+			t.changed[key] = at
+		}
+	}
+	return nil
 }
 
 func (t *table[T]) Put(_ context.Context, key string, row T) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.rows[key] = row
+	t.rows[key], t.changed[key] = row, time.Now().UnixMilli()
 	return nil
 }
 
@@ -152,7 +174,7 @@ func (t *table[T]) Update(_ context.Context, key string, change func(T, bool) (T
 	old, found := t.rows[key]
 	row, err := change(old, found)
 	if err == nil {
-		t.rows[key] = row
+		t.rows[key], t.changed[key] = row, time.Now().UnixMilli()
 	}
 	return err
 }
@@ -160,7 +182,7 @@ func (t *table[T]) Update(_ context.Context, key string, change func(T, bool) (T
 func (t *table[T]) Delete(_ context.Context, key string) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.deleted[key] = t.rows[key]
+	t.changed[key] = time.Now().UnixMilli()
 	delete(t.rows, key)
 	return nil
 }

@@ -104,6 +104,38 @@ func (t *Table[T]) AddNew(ctx context.Context, values map[string]T) error {
 	return t.client.announce(ctx)
 }
 
+// DeletedAt says when each key that has no value any more lost it, in Unix milliseconds.
+func (t *Table[T]) DeletedAt() map[string]int64 {
+	times := map[string]int64{}
+	for key, row := range *t.rows.Load() {
+		if len(row.Value) == 0 {
+			times[key] = int64(row.Version)
+		}
+	}
+	return times
+}
+
+// DeleteOlder takes over another cluster's DeletedAt, by the rule for all rows: the higher version is the newer.
+func (t *Table[T]) DeleteOlder(ctx context.Context, times map[string]int64) error {
+	if len(times) == 0 {
+		return nil
+	}
+	err := t.client.Amend(ctx, func(view *View) (rows []*Row, _ error) {
+		for key, at := range times {
+			if old := view.rows[t.prefix+key]; len(old.GetValue()) > 0 && at > int64(old.Version) {
+				row := Revise(old.Key, old)
+				row.Version = min(row.Version, uint64(at)) // It keeps its date, unless that is in the future.
+				rows = append(rows, row)
+			}
+		}
+		return rows, nil
+	})
+	if err != nil {
+		return err
+	}
+	return t.client.announce(ctx)
+}
+
 func encodeValue[T any](key string, value T) ([]byte, error) {
 	data, err := json.Marshal(value)
 	if len(key)+len(data) > maxValueBytes {
