@@ -1,6 +1,6 @@
 //go:build otherclients
 
-// These need Debian's nginx, haproxy and caddy, and traefik on the PATH.
+// These need Debian's nginx, haproxy and caddy, and first on the PATH traefik and a caddy of 2.8 or later.
 
 package clients
 
