@@ -16,7 +16,7 @@ To remember the bytes of each push would not do, as the copy may reach another g
 
 **Cost.** Behind a proxy, a push makes one more TLS handshake. Without one, a push that applies pays nothing, and a push whose hook outlasts `limits.keep_alive_time` is never told plainly `no quorum`.
 
-**Not covered.** A library that repeats a POST from its pool of connections, and a proxy with other settings. Nor a first send that is still waiting for a pre-receive webhook when that declines the copy.
+**Not covered.** [A library that repeats a POST](bug-refused-copy-from-library.md), and a proxy with other settings. A webhook's refusal of the copy was [another bug](bug-webhook-declines-copy.md).
 
 **Tests.** `TestTheCopyOfAPushThatAppliedIsNotPlainlyRefused`, `TestGitIsNotToldThatAPushWasRefusedWhoseAnswerWasLost` and `TestOtherClientsProxiesLetGitRepeatNoPush`. The last showed the copy through all four proxies.
 The first used to send both pushes on one connection, which Git never does. It now sends the copy on a new one, under Git's name.

@@ -86,7 +86,7 @@ func (svc *Service) ask(ctx context.Context, hook *pb.Webhook, w *write, view *r
 		w.approved, w.message = append(w.approved, hook), w.message+reply.Text
 		return nil
 	case err == nil && reply.Status/100 == 4:
-		w.message += reply.Text
+		w.declined, w.message = true, w.message+reply.Text
 		reason := "pre-receive hook declined"
 		if line, _, _ := strings.Cut(strings.TrimSpace(wire.Printable(reply.Text)), "\n"); line != "" {
 			reason = fmt.Sprintf("%s: %.200s", reason, line)

@@ -86,11 +86,12 @@ func (svc *Service) apply(s *gateway.Session, p *wire.Push, w *write) error {
 	if !s.Stateful && isPlainLoss(w.push, answer.Outcome) && svc.mayHaveApplied(s.Ctx, w, s.MayBeCopy) {
 		answer.Outcome = &pb.Outcome{Verdict: pb.Verdict_STALE, Reason: movedOn}
 	}
-	inDoubt := s.MayBeCopy && isRejection(answer) && !svc.leftNoTrace(s.Ctx, w)
+	// A webhook may yet agree to a first send that is waiting for it. Every other rule would stop that too.
+	inDoubt := s.MayBeCopy && isRejection(answer) && (w.declined || !svc.leftNoTrace(s.Ctx, w))
 	keepAlive.Stop()
 	svc.Advertiser.Pushed(s, p.Updates, answer.Outcome.GetVerdict())
 	if inDoubt {
-		return reportUnknown(s, p, refusedCopy(reasonOf(answer)))
+		return reportUnknown(s, p, w.message, refusedCopy(reasonOf(answer)))
 	}
 	if w.canLand {
 		w.message = joinLines(w.message, landingHint(p.Updates, answer.Outcome))

@@ -23,9 +23,9 @@ func report(s *gateway.Session, p *wire.Push, answer router.Answer, message stri
 	r := wire.Report{Message: message}
 	switch {
 	case answer.Status == router.Unknown:
-		return reportUnknown(s, p, gateway.ErrUnknown)
+		return reportUnknown(s, p, "", gateway.ErrUnknown)
 	case answer.Status == router.Refused && s.MayBeCopy: // The first send may even be in flight still.
-		return reportUnknown(s, p, refusedCopy(reasonOf(answer)))
+		return reportUnknown(s, p, message, refusedCopy(reasonOf(answer)))
 	case answer.Outcome.GetVerdict() != pb.Verdict_ACCEPTED:
 		if answer.Status == router.Refused {
 			answer.Err = errors.New(gateway.Explain(request.From(s.Ctx), answer.Err))
@@ -42,11 +42,12 @@ func report(s *gateway.Session, p *wire.Push, answer router.Answer, message stri
 }
 
 // reportUnknown sends no report, as either would claim too much.
-func reportUnknown(s *gateway.Session, p *wire.Push, why error) error {
+func reportUnknown(s *gateway.Session, p *wire.Push, message string, why error) error {
 	if !p.SideBand {
 		return why
 	}
-	return s.Answer(p.AppendMessage(nil, wire.BandError, gateway.Explain(request.From(s.Ctx), why)))
+	out := p.AppendMessage(nil, wire.BandProgress, message)
+	return s.Answer(p.AppendMessage(out, wire.BandError, gateway.Explain(request.From(s.Ctx), why)))
 }
 
 // joinLines puts those texts that are not empty one below another.

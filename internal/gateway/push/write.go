@@ -44,6 +44,8 @@ type write struct {
 	transfer, restores bool
 	// approved has the pre-receive webhooks that have said yes.
 	approved []*pb.Webhook
+	// declined says that one has said no.
+	declined bool
 	// message is the webhooks' word to the pusher.
 	message string
 	// canLand says that the repository allowed landing when w was last checked.
