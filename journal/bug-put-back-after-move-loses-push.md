@@ -20,6 +20,7 @@ The third died, the second was put back, and the first resumed. A second push fr
 | For a voter of the joint stage, the old members' majority alone | They may know nothing of the configuration after it, in which the node and one other were a majority |
 
 **Tests.** `TestScenariosOfJoining`, with its mutants. The simulator's control now shows an old map after it is put back. It had only forgotten reports, which is why no seed found this.
+The mutant that declared an absence during a wait became harmless, as the list leaves that group out. One that lists the group took its place.
 
 **Cost.** A move to a node that has ever restarted takes about 200 ms and a round trip more, shared by the moves that begin together.
 If a node restarts while its new disk is being filled, each remaining group needs every other member up. With five replicas and one of them down, the refill then waits for it.

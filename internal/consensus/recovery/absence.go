@@ -271,7 +271,7 @@ func (r *Recovery) Reporting(stored []*pb.Absence) (report []*pb.Absence) {
 		r.Review()
 	}
 	r.updateExcluded()
-	return append(report, r.sentWithdrawn...)
+	return append(r.withGroups(report), r.sentWithdrawn...)
 }
 
 // Reported says that control has the last result of Reporting.

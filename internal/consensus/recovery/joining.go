@@ -29,7 +29,7 @@ func (r *Recovery) takesPart(config *pb.Config) bool {
 
 // wakeGroups has the dormant groups wait that the node has joined.
 func (r *Recovery) wakeGroups() {
-	if !r.mayHaveJoined {
+	if !r.mayHaveJoined || r.stopping { // The absences of a stop outlast the members' answers.
 		return
 	}
 	r.mayHaveJoined = false

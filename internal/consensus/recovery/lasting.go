@@ -22,7 +22,7 @@ type binding struct {
 
 // covers reports whether an absence between this node and a member holds in a group.
 func (r *Recovery) covers(a *pb.Absence, member protocol.Peer, config *pb.Config) bool {
-	return r.stands(a) && (a.ControlTerm != 0 || keep(a.Keepers, config.Members, r.others(config), member))
+	return r.stands(a) && lists(a, config.Group) && (a.ControlTerm != 0 || keep(a.Keepers, config.Members, r.others(config), member))
 }
 
 // keep reports whether so many of a group's members are keepers that a node which starts hears from one.

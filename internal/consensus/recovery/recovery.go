@@ -7,6 +7,7 @@
 //	joining.go   so does one that the node joins later, as it may have done so before
 //	holdings.go  the question, the answer, and what the node then knows that it lacks
 //	absence.go   a peer that is down is declared absent, so that a later restart need not wait for it
+//	coverage.go  in which groups an absence holds
 //	lasting.go   when an absence outlasts a restart of control
 //	excluded.go  which acknowledgements may count together meanwhile
 //
@@ -362,6 +363,8 @@ func (r *Recovery) endWait(group uint32) bool {
 		r.dormant[group] = true
 	case votes && !r.hasAnswers(config), !votes && !r.hasNotVoted(config):
 		return false
+	case len(r.absent) > 0: // Its absences may now hold in this group too.
+		r.Report()
 	}
 	delete(r.waiting, group)
 	for _, member := range r.others(config) {

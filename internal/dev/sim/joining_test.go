@@ -20,6 +20,15 @@ func TestScenariosOfJoining(t *testing.T) {
 		{"a node that has restarted replaces a dead member", (*scene).restartedNodeReplacesADeadOne},
 		{"even in a group that gets its first repository meanwhile", (*scene).emptyGroupAwaitsItsLearner},
 	})
+	t.Run("an absence holds in no group that its node did not know of", func(t *testing.T) {
+		for seed := range *scenarioSeeds {
+			for _, toldFirst := range []bool{false, true} {
+				s := newSceneOf(t, seed+1, 3, 3, 2)
+				s.absenceByAnOldMap(toldFirst)
+				s.finish()
+			}
+		}
+	})
 }
 
 // loseAJoining has D replace C while B hears nothing, and take a push with A alone. A then dies, and D goes back
@@ -38,7 +47,8 @@ func (s *scene) loseAJoining(versions int) (tellAll func()) {
 	s.d.disk.putBack(s.d.disk.synced - before)
 	s.control.putBack(records)
 	all := s.control.versions[0]
-	s.jams, s.control.oldMap, s.d.saved = nil, []*pb.Config{all[versions-1]}, slices.Clone(all[:1])
+	s.jams, s.control.oldMap = nil, s.control.configs()
+	s.control.oldMap[0], s.d.saved[0] = all[versions-1], all[0]
 	s.jam(traffic{kind: kind[*pb.Message_Recall]()})
 	s.jam(traffic{to: s.d, kind: claims}, traffic{to: s.d, kind: kind[*pb.Message_Holdings]()})
 	s.startWithControl(s.d)
@@ -68,6 +78,25 @@ func (s *scene) onlyAPromiseShowsTheJoining() {
 	require.False(s.t, protocol.IsJoint(s.d.process.cluster.Config(0)))
 	require.True(s.t, s.d.process.set.Recovery.Waits(0))
 	tellAll()
+	s.a.start()
+}
+
+// D shares another group with A, and so reports it absent before it has heard of the first.
+func (s *scene) absenceByAnOldMap(toldFirst bool) {
+	s.control.write(s.control.config(1), s.control.config(1).Members, membersOf([]*machine{s.a, s.c, s.d}))
+	s.withControl(3 * time.Second)
+	tellAll := s.loseAJoining(1)
+	s.jams, s.d.process.trusted = s.jams[:1], s.d.watermark() // That is true of the other group.
+	s.withControl(5 * time.Second)
+	require.False(s.t, s.d.process.set.Recovery.Waits(1))
+	if s.d.process.trusted = nil; toldFirst {
+		tellAll()
+		s.withControl(5 * time.Second)
+	}
+	s.d.process.kill()
+	s.startWithControl(s.d)
+	tellAll()
+	s.refusesRival()
 	s.a.start()
 }
 

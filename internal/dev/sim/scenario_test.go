@@ -111,7 +111,7 @@ func playWith(t *testing.T, replicas, controls int, scenarios []scenario) {
 			t.Run(scenario.name+", "+rounds, func(t *testing.T) {
 				for seed := range *scenarioSeeds {
 					t.Log("with the delays of", seed+1)
-					s := newSceneOf(t, seed+1, replicas, controls)
+					s := newSceneOf(t, seed+1, replicas, controls, 1)
 					s.twoRounds = rounds == "two rounds"
 					scenario.play(s)
 					s.finish()
@@ -476,16 +476,16 @@ type scene struct {
 	a, b, c, d, g1, g2 *machine
 }
 
-func newScene(t *testing.T) *scene { return newSceneOf(t, 1, 3, 3) }
+func newScene(t *testing.T) *scene { return newSceneOf(t, 1, 3, 3, 1) }
 
-func newSceneOf(t *testing.T, seed uint64, replicas, controls int) *scene {
+func newSceneOf(t *testing.T, seed uint64, replicas, controls, groups int) *scene {
 	w := newWorld(seed, nil)
 	if *traceScenarios {
 		w.trace = os.Stdout
 	}
 	t.Cleanup(w.endTasks)
 	w.control.lone = controls == 1
-	w.build(replicas, 1, 1, 1)
+	w.build(replicas, 1, groups, 1)
 	w.control.down, w.turmoil = 1, 1
 	nodes := protocol.NodesOf(w.control.config(0))
 	s := &scene{world: w, t: t, r: w.repos[0], a: w.named[nodes[0]], b: w.named[nodes[1]], c: w.named[nodes[2]], g1: w.gateways[0], g2: w.gateways[1]}

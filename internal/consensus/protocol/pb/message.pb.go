@@ -4039,7 +4039,7 @@ func (x *Recalled) GetReplaced() bool {
 // AskHoldings asks a peer for all that it holds of some groups beyond the asker.
 type AskHoldings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The asker's configuration of each group, and its digest.
+	// The asker's configuration of each group, and its digest. With no digests, no entries are listed.
 	Configs       []*Config `protobuf:"bytes,1,rep,name=configs,proto3" json:"configs,omitempty"`
 	Digests       []uint64  `protobuf:"fixed64,2,rep,packed,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields

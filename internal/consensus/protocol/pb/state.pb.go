@@ -667,7 +667,9 @@ type Absence struct {
 	// The other members, if it holds beyond that term.
 	Keepers []string `protobuf:"bytes,7,rep,name=keepers,proto3" json:"keepers,omitempty"`
 	// It excuses nobody, but its withdrawal may not have reached the keepers, or enough of control's members.
-	Withdrawn     bool `protobuf:"varint,8,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Withdrawn bool `protobuf:"varint,8,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// The groups in which it holds, as rising ranges: a first group, and the one after the last. With none it holds in all.
+	GroupBounds   []uint32 `protobuf:"varint,9,rep,packed,name=group_bounds,json=groupBounds,proto3" json:"group_bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,6 +758,13 @@ func (x *Absence) GetWithdrawn() bool {
 		return x.Withdrawn
 	}
 	return false
+}
+
+func (x *Absence) GetGroupBounds() []uint32 {
+	if x != nil {
+		return x.GroupBounds
+	}
+	return nil
 }
 
 // Protection restricts the references that match a pattern.
@@ -2639,7 +2648,7 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\tWatermark\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x16\n" +
 	"\x06starts\x18\x02 \x01(\x04R\x06starts\x12\x16\n" +
-	"\x06writes\x18\x03 \x01(\x04R\x06writes\"\x83\x02\n" +
+	"\x06writes\x18\x03 \x01(\x04R\x06writes\"\xa6\x02\n" +
 	"\aAbsence\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x121\n" +
 	"\x05since\x18\x02 \x01(\v2\x1b.quorate.protocol.WatermarkR\x05since\x12(\n" +
@@ -2648,7 +2657,8 @@ const file_internal_consensus_protocol_pb_state_proto_rawDesc = "" +
 	"\x04disk\x18\x05 \x01(\x06R\x04disk\x12!\n" +
 	"\fcontrol_term\x18\x06 \x01(\x04R\vcontrolTerm\x12\x18\n" +
 	"\akeepers\x18\a \x03(\tR\akeepers\x12\x1c\n" +
-	"\twithdrawn\x18\b \x01(\bR\twithdrawn\"x\n" +
+	"\twithdrawn\x18\b \x01(\bR\twithdrawn\x12!\n" +
+	"\fgroup_bounds\x18\t \x03(\rR\vgroupBounds\"x\n" +
 	"\n" +
 	"Protection\x12\x18\n" +
 	"\apattern\x18\x01 \x01(\tR\apattern\x12\x19\n" +
