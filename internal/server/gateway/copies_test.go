@@ -61,7 +61,10 @@ func TestALibrarysCopyOfAPushThatAppliedIsNotPlainlyRefused(t *testing.T) {
 		r.onLocate = func() error { return router.ErrNoQuorum }
 		r.answer = &router.Answer{Status: router.Refused, Err: router.ErrNoQuorum}
 	})
-	knownissue.Expect(t, "refused-copy-from-library", "ng "+trunk+" no quorum", unless(r.copyOf(create(trunk)), "outcome unknown"))
+	// A library may take a connection from its pool, or a new one.
+	for _, report := range []string{r.push(smallPack, create(trunk)), r.copyOf(create(trunk))} {
+		knownissue.Expect(t, "refused-copy-from-library", "ng "+trunk+" no quorum", unless(report, "outcome unknown"))
+	}
 }
 
 func TestAPrunedLandingFarBackInHistoryIsNotRefusedForTheQuota(t *testing.T) {
