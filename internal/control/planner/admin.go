@@ -209,11 +209,11 @@ func (a *Admin) Pin(ctx context.Context, repo string, machines []string) error {
 		key := clustermap.PinRows + strconv.Itoa(int(group))
 		row := clustermap.Revise(key, v.Row(key))
 		row.Pin = &clustermap.Pin{Group: group, Repo: repo, Machines: slices.Compact(slices.Sorted(slices.Values(machines)))}
-		if len(machines) == 0 {
-			return []*clustermap.Row{row}, nil
-		}
 		if old := v.Row(key).GetPin(); len(old.GetMachines()) > 0 && old.Repo != repo {
 			return nil, fmt.Errorf("%w: %s shares its group with %s, which is pinned; unpin that first", clustermap.ErrRefused, repo, old.Repo)
+		}
+		if len(machines) == 0 {
+			return []*clustermap.Row{row}, nil
 		}
 		f := supposing(v, row)
 		places := f.places()

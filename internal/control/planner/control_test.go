@@ -152,6 +152,7 @@ func TestAddPinDrainAndRemove(t *testing.T) {
 	require.NoError(t, a.Pin(ctx, "big", []string{"node2", "node3", "node4"}))
 	tc.settle(a, mover)
 	require.ElementsMatch(t, []string{"node2", "node3", "node4"}, protocol.NodesOf(a.Map().Config(a.Map().Group("big"))))
+	require.ErrorContains(t, a.Pin(ctx, "big~fork", nil), "shares its group with big")
 	require.ErrorContains(t, a.Drain(ctx, []string{"node3"}), "big would be pinned")
 	require.NoError(t, a.Pin(ctx, "big", nil))
 
