@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"syscall"
@@ -150,7 +149,8 @@ func (f folder) stateAt(there types.Summary, at Point) (manifest, error) {
 	if err != nil {
 		return manifest{}, err
 	}
-	states = slices.DeleteFunc(states, func(m manifest) bool {
+	all := states
+	states = slices.DeleteFunc(slices.Clone(all), func(m manifest) bool {
 		return m.ObjectFormat != there.ObjectFormat || at.Position != 0 && (m.Generation != there.Generation || m.stamp().Position == 0)
 	})
 	if len(states) == 0 && at.Position != 0 {
@@ -159,20 +159,29 @@ func (f folder) stateAt(there types.Summary, at Point) (manifest, error) {
 		return manifest{}, errors.New("the backup does not have this repository")
 	}
 	slices.SortFunc(states, func(a, b manifest) int { return a.stamp().Saved.Compare(b.stamp().Saved) })
-	var gone time.Time
+	var gone, newest time.Time
 	for _, m := range slices.Backward(states) {
 		switch s := m.stamp(); {
 		case at.Position != 0 && s.Position > at.Position, at.Position == 0 && s.Saved.After(at.Time):
-		case m.Replaced.IsZero() || !at.Time.After(m.Replaced):
+		case at.Position != 0 && s.Saved.Before(newest):
+		case m.Replaced.IsZero(), at.Position == 0 && !at.Time.After(m.Replaced):
+			return m, nil
+		case at.Position != 0 && (s.Position == at.Position || slices.ContainsFunc(all, m.isFollowedBy)): // Or the next may have expired.
 			return m, nil
 		default:
-			gone = cmp.Or(gone, m.Replaced)
+			gone, newest = cmp.Or(gone, m.Replaced), s.Saved
 		}
 	}
 	if !gone.IsZero() {
-		return manifest{}, fmt.Errorf("the backup no longer has the states that it saved from %s to that time", gone.Format(time.RFC3339))
+		return manifest{}, fmt.Errorf("the backup no longer has the states that it saved from %s to that point", gone.Format(time.RFC3339))
 	}
 	return manifest{}, fmt.Errorf("the backup's oldest state is of %s", states[0].stamp().Saved.Format(time.RFC3339Nano))
+}
+
+// isFollowedBy reports whether other was saved after a state of a chain that has been replaced, and no later than what replaced that.
+func (m manifest) isFollowedBy(other manifest) bool {
+	saved := other.stamp().Saved
+	return saved.After(m.stamp().Saved) && !saved.After(m.Replaced)
 }
 
 // sendLacking makes all the updates in one push, with the objects that the cluster lacks.
@@ -186,7 +195,7 @@ func (r *rollback) sendLacking(ctx context.Context, from local, updates []update
 	if err != nil {
 		return err
 	}
-	return send(ctx, from, r.remote, append(held, r.present.ids("")...), updates, math.MaxInt)
+	return send(ctx, from, r.remote, append(held, r.present.ids("")...), updates, atomically)
 }
 
 // updatesTo leaves out of goal the slices of an import that was under way.

@@ -18,6 +18,9 @@ import (
 // errOverLimit is wrapped by the refusal of a push that might pass in smaller pieces.
 var errOverLimit = errors.New("too large for one push")
 
+// errLongNames is wrapped by the refusal of a push that might pass with fewer references.
+var errLongNames = errors.New("too many references for one push")
+
 // errNoObject is wrapped by the refusal of a fetch, and errMoved by that of a push whose references have changed.
 var errNoObject, errMoved = errors.New("the cluster lacks the object"), errors.New("another push has changed it")
 
@@ -192,6 +195,8 @@ func refusal(ref, reason string) error {
 		return fmt.Errorf("%s: %s: %w", ref, reason, errTransient)
 	case has("max_pack_bytes"), has("max_objects"), has("max_expanded_bytes"):
 		return fmt.Errorf("%w: %s", errOverLimit, reason)
+	case has("max_update_bytes"):
+		return fmt.Errorf("%w: %s", errLongNames, reason)
 	}
 	return fmt.Errorf("%s: %s", ref, reason)
 }

@@ -345,7 +345,7 @@ func (r remote) unbundle(ctx context.Context, f folder, m manifest, present refs
 	if len(m.Bundles) == 1 && m.Bundles[0].Bytes <= r.SliceBytes && len(updates) <= maxUpdates {
 		// Its pack will do as it is.
 		err := f.readBundle(m.Name, m.Bundles[0], func(_ refs, pack *io.SectionReader) error { return r.push(ctx, updates, pack) })
-		if !errors.Is(err, errOverLimit) {
+		if !errors.Is(err, errOverLimit) && !errors.Is(err, errLongNames) {
 			return err
 		}
 	}

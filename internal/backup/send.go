@@ -17,6 +17,8 @@ const (
 	sliceRefs = types.SliceRefs
 	// maxUpdates is the most references in one push.
 	maxUpdates = 50_000
+	// atomically, in place of that, puts all in one push.
+	atomically = math.MaxInt
 )
 
 func isSlice(u update) bool { return strings.HasPrefix(u.ref, sliceRefs) }
@@ -47,7 +49,8 @@ func send(ctx context.Context, from local, to remote, held []string, updates []u
 			others = append(others, u)
 		}
 	}
-	for some := range slices.Chunk(others, perPush) {
+	for len(others) > 0 {
+		some := others[:min(perPush, len(others))]
 		_, err = s.push(ctx, some, s.limit)
 		if errors.Is(err, errOverLimit) {
 			err = s.sendHistory(ctx, newValues(some))
@@ -55,8 +58,13 @@ func send(ctx context.Context, from local, to remote, held []string, updates []u
 				_, err = s.push(ctx, some, math.MaxInt64)
 			}
 		}
-		if err != nil {
+		switch {
+		case errors.Is(err, errLongNames) && perPush != atomically && len(some) > 1:
+			perPush = len(some) / 2
+		case err != nil:
 			return err
+		default:
+			others = others[len(some):]
 		}
 	}
 	for some := range slices.Chunk(s.cleanup, maxUpdates) {

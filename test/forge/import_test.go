@@ -241,6 +241,22 @@ func TestAHistoryOverThePackLimitGoesInSlices(t *testing.T) {
 	c.Quorate("verify")
 }
 
+func TestNamesOverTheLimitOfAPushAreRestoredInSeveral(t *testing.T) {
+	t.Parallel()
+	c, dir := harness.Start(t, "--gateways=1"), t.TempDir()
+	configure(t, c, "[limits]", "max_update_bytes = 300", "gateway1")
+	work := c.NewRepo("app")
+	work.Commit("first")
+	for i := range 5 {
+		work.Git("push", "origin", fmt.Sprint("main:refs/heads/", strings.Repeat("a", 100), i))
+	}
+	saved := listing(work, c.Remote(0, "app"))
+	c.Quorate("backup", dir)
+	c.Quorate("repo", "purge", "app", "--yes")
+	c.Quorate("restore", dir, "--force")
+	require.Equal(t, saved, listing(work, c.Remote(0, "app")))
+}
+
 func TestAnOddHistoryIsImportedButCannotBePushed(t *testing.T) {
 	t.Parallel()
 	c, source := harness.Start(t, "--gateways=1"), gittest.New(t, git.SHA1)
