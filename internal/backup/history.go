@@ -31,7 +31,7 @@ var errNotKept = errors.New("the kept history does not reach back that far")
 func (r remote) refsAt(ctx context.Context, there types.Summary, listed refs, position uint64) (refs, error) {
 	before := refs{}
 	for end := uint64(0); end == 0 || position < end; {
-		params := types.ListEventsParams{After: position, Generation: there.Generation, Limit: types.MaxPage}
+		params := types.ListEventsParams{After: position, Generation: there.Generation, All: true, Limit: types.MaxPage}
 		page, err := r.Client.ListEvents(ctx, r.name, params)
 		if client.Status(err) == http.StatusGone {
 			return nil, errNotKept
@@ -39,6 +39,9 @@ func (r remote) refsAt(ctx context.Context, there types.Summary, listed refs, po
 			return nil, err
 		}
 		for _, event := range page.Events {
+			if startsGeneration(event) {
+				return nil, errNotKept
+			}
 			for _, u := range event.Updates {
 				ref := types.UnescapeRef(u.Ref)
 				if _, seen := before[ref]; !seen {
@@ -53,6 +56,9 @@ func (r remote) refsAt(ctx context.Context, there types.Summary, listed refs, po
 	maps.DeleteFunc(goal, func(_, id string) bool { return id == "" })
 	return goal, nil
 }
+
+// startsGeneration reports whether the events before one are of an earlier generation, to which only a backup goes back.
+func startsGeneration(e types.Event) bool { return e.Op == "undelete" }
 
 // requireObjects fails if a prune has destroyed any of ids. The cluster has all that a stored object reaches.
 func (r remote) requireObjects(ctx context.Context, ids []string) error {
@@ -79,11 +85,13 @@ func (r remote) positionAt(ctx context.Context, there types.Description, at time
 		} else if err != nil {
 			return 0, err
 		}
-		if i := slices.IndexFunc(page.Events, func(e types.Event) bool { return e.Time.After(at) }); later == nil && i >= 0 {
-			later = &page.Events[i]
-		}
-		for _, e := range page.Events {
+		later = cmp.Or(later, firstAfter(page.Events, at))
+		for i, e := range page.Events {
 			switch {
+			case startsGeneration(e) && e.Time.After(at):
+				return 0, errNotKept
+			case startsGeneration(e): // Events of the earlier generation may have later times.
+				position, since, later, nextPush = e.Position, e.Time, firstAfter(page.Events[i:], at), math.MaxUint64
 			case later == nil || e.Position < later.Position: // The events of one position apply together.
 				position, since = e.Position, e.Time
 			case e.Time.Equal(at):
@@ -107,6 +115,14 @@ func (r remote) positionAt(ctx context.Context, there types.Description, at time
 		return 0, &gapError{"another cluster may have served the repository at that time", position, since}
 	}
 	return position, nil
+}
+
+// firstAfter returns the first event that is later than a time, or nil.
+func firstAfter(events []types.Event, at time.Time) *types.Event {
+	if i := slices.IndexFunc(events, func(e types.Event) bool { return e.Time.After(at) }); i >= 0 {
+		return &events[i]
+	}
+	return nil
 }
 
 // raisedBetween reports whether positions jumped between two of them, as they do when another cluster's backup is restored.

@@ -79,10 +79,10 @@ func (w *writes) add(event types.Event) {
 	// A restore has an import's pusher, but it starts and ends by setting the default branch, as every release has done.
 	// Its end shows alone too, since an import never sets that together with other settings.
 	restored := w.restoring || event.Head == protocol.RestoringHead || imported && event.Head != "" && event.Settings != nil
-	// A restore brings back anyone's writes without their events. So does an undelete, whose feed starts afresh.
+	// A restore brings back anyone's writes without their events. So does an undelete, at which an earlier release's feed starts afresh.
 	// An import that only hides references may have been refused, so that vouches for nothing.
 	vouches := imported && (len(event.Updates) > 0 || event.Head != "")
-	w.forgotten = restored || event.Op == "undelete" || w.forgotten && !vouches
+	w.forgotten = restored || startsGeneration(event) || w.forgotten && !vouches
 	if event.Head != "" {
 		w.movedHead, w.restoring = !imported, event.Head == protocol.RestoringHead
 	}

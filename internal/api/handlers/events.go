@@ -11,6 +11,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 )
 
@@ -44,15 +45,20 @@ func (s *Server) listEvents(c *call) error {
 		e := problem(http.StatusGone, "the repository was reopened from one replica, and pushes may be lost: list the references, and resume from there")
 		e.Resume = new(uint64(place.Shown(state.Position)))
 		return e
-	case c.query("generation") != "" && generation != state.Meta.Generation, after != 0 && after < state.Born:
+	case c.query("generation") != "" && generation != state.Meta.Generation:
 		return errCursor
 	case after > state.Position:
 		return problem(http.StatusGone, "the cursor is past the repository's position, which is %d", place.Shown(state.Position))
 	}
 
+	next, err := s.eventsAfter(c.Context(), place, state, after)
+	if err != nil {
+		return err
+	}
+
 	// Reading stops at state's position, so a delete meanwhile lets no later generation in.
 	page := types.EventPage{Generation: state.Meta.Generation, Position: uint64(place.Shown(state.Position)), Events: []types.Event{}}
-	next, updates := max(after, state.Born-1), 0
+	updates := 0
 	hidden := func(u types.Update) bool {
 		// A slice names a commit that only a hidden reference may reach, and its event outlives it.
 		return strings.HasPrefix(u.Ref, types.SliceRefs) || protocol.HidesFromReaders(state.Meta.Settings, types.UnescapeRef(u.Ref))
@@ -91,6 +97,24 @@ func (s *Server) listEvents(c *call) error {
 		}
 	}
 	return reply(c, http.StatusOK, page)
+}
+
+// eventsAfter returns the entry after which a page begins. The feed reaches back past an undelete,
+// which keeps the references, and never to an earlier repository of the name.
+func (s *Server) eventsAfter(ctx context.Context, place router.Place, state *pb.State, after uint64) (uint64, error) {
+	if after >= state.Born {
+		return after, nil
+	}
+	switch first, created, err := router.FirstEntry(ctx, s.Cluster, place, state); {
+	case err != nil:
+		return 0, err
+	case !created && after < first-1:
+		return 0, s.trimmed(ctx, place, first-2)
+	case created && after != 0 && after < first:
+		return 0, errCursor
+	default:
+		return max(after, first-1), nil
+	}
 }
 
 // trimmed tells a reader where history begins, which is past gone.

@@ -349,7 +349,7 @@ paths:
       summary: Read the feed in order. A page never splits a position, so it may pass the limit.
       x-scope: read
       parameters:
-        - {name: after, in: query, description: A position. 0 is the start of the present generation., schema: {$ref: "#/components/schemas/Count"}}
+        - {name: after, in: query, description: A position. 0 is the creation of the repository., schema: {$ref: "#/components/schemas/Count"}}
         - {name: generation, in: query, description: The generation that the cursor belongs to., schema: {$ref: "#/components/schemas/Count"}}
         - {name: all, in: query, description: Include writes that change no reference., schema: {type: boolean}}
         - $ref: "#/components/parameters/limit"

@@ -1145,7 +1145,7 @@ type DescribeRepoParams struct {
 
 // ListEventsParams defines parameters for ListEvents.
 type ListEventsParams struct {
-	// After A position. 0 is the start of the present generation.
+	// After A position. 0 is the creation of the repository.
 	After Count `form:"after,omitempty" json:"after,omitempty"`
 
 	// Generation The generation that the cursor belongs to.
