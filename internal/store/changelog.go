@@ -11,9 +11,32 @@ import (
 	"quorate/internal/store/space"
 )
 
-// trimChangesEvery is also how long after a start the first trim comes. A node that
-// was down for long thus gives readers time to take its last changes.
 const trimChangesEvery = time.Hour
+
+// changeRetention decides how far each round trims the change log.
+//
+// While a node is away, readers get its events from other disks, so a young cursor may have an old mark here. That mark is at most
+// History older than the outage, and its reader comes at most History after the return. So for that long the disk keeps such changes.
+type changeRetention struct {
+	// last is the cutoff of the round before, and returned the first round since the node was stopped or suspended.
+	last, returned time.Time
+}
+
+func (r *changeRetention) trim(s *Store) error {
+	cutoff, history := s.cutoff(), s.options.History
+	if cutoff.Sub(r.last) > 2*trimChangesEvery {
+		r.returned = cutoff.Add(history)
+	}
+	if r.last = cutoff; cutoff.Before(r.returned) {
+		// If the cutoff lies in the outage, this change is the last before it. Unlike a time in memory, it outlasts further restarts.
+		ms, err := s.changes.TimeBefore(cutoff.UnixMilli(), s.date().UnixMilli())
+		if err != nil {
+			return err
+		}
+		cutoff = time.UnixMilli(ms).Add(-history)
+	}
+	return s.trimChanges(cutoff)
+}
 
 // ChangeLog returns the list of the disk's changes.
 func (s *Store) ChangeLog() *changelog.Log { return s.changes }

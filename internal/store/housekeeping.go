@@ -124,7 +124,8 @@ func (s *Store) startHousekeeping() {
 	s.workers.Go(s.scrubLoop)
 	s.workers.Go(s.reclaimLoop)
 	s.chores.Every(time.Second, "measure", func() error { return errors.Join(s.measureSpace(), s.keepBallast()) })
-	s.chores.Every(trimChangesEvery, "changes", func() error { return s.trimChanges(s.cutoff()) })
+	var retention changeRetention
+	s.chores.Every(trimChangesEvery, "changes", func() error { return retention.trim(s) })
 	s.chores.Every(idleLifetime, "forget", s.forgetIdle)
 	s.chores.Every(5*time.Second, "expire", func() error {
 		s.deleteRetired(objects.Retired.Held)

@@ -161,6 +161,28 @@ func (l *Log) Changes(after, through uint64, each func(*feedpb.Change) bool) err
 	})
 }
 
+// TimeBefore returns the time of the last change that is dated before a time, or zero. It bisects, so
+// after a wrong clock it may return an earlier one. Changes that are dated after now tell nothing.
+func (l *Log) TimeBefore(beforeMs, nowMs int64) (timeMs int64, _ error) {
+	_, through := l.visible()
+	for after := uint64(0); after < through; {
+		middle := after + (through-after)/2
+		var next *feedpb.Change
+		if err := l.Changes(middle, through, func(change *feedpb.Change) bool { next = change; return false }); err != nil {
+			return 0, err
+		}
+		switch {
+		case next != nil && next.TimeMs < beforeMs:
+			after, timeMs = next.Sequence, next.TimeMs
+		case next != nil && next.TimeMs > nowMs:
+			after = next.Sequence
+		default:
+			through = middle
+		}
+	}
+	return timeMs, nil
+}
+
 // PositionAt returns a repository's position as of a number that is settled and not trimmed.
 func (l *Log) PositionAt(repo string, sequence uint64) (uint64, error) {
 	return l.lowest(repo, sequence, db.ErrStop)
