@@ -13,4 +13,4 @@ Mounting the volumes hid those.
 
 **Test.** `TestVolumesThatAreAllLateFoundNoNewCluster`, which needs root.
 
-**Cost.** The file `NAME.volume` in the settings' folder. Control does not wait, so it must be restarted once its volume is mounted.
+**Cost.** The file `NAME.volume` in the settings' folder.

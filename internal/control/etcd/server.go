@@ -22,6 +22,7 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/config"
+	"quorate/internal/volume"
 	"quorate/internal/wake"
 )
 
@@ -39,6 +40,13 @@ type Work func(ctx context.Context, cfg *config.Control, probe func(context.Cont
 func Run(ctx context.Context, cfg *config.Control, work Work) error {
 	if cfg.Etcd != nil {
 		return work(ctx, cfg, func(context.Context) error { return nil })
+	}
+	guarding, stopGuarding := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopGuarding()
+	if err := holdFolder(ctx, guarding, cfg); errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
+		return err
 	}
 	live, disown := context.WithCancelCause(ctx)
 	defer disown(nil)
@@ -85,6 +93,22 @@ func Run(ctx context.Context, cfg *config.Control, work Work) error {
 		return err
 	}
 	return ErrStartAgain
+}
+
+// holdFolder waits for the data's volume, and then guards the folder until guarding ends. Beneath
+// the mount point the member would take a new identity, and the one on its volume would be removed.
+func holdFolder(ctx, guarding context.Context, cfg *config.Control) error {
+	v, err := volume.Find(&cfg.Process, cfg.Data, slog.Default(), func() *volume.Mount { return nil })
+	if err != nil {
+		return err
+	}
+	if err := v.Await(ctx); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(cfg.Data, 0o700); err != nil {
+		return err
+	}
+	return v.Guard(guarding)
 }
 
 func stop(server *embed.Etcd) {

@@ -34,8 +34,10 @@ func newDiskID() uint64 { return rand.Uint64N(1<<53-1) + 1 } // Exact as a JSON 
 // join waits for the map. A new cluster is placed only once its nodes have
 // reported, so there the node reports the id that its disk is about to get.
 func (p *process) join(ctx context.Context) error {
-	if err := p.awaitNotedVolume(ctx); err != nil {
-		return err
+	if p.control.Map() == nil && p.volume.Missing() != "" { // Control's data may be missing too, and empty nodes would found a new cluster.
+		if err := p.volume.Await(ctx); err != nil {
+			return err
+		}
 	}
 	if p.control.Map() == nil && store.InUse(p.cfg.Data) {
 		// Reporting a new disk could found a new cluster on top of this one's data.
@@ -112,7 +114,7 @@ func (n *node) examine(ctx context.Context) (err error) {
 		if n.control.View().Node(n.cfg.Name).GetState() == clustermap.State_REMOVED && controlErr != nil {
 			return clustermap.ErrRemoved
 		}
-		if n.missingVolume() != "" { // The saved map may have been as old as the folder.
+		if n.volume.Missing() != "" { // The saved map may have been as old as the folder.
 			return errNoVolume
 		}
 		evidence.Peers, evidence.ControlUp = peers, controlErr == nil
@@ -206,7 +208,7 @@ func (n *node) watermark() *pb.Watermark {
 func (p *process) info() *clustermap.Info {
 	return &clustermap.Info{
 		Name: p.cfg.Name, Address: p.cfg.Advertise, Zone: p.cfg.Zone, Machine: p.cfg.Machine,
-		Weight: p.cfg.Weight, Rules: protocol.RulesVersion, MountPoint: []byte(p.volume.mountPoint), MountRoot: []byte(p.volume.root),
+		Weight: p.cfg.Weight, Rules: protocol.RulesVersion, MountPoint: []byte(p.volume.Point), MountRoot: []byte(p.volume.Root),
 	}
 }
 

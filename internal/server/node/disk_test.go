@@ -18,6 +18,7 @@ import (
 	"quorate/internal/control"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/dev/local/localtest"
+	"quorate/internal/volume"
 )
 
 func TestANewClusterFormsThoughItsNodesStartFarApart(t *testing.T) {
@@ -45,7 +46,7 @@ func TestANewClusterFormsThoughItsNodesStartFarApart(t *testing.T) {
 	}
 	running.Go(func() { assert.NoError(t, control.Run(ctx, cfg)) })
 
-	first := &process{cfg: startNode(1)}
+	first := &process{cfg: startNode(1), volume: &volume.Volume{}}
 	double := first.cfg.Process
 	double.State = t.TempDir()
 	asFirst, err := clustermap.Connect(&double, types.Process{})

@@ -4,19 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"time"
 
 	"quorate/internal/consensus/witness"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/store"
-	"quorate/internal/telemetry"
 	"quorate/internal/wake"
 )
-
-// folderCheckGap is how long an exchange of the data folder can go unnoticed. On Linux a mount is noticed at once.
-const folderCheckGap = time.Second
 
 // claimFolder makes sure that the data folder is this node's, in this cluster, before anything in it changes (rule 16).
 func (p *process) claimFolder(ctx context.Context) error {
@@ -62,23 +55,5 @@ func whose(self witness.Owner, named *witness.Owner, disk uint64) string {
 		return "it belongs to another cluster"
 	default:
 		return fmt.Sprintf("it belongs to %q", named.Node)
-	}
-}
-
-// guardFolder ends the process if the data folder's path comes to name another folder, as when a
-// volume is mounted late. The store opens files by path, so even closing it would damage that volume.
-func (p *process) guardFolder(ctx context.Context, opened fs.FileInfo) {
-	mounted := make(chan struct{}, 1)
-	go watchMounts(ctx, mounted)
-	for ctx.Err() == nil {
-		if now, err := os.Stat(p.cfg.Data); err == nil && !os.SameFile(opened, now) {
-			p.log.Error("the data folder was exchanged for another while the node ran; start the node again", "folder", p.cfg.Data)
-			telemetry.Exit()
-		}
-		select {
-		case <-mounted:
-		case <-time.After(wake.OnBeat(folderCheckGap)):
-		case <-ctx.Done():
-		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -44,6 +43,7 @@ import (
 	"quorate/internal/telemetry"
 	"quorate/internal/transport"
 	"quorate/internal/transport/streams"
+	"quorate/internal/volume"
 	"quorate/internal/wake"
 )
 
@@ -75,7 +75,7 @@ type process struct {
 	firstDisk uint64
 	// failedDisk is the id that the data folder had, if it was found damaged or put back in time.
 	failedDisk uint64
-	volume     volume
+	volume     *volume.Volume
 }
 
 // node is one run on one disk. A disk found damaged or dead ends the run, and another begins.
@@ -131,7 +131,7 @@ func Run(ctx context.Context, cfg *config.Node) (err error) {
 	defer p.control.Close()
 	p.control.OnChange(func(change clustermap.Change) { p.mapChanged.add(change.Groups...) })
 
-	if err = p.findVolume(); err == nil {
+	if p.volume, err = volume.Find(&cfg.Process, cfg.Data, p.log, p.reportedMount); err == nil {
 		err = p.join(ctx)
 	}
 	for err == nil && ctx.Err() == nil {
@@ -163,7 +163,7 @@ func (p *process) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer port.Close()
-	if err := p.awaitVolume(ctx); err != nil {
+	if err := p.volume.Await(ctx); err != nil {
 		return err
 	}
 	if err := store.RefuseNewer(p.cfg.Data); err != nil {
@@ -172,11 +172,9 @@ func (p *process) run(ctx context.Context) (err error) {
 	if err := p.claimFolder(ctx); err != nil {
 		return err
 	}
-	folder, err := os.Stat(p.cfg.Data)
-	if err != nil {
+	if err := p.volume.Guard(ctx); err != nil {
 		return err
 	}
-	go p.guardFolder(ctx, folder)
 	defer p.control.KeepCopy(filepath.Join(p.cfg.Data, mapCopyFile))()
 	if err := n.openStore(); err != nil {
 		return err

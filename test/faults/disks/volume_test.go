@@ -144,3 +144,53 @@ func TestVolumesThatAreAllLateFoundNoNewClusterWithReadOnlySettings(t *testing.T
 	}
 	knownissue.Expect(t, "all-volumes-late-with-read-only-settings", "serves a new cluster", broken)
 }
+
+// startControlUnmounted gives control2 a volume, and then starts it without that.
+func startControlUnmounted(c *trial.Trial) (data string, mount func()) {
+	c.Stop("control2")
+	data, volume := c.Process("control2").Data, c.CopyDisk("control2")
+	c.ReplaceDisk("control2", c.T.TempDir())
+	mount = func() { run(c, "mount", "--bind", volume, data) }
+	mount()
+	c.T.Cleanup(func() { _ = exec.Command("umount", "--lazy", data).Run() }) // It fails unless the test left it mounted.
+	c.Up()
+	c.AwaitHealth()
+	c.Stop("control2")
+	run(c, "umount", data)
+	restart(c, "control2")
+	return data, mount
+}
+
+const joinsAfresh = "joining the others afresh"
+
+func TestAControlWaitsForItsVolume(t *testing.T) {
+	c := trial.New(t, "--controls=3")
+	data, mount := startControlUnmounted(c)
+	require.Equal(t, waitsForItsVolume, awaitLog(c, "control2", waitsForItsVolume, joinsAfresh))
+	mount()
+	c.AwaitHealth()
+	require.Equal(t, waitsForItsVolume, awaitLog(c, "control2", joinsAfresh, waitsForItsVolume))
+
+	c.Stop("control2")
+	run(c, "umount", data)
+	require.NoError(t, os.WriteFile(filepath.Join(c.Dir, "state", "control2", "no-volume"), nil, 0o600))
+	c.Up()
+	awaitLog(c, "control2", joinsAfresh)
+	c.AwaitHealth()
+}
+
+// With read-only settings it cannot know of its volume.
+func TestAControlEndsWhenItsVolumeIsMountedOverItsFolder(t *testing.T) {
+	c := trial.New(t, "--controls=3")
+	settings := filepath.Join(c.Dir, "config", "control2")
+	run(c, "mount", "--bind", "--read-only", settings, settings)
+	t.Cleanup(func() { run(c, "umount", "--lazy", settings) })
+	_, mount := startControlUnmounted(c)
+	awaitLog(c, "control2", joinsAfresh)
+	c.AwaitHealth()
+	mount()
+	awaitLog(c, "control2", "the data folder was exchanged")
+	c.Stop("control2")
+	c.Up()
+	c.AwaitHealth()
+}
