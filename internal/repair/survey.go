@@ -132,6 +132,14 @@ func (f *Finder) settle(s *survey) {
 }
 
 func (f *Finder) conclude(s *survey, stale []string, durable bool) {
+	for _, group := range s.leftovers { // A member that is out of reach cannot show what it holds.
+		_, members := f.Map.ConfigAndNodes(group)
+		for _, member := range members {
+			if f.Env.UpFor(member) == 0 && !slices.Contains(s.unchecked, member) {
+				s.unchecked = append(s.unchecked, member)
+			}
+		}
+	}
 	awaited, waiting := f.Awaited()
 	overruled := f.Disk.Overruled()
 	surveyed := &pb.Surveyed{

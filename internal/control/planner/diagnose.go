@@ -109,8 +109,12 @@ func (s diagnosis) diagnoseForgotten(f *fleet) {
 
 // diagnoseLeftovers names the repositories that a disk holds and the cluster may not serve (rule 15).
 func (s diagnosis) diagnoseLeftovers() {
+	cutOff := func(n types.NodeStatus) bool { return n.LeftoverGroups > 0 && (!n.Up || len(n.Unchecked) > 0) }
+	s.nodesProblem(cutOff, "nodes that keep groups which have left them, and seem cut off from the cluster",
+		"Mend their network. They then check that the members hold as much, and a drain ends. "+
+			"If you stop such a node instead, its drain ends without that check, so keep its disk.")
 	var names []string
-	for _, n := range s.Nodes {
+	for _, n := range slices.DeleteFunc(slices.Clone(s.Nodes), cutOff) {
 		for _, repo := range n.LeftoverNames {
 			names = append(names, repo+" on "+n.Name)
 		}
@@ -119,7 +123,7 @@ func (s diagnosis) diagnoseLeftovers() {
 	if len(names) > 0 {
 		what += " (such as " + report.Few(names) + ")"
 	}
-	s.nodesProblem(func(n types.NodeStatus) bool { return n.LeftoverGroups > 0 }, what,
+	s.nodesProblem(func(n types.NodeStatus) bool { return n.LeftoverGroups > 0 && !cutOff(n) }, what,
 		"Keep these disks, and start the nodes that are down. If it lasts, the members lack pushes: undrain the node, and run "+
 			"`quorate nodes pin REPO MACHINE...` with its machine among them, so that they copy from it.")
 }
@@ -193,7 +197,7 @@ func (s diagnosis) diagnoseNodes(f *fleet) {
 		do = "Start them. So many are down that control replaces none unasked; `quorate nodes drain --down` tells it to."
 	}
 	s.nodesProblem(func(n types.NodeStatus) bool { return !n.Up && n.Groups > 0 }, "nodes down", do)
-	s.nodesProblem(func(n types.NodeStatus) bool { return !n.Up && n.Groups == 0 }, "nodes down that hold nothing",
+	s.nodesProblem(func(n types.NodeStatus) bool { return !n.Up && n.Groups+n.LeftoverGroups == 0 }, "nodes down that hold nothing",
 		"Start them, or run `quorate nodes remove NAME`.")
 	s.nodesProblem(func(n types.NodeStatus) bool { return n.WrongDisk }, "nodes whose disk is not the one in the map",
 		"Wait. If it lasts, see in their logs why they cannot report to control.")

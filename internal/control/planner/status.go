@@ -134,6 +134,9 @@ func (f *fleet) describe(surveys map[string]router.Survey) (nodes []types.NodeSt
 		}
 		c, info := f.conditions[i], n.Info
 		survey, up := surveys[info.Name]
+		if !up && c.silence == 0 && n.State == clustermap.State_DRAINING && f.held[i] == 0 { // Control hears it, so its drain waits: see remains.
+			survey.LeftoverGroups = len(c.usage.GetGroups())
+		}
 		unchecked := slices.DeleteFunc(slices.Clone(survey.Unchecked), func(peer string) bool {
 			theirs, up := surveys[peer]
 			return !up || theirs.Stale > 0 // One with much to repair puts comparisons off, which is no fault of this node's.

@@ -1,11 +1,16 @@
 package network_test
 
 import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/test/faults/trial"
+	"quorate/test/harness"
 )
 
 func TestAGatewayThatIsCutOffGivesUpNoNodeThatRuns(t *testing.T) {
@@ -22,6 +27,40 @@ func TestAGatewayThatIsCutOffGivesUpNoNodeThatRuns(t *testing.T) {
 			network.Heal()
 			c.AwaitHealth()
 			require.NotContains(t, c.Quorate("nodes", "list"), "drain")
+		})
+	}
+}
+
+// No member can show such a node that it holds as much, so the drain waits. The members lack nothing.
+func TestStatusSaysThatADrainWaitsForTheNetwork(t *testing.T) {
+	for name, others := range map[string][]string{
+		"its peers":              trial.Nodes,
+		"its peers and gateways": append([]string{"gateway1", "gateway2"}, trial.Nodes...),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := trial.New(t, "--nodes=4", "--groups=4")
+			network := c.Interpose()
+			for i := 0; ; i++ {
+				repo := fmt.Sprint("repo", i)
+				if c.NewRepo(repo); slices.Contains(replicasOf(c.Converge(repo)), "node4") {
+					break
+				}
+			}
+			network.Split([]string{"node4"}, others)
+			c.Quorate("nodes", "drain", "node4", "--no-wait")
+			var status string
+			harness.Eventually(t, func() error {
+				if status = c.Try("status").Stdout; !strings.Contains(status, "seem cut off from the cluster: node4") {
+					return errors.New(status)
+				}
+				return nil
+			})
+			require.NotContains(t, status, "lack pushes")
+			require.NotContains(t, status, "hold nothing")
+			require.NotRegexp(t, `drained +node4`, status)
+			network.Heal()
+			c.Quorate("nodes", "drain", "node4")
+			c.Quorate("nodes", "remove", "node4")
 		})
 	}
 }
