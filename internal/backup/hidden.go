@@ -110,19 +110,15 @@ func (i *importer) hide(ctx context.Context, from local, all refs, refused bool)
 			fmt.Fprintf(i.Progress, "%s: %s is now hidden too, as its name starts with a hidden one\n", i.name, types.EscapeRef(ref))
 		}
 	}
-	there, err := i.Client.Describe(ctx, i.name, types.DescribeRepoParams{})
-	if err != nil {
-		return err
-	}
-	had := there.Settings
-	hiddenFromFetch := union(*had.HiddenFromFetch, escapeRefs(fromFetch))
-	hidden := union(*had.Hidden, missing(escapeRefs(fromPush), hiddenFromFetch))
-	if len(hidden) == len(*had.Hidden) && len(hiddenFromFetch) == len(*had.HiddenFromFetch) {
-		return nil
-	}
-	i.changed = true
-	_, err = i.Client.Configure(ctx, i.name, types.Settings{Hidden: &hidden, HiddenFromFetch: &hiddenFromFetch})
-	return err
+	return i.editSettings(ctx, types.DescribeRepoParams{}, func(had types.Settings) *types.Settings {
+		hiddenFromFetch := union(*had.HiddenFromFetch, escapeRefs(fromFetch))
+		hidden := union(*had.Hidden, missing(escapeRefs(fromPush), hiddenFromFetch))
+		if len(hidden) == len(*had.Hidden) && len(hiddenFromFetch) == len(*had.HiddenFromFetch) {
+			return nil
+		}
+		i.changed = true
+		return &types.Settings{Hidden: &hidden, HiddenFromFetch: &hiddenFromFetch}
+	})
 }
 
 // hideSlices keeps slices from readers, as they hold the history of hidden references too, and of a push that may be refused.
@@ -136,15 +132,12 @@ func (r remote) unhideSlices(ctx context.Context) error {
 }
 
 func (r remote) changeHidden(ctx context.Context, change func(fromFetch []string) []string) error {
-	there, err := r.Client.Describe(ctx, r.name, types.DescribeRepoParams{})
-	if err != nil {
-		return err
-	}
-	had := *there.Settings.HiddenFromFetch
-	if hidden := change(had); !slices.Equal(hidden, had) {
-		_, err = r.Client.Configure(ctx, r.name, types.Settings{HiddenFromFetch: &hidden})
-	}
-	return err
+	return r.editSettings(ctx, types.DescribeRepoParams{}, func(had types.Settings) *types.Settings {
+		if hidden := change(*had.HiddenFromFetch); !slices.Equal(hidden, *had.HiddenFromFetch) {
+			return &types.Settings{HiddenFromFetch: &hidden}
+		}
+		return nil
+	})
 }
 
 func escapeRefs(names []string) (escaped []string) {

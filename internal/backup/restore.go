@@ -333,11 +333,9 @@ func (r restorer) fill(ctx context.Context, present, goal refs, lacked past) err
 
 // applySettings ends the restore. It reads the repository's settings again, as an admin may have changed them meanwhile.
 func (r restorer) applySettings(ctx context.Context) error {
-	there, err := r.describe(ctx)
-	if err == nil {
-		_, err = r.to.Client.Configure(ctx, r.to.name, restoredSettings(there.Settings, r.saved.Settings))
-	}
-	return err
+	return r.to.editSettings(ctx, types.DescribeRepoParams{Secrets: true}, func(had types.Settings) *types.Settings {
+		return new(restoredSettings(had, r.saved.Settings))
+	})
 }
 
 // unbundle makes updates, with the objects of m's bundles.

@@ -2,10 +2,35 @@ package backup
 
 import (
 	"cmp"
+	"context"
+	"net/http"
 	"slices"
 
+	"quorate/internal/api/client"
 	"quorate/internal/api/types"
 )
+
+// maxSettingsAttempts bounds editSettings. Each attempt that fails means that another change succeeded.
+const maxSettingsAttempts = 8
+
+// editSettings applies the patch that edit makes from the present settings, unless that is nil.
+// It starts again if they change meanwhile, as the patch would undo that change.
+func (r remote) editSettings(ctx context.Context, params types.DescribeRepoParams, edit func(had types.Settings) *types.Settings) error {
+	for attempt := 1; ; attempt++ {
+		there, err := r.Client.Describe(ctx, r.name, params)
+		if err != nil {
+			return err
+		}
+		patch := edit(there.Settings)
+		if patch == nil {
+			return nil
+		}
+		_, err = r.Client.Configure(ctx, r.name, *patch, func(h http.Header) { h.Set(types.IfSettingsHeader, there.Settings.Fingerprint()) })
+		if client.Status(err) != http.StatusPreconditionFailed || attempt == maxSettingsAttempts {
+			return err
+		}
+	}
+}
 
 // restoredSettings returns the settings that a repository has after a restore over its present ones.
 // Whatever restricts it now stays as it is, and it gains the restrictions that only the backup has.

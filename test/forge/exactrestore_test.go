@@ -30,6 +30,7 @@ func TestARestoreToAPointTakesTheRightState(t *testing.T) {
 		"no-references":       aStateWithNoReferencesIsKept,
 		"expired":             anExpiredStateIsNotTakenForAnOlderOne,
 		"purged":              aPurgeExpiresNoState,
+		"settings-meanwhile":  aRestoreUndoesNoChangeOfSettings,
 		"erase":               eraseSearchesOrNamesEveryFile,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -128,6 +129,27 @@ func anExpiredStateIsNotTakenForAnOlderOne(l timeline) {
 	l.trySave("--full", "--keep=0s").OK(l)
 	l.anew()
 	l.restore(expired.time, "--backup", l.dir).Fails(l, "no longer has the states")
+}
+
+func aRestoreUndoesNoChangeOfSettings(l timeline) {
+	l.save()
+	l.spoil()
+	var hidden []string
+	var mu sync.Mutex
+	hideFirst := func(_ http.ResponseWriter, r *http.Request) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if r.Method == http.MethodPatch && len(hidden) < 3 {
+			hidden = append(hidden, fmt.Sprintf("refs/secret%d/", len(hidden)))
+			_, err := l.from.API.Configure(r.Context(), l.repo, types.Settings{HiddenFromFetch: &hidden})
+			assert.NoError(l, err)
+		}
+		return false
+	}
+	l.runThrough(hideFirst, "restore", l.dir, l.repo, "--force").OK(l)
+	there, err := l.from.API.Describe(l.Context(), l.repo, types.DescribeRepoParams{})
+	require.NoError(l, err)
+	require.Equal(l, []string{"refs/secret0/", "refs/secret1/", "refs/secret2/"}, *there.Settings.HiddenFromFetch)
 }
 
 func aPurgeExpiresNoState(l timeline) {

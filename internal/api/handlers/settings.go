@@ -99,6 +99,9 @@ func (s *Server) configure(c *call, edit func(change *pb.Meta) error) error {
 		if state.Meta.Head == protocol.RestoringHead && c.Header.Get(types.TransferHeader) == types.TransferAsImport {
 			return problem(http.StatusConflict, "its restore has not finished")
 		}
+		if read := c.Header.Get(types.IfSettingsHeader); read != "" && read != describedSettings(state.Meta).Fingerprint() {
+			return problem(http.StatusPreconditionFailed, "the settings have changed since they were read")
+		}
 		old := cmp.Or(state.Meta.Settings, &pb.Settings{})
 		change := &pb.Meta{Settings: ownSettings(state.Meta), Owed: true}
 		if err := edit(change); err != nil {

@@ -29,7 +29,7 @@ func (s *Server) describeRepo(c *call) error {
 		return errNoRepo
 	}
 	d := types.Description{
-		Summary: s.summarize(c.repo, state, head.Name, c.admin()), Version: hex.EncodeToString(state.Id), Settings: types.SettingsOf(state.Meta),
+		Summary: s.summarize(c.repo, state, head.Name, c.admin()), Version: hex.EncodeToString(state.Id), Settings: describedSettings(state.Meta),
 	}
 	d.PositionOffset = d.Position - uint64(s.Map.Position(c.repo, state.Position))
 	if state.Meta.PurgedMs != 0 {
@@ -41,12 +41,17 @@ func (s *Server) describeRepo(c *call) error {
 	for _, earlier := range state.Meta.EarlierOffsets {
 		d.RaisedAfter = append(d.RaisedAfter, uint64(s.Map.Numbering(c.repo).Shown(state.Meta, earlier.Through)))
 	}
-	settings := ownSettings(state.Meta)
-	d.Settings.Blocked = &settings.Blocked
-	if secrets {
+	if settings := ownSettings(state.Meta); secrets {
 		d.Settings.PreReceive.Secret, d.Settings.PostReceive.Secret = settings.GetPreReceive().GetSecret(), settings.GetPostReceive().GetSecret()
 	}
 	return reply(c, http.StatusOK, d)
+}
+
+// describedSettings leaves out the block that a restore under way has set.
+func describedSettings(meta *pb.Meta) types.Settings {
+	settings := types.SettingsOf(meta)
+	settings.Blocked = &ownSettings(meta).Blocked
+	return settings
 }
 
 func (s *Server) showAccess(c *call) error {
