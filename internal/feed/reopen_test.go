@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -58,4 +59,25 @@ func TestAReaderIsToldOfAReopeningOnceAndMissesNothing(t *testing.T) {
 			require.Zero(c, c.repeats)
 		})
 	}
+}
+
+// The rows of one reopening arrive in batches, and each 410 has the reader list everything.
+func TestAReopeningOfManyGroupsIsToldOnce(t *testing.T) {
+	withGroup(t, 0, func(c *client) {
+		c.push("a")
+		c.catchUp()
+		c.reopenings.Add(1)
+		var batches sync.WaitGroup
+		batches.Go(func() {
+			for range 10 {
+				time.Sleep(300 * time.Millisecond)
+				c.reopenings.Add(1)
+			}
+		})
+		page, err := c.page(c.cursor, 100)
+		batches.Wait()
+		require.ErrorIs(c, err, ErrReopened)
+		_, err = c.page(page.Cursor, 100)
+		require.NoError(c, err)
+	})
 }

@@ -28,6 +28,8 @@ const (
 	maxGap     = 200 * time.Millisecond
 	// disksGap is how often a session looks for new disks.
 	disksGap = time.Second
+	// reopeningGap is how long a reader's notice waits for more of a reopening, whose rows arrive in batches.
+	reopeningGap = time.Second
 	// maxWatched is how many of a session's streams end when their nodes go silent. That costs pings, and a sample shows as much.
 	maxWatched = 16
 )
@@ -113,7 +115,10 @@ func (s *session) read(ctx context.Context, limit int, deadline time.Time) (*fee
 		}
 		// No event can say so: a repository may stay idle, or have been lost with its creation.
 		if now := s.Reopenings(); now > s.reopenings {
-			s.reopenings = now
+			for ; now > s.reopenings; now = s.Reopenings() {
+				s.reopenings = now
+				_ = wake.After(ctx, reopeningGap) // If ctx ends, a later page tells of the rest.
+			}
 			return &feedpb.Page{Cursor: s.cursor(), Reopened: true}, nil
 		}
 		p := newPage(s, limit)
