@@ -3,6 +3,7 @@ package reads
 import (
 	"context"
 	"io"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,14 +23,43 @@ func TestWorkThatPassesGitsLimitsIsTriedOnOneMoreReplica(t *testing.T) {
 		service.Answer = func(ctx context.Context, _ *store.View, _ []byte, _ io.Writer) error {
 			cmd := stock.Git{Config: []string{"alias.linger=!sleep 600"}}.Command(ctx, "linger")
 			cmd.Limits.Deadline = time.Millisecond
-			err := stock.Run(cmd)
-			if ctx.Err() == nil { // On a busy machine the client may give a slow replica up, and so never hear of the limit.
-				attempts.Add(1)
-			}
-			return err
+			attempts.Add(1)
+			return stock.Run(cmd)
 		}
 	}
+	began := time.Now()
 	_, err := c.client.Compute(t.Context(), Question{From: c.source("a", "b", "c"), Generation: 1}, c.spool(nodetest.Unlimited))
 	require.ErrorIs(t, err, ErrTooCostly)
-	require.EqualValues(t, 2, attempts.Load())
+	// On a busy machine the client may give a replica up, and so never hear of the limit. It waits hurriedTimeout before each time.
+	mayBeUnheard := int32(time.Since(began) / hurriedTimeout)
+	require.GreaterOrEqual(t, attempts.Load(), int32(2))
+	require.LessOrEqual(t, attempts.Load(), 2+mayBeUnheard)
+}
+
+func TestAReplicaWhoseGitHasGivenUpIsNotAskedAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	for name, want := range map[string]struct {
+		answers []error
+		asked   string
+		err     error
+	}{
+		"two give up":                 {[]error{ErrTooCostly, ErrTooCostly}, "ab", ErrTooCostly},
+		"one between them is slow":    {[]error{ErrGitStopped, errSlow, ErrGitStopped}, "abc", ErrGitStopped},
+		"the others are slow":         {[]error{ErrTooCostly, errSlow, errSlow, ErrTooCostly}, "abcb", ErrTooCostly},
+		"the ones before it are slow": {[]error{errSlow, errSlow, ErrGitStopped, ErrGitStopped}, "abca", ErrGitStopped},
+		"a slow one has the answer":   {[]error{ErrTooCostly, errSlow, errSlow, errSlow, nil}, "abcbc", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			asked := ""
+			err := c.client.fromAny(t.Context(), []string{"a", "b", "c"}, func(a *attempt) error {
+				a.explain = func(err error) error { return err } // So no timeout takes the place of an answer.
+				asked += a.node
+				require.True(t, strings.HasPrefix(want.asked, asked), "it asked %s", asked)
+				return want.answers[len(asked)-1]
+			})
+			require.ErrorIs(t, err, want.err)
+			require.Equal(t, want.asked, asked)
+		})
+	}
 }

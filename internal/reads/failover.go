@@ -90,10 +90,15 @@ func (c *Client) spoolFromAny(ctx context.Context, nodes []string, open func(*at
 func (c *Client) fromAny(ctx context.Context, nodes []string, read func(*attempt) error) error {
 	pauses := backoff.ExponentialBackOff{InitialInterval: 50 * time.Millisecond, Multiplier: 2, MaxInterval: time.Second}
 	var failures []error
+	// A node whose Git has given up is not asked again, as that may take as long and end the same way.
+	stopped := map[string]error{}
 	for pass, takenUp := 0, 0; pass < maxPasses && takenUp < maxTakenUp; pass++ {
 		failures = nil
-		stopped := 0
 		for _, node := range nodes {
+			if err := stopped[node]; err != nil {
+				failures = append(failures, err)
+				continue
+			}
 			taken, err := c.try(ctx, node, pass == 0, read)
 			switch {
 			case err == nil || ctx.Err() != nil:
@@ -106,7 +111,7 @@ func (c *Client) fromAny(ctx context.Context, nodes []string, read func(*attempt
 			// On one alone, the cause may be that replica's: its packs, its disk, its machine's memory or its version of Git.
 			for _, gaveUp := range []error{ErrGitStopped, ErrTooCostly} {
 				if errors.Is(err, gaveUp) {
-					if stopped++; stopped == min(2, len(nodes)) {
+					if stopped[node] = err; len(stopped) == min(2, len(nodes)) {
 						return gaveUp
 					}
 				}
