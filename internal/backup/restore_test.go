@@ -45,6 +45,9 @@ func TestARestoreStartsPastTheReopeningOfAnEarlierRestore(t *testing.T) {
 	restored := &pb.Meta{PositionOffset: protocol.Numbering{}.OffsetPast(nil, protocol.Position(m.pastEveryPosition(now)))}
 	reopened := protocol.Numbering{Lineage: 1, Floors: protocol.NextFloors(nil, now.Add(time.Minute), true)}
 	require.Greater(t, m.pastEveryPosition(now.Add(2*time.Minute)), uint64(reopened.Shown(restored, 5)))
+
+	reopened.Floors = nil // So it is where an earlier release did the restore or the reopening.
+	require.Greater(t, m.pastEveryPosition(now.Add(13*24*time.Hour)), uint64(reopened.Shown(restored, 5)))
 }
 
 func TestARestoreOfAnOldRepositoryDoesNotOvertakeTheClock(t *testing.T) {

@@ -23,10 +23,12 @@ func TestOtherClientsProxiesPassOnABrokenAnswer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			eachProxy(t, func(t *testing.T, start func(...string) (string, string)) {
+				var begun atomic.Int32
 				handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 					if r.URL.Path == "/readyz" && !ready {
 						w.WriteHeader(http.StatusServiceUnavailable)
 					} else if r.URL.Path == gitPath || r.URL.Path == apiPath {
+						begun.Add(1)
 						_, _ = io.Copy(io.Discard, r.Body)
 						_, _ = io.WriteString(w, strings.Repeat("x", 100_000))
 						_ = http.NewResponseController(w).Flush()
@@ -39,6 +41,7 @@ func TestOtherClientsProxiesPassOnABrokenAnswer(t *testing.T) {
 				f := newFront(t, start, a.URL, b.URL)
 				for method, path := range map[string]string{http.MethodGet: apiPath, http.MethodPost: gitPath} {
 					got, err := f.try(method, path, 0)
+					require.Positive(t, begun.Swap(0), "the %s reached no gateway", method)
 					// HAProxy answers 502 if it sees the break before it has passed anything on.
 					require.True(t, err != nil || got.status == http.StatusBadGateway, "the cut answer to a %s ended well, with %d", method, got.status)
 				}
