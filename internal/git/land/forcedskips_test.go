@@ -6,7 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/consensus/protocol"
+	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/git"
+	"quorate/internal/git/land"
 )
 
 // leftOut returns a branch that has left out mine for a twin, which is its tip. Both build on base.
@@ -61,6 +63,17 @@ func TestASkipThatIsForgottenBeforeAForcedPushStaysOff(t *testing.T) {
 	b.push(base)
 	b.refusesEveryWay(mine, "is too old to tell whether it was forced off")
 	b.land(b.commit(base, files{"new": "1\n"}))
+}
+
+// A stored entry must run as it did.
+func TestAForcedPushOfVersion4MovesOnlyTheMarkOfForgottenSkips(t *testing.T) {
+	b, base, _ := leftOut(t)
+	b.forgetSkips(base)
+	push := &pb.Push{TimeMs: b.now() * 1000, Rules: &pb.Rules{Version: 4}}
+	after, err := land.Rewind(&b.store.Source, push, b.rewinds, b.tip, base, 4096)
+	require.NoError(t, err)
+	require.Equal(t, base.Bytes(), after.SkipsWholeFrom)
+	require.Zero(t, after.WholeFrom)
 }
 
 func TestTheAdviceAfterAForcedPushDropsEveryCommitThatWasLeftOut(t *testing.T) {
