@@ -111,10 +111,12 @@ func (*tokenKeys) Run(s *session) error {
 	})
 }
 
-type tokenRotate struct{}
+type tokenRotate struct {
+	Leak bool `help:"An admin token has leaked: sign nothing for tokens of other keys, so that retiring those ends all that was made with them."`
+}
 
-func (*tokenRotate) Run(s *session, parent *tokenCommand) error {
-	issued, err := s.RotateSigningKey(s.ctx)
+func (c *tokenRotate) Run(s *session, parent *tokenCommand) error {
+	issued, err := s.RotateSigningKey(s.ctx, types.RotateSigningKeyParams{Leak: c.Leak})
 	if err != nil {
 		return err
 	}

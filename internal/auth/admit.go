@@ -1,12 +1,9 @@
 package auth
 
 import (
-	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 
 	"golang.org/x/crypto/ssh"
@@ -35,7 +32,7 @@ func (a *Access) Admit(r *http.Request, name string, action Scope) (_ *Token, re
 	if a.Forge == nil || !errors.As(err, new(foreign)) {
 		return token, name, err
 	}
-	if a.holdsToken(credential.User) || a.holdsToken(credential.Secret) {
+	if holdsToken(credential.User) || holdsToken(credential.Secret) {
 		return nil, name, fmt.Errorf("%w: give the cluster's token whole and with nothing around it, as the password or as a bearer token", ErrUnauthenticated)
 	}
 	grant, err := a.Forge.Ask(Question{Credential: credential, Name: name, Action: action})
@@ -47,15 +44,6 @@ func (a *Access) Admit(r *http.Request, name string, action Scope) (_ *Token, re
 		return nil, name, err
 	}
 	return &Token{Grant: *grant}, grant.Repo, nil
-}
-
-// holdsToken reports whether text has the start of a token of the cluster anywhere in it. One that is misplaced, cut short
-// or followed by a line's end does not verify, but whoever was shown it could put it right.
-func (a *Access) holdsToken(text string) bool {
-	return slices.ContainsFunc(append(a.tables.Keys.Keys(), a.firstID), func(key string) bool {
-		header, _ := json.Marshal(tokenHeader(key)) // Strings always encode.
-		return strings.Contains(text, base64.RawURLEncoding.EncodeToString(header))
-	})
 }
 
 // AdmitSSH is Admit for a key. A certificate never goes to the forge, which might take it for one that had been checked.

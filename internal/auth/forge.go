@@ -43,6 +43,8 @@ const (
 	// maxForgeCalls bounds the questions in flight, so that a flood of made-up credentials stops at the gateway.
 	maxForgeCalls = 256
 	maxNameBytes  = 1024
+	// maxConsentBytes has room for over 20,000 references.
+	maxConsentBytes = 1 << 20
 )
 
 // ErrForgeFailed is the refusal of whatever the forge has not clearly allowed or denied.
@@ -119,8 +121,10 @@ func NewForge(cfg config.Forge) (*Forge, error) {
 	}
 	// The operator chose this address, so it may be a private one.
 	anywhere := []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
+	client := webhook.New(anywhere, cfg.Timeout.Duration)
+	client.ReplyBytes = maxConsentBytes + 1 // The last byte shows that there were too many.
 	return &Forge{
-		hook: &pb.Webhook{Url: cfg.URL, Secret: string(secret)}, client: webhook.New(anywhere, cfg.Timeout.Duration),
+		hook: &pb.Webhook{Url: cfg.URL, Secret: string(secret)}, client: client,
 		timeout: cfg.Timeout.Duration, cacheFor: cfg.Cache.Duration, calls: semaphore.NewWeighted(maxForgeCalls),
 		decisions: cache.New(cache.Options[[sha256.Size]byte, decision]{Bytes: memory.Table.Bytes(), Size: decisionBytes}),
 		failures:  rate.Sometimes{Interval: time.Second}, now: time.Now,
@@ -197,6 +201,9 @@ func (f *Forge) call(q Question, body []byte) (decision, error) {
 	}
 	if reply.Status != http.StatusOK {
 		return decision{}, fmt.Errorf("it answered with status %d", reply.Status)
+	}
+	if len(reply.Text) > maxConsentBytes {
+		return decision{}, fmt.Errorf("its answer is over %d bytes: list prefixes in refs, in place of whole names", maxConsentBytes)
 	}
 	var consent Consent
 	if err := json.Unmarshal([]byte(reply.Text), &consent); err != nil {

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,6 +56,19 @@ func TestOnlyAClearYesFromTheForgeAllows(t *testing.T) {
 		}
 		require.EqualValues(t, 2, asked.Load(), "a failure is not cached")
 	}
+}
+
+func TestAForgeMayListManyReferences(t *testing.T) {
+	listing := func(n int) *Forge {
+		forge, _ := forgeThatSays(t, 200, `{"subject": "ada", "repository": "r/1", "refs": [`+strings.Repeat(`"refs/heads/feature/some-branch", `, n)+`"refs/heads/last"]}`)
+		return forge
+	}
+	grant, err := listing(20_000).Ask(push)
+	require.NoError(t, err)
+	require.NoError(t, grant.Refs.Check("refs/heads/last"))
+	require.ErrorContains(t, grant.Refs.Check("refs/heads/main"), "or 19981 more")
+	_, err = listing(40_000).call(push, nil)
+	require.ErrorContains(t, err, "over 1048576 bytes")
 }
 
 func TestAnAnswerStandsBrieflyAndForOneQuestion(t *testing.T) {

@@ -137,6 +137,9 @@ var (
 	ErrNotFound        = errors.New("not found")
 )
 
+// ErrMayBeNew refuses a credential that the gateway does not know, while it may have missed the change that added it.
+var ErrMayBeNew = errors.New("neither control nor enough nodes answer, so this gateway cannot tell whether these credentials are new; try again shortly")
+
 // ErrNotEverywhere ends a write to a Table that is stored, but that some gateway may serve without.
 var ErrNotEverywhere = errors.New("the change is stored, but may not hold at every gateway yet")
 

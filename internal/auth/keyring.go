@@ -20,6 +20,9 @@ type SigningKey struct {
 	Seed    []byte    `json:"seed,omitempty"`
 	Created time.Time `json:"created"`
 	Retired bool      `json:"retired"`
+	// AfterLeak says that no other key's tokens are trusted, so this one signs nothing for them.
+	// All that descends from those then ends when the other keys are retired, however late.
+	AfterLeak bool `json:"after_leak,omitempty"`
 }
 
 // KeyInfo describes a signing key that is in use.
@@ -49,14 +52,20 @@ func (a *Access) key(id string) ed25519.PrivateKey {
 
 // signingKey returns the newest key that every gateway should know by now, or the key with that id if it is newer.
 // A key that is dated far ahead was made by a wrong clock, and its date is not waited for.
-func (a *Access) signingKey(atLeast string) ed25519.PrivateKey {
-	chosen := a.first
+// It fails if the key with that id has been retired since the caller's token was checked.
+func (a *Access) signingKey(atLeast string) (ed25519.PrivateKey, error) {
+	var chosen ed25519.PrivateKey
 	for _, info := range a.Keys() {
-		if key := a.key(info.ID); key != nil && (info.ID == atLeast || a.now().Sub(info.Created).Abs() >= spreadTime) {
+		row, _ := a.tables.Keys.Get(info.ID)
+		takesOver := chosen != nil && !row.AfterLeak && a.now().Sub(info.Created).Abs() >= spreadTime
+		if key := a.key(info.ID); key != nil && (info.ID == atLeast || takesOver) {
 			chosen = key
 		}
 	}
-	return chosen
+	if chosen == nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnauthenticated, errRetired)
+	}
+	return chosen, nil
 }
 
 // Keys lists the keys whose tokens are accepted, oldest first.
@@ -75,7 +84,7 @@ func (a *Access) Keys() []KeyInfo {
 }
 
 // Rotate adds a signing key, and returns the like of the caller's token, signed with it.
-func (a *Access) Rotate(ctx context.Context, by *Token) (*Issued, error) {
+func (a *Access) Rotate(ctx context.Context, by *Token, afterLeak bool) (*Issued, error) {
 	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
@@ -91,7 +100,7 @@ func (a *Access) Rotate(ctx context.Context, by *Token) (*Issued, error) {
 		}
 	}
 	// A gateway that lacks a new key honours nothing that it should not, and the caller must not lose its token.
-	if err := a.tables.Keys.Put(ctx, keyID(key), SigningKey{Seed: key.Seed(), Created: created}); err != nil && !errors.Is(err, ErrNotEverywhere) {
+	if err := a.tables.Keys.Put(ctx, keyID(key), SigningKey{Seed: key.Seed(), Created: created, AfterLeak: afterLeak}); err != nil && !errors.Is(err, ErrNotEverywhere) {
 		return nil, err
 	}
 	// It is no child of the caller's token, so that it can revoke that one.

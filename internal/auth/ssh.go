@@ -32,6 +32,9 @@ func (a *Access) VerifySSH(key ssh.PublicKey) (*Grant, error) {
 	}
 	row, ok := a.tables.SSHKeys.Get(ssh.FingerprintSHA256(key))
 	if !ok || row.Authority != certified {
+		if a.InDoubt() {
+			return nil, ErrMayBeNew
+		}
 		return nil, foreign{fmt.Errorf("%w: the key is not registered", ErrUnauthenticated)}
 	}
 	if !certified {
@@ -147,10 +150,13 @@ func (a *Access) RemoveSSHKey(ctx context.Context, fingerprint string) error {
 	if err := a.tables.SSHKeys.Refresh(ctx, fingerprint); err != nil {
 		return err
 	}
-	if _, ok := a.tables.SSHKeys.Get(fingerprint); !ok {
-		return fmt.Errorf("SSH key %w", ErrNotFound)
+	_, registered := a.tables.SSHKeys.Get(fingerprint)
+	if a.tables.SSHKeys.Had(fingerprint) { // An earlier removal may not have reached every gateway, and this may be its second try.
+		if err := a.tables.SSHKeys.Delete(ctx, fingerprint); err != nil || registered {
+			return err
+		}
 	}
-	return a.tables.SSHKeys.Delete(ctx, fingerprint)
+	return fmt.Errorf("SSH key %w", ErrNotFound)
 }
 
 // SSHKeys returns the registered keys by fingerprint.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"regexp"
@@ -115,9 +116,12 @@ func (a *Access) Verify(secret string) (*Token, error) {
 	if !ok {
 		var err error
 		t, err = a.parse(secret)
-		if errors.Is(err, errRetired) {
+		switch {
+		case errors.Is(err, errRetired):
 			return nil, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
-		} else if err != nil {
+		case errors.Is(err, errKey) && holdsToken(secret) && a.InDoubt():
+			return nil, ErrMayBeNew
+		case err != nil:
 			return nil, foreign{fmt.Errorf("%w: %w", ErrUnauthenticated, err)}
 		}
 		a.verified.Add(strings.Clone(secret), t)
@@ -212,17 +216,22 @@ func (a *Access) Issue(parent *Token, grant Grant, ttl time.Duration) (*Issued, 
 	if expires.After(parent.Expires) {
 		expires = parent.Expires
 	}
-	return sign(a.signingKey(parent.Key), Token{Grant: grant, Expires: expires, ancestors: append(slices.Clip(parent.ancestors), parent.ID)})
+	key, err := a.signingKey(parent.Key)
+	if err != nil {
+		return nil, err
+	}
+	return sign(key, Token{Grant: grant, Expires: expires, ancestors: append(slices.Clip(parent.ancestors), parent.ID)})
 }
 
 // IssueForPush makes the token with which a pre-receive webhook reads a repository, and a push that is held under the token's id.
 func (a *Access) IssueForPush(repo string, ttl time.Duration) (*Issued, error) {
-	keys := a.Keys()
-	if len(keys) == 0 {
-		return nil, errRetired
-	}
 	grant := Grant{Subject: "pre-receive", Repo: repo, Scope: Read}
-	return sign(a.signingKey(keys[0].ID), Token{Grant: grant, Expires: a.now().Add(ttl + time.Second), InspectsPush: true})
+	for _, oldest := range a.Keys() {
+		if key, err := a.signingKey(oldest.ID); err == nil { // Otherwise it has just been retired.
+			return sign(key, Token{Grant: grant, Expires: a.now().Add(ttl + time.Second), InspectsPush: true})
+		}
+	}
+	return nil, errRetired
 }
 
 // AdminToken makes an admin token for the whole cluster from the key in keyFile.
@@ -234,9 +243,19 @@ func AdminToken(keyFile string) (*Issued, error) {
 	return sign(key, Token{Grant: Grant{Subject: "admin", Repo: Everything, Scope: Admin}, Expires: time.Now().Add(MaxTTL)})
 }
 
-// tokenHeader returns the first part of every token that the key with that id signs.
-func tokenHeader(key string) map[string]any {
-	return map[string]any{"alg": jwt.SigningMethodEdDSA.Alg(), "kid": key}
+var (
+	// tokenHeader matches the first part of every token that sign makes, and encodedHeader finds what may be one.
+	tokenHeader   = regexp.MustCompile(`^\{"alg":"EdDSA","kid":"[0-9a-f]{12}"\}$`)
+	encodedHeader = regexp.MustCompile(base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"EdDSA","kid":`)) + `[\w-]{20}`)
+)
+
+// holdsToken reports whether text has the start of a token anywhere in it. One that is misplaced, cut short or followed by a line's end
+// does not verify, but whoever was shown it could put it right. Any key counts, since this gateway may not have heard of the newest.
+func holdsToken(text string) bool {
+	return slices.ContainsFunc(encodedHeader.FindAllString(text, -1), func(encoded string) bool {
+		header, _ := base64.RawURLEncoding.DecodeString(encoded) // The pattern admits only what decodes.
+		return tokenHeader.Match(header)
+	})
 }
 
 // sign gives a token its id and its key, and returns it with its text.
@@ -246,7 +265,7 @@ func sign(key ed25519.PrivateKey, t Token) (*Issued, error) {
 		RegisteredClaims: jwt.RegisteredClaims{ID: t.ID, Subject: t.Subject, ExpiresAt: jwt.NewNumericDate(t.Expires)},
 		Repo:             t.Repo, Scope: t.Scope, Refs: t.Refs, Also: t.Also, Ancestors: t.ancestors, Push: t.InspectsPush, Issuers: t.Issuers,
 	})
-	unsigned.Header = tokenHeader(t.Key)
+	unsigned.Header = map[string]any{"alg": jwt.SigningMethodEdDSA.Alg(), "kid": t.Key}
 	secret, err := unsigned.SignedString(key)
 	if len(secret) > maxTokenBytes {
 		return nil, fmt.Errorf("%w: the token would be over %d bytes: give fewer or shorter globs", ErrInvalid, maxTokenBytes)

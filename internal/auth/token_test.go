@@ -147,7 +147,7 @@ func TestAdminCannotLockItselfOut(t *testing.T) {
 
 func TestRotationKeepsOldTokensUntilTheirKeyIsRetired(t *testing.T) {
 	access, old := authtest.NewAccess(t)
-	rotated, err := access.Rotate(t.Context(), &old.Token)
+	rotated, err := access.Rotate(t.Context(), &old.Token, false)
 	require.NoError(t, err)
 	require.Len(t, access.Keys(), 2)
 
@@ -162,6 +162,43 @@ func TestRotationKeepsOldTokensUntilTheirKeyIsRetired(t *testing.T) {
 	requireRefused(t, access, old.Secret, "retired")
 	requireValid(t, access, later)
 	require.Len(t, access.Keys(), 1)
+}
+
+func TestNothingMadeWithALeakedTokenOutlivesTheOtherKeys(t *testing.T) {
+	access, admin := authtest.NewAccess(t)
+	leaked := issue(t, access, admin, grant("*", auth.Admin), 0)
+	before, err := access.Rotate(t.Context(), &leaked.Token, false)
+	require.NoError(t, err)
+	mine, err := access.Rotate(t.Context(), &admin.Token, true)
+	require.NoError(t, err)
+	access.Advance(time.Hour)
+	replacement := issue(t, access, mine, grant("*", auth.Write), 0)
+	held := []*auth.Issued{leaked, before}
+	for i := range 4 { // Children and grandchildren.
+		held = append(held, issue(t, access, held[i], grant("*", auth.Admin), 0))
+	}
+	forWebhook, err := access.IssueForPush("app", time.Hour)
+	require.NoError(t, err)
+
+	for _, key := range access.Keys() {
+		if key.ID != mine.Key {
+			require.NoError(t, access.Retire(t.Context(), &mine.Token, key.ID))
+		}
+	}
+	for _, token := range append(held, forWebhook) {
+		requireRefused(t, access, token.Secret, "retired")
+	}
+	requireValid(t, access, replacement)
+	_, err = access.Issue(&leaked.Token, grant("*", auth.Admin), 0)
+	require.ErrorIs(t, err, auth.ErrUnauthenticated, "a request that was admitted just before")
+	forWebhook, err = access.IssueForPush("app", time.Hour)
+	require.NoError(t, err)
+	requireValid(t, access, forWebhook)
+
+	next, err := access.Rotate(t.Context(), &mine.Token, false)
+	require.NoError(t, err)
+	access.Advance(time.Minute)
+	require.Equal(t, next.Key, issue(t, access, mine, grant("a", auth.Read), 0).Key, "the next rotation is an ordinary one")
 }
 
 func BenchmarkAuthenticate(b *testing.B) {

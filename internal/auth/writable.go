@@ -43,6 +43,9 @@ func (w Writable) Split() (names, prefixes []string) {
 	return names, prefixes
 }
 
+// maxDescribed keeps a refusal short, as a forge may list thousands.
+const maxDescribed = 20
+
 // Check says why ref may not be written, or returns nil.
 func (w Writable) Check(ref string) error {
 	covers := func(entry string) bool {
@@ -53,12 +56,15 @@ func (w Writable) Check(ref string) error {
 	if w == nil || slices.ContainsFunc(w, covers) {
 		return nil
 	}
-	described := make([]string, len(w))
-	for i, entry := range w {
+	described := make([]string, min(len(w), maxDescribed))
+	for i, entry := range w[:len(described)] {
 		described[i] = entry
 		if prefix, ok := prefixOf(entry); ok {
 			described[i] = "references that start with " + prefix
 		}
+	}
+	if rest := len(w) - len(described); rest > 0 {
+		described = append(described, fmt.Sprintf("%d more", rest))
 	}
 	return fmt.Errorf("%w: these credentials may write only %s", ErrForbidden, strings.Join(described, " or "))
 }

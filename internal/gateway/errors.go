@@ -58,7 +58,7 @@ func OutcomeOf(err error) request.Outcome {
 		return request.WebhookFailed
 	case is(admission.ErrBusy):
 		return request.Busy
-	case is(router.ErrNoQuorum):
+	case is(router.ErrNoQuorum, auth.ErrMayBeNew):
 		return request.NoQuorum
 	case is(ErrNoRepository, ErrBlocked, ErrNoLFS, auth.ErrForbidden, auth.ErrNotFound, reads.ErrGeneration, reads.ErrTooCostly), ClientsFault(err):
 		return request.Rejected

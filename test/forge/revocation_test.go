@@ -230,3 +230,16 @@ func TestTheClustersPreReceiveWebhookHoldsAtEveryGatewayOnceItIsSet(t *testing.T
 		other.Call("POST repos/app/-/refs", create).Is(http.StatusOK)
 	}
 }
+
+func TestRemovingAKeyAgainWaitsUntilItIsGoneEverywhere(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	fingerprint := addKey(t, c)
+	c.REST(c.Token, 1).Call("GET tokens/self", "").Is(http.StatusOK)
+	c.Stop("gateway2", "node2", "node3")
+	for range 2 {
+		c.Try("ssh-key", "remove", fingerprint).Fails(t, "no word from gateway2")
+	}
+	c.Up()
+	c.Try("ssh-key", "remove", fingerprint).Fails(t, "not found")
+}

@@ -353,8 +353,9 @@ func (c *Client) ListSigningKeys(ctx context.Context, headers ...Header) (types.
 }
 
 // RotateSigningKey calls POST /signing-keys. Add a signing key, and get the like of the caller's token, signed with it.
-func (c *Client) RotateSigningKey(ctx context.Context, headers ...Header) (types.IssuedToken, error) {
-	r := call{method: "POST", path: expand("/signing-keys"), headers: headers}
+func (c *Client) RotateSigningKey(ctx context.Context, params types.RotateSigningKeyParams, headers ...Header) (types.IssuedToken, error) {
+	r := call{method: "POST", path: expand("/signing-keys"), headers: headers, query: url.Values{}}
+	add(r.query, "leak", params.Leak)
 	return fetch[types.IssuedToken](ctx, c, r)
 }
 

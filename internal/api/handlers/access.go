@@ -96,11 +96,15 @@ func (s *Server) listSigningKeys(c *call) error {
 }
 
 func (s *Server) rotateSigningKey(c *call) error {
-	issued, err := s.Access.Rotate(c.Context(), c.token)
+	leak, err := c.flag("leak")
 	if err != nil {
 		return err
 	}
-	c.audit("signing key added", "key", issued.Key, "id", issued.ID)
+	issued, err := s.Access.Rotate(c.Context(), c.token, leak)
+	if err != nil {
+		return err
+	}
+	c.audit("signing key added", "key", issued.Key, "id", issued.ID, "leak", leak)
 	return reply(c, http.StatusCreated, issued)
 }
 

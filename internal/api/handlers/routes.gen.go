@@ -52,7 +52,7 @@ func (s *Server) operations() []route {
 		{"POST", "repos/{name}/-/verify", "admin", s.verifyRepo, inputs{}},
 		{"DELETE", "signing-keys", "admin", s.retireSigningKey, inputs{query: map[string]arity{"id": one}}},
 		{"GET", "signing-keys", "admin", s.listSigningKeys, inputs{}},
-		{"POST", "signing-keys", "admin", s.rotateSigningKey, inputs{}},
+		{"POST", "signing-keys", "admin", s.rotateSigningKey, inputs{query: map[string]arity{"leak": one}}},
 		{"DELETE", "ssh-keys", "admin", s.removeSSHKey, inputs{query: map[string]arity{"fingerprint": one}}},
 		{"GET", "ssh-keys", "admin", s.listSSHKeys, inputs{query: map[string]arity{"after": one, "limit": one}}},
 		{"POST", "ssh-keys", "admin", s.addSSHKey, inputs{body: true}},

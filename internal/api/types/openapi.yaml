@@ -442,6 +442,8 @@ paths:
       operationId: rotateSigningKey
       summary: Add a signing key, and get the like of the caller's token, signed with it.
       x-scope: admin
+      parameters:
+        - {name: leak, in: query, description: "The new key signs nothing for tokens of other keys, so retiring those ends all that was made with them.", schema: {type: boolean}}
       responses: *issued
     delete:
       operationId: retireSigningKey

@@ -1318,6 +1318,12 @@ type RetireSigningKeyParams struct {
 	ID string `form:"id" json:"id"`
 }
 
+// RotateSigningKeyParams defines parameters for RotateSigningKey.
+type RotateSigningKeyParams struct {
+	// Leak The new key signs nothing for tokens of other keys, so retiring those ends all that was made with them.
+	Leak bool `form:"leak,omitempty" json:"leak,omitempty"`
+}
+
 // RemoveSSHKeyParams defines parameters for RemoveSSHKey.
 type RemoveSSHKeyParams struct {
 	Fingerprint string `form:"fingerprint" json:"fingerprint"`

@@ -43,7 +43,11 @@ var internal = []netip.Prefix{
 }
 
 // Client calls webhooks. It is safe for concurrent use.
-type Client struct{ http http.Client }
+type Client struct {
+	// ReplyBytes is how much of a reply's body is read. Set it before the first call.
+	ReplyBytes int64
+	http       http.Client
+}
 
 // New returns a client that waits up to timeout for a reply. It calls only
 // public addresses and those in allow, and follows no redirect.
@@ -55,7 +59,7 @@ func New(allow []netip.Prefix, timeout time.Duration) *Client {
 		}
 		return nil
 	}}
-	return &Client{http.Client{
+	return &Client{ReplyBytes: maxReplyBytes, http: http.Client{
 		Timeout:       timeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
@@ -109,6 +113,6 @@ func (c *Client) Post(ctx context.Context, hook *pb.Webhook, event string, body 
 		return Reply{}, fmt.Errorf("call webhook: %w", err)
 	}
 	defer response.Body.Close()
-	text, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+	text, err := io.ReadAll(io.LimitReader(response.Body, c.ReplyBytes))
 	return Reply{Status: response.StatusCode, Text: string(text)}, err
 }

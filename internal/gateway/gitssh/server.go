@@ -70,7 +70,7 @@ func Serve(listener net.Listener, o Options) *Server {
 			return nil, &ssh.BannerError{Err: err, Message: err.Error() + "\n"}
 		}
 		grant, _, err := s.Access.AdmitSSH(key, "", auth.LogIn)
-		if errors.Is(err, auth.ErrForgeFailed) {
+		if errors.Is(err, auth.ErrForgeFailed) || errors.Is(err, auth.ErrMayBeNew) {
 			err = &ssh.BannerError{Err: err, Message: err.Error() + "\n"}
 		}
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	_ "embed"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"html/template"
 	"log/slog"
@@ -72,6 +73,8 @@ func (p *Page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header.Set("X-Content-Type-Options", "nosniff")
 	token, err := p.Access.Authenticate(r)
 	switch {
+	case errors.Is(err, auth.ErrMayBeNew):
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	case err != nil || !token.Allows(auth.Everything, auth.Status):
 		why := "the status page needs a token with status scope, or admin scope over *, as the password for any user name"
 		if err != nil {
