@@ -220,3 +220,52 @@ func TestAStoppingGatewayLetsAWebhookReadThePushThatItWaitsFor(t *testing.T) {
 	require.NoError(t, err)
 	read.Is(http.StatusOK, work.ID("HEAD:file").String())
 }
+
+func TestAPageOfAPushIsRefusedOnceTheListingBeforeItHasChanged(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	configure(t, c, "[webhooks]", allowLoopback, "gateway1", "gateway2")
+	work := c.NewRepo("app")
+	work.Commit("base", "file", "1")
+	work.Git("push", "origin", "main")
+	first := work.Commit("add", "lib/a", "a", "lib/b", "b").String()
+	work.Commit("oops", ".env", "hunter2")
+	work.Git("mv", "lib", "vendor")
+	work.Commit("rename")
+	s := newScanner(t, c, "app")
+	require.NoError(t, s.during(t, pushing(work, "main"), http.StatusOK, func(api harness.REST) {
+		page := harness.Decode[types.PushedObjectPage](api.Call("GET repos/app/-/push/objects?limit=2", "").Is(http.StatusOK))
+		require.Equal(t, "lib/a", page.Objects[1].Path)
+		// Once the first commit is old, the walk meets that blob after the secret.
+		require.NoError(t, newScanner(t, c, "app").during(t, pushing(work, first+":refs/heads/part"), http.StatusOK, func(harness.REST) {}))
+		c.Quorate("repo", "settings", "app", "--pre-receive", "")
+		api.Call("GET repos/app/-/push/objects?after="+page.Next, "").Is(http.StatusConflict, "from the start")
+		api.Call("GET repos/app/-/push/objects", "").Is(http.StatusOK, ".env")
+	}))
+}
+
+func TestAWebhooksYesDoesNotCountForARepositoryThatIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	configure(t, c, "[webhooks]", allowLoopback, "gateway1", "gateway2")
+	work, admin := c.NewRepo("app"), c.REST(c.Token, 0)
+	work.Commit("first", "file", "1")
+	s := newScanner(t, c)
+	server := httptest.NewServer(s)
+	t.Cleanup(server.Close)
+	guard := func() {
+		_, err := c.API.Configure(t.Context(), "app", types.Settings{PreReceive: &types.Webhook{URL: server.URL, Secret: hookSecret}})
+		require.NoError(t, err)
+	}
+	guard()
+	ended := make(chan error, 1)
+	go func() { ended <- pushing(work, "main")() }()
+	<-s.tokens
+	func() {
+		defer func() { s.verdicts <- http.StatusOK }()
+		c.Quorate("repo", "purge", "app", "--yes")
+		admin.Call("PUT repos/app", "").Is(http.StatusCreated)
+		guard()
+	}()
+	require.ErrorContains(t, s.during(t, func() error { return <-ended }, http.StatusForbidden, func(harness.REST) {}), "declined")
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"net/http"
+	"strings"
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/protocol/pb"
@@ -15,17 +16,19 @@ const maxAddedPage = 100_000
 
 func (s *Server) listPushedObjects(c *call) error {
 	limit, err := c.limitOr(types.MaxPage, maxAddedPage)
-	after, valid := parseID(c.query("after"))
+	last, sum, _ := strings.Cut(c.query("after"), ".")
+	after, valid := parseID(last)
+	listed, sumErr := hex.DecodeString(sum)
 	switch {
 	case !c.token.InspectsPush:
 		err = problem(http.StatusForbidden, "only the token that a pre-receive webhook is given has a push to list")
-	case !valid:
+	case !valid || sumErr != nil:
 		err = cmp.Or[error](err, invalid("after must be the next of the page before"))
 	}
 	if err != nil {
 		return err
 	}
-	q := &pb.Browse{Limit: uint32(limit), What: &pb.Browse_Additions_{Additions: &pb.Browse_Additions{After: after}}}
+	q := &pb.Browse{Limit: uint32(limit), What: &pb.Browse_Additions_{Additions: &pb.Browse_Additions{After: after, Listed: listed}}}
 	return s.ask(c, q, func(a answer) error {
 		page := types.PushedObjectPage{Position: a.position, Objects: []types.PushedObject{}}
 		for _, o := range a.Added {
@@ -34,7 +37,7 @@ func (s *Server) listPushedObjects(c *call) error {
 			})
 		}
 		if a.MoreAfter > 0 {
-			page.Next = page.Objects[len(page.Objects)-1].ID
+			page.Next = strings.TrimSuffix(joinIDs([][]byte{a.Added[len(a.Added)-1].Id, a.Listed}), ".")
 		}
 		return reply(c, http.StatusOK, page)
 	})

@@ -54,6 +54,9 @@ func (svc *Service) preReceive(view *refs.View) (hooks []*pb.Webhook) {
 
 // approve asks each pre-receive webhook that has not already agreed to w.
 func (svc *Service) approve(ctx context.Context, w *write, view *refs.View) error {
+	if generation := view.State.Meta.Generation; generation != w.approvedIn { // It is another repository, with another history.
+		w.approved, w.approvedIn = nil, generation
+	}
 	for _, hook := range svc.preReceive(view) {
 		if slices.ContainsFunc(w.approved, hook.EqualVT) {
 			continue

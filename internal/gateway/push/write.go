@@ -42,8 +42,9 @@ type write struct {
 	options  []string
 	// transfer says that an admin is importing or restoring, and restores that it is the latter.
 	transfer, restores bool
-	// approved has the pre-receive webhooks that have said yes.
-	approved []*pb.Webhook
+	// approved has the pre-receive webhooks that have said yes, and approvedIn is the generation that they were asked about.
+	approved   []*pb.Webhook
+	approvedIn uint64
 	// declined says that one has said no.
 	declined bool
 	// message is the webhooks' word to the pusher.
@@ -107,6 +108,7 @@ func (svc *Service) write(ctx context.Context, w *write) (answer router.Answer) 
 		return svc.reject(ctx, w, rejection, nil)
 	}
 	if landing := policy.AsLanding(w.push); landing != nil {
+		w.push = w.push.CloneVT() // The API may write its push again, and as OP_LAND that would pass every check below.
 		w.push.Op, w.push.Updates = pb.Op_OP_LAND, []*pb.Update{landing}
 	}
 	for _, u := range w.push.Updates { // By now a landing names its branch.

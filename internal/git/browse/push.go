@@ -2,7 +2,9 @@ package browse
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
+	"hash"
 	"slices"
 
 	"quorate/internal/consensus/protocol/pb"
@@ -48,7 +50,11 @@ type additions struct {
 	limit int
 	// after is the last object of the page before, until the walk has passed it.
 	after []byte
-	seen  map[git.ID]bool
+	// listed hashes the ids that the walk has come to, and before is what that came to on the page before.
+	// References move between pages, and with them what comes before after. Skipping anything else would hide it.
+	listed hash.Hash
+	before []byte
+	seen   map[git.ID]bool
 	// old is commits that references reach. It has them all once whole is set.
 	old   graph.Set
 	whole bool
@@ -58,14 +64,14 @@ func (r *reader) additions(what *pb.Browse_Additions, limit int) error {
 	if r.repo.Push == nil {
 		return invalid("only the token of a pre-receive webhook has a push to list")
 	}
-	a := &additions{reader: r, limit: limit, after: what.After, seen: map[git.ID]bool{}}
+	a := &additions{reader: r, limit: limit, after: what.After, listed: sha256.New(), before: what.Listed, seen: map[git.ID]bool{}}
 	err := a.addReplaced()
 	for i := 0; i < len(r.repo.Pushed) && err == nil; i++ {
 		err = a.tip(r.repo.Pushed[i])
 	}
 	switch {
 	case errors.Is(err, errPageFull):
-		r.MoreAfter = uint32(len(r.Added))
+		r.MoreAfter, r.Listed = uint32(len(r.Added)), a.listed.Sum(nil)
 		return nil
 	case err == nil && len(a.after) > 0:
 		return conflict("%x is not new in this push, or no longer: list it again from the start", a.after)
@@ -216,14 +222,12 @@ func (a *additions) list(o object, at path) error {
 		return nil
 	}
 	a.seen[o.id] = true
-	if len(a.after) > 0 {
-		if bytes.Equal(a.after, o.id.Bytes()) {
-			a.after = nil
-		}
-		return nil
-	}
 	if len(a.Added) == a.limit || a.listedBytes >= MaxPageBytes {
 		return errPageFull
+	}
+	_, _ = a.listed.Write(o.id.Bytes()) // A hash takes every write.
+	if len(a.after) > 0 {
+		return a.skip(o.id)
 	}
 	if err := a.spend(); err != nil {
 		return err
@@ -232,4 +236,16 @@ func (a *additions) list(o object, at path) error {
 	added := &pb.Browsed_Added{Id: o.id.Append(nil), Kind: uint32(o.kind), Size: size, Path: at.bytes()}
 	a.Added, a.listedBytes = append(a.Added, added), a.listedBytes+added.SizeVT()
 	return err
+}
+
+// skip passes over an object of an earlier page.
+func (a *additions) skip(id git.ID) error {
+	if !bytes.Equal(a.after, id.Bytes()) {
+		return nil
+	}
+	if len(a.before) > 0 && !bytes.Equal(a.before, a.listed.Sum(nil)) {
+		return conflict("another push has changed what is new in this one: list it again from the start")
+	}
+	a.after = nil
+	return nil
 }

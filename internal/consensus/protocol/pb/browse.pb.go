@@ -494,8 +494,10 @@ type Browsed struct {
 	Made []byte `protobuf:"bytes,16,opt,name=made,proto3" json:"made,omitempty"`
 	Pack []byte `protobuf:"bytes,17,opt,name=pack,proto3" json:"pack,omitempty"`
 	// With CONFLICT, the paths that could not be merged.
-	Conflicts     [][]byte         `protobuf:"bytes,18,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
-	Added         []*Browsed_Added `protobuf:"bytes,50,rep,name=added,proto3" json:"added,omitempty"`
+	Conflicts [][]byte         `protobuf:"bytes,18,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	Added     []*Browsed_Added `protobuf:"bytes,50,rep,name=added,proto3" json:"added,omitempty"`
+	// A hash of the ids in added and in all pages before it, unless this is the last.
+	Listed        []byte `protobuf:"bytes,51,opt,name=listed,proto3" json:"listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,11 +644,20 @@ func (x *Browsed) GetAdded() []*Browsed_Added {
 	return nil
 }
 
+func (x *Browsed) GetListed() []byte {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
 // Additions asks for the commits, tags and blobs that the push adds.
 type Browse_Additions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last object of the page before.
-	After         []byte `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	After []byte `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	// The listed of the page before. It is empty if a gateway or a node of an earlier release had a part in that.
+	Listed        []byte `protobuf:"bytes,2,opt,name=listed,proto3" json:"listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,6 +695,13 @@ func (*Browse_Additions) Descriptor() ([]byte, []int) {
 func (x *Browse_Additions) GetAfter() []byte {
 	if x != nil {
 		return x.After
+	}
+	return nil
+}
+
+func (x *Browse_Additions) GetListed() []byte {
+	if x != nil {
+		return x.Listed
 	}
 	return nil
 }
@@ -1924,7 +1942,7 @@ var File_internal_consensus_protocol_pb_browse_proto protoreflect.FileDescriptor
 
 const file_internal_consensus_protocol_pb_browse_proto_rawDesc = "" +
 	"\n" +
-	"+internal/consensus/protocol/pb/browse.proto\x12\x10quorate.protocol\"\x8c\x0f\n" +
+	"+internal/consensus/protocol/pb/browse.proto\x12\x10quorate.protocol\"\xa4\x0f\n" +
 	"\x06Browse\x12\x12\n" +
 	"\x04revs\x18\x01 \x03(\fR\x04revs\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x12\n" +
@@ -1945,9 +1963,10 @@ const file_internal_consensus_protocol_pb_browse_proto_rawDesc = "" +
 	"\aarchive\x18\x11 \x01(\v2 .quorate.protocol.Browse.ArchiveH\x00R\aarchive\x129\n" +
 	"\x06commit\x18\x12 \x01(\v2\x1f.quorate.protocol.Browse.CommitH\x00R\x06commit\x126\n" +
 	"\x05merge\x18\x13 \x01(\v2\x1e.quorate.protocol.Browse.MergeH\x00R\x05merge\x12B\n" +
-	"\tadditions\x183 \x01(\v2\".quorate.protocol.Browse.AdditionsH\x00R\tadditions\x1a!\n" +
+	"\tadditions\x183 \x01(\v2\".quorate.protocol.Browse.AdditionsH\x00R\tadditions\x1a9\n" +
 	"\tAdditions\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\fR\x05after\x1a\x05\n" +
+	"\x05after\x18\x01 \x01(\fR\x05after\x12\x16\n" +
+	"\x06listed\x18\x02 \x01(\fR\x06listed\x1a\x05\n" +
 	"\x03Raw\x1a)\n" +
 	"\x04Tree\x12!\n" +
 	"\flast_commits\x18\x01 \x01(\bR\vlastCommits\x1a(\n" +
@@ -2003,7 +2022,7 @@ const file_internal_consensus_protocol_pb_browse_proto_rawDesc = "" +
 	"\x06author\x18\x01 \x01(\fR\x06author\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\fR\tcommitter\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\fR\amessageB\x06\n" +
-	"\x04what\"\xd8\x0e\n" +
+	"\x04what\"\xf0\x0e\n" +
 	"\aBrowsed\x12;\n" +
 	"\afailure\x18\x01 \x01(\x0e2!.quorate.protocol.Browsed.FailureR\afailure\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +
@@ -2025,7 +2044,8 @@ const file_internal_consensus_protocol_pb_browse_proto_rawDesc = "" +
 	"\x04made\x18\x10 \x01(\fR\x04made\x12\x12\n" +
 	"\x04pack\x18\x11 \x01(\fR\x04pack\x12\x1c\n" +
 	"\tconflicts\x18\x12 \x03(\fR\tconflicts\x125\n" +
-	"\x05added\x182 \x03(\v2\x1f.quorate.protocol.Browsed.AddedR\x05added\x1aS\n" +
+	"\x05added\x182 \x03(\v2\x1f.quorate.protocol.Browsed.AddedR\x05added\x12\x16\n" +
+	"\x06listed\x183 \x01(\fR\x06listed\x1aS\n" +
 	"\x05Added\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +

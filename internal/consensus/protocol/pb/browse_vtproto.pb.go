@@ -29,6 +29,11 @@ func (m *Browse_Additions) CloneVT() *Browse_Additions {
 		copy(tmpBytes, rhs)
 		r.After = tmpBytes
 	}
+	if rhs := m.Listed; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Listed = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -764,6 +769,11 @@ func (m *Browsed) CloneVT() *Browsed {
 		}
 		r.Added = tmpContainer
 	}
+	if rhs := m.Listed; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Listed = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -782,6 +792,9 @@ func (this *Browse_Additions) EqualVT(that *Browse_Additions) bool {
 		return false
 	}
 	if string(this.After) != string(that.After) {
+		return false
+	}
+	if string(this.Listed) != string(that.Listed) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1803,6 +1816,9 @@ func (this *Browsed) EqualVT(that *Browsed) bool {
 			}
 		}
 	}
+	if string(this.Listed) != string(that.Listed) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1842,6 +1858,13 @@ func (m *Browse_Additions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Listed) > 0 {
+		i -= len(m.Listed)
+		copy(dAtA[i:], m.Listed)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Listed)))
+		i--
+		dAtA[i] = 0x12
 	}
 	if len(m.After) > 0 {
 		i -= len(m.After)
@@ -3290,6 +3313,15 @@ func (m *Browsed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Listed) > 0 {
+		i -= len(m.Listed)
+		copy(dAtA[i:], m.Listed)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Listed)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
+	}
 	if len(m.Added) > 0 {
 		for iNdEx := len(m.Added) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Added[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3464,6 +3496,10 @@ func (m *Browse_Additions) SizeVT() (n int) {
 	var l int
 	_ = l
 	l = len(m.After)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Listed)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -4158,6 +4194,10 @@ func (m *Browsed) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.Listed)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4223,6 +4263,40 @@ func (m *Browse_Additions) UnmarshalVT(dAtA []byte) error {
 			m.After = append(m.After[:0], dAtA[iNdEx:postIndex]...)
 			if m.After == nil {
 				m.After = []byte{}
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Listed", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Listed = append(m.Listed[:0], dAtA[iNdEx:postIndex]...)
+			if m.Listed == nil {
+				m.Listed = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -8281,6 +8355,40 @@ func (m *Browsed) UnmarshalVT(dAtA []byte) error {
 			m.Added = append(m.Added, &Browsed_Added{})
 			if err := m.Added[len(m.Added)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Listed", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Listed = append(m.Listed[:0], dAtA[iNdEx:postIndex]...)
+			if m.Listed == nil {
+				m.Listed = []byte{}
 			}
 			iNdEx = postIndex
 		default:
