@@ -20,6 +20,7 @@ func TestCredentialsLimitedToPrefixes(t *testing.T) {
 	f.Try(append(create, "admin", "--ref", "refs/heads/bot/")...).Fails(t, "write scope only")
 	f.Try(append(create, "write", "--ref", "bot/")...).Fails(t, "such as refs/heads/bot/")
 	token := f.Quorate(append(create, "write", "--ref", "refs/heads/bot/", "--ref", "refs/heads/release")...)
+	lander := f.Quorate(append(create, "write", "--ref", "refs/land")...)
 	key, keyFile := newKey(t)
 	register(t, f.Cluster, key, auth.SSHKey{Grant: auth.Grant{
 		Subject: "bot", Repo: "team/*", Scope: auth.Write, Refs: []string{"refs/heads/bot/", "refs/heads/release"},
@@ -57,6 +58,15 @@ func TestCredentialsLimitedToPrefixes(t *testing.T) {
 			update := func(ref string) string { return `{"updates": [{"ref": "` + ref + `", "new": "` + tip + `"}]}` }
 			api.Call("POST repos/"+s.name+"/-/refs", update("refs/heads/other")).Is(http.StatusForbidden, "may write only")
 			api.Call("POST repos/"+s.name+"/-/refs", update("refs/heads/bot/3")).Is(http.StatusOK)
+
+			next := s.work.Commit("next", "next", "1").String()
+			s.work.Git("push", "origin", "main:bot/4")
+			land := func(branch string) string {
+				return `{"updates": [{"ref": "refs/land/` + branch + `", "new": "` + next + `"}]}`
+			}
+			f.For(t).REST(lander, 0).Call("POST repos/"+s.name+"/-/refs", land("main")).Is(http.StatusForbidden, "may write only")
+			api.Call("POST repos/"+s.name+"/-/refs", land("release")).Is(http.StatusOK)
+			require.Contains(t, s.work.Git("ls-remote"), next+"\trefs/heads/release")
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
+	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/protocol/pb"
 	"quorate/internal/consensus/router"
 )
@@ -39,6 +40,9 @@ func (c *call) onBehalfOf() (string, error) {
 func (s *Server) submit(c *call, push *pb.Push, pack []byte) (router.Answer, error) {
 	writable := c.token.Writable(c.repo)
 	for _, u := range push.Updates {
+		if landing := policy.AsLanding(&pb.Push{Updates: []*pb.Update{u}}); landing != nil { // It writes its branch.
+			u = landing
+		}
 		if err := writable.Check(u.Ref); err != nil {
 			return router.Answer{}, err
 		}
