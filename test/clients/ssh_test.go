@@ -2,9 +2,11 @@ package clients
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"regexp"
@@ -185,4 +187,43 @@ func TestAStoppingGatewayWaitsUntilAnSSHClientHasItsAnswer(t *testing.T) {
 	require.NoError(t, errors.Join(err, session.Wait()))
 	require.Contains(t, string(answer), "PACK")
 	<-stopped // Though the connection is still open.
+}
+
+func TestAnSSHCloneEndsWellThoughItsKeyWasRemovedDuringItsPack(t *testing.T) {
+	t.Parallel()
+	f := newForge(t)
+	s := f.stage(t, way{})
+	large := make([]byte, 8<<20) // More than a channel's window, so the answer waits for its reader.
+	_, _ = rand.Read(large)
+	tip := s.work.Commit("large", "file", string(large)).String()
+	s.work.Git("push", "origin", "main")
+	fetch := slices.Concat(wire.Append(nil, "command=fetch\n"), []byte("0001"),
+		wire.Append(nil, "want ", tip, "\n"), wire.Append(nil, "done\n"), []byte(wire.FlushPacket))
+	for name, then := range map[string]string{"end of input": "", "flush": wire.FlushPacket, "another request": string(fetch)} {
+		t.Run(name, func(t *testing.T) {
+			key, _ := newKey(t)
+			fingerprint := register(t, f.Cluster, key, auth.SSHKey{Grant: auth.Grant{Subject: "ada", Repo: "*", Scope: auth.Read}})
+			client, err := f.dial(t, func(cfg *ssh.ClientConfig, _ ssh.Signer) { *cfg = *sshConfig(key) })
+			require.NoError(t, err)
+			session, err := client.NewSession()
+			require.NoError(t, err)
+			require.NoError(t, session.Setenv("GIT_PROTOCOL", "version=2"))
+			session.Stdin = strings.NewReader(string(fetch) + then)
+			out, err := session.StdoutPipe()
+			require.NoError(t, err)
+			require.NoError(t, session.Start("git-upload-pack '"+s.name+"'"))
+			_, err = io.CopyN(io.Discard, out, 64<<10)
+			require.NoError(t, err)
+
+			f.For(t).REST(f.Token, 0).Call("DELETE ssh-keys?fingerprint="+url.QueryEscape(fingerprint), "").Is(http.StatusNoContent)
+			rest, err := io.Copy(io.Discard, out)
+			require.NoError(t, err)
+			require.InDelta(t, len(large), rest, 128<<10, "one pack, and no more")
+			if name == "another request" {
+				require.ErrorContains(t, session.Wait(), "128")
+			} else {
+				require.NoError(t, session.Wait())
+			}
+		})
+	}
 }

@@ -119,11 +119,17 @@ func (c *command) step(ctx context.Context, operation request.Operation, serve f
 	}
 	s := c.session
 	c.began = time.Now()
-	err := c.Reauthorize(s)
+	var err error
+	if operation == request.Fetch { // The end of the input is no request, and to refuse it would fail a clone that has its pack.
+		err = c.awaitRequest()
+	}
+	if err == nil {
+		err = c.Reauthorize(s)
+	}
 	s.Ctx, s.Memory, record.Repo = ctx, c.server.Memory.ForHolder(s.Repo, s.Subject), cmp.Or(s.Repo, c.name)
 	defer s.Memory.Release()
+	record.Subject = s.Subject
 	if err == nil {
-		record.Subject = s.Subject
 		err = serve()
 	}
 	switch {

@@ -1,6 +1,7 @@
 package gitssh
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -24,6 +25,8 @@ type sshConn struct {
 	hangUp func()
 	// drained is nil until drain is called, and is closed when the client's input ends.
 	drained chan struct{}
+	// ahead is input that awaitRequest has taken from the channel, and Read has yet to return.
+	ahead []byte
 }
 
 // watch ends the connection unless it is stopped in time. A client that still reads is told why.
@@ -66,7 +69,23 @@ func (c *sshConn) awaitCommand(requests <-chan *ssh.Request) (command string, v2
 	return "", false, false
 }
 
+// awaitRequest returns once a request has begun, or wire.ErrNoRequest if the client has no more to ask.
+func (c *sshConn) awaitRequest() error {
+	header := make([]byte, len(wire.FlushPacket))
+	n, err := io.ReadFull(c, header)
+	if errors.Is(err, io.EOF) || string(header) == wire.FlushPacket {
+		return wire.ErrNoRequest
+	}
+	c.ahead = header[:n]
+	return err
+}
+
 func (c *sshConn) Read(p []byte) (int, error) {
+	if len(c.ahead) > 0 {
+		n := copy(p, c.ahead)
+		c.ahead = c.ahead[n:]
+		return n, nil
+	}
 	defer c.watch().Stop()
 	n, err := c.channel.Read(p)
 	return n, gateway.ClientError(err)
