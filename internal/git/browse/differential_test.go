@@ -113,6 +113,30 @@ func setOf(items []string) map[string]bool {
 	return set
 }
 
+func TestAmongMergeBasesOfOneDateTheChoiceIsGits(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, git.SHA1)
+	f.Commit("root")
+	made := []string{f.ID("HEAD").String()}
+	for i := range 40 {
+		date := fmt.Sprintf("@%d +0000", 1_900_000_000+i/15)
+		f.Env = []string{"GIT_AUTHOR_DATE=" + date, "GIT_COMMITTER_DATE=" + date}
+		recent := made[max(0, len(made)-6):]
+		made = append(made, f.Git("commit-tree", "-m", fmt.Sprint(i), "-p", pick(f, recent), "-p", pick(f, recent), "HEAD^{tree}"))
+		f.Git("branch", fmt.Sprint("b", i), made[i+1])
+	}
+	f.refresh()
+	several := 0
+	for i, a := range made {
+		for _, b := range made[max(0, i-2):min(len(made), i+3)] {
+			bases := f.lines("merge-base", "--all", a, b)
+			several += min(1, len(bases)-1)
+			require.Equal(t, bases[0], hexOf(f.ask(compareQuestion(0, false, b, a)).Comparison.MergeBase))
+		}
+	}
+	require.Greater(t, several, 10)
+}
+
 func TestMergeBasesAndCountsAreGits(t *testing.T) {
 	eachHistory(t, func(t *testing.T, f *fixture) {
 		only := func(a, b []string) int {

@@ -113,7 +113,7 @@ func (h *History) Only(tip Commit, others []Commit, limit int) (Set, error) {
 
 // Divergence says how two commits stand to each other.
 type Divergence struct {
-	// Bases are the best common ancestors, the newest first.
+	// Bases are the best common ancestors, the newest first. The first is the one that git merge-base gives without a commit-graph.
 	Bases []Commit
 	// Ahead counts the commits that only the head reaches, and Behind those that only the base does.
 	Ahead, Behind int
@@ -155,7 +155,41 @@ func (h *History) Diverge(base, head Commit, limit int) (d Divergence, _ error) 
 		}
 	}
 	slices.SortFunc(d.Bases, func(a, b Commit) int { return cmp.Or(cmp.Compare(h.Time(b), h.Time(a)), h.ID(a).Compare(h.ID(b))) })
+	if len(d.Bases) > 1 && h.Time(d.Bases[0]) == h.Time(d.Bases[1]) {
+		first, err := h.firstMet(base, head, d.Bases, limit)
+		if err != nil {
+			return Divergence{}, err
+		}
+		d.Bases[0], d.Bases[first] = d.Bases[first], d.Bases[0]
+	}
 	return d, nil
+}
+
+// firstMet returns the index of the base that Git prefers among the newest: the first that its walk by date
+// has reached from both sides. That walk queues a commit again whenever it has learned more about it.
+func (h *History) firstMet(base, head Commit, bases []Commit, limit int) (int, error) {
+	const ofBase, ofHead, stale = 1, 2, 4
+	queue, marks := h.ByDate(), map[Commit]uint8{base: ofBase, head: ofHead}
+	queue.Push(base)
+	queue.Push(head)
+	for ; limit > 0; limit-- { // Every base is met before the queue runs out.
+		c := queue.Pop()
+		mark := marks[c]
+		if mark == ofBase|ofHead {
+			if at := slices.Index(bases, c); at >= 0 && h.Time(c) == h.Time(bases[0]) {
+				return at, nil
+			}
+			mark |= stale
+		}
+		for _, parent := range h.AppendParents(nil, c) {
+			if marks[parent]&mark != mark {
+				marks[parent] |= mark
+				queue.given.Remove(parent)
+				queue.Push(parent)
+			}
+		}
+	}
+	return 0, git.ErrLarge
 }
 
 func (d *Divergence) count(c Commit, ofBase, ofHead bool) {
