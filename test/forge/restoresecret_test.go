@@ -1,0 +1,62 @@
+package forge_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api/types"
+	"quorate/internal/dev/knownissue"
+	"quorate/internal/git"
+	"quorate/test/harness"
+)
+
+func TestARestoreUndoesNoChangeOfAWebhooksSecret(t *testing.T) {
+	t.Parallel()
+	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	t.Cleanup(receiver.Close)
+	c := harness.Start(t, "--gateways=1")
+	b := backups{t, c, c, "secret", t.TempDir()}
+	l := timeline{b, b.imported(git.SHA1)}
+
+	var mu sync.Mutex
+	var secrets []string
+	rotate := func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if len(secrets) == 4 { // A restore that starts again at each change must be able to finish.
+			return
+		}
+		secret := fmt.Sprintf("secret-%032d", len(secrets))
+		secrets = append(secrets, secret)
+		_, err := c.API.Configure(t.Context(), l.repo, types.Settings{PostReceive: &types.Webhook{URL: receiver.URL, Secret: secret}})
+		assert.NoError(t, err)
+	}
+	rotate()
+	l.save()
+	l.spoil()
+	l.runThrough(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPatch {
+			rotate()
+		}
+		return false
+	}, "restore", l.dir, l.repo, "--force").OK(t)
+
+	there, err := c.API.Describe(t.Context(), l.repo, types.DescribeRepoParams{Secrets: true})
+	require.NoError(t, err)
+	mu.Lock()
+	defer mu.Unlock()
+	require.Greater(t, len(secrets), 1)
+	require.Contains(t, secrets, there.Settings.PostReceive.Secret)
+	var broken error
+	if there.Settings.PostReceive.Secret != secrets[len(secrets)-1] {
+		broken = errors.New("the webhook has an earlier secret again")
+	}
+	knownissue.Expect(t, "restore-undoes-webhook-secret", "an earlier secret", broken)
+}
