@@ -281,6 +281,11 @@ func (r *Recovery) listHoldings(question *pb.AskHoldings, answer func(protocol.B
 		}
 	}
 	if len(question.Digests) == 0 { // A learner needs only the promises.
+		for _, asked := range question.Configs {
+			if r.Waits(asked.Group) {
+				holdings.Waiting = append(holdings.Waiting, asked.Group)
+			}
+		}
 		answer(&pb.Message_Holdings{Holdings: holdings})
 		return
 	}

@@ -14,6 +14,7 @@ import (
 //   - A voter recovers like any other member.
 //   - A learner need not, so that a move can replace a dead member. It could have become a voter only through a later
 //     configuration that a majority of the members had promised. So it waits until a majority says that it has promised none.
+//     A member that waits itself has no say, as it may be on the machine that went back.
 
 // MustWait is Waits for a replica that has been asked something. Its sender may have brought a map of which the recovery has not heard.
 func (r *Recovery) MustWait(group uint32) bool {
@@ -67,7 +68,7 @@ func (r *Recovery) askAsLearner(member protocol.Peer, groups []uint32) {
 			later := func(promise *pb.GroupPromise) bool {
 				return promise.Group == config.Group && promise.Epoch.Version > config.Version
 			}
-			if r.waiting[config.Group] && !slices.ContainsFunc(answer.Promises, later) {
+			if r.waiting[config.Group] && !slices.Contains(answer.Waiting, config.Group) && !slices.ContainsFunc(answer.Promises, later) {
 				p.promisedUpTo[config.Group] = config.Version
 				r.Review()
 			}

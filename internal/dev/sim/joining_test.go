@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"quorate/internal/consensus/protocol"
 	"quorate/internal/consensus/protocol/pb"
+	"quorate/internal/dev/knownissue"
 )
 
 // These are about groups that a node is not in when it starts.
@@ -17,6 +19,7 @@ func TestScenariosOfJoining(t *testing.T) {
 		{"a machine that goes back to before it joined a group recovers it", func(s *scene) { s.goBackToBeforeJoining(1) }},
 		{"so does one that goes back to when it was a learner", func(s *scene) { s.goBackToBeforeJoining(2) }},
 		{"a member's promise tells it so, though every map is old", (*scene).onlyAPromiseShowsTheJoining},
+		{"a member that waits itself vouches for no learner", (*scene).learnerAsksAMemberThatWaits},
 		{"a node that has restarted replaces a dead member", (*scene).restartedNodeReplacesADeadOne},
 		{"even in a group that gets its first repository meanwhile", (*scene).emptyGroupAwaitsItsLearner},
 	})
@@ -65,20 +68,21 @@ func (s *scene) goBackToBeforeJoining(versions int) {
 	s.a.start()
 }
 
+// A record of a later configuration brings its promise, and not its map.
 func (s *scene) onlyAPromiseShowsTheJoining() {
-	tellAll := s.loseAJoining(2)
-	for _, node := range []*machine{s.b, s.c} {
-		node.process.kill()
-		node.saved = slices.Clone(s.control.oldMap)
+	s.create(s.a)
+	s.d.process.kill()
+	s.startWithControl(s.d)
+	s.control.beginMove(s.control.config(0), membersOf([]*machine{s.a, s.b, s.d}))
+	later := &pb.Epoch{Version: s.control.config(0).Version + 1}
+	for _, node := range []*machine{s.a, s.b} {
+		set := node.process.set
+		set.ReplicaLoop.Do(func() { set.Replica.Promise(0, later) })
 	}
-	s.jams = s.jams[:1]
-	s.startWithControl(s.b)
-	s.startWithControl(s.c)
+	s.tell(s.machines...)
 	s.wait(3 * time.Second)
-	require.False(s.t, protocol.IsJoint(s.d.process.cluster.Config(0)))
 	require.True(s.t, s.d.process.set.Recovery.Waits(0))
-	tellAll()
-	s.a.start()
+	s.setRight()
 }
 
 // D shares another group with A, and so reports it absent before it has heard of the first.
@@ -128,4 +132,59 @@ func (s *scene) emptyGroupAwaitsItsLearner() {
 	s.accepted(s.push(s.g1, creation()))
 	answers()
 	s.requireMoved()
+}
+
+func (s *scene) learnerAsksAMemberThatWaits() {
+	s.create(s.a)
+	for _, node := range []*machine{s.b, s.c, s.d} {
+		node.process.kill()
+	}
+	s.control.beginMove(s.control.config(0), membersOf([]*machine{s.a, s.c, s.d}))
+	s.startWithControl(s.b)
+	s.startWithControl(s.d)
+	s.wait(3 * time.Second)
+	require.True(s.t, s.b.process.set.Recovery.Waits(0))
+	require.True(s.t, s.d.process.set.Recovery.Waits(0))
+	s.c.start()
+}
+
+func TestALearnerThatRestartsAsItBecomesAVoterReplacesADeadMember(t *testing.T) {
+	s := newScene(t)
+	s.create(s.a)
+	s.restartDAndReplaceDeadC()
+	s.control.down = 0
+	s.until(func() bool { return protocol.IsJoint(s.control.config(0)) })
+	s.d.process.kill()
+	s.startWithControl(s.d)
+	s.withControl(30 * time.Second)
+	var broken error
+	if awaited, _ := s.d.process.set.Recovery.Awaited(); protocol.IsMoving(s.control.config(0)) && slices.Contains(awaited, s.c.name) {
+		broken = errors.New("it waits for the member that it replaces")
+	}
+	knownissue.Expect(t, "restart-while-joining-beside-dead-node", "waits for the member", broken)
+}
+
+func TestAMachineRestartsWhileTwoDisksOfFiveAreRefilled(t *testing.T) {
+	s := newSceneOf(t, 1, 5, 3, 1)
+	s.create(s.a)
+	s.jam(traffic{kind: kind[*pb.Message_List]()})
+	s.replaceDisk(s.b)
+	s.replaceDisk(s.c)
+	s.withControl(3 * time.Second)
+	require.Len(t, protocol.Additions(s.control.config(0)), 2)
+	s.b.process.kill()
+	s.c.process.kill()
+	s.control.term++
+	for i := range s.control.records {
+		s.control.records[i].absences = nil // None has keepers yet.
+	}
+	s.startWithControl(s.b)
+	s.startWithControl(s.c)
+	s.jams = nil
+	s.withControl(30 * time.Second)
+	var broken error
+	if s.counts["nodes trusted"] > 0 || protocol.IsMoving(s.control.config(0)) {
+		broken = errors.New("the refill needs an operator")
+	}
+	knownissue.Expect(t, "two-refills-deadlock", "needs an operator", broken)
 }

@@ -131,6 +131,7 @@ var mutants = []struct{ name, file, from, to string }{
 	{"rule 20 has a learner overlook later promises", "consensus/recovery/joining.go", "promise.Epoch.Version > config.Version", "false"},
 	{"rule 20 lets a learner vote before it has asked", "consensus/coordinator/move.go", "!protocol.IsJoint(t.config) && !protocol.IsAmong(m, members)", "false"},
 	{"rule 20 takes an absence for any group", "consensus/recovery/lasting.go", " && lists(a, config.Group)", ""},
+	{"rule 20 has a learner believe a member that waits", "consensus/recovery/joining.go", " && !slices.Contains(answer.Waiting, config.Group)", ""},
 	{"rule 20 takes up no promise", "consensus/recovery/holdings.go", "if r.isMember(r.Map.Config(promise.Group)) {", "if false {"},
 	{"rule 20 counts an earlier run's acknowledgement", "consensus/coordinator/acks.go", "c.restarts[req.from.Node]++", ""},
 	{"rule 20 lets a learner coordinate", "consensus/coordinator/term.go", "protocol.Voters(config)", "slices.Concat(config.Members, protocol.Target(config))"},

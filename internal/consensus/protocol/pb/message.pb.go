@@ -4215,6 +4215,8 @@ func (x *GroupPromise) GetEpoch() *Epoch {
 type Holdings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Disk  uint64                 `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	// For a learner: the groups in which this node waits itself, and so may have forgotten a promise.
+	Waiting []uint32 `protobuf:"varint,15,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`
 	// One for each repository of the groups that differ or have a recorded entry.
 	Entries  []*Held         `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	Promises []*GroupPromise `protobuf:"bytes,3,rep,name=promises,proto3" json:"promises,omitempty"`
@@ -4261,6 +4263,13 @@ func (x *Holdings) GetDisk() uint64 {
 		return x.Disk
 	}
 	return 0
+}
+
+func (x *Holdings) GetWaiting() []uint32 {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
 }
 
 func (x *Holdings) GetEntries() []*Held {
@@ -4679,9 +4688,10 @@ const file_internal_consensus_protocol_pb_message_proto_rawDesc = "" +
 	"recordedIn\"S\n" +
 	"\fGroupPromise\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12-\n" +
-	"\x05epoch\x18\x02 \x01(\v2\x17.quorate.protocol.EpochR\x05epoch\"\xff\x01\n" +
+	"\x05epoch\x18\x02 \x01(\v2\x17.quorate.protocol.EpochR\x05epoch\"\x99\x02\n" +
 	"\bHoldings\x12\x12\n" +
-	"\x04disk\x18\x01 \x01(\x04R\x04disk\x120\n" +
+	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x18\n" +
+	"\awaiting\x18\x0f \x03(\rR\awaiting\x120\n" +
 	"\aentries\x18\x02 \x03(\v2\x16.quorate.protocol.HeldR\aentries\x12:\n" +
 	"\bpromises\x18\x03 \x03(\v2\x1e.quorate.protocol.GroupPromiseR\bpromises\x122\n" +
 	"\aconfigs\x18\x04 \x03(\v2\x18.quorate.protocol.ConfigR\aconfigs\x12=\n" +
