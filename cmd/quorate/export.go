@@ -23,7 +23,13 @@ import (
 // confirmTimeout bounds the wait for a cluster, which an export does not need.
 const confirmTimeout = 10 * time.Second
 
-var errBehind = errors.New("this replica is behind")
+// jumpGap is a second, as restores and reopenings make positions jump to the clock. So wide a gap does not show which side lacks pushes.
+const jumpGap = 1_000_000
+
+var (
+	errBehind       = errors.New("this replica is behind")
+	errOtherHistory = errors.New("the repository may have been restored, reopened or made anew since, so each of the cluster and this copy may hold pushes that the other lacks")
+)
 
 type exportCommand struct {
 	Data string `required:"" type:"existingdir" placeholder:"NODE_DATA" help:"The stopped node's data folder."`
@@ -63,13 +69,16 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}{exported, unconfirmed == nil}
 	return errors.Join(append(doubts, output(c.JSON, result, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote %s at position %d to %s. References: %d\n", c.Name, exported.Position, c.Out, exported.Refs)
+		if errors.Is(unconfirmed, errOtherHistory) {
+			fmt.Fprintf(w, "Keep it: %v.\n", unconfirmed)
+		}
 		if !result.Confirmed {
 			fmt.Fprintln(w, "No cluster confirmed that this replica is current. Export a majority of them, and take the highest position.")
 		}
 	}))...)
 }
 
-// confirm returns nil if a majority has the references of a state, and errBehind if any replica has later ones.
+// confirm returns nil if a majority has the references of a state, and errBehind if any replica has later ones in the same history.
 func (c *exportCommand) confirm(ctx context.Context, own *pb.State, numbering protocol.Numbering) error {
 	flags := clusterFlags{Dir: cmp.Or(c.Dir, clusterOf(c.Data))}
 	if flags.Dir == "" && os.Getenv("QUORATE_URL") == "" {
@@ -90,6 +99,9 @@ func (c *exportCommand) confirm(ctx context.Context, own *pb.State, numbering pr
 	for _, r := range repo.Replicas {
 		same := r.Digest == digest || r.Digest == "" && r.Position == position // Not every token sees digests.
 		if r.State != types.Down && r.Position > position && !same {
+			if r.Position-position >= jumpGap || repo.Generation != 0 && repo.Generation != own.Meta.GetGeneration() {
+				return errOtherHistory
+			}
 			return fmt.Errorf("%w: it is at position %d, and %s has other references at %d. Clone from the cluster, or export that node", errBehind, position, r.Node, r.Position)
 		}
 		confirmed = confirmed || same && repo.Quorum && r.State == types.Current

@@ -133,6 +133,11 @@ func raisedBetween(there types.Description, from, to uint64) bool {
 	return slices.ContainsFunc(there.RaisedAfter, func(last uint64) bool { return from <= last && last < to })
 }
 
+// hidesJumps reports whether a reopening since a time has renumbered some jumps, which then cannot be compared with positions of that time.
+func hidesJumps(there types.Description, since time.Time) bool {
+	return len(there.RaisedAfter) > 0 && slices.ContainsFunc(there.Reopened, func(reopened time.Time) bool { return since.Before(reopened.Add(clockSkew)) })
+}
+
 // gapError says that the history may lack writes between a position, whose time is since, and the time that was asked for.
 type gapError struct {
 	why      string

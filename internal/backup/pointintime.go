@@ -123,6 +123,9 @@ func (r *rollback) fromBackup(ctx context.Context, at Point, dir string, why err
 	if raisedBetween(r.there, state.stamp().Position, at.Position) {
 		return fmt.Errorf("position %d may be another cluster's, and the backup's state before it is from before a restore: give --time", at.Position)
 	}
+	if state.stamp().Position < at.Position && hidesJumps(r.there, state.stamp().Saved) {
+		return fmt.Errorf("a reopening hides whether a restore came between the backup's state and position %d: give --time", at.Position)
+	}
 	r.Position, r.Saved = 0, state.stamp().Saved
 	if state.Generation == r.there.Generation {
 		r.Position = state.stamp().Position

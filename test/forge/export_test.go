@@ -89,3 +89,19 @@ func TestExportOfADiskThatIsNoMemberFails(t *testing.T) {
 	require.NoError(t, s.Close())
 	harness.Run(t, nil, "export", "--data", data, "app", t.TempDir()).Fails(t, "may be behind")
 }
+
+func TestExportIsNotJudgedByARestoredCluster(t *testing.T) {
+	t.Parallel()
+	lost, standby, dir := harness.Start(t, "--gateways=1"), harness.Start(t, "--gateways=1"), t.TempDir()
+	work := lost.NewRepo("app")
+	lost.Quorate("backup", dir)
+	work.Commit("in no backup")
+	work.Git("push", "origin", "main")
+	lost.Converge("app")
+	lost.Stop("node1")
+	standby.Quorate("restore", dir)
+	copied, env := filepath.Join(t.TempDir(), "copy"), []string{"QUORATE_URL=" + standby.URLs[0], "QUORATE_TOKEN=" + standby.Token}
+	require.NoError(t, os.CopyFS(copied, os.DirFS(lost.Process("node1").Data)))
+	require.Contains(t, harness.Run(t, env, "export", "--data", copied, "app", t.TempDir()).OK(t), "may hold pushes that the other lacks")
+	harness.Run(t, nil, "export", "--data", copied, "--dir", standby.Dir, "app", t.TempDir()).Fails(t, "did not confirm")
+}

@@ -159,3 +159,15 @@ func TestOnlyImportsAndRestoresMakeSlices(t *testing.T) {
 	update := fmt.Sprintf(`{"updates": [{"ref": %q, "old": "", "new": %q}]}`, ref, id.String())
 	c.REST(c.Token, 0).Call("POST repos/app/-/refs", update).Is(http.StatusForbidden, "is reserved")
 }
+
+func TestAFirstRestoreWithoutControlLeavesTheRepositoryOpen(t *testing.T) {
+	t.Parallel()
+	c, dir := harness.Start(t, "--gateways=1"), t.TempDir()
+	work := c.NewRepo("app")
+	c.Quorate("backup", dir)
+	id := work.Commit("in no backup")
+	work.Git("push", "origin", "main")
+	c.Stop("control1")
+	c.Try("restore", dir, "app", "--force").Fails(t, "first restore")
+	require.Contains(t, work.Git("ls-remote", "origin", "main"), id.String())
+}

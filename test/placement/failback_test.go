@@ -48,3 +48,16 @@ func TestPositionsRiseThroughAReopeningThatMissedAFailback(t *testing.T) {
 	require.Greater(t, f.Show("repo0").Position, standby.Show("repo0").Position)
 	require.Less(t, f.Show("repo0").Position, uint64(time.Now().Add(time.Second).UnixMicro()))
 }
+
+func TestARollbackPassesOverNoRestoreThatAReopeningHides(t *testing.T) {
+	f, dir := newForge(t), t.TempDir()
+	f.Quorate("backup", dir)
+	f.Quorate("restore", dir, "--force")
+	f.push()
+	position := fmt.Sprint("--position=", f.Show("repo0").Position)
+	f.leaveBehind()
+	f.reopenOnNode1("node2", "node3")
+	f.Up()
+	f.requireWhole()
+	f.Try("repo", "restore", "repo0", position, "--backup", dir).Fails(t, "a reopening hides")
+}
