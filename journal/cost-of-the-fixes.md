@@ -73,3 +73,15 @@ By the medians, the new build serves 1.7% fewer requests on 16 vCPUs, and 9% few
 "Served" includes answers that came after the 20 s, within a request's 10 s, so a build that keeps a longer line gains from the load's end. No longer overload was run to tell that apart.
 
 That fix also does not end the timeouts at this load: on 8 vCPUs they are still 48 to 56% of the failures, where they were over 99%.
+
+## Later commits
+
+Each pair took turns three times on a quiet machine of the same kind, and each build made its own load. No promise was broken.
+
+| Old | New | Measures | Old | New |
+|---|---|---|---|---|
+| `5379423` | `27d1247` | Pushes a second | 9,774, 12,056, 11,020 | 11,881, 11,344, 12,264 |
+| | | Landings a second | 2,709, 3,573, 2,987 | 3,320, 3,243, 3,183 |
+| | | 300 racers, p99, ms | 18, 20, 20 | 27, 28, 30 |
+| `fd5f738` | `7d63dd8` | Landings a second | 2,901, 3,072, 3,486 | 3,115, 3,456, 3,176 |
+| | | Their p99, ms | 416, 331, 441 | 341, 305, 755 |
