@@ -10,54 +10,72 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 
 [Known issues](../README.md#known-issues) says what to do meanwhile.
 
-- [A clone of over 650,000 objects cannot be made without Git](bug-large-clone-needs-git.md)
+- [A backup of the other cluster erases a key's removal from the folder](bug-backup-forgets-key-removal.md)
+- [A control that is put back from an old copy of its folder revives a revoked token](bug-old-control-folder-revives-token.md)
 - [A cursor of the cluster's feed can get 410 before it is older than history](bug-feed-cursor-expires-early.md)
 - [A few characters of old encodings are converted differently from Git](bug-encodings-differ-from-git.md)
 - [A fork's writer can confirm a guess at a hidden file](bug-fork-confirms-a-guess.md)
 - [A landing from far behind holds up its branch](bug-far-landing-holds-its-branch.md)
+- [A library that sends a push twice is told only of the second send](bug-refused-copy-from-library.md)
 - [A long storm of landings outruns the fetches, and slows to under half](bug-landing-storm-outruns-fetches.md)
-- [A member of control that is stuck counts as up](bug-stuck-control-looks-healthy.md)
+- [A read that a reopening overtakes is told a position of the next lineage](bug-read-across-reopening-gets-wrong-position.md)
 - [A refusal takes longer for a deleted object than for an unknown one](bug-refusal-is-slower-for-stored.md)
+- [A repository's webhook gets no sign of a reopening whose survivor missed a restore](bug-reopening-unsignalled.md)
+- [A restart of a dead node's replacement can stall the replacement](bug-restart-while-joining-beside-dead-node.md)
+- [A restore can give a webhook its old secret back](bug-restore-undoes-webhook-secret.md)
 - [A restore into a new cluster brings back SSH keys that were removed after the backup](bug-restore-brings-back-removed-key.md)
+- [A restore leaves an SSH key its old rights, if the key was removed and added again with fewer](bug-standby-keeps-narrowed-key.md)
+- [A returning replica stays stale for long while it replays landings from far behind](bug-slow-replay-keeps-replica-stale.md)
+- [A revocation does not wait for a gateway that control does not know](bug-roll-call-misses-gateway.md)
+- [A revocation that most nodes missed is lost along with control and the gateways' state](bug-revocation-on-too-few-nodes.md)
+- [A revoked admin token can end a recovery of control](bug-revoked-token-ends-recovery.md)
 - [A stopping gateway does not wait for a client that is busy](bug-stop-cuts-conversations.md)
-- [After `control restore`, an empty node confirms a revoked token](bug-empty-node-revives-token.md)
+- [A young cursor of the cluster's feed gets 410 after a running node was cut off for about history](bug-feed-cursor-expires-after-long-partition.md)
 - [After a joint crash, two live nodes of three refuse](bug-joint-crash-waits.md)
-- [After a prune, a landing that is sent again is refused for the quota that it filled](bug-resent-landing-over-quota-after-prune.md)
-- [An export of a replica that is behind exits 0](bug-export-behind.md)
+- [An export of a replica that is behind exits 0 if no cluster answers](bug-export-behind.md)
+- [An old landing that is sent again after a prune is refused for the quota](bug-old-pruned-landing-over-quota.md)
 - [An overload changes coordinators with no fault](bug-overload-changes-coordinators.md)
-- [Behind Caddy, the first write that is given to a dead gateway gets 502](bug-caddy-first-post-to-dead-gateway.md)
-- [Caddy and Traefik send a write twice if it has an Idempotency-Key and no body](bug-caddy-repeats-keyed-delete.md)
-- [Damage just after a large pack's check fails fetches for a while](bug-checked-pack-is-trusted.md)
 - [Deleted data stays readable for a while](bug-deleted-data-stays-readable.md)
-- [In an overload, one paused node of three gave `no quorum`](bug-stress-k40-pause-in-overload.md)
 - [Past capacity, requests timed out and were not told `busy`](bug-overload-ends-in-timeouts.md)
-- [Positions fall after a restore, a reopening and a second restore within 13 days](bug-positions-fall-after-restore-and-reopening.md)
-- [Positions fall at a second failover](bug-positions-fall-at-second-failover.md)
-- [Positions fall when a reopening's survivor missed a failback](bug-positions-fall-after-missed-failback.md)
+- [Positions fall when a reopening's survivor is a machine that missed a failback](bug-positions-fall-when-machine-missed-failback.md)
 - [Stock Git's memory is outside the node's budget](bug-git-outside-the-budget.md)
-- [The check of a huge push can still pause a node with its disk](bug-huge-check-pauses-with-disk.md)
-- [The refusal of a push's copy hides that the push applied](bug-refused-copy-of-applied-push.md)
+- [With five replicas, a reboot during the refill of two disks stalls it](bug-two-refills-deadlock.md)
+- [With read-only settings, volumes that are all late still found a new cluster](bug-all-volumes-late-with-read-only-settings.md)
+- [`control restore` and `nodes trust` undo a reopening's jump](bug-trust-forgets-reopening.md)
 
 ### Fixed
 
+- [--shallow-exclude sent excluded commits when dates were equal](bug-clients-shallow-exclude-equal-dates.md)
 - [257 repositories with failing calls stopped the cluster's webhook for all](bug-failing-calls-stop-cluster-webhook.md)
 - [A backup exited 1 when a repository was deleted just before its fetch](bug-backup-fails-beside-delete.md)
 - [A backup stayed with a gateway that was stopping](bug-backup-sticks-to-stopping-gateway.md)
+- [A backup whose references had very long names could not be restored](bug-restore-fails-on-long-names.md)
 - [A clone in progress kept a secret through an erase](bug-secret-outlives-erase.md)
+- [A clone of over 650,000 objects could not be made without Git](bug-large-clone-needs-git.md)
+- [A clone over SSH got its whole pack and then failed](bug-ssh-clone-fails-after-its-pack.md)
 - [A clone under way was sent a tag after its erasure](bug-erase-misses-included-tag.md)
 - [A cluster's token was shown to the forge](bug-rights-forge-is-shown-token.md)
 - [A commit that an earlier release forced off before landing was on could land again](bug-forced-off-under-a-release.md)
 - [A commit that lost to a forced update got 404](bug-forge-lost-race-is-404.md)
+- [A commit that was left out came back by fast-forward, once its twin was forced off](bug-skipped-landing-after-force.md)
+- [A commit that was left out came back once a forced push had taken the mark's commit](bug-forgotten-skip-mark-off-branch.md)
 - [A commit that was left out for its twin came back by a merge, and undid a revert](bug-left-out-twin-returns.md)
 - [A commit was served just after it was hidden](bug-rights-lease-serves-just-hidden.md)
 - [A commit with an old date let a landing with a merge undo a revert](bug-old-date-undoes-revert.md)
+- [A control ran on the folder beneath its mount point](bug-control-beneath-its-mount-point.md)
+- [A coordinator that waited after its restart kept the other members from taking over](bug-waiting-coordinator-keeps-members-loyal.md)
 - [A crash in a repository's first copy could leave a pack that nothing deleted](bug-first-copy-leaves-stray-pack.md)
+- [A cut-off gateway sent a new admin token to the forge, and told Git 401](bug-cut-off-gateway-shows-forge-token.md)
+- [A damaged coordinator went unnoticed beside a vote for a missing object](bug-wrong-coordinator-beside-missing-object.md)
 - [A damaged learner confirmed a damaged member's references](bug-learner-confirms-references.md)
 - [A damaged pack gave a wrong size](bug-storage-k9-unchecked-kind.md)
 - [A damaged replica that was one push behind was never repaired](bug-storage-damaged-and-behind-never-repaired.md)
+- [A disk that had just caught up could leave a repository out of a listing](bug-listing-by-disk-that-caught-up.md)
 - [A drain did not end if a node had lost only its link to control](bug-core-home-cut-from-control.md)
 - [A failback forgets which commits landings left out](bug-failback-forgets-skips.md)
+- [A fetch with both --shallow-since and --shallow-exclude got excluded commits](bug-shallow-since-with-exclude.md)
 - [A forge that hung stopped all TLS handshakes from one address](bug-review-forge-holds-handshakes.md)
+- [A forge's yes of over 16 KiB gave 503 for good](bug-forge-long-answer-is-503.md)
 - [A fork of a parent with a damaged index never got its third copy](bug-storage-fork-of-damaged-parent-stays-stale.md)
 - [A fork of very many references stopped its nodes](bug-forge-big-fork-livelock.md)
 - [A fork's fork was repaired with the same damaged file](bug-storage-repair-links-damage-again.md)
@@ -65,6 +83,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A gateway kept an outdated list of older commits, and a valid push was refused on every try](bug-clients-stale-haves.md)
 - [A gateway that was cut off honoured revoked tokens](bug-cut-off-gateway-honours-revoked.md)
 - [A gateway went on listing pushes that the cluster had lost](bug-gateway-lists-lost-pushes.md)
+- [A gateway with an old list of nodes confirmed stale rights](bug-old-node-list-confirms-rights.md)
 - [A gateway with an old map gave a wrong list of repositories](bug-core-listing-old-map.md)
 - [A graceful stop cut off the end of an SSH clone on a slow link](bug-stop-cuts-ssh-clone.md)
 - [A hidden default branch was named to readers](bug-rights-hidden-default-branch-named.md)
@@ -73,13 +92,21 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A landing that had been skipped, and was sent again, undid a revert](bug-clients-skipped-landing-returns.md)
 - [A landing that was left out got a later landing's answer when it was sent again](bug-skip-answer-overwritten.md)
 - [A landing that was sent again was refused for the quota that it had filled](bug-resent-landing-over-quota.md)
+- [A learner took the word of a member that had gone back with it](bug-put-back-learner-loses-push.md)
+- [A live repository stayed marked as deleted in the backup](bug-live-repo-stays-marked-deleted.md)
 - [A machine that was put back took control's memory with it](bug-core-machine-put-back.md)
+- [A machine that went back to before its node joined a group lost a push](bug-put-back-after-move-loses-push.md)
 - [A machine's reboot beside two dead nodes stopped repositories with a live majority](bug-reboot-beside-two-dead.md)
 - [A malformed request used up its key](bug-forge-malformed-uses-key.md)
+- [A member of control that was stuck counted as up](bug-stuck-control-looks-healthy.md)
+- [A merge that brought nothing replaced an annotated tag](bug-merge-strips-tag.md)
 - [A move to a disk that was too small was retried without end](bug-move-retries-small-disk.md)
 - [A node coordinated a group in which its disk did not vote](bug-node-leads-from-another-disk.md)
+- [A node never left a group whose members answered slowly](bug-slow-members-stall-a-leave.md)
+- [A node with a few inodes left died as it started](bug-no-inodes-start-dies.md)
 - [A node wrote in a folder of a newer format before it refused it](bug-repair3-map-copy-in-newer-folder.md)
 - [A panic in a router's event could leave other requests waiting for ever](bug-panic-in-an-event.md)
+- [A pre-receive webhook's second page skipped commits, so a secret got in](bug-inspection-page-skips-secret.md)
 - [A purge that was refused could have given up a push's objects](bug-failed-purge-gives-up-objects.md)
 - [A push just before a forced restore left the repository blocked](bug-forced-restore-beside-push-stays-blocked.md)
 - [A push that a wrong `nodes trust` lost was not kept, once the trusted nodes had left its group](bug-overruled-push-dropped-after-move.md)
@@ -94,12 +121,15 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A repair dropped the commits that only the history kept](bug-storage-repair-forgets-history.md)
 - [A replica that was overruled could not take a long history](bug-overruled-replica-with-long-history.md)
 - [A replica was shown as current before that was on its disk](bug-current-before-durable.md)
+- [A replica whose Git had given up on a read was asked again](bug-costly-read-is-repeated.md)
 - [A repository's first .mailmap could take a day to show](bug-first-mailmap-stays-unseen.md)
 - [A repository's waiting tasks kept its reads from starting](bug-review-held-no-quorum.md)
 - [A restarted node waited for a disk that `status` did not name](bug-wait-that-status-does-not-name.md)
 - [A restarted node waited for ever for a peer whose disk hung](bug-hung-disk-blocks-restart.md)
+- [A restore left an SSH key that its backup knew to be removed](bug-restore-keeps-removed-key.md)
 - [A restore left out a repository whose manifest was lost](bug-user-restore-skips-lost-manifest.md)
 - [A restore made an unwatched branch the default, and a secret landed on it](bug-restored-default-branch-unwatched.md)
+- [A restore or an import could undo an admin's change of settings](bug-restore-undoes-concurrent-settings.md)
 - [A restore over a purged name renumbered its earlier events](bug-restore-renumbers-events.md)
 - [A restore that found equal references did not bring what was forced off](bug-equal-refs-restore-forgets-forced-off.md)
 - [A restore that was interrupted just after its create lost stale_reads](bug-resumed-restore-loses-stale-reads.md)
@@ -111,6 +141,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A restored repository used its positions again](bug-user-positions-restart-after-restore.md)
 - [A restored repository's positions fell](bug-positions-fall-after-restore.md)
 - [A rolling restart refused a large push](bug-core2-large-push-two-restarts.md)
+- [A second `ssh-key remove` said "not found" while a gateway could still accept the key](bug-ssh-key-remove-again.md)
 - [A second grant to an SSH key removed the first granter](bug-rights-ssh-key-loses-issuer.md)
 - [A set-aside disk was deleted although it was ahead of the cluster](bug-expired-disk-was-ahead.md)
 - [A signed commit on one that had landed put that one on the branch twice](bug-signed-lands-twice.md)
@@ -119,18 +150,31 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A step in the manual made the next backup delete the live bundles](bug-operator-old-generation-destroys-states.md)
 - [A stopping gateway waited for a push, and failed it by refusing its webhook's reads](bug-stop-refuses-inspection.md)
 - [A valid request with from was refused beside a prune](bug-forge-from-beside-prune.md)
+- [A webhook declined a push's copy, and then agreed to the first send](bug-webhook-declines-copy.md)
 - [A webhook's token read a blocked repository](bug-rights-inspection-reads-blocked.md)
+- [A webhook's yes counted for a repository that was made again](bug-approval-outlives-generation.md)
+- [A write that a reopening overtook was told a position of the next lineage](bug-write-across-reopening-gets-wrong-position.md)
+- [A write to control that timed out was answered as refused](bug-control-write-refused-but-sent.md)
 - [A wrong `nodes trust` lost pushes in silence](bug-core-k4-trust-old-disk.md)
+- [A young cursor of the cluster's feed got 410 after one node was down for long](bug-feed-cursor-expires-after-outage.md)
 - [About one clone in a hundred through Caddy was cut off](bug-clients2-caddy-cuts-clones.md)
 - [Adding a machine undid the edits of cluster.json](bug-init-undoes-own-certificate.md)
+- [After `control restore`, a lone survivor could not be reopened](bug-reopen-after-restore-waits.md)
+- [After `control restore`, an empty node confirmed a revoked token](bug-empty-node-revives-token.md)
+- [After a disk replacement, a waiting node spun, and `nodes trust` was refused](bug-trust-refused-while-node-spins.md)
 - [After a failback, a keyed retry at another gateway is told a wrong position](bug-keyed-retry-old-offset.md)
 - [After a failback, a restore to a time gives the state from before the failover](bug-time-during-failover.md)
 - [After a failback, a restore to the other cluster's position gives a wrong state](bug-foreign-position-wrong-state.md)
 - [After a plain git pull, a landing brought back a reverted commit](bug-clients2-pull-undoes-revert.md)
+- [After a prune, a landing that was sent again was refused for the quota that it had filled](bug-resent-landing-over-quota-after-prune.md)
+- [After a reopening, three sound nodes refused for 49 s after a power cut](bug-restart-is-quadratic-after-disk-replacement.md)
 - [After a restore in slices, sound commits were too old to land](bug-sliced-restore-refuses-landings.md)
+- [After an undelete, a repository's feed had none of its earlier pushes](bug-undelete-hides-events.md)
 - [All replicas stayed stale after one with a longer history was overruled](bug-stale-for-good-after-overruling.md)
+- [Among merge bases of one date, `compare` chose another than Git](bug-merge-base-among-equal-dates.md)
 - [An empty folder's answer ended the wait for its volume](bug-core-old-disk-late-mount.md)
 - [An empty new value deleted the reference](bug-user-api-empty-new-deletes.md)
+- [An erased tag could reach a client in a pack that was made for another](bug-erase-misses-tag-in-shared-pack.md)
 - [An erasure could pass without asking every node](bug-erase-old-list-of-nodes.md)
 - [An import after a restore undid people's pushes](bug-user-import-after-restore.md)
 - [An import by an earlier release shows what its source hid, and could not be mended once people had pushed](bug-earlier-imports-show-hidden.md)
@@ -138,56 +182,71 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [An import left out the repositories behind a link](bug-user-import-skips-linked-folder.md)
 - [An import made two repositories of one that had a second name](bug-import-alias-link.md)
 - [An undelete forgot idempotency keys](bug-undelete-forgets-keys.md)
+- [Behind Caddy 2.6.2, a gateway's death gave a cut archive as a whole one, and hung a push](bug-caddy-hides-cut-answer.md)
 - [Behind Caddy or Traefik, a gateway's death failed half of the requests that were sent after it](bug-proxies-fail-after-gateway-dies.md)
 - [Behind Caddy, a write that may have applied got 503](bug-caddy-503-for-a-sent-write.md)
-- [Behind nginx, a dead gateway machine stalled every push](bug-clients2-nginx-dead-machine.md)
-- [Behind nginx, a DELETE that applied was answered 404](bug-clients2-nginx-repeats-delete.md)
-- [Behind nginx, a gateway that was stopping never drained](bug-nginx-stop-never-drains.md)
+- [Behind Caddy, the first write that was given to a dead gateway got 502](bug-caddy-first-post-to-dead-gateway.md)
 - [Behind nginx, API requests failed while one gateway was down or stopping](bug-nginx-fails-api-requests.md)
+- [Behind nginx, a DELETE that applied was answered 404](bug-clients2-nginx-repeats-delete.md)
+- [Behind nginx, a dead gateway machine stalled every push](bug-clients2-nginx-dead-machine.md)
+- [Behind nginx, a gateway that was cut off from the nodes failed a command now and then](bug-nginx-keeps-cut-off-gateway.md)
+- [Behind nginx, a gateway that was stopping never drained](bug-nginx-stop-never-drains.md)
+- [Behind nginx, one hung gateway of two hung every push and fetch](bug-nginx-hung-gateway.md)
 - [CI left tests out, and passed when it skipped a check](bug-ci-could-not-fail.md)
+- [Caddy and Traefik sent a write twice if it had an Idempotency-Key and no body](bug-caddy-repeats-keyed-delete.md)
 - [Commands failed at random while one gateway stopped](bug-commands-fail-on-stopping-gateway.md)
 - [Contents that Git could not afford made a repository unclonable](bug-contents-make-a-repository-unclonable.md)
 - [Control forgot a disk that was still a member](bug-core-real-volume-forgotten.md)
 - [Control panicked after one of its machines was put back](bug-put-back-panics-control.md)
-- [`control restore` made a revoked token work again](bug-restore-revives-revoked-token.md)
 - [Copying an unpublished fork marked the sound source as damaged](bug-storage-fork-copy-false-damage.md)
+- [Damage just after a large pack's check failed fetches for a while](bug-checked-pack-is-trusted.md)
 - [Damage that a snapshot met was ignored](bug-storage-damage-met-by-snapshot-is-ignored.md)
 - [Damage to the bundles of earlier states was never reported](bug-operator-kept-bundles-unchecked.md)
 - [Deleted and purged names slowed the scrub for good](bug-storage-scrub-slowed-by-purged-names.md)
-- [`drain` and `remove` retired a node that kept the only copy of a push](bug-drain-remove-ignore-leftovers.md)
 - [During a forced restore, any admin's update passed every rule](bug-operator-restore-lifts-rules.md)
 - [Erase exited 0 for a folder that it had not searched](bug-user-erase-searches-no-backup.md)
-- [`export` failed on a read-only disk, and tidied a writable one](bug-storage-export-needs-writable-disk.md)
 - [Fetches from a damaged pack of over 256 MB failed unnoticed](bug-storage-k9-large-pack-fetch.md)
 - [Going from five replicas to three could keep a dead member](bug-shrink-keeps-dead-member.md)
 - [HAProxy and Caddy served no stale read in an outage](bug-clients2-proxy-blocks-stale-reads.md)
+- [In an overload, one paused node of three gave `no quorum`](bug-stress-k40-pause-in-overload.md)
 - [No import could follow a source whose HEAD names a branch that it has deleted](bug-user-reimport-after-head-renamed.md)
 - [Once a skip was forgotten, a merge brought the reverted change back](bug-forgotten-skip-returns.md)
 - [One dead HTTP/2 connection to a webhook failed every call](bug-webhook-dead-connection.md)
 - [One flipped bit in a manifest restored an empty repository](bug-operator-manifest-bit-restores-empty.md)
+- [One gateway's word gave up nodes that were running](bug-one-gateway-calls-nodes-down.md)
 - [One node's fast clock, and a later refill, made a keyed write apply twice](bug-fast-clock-refill-forgets-keys.md)
+- [One reopening gave a reader of the feed many 410s](bug-reopening-told-many-times.md)
 - [One repository's rebased branches stalled the cluster's feed for all](bug-forge-feed-stalled-by-rebases.md)
 - [One repository's slow reads took every place for reads on a node](bug-review-held-neighbours.md)
 - [One slow clock made every replica drop a new event, and the commit that it forced away](bug-slow-clock-ends-history.md)
 - [One very large push took a small node's peers down, and stopped other repositories](bug-largest-push-takes-peers-down.md)
 - [One wrong clock in control let a machine that was put back lose a push](bug-clock-revives-absence.md)
 - [Positions fall when a backup of another cluster is restored over a repository](bug-positions-fall-after-failback.md)
+- [Positions fell after a restore, a reopening and a second restore within 13 days](bug-positions-fall-after-restore-and-reopening.md)
+- [Positions fell at a second failover](bug-positions-fall-at-second-failover.md)
+- [Positions fell when a reopening's survivor missed a failback](bug-positions-fall-after-missed-failback.md)
 - [Protocol 2 opened with an object format that the repository no longer had](bug-stress-clone-told-old-format.md)
 - [Pushes could use up a disk's inodes](bug-core2-no-inodes.md)
 - [Removing a node ended the wait for it](bug-core-remove-ends-the-wait.md)
-- [`renew` brought back the folders of retired processes](bug-renew-revives-retired.md)
 - [Restoring an old snapshot of control deleted repositories](bug-operator-old-snapshot-destroys.md)
-- [--shallow-exclude sent excluded commits when dates were equal](bug-clients-shallow-exclude-equal-dates.md)
-- [Slices showed hidden history to every reader](bug-user-import-slices-show-hidden.md)
 - [SSH could not reach a forge's name with a space](bug-user-ssh-name-with-space.md)
+- [Slices showed hidden history to every reader](bug-user-import-slices-show-hidden.md)
 - [Status called a large fleet healthy from a sample](bug-status-sample.md)
+- [Status misreported the drain of a node that was cut off](bug-drain-of-cut-off-node-misreported.md)
 - [The API answered HEAD with 405](bug-api-refuses-head.md)
+- [The answer to a leaked admin token left its holder admin](bug-leak-outlives-retire.md)
+- [The check of a huge push could pause a node with its disk](bug-huge-check-pauses-with-disk.md)
 - [The cluster's feed skipped pushes after a reopening](bug-forge-feed-skips-after-reopen.md)
+- [The cluster's feed stood still for a whole `wait` when its node was cut off from its peers](bug-feed-stays-with-cut-off-node.md)
 - [The cluster's post-receive webhook lost events without a call that said so](bug-cluster-webhook-loses-events.md)
+- [The copy of a push that had been undone and replaced was told stale info](bug-copy-told-stale-after-undo.md)
+- [The drain of a running node with a broken disk never ended](bug-drain-of-broken-disk-never-ends.md)
 - [The events of a restore's slices named hidden commits](bug-restore-slices-show-hidden.md)
+- [The first backup after a failback deleted the standby's earlier states](bug-failback-expires-states.md)
 - [The folder beneath a mount point was filled, and then hidden](bug-core-k3-late-volumes.md)
 - [The history checker passed "not found" for an acknowledged commit](bug-checker-passes-not-found.md)
 - [The refusal of a forced-off commit advised a command that brought it back](bug-clients2-advice-returns-secret.md)
+- [The refusal of a push's copy hid that the push applied](bug-refused-copy-of-applied-push.md)
 - [The scrub deleted replaced packs that a reader still held](bug-scrub-sweeps-held-packs.md)
 - [The status page and `quorate status` said untrue things](bug-status-wrong-statements.md)
 - [The supplied nginx sent a write to control twice](bug-nginx-repeats-control-write.md)
@@ -195,14 +254,23 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [The undo of a restore did not bring back a push that raced with it](bug-operator-undo-position-misses-push.md)
 - [Three sound members of five refused pushes](bug-three-of-five-refuse.md)
 - [Three valid options of a clone were refused](bug-clients-refused-clone-options.md)
+- [Through the API, a token limited to `refs/land` landed on any branch](bug-api-landing-escapes-ref-limit.md)
 - [Two backups to one folder could destroy each other's work](bug-backups-without-a-lock.md)
 - [Two forks that named each other as parent stalled a refill](bug-stress-fork-cycle-stalls-repair.md)
 - [Two pages differed on when a new webhook holds](bug-push-escapes-new-cluster-webhook.md)
 - [Two stale replicas of five were given a group after a restore](bug-repair3-two-of-five-recalled.md)
 - [Two wrong clocks ended an idempotency key early](bug-two-clocks-end-a-key.md)
+- [Volumes that were all mounted late founded a new cluster](bug-all-volumes-late-new-cluster.md)
 - [With `push.negotiate`, a valid landing got `missing necessary object`](bug-negotiated-landing-missing-object.md)
+- [With an etcd of the operator's own, a machine that was put back lost a push](bug-own-etcd-put-back-loses-push.md)
 - [With control and two of four nodes down, gateways refused everything](bug-half-the-nodes-confirm-no-rights.md)
 - [With its last megabyte gone, a node settled no entry and took no purge](bug-last-megabyte.md)
+- [`control restore` made a revoked token work again](bug-restore-revives-revoked-token.md)
+- [`drain` and `remove` retired a node that kept the only copy of a push](bug-drain-remove-ignore-leftovers.md)
+- [`export` failed on a read-only disk, and tidied a writable one](bug-storage-export-needs-writable-disk.md)
+- [`nodes unpin` lifted the pin of another repository](bug-unpin-lifts-another-pin.md)
+- [`renew` brought back the folders of retired processes](bug-renew-revives-retired.md)
+- [`repo restore --position` took an older state in place of one that had expired](bug-restore-to-position-skips-expired-state.md)
 
 ### Suspected, and not a bug
 
@@ -214,6 +282,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 
 - [Four failures of older builds that were not seen again](bug-stalls-not-seen-again.md)
 - [Known faults that have no record of their own](bug-known-faults-not-reached.md)
+- [Two seeds end with a move that cannot finish](bug-seeds-lose-a-majority-of-disks.md)
 
 ## Decisions, audits and measurements
 

@@ -11,4 +11,4 @@ and a replica counts landings, not time, when it chooses a snapshot. It is a sib
 
 **Tried, and not kept.** Taking a snapshot once replayed landings are slow and many entries are left. It compiled, but had no valid comparison, no test and no run in the simulator.
 
-**Test.** None yet: no deterministic test that is expected to fail has been written.
+**Test.** `TestAReplicaThatIsSlowToReplayLandingsTakesASnapshot`, expected to fail. It shows that the choice ignores time, and not why a landing is slow.

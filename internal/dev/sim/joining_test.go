@@ -19,6 +19,7 @@ func TestScenariosOfJoining(t *testing.T) {
 		{"a machine that goes back to before it joined a group recovers it", func(s *scene) { s.goBackToBeforeJoining(1) }},
 		{"so does one that goes back to when it was a learner", func(s *scene) { s.goBackToBeforeJoining(2) }},
 		{"a member's promise tells it so, though every map is old", (*scene).onlyAPromiseShowsTheJoining},
+		{"meanwhile it gives no reader its position", (*scene).readBesideALostJoining},
 		{"a member that waits itself vouches for no learner", (*scene).learnerAsksAMemberThatWaits},
 		{"a node that has restarted replaces a dead member", (*scene).restartedNodeReplacesADeadOne},
 		{"even in a group that gets its first repository meanwhile", (*scene).emptyGroupAwaitsItsLearner},
@@ -65,6 +66,13 @@ func (s *scene) loseAJoining(versions int) (tellAll func()) {
 func (s *scene) goBackToBeforeJoining(versions int) {
 	s.loseAJoining(versions)()
 	s.refusesRival()
+	s.a.start()
+}
+
+func (s *scene) readBesideALostJoining() {
+	s.loseAJoining(1)()
+	s.r.locateAndRead(s.g2.process, &pb.Read{}, func() {})
+	s.wait(5 * time.Second)
 	s.a.start()
 }
 

@@ -169,3 +169,15 @@ func (s *scene) recordedAfterTheReopening() {
 	s.jams = nil
 	s.c.start()
 }
+
+func (s *scene) scrubAfterTheReopening() {
+	s.create(s.a)
+	s.wait(time.Second)
+	s.reopenOnC(s.loseAAndB())
+	s.wait(time.Second)
+	s.during(time.Second, nil, &s.unverifiable)
+	before := s.counts["replicas marked diverged"]
+	s.suspect(s.c)
+	s.wait(10 * moment)
+	require.Greater(s.t, s.counts["replicas marked diverged"], before)
+}

@@ -63,6 +63,7 @@ func TestScenarios(t *testing.T) {
 		{"it discards an entry that was recorded after the listing", (*scene).recordedAfterTheListing},
 		{"a late word from the lost lineage does not bring a discarded entry back", (*scene).lateWordOfADiscardedEntry},
 		{"a gateway learns of it before it submits a push", (*scene).pushAcrossTheReopening},
+		{"the survivor still heeds its scrub", (*scene).scrubAfterTheReopening},
 		{"it discards nothing of the new lineage", (*scene).recordedAfterTheReopening},
 		{"a replica catches up with a parent before it votes on a fork", (*scene).forkOfAStaleParent},
 		{"a push that has won is not confined again", (*scene).forkWithAShortHistory},
