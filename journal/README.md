@@ -167,6 +167,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [After a failback, a restore to the other cluster's position gives a wrong state](bug-foreign-position-wrong-state.md)
 - [After a plain git pull, a landing brought back a reverted commit](bug-clients2-pull-undoes-revert.md)
 - [After a prune, a landing that was sent again was refused for the quota that it had filled](bug-resent-landing-over-quota-after-prune.md)
+- [After a reopening, `repo restore --position` went back past a failback](bug-position-crosses-jump-after-reopening.md)
 - [After a reopening, three sound nodes refused for 49 s after a power cut](bug-restart-is-quadratic-after-disk-replacement.md)
 - [After a restore in slices, sound commits were too old to land](bug-sliced-restore-refuses-landings.md)
 - [After an undelete, a repository's feed had none of its earlier pushes](bug-undelete-hides-events.md)
@@ -264,9 +265,11 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [With `push.negotiate`, a valid landing got `missing necessary object`](bug-negotiated-landing-missing-object.md)
 - [With an etcd of the operator's own, a machine that was put back lost a push](bug-own-etcd-put-back-loses-push.md)
 - [With control and two of four nodes down, gateways refused everything](bug-half-the-nodes-confirm-no-rights.md)
+- [With control down, a first restore blocked its repository and then failed](bug-restore-without-control-blocks.md)
 - [With its last megabyte gone, a node settled no entry and took no purge](bug-last-megabyte.md)
 - [`control restore` made a revoked token work again](bug-restore-revives-revoked-token.md)
 - [`drain` and `remove` retired a node that kept the only copy of a push](bug-drain-remove-ignore-leftovers.md)
+- [`export` called the only copy of the latest pushes behind](bug-export-judged-by-other-history.md)
 - [`export` failed on a read-only disk, and tidied a writable one](bug-storage-export-needs-writable-disk.md)
 - [`nodes unpin` lifted the pin of another repository](bug-unpin-lifts-another-pin.md)
 - [`renew` brought back the folders of retired processes](bug-renew-revives-retired.md)
