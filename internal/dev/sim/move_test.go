@@ -102,3 +102,17 @@ func (s *scene) loneMemberWithLearners() {
 	s.tell(s.machines...)
 	s.takesPush()
 }
+
+func (s *scene) readByAnOldMap() {
+	s.create(s.a)
+	s.move(s.d)
+	s.tell(s.a, s.b, s.c, s.d, s.g1)
+	s.until(func() bool { return len(s.control.waiting) > 0 })
+	s.control.waiting = nil
+	s.control.write(s.control.config(0), s.control.config(0).Next, nil)
+	s.jam(traffic{from: s.d, to: s.a}, traffic{from: s.d, to: s.b}, traffic{from: s.d, to: s.c})
+	s.tell(s.d, s.g1)
+	s.takesPush()
+	s.r.locateAndRead(s.g2.process, &pb.Read{}, func() {})
+	s.wait(5 * time.Second)
+}

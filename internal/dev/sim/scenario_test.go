@@ -25,6 +25,7 @@ func TestScenarios(t *testing.T) {
 		{"of two recorded entries the later epoch's is adopted", (*scene).rivalEntries},
 		{"a new coordinator waits for a record in progress", (*scene).slowRecord},
 		{"a deposed coordinator rejects nobody on old votes", (*scene).oldVotes},
+		{"former members serve no gateway whose map is old", (*scene).readByAnOldMap},
 		{"a repository created during a move is moved too", (*scene).createDuringMove},
 		{"a learner confirms no references", (*scene).learnerIsDamagedAlike},
 		{"no push waits for a learner's copy", (*scene).slowLearner},
