@@ -7,8 +7,8 @@ By reading, the copy would also delete a repository that was brought back in the
 
 **Cause.** Go's `http.Transport` takes such a request for safe to repeat if a kept connection breaks. Those endpoints ignore the key.
 
-**Fix.** Both proxies give every request but a GET or HEAD a new connection to the gateway, on which Go repeats nothing.
+**Fix.** Both proxies give every write with such a key a new connection to the gateway, on which Go repeats nothing.
 
-**Cost.** One TCP handshake for each such request, Git's POSTs among them.
+**Cost.** One TCP handshake for each such request. Giving one to every write [used up the ports](bug-proxies-run-out-of-ports.md).
 
 **Test.** `TestOtherClientsProxiesRepeatNoKeyedDeleteNorWriteToControl`.

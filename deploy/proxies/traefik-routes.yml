@@ -9,7 +9,13 @@ http:
     with-body:
       rule: "!Method(`GET`) && !Method(`HEAD`)"
       priority: 100
-      service: writes
+      service: quorate
+      middlewares: [close, if-unsent]
+      tls: {}
+    keyed:
+      rule: "!Method(`GET`) && !Method(`HEAD`) && (HeaderRegexp(`Idempotency-Key`, `.*`) || HeaderRegexp(`X-Idempotency-Key`, `.*`))"
+      priority: 150
+      service: keyed
       middlewares: [close, if-unsent]
       tls: {}
     # If a kept connection breaks, Git sends its push again, and reports only what became of the copy.
@@ -31,7 +37,7 @@ http:
     quorate:
       # With no gateway ready, those that run still serve stale reads and the status, and say what is wrong.
       failover: {service: ready, fallback: running}
-    writes:
+    keyed:
       failover: {service: ready-once, fallback: running-once}
     ready:
       loadBalancer:
@@ -49,6 +55,7 @@ http:
       loadBalancer: {healthCheck: *running, servers: *gateways, serversTransport: once}
   serversTransports:
     # If a kept connection breaks, Go sends a request again that has an Idempotency-Key and no body.
+    # Only those get a new connection, as each holds a port for a minute.
     once: {maxIdleConnsPerHost: -1}
 tls:
   options:

@@ -43,7 +43,7 @@ func newMockGateway(t *testing.T) *mockGateway {
 		}
 		switch {
 		case r.URL.Path == "/readyz" && g.notReady.Load(), r.URL.Path == busyPath,
-			g.stopping.Load() && (r.Method == http.MethodGet && r.URL.Path != "/healthz" || r.URL.Path == apiPath):
+			g.stopping.Load() && ((r.Method == http.MethodGet || r.Method == http.MethodHead) && r.URL.Path != "/healthz" || r.URL.Path == apiPath):
 			w.WriteHeader(http.StatusServiceUnavailable)
 		case r.URL.Path == droppedPath:
 			g.dropped.Add(1)

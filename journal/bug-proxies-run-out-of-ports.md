@@ -1,0 +1,13 @@
+# nginx, Caddy and Traefik ran out of ports at a few hundred requests a second
+
+State: fixed.
+
+**Found by** the independent test of the fixes, with the proxy in a network namespace of its own. nginx fell from about 1,000 requests a second to 75. Caddy and Traefik answered 502 and 503 after 28,200 POSTs within a minute. Nothing was lost. Loopback reuses ports, which hid it from the tests.
+
+**Cause.** A connection that the proxy closes holds its port for 60 s. nginx and Caddy closed that of each probe, as they left its answer's body unread. Caddy and Traefik also gave every write a new one, [so that Go would repeat none](bug-caddy-repeats-keyed-delete.md).
+
+**Fix.** The probes use HEAD. Only a write with an `Idempotency-Key` or `X-Idempotency-Key` gets a new connection.
+
+**Cost.** Through Caddy and Traefik, writes with a key still have the ceiling of about 470 a second for each gateway.
+
+**Test.** `TestOtherClientsProxiesKeepTheirConnectionsToGateways` counts the connections for 50 POSTs. Before the fix, nginx opened 100, Caddy 98 and Traefik 50. The load that showed the bug was not run again.
