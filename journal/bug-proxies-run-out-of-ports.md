@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** Through Caddy and Traefik, writes with a key still have the ceiling of about 470 a second for each gateway.
 
 **Test.** `TestOtherClientsProxiesKeepTheirConnectionsToGateways` counts the connections for 50 POSTs. Before the fix, nginx opened 100, Caddy 98 and Traefik 50. The load that showed the bug was not run again.
+
+**What failed.** In one run of the proxies' tests, one Traefik never listened, and its log was not kept. The likely cause, not proven, is that its port was taken between the test's choice and its start. The tests now reserve their ports and keep that log.

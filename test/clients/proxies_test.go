@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -18,25 +19,28 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/config"
+	"quorate/internal/dev/local"
 	"quorate/test/harness"
 )
 
 // proxyFolder copies deploy/proxies with two gateways' URLs, a certificate, and free ports on loopback.
 func proxyFolder(t *testing.T, gateways []string) (dir, address string) {
 	dir = t.TempDir()
-	free := httptest.NewTLSServer(nil)
-	pair, address := free.TLS.Certificates[0], free.Listener.Addr().String()
-	inner := httptest.NewServer(nil)
-	_, innerPort, _ := strings.Cut(inner.Listener.Addr().String(), ":")
-	free.Close()
-	inner.Close()
-	_, port, _ := strings.Cut(address, ":")
+	sample := httptest.NewTLSServer(nil)
+	pair := sample.TLS.Certificates[0]
+	sample.Close()
+	// The kernel could give a port of its own choice to another before the proxy listens.
+	base, release, err := local.FreePorts()
+	require.NoError(t, err)
+	t.Cleanup(release)
+	port, innerPort := strconv.Itoa(base), strconv.Itoa(base+1)
+	address = "127.0.0.1:" + port
 	der, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
 	require.NoError(t, err)
 	cert := string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Certificate[0]}))
 	key := string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}))
 	files := map[string]string{"tls.crt": cert, "tls.key": key, "tls.pem": cert + key}
-	local := strings.NewReplacer(
+	here := strings.NewReplacer(
 		"edge1:7400", strings.TrimPrefix(gateways[0], "http://"), "edge2:7400", strings.TrimPrefix(gateways[1], "http://"),
 		"0.0.0.0", "127.0.0.1", ":443", ":"+port, ":7499", ":"+innerPort, "/etc/quorate-proxy", dir,
 	)
@@ -45,7 +49,7 @@ func proxyFolder(t *testing.T, gateways []string) (dir, address string) {
 	for _, path := range shipped {
 		text, err := os.ReadFile(path)
 		require.NoError(t, err)
-		files[filepath.Base(path)] = local.Replace(string(text))
+		files[filepath.Base(path)] = here.Replace(string(text))
 	}
 	// No proxy may use another port, write outside the folder or call home.
 	files["Caddyfile"] = "{\nadmin off\nauto_https off\nocsp_stapling off\n}\n" + files["Caddyfile"]
@@ -72,6 +76,7 @@ func eachProxy(t *testing.T, test func(t *testing.T, start func(gateways ...stri
 				dir, address = proxyFolder(t, gateways)
 				proxy := exec.CommandContext(t.Context(), command[0], command[1:]...)
 				proxy.Dir, proxy.Env, proxy.Stderr = dir, []string{"HOME=" + dir}, t.Output()
+				proxy.Stdout = proxy.Stderr // Traefik logs there.
 				require.NoError(t, proxy.Start())
 				t.Cleanup(func() { _ = proxy.Wait() })
 				return dir, address
