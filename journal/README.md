@@ -274,6 +274,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [`nodes unpin` lifted the pin of another repository](bug-unpin-lifts-another-pin.md)
 - [`renew` brought back the folders of retired processes](bug-renew-revives-retired.md)
 - [`repo restore --position` took an older state in place of one that had expired](bug-restore-to-position-skips-expired-state.md)
+- [nginx, Caddy and Traefik ran out of ports at a few hundred requests a second](bug-proxies-run-out-of-ports.md)
 
 ### Suspected, and not a bug
 
