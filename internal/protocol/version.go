@@ -14,10 +14,12 @@ const (
 	FirstRollingLevel = 6
 	// CompactMapsLevel has saved maps and control's checkpoint name each disk once.
 	CompactMapsLevel = 7
+	// RegionsLevel has followers, and the doubling of groups.
+	RegionsLevel = 8
 
 	// OldestLevel and NewestLevel bound the levels at which this build works with other processes.
-	OldestLevel = FirstRollingLevel
-	NewestLevel = CompactMapsLevel
+	OldestLevel = CompactMapsLevel
+	NewestLevel = RegionsLevel
 )
 
 // Versions is the range of levels whose messages a process speaks. Two processes talk if their ranges overlap.
