@@ -96,11 +96,19 @@ func now() time.Duration { return time.Since(started) + 1 }
 func Go(fn func()) { GoFor("", fn) }
 
 // GoFor runs fn as a task, in an account's share of the time.
-func GoFor(account string, fn func()) {
+func GoFor(account string, fn func()) { launch(account, fn, false) }
+
+// Work is GoFor for one piece of work, as opposed to serving a connection. Once such a task has detached, it stays
+// off the loop until it ends. So code that detaches at its start need not know which of its calls wait for a Signal.
+func Work(account string, fn func()) { launch(account, fn, true) }
+
+func launch(account string, fn func(), leavesForGood bool) {
 	start()
 	s := &shared
 	s.mu.Lock()
-	s.enqueue(s.newTask(account, fn), now())
+	t := s.newTask(account, fn)
+	t.leavesForGood = leavesForGood
+	s.enqueue(t, now())
 	s.ensureRunner()
 	s.unlock()
 }
@@ -113,7 +121,7 @@ func Charge(account string) {
 }
 
 // Detach lets the calling task block: the other tasks go on without its runner, and its account is not charged for the time.
-// It lasts until the task next waits for a Signal or a Conn. It never waits itself. Outside a task it does nothing.
+// It lasts until the task next waits for a Signal or a Conn, unless Work started the task. It never waits itself. Outside a task it does nothing.
 func Detach() {
 	if t := current(); t != nil {
 		t.detach()
@@ -122,6 +130,7 @@ func Detach() {
 
 func (t *task) detach() {
 	t.stopWork()
+	t.left = t.leavesForGood
 	t.moves.Add(1)
 	s := &shared
 	s.mu.Lock()

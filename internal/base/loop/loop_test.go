@@ -220,3 +220,26 @@ func TestATaskIsReportedAsBlockedUnlessItHasDetached(t *testing.T) {
 		close(release)
 	}
 }
+
+func TestWorkThatHasDetachedStaysOffTheLoopThroughItsWaits(t *testing.T) {
+	turnsForAWait := func(start func(string, func())) (turns uint64) {
+		var resume, done Signal
+		start("", func() {
+			defer done.Set()
+			Detach()
+			before := current().moves.Load()
+			resume.Wait()
+			turns = current().moves.Load() - before
+		})
+		require.Eventually(t, func() bool {
+			resume.mu.Lock()
+			defer resume.mu.Unlock()
+			return resume.task != nil || resume.parked.L != nil
+		}, time.Minute, time.Millisecond)
+		resume.Set()
+		done.Wait()
+		return turns
+	}
+	require.Zero(t, turnsForAWait(Work))
+	require.EqualValues(t, 1, turnsForAWait(GoFor))
+}

@@ -41,6 +41,8 @@ type task struct {
 	nextAccount          string
 	worked, workingSince time.Duration
 	lease                lease
+	// leavesForGood says that Work started it. Left is set once it has then detached, and has it wait as a goroutine does.
+	leavesForGood, left bool
 	// moves counts its turns on a runner, and the times that it has detached.
 	moves atomic.Uint64
 	// goroutine is the coroutine's id.
@@ -85,6 +87,7 @@ func (s *scheduler) newTask(account string, fn func()) (t *task) {
 		t = &task{}
 	}
 	t.fn, t.account, t.nextAccount = fn, account, account
+	t.leavesForGood, t.left = false, false
 	return t
 }
 
@@ -162,15 +165,19 @@ func (s *Signal) Set() {
 func (s *Signal) Wait() {
 	s.mu.Lock()
 	for !s.set {
-		if t := current(); t != nil {
+		t := current()
+		if t != nil && !t.left {
 			s.task = t
 			s.mu.Unlock()
 			t.yield(struct{}{})
 			s.mu.Lock()
-		} else {
-			s.parked.L = &s.mu
-			s.parked.Wait()
+			continue
 		}
+		if t != nil {
+			t.stopWork()
+		}
+		s.parked.L = &s.mu
+		s.parked.Wait()
 	}
 	s.set = false
 	s.mu.Unlock()

@@ -171,7 +171,7 @@ func (l *Loop) Go(repo string, work, done func()) {
 		j.task = j.run
 	}
 	j.loop, j.work, j.done = l, work, done
-	loop.GoFor(repo, j.task)
+	loop.Work(repo, j.task)
 }
 
 // job is a call of Go. It is used again, with task bound to it.

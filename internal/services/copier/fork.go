@@ -127,11 +127,7 @@ func (p *peers) afterLinking(repo string, meta *pb.Meta, damaged bool, rest func
 	if p.families.awaits(meta.ForkOf, parent.State.Position, parent.Diverged || parent.State.Position < meta.ForkPosition, time.Now()) {
 		return errRelativeFirst
 	}
-	link := func() (bool, [][]byte, error) {
-		defer loop.Detach() // Its wait for the log puts this task back on the loop, and rest waits for the network.
-		return p.store.Link(repo, meta, damaged)
-	}
-	linked, known, err := link()
+	linked, known, err := p.store.Link(repo, meta, damaged)
 	if err != nil {
 		return err
 	}
@@ -143,7 +139,7 @@ func (p *peers) afterLinking(repo string, meta *pb.Meta, damaged bool, rest func
 		return errRelativeFirst
 	}
 	// The sibling that had the claim may have been published since the first try.
-	if _, known, err = link(); err == nil {
+	if _, known, err = p.store.Link(repo, meta, damaged); err == nil {
 		err = rest(known)
 	}
 	end(err == nil)
