@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,8 +17,8 @@ import (
 	"quorate/test/harness"
 )
 
-// listsForcedOff is the first release whose backups say what was forced off, so that they need doubt no other commit.
-const listsForcedOff = "29f95cc.tar.xz"
+// The backups of these releases do not say what was forced off, so every commit in them is in doubt.
+var withoutForcedOff = []string{firstRelease, "7eb7592.tar.xz", "5379423.tar.xz"}
 
 func TestAReleasedBackupLetsNoEarlierCommitLand(t *testing.T) {
 	t.Parallel()
@@ -28,7 +29,7 @@ func TestAReleasedBackupLetsNoEarlierCommitLand(t *testing.T) {
 		work.Git("pull", "--quiet", remote, "main")
 		work.Commit("from before the backup, so perhaps forced off", "old", "1")
 		_, err := work.Try(nil, "push", remote, "HEAD:refs/land/main")
-		if filepath.Base(archive) == listsForcedOff {
+		if !slices.Contains(withoutForcedOff, filepath.Base(archive)) {
 			require.NoError(t, err)
 			return
 		}
