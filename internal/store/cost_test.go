@@ -174,7 +174,7 @@ func TestAFetchFindsTheTagsOfWhatItSends(t *testing.T) {
 	first := n.ref(demo, main)
 	second := n.grow(demo, client, 1)
 	tagsOf := func(id git.ID) (tags []git.ID) {
-		require.NoError(t, n.view(demo).state.tables.Tags(id, func(tag git.ID) { tags = append(tags, tag) }))
+		require.NoError(t, n.view(demo).state.tables.Tags(id, nil, func(tag git.ID) { tags = append(tags, tag) }))
 		return tags
 	}
 	tag := func(id git.ID) git.ID {

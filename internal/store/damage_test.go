@@ -180,7 +180,7 @@ func (n *node) withEveryIndex() {
 
 func TestStockGitIsGivenNoDamagedFile(t *testing.T) {
 	clone := func(v *View) error {
-		dir, err := v.GitDirOfTags()
+		dir, err := v.GitDirOfTags(nil)
 		if err != nil {
 			return err
 		}

@@ -87,12 +87,21 @@ func (v *View) FetchWhole(request *pb.Fetch, larger bool) (*pb.Fetched, error) {
 func (v *View) HeadBranch() (string, error) { return v.state.headBranch() }
 
 // TagsOf implements fetch.Refs.
-func (v *View) TagsOf(peeled git.ID, each func(tag git.ID)) error {
-	return v.state.tables.Tags(peeled, each)
+func (v *View) TagsOf(request *pb.Fetch, peeled git.ID, each func(tag git.ID)) error {
+	return v.state.tables.Tags(peeled, v.hiddenTags(request), each)
 }
 
-// AllTags calls each for every annotated tag under refs/tags/, with the object that it finally points to.
-func (v *View) AllTags(each func(tag, peeled git.ID)) error { return v.state.tables.AllTags(each) }
+// AllTags calls each for every annotated tag under refs/tags/ that a request may be sent, with the object that it finally points to.
+func (v *View) AllTags(request *pb.Fetch, each func(tag, peeled git.ID)) error {
+	return v.state.tables.AllTags(v.hiddenTags(request), each)
+}
+
+func (v *View) hiddenTags(request *pb.Fetch) (prefixes []string) {
+	if request.GetIncludeTag() {
+		return nil
+	}
+	return v.state.meta().GetSettings().GetHiddenFromFetch()
+}
 
 // OnStorage returns a view of the objects on a storage id: the published one, or that of a fork which is being created.
 // A replica that lacks those may be needed for the vote or the record, and its copy of the parent may have lost them.

@@ -50,7 +50,7 @@ func TestEveryFrozenFormatIsReadWhole(t *testing.T) {
 		require.True(t, version > 1 || n.keeper.queues[ancestryTask].Has("team/sha1"))
 		require.NoError(t, n.traceAncestors("team/sha1"))
 		tables, tags := n.view("team/sha1").state.tables, 0
-		require.NoError(t, tables.Tags(git.IDOf(must(tables.Refs.Get("refs/tags/v1")).Peeled), func(git.ID) { tags++ }))
+		require.NoError(t, tables.Tags(git.IDOf(must(tables.Refs.Get("refs/tags/v1")).Peeled), nil, func(git.ID) { tags++ }))
 		require.Equal(t, 1, tags)
 		require.NotEmpty(t, n.ancestors("team/sha1"))
 		for _, name := range n.names() {

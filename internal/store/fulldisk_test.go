@@ -33,7 +33,7 @@ func TestAFullDiskServesReadsThatNeedACopyOfAThinPack(t *testing.T) {
 	}
 
 	n.leave(disk, testReserve/2)
-	dir := must(n.view(demo).GitDirOfTags())
+	dir := must(n.view(demo).GitDirOfTags(nil))
 	var byGit bytes.Buffer
 	cmd := dir.Git().Command(t.Context(), "pack-objects", "--quiet", "--revs", "--stdout")
 	cmd.Stdin, cmd.Stdout = strings.NewReader(tip.String()+"\n"), &byGit
@@ -43,7 +43,7 @@ func TestAFullDiskServesReadsThatNeedACopyOfAThinPack(t *testing.T) {
 	requireWhole(byGit.Bytes())
 
 	n.leave(disk, 0)
-	_, err := n.view(demo).GitDirOfTags()
+	_, err := n.view(demo).GitDirOfTags(nil)
 	require.ErrorIs(t, err, ErrFull)
 	for _, filter := range []string{"", "blob:limit=1m"} {
 		var own bytes.Buffer

@@ -43,8 +43,11 @@ func (v *View) GitDir() (*gitdir.Dir, error) {
 	return v.gitDirToRead(v.writeRefs)
 }
 
-// GitDirOfTags is GitDir with no references but the annotated tags, each under its id. It costs the same however many others there are.
-func (v *View) GitDirOfTags() (*gitdir.Dir, error) { return v.gitDirToRead(v.writeTags) }
+// GitDirOfTags is GitDir with no references but the annotated tags that a request may be sent, each under its id.
+// It costs the same however many others there are.
+func (v *View) GitDirOfTags(request *pb.Fetch) (*gitdir.Dir, error) {
+	return v.gitDirToRead(func(file io.Writer) error { return v.writeTags(request, file) })
+}
 
 // GitDirOfObjects is GitDir with no references. It alone suits a view from OnStorage, whose storage id may have none yet.
 func (v *View) GitDirOfObjects() (*gitdir.Dir, error) {
@@ -183,10 +186,10 @@ func (v *View) writeRefs(file io.Writer) error {
 	return errors.Join(err, w.Flush())
 }
 
-func (v *View) writeTags(file io.Writer) error {
+func (v *View) writeTags(request *pb.Fetch, file io.Writer) error {
 	w, seen := bufio.NewWriter(file), map[git.ID]bool{}
 	_, _ = w.WriteString("# pack-refs with: peeled fully-peeled \n") // Flush returns the first error.
-	err := v.AllTags(func(tag, peeled git.ID) {
+	err := v.AllTags(request, func(tag, peeled git.ID) {
 		if !seen[tag] {
 			seen[tag] = true
 			fmt.Fprintf(w, "%s refs/tags/%s\n^%s\n", tag, tag, peeled)

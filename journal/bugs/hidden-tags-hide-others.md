@@ -1,13 +1,14 @@
-# Hiding some tags keeps the others from a clone of one branch
+# Hiding some tags kept the others from a clone of one branch
 
-State: open. An independent comparison with stock Git found it. `29f95cc` has it too.
+State: fixed.
 
-**How it shows.** If `hidden_from_fetch` covers part of `refs/tags/`, a clone with `--single-branch` or `--depth` gets no annotated tag. The next `git fetch` brings them.
+**Found by** an independent comparison with stock Git. If `hidden_from_fetch` covered part of `refs/tags/`, a clone with `--single-branch` or `--depth` got no annotated tag.
 
-**Cause.** Tags are indexed without their names, so a node ignores `include-tag` there. We assumed that Git then asks for the tags by id. A fetch does, and a clone does not.
+**Cause.** A node ignored `include-tag` there, in the belief that tags are indexed without their names. We assumed that Git then asks for the tags by id. A fetch does, and a clone does not.
 
-**Left to try.** Include a tag if the visible reference of its own name points to it. Three ways of making a pack need that, and a mistake would leak a hidden tag.
+**Fix.** The index does have the names, so all three ways of making a pack now read it without the hidden prefixes.
+The request says so in a field of its own. With `include_tag` left on, an older node that was asked for the pack during a roll would have sent the hidden tags.
 
-**Cost.** None, as nothing was changed.
+**Cost.** A comparison of prefixes for each tag, where some are hidden.
 
-**Test.** `TestACloneOfOneBranchGetsItsTagsThoughOthersAreHidden`, expected to fail.
+**Test.** `TestACloneOfOneBranchGetsItsTagsThoughOthersAreHidden`.

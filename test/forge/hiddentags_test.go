@@ -1,27 +1,36 @@
 package forge_test
 
 import (
-	"errors"
+	"crypto/rand"
+	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/tools/knownissue"
+	"quorate/internal/protocol"
 	"quorate/test/harness"
 )
 
 func TestACloneOfOneBranchGetsItsTagsThoughOthersAreHidden(t *testing.T) {
 	t.Parallel()
-	c, work, clone := harness.Start(t), gittest.New(t, git.SHA1), t.TempDir()
+	c, work := harness.Start(t), gittest.New(t, git.SHA1)
 	c.Quorate("repo", "create", "app")
-	c.Quorate("repo", "settings", "app", "--hidden-from-fetch=refs/tags/secret/")
-	work.Commit("first")
+	large := make([]byte, 2*protocol.MaxInlinePackBytes)
+	_, _ = rand.Read(large) // It never fails.
+	work.Commit("first", "large", string(large))
 	work.Git("tag", "--message=a release", "v1")
-	work.Git("push", c.Remote(0, "app"), "main", "v1")
-	work.Git("clone", "--bare", "--single-branch", c.Remote(0, "app"), clone)
-	var broken error
-	if work.Git("--git-dir", clone, "tag") != "v1" {
-		broken = errors.New("the clone lacks the tag")
+	work.Git("tag", "--message=under embargo", "secret/v2")
+	work.Git("push", "--tags", c.Remote(0, "app"), "main")
+	c.Quorate("repo", "settings", "app", "--hidden-from-fetch=refs/tags/secret/")
+
+	// The pack comes in a message, from a walk of the whole repository, and from stock Git.
+	for _, filter := range []string{"--filter=blob:none", "--no-filter", "--filter=tree:5"} {
+		clone := t.TempDir()
+		work.Git("clone", "--bare", "--depth=1", filter, c.Remote(0, "app"), clone)
+		require.Equal(t, "v1", work.Git("--git-dir", clone, "tag"), filter)
+		kinds := work.Git("--git-dir", clone, "cat-file", "--batch-all-objects", "--batch-check=%(objecttype)")
+		require.Equal(t, 1, strings.Count(kinds, "tag"), filter)
 	}
-	knownissue.Expect(t, "hidden-tags-hide-others", "lacks the tag", broken)
 }

@@ -20,9 +20,12 @@ type Refs interface {
 	Ref(name string) ([]byte, error)
 	// HeadBranch returns the branch that HEAD points to.
 	HeadBranch() (string, error)
-	// TagsOf calls each for the annotated tags under refs/tags/ that finally point to an object.
-	TagsOf(peeled git.ID, each func(tag git.ID)) error
+	// TagsOf calls each for the annotated tags under refs/tags/ that finally point to an object, and that a request may be sent.
+	TagsOf(request *pb.Fetch, peeled git.ID, each func(tag git.ID)) error
 }
+
+// IncludesTags reports whether a pack is to have the annotated tags of what is in it.
+func IncludesTags(request *pb.Fetch) bool { return request.IncludeTag || request.IncludeVisibleTags }
 
 // Budget bounds the work for one pack.
 type Budget struct {

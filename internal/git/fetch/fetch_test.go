@@ -186,7 +186,7 @@ type tagRefs [][2]git.ID
 func (tagRefs) Ref(string) ([]byte, error)  { return nil, nil }
 func (tagRefs) HeadBranch() (string, error) { return "", nil }
 
-func (tags tagRefs) TagsOf(peeled git.ID, each func(tag git.ID)) error {
+func (tags tagRefs) TagsOf(_ *pb.Fetch, peeled git.ID, each func(tag git.ID)) error {
 	for _, tag := range tags {
 		if tag[1] == peeled {
 			each(tag[0])

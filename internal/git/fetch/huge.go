@@ -13,8 +13,8 @@ import (
 	"quorate/internal/protocol/pb"
 )
 
-// Tags calls each for every annotated tag under refs/tags/, with the object that it finally points to.
-type Tags func(each func(tag, peeled git.ID)) error
+// Tags calls each for every annotated tag under refs/tags/ that a request may be sent, with the object that it finally points to.
+type Tags func(request *pb.Fetch, each func(tag, peeled git.ID)) error
 
 // KnowsFilter reports whether WriteHuge applies a filter.
 func KnowsFilter(filter string) bool {
@@ -65,8 +65,8 @@ func WriteHuge(out io.Writer, walk *reach.Walk, rest *pb.Fetch, tags Tags) error
 			return err
 		}
 	}
-	if rest.IncludeTag {
-		if err := h.includeTags(tags); err != nil {
+	if IncludesTags(rest) {
+		if err := h.includeTags(rest, tags); err != nil {
 			return err
 		}
 	}
@@ -141,9 +141,9 @@ func (h huge) dropBlobs(limit uint64) error {
 	return nil
 }
 
-func (h huge) includeTags(tags Tags) error {
+func (h huge) includeTags(rest *pb.Fetch, tags Tags) error {
 	var failure error
-	err := tags(func(tag, peeled git.ID) {
+	err := tags(rest, func(tag, peeled git.ID) {
 		n, err := h.Objects.Number(peeled)
 		if err == nil && h.Marks.Has(n) {
 			_, _, err = git.Peel(h.Objects.Source, tag, git.Tag, h.addTo(&h.Marks))

@@ -72,7 +72,7 @@ func TestAHugePackEndsAtShallowCommitsAndFollowsTags(t *testing.T) {
 	first, second := server.Commit("first", "file", "one"), server.Commit("second", "file", "two")
 	server.Git("tag", "--message", "a tag", "v2")
 	store, tag := server.Store("v2"), server.ID("v2")
-	refs := func(each func(tag, peeled git.ID)) error { each(tag, second); return nil }
+	refs := func(_ *pb.Fetch, each func(tag, peeled git.ID)) error { each(tag, second); return nil }
 	objectsOf := func(rev string) []string {
 		return strings.Fields(server.Git("rev-parse", rev, rev+"^{tree}", rev+":file"))
 	}

@@ -259,8 +259,8 @@ func (s *selector) selectAll(request *pb.Fetch, refs Refs) error {
 			return err
 		}
 	}
-	if request.IncludeTag {
-		return s.includeTags(refs)
+	if IncludesTags(request) {
+		return s.includeTags(request, refs)
 	}
 	return nil
 }
@@ -421,12 +421,12 @@ func (s *selector) read(tree git.ID) ([]byte, error) {
 	return data, err
 }
 
-func (s *selector) includeTags(refs Refs) error {
+func (s *selector) includeTags(request *pb.Fetch, refs Refs) error {
 	var follow []git.ID
 	var err error
 	note := func(tag git.ID) { follow = append(follow, tag) }
 	for i := 0; i < len(s.IDs) && err == nil; i++ {
-		err = refs.TagsOf(s.IDs[i], note)
+		err = refs.TagsOf(request, s.IDs[i], note)
 	}
 	for i := 0; i < len(follow) && err == nil; i++ {
 		_, _, err = git.Peel(s.source, follow[i], git.Tag, s.choose)

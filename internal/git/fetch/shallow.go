@@ -42,7 +42,8 @@ func (r refusal) Error() string { return string(r) }
 func deepen(source git.Source, request *pb.Fetch, refs Refs, budget Budget, answer *pb.Fetched) (*pb.Fetch, error) {
 	rest := &pb.Fetch{
 		Wants: request.Wants, Haves: request.Haves, Done: true,
-		Thin: request.Thin, IncludeTag: request.IncludeTag, Offsets: request.Offsets, Filter: request.Filter,
+		Thin: request.Thin, Offsets: request.Offsets, Filter: request.Filter,
+		IncludeTag: request.IncludeTag, IncludeVisibleTags: request.IncludeVisibleTags,
 	}
 	if request.Deepen == nil && len(request.Shallows) == 0 {
 		return rest, nil

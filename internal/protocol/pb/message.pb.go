@@ -2434,9 +2434,12 @@ type Fetch struct {
 	// The reader may not write, and asks for more than the values of references. So the objects that it asks for must be reached by one.
 	Confined bool `protobuf:"varint,13,opt,name=confined,proto3" json:"confined,omitempty"`
 	// The reader may see the references that are hidden from readers.
-	SeeHidden     bool `protobuf:"varint,50,opt,name=see_hidden,json=seeHidden,proto3" json:"see_hidden,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SeeHidden bool `protobuf:"varint,50,opt,name=see_hidden,json=seeHidden,proto3" json:"see_hidden,omitempty"`
+	// As include_tag, but without the tags that are hidden from readers. It takes that field's place, so that a build which
+	// does not know it sends no tag.
+	IncludeVisibleTags bool `protobuf:"varint,51,opt,name=include_visible_tags,json=includeVisibleTags,proto3" json:"include_visible_tags,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Fetch) Reset() {
@@ -2549,6 +2552,13 @@ func (x *Fetch) GetConfined() bool {
 func (x *Fetch) GetSeeHidden() bool {
 	if x != nil {
 		return x.SeeHidden
+	}
+	return false
+}
+
+func (x *Fetch) GetIncludeVisibleTags() bool {
+	if x != nil {
+		return x.IncludeVisibleTags
 	}
 	return false
 }
@@ -4843,7 +4853,7 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\x06forced\x18\x03 \x01(\bR\x06forced\"0\n" +
 	"\bFindPush\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x04R\x05since\"\xe7\x02\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\"\x99\x03\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05wants\x18\x02 \x03(\fR\x05wants\x12\x14\n" +
 	"\x05haves\x18\x03 \x03(\fR\x05haves\x12\x12\n" +
@@ -4859,7 +4869,8 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\x06deepen\x18\f \x01(\v2\x18.quorate.protocol.DeepenR\x06deepen\x12\x1a\n" +
 	"\bconfined\x18\r \x01(\bR\bconfined\x12\x1d\n" +
 	"\n" +
-	"see_hidden\x182 \x01(\bR\tseeHiddenJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"l\n" +
+	"see_hidden\x182 \x01(\bR\tseeHidden\x120\n" +
+	"\x14include_visible_tags\x183 \x01(\bR\x12includeVisibleTagsJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"l\n" +
 	"\x06Deepen\x12\x14\n" +
 	"\x05depth\x18\x01 \x01(\rR\x05depth\x12\x1a\n" +
 	"\brelative\x18\x02 \x01(\bR\brelative\x12\x14\n" +

@@ -1277,6 +1277,8 @@ func (m *Fetch) ReadFields(r *protoread.Reader) {
 			m.Confined = r.Varint() != 0
 		case 50:
 			m.SeeHidden = r.Varint() != 0
+		case 51:
+			m.IncludeVisibleTags = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

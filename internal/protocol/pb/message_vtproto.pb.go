@@ -1041,6 +1041,7 @@ func (m *Fetch) CloneVT() *Fetch {
 	r.Deepen = m.Deepen.CloneVT()
 	r.Confined = m.Confined
 	r.SeeHidden = m.SeeHidden
+	r.IncludeVisibleTags = m.IncludeVisibleTags
 	if rhs := m.Wants; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -4083,6 +4084,9 @@ func (this *Fetch) EqualVT(that *Fetch) bool {
 		return false
 	}
 	if this.SeeHidden != that.SeeHidden {
+		return false
+	}
+	if this.IncludeVisibleTags != that.IncludeVisibleTags {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7669,6 +7673,18 @@ func (m *Fetch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludeVisibleTags {
+		i--
+		if m.IncludeVisibleTags {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.SeeHidden {
 		i--
 		if m.SeeHidden {
@@ -11093,6 +11109,9 @@ func (m *Fetch) SizeVT() (n int) {
 		n += 2
 	}
 	if m.SeeHidden {
+		n += 3
+	}
+	if m.IncludeVisibleTags {
 		n += 3
 	}
 	n += len(m.unknownFields)

@@ -108,8 +108,8 @@ func (s *Service) keyOf(request *readspb.FetchRequest, view *store.View) (spool.
 	}
 	h := sha256.New()
 	fmt.Fprintf(h, "%q %d %d %d %x", repo, meta.Generation, meta.StorageId, meta.PurgedMs, digestOf(request.Fetch))
-	if request.Fetch.IncludeTag {
-		err = view.AllTags(func(tag, _ git.ID) { h.Write(tag.Bytes()) })
+	if fetch.IncludesTags(request.Fetch) {
+		err = view.AllTags(request.Fetch, func(tag, _ git.ID) { h.Write(tag.Bytes()) })
 	}
 	return spool.Key(h.Sum(nil)), err
 }
@@ -141,7 +141,7 @@ func (s *Service) makePack(ctx context.Context, request *readspb.FetchRequest, w
 		if err := view.VerifyPacks(); err != nil {
 			return err
 		}
-		dir, err = view.GitDirOfTags()
+		dir, err = view.GitDirOfTags(rest)
 		if errors.Is(err, store.ErrFull) {
 			return view.WriteHuge(ctx, w, rest)
 		}
@@ -207,7 +207,7 @@ func packWithGit(ctx context.Context, w io.Writer, dir *gitdir.Dir, rest *pb.Fet
 	args := []string{"--shallow-file", "", "pack-objects", "--revs", "--stdout", "--quiet"}
 	for flag, wanted := range map[string]bool{
 		"--thin": rest.Thin, "--shallow": rest.Thin && len(rest.Shallows) > 0, "--delta-base-offset": rest.Offsets,
-		"--include-tag": rest.IncludeTag, "--filter=" + rest.Filter: rest.Filter != "",
+		"--include-tag": fetch.IncludesTags(rest), "--filter=" + rest.Filter: rest.Filter != "",
 		"--window=0": len(rest.Haves) == 0 && dir.ScatteredBytes > maxSearchedBytes,
 	} {
 		if wanted {

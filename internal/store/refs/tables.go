@@ -1,6 +1,7 @@
 package refs
 
 import (
+	"slices"
 	"strings"
 
 	"quorate/internal/git"
@@ -45,23 +46,32 @@ func (t *Tables) AwaitDatabase() bool {
 	return t.Refs.awaitsDatabase() || t.Rewinds.awaitsDatabase() || t.tags.awaitsDatabase()
 }
 
-// Tags calls each for the annotated tags under refs/tags/ that finally point to an object.
-func (t *Tables) Tags(peeled git.ID, each func(tag git.ID)) error {
+// Tags calls each for the annotated tags under refs/tags/ that finally point to an object, but for those under hidden prefixes.
+func (t *Tables) Tags(peeled git.ID, hidden []string, each func(tag git.ID)) error {
 	if t.tags.since == nil && t.tags.tree.len() == 0 {
 		return nil
 	}
 	return t.tags.Each(string(peeled.Bytes()), "", func(tag *pb.Ref) bool {
-		each(git.IDOf(tag.Id))
+		if !hides(hidden, tag) {
+			each(git.IDOf(tag.Id))
+		}
 		return true
 	})
 }
 
-// AllTags calls each for every annotated tag under refs/tags/, with the object that it finally points to.
-func (t *Tables) AllTags(each func(tag, peeled git.ID)) error {
+// AllTags calls each for every annotated tag under refs/tags/ and no hidden prefix, with the object that it finally points to.
+func (t *Tables) AllTags(hidden []string, each func(tag, peeled git.ID)) error {
 	return t.tags.Each("", "", func(tag *pb.Ref) bool {
-		each(git.IDOf(tag.Id), git.IDOf([]byte(tag.Name[:len(tag.Id)])))
+		if !hides(hidden, tag) {
+			each(git.IDOf(tag.Id), git.IDOf([]byte(tag.Name[:len(tag.Id)])))
+		}
 		return true
 	})
+}
+
+// hides reports whether the reference of an item in the index of tags has one of the prefixes.
+func hides(prefixes []string, tag *pb.Ref) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(tagPrefix+tag.Name[len(tag.Id):], prefix) })
 }
 
 // tagOf returns a reference's item in the index of tags, or nil.

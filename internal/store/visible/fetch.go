@@ -38,8 +38,9 @@ func Round(v Replica, request *pb.Fetch, budget fetch.Budget, unreached ReachTes
 	if request.Haves, err = reachedCommits(repo, request.Haves, unreached); err != nil {
 		return nil, err
 	}
-	// Tags are indexed without their names. Git asks for those that it was told of and did not get.
-	request.IncludeTag = request.IncludeTag && (request.SeeHidden || !protocol.MayHideTags(meta.GetSettings()))
+	if request.IncludeTag && hides && protocol.MayHideTags(meta.GetSettings()) {
+		request.IncludeTag, request.IncludeVisibleTags = false, true
+	}
 	return fetch.Round(v.Source(), request, visibleRefs{v, repo.Hidden}, budget)
 }
 
