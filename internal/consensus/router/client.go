@@ -34,7 +34,9 @@ type Client struct {
 	groups  map[uint32]*group
 	// detours is by coordinator.
 	detours map[string]detour
-	clock   runningClock
+	// unwritable has the nodes whose last answer to a probe said that their disks are full or failing.
+	unwritable map[string]bool
+	clock      runningClock
 	// locating holds, for each repository being probed, those who came too late for that probe.
 	locating map[string][]locator
 	located  recentPositions
@@ -51,6 +53,7 @@ func New(env protocol.Env, cluster *protocol.Map) *Client {
 	return &Client{
 		env: env, cluster: cluster, calls: call.NewTable(env), alerts: alerts{lastAt: map[string]time.Time{}},
 		clock: runningClock{env: env}, groups: map[uint32]*group{}, detours: map[string]detour{}, locating: map[string][]locator{},
+		unwritable: map[string]bool{},
 	}
 }
 
@@ -65,6 +68,9 @@ func (c *Client) Receive(from protocol.Peer, m *pb.Message) {
 	c.cluster.Learn(m.GetRefusal().GetConfig())
 	if m.Epoch != nil {
 		c.group(m.Group).note(m.Epoch)
+	}
+	if reply := m.GetProbeReply(); reply != nil {
+		c.noteStanding(from, m.Group, reply)
 	}
 	c.calls.Deliver(from, m)
 }
@@ -106,73 +112,6 @@ func (c *Client) nearFirst(config *pb.Config, nodes []string) {
 	for i := slices.IndexFunc(nodes, func(node string) bool { return c.isNear(config, node) }); i > 0; i-- {
 		nodes[i-1], nodes[i] = nodes[i], nodes[i-1]
 	}
-}
-
-// noteQueue is called while a call is late. A queue that used up its time may be gone by the time that it is given up.
-// The queues of processes that get no processor are in the kernel, and show only in the round trips.
-func (c *Client) noteQueue(group uint32) {
-	if _, nodes := c.cluster.ConfigAndNodes(group); max(protocol.BacklogOf(nodes, c.env), c.env.RoundTrip()) > longQueue {
-		c.group(group).queuedAt = c.env.Now()
-	}
-}
-
-// isQueued reports whether a group has a majority up, whose queues explain why calls are late.
-// Probes also wait where pings do not and no backlog is measured, as behind other messages or for a repository to be loaded.
-func (c *Client) isQueued(group uint32) bool {
-	c.noteQueue(group)
-	now := c.env.Now()
-	return protocol.Reachable(c.cluster.Config(group), c.env) && min(now.Sub(c.group(group).queuedAt), now.Sub(c.slowProbesAt)) < resolveTimeout
-}
-
-// abstaining returns the members that wait after a restart (rule 20). No shorter queue would make them count.
-func (c *Client) abstaining(group uint32) []protocol.Peer {
-	g := c.group(group)
-	if c.env.Now().Sub(g.abstainedAt) >= resolveTimeout {
-		g.abstaining = nil
-	}
-	return g.abstaining
-}
-
-func (c *Client) noteAbstention(group uint32, member protocol.Peer) {
-	g := c.group(group)
-	if !slices.Contains(c.abstaining(group), member) {
-		g.abstaining = append(g.abstaining, member)
-	}
-	g.abstainedAt = c.env.Now()
-}
-
-func (c *Client) mayAnswer(group uint32) bool {
-	return protocol.Reachable(c.cluster.Config(group), c.env, c.abstaining(group)...)
-}
-
-// patience is how long a read waits for its group.
-type patience struct {
-	deadline time.Time
-	// queued is set once queues have kept it waiting past the deadline.
-	queued bool
-}
-
-// exhausted returns why a read should fail, or nil. One that only queues gets more time,
-// as it has already cost something, and the gate keeps the queues from growing.
-func (c *Client) exhausted(p *patience, group uint32, now time.Time, otherwise error) error {
-	switch overdue := now.Sub(p.deadline); {
-	case overdue <= 0:
-		return nil
-	case overdue < readGrace && c.isQueued(group) && c.mayAnswer(group):
-		p.queued = true
-		return nil
-	case p.queued && c.mayAnswer(group):
-		return errBacklog
-	}
-	return c.timedOut(group, otherwise)
-}
-
-// timedOut returns why a group has not answered in time, which is otherwise unless that time went in queues.
-func (c *Client) timedOut(group uint32, otherwise error) error {
-	if c.isQueued(group) && c.mayAnswer(group) {
-		return errBacklog
-	}
-	return otherwise
 }
 
 func (c *Client) message(to pb.Role, repo string, body protocol.Body) *pb.Message {

@@ -41,9 +41,11 @@ type group struct {
 	lost bool
 	// queuedAt is when a late call last found a long queue on the way to a majority, or a failover held up by one.
 	queuedAt time.Time
-	// abstaining has the members that lately declined to say how far they are, the last at abstainedAt.
-	abstaining  []protocol.Peer
-	abstainedAt time.Time
+	// abstaining has the members whose last answer declined to say how far they are, as after a restart (rule 20).
+	abstaining []protocol.Peer
+	// outage is why a call last found too few members that could serve, at outageAt by Client.now.
+	outage   error
+	outageAt time.Time
 	// loyalAt is when a member last said that it keeps a coordinator which this client finds down or slow.
 	loyalAt time.Time
 	// seekers wait for the search in progress.

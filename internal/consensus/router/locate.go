@@ -199,6 +199,9 @@ func (p *probe) heard(from protocol.Peer, m *pb.Message) {
 		}
 		return
 	}
+	if answer.Unwritable { // A refusal must be able to say whether the others can write.
+		p.widen()
+	}
 	p.early.Reading = later(p.early.Reading, answer.Reading)
 	i := slices.IndexFunc(p.replies, func(s standing) bool { return s.Peer == from })
 	if i < 0 {
@@ -272,10 +275,10 @@ func (p *probe) late() {
 		now = now.Add(-failoverGrace)
 	}
 	for ; len(p.waiting) > 0; p.waiting = p.waiting[1:] {
-		err := errNoMajority
-		if !hopeless {
-			err = p.client.exhausted(&p.waiting[0].patience, g.id, now, err)
+		if hopeless {
+			p.waiting[0].patience = patience{}
 		}
+		err := p.client.exhausted(&p.waiting[0].patience, g.id, now, errNoMajority)
 		if err == nil {
 			break
 		}

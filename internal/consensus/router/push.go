@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -171,10 +172,9 @@ func (s *submission) heard(m *pb.Message) {
 	case pb.Why_BUSY:
 		s.refused(fmt.Errorf("%w: %s; try again shortly", admission.ErrBusy, refusal.Detail))
 	case pb.Why_EXPIRED:
-		const reason = "no majority of the repository's replicas agreed in time"
-		err := s.client.timedOut(s.push.group.id, noQuorum(reason+"; try again later"))
-		if refusal.Detail != "" { // A replica has said what stops it, such as a full disk. No shorter queue would help.
-			err = noQuorum(reason + " (" + refusal.Detail + "); try again later")
+		err := notAgreed(refusal.Detail)
+		if refusal.Detail == "" && s.client.isQueued(s.push.group.id) {
+			err = errBacklog
 		}
 		s.refused(err)
 	default:
@@ -190,7 +190,7 @@ func (s *submission) refused(reason error) {
 		return
 	}
 	s.close()
-	s.push.refuse(reason)
+	s.push.refuse(cmp.Or(s.client.outage(s.push.group.id), reason))
 }
 
 func (s *submission) close() {

@@ -95,6 +95,36 @@ func TestAFullDiskIsNotCalledBusy(t *testing.T) {
 	}
 }
 
+func TestTwoFullDisksAreNamedWhereverAPushRunsOutOfTime(t *testing.T) {
+	for _, why := range []pb.Why{pb.Why_EXPIRED, pb.Why_BUSY, pb.Why_NOT_COORDINATOR} {
+		s := newStage(1)
+		s.backlogs = map[string]time.Duration{"a": time.Second, "b": time.Second}
+		push := func(full bool) (err error) {
+			s.group(0).note(&pb.Epoch{Version: 1, Node: "a"})
+			for s.Push("r", &pb.Push{}, nil, func(a Answer) { err = a.Err }); err == nil; s.pass(time.Millisecond) {
+				for ; len(s.sent) > 0; s.sent = s.sent[1:] {
+					m, body := s.sent[0], protocol.Refuse(why, "")
+					if m.GetProbe() != nil {
+						body = &pb.Message_ProbeReply{ProbeReply: &pb.ProbeReply{Position: 1, Unwritable: full && m.to != "a"}}
+					}
+					member := s.cluster.Config(0).Members[m.to[0]-'a']
+					s.Receive(protocol.Peer{Node: member.Node, Disk: member.Disk}, protocol.AnswerTo(m.Message, body))
+				}
+			}
+			s.pass(time.Second / 2)
+			return err
+		}
+		err := push(true)
+		require.ErrorIs(t, err, ErrNoQuorum, why)
+		require.ErrorContains(t, err, "b, c: the disk is full", why)
+		if why != pb.Why_NOT_COORDINATOR { // That push waits until the outage is long past.
+			require.ErrorIs(t, push(false), ErrNoQuorum, "the outage has made the queue")
+		}
+		s.pass(resolveTimeout)
+		require.ErrorIs(t, push(false), admission.ErrBusy, why)
+	}
+}
+
 func TestMembersThatWaitAfterARestartAreNotCalledBusy(t *testing.T) {
 	s := newStage(1)
 	s.backlogs = map[string]time.Duration{"a": time.Second, "b": time.Second}
