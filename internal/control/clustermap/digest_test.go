@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +40,25 @@ func TestAClientWithControlsDigestLoadsNoRows(t *testing.T) {
 	require.ErrorIs(t, agreeAfter(etcd.OpPut(DigestKey, "another")), errNoSnapshot)
 	require.NoError(t, agreeAfter(etcd.OpPut(DigestKey, c.View().Digest())))
 	require.ErrorIs(t, agreeAfter(TouchHead()), errNoSnapshot, "rows have changed since the digest was written")
+}
+
+func TestALoadReadsOnlyTheRowsThatChangedSinceTheCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := startEtcd(t)()
+	// Only the checkpoint has this row, so a load that has it has not read them all.
+	base, _ := c.View().With([]*Row{{Key: "value/marker", Version: 1}})
+	_, err := c.link.Txn(t.Context(), nil, etcd.OpPut(CheckpointKey, string(base.Snapshot())))
+	require.NoError(t, err)
+	config := base.Configs()[0]
+	rows := []*Row{GroupRow(base.Successor(config, config.Members[1:], nil))}
+	for i := range 2*batchRows + 1 {
+		rows = append(rows, &Row{Key: "value/" + strconv.Itoa(i), Version: 1})
+	}
+	_, err = c.link.Swap(t.Context(), base, rows)
+	require.NoError(t, err)
+
+	at, err := c.link.Load(t.Context())
+	require.NoError(t, err)
+	want, _ := base.With(rows)
+	require.Equal(t, want.Digest(), at.View.Digest())
 }

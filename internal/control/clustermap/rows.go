@@ -22,9 +22,9 @@ const (
 	TermKey = sharedKeys + "reign"
 	// HeadKey gets a random value with every row that is written.
 	HeadKey = "/quorate/head"
-	// CheckpointKey holds a Snapshot, which is exact unless headKey was written later.
+	// CheckpointKey holds a Snapshot of the rows as they were when it was written.
 	CheckpointKey = "/quorate/checkpoint"
-	// DigestKey holds the rows' View.Digest. It is written with the checkpoint, and is exact in the same way.
+	// DigestKey holds the rows' View.Digest. It is written with the checkpoint, and is exact unless HeadKey was written later.
 	DigestKey = "/quorate/digest"
 	// PlanKey is the planner's heartbeat, and says what it is doing.
 	PlanKey     = "/quorate/plan"
@@ -141,44 +141,4 @@ func parseRow(found Entries) (*Row, error) {
 		return nil, err
 	}
 	return rows[0], nil
-}
-
-// Loaded is control's rows at a revision, and the term at that revision.
-type Loaded struct {
-	View     *View
-	revision int64
-	Term     string
-	head     head
-	raftTerm uint64
-}
-
-// Current is the condition that no row has changed since.
-func (at Loaded) Current() []etcd.Cmp {
-	return []etcd.Cmp{etcd.Compare(etcd.ModRevision(HeadKey), "<", at.revision+1)}
-}
-
-// Load reads every row: from the checkpoint, which costs etcd far less, if that is exact.
-func (l *Link) Load(ctx context.Context) (Loaded, error) {
-	found, header, err := l.read(ctx, etcd.OpGet(TermKey), etcd.OpGet(CheckpointKey), etcd.OpGet(HeadKey))
-	if err != nil {
-		return Loaded{}, err
-	}
-	var view *View
-	checkpoint, written := First(found[1])
-	if written > 0 && written >= headOf(found[2]).revision {
-		view, err = parseSnapshot(checkpoint)
-	} else {
-		found, header, err = l.read(ctx, etcd.OpGet(TermKey), etcd.OpGet(RowKeys, etcd.WithPrefix()), etcd.OpGet(HeadKey))
-		if err != nil {
-			return Loaded{}, err
-		}
-		var rows []*Row
-		rows, err = parseRows(found[1])
-		view = viewOf(rows)
-	}
-	if err != nil {
-		return Loaded{}, err
-	}
-	term, _ := First(found[0])
-	return Loaded{view, header.Revision, string(term), headOf(found[2]), header.RaftTerm}, checkFormat(view.Cluster().GetFormat())
 }

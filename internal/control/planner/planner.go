@@ -30,6 +30,8 @@ const (
 	// beatEvery is how often the planner shows that it lives; after takeoverAfter another takes over.
 	beatEvery     = time.Second
 	takeoverAfter = 4 * time.Second
+	// checkpointBeats is how often a checkpoint is tried while the rows keep changing.
+	checkpointBeats = 10
 )
 
 // heartbeat is the value of planKey.
@@ -210,16 +212,17 @@ func (p *planner) conditions(view *clustermap.View) iter.Seq2[string, condition]
 	}
 }
 
-// keepCheckpoint writes a checkpoint whenever the rows have changed and come to rest.
+// keepCheckpoint writes a checkpoint whenever the rows have changed and come to rest, and tries now and then while they do not.
 func (p *planner) keepCheckpoint(ctx context.Context) error {
 	var before int64
-	for wake.After(ctx, beatEvery) == nil {
+	for beats := 1; wake.After(ctx, beatEvery) == nil; beats++ {
 		found, _, err := p.Link().Get(ctx, etcd.OpGet(clustermap.HeadKey), etcd.OpGet(clustermap.DigestKey))
 		if err != nil {
 			return err
 		}
 		_, head := clustermap.First(found[0])
-		if _, written := clustermap.First(found[1]); written < head && head == before && p.View().Cluster() != nil {
+		due := head == before || beats%checkpointBeats == 0
+		if _, written := clustermap.First(found[1]); written < head && due && p.View().Cluster() != nil {
 			at, err := p.Link().Load(ctx)
 			if err == nil {
 				_, err = p.Link().Txn(ctx, at.Current(), checkpoint(at.View)...)
