@@ -32,6 +32,7 @@ type benchCommand struct {
 	Browse   browseCommand   `cmd:"" help:"Reads of the API, against git on a local clone."`
 	Check    checkCommand    `cmd:"" help:"Check a saved history again."`
 	Merge    mergeCommand    `cmd:"" help:"Add up the JSON reports of generators that ran together."`
+	Split    splitCommand    `cmd:"" help:"Report saved waits by period, and by whether a fault touched their repositories."`
 	Delay    delayCommand    `cmd:"" help:"Forward connections late, to put a network between processes of one machine."`
 	Baseline baselineCommand `cmd:"" hidden:"" help:"Serve stock Git, for --stock."`
 }

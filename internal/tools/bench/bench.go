@@ -43,6 +43,7 @@ type Options struct {
 	StartAt   int64         `placeholder:"UNIX-TIME" help:"Begin the warm-up at this second, to keep in step with other generators."`
 	SetUpOnly bool          `help:"Make the repositories, and stop."`
 	Record    string        `type:"path" placeholder:"FILE" help:"Save the history, for 'bench check'."`
+	Waits     string        `type:"path" placeholder:"FILE" help:"Save every wait, for 'bench split'."`
 }
 
 // Validate reports a setting that makes no sense.
@@ -183,7 +184,14 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 	if result.Rows[0].Pushes.WaitMs.Count == 0 {
 		err = errors.New("no push was due after the warm-up, so the figures mean nothing: raise --duration")
 	}
-	return result, errors.Join(err, save(record, options.Record))
+	return result, errors.Join(err, save(record, options.Record), r.saveWaits())
+}
+
+func (r *run) saveWaits() error {
+	if r.Waits == "" {
+		return nil
+	}
+	return r.samples.SaveWaits(r.Waits, r.zero, r.Timeout, func(repo int32) string { return r.repos[repo].name })
 }
 
 func save(record *history.Record, path string) error {
