@@ -1,6 +1,9 @@
 package node
 
 import (
+	"maps"
+	"slices"
+
 	"quorate/internal/consensus/router"
 	"quorate/internal/protocol"
 	"quorate/internal/services/feed"
@@ -15,6 +18,11 @@ func (n *node) newFeed() (_ *feed.Service, stop func()) {
 		Cluster: router.Block(n.clientLoop, n.roles.Load().Client), Map: n.control.Map(), Nodes: feed.Remote(nodes),
 		ClusterID: n.control.View().Cluster().GetId(), Disks: func() []protocol.Peer { return n.control.View().Disks() },
 		Reopenings: func() uint64 { return n.control.View().ReopeningRanks() }, EveryDisk: n.everyDisk,
+		Unsettled: func() (repos []string) {
+			roles := n.roles.Load()
+			roles.ReplicaLoop.Do(func() { repos = slices.Collect(maps.Keys(roles.Replica.Unsettled())) })
+			return repos
+		},
 	})
 	return service, func() {
 		service.Close()

@@ -98,7 +98,7 @@ func nextState(s *pb.State, reset *pb.Reset, pushes []*pb.Voted, timeMs int64) *
 
 // HasUndelivered reports whether a post-receive webhook may have events to hear.
 func HasUndelivered(s *pb.State) bool {
-	return s.GetMeta().GetSettings().GetPostReceive() != nil && (Exists(s) || s.Meta.Owed) && s.Meta.Delivered < s.Position
+	return s.GetMeta().GetSettings().GetPostReceive() != nil && (Exists(s) || s.Meta.Owed) && s.Meta.Delivered < s.Position && !Follows(s)
 }
 
 // moveCursor moves the webhook's cursor past the entry from parent to s, if no event is waiting. A new webhook or generation
@@ -147,7 +147,7 @@ func JoinsEntry(v *pb.Voted) bool {
 	case pb.Verdict_ACCEPTED:
 		return true
 	case pb.Verdict_REPEATED, pb.Verdict_NO_REPOSITORY, pb.Verdict_WRONG_GENERATION, pb.Verdict_INVALID, pb.Verdict_MISSING_OBJECT,
-		pb.Verdict_OVER_QUOTA:
+		pb.Verdict_OVER_QUOTA, pb.Verdict_FOLLOWS:
 		return false
 	case pb.Verdict_STALE:
 		return v.Push.Key != "" && len(v.Outcome.Seen) > 0

@@ -23,7 +23,7 @@ func IsFork(meta *pb.Meta) bool { return meta.GetForkOf() != "" }
 
 // MakesFork reports whether a push creates a fork with its parent's references.
 func MakesFork(push *pb.Push) bool {
-	return CreatesWithRefs(push) && IsFork(push.Meta) && push.Replace == nil
+	return CreatesWithRefs(push) && IsFork(push.Meta) && (push.Replace == nil || IsVerbatim(push))
 }
 
 // CreatesWithRefs reports whether a push needs objects on a storage id that is not published yet.
@@ -35,9 +35,9 @@ func StoresUnreadable(meta *pb.Meta) bool {
 }
 
 // Confines reports whether the repository may store objects that a push must find missing.
-// One from a stage names only the stage's values, which were confined there.
+// One from a stage names only the stage's values, which were confined there, and a copy only those of its primary.
 func Confines(meta *pb.Meta, push *pb.Push) bool {
-	return push.Staging == nil && (IsFork(meta) || HidesObjectsFrom(meta, push))
+	return push.Staging == nil && !IsVerbatim(push) && (IsFork(meta) || HidesObjectsFrom(meta, push))
 }
 
 // HidesObjectsFrom reports whether a push must find missing what only references that are hidden from readers reach.

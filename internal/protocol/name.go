@@ -13,6 +13,7 @@ const MaxRepoNameBytes = 200
 // valid name needs no escaping in a URL, a path, a log or a command line, and
 // cannot be confused with what follows it in a URL.
 func ValidRepoName(name string) error {
+	name, _ = CutUnsent(name)
 	if len(name) > MaxRepoNameBytes {
 		return fmt.Errorf("invalid repository name: longer than %d bytes", MaxRepoNameBytes)
 	}

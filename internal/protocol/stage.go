@@ -41,11 +41,14 @@ func ExpiresFromMs(meta *pb.Meta) int64 {
 	return meta.GetDeletedMs()
 }
 
-// ContentsID stands for a repository's generation, references, Rewinds, default branch and settings. A replacement is conditional on it.
+// ContentsID stands for a repository's generation, references, Rewinds, default branch, settings and origin. A replacement is conditional on it.
 // A position would not do: an entry with no push can come between the votes on a push and its own entry, and must not change them.
 func ContentsID(s *pb.State) []byte {
 	meta, digest := s.GetMeta(), ParseDigest(s.GetDigest())
 	h := newHasher().number(meta.GetGeneration()).number(meta.GetStorageId()).number(uint64(meta.GetDeletedMs()))
+	if origin := meta.GetOrigin(); origin != nil {
+		h = h.message(origin).number(uint64(meta.PurgedMs))
+	}
 	return new(h.bytes(digest.Bytes()).bytes(s.GetRewindsDigest()).text(meta.GetHead()).message(meta.GetSettings()).sum())[:]
 }
 

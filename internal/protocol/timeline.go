@@ -32,13 +32,18 @@ func TimelinesIn(c *pb.Config, s *pb.State) Timelines {
 	return inherited(c, s.GetMeta())
 }
 
-// Shown returns the position that clients see for a state.
-func Shown(s *pb.State) Position { return ShownAt(s, s.GetPosition()) }
+// Shown returns the position that clients see for a state. A copy shows that of its origin.
+func Shown(s *pb.State) Position {
+	if Follows(s) {
+		return Position(s.Meta.Origin.Shown)
+	}
+	return ShownAt(s, s.GetPosition())
+}
 
 // ShownIn is Shown for any state of a group.
 func ShownIn(c *pb.Config, s *pb.State) Position {
-	if s.GetPosition() == 0 {
-		return 0
+	if s.GetPosition() == 0 || Follows(s) {
+		return Shown(s)
 	}
 	return TimelinesIn(c, s).Shown(s.Position)
 }

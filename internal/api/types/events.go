@@ -15,6 +15,8 @@ const (
 	Gap = "gap"
 	// Reset is the op of an event which says that earlier events may have been undone.
 	Reset = "reset"
+	// Copy is the op of a write by which a follower took in any number of its primary's.
+	Copy = "copy"
 )
 
 // IsReset reports whether e begins a timeline.
@@ -66,7 +68,9 @@ func FeedEventsOf(repo string, entry *pb.Entry) []FeedEvent {
 			Pusher: v.Push.Pusher, IssuedBy: v.Push.Issuers, Time: time.UnixMilli(v.Push.TimeMs).UTC(), Updates: []Update{}, Options: v.Push.Options,
 			OnBehalfOf: v.Push.OnBehalfOf,
 		}
-		if v.Push.Replace != nil {
+		if protocol.IsVerbatim(v.Push) {
+			event.Op = Copy
+		} else if v.Push.Replace != nil {
 			event.Head, event.Settings = EscapeRef(v.Outcome.Meta.Head), changeOf(v.Push.OldSettings, v.Outcome.Meta.Settings)
 			event.Restored = v.Push.NewTimeline != nil
 		} else if v.Push.Op == pb.Op_OP_CONFIGURE || protocol.IsUnfinished(v.Push.Meta) {

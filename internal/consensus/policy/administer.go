@@ -14,6 +14,9 @@ func appliesToTombstone(meta *pb.Meta, op pb.Op) bool {
 
 // Administer decides a push that is about the repository as a whole, and that Permit has passed.
 func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
+	if protocol.IsVerbatim(push) {
+		return copyVerbatim(state, push)
+	}
 	meta, asked := state.GetMeta().CloneVT(), push.Meta
 	// Taken from the time, so that a repository restored into another cluster does not repeat one.
 	nextGeneration := max(meta.GetGeneration()+1, uint64(max(push.TimeMs, 0)))
@@ -46,7 +49,7 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 			Generation: nextGeneration, StorageId: nextGeneration,
 			Format: asked.GetFormat(), Head: asked.GetHead(), Settings: asked.GetSettings(),
 			ForkOf: asked.GetForkOf(), ForkPosition: asked.GetForkPosition(), Stage: asked.GetStage(),
-			PositionOffset: meta.GetPositionOffset(), EarlierOffsets: meta.GetEarlierOffsets(),
+			PositionOffset: meta.GetPositionOffset(), EarlierOffsets: meta.GetEarlierOffsets(), Origin: meta.GetOrigin(),
 		}
 		protocol.RaiseOffset(meta, state.GetPosition(), asked.GetPositionOffset())
 	case meta.GetStorageId() == 0:
@@ -60,7 +63,10 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 	case op == pb.Op_OP_EXPIRE && !Version1(push) && len(expiredBy(meta, push)) < int(push.ExpiryQuorum):
 		meta.ExpiredBy = expiredBy(meta, push)
 	case op == pb.Op_OP_PURGE || op == pb.Op_OP_EXPIRE:
-		meta = &pb.Meta{Generation: meta.Generation, DeletedMs: now, PositionOffset: meta.PositionOffset, EarlierOffsets: meta.EarlierOffsets}
+		meta = &pb.Meta{
+			Generation: meta.Generation, DeletedMs: now,
+			PositionOffset: meta.PositionOffset, EarlierOffsets: meta.EarlierOffsets, Origin: meta.Origin,
+		}
 	case op == pb.Op_OP_PRUNE:
 		meta.PurgedMs = max(meta.PurgedMs+1, now)
 	case op == pb.Op_OP_CONFIGURE:

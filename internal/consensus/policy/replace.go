@@ -17,8 +17,9 @@ func checkReplacement(state *pb.State, push *pb.Push) *pb.Outcome {
 	for _, u := range push.Updates {
 		digest.Change(u.Ref, u.Old, u.New)
 	}
+	mayReplace := replace.Verbatim || push.Op == pb.Op_OP_CREATE || push.Op == pb.Op_OP_UNDELETE || push.Op == pb.Op_OP_CONFIGURE
 	switch {
-	case push.Op != pb.Op_OP_CREATE && push.Op != pb.Op_OP_UNDELETE && push.Op != pb.Op_OP_CONFIGURE, protocol.NamedTwice(push) != "":
+	case !mayReplace, protocol.NamedTwice(push) != "":
 		return reject(pb.Verdict_INVALID, "", "a replacement is a create, an undelete or a configure, and names each reference once")
 	case replace.Unfinished && replace.AtAnyState && len(push.Updates) == 0:
 		return nil

@@ -92,11 +92,14 @@ func (e *evaluator) decide(push *pb.Push, pack []byte, v *verdict) (*pb.Outcome,
 	if o, err := e.repeated(push); o != nil || err != nil {
 		return o, err
 	}
+	if o := policy.CheckCopy(e.state, push); o != nil {
+		return o, nil
+	}
 	if o := policy.Permit(e.state, push); o != nil {
 		return o, nil
 	}
 	if !protocol.ChangesRefs(push) {
-		return e.administer(push, v)
+		return e.administer(push, pack, v)
 	}
 	if push.Op != pb.Op_OP_LAND {
 		if o, err := policy.CompareTo(e.view, push); o != nil || err != nil {
@@ -135,10 +138,10 @@ func (e *evaluator) decide(push *pb.Push, pack []byte, v *verdict) (*pb.Outcome,
 	return outcome, err
 }
 
-func (e *evaluator) administer(push *pb.Push, v *verdict) (outcome *pb.Outcome, err error) {
+func (e *evaluator) administer(push *pb.Push, pack []byte, v *verdict) (outcome *pb.Outcome, err error) {
 	outcome = policy.Administer(e.state, push)
 	if outcome.Verdict == pb.Verdict_ACCEPTED && len(push.Updates) > 0 {
-		outcome, err = e.setRefs(push, outcome.Meta, v)
+		outcome, err = e.setRefs(push, pack, outcome.Meta, v)
 	}
 	if err == nil && outcome.Verdict == pb.Verdict_ACCEPTED {
 		outcome.Rewound, err = e.withAddedRewinds(outcome.Rewound, push)

@@ -27,14 +27,21 @@ func (p *repo) afterDonor(push *pb.Push, start func()) {
 }
 
 // setRefs checks the references of a fork or a replacement, which has passed the policy and leads to meta.
-func (e *evaluator) setRefs(push *pb.Push, meta *pb.Meta, v *verdict) (_ *pb.Outcome, err error) {
+func (e *evaluator) setRefs(push *pb.Push, pack []byte, meta *pb.Meta, v *verdict) (_ *pb.Outcome, err error) {
 	if push.Replace != nil {
 		if o, err := policy.CompareTo(e.view, push); o != nil || err != nil {
 			return o, err
 		}
 	}
 	v.meta = meta
-	v.checked, err = e.view.CheckFork(push, meta)
+	switch {
+	case push.Pack == nil:
+		v.checked, err = e.view.CheckFork(push, meta)
+	case protocol.IsInline(push.Pack) && !protocol.DescribesPack(push.Pack, pack):
+		err = ErrNoPack
+	default:
+		v.checked, err = e.view.Check(push, pack, nil)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +50,7 @@ func (e *evaluator) setRefs(push *pb.Push, meta *pb.Meta, v *verdict) (_ *pb.Out
 		return outcome, err
 	}
 	outcome.Meta = meta
-	if push.Op != pb.Op_OP_CREATE {
+	if push.Op != pb.Op_OP_CREATE && !protocol.IsVerbatim(push) {
 		outcome.Rewound, err = e.rewound(push, v.checked)
 	}
 	return outcome, err

@@ -23,7 +23,10 @@ func (e *evaluator) withAddedRewinds(changes []*pb.Rewound, push *pb.Push) (_ []
 				return nil, err
 			}
 		}
-		changes = append(changes, &pb.Rewound{Old: protocol.HashRewinds(before), New: protocol.JoinRewinds(before, more)})
+		if !protocol.IsVerbatim(push) {
+			more = protocol.JoinRewinds(before, more)
+		}
+		changes = append(changes, &pb.Rewound{Old: protocol.HashRewinds(before), New: more})
 	}
 	return changes, nil
 }

@@ -229,9 +229,12 @@ type Place struct {
 	// Unless zero, the position, with its lineage, up to which the next change is delivered. A repair makes one change of many entries.
 	Partial uint64 `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
 	// The run of the node that showed this place. A later run may have an older copy of the disk, where it means something else.
-	Run           uint64 `protobuf:"fixed64,4,opt,name=run,proto3" json:"run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Run uint64 `protobuf:"fixed64,4,opt,name=run,proto3" json:"run,omitempty"`
+	// A request to End may ask for the repositories with an entry that the disk had recorded, and that is not yet in its log.
+	WantsUnsettled bool     `protobuf:"varint,5,opt,name=wants_unsettled,json=wantsUnsettled,proto3" json:"wants_unsettled,omitempty"`
+	Unsettled      []string `protobuf:"bytes,6,rep,name=unsettled,proto3" json:"unsettled,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Place) Reset() {
@@ -290,6 +293,20 @@ func (x *Place) GetRun() uint64 {
 		return x.Run
 	}
 	return 0
+}
+
+func (x *Place) GetWantsUnsettled() bool {
+	if x != nil {
+		return x.WantsUnsettled
+	}
+	return false
+}
+
+func (x *Place) GetUnsettled() []string {
+	if x != nil {
+		return x.Unsettled
+	}
+	return nil
 }
 
 // Change says that a disk took a repository from one position to another. Its field numbers are part of the stored format.
@@ -508,7 +525,9 @@ type Page struct {
 	Cursor    string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	More      bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	// A group has been reopened since the cursor. The page is empty, and its cursor goes on from the same place.
-	Reopened      bool `protobuf:"varint,4,opt,name=reopened,proto3" json:"reopened,omitempty"`
+	Reopened bool `protobuf:"varint,4,opt,name=reopened,proto3" json:"reopened,omitempty"`
+	// In the first page of a read to the end, the repositories that may have an acknowledged write which no disk has logged yet.
+	Unsettled     []string `protobuf:"bytes,5,rep,name=unsettled,proto3" json:"unsettled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +588,13 @@ func (x *Page) GetReopened() bool {
 		return x.Reopened
 	}
 	return false
+}
+
+func (x *Page) GetUnsettled() []string {
+	if x != nil {
+		return x.Unsettled
+	}
+	return nil
 }
 
 // FollowRequest is an Open, and after that an Ack.
@@ -1198,12 +1224,14 @@ const file_internal_protocol_feedpb_feed_proto_rawDesc = "" +
 	"\x04Link\x12\x19\n" +
 	"\bbegan_ms\x18\x01 \x01(\x03R\abeganMs\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04page\x18\x03 \x01(\x04R\x04page\"c\n" +
+	"\x04page\x18\x03 \x01(\x04R\x04page\"\xaa\x01\n" +
 	"\x05Place\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
 	"\apartial\x18\x03 \x01(\x04R\apartial\x12\x10\n" +
-	"\x03run\x18\x04 \x01(\x06R\x03run\"u\n" +
+	"\x03run\x18\x04 \x01(\x06R\x03run\x12'\n" +
+	"\x0fwants_unsettled\x18\x05 \x01(\bR\x0ewantsUnsettled\x12\x1c\n" +
+	"\tunsettled\x18\x06 \x03(\tR\tunsettled\"u\n" +
 	"\x06Change\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\tR\x04repo\x12\x12\n" +
@@ -1218,12 +1246,13 @@ const file_internal_protocol_feedpb_feed_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x15\n" +
 	"\x06to_end\x18\x04 \x01(\bR\x05toEnd\x12)\n" +
-	"\x05shard\x18\x05 \x01(\v2\x13.quorate.feed.ShardR\x05shard\"\x83\x01\n" +
+	"\x05shard\x18\x05 \x01(\v2\x13.quorate.feed.ShardR\x05shard\"\xa1\x01\n" +
 	"\x04Page\x123\n" +
 	"\thistories\x18\x01 \x03(\v2\x15.quorate.feed.HistoryR\thistories\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x1a\n" +
-	"\breopened\x18\x04 \x01(\bR\breopened\"t\n" +
+	"\breopened\x18\x04 \x01(\bR\breopened\x12\x1c\n" +
+	"\tunsettled\x18\x05 \x03(\tR\tunsettled\"t\n" +
 	"\rFollowRequest\x12&\n" +
 	"\x04open\x18\x01 \x01(\v2\x12.quorate.feed.OpenR\x04open\x12#\n" +
 	"\x03ack\x18\x02 \x01(\v2\x11.quorate.feed.AckR\x03ack\x12\x16\n" +

@@ -99,6 +99,10 @@ func (m *Place) ReadFields(r *protoread.Reader) {
 			m.Partial = r.Varint()
 		case 4:
 			m.Run = r.Fixed64()
+		case 5:
+			m.WantsUnsettled = r.Varint() != 0
+		case 6:
+			m.Unsettled = append(protoread.Room(r, m.Unsettled), r.Text())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -200,6 +204,8 @@ func (m *Page) ReadFields(r *protoread.Reader) {
 			m.More = r.Varint() != 0
 		case 4:
 			m.Reopened = r.Varint() != 0
+		case 5:
+			m.Unsettled = append(protoread.Room(r, m.Unsettled), r.Text())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -95,6 +95,12 @@ func (m *Place) CloneVT() *Place {
 	r.Sequence = m.Sequence
 	r.Partial = m.Partial
 	r.Run = m.Run
+	r.WantsUnsettled = m.WantsUnsettled
+	if rhs := m.Unsettled; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Unsettled = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -180,6 +186,11 @@ func (m *Page) CloneVT() *Page {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Histories = tmpContainer
+	}
+	if rhs := m.Unsettled; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Unsettled = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -536,6 +547,18 @@ func (this *Place) EqualVT(that *Place) bool {
 	if this.Run != that.Run {
 		return false
 	}
+	if this.WantsUnsettled != that.WantsUnsettled {
+		return false
+	}
+	if len(this.Unsettled) != len(that.Unsettled) {
+		return false
+	}
+	for i, vx := range this.Unsettled {
+		vy := that.Unsettled[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -661,6 +684,15 @@ func (this *Page) EqualVT(that *Page) bool {
 	}
 	if this.Reopened != that.Reopened {
 		return false
+	}
+	if len(this.Unsettled) != len(that.Unsettled) {
+		return false
+	}
+	for i, vx := range this.Unsettled {
+		vy := that.Unsettled[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1200,6 +1232,25 @@ func (m *Place) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Unsettled) > 0 {
+		for iNdEx := len(m.Unsettled) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Unsettled[iNdEx])
+			copy(dAtA[i:], m.Unsettled[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unsettled[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if m.WantsUnsettled {
+		i--
+		if m.WantsUnsettled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Run != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
@@ -1427,6 +1478,15 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Unsettled) > 0 {
+		for iNdEx := len(m.Unsettled) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Unsettled[iNdEx])
+			copy(dAtA[i:], m.Unsettled[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unsettled[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if m.Reopened {
 		i--
@@ -2149,6 +2209,15 @@ func (m *Place) SizeVT() (n int) {
 	if m.Run != 0 {
 		n += 9
 	}
+	if m.WantsUnsettled {
+		n += 2
+	}
+	if len(m.Unsettled) > 0 {
+		for _, s := range m.Unsettled {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2243,6 +2312,12 @@ func (m *Page) SizeVT() (n int) {
 	}
 	if m.Reopened {
 		n += 2
+	}
+	if len(m.Unsettled) > 0 {
+		for _, s := range m.Unsettled {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n

@@ -179,6 +179,8 @@ const (
 	Verdict_ANSWERED Verdict = 40
 	// The push does not fit its allowance.
 	Verdict_OVER_QUOTA Verdict = 41
+	// The repository is a copy: see Origin.follows.
+	Verdict_FOLLOWS Verdict = 42
 )
 
 // Enum value maps for Verdict.
@@ -198,6 +200,7 @@ var (
 		11: "REPEATED",
 		40: "ANSWERED",
 		41: "OVER_QUOTA",
+		42: "FOLLOWS",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_NONE":     0,
@@ -214,6 +217,7 @@ var (
 		"REPEATED":         11,
 		"ANSWERED":         40,
 		"OVER_QUOTA":       41,
+		"FOLLOWS":          42,
 	}
 )
 
@@ -1006,7 +1010,9 @@ type Meta struct {
 	ForkOf       string `protobuf:"bytes,80,opt,name=fork_of,json=forkOf,proto3" json:"fork_of,omitempty"`
 	ForkPosition uint64 `protobuf:"varint,81,opt,name=fork_position,json=forkPosition,proto3" json:"fork_position,omitempty"`
 	// Set only in a stage. It stands for what the stage is filled from, and what it started with.
-	Stage         string `protobuf:"bytes,140,opt,name=stage,proto3" json:"stage,omitempty"`
+	Stage string `protobuf:"bytes,140,opt,name=stage,proto3" json:"stage,omitempty"`
+	// Set once the repository has been copied from another cluster. It outlasts a purge.
+	Origin        *Origin `protobuf:"bytes,150,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,6 +1152,119 @@ func (x *Meta) GetStage() string {
 	return ""
 }
 
+func (x *Meta) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// Origin names the last state of a repository that crossed from another cluster.
+type Origin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The repository is a copy still, and takes no write but a verbatim one.
+	Follows bool `protobuf:"varint,1,opt,name=follows,proto3" json:"follows,omitempty"`
+	// The term of the primary under which the last verbatim write was made. It never falls.
+	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The state's id, the number of its entry, the position that clients saw, and the Digest of its references.
+	// They are empty while a copy that takes several entries is unfinished.
+	Id       []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Position uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	Shown    uint64 `protobuf:"varint,5,opt,name=shown,proto3" json:"shown,omitempty"`
+	Digest   []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Once it no longer follows: the term in which the state crossed, and the number of an entry here that still had it.
+	CrossedIn     uint64 `protobuf:"varint,7,opt,name=crossed_in,json=crossedIn,proto3" json:"crossed_in,omitempty"`
+	HeldAt        uint64 `protobuf:"varint,8,opt,name=held_at,json=heldAt,proto3" json:"held_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Origin) GetFollows() bool {
+	if x != nil {
+		return x.Follows
+	}
+	return false
+}
+
+func (x *Origin) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Origin) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Origin) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Origin) GetShown() uint64 {
+	if x != nil {
+		return x.Shown
+	}
+	return 0
+}
+
+func (x *Origin) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Origin) GetCrossedIn() uint64 {
+	if x != nil {
+		return x.CrossedIn
+	}
+	return 0
+}
+
+func (x *Origin) GetHeldAt() uint64 {
+	if x != nil {
+		return x.HeldAt
+	}
+	return 0
+}
+
 // EarlierOffset is the position offset of the entries up to a number.
 type EarlierOffset struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1157,7 +1276,7 @@ type EarlierOffset struct {
 
 func (x *EarlierOffset) Reset() {
 	*x = EarlierOffset{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1288,7 @@ func (x *EarlierOffset) String() string {
 func (*EarlierOffset) ProtoMessage() {}
 
 func (x *EarlierOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1301,7 @@ func (x *EarlierOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOffset.ProtoReflect.Descriptor instead.
 func (*EarlierOffset) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EarlierOffset) GetThrough() uint64 {
@@ -1226,7 +1345,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1357,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1370,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -1341,7 +1460,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1472,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1485,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Timeline) GetId() uint64 {
@@ -1414,7 +1533,7 @@ type Reset struct {
 
 func (x *Reset) Reset() {
 	*x = Reset{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1545,7 @@ func (x *Reset) String() string {
 func (*Reset) ProtoMessage() {}
 
 func (x *Reset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1558,7 @@ func (x *Reset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reset.ProtoReflect.Descriptor instead.
 func (*Reset) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reset) GetId() uint64 {
@@ -1489,7 +1608,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1620,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1633,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ref) GetName() string {
@@ -1559,7 +1678,7 @@ type Rewinds struct {
 
 func (x *Rewinds) Reset() {
 	*x = Rewinds{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1690,7 @@ func (x *Rewinds) String() string {
 func (*Rewinds) ProtoMessage() {}
 
 func (x *Rewinds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1703,7 @@ func (x *Rewinds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewinds.ProtoReflect.Descriptor instead.
 func (*Rewinds) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Rewinds) GetRef() string {
@@ -1643,7 +1762,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1774,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1787,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Skip) GetCommit() uint64 {
@@ -1712,7 +1831,7 @@ type Consumed struct {
 
 func (x *Consumed) Reset() {
 	*x = Consumed{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1843,7 @@ func (x *Consumed) String() string {
 func (*Consumed) ProtoMessage() {}
 
 func (x *Consumed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1856,7 @@ func (x *Consumed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumed.ProtoReflect.Descriptor instead.
 func (*Consumed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Consumed) GetRef() string {
@@ -1794,7 +1913,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1925,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1938,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Tally) GetCount() uint64 {
@@ -1848,7 +1967,7 @@ type Rewound struct {
 
 func (x *Rewound) Reset() {
 	*x = Rewound{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1979,7 @@ func (x *Rewound) String() string {
 func (*Rewound) ProtoMessage() {}
 
 func (x *Rewound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1992,7 @@ func (x *Rewound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewound.ProtoReflect.Descriptor instead.
 func (*Rewound) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Rewound) GetOld() []byte {
@@ -1901,7 +2020,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2032,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2045,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Update) GetRef() string {
@@ -1963,7 +2082,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2094,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2107,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Pack) GetHash() []byte {
@@ -2030,7 +2149,7 @@ type Rules struct {
 
 func (x *Rules) Reset() {
 	*x = Rules{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2161,7 @@ func (x *Rules) String() string {
 func (*Rules) ProtoMessage() {}
 
 func (x *Rules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2174,7 @@ func (x *Rules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rules.ProtoReflect.Descriptor instead.
 func (*Rules) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Rules) GetVersion() uint32 {
@@ -2163,7 +2282,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2294,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2307,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Push) GetId() []byte {
@@ -2391,7 +2510,7 @@ type Staging struct {
 
 func (x *Staging) Reset() {
 	*x = Staging{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2522,7 @@ func (x *Staging) String() string {
 func (*Staging) ProtoMessage() {}
 
 func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2535,7 @@ func (x *Staging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staging.ProtoReflect.Descriptor instead.
 func (*Staging) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Staging) GetGeneration() uint64 {
@@ -2443,14 +2562,16 @@ type Replace struct {
 	// More entries follow, as one cannot hold all the updates. The repository is blocked until the last.
 	Unfinished bool `protobuf:"varint,3,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	// An unfinished one with no updates may do without at, to stop the pushes that keep overtaking it.
-	AtAnyState    bool `protobuf:"varint,4,opt,name=at_any_state,json=atAnyState,proto3" json:"at_any_state,omitempty"`
+	AtAnyState bool `protobuf:"varint,4,opt,name=at_any_state,json=atAnyState,proto3" json:"at_any_state,omitempty"`
+	// From version 8 of the rules: the repository takes the push's meta and rewinds exactly. The push may have a pack.
+	Verbatim      bool `protobuf:"varint,5,opt,name=verbatim,proto3" json:"verbatim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replace) Reset() {
 	*x = Replace{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2583,7 @@ func (x *Replace) String() string {
 func (*Replace) ProtoMessage() {}
 
 func (x *Replace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2596,7 @@ func (x *Replace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replace.ProtoReflect.Descriptor instead.
 func (*Replace) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Replace) GetAt() []byte {
@@ -2506,6 +2627,13 @@ func (x *Replace) GetAtAnyState() bool {
 	return false
 }
 
+func (x *Replace) GetVerbatim() bool {
+	if x != nil {
+		return x.Verbatim
+	}
+	return false
+}
+
 // Allowance is the room that a gateway has found under a repository's quota. The coordinator holds pushes to it.
 type Allowance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2520,7 +2648,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2660,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2673,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Allowance) GetBytes() uint64 {
@@ -2598,7 +2726,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2738,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2751,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Outcome) GetVerdict() Verdict {
@@ -2723,7 +2851,7 @@ type Voted struct {
 
 func (x *Voted) Reset() {
 	*x = Voted{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2863,7 @@ func (x *Voted) String() string {
 func (*Voted) ProtoMessage() {}
 
 func (x *Voted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2876,7 @@ func (x *Voted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voted.ProtoReflect.Descriptor instead.
 func (*Voted) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Voted) GetPush() *Push {
@@ -2798,7 +2926,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2938,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2951,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -2893,7 +3021,7 @@ type Recorded struct {
 
 func (x *Recorded) Reset() {
 	*x = Recorded{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +3033,7 @@ func (x *Recorded) String() string {
 func (*Recorded) ProtoMessage() {}
 
 func (x *Recorded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +3046,7 @@ func (x *Recorded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recorded.ProtoReflect.Descriptor instead.
 func (*Recorded) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Recorded) GetEpoch() *Epoch {
@@ -2949,7 +3077,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3089,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3102,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Row) GetState() *State {
@@ -3017,7 +3145,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3157,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3170,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Snapshot) GetState() *State {
@@ -3148,7 +3276,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\vquota_bytes\x183 \x01(\x04R\n" +
 	"quotaBytes\x128\n" +
 	"\tsuspended\x18< \x01(\v2\x1a.quorate.protocol.SettingsR\tsuspended\x12\x1b\n" +
-	"\traised_to\x18= \x01(\x04R\braisedTo\"\x9e\x04\n" +
+	"\traised_to\x18= \x01(\x04R\braisedTo\"\xd1\x04\n" +
 	"\x04Meta\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -3169,7 +3297,18 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"expired_by\x18\x14 \x03(\tR\texpiredBy\x12\x17\n" +
 	"\afork_of\x18P \x01(\tR\x06forkOf\x12#\n" +
 	"\rfork_position\x18Q \x01(\x04R\fforkPosition\x12\x15\n" +
-	"\x05stage\x18\x8c\x01 \x01(\tR\x05stage\"A\n" +
+	"\x05stage\x18\x8c\x01 \x01(\tR\x05stage\x121\n" +
+	"\x06origin\x18\x96\x01 \x01(\v2\x18.quorate.protocol.OriginR\x06origin\"\xc8\x01\n" +
+	"\x06Origin\x12\x18\n" +
+	"\afollows\x18\x01 \x01(\bR\afollows\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\fR\x02id\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
+	"\x05shown\x18\x05 \x01(\x04R\x05shown\x12\x16\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\x12\x1d\n" +
+	"\n" +
+	"crossed_in\x18\a \x01(\x04R\tcrossedIn\x12\x17\n" +
+	"\aheld_at\x18\b \x01(\x04R\x06heldAt\"A\n" +
 	"\rEarlierOffset\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xd3\x02\n" +
@@ -3281,7 +3420,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"s\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x8f\x01\n" +
 	"\aReplace\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\fR\x02at\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1e\n" +
@@ -3289,7 +3428,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"unfinished\x18\x03 \x01(\bR\n" +
 	"unfinished\x12 \n" +
 	"\fat_any_state\x18\x04 \x01(\bR\n" +
-	"atAnyState\"^\n" +
+	"atAnyState\x12\x1a\n" +
+	"\bverbatim\x18\x05 \x01(\bR\bverbatim\"^\n" +
 	"\tAllowance\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1f\n" +
@@ -3355,7 +3495,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\fOP_CONFIGURE\x10\b\x12\x10\n" +
 	"\fOP_DELIVERED\x10\t\x12\r\n" +
 	"\tOP_EXPIRE\x10\n" +
-	"*\xe0\x01\n" +
+	"*\xed\x01\n" +
 	"\aVerdict\x12\x10\n" +
 	"\fVERDICT_NONE\x10\x00\x12\f\n" +
 	"\bACCEPTED\x10\x01\x12\t\n" +
@@ -3375,7 +3515,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\bREPEATED\x10\v\x12\f\n" +
 	"\bANSWERED\x10(\x12\x0e\n" +
 	"\n" +
-	"OVER_QUOTA\x10)*;\n" +
+	"OVER_QUOTA\x10)\x12\v\n" +
+	"\aFOLLOWS\x10**;\n" +
 	"\x06Forced\x12\x12\n" +
 	"\x0eFORCED_UNKNOWN\x10\x00\x12\r\n" +
 	"\tFORCED_NO\x10\x01\x12\x0e\n" +
@@ -3395,7 +3536,7 @@ func file_internal_protocol_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_protocol_pb_state_proto_goTypes = []any{
 	(ObjectFormat)(0),     // 0: quorate.protocol.ObjectFormat
 	(Op)(0),               // 1: quorate.protocol.Op
@@ -3410,92 +3551,94 @@ var file_internal_protocol_pb_state_proto_goTypes = []any{
 	(*Webhook)(nil),       // 10: quorate.protocol.Webhook
 	(*Settings)(nil),      // 11: quorate.protocol.Settings
 	(*Meta)(nil),          // 12: quorate.protocol.Meta
-	(*EarlierOffset)(nil), // 13: quorate.protocol.EarlierOffset
-	(*State)(nil),         // 14: quorate.protocol.State
-	(*Timeline)(nil),      // 15: quorate.protocol.Timeline
-	(*Reset)(nil),         // 16: quorate.protocol.Reset
-	(*Ref)(nil),           // 17: quorate.protocol.Ref
-	(*Rewinds)(nil),       // 18: quorate.protocol.Rewinds
-	(*Skip)(nil),          // 19: quorate.protocol.Skip
-	(*Consumed)(nil),      // 20: quorate.protocol.Consumed
-	(*Tally)(nil),         // 21: quorate.protocol.Tally
-	(*Rewound)(nil),       // 22: quorate.protocol.Rewound
-	(*Update)(nil),        // 23: quorate.protocol.Update
-	(*Pack)(nil),          // 24: quorate.protocol.Pack
-	(*Rules)(nil),         // 25: quorate.protocol.Rules
-	(*Push)(nil),          // 26: quorate.protocol.Push
-	(*Staging)(nil),       // 27: quorate.protocol.Staging
-	(*Replace)(nil),       // 28: quorate.protocol.Replace
-	(*Allowance)(nil),     // 29: quorate.protocol.Allowance
-	(*Outcome)(nil),       // 30: quorate.protocol.Outcome
-	(*Voted)(nil),         // 31: quorate.protocol.Voted
-	(*Entry)(nil),         // 32: quorate.protocol.Entry
-	(*Recorded)(nil),      // 33: quorate.protocol.Recorded
-	(*Row)(nil),           // 34: quorate.protocol.Row
-	(*Snapshot)(nil),      // 35: quorate.protocol.Snapshot
-	nil,                   // 36: quorate.protocol.Snapshot.ConsumedEntry
+	(*Origin)(nil),        // 13: quorate.protocol.Origin
+	(*EarlierOffset)(nil), // 14: quorate.protocol.EarlierOffset
+	(*State)(nil),         // 15: quorate.protocol.State
+	(*Timeline)(nil),      // 16: quorate.protocol.Timeline
+	(*Reset)(nil),         // 17: quorate.protocol.Reset
+	(*Ref)(nil),           // 18: quorate.protocol.Ref
+	(*Rewinds)(nil),       // 19: quorate.protocol.Rewinds
+	(*Skip)(nil),          // 20: quorate.protocol.Skip
+	(*Consumed)(nil),      // 21: quorate.protocol.Consumed
+	(*Tally)(nil),         // 22: quorate.protocol.Tally
+	(*Rewound)(nil),       // 23: quorate.protocol.Rewound
+	(*Update)(nil),        // 24: quorate.protocol.Update
+	(*Pack)(nil),          // 25: quorate.protocol.Pack
+	(*Rules)(nil),         // 26: quorate.protocol.Rules
+	(*Push)(nil),          // 27: quorate.protocol.Push
+	(*Staging)(nil),       // 28: quorate.protocol.Staging
+	(*Replace)(nil),       // 29: quorate.protocol.Replace
+	(*Allowance)(nil),     // 30: quorate.protocol.Allowance
+	(*Outcome)(nil),       // 31: quorate.protocol.Outcome
+	(*Voted)(nil),         // 32: quorate.protocol.Voted
+	(*Entry)(nil),         // 33: quorate.protocol.Entry
+	(*Recorded)(nil),      // 34: quorate.protocol.Recorded
+	(*Row)(nil),           // 35: quorate.protocol.Row
+	(*Snapshot)(nil),      // 36: quorate.protocol.Snapshot
+	nil,                   // 37: quorate.protocol.Snapshot.ConsumedEntry
 }
 var file_internal_protocol_pb_state_proto_depIdxs = []int32{
 	4,  // 0: quorate.protocol.Config.members:type_name -> quorate.protocol.Member
 	4,  // 1: quorate.protocol.Config.next:type_name -> quorate.protocol.Member
 	4,  // 2: quorate.protocol.Config.planned:type_name -> quorate.protocol.Member
 	6,  // 3: quorate.protocol.Config.reopening:type_name -> quorate.protocol.Reopening
-	16, // 4: quorate.protocol.Reopening.resets:type_name -> quorate.protocol.Reset
+	17, // 4: quorate.protocol.Reopening.resets:type_name -> quorate.protocol.Reset
 	9,  // 5: quorate.protocol.Settings.protections:type_name -> quorate.protocol.Protection
 	10, // 6: quorate.protocol.Settings.pre_receive:type_name -> quorate.protocol.Webhook
 	10, // 7: quorate.protocol.Settings.post_receive:type_name -> quorate.protocol.Webhook
 	11, // 8: quorate.protocol.Settings.suspended:type_name -> quorate.protocol.Settings
 	0,  // 9: quorate.protocol.Meta.format:type_name -> quorate.protocol.ObjectFormat
 	11, // 10: quorate.protocol.Meta.settings:type_name -> quorate.protocol.Settings
-	13, // 11: quorate.protocol.Meta.earlier_offsets:type_name -> quorate.protocol.EarlierOffset
-	12, // 12: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
-	21, // 13: quorate.protocol.State.consumed:type_name -> quorate.protocol.Tally
-	15, // 14: quorate.protocol.State.timelines:type_name -> quorate.protocol.Timeline
-	15, // 15: quorate.protocol.Reset.inherited:type_name -> quorate.protocol.Timeline
-	19, // 16: quorate.protocol.Rewinds.skips:type_name -> quorate.protocol.Skip
-	18, // 17: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
-	1,  // 18: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
-	23, // 19: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
-	24, // 20: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
-	25, // 21: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
-	12, // 22: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
-	11, // 23: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
-	30, // 24: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
-	29, // 25: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
-	18, // 26: quorate.protocol.Push.rewinds:type_name -> quorate.protocol.Rewinds
-	20, // 27: quorate.protocol.Push.consumed:type_name -> quorate.protocol.Consumed
-	16, // 28: quorate.protocol.Push.new_timeline:type_name -> quorate.protocol.Reset
-	27, // 29: quorate.protocol.Push.staging:type_name -> quorate.protocol.Staging
-	28, // 30: quorate.protocol.Push.replace:type_name -> quorate.protocol.Replace
-	2,  // 31: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
-	17, // 32: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
-	17, // 33: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
-	23, // 34: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
-	12, // 35: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
-	30, // 36: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
-	23, // 37: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
-	22, // 38: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
-	20, // 39: quorate.protocol.Outcome.consumed:type_name -> quorate.protocol.Consumed
-	26, // 40: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
-	30, // 41: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
-	3,  // 42: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
-	31, // 43: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
-	16, // 44: quorate.protocol.Entry.new_timeline:type_name -> quorate.protocol.Reset
-	7,  // 45: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
-	32, // 46: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
-	14, // 47: quorate.protocol.Row.state:type_name -> quorate.protocol.State
-	33, // 48: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
-	14, // 49: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
-	17, // 50: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
-	32, // 51: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
-	18, // 52: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
-	36, // 53: quorate.protocol.Snapshot.consumed:type_name -> quorate.protocol.Snapshot.ConsumedEntry
-	20, // 54: quorate.protocol.Snapshot.ConsumedEntry.value:type_name -> quorate.protocol.Consumed
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	14, // 11: quorate.protocol.Meta.earlier_offsets:type_name -> quorate.protocol.EarlierOffset
+	13, // 12: quorate.protocol.Meta.origin:type_name -> quorate.protocol.Origin
+	12, // 13: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
+	22, // 14: quorate.protocol.State.consumed:type_name -> quorate.protocol.Tally
+	16, // 15: quorate.protocol.State.timelines:type_name -> quorate.protocol.Timeline
+	16, // 16: quorate.protocol.Reset.inherited:type_name -> quorate.protocol.Timeline
+	20, // 17: quorate.protocol.Rewinds.skips:type_name -> quorate.protocol.Skip
+	19, // 18: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
+	1,  // 19: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
+	24, // 20: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
+	25, // 21: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
+	26, // 22: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
+	12, // 23: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
+	11, // 24: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
+	31, // 25: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
+	30, // 26: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
+	19, // 27: quorate.protocol.Push.rewinds:type_name -> quorate.protocol.Rewinds
+	21, // 28: quorate.protocol.Push.consumed:type_name -> quorate.protocol.Consumed
+	17, // 29: quorate.protocol.Push.new_timeline:type_name -> quorate.protocol.Reset
+	28, // 30: quorate.protocol.Push.staging:type_name -> quorate.protocol.Staging
+	29, // 31: quorate.protocol.Push.replace:type_name -> quorate.protocol.Replace
+	2,  // 32: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
+	18, // 33: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
+	18, // 34: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
+	24, // 35: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
+	12, // 36: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
+	31, // 37: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
+	24, // 38: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
+	23, // 39: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
+	21, // 40: quorate.protocol.Outcome.consumed:type_name -> quorate.protocol.Consumed
+	27, // 41: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
+	31, // 42: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
+	3,  // 43: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
+	32, // 44: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
+	17, // 45: quorate.protocol.Entry.new_timeline:type_name -> quorate.protocol.Reset
+	7,  // 46: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
+	33, // 47: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
+	15, // 48: quorate.protocol.Row.state:type_name -> quorate.protocol.State
+	34, // 49: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
+	15, // 50: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
+	18, // 51: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
+	33, // 52: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
+	19, // 53: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
+	37, // 54: quorate.protocol.Snapshot.consumed:type_name -> quorate.protocol.Snapshot.ConsumedEntry
+	21, // 55: quorate.protocol.Snapshot.ConsumedEntry.value:type_name -> quorate.protocol.Consumed
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_state_proto_init() }
@@ -3509,7 +3652,7 @@ func file_internal_protocol_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_state_proto_rawDesc), len(file_internal_protocol_pb_state_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

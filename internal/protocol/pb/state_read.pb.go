@@ -317,6 +317,44 @@ func (m *Meta) ReadFields(r *protoread.Reader) {
 			m.ForkPosition = r.Varint()
 		case 140:
 			m.Stage = r.Text()
+		case 150:
+			if m.Origin == nil {
+				m.Origin = new(Origin)
+			}
+			outer := r.Enter()
+			m.Origin.ReadFields(r)
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Origin) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Origin) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Follows = r.Varint() != 0
+		case 2:
+			m.Term = r.Varint()
+		case 3:
+			m.Id = r.Bytes()
+		case 4:
+			m.Position = r.Varint()
+		case 5:
+			m.Shown = r.Varint()
+		case 6:
+			m.Digest = r.Bytes()
+		case 7:
+			m.CrossedIn = r.Varint()
+		case 8:
+			m.HeldAt = r.Varint()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -832,6 +870,8 @@ func (m *Replace) ReadFields(r *protoread.Reader) {
 			m.Unfinished = r.Varint() != 0
 		case 4:
 			m.AtAnyState = r.Varint() != 0
+		case 5:
+			m.Verbatim = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

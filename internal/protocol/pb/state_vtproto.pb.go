@@ -267,6 +267,7 @@ func (m *Meta) CloneVT() *Meta {
 	r.ForkOf = m.ForkOf
 	r.ForkPosition = m.ForkPosition
 	r.Stage = m.Stage
+	r.Origin = m.Origin.CloneVT()
 	if rhs := m.EarlierOffsets; rhs != nil {
 		tmpContainer := make([]*EarlierOffset, len(rhs))
 		for k, v := range rhs {
@@ -287,6 +288,38 @@ func (m *Meta) CloneVT() *Meta {
 }
 
 func (m *Meta) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Origin) CloneVT() *Origin {
+	if m == nil {
+		return (*Origin)(nil)
+	}
+	r := new(Origin)
+	r.Follows = m.Follows
+	r.Term = m.Term
+	r.Position = m.Position
+	r.Shown = m.Shown
+	r.CrossedIn = m.CrossedIn
+	r.HeldAt = m.HeldAt
+	if rhs := m.Id; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Id = tmpBytes
+	}
+	if rhs := m.Digest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Digest = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Origin) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -758,6 +791,7 @@ func (m *Replace) CloneVT() *Replace {
 	r := new(Replace)
 	r.Unfinished = m.Unfinished
 	r.AtAnyState = m.AtAnyState
+	r.Verbatim = m.Verbatim
 	if rhs := m.At; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1447,11 +1481,54 @@ func (this *Meta) EqualVT(that *Meta) bool {
 	if this.Stage != that.Stage {
 		return false
 	}
+	if !this.Origin.EqualVT(that.Origin) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Meta) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Meta)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Origin) EqualVT(that *Origin) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Follows != that.Follows {
+		return false
+	}
+	if this.Term != that.Term {
+		return false
+	}
+	if string(this.Id) != string(that.Id) {
+		return false
+	}
+	if this.Position != that.Position {
+		return false
+	}
+	if this.Shown != that.Shown {
+		return false
+	}
+	if string(this.Digest) != string(that.Digest) {
+		return false
+	}
+	if this.CrossedIn != that.CrossedIn {
+		return false
+	}
+	if this.HeldAt != that.HeldAt {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Origin) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Origin)
 	if !ok {
 		return false
 	}
@@ -2076,6 +2153,9 @@ func (this *Replace) EqualVT(that *Replace) bool {
 		return false
 	}
 	if this.AtAnyState != that.AtAnyState {
+		return false
+	}
+	if this.Verbatim != that.Verbatim {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3143,6 +3223,18 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Origin != nil {
+		size, err := m.Origin.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb2
+	}
 	if len(m.Stage) > 0 {
 		i -= len(m.Stage)
 		copy(dAtA[i:], m.Stage)
@@ -3256,6 +3348,88 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Origin) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Origin) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeldAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldAt))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.CrossedIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CrossedIn))
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.Digest) > 0 {
+		i -= len(m.Digest)
+		copy(dAtA[i:], m.Digest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Digest)))
+		i--
+		dAtA[i] = 0x32
+	}
+	if m.Shown != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shown))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.Position != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Position))
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.Id) > 0 {
+		i -= len(m.Id)
+		copy(dAtA[i:], m.Id)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Id)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Follows {
+		i--
+		if m.Follows {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x8
 	}
@@ -4464,6 +4638,16 @@ func (m *Replace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Verbatim {
+		i--
+		if m.Verbatim {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.AtAnyState {
 		i--
 		if m.AtAnyState {
@@ -5430,6 +5614,46 @@ func (m *Meta) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Origin != nil {
+		l = m.Origin.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Origin) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Follows {
+		n += 2
+	}
+	if m.Term != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
+	l = len(m.Id)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Position != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Position))
+	}
+	if m.Shown != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shown))
+	}
+	l = len(m.Digest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CrossedIn != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CrossedIn))
+	}
+	if m.HeldAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5925,6 +6149,9 @@ func (m *Replace) SizeVT() (n int) {
 		n += 2
 	}
 	if m.AtAnyState {
+		n += 2
+	}
+	if m.Verbatim {
 		n += 2
 	}
 	n += len(m.unknownFields)

@@ -139,7 +139,10 @@ func (l lag) firstCall() (d *Delivery, through protocol.Position) {
 	return d, l.Through
 }
 
-func isForWebhooks(e types.FeedEvent) bool { return len(e.Updates) > 0 || isLoss(e) }
+// isForWebhooks leaves out a copy, of whose writes the primary has told them.
+func isForWebhooks(e types.FeedEvent) bool {
+	return len(e.Updates) > 0 && e.Op != types.Copy || isLoss(e)
+}
 
 // isLoss reports whether an event has its receiver list the references again.
 func isLoss(e types.FeedEvent) bool { return e.Op == types.Gap || e.IsReset() }

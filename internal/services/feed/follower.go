@@ -29,7 +29,7 @@ type follower struct {
 
 func (f *follower) run(ctx context.Context, first *feedpb.Batch) (err error) {
 	err = f.log.Changes(first.At.Sequence, math.MaxUint64, func(next *feedpb.Change) bool {
-		if !inShard(f.shard, next.Repo) { // The cursor has been split.
+		if !InShard(f.shard, next.Repo) { // The cursor has been split.
 			first.At.Partial = 0
 		}
 		return false
@@ -66,7 +66,7 @@ func (f *follower) fill(ctx context.Context, batch *feedpb.Batch, after uint64) 
 	}
 	credit := f.credit.Load()
 	scanErr := f.log.Changes(after, through, func(change *feedpb.Change) bool {
-		if !inShard(f.shard, change.Repo) {
+		if !InShard(f.shard, change.Repo) {
 			f.passed = change.Sequence
 			return true
 		}

@@ -38,11 +38,16 @@ func (s *Service) Read(ctx context.Context, request *feedpb.ReadRequest) (*feedp
 			return nil, err
 		}
 	}
+	var unsettled []string
 	if request.ToEnd && session.ends == nil {
-		session.ends = s.ends(ctx)
+		session.ends = s.ends(ctx, true)
+		for _, end := range session.ends {
+			unsettled = append(unsettled, end.Unsettled...)
+		}
 	}
 	page, err := session.read(ctx, limit, deadline)
 	if err == nil && request.ToEnd && !page.Reopened {
+		page.Unsettled = slices.DeleteFunc(unsettled, func(repo string) bool { return !InShard(request.Shard, repo) })
 		page.More, err = session.isShortOfEnds()
 	}
 	if err != nil {
@@ -62,7 +67,7 @@ func (s *Service) startSession(ctx context.Context, text string, shard *feedpb.S
 	case err != nil:
 		return nil, err
 	case text == Now:
-		from.places = s.ends(ctx)
+		from.places = s.ends(ctx, false)
 		if len(from.places) == 0 {
 			return nil, errNoDisk
 		}
@@ -83,14 +88,15 @@ func (s *Service) issued(c cursor) bool {
 }
 
 // ends returns the end of each log that answers. Any other is read from its start, and its peers keep that from the reader.
-func (s *Service) ends(ctx context.Context) map[uint64]*feedpb.Place {
+func (s *Service) ends(ctx context.Context, withUnsettled bool) map[uint64]*feedpb.Place {
 	var mu sync.Mutex
 	ends := map[uint64]*feedpb.Place{}
 	var calls errgroup.Group
 	calls.SetLimit(parallelEnds)
 	for _, peer := range s.Disks() {
 		calls.Go(func() error {
-			if end, err := ask(ctx, s.Nodes, peer.Node, nodeTimeout, feedpb.FeedClient.End, &feedpb.Place{Disk: peer.Disk}); err == nil {
+			request := &feedpb.Place{Disk: peer.Disk, WantsUnsettled: withUnsettled}
+			if end, err := ask(ctx, s.Nodes, peer.Node, nodeTimeout, feedpb.FeedClient.End, request); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				ends[peer.Disk] = end

@@ -102,15 +102,22 @@ func (r *Reader) Read(ctx context.Context, text string, limit int, wait time.Dur
 // readToEnd calls each with pages until it returns false, or has had every event that the nodes had published before the call.
 func (r *Reader) readToEnd(ctx context.Context, cursor string, each func(types.FeedPage) bool) error {
 	for {
-		page, cutOff, err := r.askNodes(ctx, cursor, MaxPage, time.Now().Add(endPoll), true)
-		if cutOff {
-			err = errFewDisks
-		}
-		if err = errors.Join(err, ctx.Err()); err != nil || !each(page) || !page.More { // A page is empty once ctx has ended.
+		page, err := r.ReadTowardEnd(ctx, cursor)
+		if err != nil || !each(page) || !page.More {
 			return err
 		}
 		cursor = page.Cursor
 	}
+}
+
+// ReadTowardEnd returns one such page. The pages up to the first without More name every repository that had
+// a write acknowledged before the first call. If no disk has logged that write yet, its event has only the name.
+func (r *Reader) ReadTowardEnd(ctx context.Context, cursor string) (types.FeedPage, error) {
+	page, cutOff, err := r.askNodes(ctx, cursor, MaxPage, time.Now().Add(endPoll), true)
+	if cutOff {
+		err = errFewDisks
+	}
+	return page, errors.Join(err, ctx.Err()) // A page is empty once ctx has ended.
 }
 
 // askNodes returns the page of the first node that has events or is not cut off from its peers.
@@ -143,7 +150,11 @@ func (r *Reader) askNodes(ctx context.Context, text string, limit int, deadline 
 		case err == nil && !ended(ctx) && len(page.Histories) == 0 && !page.More && namesNoNode(page.Cursor):
 			text, cutOff = page.Cursor, true
 		case err == nil || errors.Is(err, ErrExpired) || errors.Is(err, ErrReopened):
-			return types.FeedPage{Events: eventsOf(page.GetHistories()...), Cursor: page.GetCursor(), More: page.GetMore()}, false, err
+			events := eventsOf(page.GetHistories()...)
+			for _, repo := range page.GetUnsettled() {
+				events = append(events, types.FeedEvent{Repository: repo, Event: types.Event{Time: time.Now()}})
+			}
+			return types.FeedPage{Events: events, Cursor: page.GetCursor(), More: page.GetMore()}, false, err
 		}
 	}
 	if cutOff {

@@ -70,7 +70,7 @@ func (c *client) read(limit int) (more bool) {
 
 func (c *client) take(page types.FeedPage) {
 	for _, e := range page.Events {
-		require.True(c, inShard(c.shard, e.Repository))
+		require.True(c, InShard(c.shard, e.Repository))
 		if e.Position <= c.heard[e.Repository] {
 			c.repeats++
 			continue
@@ -101,7 +101,7 @@ func (c *client) requireAll() {
 
 func (c *client) ofShard(positions map[string]uint64) map[string]uint64 {
 	positions = maps.Clone(positions)
-	maps.DeleteFunc(positions, func(repo string, _ uint64) bool { return !inShard(c.shard, repo) })
+	maps.DeleteFunc(positions, func(repo string, _ uint64) bool { return !InShard(c.shard, repo) })
 	return positions
 }
 

@@ -45,11 +45,13 @@ type Log interface {
 
 // Options describe one run of a node.
 type Options struct {
-	Self    protocol.Peer
-	Log     Log
-	Cluster router.Cluster
-	Map     *protocol.Map
-	Nodes   Nodes
+	// Unsettled, unless nil, names the repositories whose replicas are stale, or have an entry that is only recorded.
+	Unsettled func() []string
+	Self      protocol.Peer
+	Log       Log
+	Cluster   router.Cluster
+	Map       *protocol.Map
+	Nodes     Nodes
 	// ClusterID tells this cluster's cursors from any other's.
 	ClusterID uint64
 	// Disks returns every node's present disk.
@@ -80,8 +82,12 @@ func (s *Service) End(ctx context.Context, request *feedpb.Place) (*feedpb.Place
 	if request.Disk != s.Self.Disk {
 		return nil, errOtherRun
 	}
+	var unsettled []string
+	if request.WantsUnsettled && s.Unsettled != nil { // First, as an entry that is published meanwhile is then in the log.
+		unsettled = s.Unsettled()
+	}
 	last, err := s.Log.Last(ctx)
-	return &feedpb.Place{Sequence: last, Run: s.run}, err
+	return &feedpb.Place{Sequence: last, Run: s.run, Unsettled: unsettled}, err
 }
 
 // Follow implements feedpb.FeedServer. A stream lasts no longer than the run, so its marks are about the log that it has shown.

@@ -26,8 +26,8 @@ func ParseShard(text string) (shard *feedpb.Shard, err error) {
 	return shard, err
 }
 
-// inShard depends on the name alone, so a repository stays in its shard whatever becomes of the groups.
-func inShard(shard *feedpb.Shard, repo string) bool {
+// InShard depends on the name alone, so a repository stays in its shard whatever becomes of the groups.
+func InShard(shard *feedpb.Shard, repo string) bool {
 	return shard.GetCount() <= 1 || protocol.GroupOf(repo, shard.Count) == shard.Index
 }
 

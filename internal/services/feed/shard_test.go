@@ -46,7 +46,7 @@ func TestACursorSplitsIntoShardsWhereverItStands(t *testing.T) {
 
 func TestAQuietShardsCursorOutlivesTheOtherShardsChanges(t *testing.T) {
 	withGroup(t, 0, func(c *client) {
-		if c.shard = (&feedpb.Shard{Count: 2}); inShard(c.shard, "other") {
+		if c.shard = (&feedpb.Shard{Count: 2}); InShard(c.shard, "other") {
 			c.shard.Index++
 		}
 		c.read(1)

@@ -129,7 +129,10 @@ func kindOf(r request) string {
 }
 
 func suits(r request, view *store.View) error {
-	if state := view.Row().GetState(); !protocol.Exists(state) || state.Meta.Generation != r.GetGeneration() {
+	state := view.Row().GetState()
+	f, isFetch := r.(*readspb.FetchRequest)
+	copiesTombstone := isFetch && f.Fetch.GetSeeHidden() && state.GetMeta().GetStorageId() != 0 // A follower must be able to undelete it.
+	if !protocol.Exists(state) && !copiesTombstone || state.Meta.Generation != r.GetGeneration() {
 		return ErrGeneration
 	}
 	return nil

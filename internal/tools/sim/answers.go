@@ -83,6 +83,11 @@ func (o *op) justified(v *version, outcome *pb.Outcome) bool {
 	holds := func(ref string, id []byte) bool { return bytes.Equal(v.refs[refIndex(ref)].ID(), id) }
 	unexpected := func(u *pb.Update) bool { return !holds(u.Ref, u.Old) }
 
+	if protocol.Follows(v.State) && !protocol.IsVerbatim(push) {
+		return outcome.Verdict == pb.Verdict_FOLLOWS
+	} else if protocol.IsVerbatim(push) && push.Meta.Origin.Term < v.Meta.GetOrigin().GetTerm() {
+		return outcome.Verdict == pb.Verdict_DENIED
+	}
 	switch outcome.Verdict {
 	case pb.Verdict_NO_REPOSITORY:
 		return !found

@@ -126,6 +126,8 @@ var mutants = []mutant{
 	{"rule 19 confines a push that has won", "consensus/replica/forks.go", " || e.won", ""},
 	{"rule 19 does not wait for the parent", "consensus/replica/forks.go", "case protocol.MakesFork(push):", "case false:"},
 	{"rule 21 replaces any state", "consensus/policy/replace.go", "!bytes.Equal(replace.At, protocol.ContentsID(state))", "bytes.Equal(nil, []byte{0})"},
+	{"rule 21 lets a copy take a push", "consensus/policy/copy.go", "if protocol.Follows(state) &&", "if false &&"},
+	{"rule 21 copies under an earlier primary", "consensus/policy/copy.go", "after.GetOrigin().GetTerm() < before.GetOrigin().GetTerm()", "false"},
 	{"rule 21 does not wait for the stage", "consensus/replica/forks.go", "case push.Staging != nil:", "case false:"},
 	{"rule 21 takes no objects from the stage", "consensus/replica/trial.go", " || v.Push.Staging != nil", ""},
 	{"rule 12 takes equal positions for equal histories", "consensus/router/locate.go", "if p.isSplit() {", "if false {"},

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
@@ -61,4 +62,31 @@ func (s *scene) madeAnewBeforeAReplacement() {
 	s.accepted(s.push(s.g1, &pb.Push{Op: pb.Op_OP_PURGE}))
 	s.accepted(s.push(s.g1, creation()))
 	require.Equal(s.t, pb.Verdict_STALE, s.replace(late))
+}
+
+// copyX moves x by a verbatim write of a term, which brings its commit in a pack.
+func (s *scene) copyX(origin *pb.Origin) pb.Verdict {
+	seen := s.r.head()
+	old := seen.refs[refX]
+	c, digest := s.r.child(old), protocol.ParseDigest(seen.Digest)
+	digest.Change(refNames[refX], old.ID(), c.ID())
+	push := pushOf(update(refX, old, c))
+	push.Op, push.Meta = pb.Op_OP_CONFIGURE, seen.Meta.CloneVT()
+	push.Meta.Origin, push.Replace = origin, &pb.Replace{At: protocol.ContentsID(seen.State), Digest: digest.Bytes(), Verbatim: true}
+	answer := s.push(s.g1, push, c)
+	s.wait(time.Second)
+	return answer.Outcome.GetVerdict()
+}
+
+// C misses all of it, and must run the same entries later.
+func (s *scene) copyAcrossAPromotion() {
+	s.create(s.a)
+	s.c.process.kill()
+	s.wait(time.Second)
+	require.Equal(s.t, pb.Verdict_ACCEPTED, s.copyX(&pb.Origin{Follows: true, Term: 1, Shown: s.r.head().Position + 1}))
+	require.Equal(s.t, pb.Verdict_FOLLOWS, s.pushX(s.g1, s.r.head().refs[refX]).Outcome.GetVerdict())
+	require.Equal(s.t, pb.Verdict_ACCEPTED, s.copyX(&pb.Origin{Term: 2}))
+	s.accepted(s.pushX(s.g1, s.r.head().refs[refX]))
+	require.Equal(s.t, pb.Verdict_DENIED, s.copyX(&pb.Origin{Follows: true, Term: 1}))
+	s.c.start()
 }

@@ -79,6 +79,7 @@ func TestScenarios(t *testing.T) {
 		{"a replica catches up with a stage before it votes on a replacement", (*scene).replacementFromAStaleStage},
 		{"a replica that missed a replacement follows though the stage is gone", (*scene).replacementAfterTheStage},
 		{"a replacement overwrites nothing that its client has not seen", (*scene).madeAnewBeforeAReplacement},
+		{"a copy takes no push, and after a promotion no late copying", (*scene).copyAcrossAPromotion},
 		{"a pull does not wait for a stalled source", (*scene).stalledSource},
 		{"a new disk is not blamed for the old one's vote", (*scene).lateWordOfALostVote},
 		{"replicas that are all suspected clear themselves", (*scene).allSuspected},
