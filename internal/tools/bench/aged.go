@@ -105,13 +105,7 @@ func (r *run) createAged(ctx context.Context, name string, a age) error {
 	}
 
 	var pack bytes.Buffer
-	push := func(updates []smart.Update) error {
-		return r.persist(ctx, func(s *smart.Session) error {
-			s.Pack.Reset()
-			s.Pack.Write(pack.Bytes())
-			return establish(s, name, updates)
-		})
-	}
+	push := func(updates []smart.Update) error { return r.pushPack(ctx, name, pack.Bytes(), updates) }
 	past := content.NewPast(a.tree(), name, a.commits)
 	var tip content.ID
 	for made, refs := 0, 0; made < a.commits; {
@@ -134,6 +128,15 @@ func (r *run) createAged(ctx context.Context, name string, a age) error {
 		return err
 	}
 	return r.tidy(ctx, name)
+}
+
+// pushPack updates references with a pack, as part of the set-up.
+func (r *run) pushPack(ctx context.Context, name string, pack []byte, updates []smart.Update) error {
+	return r.persist(ctx, func(s *smart.Session) error {
+		s.Pack.Reset()
+		s.Pack.Write(pack)
+		return establish(s, name, updates)
+	})
 }
 
 // learn finds what the set-up put on main, from the first listing of an aged repository.

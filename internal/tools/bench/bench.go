@@ -105,6 +105,7 @@ type run struct {
 	zero    time.Time
 	samples report.Samples
 	crowds  []report.Crowd
+	clones  []report.Clones
 	landing *report.Landing
 	// folders are removed when the run ends.
 	folders []string
@@ -177,7 +178,7 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 	result := r.samples.Tally(report.Breakdown{
 		Duration: options.Duration, Timeout: options.Timeout, Every: options.Every, Window: options.Window, Touched: touched, Readings: observed.readings,
 	})
-	result.RoundTripMs, result.Crowds, result.Landing = observed.roundTripMs, r.crowds, r.landing
+	result.RoundTripMs, result.Crowds, result.Clones, result.Landing = observed.roundTripMs, r.crowds, r.clones, r.landing
 	result.Workload, result.Repos, result.Server = name, repos, cmp.Or(target.Baseline, "quorate")
 	result.Start, result.Cores, result.Check = r.zero, cores, record.Check()
 	result.Idle, result.Stolen = idle, stolen

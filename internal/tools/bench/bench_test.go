@@ -74,6 +74,29 @@ func TestBotsBuildOnWhatTheyFetch(t *testing.T) {
 	}
 }
 
+// Stock Git checks the generated objects.
+func TestAHistoryAtScaleIsSetUpOnceAndUsedAgain(t *testing.T) {
+	target, options := stockGit(t), brief
+	options.SetUpOnly, options.Timeout = true, time.Minute
+	var bases []content.ID
+	for range 2 {
+		workload := &Monorepo{Bots: 1, Scale: 0.0002}
+		_, err := Run(t.Context(), target, options, workload)
+		require.NoError(t, err)
+		bases = append(bases, workload.repo.first.Parent.ID)
+
+		clone := workload.gitClient(&run{target: target}, 0, identity{}, t.TempDir())
+		for _, args := range [][]string{{"init", "--bare"}, {"fetch", clone.url, "refs/*:refs/*"}, {"fsck", "--strict"}} {
+			_, err := clone.command(t.Context(), "", args...)
+			require.NoError(t, err)
+		}
+		count, err := clone.command(t.Context(), "", "rev-list", "--all", "--count")
+		require.NoError(t, err)
+		require.Equal(t, "132\n", string(count), "100 pull requests, 30 merges and squashes, the root and the run's first")
+	}
+	require.Equal(t, bases[0], bases[1])
+}
+
 // closeAfterCommits closes done once it has seen main at that many values.
 func closeAfterCommits(t *testing.T, target Target, repo string, commits int, done chan struct{}) {
 	defer close(done)

@@ -3,11 +3,9 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -65,9 +63,6 @@ func (m *Monorepo) land(ctx context.Context, r *run, main *sharedBranch) {
 				tips[i].Store(machine.clone.Tip)
 			}
 		})
-	}
-	if m.Clone {
-		others.Go(func() { m.keepCloning(beside, r, &checker.result.CloneMs) })
 	}
 	r.closedLoop(ctx, m.Bots, func(number int, rng *rand.Rand) func() bool {
 		bot := &lander{
@@ -159,30 +154,6 @@ func (b *lander) commit(base *content.Commit, label string) (change *content.Cha
 	b.written[slot] = content.Written{}
 	b.checker.pushed.Store(label, change)
 	return change, slot
-}
-
-// keepCloning runs git clone again and again, and times those that end before the run does.
-func (m *Monorepo) keepCloning(ctx context.Context, r *run, took *report.Histogram) {
-	for ctx.Err() == nil {
-		began := r.now()
-		switch err := m.cloneOnce(ctx, r); {
-		case err == nil:
-			took.Add((r.now() - began).Seconds() * 1000)
-		case ctx.Err() == nil:
-			r.explain("clone: "+err.Error(), began)
-			sleepUntil(ctx, time.Now().Add(time.Second))
-		}
-	}
-}
-
-func (m *Monorepo) cloneOnce(ctx context.Context, r *run) error {
-	dir, err := os.MkdirTemp("", "quorate-clone-")
-	if err != nil {
-		return err
-	}
-	b := m.gitClient(r, 0, identity{}, "")
-	_, err = b.command(ctx, "", "clone", "--quiet", "--bare", "--end-of-options", b.url, dir)
-	return errors.Join(err, os.RemoveAll(dir))
 }
 
 // landingChecker follows main's commits, and works out for itself what each landing should have made. It tells the bots nothing.

@@ -15,28 +15,33 @@ import (
 	"time"
 
 	"quorate/internal/tools/bench/content"
+	"quorate/internal/tools/bench/history"
 	"quorate/internal/tools/bench/smart"
 )
 
 // Monorepo is bots that all commit to main in one large repository, and
 // engineers who mostly push to branches of their own.
 type Monorepo struct {
-	Bots      int           `default:"700" help:"Bots that push to main."`
-	Engineers int           `default:"4000" help:"Engineers, each with a subject and a branch."`
-	Gap       time.Duration `default:"80s" help:"The mean time between one engineer's pushes."`
-	Refs      int           `default:"30000" help:"Other references, each at a commit of its own."`
-	Shape     content.Shape `default:"100,4,3,2,2,12" help:"Entries in a folder at each depth."`
-	Backoff   time.Duration `default:"500ms" help:"The pause after each attempt to push to a shared branch."`
-	Tokens    string        `enum:"shared,each" default:"shared" help:"Whether the bots have one subject or one each: ${enum}."`
-	Narrow    bool          `help:"Bots ask for narrow advertisements."`
-	Land      bool          `help:"Bots push to refs/land/main, with narrow advertisements, instead of racing. There are no engineers."`
-	Machines  int           `default:"4" help:"With --land, the clones among which the bots are divided. Each keeps fetching main."`
-	Clone     bool          `help:"With --land, run git clone beside the bots, again and again."`
-	Rate      float64       `help:"With --land, the landings that are due each second. Without it, each bot pushes as soon as it has its answer."`
-	MaxPack   int           `placeholder:"BYTES" help:"With --land, about the largest pack, so that a long run fits the disk."`
-	Git       bool          `help:"Each bot runs the git command, in a clone of its own."`
+	Bots       int           `default:"700" help:"Bots that push to main."`
+	Engineers  int           `default:"4000" help:"Engineers, each with a subject and a branch."`
+	Gap        time.Duration `default:"80s" help:"The mean time between one engineer's pushes."`
+	Scale      float64       `help:"Use a repository with history, in place of --refs and --shape. At 1 it has 500,000 files, and more commits and references. Later runs use it again."`
+	Refs       int           `default:"30000" help:"Other references, each at a commit of its own."`
+	Shape      content.Shape `default:"100,4,3,2,2,12" help:"Entries in a folder at each depth."`
+	Backoff    time.Duration `default:"500ms" help:"The pause after each attempt to push to a shared branch."`
+	Tokens     string        `enum:"shared,each" default:"shared" help:"Whether the bots have one subject or one each: ${enum}."`
+	Narrow     bool          `help:"Bots ask for narrow advertisements."`
+	Land       bool          `help:"Bots push to refs/land/main, with narrow advertisements, instead of racing. There are no engineers."`
+	Machines   int           `default:"4" help:"With --land, the clones among which the bots are divided. Each keeps fetching main."`
+	Clone      bool          `help:"Run git clone beside the bots, again and again."`
+	CloneKinds []string      `enum:"full,blobless,shallow" default:"full" help:"With --clone, the clones that run side by side: ${enum}."`
+	Rate       float64       `help:"With --land, the landings that are due each second. Without it, each bot pushes as soon as it has its answer."`
+	MaxPack    int           `placeholder:"BYTES" help:"With --land, about the largest pack, so that a long run fits the disk."`
+	Git        bool          `help:"Each bot runs the git command, in a clone of its own."`
 
-	repo            *repository
+	repo *repository
+	// advertised takes the listings of all the references that a pusher is told of.
+	advertised      *history.View
 	bots, engineers []identity
 	gitBots         []*gitBot
 }
@@ -49,7 +54,12 @@ const (
 
 // Validate reports a setting that makes no sense.
 func (m *Monorepo) Validate() error {
-	const maxWidth, maxFiles = 10_000, 5_000_000
+	const maxWidth, maxFiles = 10_000, 6_000_000
+	if !(m.Scale >= 0 && m.Scale <= maxScale) {
+		return fmt.Errorf("--scale takes a number from 0 to %d", maxScale)
+	} else if m.Scale > 0 {
+		m.Shape = shapeAt(m.Scale)
+	}
 	files := 1
 	for _, width := range m.Shape {
 		files *= width
@@ -60,8 +70,8 @@ func (m *Monorepo) Validate() error {
 	switch {
 	case m.Bots < 0 || m.Engineers < 0 || m.Refs < 0 || m.Backoff < 0 || m.Rate < 0 || m.MaxPack < 0:
 		return errors.New("--bots, --engineers, --refs, --backoff, --rate and --max-pack cannot be negative")
-	case !m.Land && (m.Rate > 0 || m.MaxPack > 0 || m.Clone):
-		return errors.New("--rate, --max-pack and --clone go with --land")
+	case !m.Land && (m.Rate > 0 || m.MaxPack > 0):
+		return errors.New("--rate and --max-pack go with --land")
 	case m.Bots == 0 && (m.Land || m.Engineers == 0):
 		return errors.New("nobody would push: raise --bots")
 	case len(m.Shape) == 0 || files < m.Bots:
@@ -80,32 +90,41 @@ func (m *Monorepo) setUp(ctx context.Context, r *run) (name, repos string, err e
 	if r.baseline && (m.Land || m.Narrow) {
 		return "", "", errors.New("stock Git has neither landing nor narrow advertisements")
 	}
+	open, prepare := m.openNew, m.setUpRace
+	if m.Scale > 0 {
+		open = m.openAtScale
+	}
+	if m.Land {
+		prepare = m.setUpLanding
+	}
+	if err := open(ctx, r); err != nil {
+		return "", "", err
+	}
+	return "monorepo", m.repo.name, prepare(ctx, r)
+}
+
+// openNew makes a repository with many references and no history, for this run alone.
+func (m *Monorepo) openNew(ctx context.Context, r *run) (err error) {
 	m.repo, err = r.createOwn(ctx, "monorepo", fmt.Sprintf(`{"landing": %t}`, m.Land), m.Shape)
-	if err == nil {
-		err = r.addRefs(ctx, m.repo, m.Refs)
+	if err != nil {
+		return err
 	}
-	if err == nil && m.Land {
-		err = m.setUpLanding(ctx, r)
-	} else if err == nil {
-		err = m.setUpRace(ctx, r)
-	}
-	return "monorepo", m.repo.name, err
+	m.advertised = m.repo.all
+	return r.addRefs(ctx, m.repo, m.Refs)
 }
 
 func releaseBranch(number int) string { return fmt.Sprint("refs/heads/release/", number) }
 
 // setUpRace makes the release branches, the clients' tokens and the clones of real Git.
 func (m *Monorepo) setUpRace(ctx context.Context, r *run) (err error) {
-	var creates []smart.Update
 	for i := range releaseBranches {
-		creates = append(creates, smart.Update{Ref: releaseBranch(i), New: m.repo.first.Commit.ID})
-	}
-	err = r.persist(ctx, func(s *smart.Session) error {
-		content.PackCommits(&s.Pack)
-		return establish(s, m.repo.name, creates)
-	})
-	if err != nil {
-		return err
+		err := r.persist(ctx, func(s *smart.Session) error {
+			content.PackCommits(&s.Pack)
+			return force(s, m.repo.name, releaseBranch(i), m.repo.first.Commit.ID)
+		})
+		if err != nil {
+			return err
+		}
 	}
 	m.bots, err = m.identities(ctx, r, "bots", m.Bots, m.Tokens == "each")
 	if err != nil {
@@ -169,6 +188,9 @@ func (r *run) addRefs(ctx context.Context, repo *repository, count int) error {
 }
 
 func (m *Monorepo) drive(ctx context.Context, r *run) {
+	if m.Clone {
+		defer m.keepCloning(ctx, r)()
+	}
 	main := newSharedBranch(m.repo, mainRef)
 	if m.Land {
 		m.land(ctx, r, main)
@@ -198,7 +220,7 @@ func (m *Monorepo) drive(ctx context.Context, r *run) {
 // bot lands one commit after another on main.
 func (m *Monorepo) bot(ctx context.Context, bots *crowd, number int, origin *content.Origin, main *sharedBranch) {
 	r, rng := bots.run, bots.run.rng(number)
-	c := &committer{run: r, identity: m.bots[number], branch: main, advertised: m.repo.all, clone: origin.Clone(), files: m.Shape.Files(), rng: rng}
+	c := &committer{run: r, identity: m.bots[number], branch: main, advertised: m.advertised, clone: origin.Clone(), files: m.Shape.Files(), rng: rng}
 	if m.Narrow {
 		c.advertised = main.fetched
 	}
@@ -223,9 +245,9 @@ func (m *Monorepo) engineer(ctx context.Context, engineers *crowd, number int, o
 		}
 		kind := rng.IntN(100)
 		if kind >= 2*sharedPercent {
-			outcome := own.push(self.operation(r, due, m.repo, m.repo.all), rng)
+			outcome := own.push(self.operation(r, due, m.repo, m.advertised), rng)
 			for i := 0; i < r.Reads && outcome == smart.Acknowledged; i++ {
-				self.operation(r, r.now(), m.repo, m.repo.all).read(rng)
+				self.operation(r, r.now(), m.repo, m.advertised).read(rng)
 			}
 			continue
 		}
@@ -237,7 +259,7 @@ func (m *Monorepo) engineer(ctx context.Context, engineers *crowd, number int, o
 			clones[i] = origin.Clone()
 		}
 		racer := identity{token: self.token, group: engineers.result.Name}
-		c := &committer{run: r, identity: racer, branch: shared[i], advertised: m.repo.all, clone: clones[i], files: m.Shape.Files(), rng: rng}
+		c := &committer{run: r, identity: racer, branch: shared[i], advertised: m.advertised, clone: clones[i], files: m.Shape.Files(), rng: rng}
 		engineers.land(ctx, number, c.attempt)
 		due = max(due, r.now()) // Nobody works on two things at once.
 	}

@@ -48,13 +48,15 @@ type Commit struct {
 // rootTime is fixed, so that a repository's first commit follows from its name.
 const rootTime = 1_700_000_000
 
-func newCommit(root *node, parent ID, unixTime int64, message string) *Commit {
+const person = " Quorate Bench <bench@example.com> "
+
+func newCommit(root *node, unixTime int64, message string, parents ...ID) *Commit {
 	data := append(append(make([]byte, 0, 320), "tree "...), root.id.String()...)
-	if !parent.IsZero() {
+	for _, parent := range parents {
 		data = append(append(data, "\nparent "...), parent.String()...)
 	}
 	for _, role := range [...]string{"\nauthor", "\ncommitter"} {
-		data = append(append(data, role...), " Quorate Bench <bench@example.com> "...)
+		data = append(append(data, role...), person...)
 		data = append(strconv.AppendInt(data, unixTime, 10), " +0000"...)
 	}
 	data = append(append(append(data, "\n\n"...), message...), '\n')
@@ -63,11 +65,11 @@ func newCommit(root *node, parent ID, unixTime int64, message string) *Commit {
 
 // Root returns a first commit. Equal arguments give the same one.
 func Root(shape Shape, label string) *Commit {
-	return newCommit(shape.build(label, func() text { return text{} }), ID{}, rootTime, label)
+	return newCommit(shape.build(label, func() text { return text{} }), rootTime, label)
 }
 
 // Child returns a commit on c that changes no file. Equal arguments give the same one.
-func (c *Commit) Child(label string) *Commit { return newCommit(c.root, c.ID, c.unixTime+1, label) }
+func (c *Commit) Child(label string) *Commit { return newCommit(c.root, c.unixTime+1, label, c.ID) }
 
 // Haves returns what Git would first offer to a server if c were its newest commit.
 func (c *Commit) Haves() []ID {
@@ -115,7 +117,7 @@ func (c *Commit) Edit(rng *rand.Rand, file, packBytes int, label string) *Change
 	}
 	edited := newFile(head, tail, label)
 	edited.version = path[len(path)-1].version + 1
-	change.Commit = newCommit(c.root.with(file, edited), c.ID, c.unixTime+1, label)
+	change.Commit = newCommit(c.root.with(file, edited), c.unixTime+1, label, c.ID)
 	change.Commit.ancestors = c.Haves()
 	return change
 }

@@ -52,7 +52,7 @@ type Past struct {
 
 // NewPast begins a history that will have that many commits before it is closed.
 func NewPast(tree *Tree, label string, commits int) *Past {
-	root := newCommit(tree.root, ID{}, rootTime-int64(commits), label)
+	root := newCommit(tree.root, rootTime-int64(commits), label)
 	return &Past{tree: tree, label: label, rng: rand.New(rand.NewPCG(xxhash.Sum64String(label), 1)), last: root}
 }
 
@@ -84,7 +84,7 @@ func (p *Past) Extend(out *bytes.Buffer, count int) []ID {
 
 // Close fills out with a pack of two last commits, and returns the change from one to the other.
 func (p *Past) Close(out *bytes.Buffer) *Change {
-	restored := newCommit(p.tree.root, p.last.ID, rootTime, p.label+" restored")
+	restored := newCommit(p.tree.root, rootTime, p.label+" restored", p.last.ID)
 	tip := p.tree.Tip(p.label, restored.ID)
 	w := newPackWriter(out, len(p.tree.shape)+3)
 	w.commit(restored)

@@ -24,13 +24,13 @@ func (c *Commit) Share(file, writers int, label string) *Change {
 	for line := range writers * (linesBetween + 1) {
 		content = fmt.Appendf(content, "dependency_%d_%d = \"example.com/module/v%d\"\n", file, line, line%7)
 	}
-	return &Change{Parent: c, File: file, Commit: newCommit(c.root.with(file, newSharedFile(content)), c.ID, c.unixTime+1, label)}
+	return &Change{Parent: c, File: file, Commit: newCommit(c.root.with(file, newSharedFile(content)), c.unixTime+1, label, c.ID)}
 }
 
 // EditLine returns a change on c that puts the label in one writer's line of a shared file.
 func (c *Commit) EditLine(file, writer int, label string) *Change {
 	change := &Change{Parent: c, File: file, line: &lineEdit{writer * (linesBetween + 1), []byte("version = " + label + "\n")}}
-	change.Commit = newCommit(c.root.with(file, change.line.apply(c.file(file))), c.ID, c.unixTime+1, label)
+	change.Commit = newCommit(c.root.with(file, change.line.apply(c.file(file))), c.unixTime+1, label, c.ID)
 	change.Commit.ancestors = c.Haves()
 	return change
 }

@@ -98,7 +98,8 @@ type Report struct {
 	// Periods has a row for each period of the length that was asked for.
 	Periods []Row `json:"periods,omitempty"`
 	// Crowds is set if clients raced for shared branches.
-	Crowds []Crowd `json:"crowds,omitempty"`
+	Crowds []Crowd  `json:"crowds,omitempty"`
+	Clones []Clones `json:"clones,omitempty"`
 	// Landing is set if the server landed the commits.
 	Landing *Landing `json:"landing,omitempty"`
 	// Timeline has a row for each second.
@@ -131,8 +132,12 @@ type Landing struct {
 	// Commits counts those that landed, and Merged those of them whose file had changed since their base.
 	Commits int `json:"commits"`
 	Merged  int `json:"merged"`
-	// CloneMs times the clones that ran beside them.
-	CloneMs Histogram `json:"clone_ms"`
+}
+
+// Clones times the clones of one kind that ran beside the load, warm-up included.
+type Clones struct {
+	Kind   string    `json:"kind"`
+	TookMs Histogram `json:"took_ms"`
 }
 
 // Merge adds the report of a generator that ran beside r's with the same settings.
@@ -155,6 +160,7 @@ func (r *Report) Merge(other *Report) error {
 		r.Repos += " " + other.Repos
 	}
 	r.mergeCrowds(other.Crowds)
+	r.Clones = append(r.Clones, other.Clones...)
 	r.PackBytes.merge(other.PackBytes)
 	r.RoundTripMs.merge(other.RoundTripMs)
 	r.LateMs.merge(other.LateMs)
