@@ -47,6 +47,7 @@ type repo struct {
 	pruning *pruning
 	// pruneLost says that the last prune was dropped, as a push relied on what it left out. Repacking guards it.
 	pruneLost bool
+	landed    landedBranches
 
 	pins atomic.Int32
 	// written is the log address after its last write. Until that is applied, only the state has it.
@@ -100,6 +101,9 @@ func (s *Store) pin(name string) (*repo, error) {
 		}
 		st.prefetchHead()
 		r.state.Store(st)
+		if st.takesLandings() {
+			s.keeper.queues[landingsTask].Add(name)
+		}
 	}
 	return r, nil
 }

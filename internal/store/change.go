@@ -77,6 +77,7 @@ func (s *Store) update(name string, how durability, build func(*change) error) e
 	err = build(c)
 	if err == nil {
 		c.planPacking()
+		c.planLandingIndex()
 		end, err = c.submitChange(how)
 	}
 	if err == nil {
@@ -178,6 +179,7 @@ func (c *change) addPack(p objects.Pack) {
 // dropObjects removes every object but the packs brought for another storage id, and starts an era.
 func (c *change) dropObjects(keptStorageID uint64) {
 	c.setAncestors(nil)
+	c.dropLandingIndex()
 	c.objectChange.DropRecents()
 	c.objectChange.ReplacePacks(func(p objects.Pack) bool { return p.StorageId != keptStorageID })
 	c.era = c.s.eras.Add(1)
@@ -204,6 +206,7 @@ func (c *change) adopt(meta *pb.Meta) {
 	}
 	if meta.GetPurgedMs() > c.meta().GetPurgedMs() {
 		c.purgeNow(&db.StoredPurge{Prune: true})
+		c.dropLandingIndex()
 		c.forgetAncestors()
 	}
 	if meta.GetHead() != c.meta().GetHead() && c.storageID() != 0 {

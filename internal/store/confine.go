@@ -14,7 +14,7 @@ import (
 
 // intakeFor returns the checker of a push to the view's repository.
 func (v *View) intakeFor(push *pb.Push) intake.Repo {
-	repo := v.s.intake(v.r.name, v.source())
+	repo := v.intake()
 	if protocol.Confines(v.state.meta(), push) {
 		repo.Foreign = func(ids []git.ID) ([]git.ID, error) { return visible.ForeignTo(v.s.ctx, seen{v}, push, ids) }
 	}

@@ -35,11 +35,13 @@ const (
 	historyTask
 	// completeTask has no key. The next fold, clone or scrub makes up for one that a restart forgets.
 	completeTask
+	// landingsTask has no key either. Loading the repository makes up for one that a restart forgets.
+	landingsTask
 	tasks
 )
 
 func (t task) String() string {
-	return [tasks]string{"fold", "merge", "repack", "ancestry", "garbage", "relink", "history", "complete"}[t]
+	return [tasks]string{"fold", "merge", "repack", "ancestry", "garbage", "relink", "history", "complete", "landings"}[t]
 }
 
 // heavyWorkers is how many repositories offer a job for one task at a time. Package jobs decides how many of them run.
@@ -123,6 +125,7 @@ func (s *Store) startMaintenance() {
 	s.serve(foldTask, foldWorkers, s.foldIfDue)
 	s.serve(ancestryTask, lightWorkers, s.traceAncestors)
 	s.tasks.Serve(s.keeper.queues[completeTask], heavyWorkers, s.completeLarge)
+	s.tasks.Serve(s.keeper.queues[landingsTask], heavyWorkers, s.indexLandings)
 	s.serve(mergeTask, heavyWorkers, s.merge)
 	s.serve(repackTask, heavyWorkers, s.improve)
 	s.serve(pruneTask, heavyWorkers, func(name string) error { return s.repackIfDue(name, always) })

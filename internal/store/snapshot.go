@@ -112,6 +112,9 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 			return err
 		}
 		c.forgetAncestors()
+		if old.Diverged {
+			c.dropLandingIndex()
+		}
 		if protocol.IsFork(state.Meta) {
 			c.plan(relinkTask)
 		}

@@ -30,6 +30,9 @@ type repoState struct {
 	objects objects.Set
 	// ancestors may be nil, or behind HEAD.
 	ancestors *db.StoredAncestors
+	// indexed says that the landings' index has been written to since the state was loaded, and indexDrops how often it has been deleted.
+	indexed    bool
+	indexDrops uint32
 	// era changes whenever objects are removed, which voids earlier checks.
 	era uint64
 }

@@ -97,6 +97,13 @@ func (s *Store) intake(repo string, source *pack.Source) intake.Repo {
 	return intake.Repo{Name: repo, Source: source, Graph: s.graph, Signing: s.options.Signing}
 }
 
+// intake returns a checker against the published objects.
+func (v *View) intake() intake.Repo {
+	repo := v.s.intake(v.r.name, v.source())
+	repo.Index = (*landingIndex)(v.r)
+	return repo
+}
+
 // checked implements replica.Checked.
 type checked struct {
 	*intake.Checked
@@ -119,7 +126,7 @@ func (v *View) Signal(lookedUp *atomic.Bool) { v.lookedUp = lookedUp }
 // Expect implements replica.View.
 func (v *View) Expect(pushes []*pb.Push, packs [][]byte) {
 	if v.ahead == nil && intake.WorthCheckingAhead(packs) {
-		v.ahead = v.s.intake(v.r.name, v.source()).CheckAhead(pushes, packs)
+		v.ahead = v.intake().CheckAhead(pushes, packs)
 	}
 }
 

@@ -298,7 +298,7 @@ func (s *Store) Drop(group uint32) error {
 		pending := s.purges.Of(r.name)
 		c.purgeNow(&db.StoredPurge{Moved: pending == nil || pending.Moved})
 		c.tableChange.Clear()
-		c.repoState = repoState{row: emptyRow(), tables: c.tables, objects: c.objects, era: c.era}
+		c.repoState = repoState{row: emptyRow(), tables: c.tables, objects: c.objects, era: c.era, indexDrops: c.indexDrops}
 		b.Delete(s.rowKey(r.name))
 		b.Delete(db.NamedKey(db.NameKeys, r.name))
 		changes = append(changes, c)

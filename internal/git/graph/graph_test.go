@@ -95,7 +95,7 @@ func TestALineTellsTheTruthHoweverItsTipJumps(t *testing.T) {
 				noMerge = noMerge && len(h.parents[line[0]]) < 2
 			}
 			depth := rapid.SampledFrom([]int{0, 1, 2, 100}).Draw(t, "depth")
-			require.NoError(t, cache.With(h, "main", tip, func(line *graph.Line) error {
+			require.NoError(t, cache.With(h, nil, "main", tip, func(line *graph.Line) error {
 				err := line.Deepen(depth, 100)
 				for _, id := range h.ids {
 					want, isOnLine := straight[id]
@@ -113,9 +113,9 @@ func TestALineTellsTheTruthHoweverItsTipJumps(t *testing.T) {
 func TestALineForgetsItsOldestCommits(t *testing.T) {
 	h, cache := newHistory(t), graph.NewCache()
 	for range 17 {
-		require.NoError(t, cache.With(h, "main", h.extend(4000), func(l *graph.Line) error { return l.Deepen(4000, math.MaxInt64) }))
+		require.NoError(t, cache.With(h, nil, "main", h.extend(4000), func(l *graph.Line) error { return l.Deepen(4000, math.MaxInt64) }))
 	}
-	require.NoError(t, cache.With(h, "main", h.ids[len(h.ids)-1], func(l *graph.Line) error {
+	require.NoError(t, cache.With(h, nil, "main", h.ids[len(h.ids)-1], func(l *graph.Line) error {
 		oldest, _ := l.Find(h.ids[len(h.ids)-1<<16])
 		older, _ := l.Find(h.ids[len(h.ids)-1<<16-1])
 		require.True(t, oldest)

@@ -59,8 +59,9 @@ type Line struct {
 	// merged counts the commits in the stops' summaries.
 	merged int
 
-	// source and tip, the height in question, are set during Cache.With.
+	// source, index and tip, the height in question, are set during Cache.With.
 	source git.Source
+	index  Index
 	tip    int
 }
 
@@ -74,12 +75,27 @@ type Stop struct {
 
 // Summary is what landings have worked out about a commit, kept for the next one.
 type Summary struct {
-	// Paths and Origin are short hashes by which to pass over most commits. Paths is zero until both are known.
+	// Paths and Origin are short hashes by which to pass over most commits. Paths is zero until the summary is known.
 	Paths, Origin uint32
 	// Patch is a hash of the commit's change, or zero until one is needed.
 	Patch uint32
-	// Merged is set by Line.SetMerged.
-	Merged *[]Stop
+	// Merge is nil unless the commit is a merge on the line.
+	Merge *Merge
+}
+
+// Merge is the commits that a merge brought to a line.
+type Merge struct {
+	Brought []Stop
+	// TooLarge says that they are too many to list.
+	TooLarge bool
+}
+
+// Brought returns the commits that the commit has merged, if any.
+func (s *Summary) Brought() []Stop {
+	if s.Merge == nil {
+		return nil
+	}
+	return s.Merge.Brought
 }
 
 // Branch returns the name under which a cache keeps a repository's reference.
@@ -87,11 +103,11 @@ func Branch(repo, ref string) string { return repo + " " + ref }
 
 // With calls use with a line that tip, a stored commit, is on. Branch is any
 // name, such as one from Branch. A nil cache starts afresh each time.
-func (c *Cache) With(source git.Source, branch string, tip git.ID, use func(*Line) error) error {
+func (c *Cache) With(source git.Source, index Index, branch string, tip git.ID, use func(*Line) error) error {
 	l := c.line(branch)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.source = source
+	l.source, l.index = source, index
 	defer c.release(branch, l)
 	if err := l.follow(tip); err != nil {
 		return err
@@ -113,7 +129,7 @@ func (c *Cache) line(branch string) *Line {
 
 // release cuts a line down to what may be kept, and charges for it.
 func (c *Cache) release(branch string, l *Line) {
-	l.source = nil
+	l.source, l.index = nil, nil
 	if c == nil {
 		return
 	}
@@ -137,7 +153,7 @@ func (l *Line) follow(tip git.ID) error {
 		if err != nil {
 			return err
 		}
-		gap, next = append(gap, Stop{ID: next, merges: mergeCount(header)}), header.FirstParent()
+		gap, next = append(gap, Stop{ID: next, merges: oneIf(header.IsMerge())}), header.FirstParent()
 		height, joins = l.heights[next]
 	}
 	l.tip = height
@@ -166,8 +182,8 @@ func (l *Line) cutAbove(height int) {
 	l.stops = l.stops[:height-l.floor+1]
 }
 
-func mergeCount(header git.CommitHeader) int32 {
-	if header.IsMerge() {
+func oneIf(isMerge bool) int32 {
+	if isMerge {
 		return 1
 	}
 	return 0
@@ -178,9 +194,7 @@ func (l *Line) at(height int) *Stop { return &l.stops[height-l.floor] }
 func (l *Line) forget(stops []Stop) {
 	for _, s := range stops {
 		delete(l.heights, s.ID)
-		if s.Merged != nil {
-			l.merged -= len(*s.Merged)
-		}
+		l.merged -= len(s.Brought())
 	}
 }
 
@@ -194,18 +208,33 @@ func (l *Line) Deepen(count int, since int64) error {
 			l.stops = append(older, l.stops...)
 		}
 	}()
-	for !l.below.ID.IsZero() && l.tip-l.floor+1 < MaxLineCommits {
+	add := func(summary Summary, isMerge bool, parent git.ID) {
+		stop := l.below
+		l.Summarize(&stop, summary)
+		l.floor--
+		l.heights[stop.ID], older = l.floor, append(older, stop)
+		l.below = Stop{ID: parent, merges: stop.merges - oneIf(isMerge)}
+	}
+	for linked := false; !l.below.ID.IsZero() && l.tip-l.floor+1 < MaxLineCommits; {
 		if len(older) >= count && l.floorTime < since {
 			break
+		}
+		segment, err := l.index.at(l.below.ID, linked)
+		if err != nil {
+			return err
+		}
+		if linked = segment != nil; linked {
+			for i, stop := range slices.Backward(segment.Stops) {
+				add(stop.Summary, stop.Merge != nil, segment.parentOf(i))
+			}
+			l.floorTime = segment.Time
+			continue
 		}
 		header, err := git.ReadCommit(l.source, l.below.ID)
 		if err != nil {
 			return err
 		}
-		l.floor--
-		l.heights[l.below.ID] = l.floor
-		older = append(older, l.below)
-		l.below = Stop{ID: header.FirstParent(), merges: l.below.merges - mergeCount(header)}
+		add(Summary{}, header.IsMerge(), header.FirstParent())
 		l.floorTime = header.Time()
 	}
 	return nil
@@ -221,7 +250,7 @@ func (l *Line) Find(id git.ID) (found, straight bool) {
 	return true, l.at(height).merges == l.at(l.tip).merges
 }
 
-// After returns the commits that follow one of the line, up to the tip. The caller may fill in their summaries.
+// After returns the commits that follow one of the line, up to the tip.
 func (l *Line) After(id git.ID) []Stop { return l.stops[l.heights[id]-l.floor+1 : l.tip-l.floor+1] }
 
 // Extend makes a child of the tip, which is no merge, the tip.
@@ -232,8 +261,8 @@ func (l *Line) Extend(id git.ID, summary Summary) {
 	l.heights[id] = l.tip
 }
 
-// SetMerged notes the commits that a merge on the line brought in.
-func (l *Line) SetMerged(merge *Stop, merged []Stop) {
-	merge.Merged = &merged
-	l.merged += len(merged)
+// Summarize gives its summary to a commit of the line that has none.
+func (l *Line) Summarize(stop *Stop, summary Summary) {
+	stop.Summary = summary
+	l.merged += len(summary.Brought())
 }

@@ -22,6 +22,10 @@ type Repo struct {
 	// Source holds the published objects.
 	Source *pack.Source
 	Graph  *graph.Cache
+	// Index may be nil. Landings then read all that Graph lacks.
+	Index Index
+	// MayDefer is land.Landing's.
+	MayDefer bool
 	// Signing has the keys that landings name.
 	Signing *signing.Ring
 	// Ahead, unless nil, may have checked the packs that Check is given.

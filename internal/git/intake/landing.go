@@ -16,31 +16,58 @@ import (
 // maxSkippedNamed bounds what a landing's outcome, which is stored, says of the commits that it left out.
 const maxSkippedNamed = 20
 
-// Land replays on tip the commits of the push that tip does not reach, by the push's version of the rules.
-func (c *Checked) Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds, consumed protocol.FindConsumed) (*pb.Outcome, error) {
+// Index is the stored summaries of the commits of a repository's branches.
+type Index interface {
+	// Segment is a graph.Index.
+	Segment(top git.ID) (*graph.Segment, error)
+	// Follow has the index keep up with a branch. Lagging says that a landing has found much of it missing.
+	Follow(branch string, lagging bool)
+}
+
+// landing returns the push as a landing of head on the commit tip.
+func (c *Checked) landing(tip []byte, settings *pb.Settings) (_ *land.Landing, head, onto git.ID, err error) {
 	if len(c.push.Updates) != 1 {
-		return nil, git.Invalid("a landing names one branch")
+		return nil, head, onto, git.Invalid("a landing names one branch")
 	}
 	update := c.push.Updates[0]
-	head, err := c.needCommit(update.New)
-	if err != nil {
-		return nil, err
+	head, err = c.needCommit(update.New)
+	if err == nil {
+		onto, err = c.needCommit(tip)
 	}
-	onto, err := c.needCommit(tip)
-	if err != nil {
-		return nil, err
-	}
-	heeded := rewinds
-	for _, doubt := range c.push.Rewinds { // The gateway brings what the branch cannot know of its past.
-		heeded = protocol.JoinRewinds(heeded, doubt)
-	}
-	landing := land.Landing{
+	landing := &land.Landing{
 		Objects: c.lander(), HeadPaths: c.headPaths, Graph: c.repo.Graph, Branch: graph.Branch(c.repo.Name, update.Ref),
-		Pusher: c.push.Pusher, TimeMs: c.push.TimeMs, MaxTreeDepth: int(c.limits.treeDepth), Settings: settings, Rewinds: heeded,
-		Version: c.push.Rules.GetVersion(), Consumed: consumed,
+		Pusher: c.push.Pusher, TimeMs: c.push.TimeMs, MaxTreeDepth: int(c.limits.treeDepth), Settings: settings,
+		Version: c.push.Rules.GetVersion(), MayDefer: c.repo.MayDefer,
 	}
 	if id := c.push.SigningKey; len(id) > 0 {
 		landing.Signer = func() (*signing.Signer, error) { return c.repo.Signing.Signer(id) }
+	}
+	return landing, head, onto, err
+}
+
+// Redo is Land for a push that a majority has accepted, and reports whether it has made the objects of that outcome.
+func (c *Checked) Redo(tip []byte, settings *pb.Settings, won *pb.Outcome) (bool, error) {
+	landing, head, onto, err := c.landing(tip, settings)
+	if err != nil {
+		return false, err
+	}
+	return landing.Redo(head, onto, won)
+}
+
+// Land replays on tip the commits of the push that tip does not reach, by the push's version of the rules.
+func (c *Checked) Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds, consumed protocol.FindConsumed) (*pb.Outcome, error) {
+	landing, head, onto, err := c.landing(tip, settings)
+	if err != nil {
+		return nil, err
+	}
+	update := c.push.Updates[0]
+	landing.Rewinds, landing.Consumed = rewinds, consumed
+	for _, doubt := range c.push.Rewinds { // The gateway brings what the branch cannot know of its past.
+		landing.Rewinds = protocol.JoinRewinds(landing.Rewinds, doubt)
+	}
+	if index := c.repo.Index; index != nil {
+		landing.Index = index.Segment
+		defer func() { index.Follow(update.Ref, landing.IndexLags) }()
 	}
 	var result land.Result
 	if c.push.Rules.GetVersion() < 2 {

@@ -28,6 +28,7 @@ type branch struct {
 	t        *testing.T
 	store    *gittest.Store
 	graph    *graph.Cache
+	index    index
 	tip      git.ID
 	settings pb.Settings
 	rewinds  *pb.Rewinds
@@ -39,7 +40,7 @@ type branch struct {
 }
 
 func newBranch(t *testing.T, format git.Format, first files) *branch {
-	b := &branch{t: t, store: gittest.NewStore(t, format), graph: graph.NewCache()}
+	b := &branch{t: t, store: gittest.NewStore(t, format), graph: graph.NewCache(), index: index{}}
 	b.tip = b.commitTree(b.tree(first))
 	return b
 }
@@ -146,16 +147,21 @@ func (b *branch) push(to git.ID) git.ID {
 // try lands head, and requires the same of a replica that has nothing cached. It returns the outcome, or why not.
 func (b *branch) try(head git.ID) (outcome *pb.Outcome, refusal string) {
 	b.t.Helper()
-	attempt := func(cache *graph.Cache) (*intake.Checked, *pb.Outcome, error) {
+	attempt := func(cache *graph.Cache, stored index) (*intake.Checked, *pb.Outcome, error) {
 		push := landing(head)
 		push.Rules = b.rules()
-		checked, err := intake.Repo{Source: &b.store.Source, Graph: cache}.Check(push, nil, nil)
+		checked, err := intake.Repo{Source: &b.store.Source, Graph: cache, Index: stored}.Check(push, nil, nil)
 		require.NoError(b.t, err)
 		outcome, err := checked.Land(b.tip.Bytes(), &b.settings, b.rewinds, b.consumed)
 		return checked, outcome, err
 	}
-	_, cold, coldErr := attempt(nil)
-	checked, outcome, err := attempt(b.graph)
+	_, cold, coldErr := attempt(nil, nil)
+	if len(b.index) > 0 {
+		_, indexed, err := attempt(nil, b.index)
+		require.Equal(b.t, coldErr, err)
+		require.True(b.t, cold.EqualVT(indexed))
+	}
+	checked, outcome, err := attempt(b.graph, b.index)
 	require.Equal(b.t, coldErr, err)
 	require.True(b.t, cold.EqualVT(outcome))
 	if rejection, ok := errors.AsType[*git.Rejection](err); ok {
@@ -163,6 +169,9 @@ func (b *branch) try(head git.ID) (outcome *pb.Outcome, refusal string) {
 		return nil, rejection.Reason
 	}
 	require.NoError(b.t, err)
+	if b.rules().Version >= 6 && !b.settings.LandingMergeCommits {
+		require.True(b.t, b.redo(head, b.tip, outcome))
+	}
 	b.store.Publish(checked.Objects())
 	for id := range checked.Objects() {
 		b.made = append(b.made, id)
@@ -177,6 +186,17 @@ func (b *branch) try(head git.ID) (outcome *pb.Outcome, refusal string) {
 		b.rewinds = change.New
 	}
 	return outcome, ""
+}
+
+// redo is what a replica does that has missed the vote.
+func (b *branch) redo(head, tip git.ID, won *pb.Outcome) bool {
+	push := landing(head)
+	push.Rules = b.rules()
+	checked, err := intake.Repo{Source: &b.store.Source}.Check(push, nil, nil)
+	require.NoError(b.t, err)
+	same, err := checked.Redo(tip.Bytes(), &b.settings, won)
+	require.NoError(b.t, err)
+	return same
 }
 
 func (b *branch) land(head git.ID) *pb.Outcome {

@@ -32,11 +32,16 @@ const (
 	deepenCommits     = 64
 )
 
-// Objects is where a landing reads objects and puts those that it makes.
-type Objects interface {
+// Stored is where objects are read.
+type Stored interface {
 	git.Source
 	// Size returns the length of a stored object.
 	Size(id git.ID) (uint64, error)
+}
+
+// Objects is where a landing reads objects and puts those that it makes.
+type Objects interface {
+	Stored
 	// Fresh reports whether the push is the first to bring an object, so that no branch reaches it.
 	Fresh(id git.ID) bool
 	// Add adds an object, unless it is stored.
@@ -58,7 +63,10 @@ type Landing struct {
 	Objects Objects
 	Graph   *graph.Cache
 	// Branch names the repository and the branch in Graph.
-	Branch       string
+	Branch string
+	Index  graph.Index
+	// MayDefer makes a landing fail with git.ErrUnindexed, rather than read a long history that Index lacks.
+	MayDefer     bool
 	Pusher       string
 	TimeMs       int64
 	MaxTreeDepth int
@@ -73,6 +81,9 @@ type Landing struct {
 	HeadPaths uint32
 	// Consumed is nil if the branch has no rows.
 	Consumed protocol.FindConsumed
+
+	// IndexLags is set by Land, if Index lacks many of the commits since the base.
+	IndexLags bool
 
 	// known has what the branch remembers of the push's commits.
 	known map[git.ID]past
@@ -117,15 +128,15 @@ func (l *Landing) newReader() reader { return reader{objects: l.Objects, maxDept
 
 func (l *Landing) newMerger() *merger {
 	if l.Settings.GetLandingStrict() {
-		return &merger{reader: l.newReader(), rule: byContent}
+		return &merger{reader: l.newReader(), made: l.Objects, rule: byContent}
 	}
-	return &merger{reader: l.newReader(), rule: byLine, version: l.Version}
+	return &merger{reader: l.newReader(), made: l.Objects, rule: byLine, version: l.Version}
 }
 
 // Land puts on tip the commits that head reaches and tip does not. Both must be stored commits.
 func (l *Landing) Land(head, tip git.ID) (result Result, err error) {
 	l.known = map[git.ID]past{}
-	err = l.Graph.With(l.Objects, l.Branch, tip, func(line *graph.Line) error {
+	err = l.Graph.With(l.Objects, l.Index, l.Branch, tip, func(line *graph.Line) error {
 		result, err = l.land(line, head, tip)
 		return err
 	})
@@ -147,7 +158,8 @@ func (l *Landing) land(line *graph.Line, head, tip git.ID) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	commits, err := l.unreached(line, chain, tip)
+	branch := &upstream{landing: l, line: line, head: head, tip: tip}
+	commits, err := unreached(line, chain, func(id git.ID) (bool, error) { return branch.reaches(chain, id) })
 	if err == nil {
 		err = l.recall(line, tip, commits...)
 	}
@@ -167,11 +179,11 @@ func (l *Landing) land(line *graph.Line, head, tip git.ID) (Result, error) {
 		}
 		return Result{Tip: head}, err
 	}
-	since, err := l.sinceFork(line, chain, head)
+	branch.firsts = commits
+	branch.since, err = l.sinceFork(line, chain, head)
 	if err != nil {
 		return Result{}, err
 	}
-	branch := &upstream{landing: l, line: line, since: since, head: head, tip: tip, firsts: commits, headers: graph.Headers{Source: l.Objects}}
 	switch {
 	case len(commits) == 0:
 		return branch.reachedBefore()
@@ -216,8 +228,8 @@ func offLine(line *graph.Line, chain []commit) []commit {
 	return chain
 }
 
-// unreached returns the start of a chain, for as long as tip does not reach it.
-func (l *Landing) unreached(line *graph.Line, chain []commit, tip git.ID) ([]commit, error) {
+// unreached returns the start of a chain, for as long as the tip does not reach it.
+func unreached(line *graph.Line, chain []commit, reaches func(git.ID) (bool, error)) ([]commit, error) {
 	if len(chain) == 0 {
 		return nil, nil
 	}
@@ -228,7 +240,7 @@ func (l *Landing) unreached(line *graph.Line, chain []commit, tip git.ID) ([]com
 	low, high := 0, len(chain)
 	for low < high {
 		middle := (low + high) / 2
-		reached, err := l.reaches(tip, chain[middle].id)
+		reached, err := reaches(chain[middle].id)
 		if err != nil {
 			return nil, err
 		}

@@ -17,6 +17,8 @@ const maxNamedPaths = 20
 // folder that is not there.
 type merger struct {
 	reader
+	// made takes the objects that it makes.
+	made Objects
 	rule rule
 	// version is that of the rules.
 	version uint32
@@ -63,7 +65,7 @@ func (m *merger) root(base, mine, tip git.ID) (git.ID, error) {
 	case len(m.conflicts) > 0:
 		return git.ID{}, m.rejection("")
 	case tree.IsZero():
-		return m.objects.Add(Made{Object: git.Object{Kind: git.Tree}})
+		return m.made.Add(Made{Object: git.Object{Kind: git.Tree}})
 	default:
 		return tree, nil
 	}
@@ -181,7 +183,7 @@ func (m *merger) finish(edit *splice, tip git.ID) (git.ID, error) {
 	if child := m.objects.Format().Entries(edit.inserted); child.Kind() != git.None { // A submodule's commit need not be stored.
 		made.Child = child.ID()
 	}
-	return m.objects.Add(made)
+	return m.made.Add(made)
 }
 
 // splice edits a tree from start to end, as a delta.

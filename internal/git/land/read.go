@@ -20,7 +20,7 @@ const (
 // reader reads trees and files within a budget. It counts what it is asked
 // for, cached or not, so that every replica gives up at the same point.
 type reader struct {
-	objects   Objects
+	objects   Stored
 	maxDepth  int
 	readBytes int
 	// path leads to the folder being read.

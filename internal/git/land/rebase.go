@@ -19,6 +19,21 @@ type step struct {
 	summary graph.Summary
 }
 
+// step returns the step of a commit that m has just merged.
+func (m *merger) step(p pushed, tree git.ID) step {
+	if m.absorbed {
+		return step{commit: p.commit, tree: tree}
+	}
+	return step{p.commit, tree, p.Summary}
+}
+
+// extend adds the replays of steps to the line. Tips is from addReplays.
+func extend(line *graph.Line, steps []step, tips []git.ID) {
+	for i, s := range steps {
+		line.Extend(tips[i+1], s.summary)
+	}
+}
+
 // skipped is a commit that is left out.
 type skipped struct {
 	id git.ID
@@ -64,25 +79,29 @@ func (l *Landing) rebase(branch *upstream, commits []commit) (Result, error) {
 		}
 		return result, err
 	}
-	by, err := l.replayer(commits[0], steps)
+	tips, err := l.addReplays(commits[0], steps, branch.tip)
 	if err != nil {
 		return Result{}, err
 	}
-	tips := []git.ID{branch.tip}
-	for _, s := range steps {
-		result.Tip, err = l.addReplay(s, by, result.Tip)
-		if err != nil {
-			return Result{}, err
-		}
-		branch.line.Extend(result.Tip, s.summary)
-		tips = append(tips, result.Tip)
-	}
+	extend(branch.line, steps, tips)
+	result.Tip = tips[len(steps)]
 	if l.Version < 6 {
 		result.Rewinds, err = branch.rememberSkips(skips, result.Tip)
 	} else {
 		result.Consumed = l.rowsOf(steps, skips, tips)
 	}
 	return result, err
+}
+
+// addReplays adds the commits of steps on top of tip. It returns the branch's value before them, and after each.
+func (l *Landing) addReplays(head commit, steps []step, tip git.ID) ([]git.ID, error) {
+	by, err := l.replayer(head, steps)
+	tips := append(make([]git.ID, 0, len(steps)+1), tip)
+	for i := 0; i < len(steps) && err == nil; i++ {
+		tip, err = l.addReplay(steps[i], by, tip)
+		tips = append(tips, tip)
+	}
+	return tips, err
 }
 
 // rowsOf returns the rows of a replay. Tips has the branch's value before it, and after each step.
@@ -100,7 +119,7 @@ func (l *Landing) rowsOf(steps []step, skips []skipped, tips []git.ID) (rows []*
 
 // startingTrees returns the tree from which commits start, and the tip's.
 func (l *Landing) startingTrees(commits []commit, tip git.ID) (base, onto git.ID, err error) {
-	base, err = l.parentTree(commits[len(commits)-1])
+	base, err = parentTree(l.Objects, commits[len(commits)-1].CommitHeader)
 	if err != nil {
 		return git.ID{}, git.ID{}, err
 	}
@@ -128,11 +147,7 @@ func (l *Landing) replay(branch *upstream, all []pushed) (steps []step, skips []
 		}
 		tree = next
 		if why == "" {
-			s := step{commit: p.commit, tree: tree}
-			if !m.absorbed {
-				s.summary = graph.Summary{Paths: p.Paths, Origin: p.Origin}
-			}
-			steps = append(steps, s)
+			steps = append(steps, m.step(p, tree))
 		} else {
 			skips = append(skips, skipped{p.id, fmt.Sprintf("skipped %s: %s", p.id, why), !p.landedAs.id.IsZero(), len(steps)})
 		}

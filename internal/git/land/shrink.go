@@ -61,7 +61,7 @@ func filesOf(objects Objects, shown, hidden []git.ID) (map[git.ID]bool, error) {
 	type change struct{ before, after git.ID }
 	var stack []change
 	for _, c := range commits {
-		before, err := (&Landing{Objects: objects}).parentTree(commit{c.ID, c.CommitHeader})
+		before, err := parentTree(objects, c.CommitHeader)
 		if err != nil {
 			return nil, err
 		}

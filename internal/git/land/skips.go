@@ -144,12 +144,3 @@ func (u *upstream) refuseForgotten() error {
 func forgotten(head git.ID) error {
 	return conflict("the base of %s is too old to tell what has landed since (over %d commits were left out): git pull --rebase, and land again", head, protocol.MaxSkips)
 }
-
-// gained reports whether a commit has come to the branch since the fork. It need not be stored.
-func (u *upstream) gained(id git.ID) (found bool, err error) {
-	err = u.each(u.since, true, func(stop *graph.Stop) error {
-		found = found || stop.ID == id
-		return nil
-	})
-	return found, err
-}

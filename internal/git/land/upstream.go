@@ -3,19 +3,14 @@ package land
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
-	"errors"
-	"hash/crc32"
-	"slices"
+	"iter"
 
 	"quorate/internal/git"
-	"quorate/internal/git/diff"
 	"quorate/internal/git/graph"
 )
 
-// maxMergedCommits is the most that one merge since the base may have brought to the branch.
-const maxMergedCommits = 10_000
+// maxUnindexed is how many commits a landing that may be deferred summarizes in place of the index. In a monorepo they take a tenth of a second.
+const maxUnindexed = 512
 
 // upstream is what the branch has gained since a push's base. A commit of the push
 // may be among that already: landed before, or as another commit with the same patch.
@@ -29,8 +24,9 @@ type upstream struct {
 	since []graph.Stop
 	// direct says that the push is one line of commits that starts at the fork.
 	direct bool
-	// headers serves the walk for each merge since the fork. Each goes back to where its topic began, so they overlap.
-	headers graph.Headers
+	// summarized says that all of since have their summaries, and tooLarge is then the first that merged too many commits, if any.
+	summarized bool
+	tooLarge   git.ID
 }
 
 // pushed is a commit of the push, with what the branch has of it.
@@ -51,31 +47,36 @@ func (u *upstream) lookFor(commits []commit) ([]pushed, error) {
 	all := make([]pushed, len(commits))
 	var wanted [1 << 12]bool
 	for i, c := range commits {
-		paths, err := u.pathsHash(c)
+		summary, err := u.landing.summaryOf(c, u.head)
 		if err != nil {
 			return nil, err
 		}
-		all[i] = pushed{commit: c, Summary: graph.Summary{Paths: paths, Origin: shortID(c.id)}}
-		wanted[paths%uint32(len(wanted))], wanted[all[i].Origin%uint32(len(wanted))] = true, true
+		all[i] = pushed{commit: c, Summary: summary}
+		wanted[summary.Paths%uint32(len(wanted))], wanted[summary.Origin%uint32(len(wanted))] = true, true
 	}
-	return all, u.each(u.since, true, func(stop *graph.Stop) error {
+	if err := u.needAll(); err != nil {
+		return nil, err
+	}
+	for stop := range withBrought(u.since) {
 		if !wanted[stop.Paths%uint32(len(wanted))] && !wanted[stop.Origin%uint32(len(wanted))] {
-			return nil
+			continue
 		}
 		for i := range all {
 			if err := u.compare(&all[i], stop); err != nil {
-				return err
+				return nil, err
 			}
 		}
-		return nil
-	})
+	}
+	return all, nil
 }
 
-func (u *upstream) pathsHash(c commit) (uint32, error) {
-	if c.id == u.head && u.landing.HeadPaths != 0 {
-		return u.landing.HeadPaths, nil
+// summaryOf returns the summary that a copy of one of the push's commits has, if a landing made it.
+func (l *Landing) summaryOf(c commit, head git.ID) (summary graph.Summary, err error) {
+	summary = graph.Summary{Paths: l.HeadPaths, Origin: shortID(c.id)}
+	if c.id != head || l.HeadPaths == 0 {
+		summary.Paths, err = pathsHash(l.Objects, c.CommitHeader)
 	}
-	return u.landing.pathsHash(c)
+	return summary, err
 }
 
 func (u *upstream) compare(p *pushed, stop *graph.Stop) error {
@@ -92,110 +93,91 @@ func (u *upstream) compare(p *pushed, stop *graph.Stop) error {
 	return err
 }
 
-// each calls visit for stops and for what their merges brought in, with their summaries filled in.
-func (u *upstream) each(stops []graph.Stop, onLine bool, visit func(*graph.Stop) error) error {
-	for i := range stops {
-		stop := &stops[i]
-		if stop.Paths == 0 {
-			if err := u.summarize(stop, onLine); err != nil {
-				return err
+// withBrought yields stops, each after the commits that it has merged.
+func withBrought(stops []graph.Stop) iter.Seq[*graph.Stop] {
+	return func(yield func(*graph.Stop) bool) {
+		for i := range stops {
+			brought := stops[i].Brought()
+			for j := range brought {
+				if !yield(&brought[j]) {
+					return
+				}
 			}
-		}
-		if stop.Merged != nil {
-			if err := u.each(*stop.Merged, false, visit); err != nil {
-				return err
+			if !yield(&stops[i]) {
+				return
 			}
-		}
-		if err := visit(stop); err != nil {
-			return err
 		}
 	}
-	return nil
 }
 
-func (u *upstream) summarize(stop *graph.Stop, onLine bool) error {
-	l := u.landing
-	c, err := l.readCommit(stop.ID)
+// summarize gives each commit since the fork its summary, from the index if that has it.
+func (u *upstream) summarize() error {
+	if u.summarized {
+		return nil
+	}
+	lacking, err := u.line.Recall(u.since)
 	if err != nil {
 		return err
 	}
-	if onLine && c.IsMerge() {
-		parents := slices.Collect(c.Parents())
-		nodes, whole, err := graph.Difference(&u.headers, parents[1:], parents[:1], maxMergedCommits)
-		if err != nil {
-			return err
-		}
-		if !whole {
-			return conflict("%s merged too many commits since your base to tell what has landed: git pull --rebase, and land again", c.id)
-		}
-		merged := make([]graph.Stop, len(nodes))
-		for i, node := range nodes {
-			merged[i].ID = node.ID
-		}
-		u.line.SetMerged(stop, merged)
+	if u.landing.IndexLags = lacking > maxUnindexed; u.landing.IndexLags && u.landing.MayDefer {
+		return git.ErrUnindexed
 	}
-	stop.Origin = shortID(originOf(l.Objects.Format(), c.CommitHeader))
-	stop.Paths, err = l.pathsHash(c)
-	return err
-}
-
-func shortID(id git.ID) uint32 {
-	if id.IsZero() {
-		return 0
-	}
-	return binary.BigEndian.Uint32(id.Bytes())
-}
-
-// noPatch is the paths hash of a merge, and of a commit that changes nothing. Git takes neither for a copy of another.
-const noPatch = 1
-
-// PathsHash works out Landing.HeadPaths. It depends on the commit alone, so it need not wait for earlier landings.
-func PathsHash(objects Objects, id git.ID) (uint32, error) {
-	l := Landing{Objects: objects}
-	c, err := l.readCommit(id)
-	if err != nil {
-		return 0, err
-	}
-	return l.pathsHash(c)
-}
-
-// pathsHash is equal for commits that change the same paths. It follows only the first of them down, so it is cheap.
-func (l *Landing) pathsHash(c commit) (uint32, error) {
-	before, err := l.parentTree(c)
-	if err != nil {
-		return 0, err
-	}
-	if c.IsMerge() || before == c.Tree {
-		return noPatch, nil
-	}
-	var sum uint32
-	for after, depth := c.Tree, 0; before != after && depth < maxHashedDepth; depth++ {
-		r := reader{objects: l.Objects}
-		trees, err := r.read(before, after)
-		if err != nil {
-			return 0, err
-		}
-		before, after = git.ID{}, git.ID{}
-		for was, now := range l.Objects.Format().Changes(trees[0], trees[1]) {
-			key := either(was, now)
-			sum = crc32.Update(sum, crc32.IEEETable, key.Name())
-			if before == after && key.Kind() == git.Tree {
-				before, after = was.ID(), now.ID()
+	s := newSummarizer(u.landing.Objects)
+	for i := range u.since {
+		stop := &u.since[i]
+		if stop.Paths == 0 {
+			summary, err := s.summarize(stop.ID)
+			if err != nil {
+				return err
 			}
+			u.line.Summarize(stop, summary)
+		}
+		if stop.Merge != nil && stop.Merge.TooLarge && u.tooLarge.IsZero() {
+			u.tooLarge = stop.ID
 		}
 	}
-	return max(sum, noPatch+1), nil
+	u.summarized = true
+	return nil
 }
 
-// maxHashedDepth is enough folders to tell most paths apart.
-const maxHashedDepth = 16
-
-func (l *Landing) parentTree(c commit) (git.ID, error) {
-	if c.FirstParent().IsZero() {
-		return git.ID{}, nil
+// needAll is summarize, but refuses the landing unless the summaries list all that the branch has gained.
+func (u *upstream) needAll() error {
+	if err := u.summarize(); err != nil || u.tooLarge.IsZero() {
+		return err
 	}
-	parent, err := git.ReadCommit(l.Objects, c.FirstParent())
-	return parent.Tree, err
+	return conflict("%s merged too many commits since your base to tell what has landed: git pull --rebase, and land again", u.tooLarge)
+}
+
+// gained reports whether a commit has come to the branch since the fork. It need not be stored.
+func (u *upstream) gained(id git.ID) (bool, error) {
+	if err := u.needAll(); err != nil {
+		return false, err
+	}
+	for stop := range withBrought(u.since) {
+		if stop.ID == id {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// reaches reports whether the tip reaches one of a chain of first parents, which are off the line. Only a merge since
+// their fork can have brought it, and a chain with no merge needs those merges' summaries in any case. So that takes no walk.
+func (u *upstream) reaches(chain []commit, id git.ID) (bool, error) {
+	if u.landing.Objects.Fresh(id) {
+		return false, nil
+	}
+	fork := chain[len(chain)-1].FirstParent()
+	if found, _ := u.line.Find(fork); found && isLinear(chain) && len(u.line.After(fork)) <= MaxBehind {
+		u.since = u.line.After(fork)
+		if err := u.summarize(); err != nil {
+			return false, err
+		}
+		if u.tooLarge.IsZero() {
+			return u.gained(id)
+		}
+	}
+	return graph.Reaches(u.landing.Objects, u.tip, id)
 }
 
 // samePatch returns a commit that the branch has gained and that makes p's change, or the zero ID.
@@ -203,7 +185,7 @@ func (u *upstream) samePatch(p pushed) (git.ID, error) {
 	if len(p.alike) == 0 {
 		return git.ID{}, nil
 	}
-	mine, err := u.landing.patchID(p.id)
+	mine, err := patchOf(u.landing.Objects, p.id)
 	if err != nil {
 		return git.ID{}, err
 	}
@@ -211,7 +193,7 @@ func (u *upstream) samePatch(p pushed) (git.ID, error) {
 		if stop.Patch != 0 && stop.Patch != mine.short() {
 			continue
 		}
-		theirs, err := u.landing.patchID(stop.ID)
+		theirs, err := patchOf(u.landing.Objects, stop.ID)
 		if err != nil {
 			return git.ID{}, err
 		}
@@ -235,55 +217,6 @@ func (u *upstream) buildsOn(id git.ID) (bool, error) {
 	return graph.Reaches(u.landing.Objects, u.head, id)
 }
 
-type patchID [sha256.Size]byte
-
-func (p patchID) short() uint32 { return cmp.Or(binary.BigEndian.Uint32(p[:]), 1) }
-
-// patchID hashes a commit's change as git patch-id sees it. A file that cannot be compared
-// by lines counts by its ids, and a change too large to read by the ids of its two trees.
-func (l *Landing) patchID(id git.ID) (patchID, error) {
-	c, err := l.readCommit(id)
-	if err != nil {
-		return patchID{}, err
-	}
-	before, err := l.parentTree(c)
-	if err != nil {
-		return patchID{}, err
-	}
-	// The limit on depth is not the push's, as the result is kept for other pushes.
-	r, hash := reader{objects: l.Objects, maxDepth: maxPatchDepth}, sha256.New()
-	err = r.eachFile(before, c.Tree, func(was, now git.Entry) (bool, error) {
-		patch, err := r.filePatch(was, now)
-		hash.Write(append(patch, 0))
-		return true, err
-	})
-	if _, overLimit := errors.AsType[*git.Rejection](err); overLimit {
-		return sha256.Sum256(c.Tree.Append(before.Append(nil))), nil
-	}
-	return patchID(hash.Sum(nil)), err
-}
-
-const maxPatchDepth = 2048
-
-func (r *reader) filePatch(was, now git.Entry) ([]byte, error) {
-	header := append([]byte(r.pathTo(either(was, now).Name())), 0)
-	if modeOf(was) != modeOf(now) {
-		header = append(header, modeOf(was)+">"+modeOf(now)...)
-	}
-	byIDs := now.ID().Append(was.ID().Append(slices.Clip(header)))
-	if was.Exists() && was.Kind() != git.Blob || now.Exists() && now.Kind() != git.Blob {
-		return byIDs, nil
-	}
-	texts, err := r.readFiles(was, now)
-	if texts == nil || slices.ContainsFunc(texts, diff.IsBinary) {
-		return byIDs, err
-	}
-	if patch, err := diff.AppendPatch(header, texts[0], texts[1]); err == nil {
-		return patch, nil
-	}
-	return byIDs, nil
-}
-
 // reachedBefore answers a push whose head the branch reaches: by fast-forward, or under a merge.
 func (u *upstream) reachedBefore() (Result, error) {
 	head, err := u.landing.readCommit(u.head)
@@ -293,6 +226,9 @@ func (u *upstream) reachedBefore() (Result, error) {
 	landedAs := head
 	if onLine, _ := u.line.Find(u.head); !onLine {
 		for i := 0; i < len(u.since) && landedAs.id == u.head; i++ {
+			if stop := &u.since[i]; stop.Paths != 0 && stop.Origin != shortID(u.head) {
+				continue
+			}
 			c, err := u.landing.readCommit(u.since[i].ID)
 			if err != nil {
 				return Result{}, err

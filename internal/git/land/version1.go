@@ -13,10 +13,10 @@ import (
 // It merges by path, knows nothing of what has landed or been forced off, and returns the new tip.
 func (l *Landing) LandVersion1(head, tip git.ID) (git.ID, error) {
 	var commits []commit
-	err := l.Graph.With(l.Objects, l.Branch, tip, func(line *graph.Line) error {
+	err := l.Graph.With(l.Objects, l.Index, l.Branch, tip, func(line *graph.Line) error {
 		chain, err := l.descend(line, head)
 		if err == nil {
-			commits, err = l.unreached(line, chain, tip)
+			commits, err = unreached(line, chain, func(id git.ID) (bool, error) { return l.reaches(tip, id) })
 		}
 		return err
 	})
@@ -45,7 +45,7 @@ func (l *Landing) replayVersion1(commits []commit, tip git.ID) (git.ID, error) {
 	if err != nil {
 		return git.ID{}, err
 	}
-	m := merger{reader: l.newReader(), rule: byPath}
+	m := merger{reader: l.newReader(), made: l.Objects, rule: byPath}
 	committer := "committer " + l.pusherIdentity() + " " + strconv.FormatInt(l.seconds(), 10) + " +0000\n"
 	for _, c := range slices.Backward(commits) {
 		tree, err = m.root(before, c.Tree, tree)

@@ -39,6 +39,8 @@ const (
 	RewindsPart = 9
 	// ConsumedPart has a storage id, and then what ConsumedKeys lists.
 	ConsumedPart = 10
+	// LandingsPart has the keys of Segment and Covered.
+	LandingsPart = 11
 )
 
 // keyRoom is the memory with which a key begins. It is a constant, so a key that is only passed to a batch or a read stays on the stack.
@@ -109,6 +111,16 @@ func (c Contents) Numbered(part byte, n uint64) []byte {
 func (c Contents) Keyed(key string, position uint64) []byte {
 	sum := sha256.Sum256([]byte(key))
 	return binary.BigEndian.AppendUint64(append(c.Part(KeyedPart), sum[:]...), position)
+}
+
+// Segment returns the key of the graph.Segment whose newest commit is top.
+func (c Contents) Segment(top []byte) []byte {
+	return append(append(c.Part(LandingsPart), 's'), top...)
+}
+
+// Covered returns the key which says that all the segments are stored that a landing on top can need.
+func (c Contents) Covered(top []byte) []byte {
+	return append(append(c.Part(LandingsPart), 'c'), top...)
 }
 
 // NumberOfKey returns the number that ends a key.

@@ -1,0 +1,126 @@
+package land_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+	"quorate/internal/git/graph"
+	"quorate/internal/git/intake"
+	"quorate/internal/git/land"
+)
+
+// index is an intake.Index in memory.
+type index map[git.ID][]byte
+
+func (x index) Segment(top git.ID) (*graph.Segment, error) {
+	if x[top] == nil {
+		return nil, nil
+	}
+	return graph.DecodeSegment(top, x[top])
+}
+
+func (index) Follow(string, bool) {}
+
+// updateIndex gives the branch's index the segments that it lacks.
+func (b *branch) updateIndex() {
+	indexer := land.Indexer{
+		Objects: b.store, Graph: b.graph, Branch: graph.Branch("", "refs/heads/main"), Index: b.index.Segment,
+		Covers: func(git.ID) (bool, error) { return false, nil },
+	}
+	top, err := indexer.Top(b.tip)
+	require.NoError(b.t, err)
+	for segment, err := range indexer.Segments(top) {
+		require.NoError(b.t, err)
+		b.index[segment.Top()] = segment.Encode()
+	}
+}
+
+// grow pushes commits that each change a counter, of which one in ten comes by a merge.
+func (b *branch) grow(commits int) {
+	for i := range commits {
+		next := b.commit(b.tip, files{"counter": fmt.Sprint(len(b.made))})
+		if i%10 == 0 {
+			next = b.commitTree(b.header(next).Tree, b.tip, next)
+		}
+		b.tip = next
+	}
+}
+
+// Each try also runs on a replica that has only the index, and on one that has nothing.
+func TestTheIndexChangesNoVerdict(t *testing.T) {
+	for _, format := range []git.Format{git.SHA1, git.SHA256} {
+		b, random := newBranch(t, format, files{"a": "1"}), rand.New(rand.NewPCG(1, 2))
+		tips, topics, skips, refusals := []git.ID{b.tip}, []git.ID{b.tip}, 0, 0
+		pick := func(ids []git.ID) git.ID { return ids[random.IntN(len(ids))] }
+		change := func(parent git.ID) git.ID {
+			return b.commit(parent, files{fmt.Sprint("f", random.IntN(6)): fmt.Sprintln(random.IntN(8))})
+		}
+		for round := range 600 {
+			switch random.IntN(6) {
+			case 0:
+				topics = append(topics, change(pick(tips)), change(pick(topics)))
+			case 1:
+				b.tip = b.commitTree(b.header(b.tip).Tree, b.tip, pick(topics))
+			case 2:
+				if outcome, refusal := b.try(pick(topics)); refusal != "" {
+					refusals++
+				} else if outcome.Reason != "" {
+					skips++
+				}
+			default:
+				b.tip = change(b.tip)
+			}
+			tips = append(tips, b.tip)
+			if round%50 == 49 {
+				b.updateIndex()
+				b.tip = tips[len(tips)-1-random.IntN(20)]
+				for range 20 {
+					delete(b.index, pick(tips))
+				}
+			}
+		}
+		require.NotEmpty(t, b.index)
+		require.Positive(t, min(skips, refusals))
+	}
+}
+
+func TestWithTheIndexALandingDoesNotReadTheCommitsSinceItsBase(t *testing.T) {
+	const commits = 4000
+	b := newBranch(t, git.SHA1, files{"counter": "0"})
+	// The commits are stored already, so only the merges show that the branch lacks them. One changes the file that all others do.
+	elsewhere, sameFile := b.commit(b.tip, files{"b": "1"}), b.commit(b.tip, files{"counter": "mine"})
+	b.grow(commits)
+	b.store.Cache = nil // What it answers is not counted.
+	try := func(head git.ID) error {
+		b.store.Lookups.Store(0)
+		checked, err := intake.Repo{Source: &b.store.Source, Index: b.index, MayDefer: true}.Check(landing(head), nil, nil)
+		require.NoError(t, err)
+		_, err = checked.Land(b.tip.Bytes(), nil, nil, nil)
+		return err
+	}
+	require.ErrorIs(t, try(elsewhere), git.ErrUnindexed)
+	b.updateIndex()
+	require.NoError(t, try(elsewhere))
+	require.Less(t, int(b.store.Lookups.Load()), commits/4)
+	require.ErrorContains(t, try(sameFile), "changed on the branch")
+	require.Less(t, int(b.store.Lookups.Load()), commits/2)
+}
+
+func TestALandingThatAMajorityHasAcceptedIsRedoneWithoutTheHistory(t *testing.T) {
+	b := newBranch(t, git.SHA1, files{"counter": "0"})
+	mine := b.commit(b.commit(b.tip, files{"b": "1"}), files{"c": "1"})
+	b.grow(500)
+	tip := b.tip
+	won := b.land(mine)
+	b.store.Cache = nil
+	b.store.Lookups.Store(0)
+	require.True(t, b.redo(mine, tip, won))
+	require.Less(t, int(b.store.Lookups.Load()), 50)
+	require.False(t, b.redo(mine, b.header(tip).FirstParent(), won), "a replica that has another tip must find out")
+	won.Landed.New = b.header(tip).FirstParent().Append(nil)
+	require.False(t, b.redo(mine, tip, won), "and so must one that makes another commit")
+}

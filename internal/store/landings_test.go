@@ -1,0 +1,43 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/protocol/pb"
+	"quorate/internal/store/db"
+	"quorate/internal/store/maintenance"
+)
+
+func TestTheLandingsIndexOutlivesARestartButNotAPrune(t *testing.T) {
+	n, client := started(t, Options{})
+	var script bytes.Buffer
+	fmt.Fprintf(&script, "reset refs/heads/long\nfrom %s\n", n.ref(demo, main))
+	for i := range 3000 {
+		fmt.Fprintf(&script, "commit refs/heads/long\ncommitter A <a@b> %d +0000\ndata 0\n\n", 2e9+i)
+	}
+	client.Pipe(script.Bytes(), "fast-import", "--quiet")
+	n.stage(demo, client.ID("long"), client.Pack("long", "^HEAD")).commit()
+	require.False(t, n.keeper.queues[landingsTask].Has(demo), "a small repository needs no index until it takes landings")
+	n.alter(demo, func(m *pb.Meta) { m.Settings = &pb.Settings{Landing: true} })
+	require.True(t, n.keeper.queues[landingsTask].Has(demo))
+
+	keys := func() (count int) {
+		require.NoError(t, n.db.Scan(n.view(demo).r.keys.Part(db.LandingsPart), func(_, _ []byte) error { count++; return nil }))
+		return count
+	}
+	require.ErrorAs(t, n.indexLandings(demo), new(maintenance.NotYet), "it looks again, as the branch may be busy")
+	n.restart()
+	require.Greater(t, keys(), 10)
+	require.NoError(t, n.indexLandings(demo), "nothing is left to do")
+
+	earlier := n.view(demo)
+	n.alter(demo, func(m *pb.Meta) { m.PurgedMs = 1 })
+	require.Error(t, earlier.putIndexed(earlier.r.keys.Covered([]byte("a run from before the prune")), nil))
+	n.restart()
+	require.Zero(t, keys())
+	require.True(t, n.keeper.queues[landingsTask].Has(demo))
+}
