@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"net"
 	"net/http"
 	"time"
 
 	"quorate/internal/api/types"
+	"quorate/internal/base/silence"
 )
 
 // Transfer sends a request to a service of Git's protocol 2, as an admin, and returns the answer. Repo must be a valid name.
@@ -33,28 +33,5 @@ func (c *Client) Transfer(ctx context.Context, repo, service string, body io.Rea
 
 // LimitSilence makes a call fail once no byte has moved for that long. Call it before any other method.
 func (c *Client) LimitSilence(limit time.Duration) {
-	transport := c.HTTP.Transport.(*http.Transport)
-	dial := transport.DialContext
-	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return watchedConn{conn, limit}, nil
-	}
-}
-
-type watchedConn struct {
-	net.Conn
-	limit time.Duration
-}
-
-func (c watchedConn) Read(p []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(c.limit)) // It fails only if Read will.
-	return c.Conn.Read(p)
-}
-
-func (c watchedConn) Write(p []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(c.limit))
-	return c.Conn.Write(p)
+	silence.Limit(c.HTTP.Transport.(*http.Transport), limit)
 }
