@@ -40,7 +40,7 @@ func TestCommandLineWithoutACluster(t *testing.T) {
 	for _, command := range []string{
 		"backup ", "restore ", "control snapshot ", "export --data=. app ", "repo restore app --position=1 --backup=", "repo erase app 0 --backup ",
 	} {
-		harness.Run(t, nil, strings.Fields(command+"s3://bucket/path")...).Fails(t, "s3:// starts a URL")
+		harness.Run(t, nil, strings.Fields(command+"gs://bucket/path")...).Fails(t, "gs:// starts a URL")
 	}
 	harness.Run(t, nil, "repo", "create", "../x").Fails(t, "invalid repository name")
 	harness.Run(t, nil, "repo", "purge", "x").Fails(t, "--yes")

@@ -13,7 +13,7 @@ type repoRestore struct {
 	repoName
 	Time      *instant `xor:"point" required:"" placeholder:"TIME" help:"The time to go back to, such as 2027-01-05T12:00:00Z."`
 	Position  *uint64  `xor:"point" required:"" placeholder:"N" help:"The last position to keep, as quorate repo events shows it."`
-	Backup    string   `type:"existingdir" placeholder:"DIR" help:"The backup to use if the kept history does not reach that far."`
+	Backup    location `placeholder:"SRC" help:"The backup to use if the kept history does not reach that far."`
 	DryRun    bool     `help:"Say what would change, but change nothing."`
 	SliceSize byteSize `default:"512MiB" help:"Send a larger history from the backup in several pushes."`
 }
@@ -39,7 +39,7 @@ func (c *repoRestore) Run(s *session) error {
 	}
 	s.LimitSilence(maxSilence)
 	t := &backup.Transfer{Client: s.Client, DryRun: c.DryRun, SliceBytes: int64(c.SliceSize)}
-	done, err := t.RestoreTo(s.ctx, c.Name, at, c.Backup)
+	done, err := t.RestoreTo(s.ctx, c.Name, at, string(c.Backup))
 	if err != nil {
 		return err
 	}

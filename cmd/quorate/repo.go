@@ -161,13 +161,17 @@ type repoErase struct {
 	repoName
 	Objects []string `arg:"" name:"object" help:"The full ids of the secret's blobs or commits. First rewrite the references that reach them."`
 	irreversible
-	Backup  []string      `sep:"none" type:"existingdir" placeholder:"DIR" help:"Look in this backup too. It may be repeated."`
+	Backup  []location    `sep:"none" placeholder:"SRC" help:"Look in this backup too. It may be repeated."`
 	Timeout time.Duration `default:"1h" help:"How long to wait for the nodes."`
 }
 
 func (c *repoErase) Run(s *session) error {
 	t := &backup.Transfer{Client: s.Client, Progress: os.Stderr}
-	copies, err := t.Erase(s.ctx, backup.Erasure{Repo: c.Name, Objects: c.Objects, Backups: c.Backup, Timeout: c.Timeout})
+	erasure := backup.Erasure{Repo: c.Name, Objects: c.Objects, Timeout: c.Timeout}
+	for _, one := range c.Backup {
+		erasure.Backups = append(erasure.Backups, string(one))
+	}
+	copies, err := t.Erase(s.ctx, erasure)
 	if err != nil {
 		return err
 	}

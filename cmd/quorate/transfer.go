@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"quorate/internal/api/types"
+	"quorate/internal/base/bucket"
 	"quorate/internal/config"
 	"quorate/internal/tools/backup"
 )
@@ -78,6 +79,16 @@ func (f *filled) Decode(ctx *kong.DecodeContext) error {
 	return errors.New("it is empty: give a value, or leave the flag out")
 }
 
+// location is a backup's folder, or s3://BUCKET/PATH.
+type location string
+
+func (l *location) UnmarshalText(text []byte) error {
+	if *l = location(kong.ExpandPath(string(text))); bucket.IsURL(string(text)) {
+		*l = location(text)
+	}
+	return bucket.Valid(string(text))
+}
+
 type byteSize int64
 
 func (b *byteSize) UnmarshalText(text []byte) error {
@@ -108,30 +119,38 @@ func (c *importCommand) Run(s *session) error {
 
 type backupCommand struct {
 	transferFlags
-	Dest   string           `arg:"" type:"path" help:"The backup's folder."`
+	Dest   location         `arg:"" help:"The backup's folder, or s3://BUCKET/PATH."`
 	Prefix once             `placeholder:"PREFIX" help:"Save only names that start with this."`
-	Full   bool             `xor:"mode" help:"Save each repository afresh, in one new bundle."`
+	Full   bool             `xor:"mode,follow" help:"Save each repository afresh, in one new bundle."`
 	Quick  bool             `xor:"mode" help:"Check only the sizes of earlier bundles, and not their checksums."`
-	Keep   *config.Duration `placeholder:"30d" help:"Keep earlier states for this long. The folder remembers it."`
+	Keep   *config.Duration `placeholder:"30d" help:"Keep earlier states for this long. The backup remembers it."`
+	Follow bool             `xor:"follow" help:"Go on saving each change within seconds, until stopped."`
+}
+
+func (*backupCommand) Help() string {
+	return "A bucket takes the usual variables: AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION and, unless it is Amazon's, AWS_ENDPOINT_URL."
 }
 
 func (c *backupCommand) Run(s *session) error {
-	t, mode := &backup.Transfer{}, backup.Checked
+	t, options := &backup.Transfer{}, backup.Options{Prefix: string(c.Prefix)}
 	if c.Full {
-		mode = backup.Full
+		options.Mode = backup.Full
 	} else if c.Quick {
-		mode = backup.Quick
+		options.Mode = backup.Quick
 	}
-	var keep *time.Duration
 	if c.Keep != nil {
-		keep = &c.Keep.Duration
+		options.Keep = &c.Keep.Duration
 	}
-	return c.run(s, t, "Saved", func() (backup.Report, error) { return t.Backup(s.ctx, c.Dest, string(c.Prefix), mode, keep) })
+	save := t.Backup
+	if c.Follow {
+		save = t.Follow
+	}
+	return c.run(s, t, "Saved", func() (backup.Report, error) { return save(s.ctx, string(c.Dest), options) })
 }
 
 type restoreCommand struct {
 	pushFlags
-	Src     string   `arg:"" type:"path" help:"The backup's folder."`
+	Src     location `arg:"" help:"The backup's folder, or s3://BUCKET/PATH."`
 	Names   []string `arg:"" optional:"" name:"name" help:"Restore exactly these. The default is all."`
 	Prefix  filled   `placeholder:"PREFIX" help:"Restore only names that start with this."`
 	Deleted bool     `help:"Restore deleted repositories instead."`
@@ -151,6 +170,6 @@ func (c *restoreCommand) Run(s *session) error {
 		t.DryRun, verb = true, "Would restore"
 	}
 	return c.run(s, t, verb, func() (backup.Report, error) {
-		return t.Restore(s.ctx, c.Src, backup.Selection{Names: c.Names, Prefix: string(c.Prefix), Deleted: c.Deleted})
+		return t.Restore(s.ctx, string(c.Src), backup.Selection{Names: c.Names, Prefix: string(c.Prefix), Deleted: c.Deleted})
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -33,17 +34,24 @@ func (f folder) access() (saved accessFile, err error) {
 }
 
 // saveAccess adds the cluster's rights to the folder's, so several clusters may share one. A new cluster leaves its predecessor's webhooks.
-func (t *Transfer) saveAccess(ctx context.Context, f folder) error {
-	now, err := t.Client.ShowAccess(ctx)
+// It returns the cluster's, and writes nothing if they are the known ones.
+func (s *saver) saveAccess(ctx context.Context, known *types.Access) (*types.Access, error) {
+	now, err := s.Client.ShowAccess(ctx)
+	if err != nil || reflect.DeepEqual(&now, known) {
+		return known, err
+	}
+	err = s.claim(".", func(f folder) error {
+		last, err := f.access()
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return advise(err, "remove it to save it afresh")
+		}
+		saved := types.Access{Rights: now.Rights.Union(last.Rights), Webhooks: cmp.Or(now.Webhooks, last.Webhooks)}
+		return putJSON(f, accessName, &accessFile{Access: saved})
+	})
 	if err != nil {
-		return err
+		return known, err
 	}
-	last, err := f.access()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w; remove it to save it afresh", err)
-	}
-	saved := types.Access{Rights: now.Rights.Union(last.Rights), Webhooks: cmp.Or(now.Webhooks, last.Webhooks)}
-	return putJSON(f, ".", accessName, &accessFile{Access: saved})
+	return &now, nil
 }
 
 // restoreAccess brings back the revocations. If the cluster takes the saved one's place, it also brings back the SSH keys,
@@ -61,7 +69,7 @@ func (t *Transfer) restoreAccess(ctx context.Context, f folder, everything bool)
 		}
 		return hooks, nil
 	} else if err != nil {
-		return hooks, fmt.Errorf("%w; remove it to restore only the repositories", err)
+		return hooks, advise(err, "remove it to restore only the repositories")
 	}
 	now, err := t.Client.ShowAccess(ctx)
 	if err != nil {

@@ -5,22 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"maps"
-	"os"
-	"reflect"
-	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"quorate/internal/api/types"
+	"quorate/internal/base/bucket"
 	"quorate/internal/protocol"
 )
-
-// A chain of bundles starts afresh at maxChain, or from minChain if the later ones outweigh the first.
-const minChain, maxChain = 10, 100
 
 // Mode is how far a backup relies on the bundles of earlier runs.
 type Mode int
@@ -32,67 +23,101 @@ const (
 	Quick
 	// Full builds on none.
 	Full
+	// trusting builds on what this run has seen to already. It lists no files, and removes none.
+	trusting
 )
 
-// Backup brings dir up to date with the repositories whose names start with prefix.
-// Unless retention is nil, dir keeps earlier states for that long from now on.
-func (t *Transfer) Backup(ctx context.Context, dir, prefix string, mode Mode, retention *time.Duration) (Report, error) {
-	listed, err := t.listAvailable(ctx, prefix)
+// Options say what a backup saves, and how.
+type Options struct {
+	// Prefix is what the names of the repositories start with.
+	Prefix string
+	Mode   Mode
+	// Keep, unless nil, is how long the backup keeps earlier states from now on.
+	Keep *time.Duration
+}
+
+// saver is one run that holds a backup's lock.
+type saver struct {
+	*Transfer
+	Options
+	folder    folder
+	retention time.Duration
+	// claims keeps this run's own jobs out of each other's folders.
+	claims locks
+	sharing
+}
+
+// Backup brings a folder or a bucket up to date with the cluster.
+func (t *Transfer) Backup(ctx context.Context, location string, options Options) (Report, error) {
+	listed, err := t.listAvailable(ctx, options.Prefix)
 	if err != nil {
 		return Report{}, err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return Report{}, err
-	}
-	f, err := openFolder(dir, syscall.LOCK_EX)
+	s, err := t.newSaver(ctx, location, options)
 	if err != nil {
 		return Report{}, err
 	}
-	defer f.close()
-	var keep time.Duration
-	var names []string
-	err = f.claim(".", func(f folder) (err error) {
-		if keep, err = f.retention(retention); err == nil {
-			names, err = f.enlist(prefix, listed.live, listed.deleted)
-		}
+	defer s.folder.Close()
+	return s.saveAll(ctx, listed)
+}
+
+func (t *Transfer) newSaver(ctx context.Context, location string, options Options) (*saver, error) {
+	b, err := bucket.Create(location)
+	if err != nil {
+		return nil, err
+	}
+	s := &saver{Transfer: t, Options: options, folder: folder{Bucket: b, ctx: ctx, checked: &sync.Map{}}}
+	if err = b.Lock(ctx); errors.Is(err, bucket.ErrLocked) {
+		err = fmt.Errorf("another backup is using %s", location)
+	} else if err == nil {
+		err = s.claim(".", func(f folder) (err error) {
+			s.retention, err = f.retention(options.Keep)
+			return err
+		})
+	}
+	if err != nil {
+		b.Close()
+	}
+	return s, err
+}
+
+func (s *saver) claim(dir string, do func(folder) error) error {
+	defer s.claims.lock(dir, exclusive)()
+	return s.folder.claim(dir, do)
+}
+
+// saveAll saves, checks and expires every repository that the cluster or the backup has.
+func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
+	s.folder.checked.Clear()
+	var all catalog
+	err := s.claim(".", func(f folder) (err error) {
+		all, err = f.enlist(listed)
 		return err
 	})
 	if err != nil {
 		return Report{}, err
 	}
+	s.addMembers(all.names("")...)
+	names := all.names(s.Prefix)
 	accessErr := retry(ctx, func() error { // Its failure must not cost the repositories their backup.
-		return f.claim(".", func(f folder) error { return t.saveAccess(ctx, f) })
+		_, err := s.saveAccess(ctx, nil)
+		return err
 	})
-	saveOrKeep := func(ctx context.Context, f folder, name string) (bool, error) {
-		if listed.incomplete != nil && !listed.has(name) {
-			return false, errors.New("the cluster could not list it, so its backup is left as it is")
-		}
-		if _, live := listed.live[name]; live {
-			now, err := t.Client.Describe(ctx, name, types.DescribeRepoParams{Secrets: true})
-			if err == nil {
-				changed, err := t.save(ctx, f, now, mode)
-				if absent(err) {
-					err = fmt.Errorf("it was deleted meanwhile: %w", errTransient)
-				}
-				return changed, err
-			} else if !absent(err) {
-				return false, err
-			}
-		}
-		// Only a tombstone says that a repository was deleted: an empty cluster must not empty its backup.
-		return t.keep(f, name, listed.deleted[name], mode)
+	if err := s.dropUploads(names); err != nil {
+		s.note(wholeCluster, "the bucket may keep unfinished uploads: %v", err)
 	}
 	var mu sync.Mutex
 	var forgotten []string
-	report, err := t.each(ctx, names, func(ctx context.Context, name string) (changed bool, _ error) {
-		err := f.claim(name+repoSuffix, func(f folder) (err error) {
-			if changed, err = saveOrKeep(ctx, f, name); err != nil { // The earlier states may be all that is sound.
-				return err
-			}
-			return cmp.Or(f.expire(name, keep), f.checkEarlier(name, mode))
-		})
+	report, err := s.inTurns(ctx, listed.lendersFirst(names), func(ctx context.Context, name string) (bool, error) {
+		if listed.incomplete != nil && !listed.has(name) {
+			return false, errors.New("the cluster could not list it, so its backup is left as it is")
+		}
+		v, err := s.visit(ctx, name, s.Mode)
+		if err == nil {
+			err = v.checkEarlier()
+		}
 		if !errors.Is(err, errNoFolder) {
-			return changed, err
+			return v.changed, err
 		}
 		mu.Lock()
 		defer mu.Unlock()
@@ -102,181 +127,65 @@ func (t *Transfer) Backup(ctx context.Context, dir, prefix string, mode Mode, re
 		}
 		return false, nil
 	})
-	for _, failure := range []error{accessErr, listed.incomplete} {
+	if err != nil {
+		return report, err
+	}
+	for _, failure := range []error{accessErr, listed.incomplete, s.trimPools(ctx, names)} {
 		if failure != nil {
 			report.Failed = append(report.Failed, Failure{wholeCluster, failure.Error()})
 		}
 	}
-	return report, errors.Join(err, f.delist(forgotten))
+	return report, s.amendCatalog(nil, forgotten)
 }
 
-// keep checks the bundles of a repository that the cluster does not have. If it was deleted, they stay, but out of a restore.
-func (t *Transfer) keep(f folder, name string, tombstone types.Summary, mode Mode) (changed bool, _ error) {
-	m, err := f.latest(name)
-	if err == nil {
-		changed, err = t.markDeleted(f, m, tombstone)
-	}
-	if err != nil {
-		return false, err
-	}
-	if err := f.check(m, mode); err != nil {
-		return changed, fmt.Errorf("%w, and the cluster no longer has the repository", err)
-	}
-	return changed, nil
+// visited is what became of one repository.
+type visited struct {
+	changed, deleted bool
+	// checkEarlier may take long, and holds up no other job.
+	checkEarlier func() error
 }
 
-// save brings one repository's backup up to now or later.
-func (t *Transfer) save(ctx context.Context, f folder, now types.Description, mode Mode) (changed bool, _ error) {
-	if now.Head == protocol.RestoringHead {
-		return false, errors.New("its restore has not finished, so its backup is left as it is")
-	}
-	last, err := f.manifest(now.Name)
-	if errors.Is(err, errDamaged) {
-		t.note(now.Name, "%v, so the repository is saved afresh", err)
-		err = f.keepDamaged(now.Name)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, err
-	}
-	if last.Deleted.After(startOf(now.Generation)) {
-		t.note(now.Name, "another cluster deleted it at %s, but this one serves it, so the backup has it again", last.Deleted.Format(time.RFC3339))
-	}
-	f.date(last)
-	m := manifest{Description: now, Bundles: []bundle{}, Tombstones: last.Tombstones}
-	if err := f.adoptStrays(m); err != nil {
-		return false, err
-	}
-	mends := false
-	// After a prune the chain starts afresh, so that the destroyed objects leave the backup too.
-	if mode != Full && m.follows(last) && last.Pruned.Equal(now.Pruned) {
-		switch damage := f.check(last, mode); {
-		case damage != nil:
-			t.note(now.Name, "%v, so the repository is saved afresh", damage)
-			mends = last.Version == now.Version && len(last.Bundles) == 1
-		case last.Version == now.Version && last.Layout == layout && last.Rewinds != nil && last.Deleted.IsZero():
-			return false, nil
-		default:
-			m.Bundles, m.Empty, m.Landings = last.Bundles, last.Empty, last.Landings
+var (
+	errLends = errors.New("forks may need its bundles")
+	// errNoIncrement ends a visit in the trusting mode that has more to do than add to a chain.
+	errNoIncrement = errors.New("it needs a closer look")
+)
+
+// visit brings one repository's folder up to date. If forks borrow from it, no other of the family is saved meanwhile.
+func (s *saver) visit(ctx context.Context, name string, mode Mode) (v visited, err error) {
+	for _, kind := range []lockKind{shared, exclusive} {
+		unlock := s.families.lock(protocol.FamilyOf(name), kind)
+		err = s.claim(name+repoSuffix, func(f folder) (err error) {
+			if mode != trusting && kind == shared {
+				if lends, err := f.lends(name); err != nil || lends {
+					return cmp.Or(err, errLends)
+				}
+			}
+			v, err = s.update(ctx, f, name, mode)
+			return err
+		})
+		if unlock(); !errors.Is(err, errLends) {
+			break
 		}
 	}
-	if err := t.addBundle(ctx, f, &m); err != nil {
-		return false, err
-	}
-	if mends && len(m.Bundles) == 1 && m.Bundles[0].Position == now.Position {
-		return true, f.mend(last, m)
-	}
-	if err := t.setAside(f, last, m); err != nil {
-		return false, err
-	}
-	return true, f.putManifest(m, manifestName)
+	return v, err
 }
 
-// mend puts m in place, whose one bundle has the same state as a damaged one, so that no state is lost.
-func (f folder) mend(last, m manifest) error {
-	damaged := last.Bundles[0]
-	m.Empty = last.Empty
-	m.Bundles[0].Saved, m.Bundles[0].Position = cmp.Or(damaged.Saved, m.Bundles[0].Saved), damaged.Position
-	if err := f.putManifest(m, manifestName); err != nil {
-		return err
+func (s *saver) update(ctx context.Context, f folder, name string, mode Mode) (v visited, _ error) {
+	now, err := s.Client.Describe(ctx, name, types.DescribeRepoParams{Secrets: true, Deleted: true})
+	switch v.deleted = absent(err) || !now.Deleted.IsZero(); {
+	case v.deleted && mode == trusting:
+		err = errNoIncrement
+	case v.deleted: // Only a tombstone marks a repository as deleted: an empty cluster must not empty its backup.
+		v.changed, err = s.keep(f, name, now.Summary, mode)
+	case err == nil:
+		if v.changed, err = s.save(ctx, f, now, mode); absent(err) {
+			err = fmt.Errorf("it was deleted meanwhile: %w", errTransient)
+		}
 	}
-	kept, err := f.manifests(m.Name)
-	if err != nil {
-		return err
+	if err != nil || mode == trusting { // The earlier states may be all that is sound.
+		return v, err
 	}
-	return f.removeBundles(m.Name, map[string]bool{damaged.File: true}, kept)
-}
-
-// setAside keeps last under another name, unless next has all its bundles.
-// It stays for good if it may have the only copy of some pushes, and otherwise until it expires.
-func (t *Transfer) setAside(f folder, last, next manifest) error {
-	last.Replaced = time.Now().UTC()
-	switch {
-	case last.Generation == 0:
-		return nil
-	case next.follows(last) && next.extends(last):
-		return nil
-	case next.follows(last):
-		return f.keepUntilExpiry(last)
-	}
-	label := last.series()
-	if last.series() == next.series() {
-		label = fmt.Sprintf("%s-%.8s", last.series(), last.Version)
-	}
-	kept, err := f.putAside(last, label)
-	if err == nil && last.Generation == next.Generation {
-		t.note(last.Name, "the cluster may have lost pushes since the last run; the bundles that have them stay, with %s", kept)
-	}
-	return err
-}
-
-func (m manifest) extends(last manifest) bool {
-	same := func(a, b bundle) bool { return a.File == b.File && a.Saved.Equal(b.Saved) }
-	return (last.Empty.Saved.IsZero() || m.Empty.Saved.Equal(last.Empty.Saved)) &&
-		len(m.Bundles) >= len(last.Bundles) && slices.EqualFunc(m.Bundles[:len(last.Bundles)], last.Bundles, same)
-}
-
-// addBundle makes m's bundles lead to the present references.
-func (t *Transfer) addBundle(ctx context.Context, f folder, m *manifest) error {
-	r, err := t.remote(m.Name, m.ObjectFormat)
-	if err != nil {
-		return err
-	}
-	all, position, err := r.refsUnder(ctx, m.Description)
-	if err != nil {
-		return err
-	}
-	listed := stamp{time.Now().UTC(), position}
-	if m.Rewinds, err = r.rewinds(ctx); err != nil {
-		return err
-	}
-	if m.Landings, err = r.saveLandings(ctx, f, m.Landings); err != nil {
-		return err
-	}
-	before, err := f.refs(*m)
-	switch {
-	case err == nil && maps.Equal(all, before) && !m.stamp().Saved.IsZero():
-		return nil
-	case err != nil || len(all) == 0 || m.overgrown():
-		before, m.Bundles, m.Empty = nil, []bundle{}, stamp{}
-	}
-	if len(all) == 0 {
-		m.Empty = listed
-		return nil
-	}
-	held := before.ids("")
-	wants := slices.DeleteFunc(all.ids(""), func(id string) bool {
-		_, found := slices.BinarySearch(held, id)
-		return found
-	})
-	// A bundle may require only commits, which only branches are sure to name.
-	haves := before.ids(branches)
-	b, err := f.putBundle(*m, r.format, all, haves, func(w io.Writer) error { return r.fetchAll(ctx, wants, haves, all.ids(branches), w) })
-	b.stamp = listed
-	m.Bundles = append(m.Bundles, b)
-	return err
-}
-
-// refsUnder returns references that held together with an earlier description's generation and settings,
-// and a position that they are not past.
-func (r remote) refsUnder(ctx context.Context, was types.Description) (_ refs, position uint64, _ error) {
-	all, err := r.refs(ctx)
-	var now types.Description
-	if err == nil {
-		now, err = r.Client.Describe(ctx, r.name, types.DescribeRepoParams{Secrets: true})
-	}
-	if err == nil && (!(manifest{Description: now}).follows(manifest{Description: was}) || !reflect.DeepEqual(now.Settings, was.Settings)) {
-		err = fmt.Errorf("it was deleted, or its settings changed, meanwhile: %w", errTransient)
-	}
-	return all, now.Position, err
-}
-
-func (m manifest) overgrown() bool {
-	if len(m.Bundles) < minChain {
-		return false
-	}
-	var later int64
-	for _, b := range m.Bundles[1:] {
-		later += b.Bytes
-	}
-	return len(m.Bundles) >= maxChain || later > m.Bundles[0].Bytes
+	v.checkEarlier = func() error { return f.checkEarlier(name, mode) }
+	return v, s.expire(ctx, f, name)
 }

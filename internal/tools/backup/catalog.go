@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"quorate/internal/api/types"
+	"quorate/internal/base/bucket"
 	"quorate/internal/protocol"
 )
 
@@ -34,19 +34,27 @@ var (
 	errNotSaved = errors.New("there is no such repository to restore")
 )
 
-// catalog includes the folders that the file does not list, as earlier releases wrote none.
-func (f folder) catalog() (catalog, error) {
+func (f folder) catalogFile() (catalog, error) {
 	saved := catalogFile{Repos: catalog{}}
 	if err := readJSON(f, catalogName, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w; remove it to go by the folders that are there", err)
+		return nil, advise(err, "remove it to go by the folders that are there")
+	}
+	return saved.Repos, nil
+}
+
+// catalog includes the folders that the file does not list, as earlier releases wrote none.
+func (f folder) catalog() (catalog, error) {
+	all, err := f.catalogFile()
+	if err != nil {
+		return nil, err
 	}
 	names, err := f.folders()
 	for _, name := range names {
-		if _, listed := saved.Repos[name]; !listed && !f.isForeign(name) {
-			saved.Repos[name] = catalogEntry{}
+		if _, listed := all[name]; !listed && !f.isForeign(name) {
+			all[name] = catalogEntry{}
 		}
 	}
-	return saved.Repos, err
+	return all, err
 }
 
 // isForeign reports whether a folder is no repository's though its name ends in .git, as .git itself does.
@@ -54,49 +62,54 @@ func (f folder) isForeign(name string) bool {
 	if protocol.ValidRepoName(name) == nil {
 		return false
 	}
-	_, err := f.Stat(fileOf(name, manifestName))
+	_, err := f.Stat(f.ctx, fileOf(name, manifestName))
 	return errors.Is(err, fs.ErrNotExist)
 }
 
 // putCatalog leaves out the folders with invalid names, which fail only for as long as they are there.
 func (f folder) putCatalog(all catalog) error {
+	all = maps.Clone(all)
 	maps.DeleteFunc(all, func(name string, _ catalogEntry) bool { return protocol.ValidRepoName(name) != nil })
-	return putJSON(f, ".", catalogName, &catalogFile{Repos: all})
+	return putJSON(f, catalogName, &catalogFile{Repos: all})
 }
 
 func (c catalog) names(prefix string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(c)), func(name string) bool { return !strings.HasPrefix(name, prefix) })
 }
 
-// enlist brings the catalog up to date with a cluster's repositories, and returns all its names that start with prefix.
-func (f folder) enlist(prefix string, live, deleted map[string]types.Summary) ([]string, error) {
+// enlist brings the catalog up to date with a cluster's repositories.
+func (f folder) enlist(listed listing) (catalog, error) {
 	all, err := f.catalog()
 	if err != nil {
 		return nil, err
 	}
-	for name := range deleted {
-		if _, listed := all[name]; listed {
+	for name := range listed.deleted {
+		if _, known := all[name]; known {
 			all[name] = catalogEntry{Deleted: true}
 		}
 	}
-	for name := range live {
+	for name := range listed.live {
 		all[name] = catalogEntry{}
 	}
-	names := all.names(prefix)
-	return names, f.putCatalog(all)
+	return all, f.putCatalog(all)
 }
 
-func (f folder) delist(names []string) error {
-	if len(names) == 0 {
+func (s *saver) amendCatalog(entries catalog, forgotten []string) error {
+	if len(entries)+len(forgotten) == 0 {
 		return nil
 	}
-	return f.claim(".", func(f folder) error {
-		all, err := f.catalog()
+	return s.claim(".", func(f folder) error {
+		before, err := f.catalogFile()
 		if err != nil {
 			return err
 		}
-		for _, name := range names {
+		all := maps.Clone(before)
+		maps.Copy(all, entries)
+		for _, name := range forgotten {
 			delete(all, name)
+		}
+		if maps.Equal(all, before) {
+			return nil
 		}
 		return f.putCatalog(all)
 	})
@@ -108,36 +121,47 @@ func (f folder) latest(repo string) (manifest, error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return m, err
 	}
-	entries, err := fs.ReadDir(f.FS(), repo+repoSuffix)
+	entries, err := f.list(repo + repoSuffix)
 	switch {
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
+	case err != nil:
 		return m, err
-	case slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return !strings.HasPrefix(e.Name(), partialPrefix) }):
+	case slices.ContainsFunc(entries, func(e bucket.Info) bool { return !strings.HasPrefix(e.Name, bucket.PartialPrefix) }):
 		return m, fmt.Errorf("%s is missing: put it back from a copy, or remove the folder to give the repository up", fileOf(repo, manifestName))
 	}
 	return m, errNoFolder
 }
 
 // selected includes the repositories that cannot be read, so that each fails by its name.
-func (f folder) selected(s Selection) ([]string, error) {
+// It also returns the names that it leaves out because they are marked as deleted.
+func (f folder) selected(s Selection) (names, deleted []string, _ error) {
 	for _, name := range s.Names {
 		if err := protocol.ValidRepoName(name); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if _, err := f.latest(name); errors.Is(err, errNoFolder) {
-			return nil, fmt.Errorf("%s: %w", name, errNotSaved)
+			return nil, nil, fmt.Errorf("%s: %w", name, errNotSaved)
 		}
 	}
 	if len(s.Names) > 0 {
-		return slices.Compact(slices.Sorted(slices.Values(s.Names))), nil
+		return slices.Compact(slices.Sorted(slices.Values(s.Names))), nil, nil
 	}
 	all, err := f.catalog()
-	names := slices.DeleteFunc(all.names(s.Prefix), func(name string) bool {
+	listed := all.names(s.Prefix)
+	type verdict struct{ leftOut, marked bool }
+	verdicts, _ := readAll(listed, func(name string) (verdict, error) {
 		m, err := f.latest(name)
-		return err == nil && m.Deleted.IsZero() == s.Deleted || errors.Is(err, errNoFolder) && all[name].Deleted != s.Deleted
+		leftOut := err == nil && m.Deleted.IsZero() == s.Deleted || errors.Is(err, errNoFolder) && all[name].Deleted != s.Deleted
+		return verdict{leftOut, !m.Deleted.IsZero()}, nil
 	})
-	if err == nil && len(names) == 0 {
+	for i, v := range verdicts {
+		if !v.leftOut {
+			names = append(names, listed[i])
+		} else if v.marked {
+			deleted = append(deleted, listed[i])
+		}
+	}
+	if err == nil && len(names)+len(deleted) == 0 {
 		err = errNotSaved
 	}
-	return names, err
+	return names, deleted, err
 }

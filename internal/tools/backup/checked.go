@@ -8,16 +8,32 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
 )
 
 const (
 	// uncheckedLayout is that of the releases which wrote no checksum.
 	uncheckedLayout, layout = 1, 2
-	checksumStart           = "{\n  \"checksum\": \""
+	// baseLayout is that of a manifest with a base, whose bundles earlier releases would take for states.
+	baseLayout    = 3
+	checksumStart = "{\n  \"checksum\": \""
 )
 
 var errDamaged = errors.New("damaged")
+
+// isLoss reports whether a file is damaged, missing or on a failing disk, as opposed to in a bucket that does not answer.
+func isLoss(err error) bool {
+	pathErr, local := errors.AsType[*fs.PathError](err)
+	return local && pathErr.Op == "read" || errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist)
+}
+
+// advise says what to do about a loss.
+func advise(err error, advice string) error {
+	if isLoss(err) {
+		return fmt.Errorf("%w; %s", err, advice)
+	}
+	return err
+}
 
 // header is part of each JSON file.
 type header struct {
@@ -32,27 +48,24 @@ func withChecksum(rest []byte) []byte {
 	return fmt.Appendf(nil, "%s%x\",\n%s", checksumStart, sha256.Sum256(rest), rest)
 }
 
-func putJSON(f folder, dir, name string, value jsonFile) error {
-	value.fileHeader().Layout = layout
+func putJSON(f folder, name string, value jsonFile) error {
+	value.fileHeader().Layout = max(value.fileHeader().Layout, layout)
 	text, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
-	return f.put(dir, func(w io.Writer) (string, error) {
-		_, err := w.Write(withChecksum(append(bytes.TrimPrefix(text, []byte("{\n")), '\n')))
-		return name, err
-	})
+	return f.putText(name, withChecksum(append(bytes.TrimPrefix(text, []byte("{\n")), '\n')))
 }
 
 func readJSON(f folder, file string, into jsonFile) error {
-	text, err := f.ReadFile(file)
+	text, err := f.readFile(file)
 	if err != nil {
 		return err
 	}
 	checked := bytes.HasPrefix(text, []byte(checksumStart))
 	if checked {
 		if _, rest, _ := bytes.Cut(text, []byte(",\n")); !bytes.Equal(text, withChecksum(rest)) {
-			return fmt.Errorf("%s is %w: it does not match its checksum", file, errDamaged)
+			return mismatch(file)
 		}
 	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
@@ -60,7 +73,7 @@ func readJSON(f folder, file string, into jsonFile) error {
 		decoder.DisallowUnknownFields()
 	}
 	switch err, found := decoder.Decode(into), into.fileHeader(); {
-	case checked && found.Layout != layout:
+	case checked && found.Layout != layout && found.Layout != baseLayout:
 		return fmt.Errorf("%s has layout %d, which this version cannot read", file, found.Layout)
 	case err != nil:
 		return fmt.Errorf("%s is %w: %v", file, errDamaged, err) //nolint:errorlint // An early end of the file is not transient.

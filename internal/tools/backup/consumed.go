@@ -9,12 +9,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"math"
 	"slices"
 	"strings"
 
 	"quorate/internal/api/types"
+	"quorate/internal/base/bucket"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -23,9 +23,7 @@ const landingsSuffix = ".landings"
 
 // landingsFile has the rows that landings added between two runs. Each line is one page of them, as a JSON array.
 type landingsFile struct {
-	File   string `json:"file"`
-	Bytes  int64  `json:"bytes"`
-	SHA256 string `json:"sha256"`
+	stored
 	// Count and Digest stand for its rows together with those of the files before it.
 	Count  uint64 `json:"count"`
 	Digest []byte `json:"digest"`
@@ -69,7 +67,7 @@ var errLandingsReplaced = fmt.Errorf("what it remembers of landings was replaced
 // putLandings writes the file that takes the rows from those of last to a count.
 func (r remote) putLandings(ctx context.Context, f folder, last landingsFile, count uint64) (next landingsFile, _ error) {
 	tally := &pb.Tally{Count: last.Count, Digest: last.Digest}
-	err := f.put(r.name+repoSuffix, func(file io.Writer) (string, error) {
+	err := f.put(func(file io.Writer) (string, error) {
 		sum, size := sha256.New(), newCounter()
 		for lines := json.NewEncoder(io.MultiWriter(file, sum, size)); tally.Count < count; {
 			page, err := r.Client.ListLandings(ctx, r.name, types.ListLandingsParams{From: tally.Count})
@@ -86,40 +84,20 @@ func (r remote) putLandings(ctx context.Context, f folder, last landingsFile, co
 			}
 			tally = protocol.AddToTally(tally, rows)
 		}
-		next = landingsFile{Bytes: size.Load(), SHA256: hex.EncodeToString(sum.Sum(nil)), Count: tally.Count, Digest: tally.Digest}
-		next.File = fmt.Sprintf("%d-%.16s%s", next.Count, next.SHA256, landingsSuffix)
+		next = landingsFile{stored: stored{Bytes: size.Load(), SHA256: hex.EncodeToString(sum.Sum(nil))}, Count: tally.Count, Digest: tally.Digest}
+		next.File = fmt.Sprintf("%d-%s-%.8s%s", next.Count, unique(), next.SHA256, landingsSuffix)
 		return next.File, nil
 	})
 	return next, err
 }
 
-// checkLandings is check for one file of rows.
-func (f folder) checkLandings(repo string, l landingsFile, mode Mode) error {
-	file, err := f.Open(fileOf(repo, l.File))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if info, err := file.Stat(); err != nil || mode == Quick && info.Size() == l.Bytes {
-		return err
-	}
-	sum := sha256.New()
-	if _, err := io.Copy(sum, file); err != nil || hex.EncodeToString(sum.Sum(nil)) == l.SHA256 {
-		return err
-	}
-	return fmt.Errorf("%s is %w: it does not match its checksum", fileOf(repo, l.File), errDamaged)
-}
-
 // removeStrayLandings deletes the files of rows that no manifest names. Unlike a bundle, such a file is no state's only copy.
 func (f folder) removeStrayLandings(repo string, manifests map[string]manifest) error {
-	entries, err := fs.ReadDir(f.FS(), repo+repoSuffix)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
+	entries, err := f.list(repo + repoSuffix)
 	named := namedBy(manifests)
 	for _, entry := range entries {
-		if name := entry.Name(); strings.HasSuffix(name, landingsSuffix) && !named[name] {
-			err = errors.Join(err, f.remove(fileOf(repo, name)))
+		if name := entry.Name; strings.HasSuffix(name, landingsSuffix) && !named[name] {
+			err = errors.Join(err, f.remove(name))
 		}
 	}
 	return err
@@ -191,15 +169,13 @@ func (f folder) eachPage(m manifest, each func(rows [][]byte) error) (err error)
 
 // readLandings checks a file of rows, and then calls each for its pages.
 func (f folder) readLandings(repo string, l landingsFile, each func(rows [][]byte) error) error {
-	if err := f.checkLandings(repo, l, Checked); err != nil {
-		return err
-	}
-	file, err := f.Open(fileOf(repo, l.File))
+	file, err := bucket.Download(f.ctx, f, fileOf(repo, l.File))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	for lines := json.NewDecoder(file); err == nil && lines.More(); {
+	err = l.check(repo, file)
+	for lines := json.NewDecoder(io.NewSectionReader(file, 0, l.Bytes)); err == nil && lines.More(); {
 		var rows [][]byte
 		if err = lines.Decode(&rows); err == nil {
 			err = each(rows)

@@ -45,18 +45,6 @@ func (m manifest) endsWith(tombstone types.Summary) bool {
 	return tombstone.Deleted.After(m.stamp().Saved)
 }
 
-// deletions returns the names that a selection leaves out because they are marked as deleted.
-func (f folder) deletions(s Selection) ([]string, error) {
-	if len(s.Names) > 0 || s.Deleted {
-		return nil, nil
-	}
-	all, err := f.catalog()
-	return slices.DeleteFunc(all.names(s.Prefix), func(name string) bool {
-		m, err := f.latest(name)
-		return err != nil || m.Deleted.IsZero() // One that cannot be read is selected, and fails.
-	}), err
-}
-
 // checkDeleted fails if the cluster has the repository.
 func checkDeleted(ctx context.Context, r restorer) (changed bool, _ error) {
 	if _, err := r.to.Client.Describe(ctx, r.to.name, types.DescribeRepoParams{}); absent(err) {

@@ -4,6 +4,7 @@ package backup
 // When a chain starts afresh, the old one stays under another manifest until its states have expired.
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -30,13 +31,12 @@ type retentionFile struct {
 // retention returns how long earlier states are kept, after changing that unless set is nil.
 // The folder remembers it, so that a run without the flag cannot drop what other runs keep.
 func (f folder) retention(set *time.Duration) (time.Duration, error) {
-	if set != nil && *set < 0 {
-		return 0, errors.New("--keep must not be negative")
-	} else if set != nil {
-		return *set, putJSON(f, ".", retentionName, &retentionFile{Seconds: int64(set.Seconds())})
-	}
 	saved := retentionFile{header{Layout: uncheckedLayout}, -1} // Earlier releases gave this file no layout.
 	switch err := readJSON(f, retentionName, &saved); {
+	case set != nil && *set < 0:
+		return 0, errors.New("--keep must not be negative")
+	case set != nil:
+		return *set, putJSON(f, retentionName, &retentionFile{Seconds: int64(set.Seconds())})
 	case errors.Is(err, fs.ErrNotExist):
 		return defaultRetention, nil
 	case errors.Is(err, errDamaged), err == nil && saved.Seconds < 0:
@@ -51,9 +51,12 @@ func (f folder) retention(set *time.Duration) (time.Duration, error) {
 func (f folder) checkEarlier(repo string, mode Mode) error {
 	kept, err := f.manifests(repo)
 	delete(kept, manifestName)
+	check := f.checker(repo, mode)
 	for _, name := range slices.Sorted(maps.Keys(kept)) {
-		if damage := f.check(kept[name], mode); damage != nil {
+		if damage := check(kept[name]); isLoss(damage) {
 			err = errors.Join(err, fmt.Errorf("earlier states cannot be restored, as %w: put it back from a copy, or give them up by removing %s and its bundles", damage, name))
+		} else if damage != nil {
+			return damage
 		}
 	}
 	return err
@@ -81,7 +84,7 @@ func (f folder) putAside(m manifest, label string) (string, error) {
 
 // adoptStrays keeps, as earlier states, the bundles of now's series that no manifest names. They may be a crashed run's,
 // but their manifest may as well have been lost, damaged or overwritten. So only expiry removes a bundle.
-func (f folder) adoptStrays(now manifest) error {
+func (s *saver) adoptStrays(ctx context.Context, f folder, now manifest) error {
 	kept, err := f.manifests(now.Name)
 	if err != nil {
 		return nil //nolint:nilerr // The manifest that cannot be read may name them, and expire reports it.
@@ -92,6 +95,7 @@ func (f folder) adoptStrays(now manifest) error {
 		return err
 	}
 	now.Bundles = nil
+	slices.Sort(strays)
 	for _, name := range strays {
 		b, err := f.describeBundle(now.Name, name)
 		if err != nil {
@@ -104,34 +108,45 @@ func (f folder) adoptStrays(now manifest) error {
 	}
 	// Only the first of a chain stands alone. The others need bundles with lower numbers, and more of those do no harm.
 	if last := kept[manifestName]; last.series() == now.series() {
-		now.Bundles = append(now.Bundles, last.Bundles...)
+		now.Bundles = slices.Concat(last.Bundles, now.Bundles)
 		if last.precedesPruneOf(now) {
 			now.Pruned = last.Pruned
 		}
+	} else {
+		offer, _, err := s.offerTo(ctx, now.Description)
+		if err != nil {
+			return err
+		}
+		now.Bundles = slices.Concat(offer.bundles, now.Bundles)
 	}
-	slices.SortFunc(now.Bundles, func(a, b bundle) int { return strings.Compare(a.File, b.File) })
 	return f.keepUntilExpiry(now)
 }
 
 // expire removes the chains that were replaced more than keep ago, or that may have objects which a prune has destroyed.
-func (f folder) expire(repo string, keep time.Duration) error {
+func (s *saver) expire(ctx context.Context, f folder, repo string) error {
 	kept, err := f.manifests(repo)
 	if err != nil {
 		return fmt.Errorf("%w; no earlier state expires until that file is put back from a copy, or removed", err)
 	}
-	expired, latest := map[string]manifest{}, kept[manifestName]
+	expired, latest, pruned := map[string]manifest{}, kept[manifestName], false
 	for name, m := range kept {
-		if expires(name) && (time.Since(m.Replaced) >= keep || m.precedesPruneOf(latest)) {
-			expired[name] = m
+		if expires(name) && (time.Since(m.Replaced) >= s.retention || m.precedesPruneOf(latest)) {
+			expired[name], pruned = m, pruned || m.precedesPruneOf(latest)
 			delete(kept, name)
 		}
 	}
-	// The manifests go last, so that the next run finishes what a crash leaves.
-	if err := f.removeBundles(repo, namedBy(expired), kept); err != nil {
+	if err := s.recall(ctx, f, repo, kept); err != nil {
 		return err
 	}
+	// The manifests go last, so that the next run finishes what a crash leaves.
+	if err := f.removeBundles(namedBy(expired), kept); err != nil {
+		return err
+	}
+	if pruned {
+		err = f.destroyOldVersions(repo+repoSuffix, namedBy(kept))
+	}
 	for name := range expired {
-		err = errors.Join(err, f.remove(fileOf(repo, name)))
+		err = errors.Join(err, f.remove(name))
 	}
 	return errors.Join(err, f.removeStrayLandings(repo, kept))
 }
@@ -140,26 +155,18 @@ func (f folder) expire(repo string, keep time.Duration) error {
 // may be another cluster's, which never heard of that prune, so there only the clocks can tell.
 func (m manifest) precedesPruneOf(other manifest) bool {
 	began := m.Empty.Saved
-	if len(m.Bundles) > 0 {
-		began = m.Bundles[0].Saved
+	if own := m.own(); len(own) > 0 {
+		began = own[0].Saved
 	}
 	return m.Pruned.Before(other.Pruned) && (m.Generation == other.Generation || !began.After(other.Pruned))
 }
 
 func expires(manifest string) bool { return strings.Contains(manifest, replacedMark) }
 
-// removeBundles spares those that a kept manifest names.
-func (f folder) removeBundles(repo string, files map[string]bool, kept map[string]manifest) error {
+// removeBundles spares those that a kept manifest names, and those of other folders.
+func (f folder) removeBundles(files map[string]bool, kept map[string]manifest) error {
 	needed := namedBy(kept)
-	for file := range files {
-		if needed[file] || path.Base(file) != file {
-			continue
-		}
-		if err := f.remove(fileOf(repo, file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
+	return doAll(slices.DeleteFunc(slices.Collect(maps.Keys(files)), func(file string) bool { return needed[file] || path.Base(file) != file }), f.remove)
 }
 
 // states returns a manifest for each state that is kept of a repository, whose last bundle is that state's.
@@ -186,9 +193,10 @@ func (f folder) states(repo string) (states []manifest, _ error) {
 			if b.Saved.IsZero() { // Its file is gone, and the later bundles need it.
 				break
 			}
-			state := chain
-			state.Bundles = chain.Bundles[:i+1]
-			states = append(states, state)
+			if state := chain; !b.Base {
+				state.Bundles = chain.Bundles[:i+1]
+				states = append(states, state)
+			}
 		}
 	}
 	return states, nil
@@ -198,11 +206,11 @@ func (f folder) states(repo string) (states []manifest, _ error) {
 // of its manifest's file. As a copy may have made that later, it is no later than the start of the next generation.
 // One that began before the chain's last state is a standby's, whose start ended nothing.
 func (f folder) setAsideAt(repo, name string, chains map[string]manifest) (time.Time, error) {
-	info, err := f.Stat(fileOf(repo, name))
+	info, err := f.Stat(f.ctx, fileOf(repo, name))
 	if err != nil {
 		return time.Time{}, err
 	}
-	saved, replaced := chains[name].stamp().Saved, info.ModTime().UTC()
+	saved, replaced := chains[name].stamp().Saved, info.Modified
 	for _, other := range chains {
 		if start := startOf(other.Generation); other.Generation > chains[name].Generation && start.After(saved) && start.Before(replaced) {
 			replaced = start
@@ -220,8 +228,8 @@ func (f folder) date(m manifest) {
 		if !b.Saved.IsZero() {
 			continue
 		}
-		if info, err := f.Stat(fileOf(m.Name, b.File)); err == nil {
-			m.Bundles[i].Saved = info.ModTime().UTC()
+		if info, err := f.Stat(f.ctx, fileOf(m.Name, b.File)); err == nil {
+			m.Bundles[i].Saved = info.Modified
 		}
 	}
 }

@@ -39,7 +39,7 @@ type Copy struct {
 // Erase prunes a repository unless it is purged, waits until every replica has destroyed the objects, and returns the copies that remain.
 func (t *Transfer) Erase(ctx context.Context, e Erasure) ([]Copy, error) {
 	for _, dir := range e.Backups { // A wrong folder is refused before anything is destroyed.
-		if err := requireBackup(dir); err != nil {
+		if err := requireBackup(ctx, dir); err != nil {
 			return nil, err
 		}
 	}

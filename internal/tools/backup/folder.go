@@ -1,218 +1,174 @@
 package backup
 
 import (
-	"bufio"
-	"crypto/sha256"
-	"encoding/hex"
-	"errors"
-	"fmt"
+	"context"
 	"io"
-	"io/fs"
-	"os"
+	"maps"
 	"path"
+	"slices"
 	"strings"
-	"syscall"
+	"sync"
 
-	"quorate/internal/api/types"
-	"quorate/internal/git"
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/base/bucket"
 )
 
 // A backup has a folder NAME.git for each repository. No part of a name ends
-// in .git, so these never nest. Renaming the manifest into place is the commit:
+// in .git, so these never nest. Replacing the manifest is the commit:
 // a bundle is durable before a manifest names it, and removed only after.
-const repoSuffix, bundleSuffix = ".git", ".bundle"
+const repoSuffix = ".git"
 
-// folder is a backup. No name and no link leads out of it.
+// readsAtOnce hides a bucket's round trips.
+const readsAtOnce = 16
+
+// folder is a backup, on a filesystem or in an S3 bucket, for as long as one command runs.
 type folder struct {
-	*os.Root
-	lock *os.File
-	// stage is set while this run may write in one folder of it. See claim.
-	stage string
+	bucket.Bucket
+	ctx context.Context
+	// checked has the outcome of checkBase for each file.
+	checked *sync.Map
+	// claimed is set while this run may write in one folder of it.
+	claimed *claimed
 }
 
-// openFolder takes a lock of a kind, so that no backup runs beside another, or beside a restore.
-func openFolder(dir string, kind int) (f folder, err error) {
-	f.Root, err = os.OpenRoot(dir)
-	if err != nil {
-		return f, err
+// claimed remembers what was read in a folder that nobody else changes.
+type claimed struct {
+	dir   string
+	texts sync.Map
+
+	mu      sync.Mutex
+	listing map[string]bucket.Info
+}
+
+// openFolder is for reading, which needs no lock: a reader checks all that it reads.
+func openFolder(ctx context.Context, location string) (folder, error) {
+	b, err := bucket.Open(location)
+	return folder{Bucket: b, ctx: ctx, checked: &sync.Map{}}, err
+}
+
+// claim calls do with a folder that may change the files in dir.
+func (f folder) claim(dir string, do func(folder) error) error {
+	return f.Claim(f.ctx, dir, func(view bucket.Bucket) error { return do(folder{view, f.ctx, f.checked, &claimed{dir: dir}}) })
+}
+
+func fileOf(repo, name string) string { return path.Join(repo+repoSuffix, name) }
+
+func (f folder) owns(dir string) bool { return f.claimed != nil && f.claimed.dir == dir }
+
+func (f folder) list(dir string) ([]bucket.Info, error) {
+	if !f.owns(dir) {
+		return f.List(f.ctx, dir)
 	}
-	f.lock, err = f.Open(".")
+	f.claimed.mu.Lock()
+	defer f.claimed.mu.Unlock()
+	if f.claimed.listing == nil {
+		listing, err := f.List(f.ctx, dir)
+		if err != nil {
+			return nil, err
+		}
+		f.claimed.listing = map[string]bucket.Info{}
+		for _, entry := range listing {
+			f.claimed.listing[entry.Name] = entry
+		}
+	}
+	return slices.Collect(maps.Values(f.claimed.listing)), nil
+}
+
+func (f folder) readFile(file string) ([]byte, error) {
+	if !f.owns(path.Dir(file)) {
+		return bucket.ReadFile(f.ctx, f, file)
+	}
+	if text, known := f.claimed.texts.Load(file); known {
+		return text.([]byte), nil
+	}
+	text, err := bucket.ReadFile(f.ctx, f, file)
 	if err == nil {
-		err = lockFailure(dir, kind, syscall.Flock(int(f.lock.Fd()), kind|syscall.LOCK_NB))
+		f.claimed.texts.Store(file, text)
 	}
-	if err != nil {
-		f.close()
-	}
-	return f, err
+	return text, err
 }
 
-// lockFailure lets a reader go on where there are no locks: it changes nothing, and checks what it reads.
-func lockFailure(dir string, kind int, err error) error {
-	switch {
-	case errors.Is(err, syscall.EWOULDBLOCK):
-		return fmt.Errorf("another backup or restore is using %s", dir)
-	case err != nil && kind != syscall.LOCK_SH:
-		return fmt.Errorf("cannot lock %s: %w", dir, err)
+// put durably adds a file to the folder that is claimed.
+func (f folder) put(write bucket.Writer) error {
+	var name string
+	size := newCounter()
+	err := f.Put(f.ctx, f.claimed.dir, func(w io.Writer) (_ string, err error) {
+		name, err = write(io.MultiWriter(w, size))
+		return name, err
+	})
+	if err == nil {
+		f.claimed.replace(name, &bucket.Info{Name: name, Size: size.Load()})
 	}
-	return nil
+	return err
 }
 
-func (f folder) close() {
-	f.lock.Close()
-	f.Close()
+func (f folder) putText(name string, text []byte) error {
+	err := f.put(func(w io.Writer) (string, error) {
+		_, err := w.Write(text)
+		return name, err
+	})
+	if err == nil {
+		f.claimed.texts.Store(path.Join(f.claimed.dir, name), text)
+	}
+	return err
 }
 
-func fileOf(repo, name string) string { return repo + repoSuffix + "/" + name }
+// remove deletes a file in the folder that is claimed.
+func (f folder) remove(name string) error {
+	f.claimed.replace(name, nil)
+	return f.Remove(f.ctx, path.Join(f.claimed.dir, name))
+}
+
+func (c *claimed) replace(name string, with *bucket.Info) {
+	c.texts.Delete(path.Join(c.dir, name))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if delete(c.listing, name); c.listing != nil && with != nil {
+		c.listing[name] = *with
+	}
+}
 
 // folders lists the repositories that have a folder.
 func (f folder) folders() (names []string, _ error) {
-	err := fs.WalkDir(f.FS(), ".", func(dir string, entry fs.DirEntry, err error) error {
-		if err != nil && dir == "lost+found" || strings.HasPrefix(dir, stagePrefix) && entry.IsDir() {
-			return fs.SkipDir
+	for dirs := []string{"."}; len(dirs) > 0; {
+		listings, err := readAll(dirs, f.list)
+		if err != nil {
+			return nil, err
 		}
-		name, isRepo := strings.CutSuffix(dir, repoSuffix)
-		if err != nil || !isRepo || entry.Type().IsRegular() {
+		var inner []string
+		for i, listing := range listings {
+			for _, entry := range listing {
+				dir := path.Join(dirs[i], entry.Name)
+				switch name, isRepo := strings.CutSuffix(dir, repoSuffix); {
+				case entry.Type.IsRegular():
+				case isRepo: // A link is listed, so that it fails by its name if it leads out.
+					names = append(names, name)
+				case entry.Type.IsDir() && dir != "lost+found":
+					inner = append(inner, dir)
+				}
+			}
+		}
+		dirs = inner
+	}
+	return names, nil
+}
+
+// readAll calls read for several items at once, and returns the results in order.
+func readAll[T, R any](items []T, read func(T) (R, error)) ([]R, error) {
+	results := make([]R, len(items))
+	reads, failed := errgroup.WithContext(context.Background())
+	reads.SetLimit(readsAtOnce)
+	for i := 0; i < len(items) && failed.Err() == nil; i++ {
+		reads.Go(func() (err error) {
+			results[i], err = read(items[i])
 			return err
-		}
-		if names = append(names, name); !entry.IsDir() { // A link is listed, so that it fails by its name if it leads out.
-			return nil
-		}
-		return fs.SkipDir
-	})
-	return names, err
-}
-
-func (f folder) makeDurably(dir string) error {
-	if _, err := f.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := f.makeDurably(path.Dir(dir)); err != nil {
-		return err
-	}
-	if err := f.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return f.sync(path.Dir(dir))
-}
-
-func (f folder) sync(dir string) error {
-	file, err := f.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
-// putBundle writes a bundle of all references, whose pack may rely on the commits in needs.
-func (f folder) putBundle(m manifest, format git.Format, all refs, needs []string, pack func(io.Writer) error) (b bundle, _ error) {
-	header := []byte("# v2 git bundle\n")
-	if format != git.SHA1 {
-		header = fmt.Appendf(nil, "# v3 git bundle\n@object-format=%s\n", format)
-	}
-	for _, id := range needs {
-		header = fmt.Appendf(header, "-%s\n", id)
-	}
-	for _, name := range all.names() {
-		header = fmt.Appendf(header, "%s %s\n", all[name], name)
-	}
-	if id := all[types.UnescapeRef(m.Head)]; id != "" {
-		header = fmt.Appendf(header, "%s HEAD\n", id)
-	}
-	err := f.put(m.Name+repoSuffix, func(file io.Writer) (string, error) {
-		sum, size := sha256.New(), newCounter()
-		w := io.MultiWriter(file, sum, size)
-		_, err := w.Write(append(header, '\n'))
-		if err == nil {
-			err = pack(w)
-		}
-		b = bundle{Bytes: size.Load(), SHA256: hex.EncodeToString(sum.Sum(nil))}
-		b.File = fmt.Sprintf("%s-%03d-%.8s%s", m.series(), len(m.Bundles)+1, b.SHA256, bundleSuffix)
-		return b.File, err
-	})
-	return b, err
-}
-
-// readBundle checks a bundle against its manifest, and calls use with its references and its pack.
-func (f folder) readBundle(repo string, b bundle, use func(refs, *io.SectionReader) error) error {
-	file, err := f.Open(fileOf(repo, b.File))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	sum := sha256.New()
-	in, all, at := bufio.NewReader(io.TeeReader(file, sum)), refs{}, int64(0)
-	for line := ""; line != "\n" && err == nil; at += int64(len(line)) {
-		line, err = in.ReadString('\n')
-		all.add(line)
-	}
-	if _, err := io.Copy(io.Discard, in); err != nil {
-		return err
-	}
-	if hex.EncodeToString(sum.Sum(nil)) != b.SHA256 {
-		return fmt.Errorf("%s is %w: it does not match its checksum", fileOf(repo, b.File), errDamaged)
-	}
-	return use(all, io.NewSectionReader(file, at, b.Bytes-at))
-}
-
-// refs returns the references of a manifest.
-func (f folder) refs(m manifest) (all refs, err error) {
-	if len(m.Bundles) > 0 {
-		err = f.readBundle(m.Name, m.lastBundle(), func(listed refs, _ *io.SectionReader) error {
-			all = listed
-			return nil
 		})
 	}
-	return all, err
+	return results, reads.Wait()
 }
 
-// check returns why one of a manifest's bundles could not be restored, or nil.
-func (f folder) check(m manifest, mode Mode) error {
-	for _, b := range m.Bundles {
-		info, err := f.Stat(fileOf(m.Name, b.File))
-		if err == nil && (mode != Quick || info.Size() != b.Bytes) {
-			err = f.readBundle(m.Name, b, func(refs, *io.SectionReader) error { return nil })
-		}
-		if err != nil {
-			return err
-		}
-	}
-	for _, l := range m.Landings {
-		if err := f.checkLandings(m.Name, l, mode); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// strays lists the bundles in a repository's folder that none of some manifests names.
-func (f folder) strays(repo string, manifests map[string]manifest) (names []string, _ error) {
-	entries, err := fs.ReadDir(f.FS(), repo+repoSuffix)
-	named := namedBy(manifests)
-	for _, entry := range entries {
-		if name := entry.Name(); strings.HasSuffix(name, bundleSuffix) && !named[name] {
-			names = append(names, name)
-		}
-	}
-	return names, err
-}
-
-// describeBundle makes a manifest's entry from a file alone. Its name has the start of its checksum,
-// which stands for the whole if the file does not match it, so that the damage stays known.
-func (f folder) describeBundle(repo, name string) (bundle, error) {
-	file, err := f.Open(fileOf(repo, name))
-	if err != nil {
-		return bundle{}, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return bundle{}, err
-	}
-	sum := sha256.New()
-	size, err := io.Copy(sum, file)
-	b := bundle{File: name, Bytes: size, SHA256: hex.EncodeToString(sum.Sum(nil)), stamp: stamp{Saved: info.ModTime().UTC()}}
-	if start := strings.TrimSuffix(name[strings.LastIndex(name, "-")+1:], bundleSuffix); !strings.HasPrefix(b.SHA256, start) {
-		b.SHA256 = start
-	}
-	return b, err
+func doAll[T any](items []T, do func(T) error) error {
+	_, err := readAll(items, func(item T) (struct{}, error) { return struct{}{}, do(item) })
+	return err
 }

@@ -141,15 +141,19 @@ func (l local) commits(ctx context.Context, wants, haves []string) ([]string, er
 
 // pack spools a thin pack of what wants reach and haves do not, with no chain of deltas longer than depth.
 func (l local) pack(ctx context.Context, wants, haves []string, depth int, to *spool) error {
+	if err := l.packTo(ctx, wants, haves, depth, to); to.size <= to.limit {
+		return err
+	}
+	return errOverLimit
+}
+
+func (l local) packTo(ctx context.Context, wants, haves []string, depth int, to io.Writer) error {
 	cmd := l.Command(ctx, "pack-objects", "--quiet", "--revs", "--thin", "--delta-base-offset", "--stdout", fmt.Sprint("--depth=", depth))
 	if l.partial {
 		cmd.Args = append(cmd.Args, "--missing=allow-any") // The cluster checks that nothing is missing there.
 	}
 	cmd.Stdin, cmd.Stdout = bytes.NewReader(revisions(wants, haves)), to
-	if err := stock.Run(cmd); to.size <= to.limit {
-		return err
-	}
-	return errOverLimit
+	return stock.Run(cmd)
 }
 
 // packedBytes measures the repository's own packs, which is about what its whole history takes.

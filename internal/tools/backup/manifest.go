@@ -3,14 +3,13 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"reflect"
 	"slices"
 	"strings"
 	"time"
 
 	"quorate/internal/api/types"
+	"quorate/internal/base/bucket"
 )
 
 const manifestName = "manifest.json"
@@ -53,10 +52,29 @@ func (m manifest) follows(last manifest) bool {
 	return m.series() == last.series() && (m.Position > last.Position || m.Version == last.Version)
 }
 
-type bundle struct {
+// stored is a file that a manifest names.
+type stored struct {
 	File   string `json:"file"`
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
+}
+
+func (m manifest) files() (all []stored) {
+	for _, b := range m.Bundles {
+		all = append(all, b.stored)
+	}
+	for _, l := range m.Landings {
+		all = append(all, l.stored)
+	}
+	return all
+}
+
+type bundle struct {
+	stored
+	// HeaderSHA256 lets the references be read without the pack. Earlier releases recorded none.
+	HeaderSHA256 string `json:"header_sha256,omitempty"`
+	// Base says that it only supplies objects to the later ones, and is no state of this chain. See chain.go.
+	Base bool `json:"base,omitempty"`
 	stamp
 }
 
@@ -100,7 +118,10 @@ func (f folder) readManifest(repo, name string) (m manifest, _ error) {
 }
 
 func (f folder) putManifest(m manifest, name string) error {
-	return putJSON(f, m.Name+repoSuffix, name, &m)
+	if m.Layout = layout; len(m.Bundles) > 0 && m.Bundles[0].Base {
+		m.Layout = baseLayout
+	}
+	return putJSON(f, name, &m)
 }
 
 func isManifest(name string) bool {
@@ -109,18 +130,20 @@ func isManifest(name string) bool {
 
 // manifests returns those of a repository that can be read, by their files' names, and why any others cannot.
 func (f folder) manifests(repo string) (map[string]manifest, error) {
-	entries, err := fs.ReadDir(f.FS(), repo+repoSuffix)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
+	entries, err := f.list(repo + repoSuffix)
+	entries = slices.DeleteFunc(slices.Clone(entries), func(e bucket.Info) bool { return !isManifest(e.Name) })
+	type outcome struct {
+		manifest
+		err error
 	}
+	read, _ := readAll(entries, func(e bucket.Info) (outcome, error) {
+		m, err := f.readManifest(repo, e.Name)
+		return outcome{m, err}, nil
+	})
 	all := map[string]manifest{}
-	for _, entry := range entries {
-		if !isManifest(entry.Name()) {
-			continue
-		}
-		m, failure := f.readManifest(repo, entry.Name())
-		if err = errors.Join(err, failure); failure == nil {
-			all[entry.Name()] = m
+	for i, o := range read {
+		if err = errors.Join(err, o.err); o.err == nil {
+			all[entries[i].Name] = o.manifest
 		}
 	}
 	return all, err
@@ -130,11 +153,8 @@ func (f folder) manifests(repo string) (map[string]manifest, error) {
 func namedBy(manifests map[string]manifest) map[string]bool {
 	files := map[string]bool{}
 	for _, m := range manifests {
-		for _, b := range m.Bundles {
-			files[b.File] = true
-		}
-		for _, l := range m.Landings {
-			files[l.File] = true
+		for _, s := range m.files() {
+			files[s.File] = true
 		}
 	}
 	return files
@@ -142,16 +162,12 @@ func namedBy(manifests map[string]manifest) map[string]bool {
 
 // keepDamaged moves a damaged manifest out of the way. A person may still read its settings.
 func (f folder) keepDamaged(repo string) error {
-	text, err := f.ReadFile(fileOf(repo, manifestName))
+	text, err := f.readFile(fileOf(repo, manifestName))
+	if err == nil {
+		err = f.putText(fmt.Sprintf("damaged-%d-%s", time.Now().UnixMilli(), manifestName), text)
+	}
 	if err != nil {
 		return err
 	}
-	err = f.put(repo+repoSuffix, func(w io.Writer) (string, error) {
-		_, err := w.Write(text)
-		return fmt.Sprintf("damaged-%d-%s", time.Now().UnixMilli(), manifestName), err
-	})
-	if err != nil {
-		return err
-	}
-	return f.remove(fileOf(repo, manifestName))
+	return f.remove(manifestName)
 }

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"quorate/internal/api/types"
@@ -50,6 +49,13 @@ type rollback struct {
 // RestoreTo puts a repository's references back as they were at a point. It goes by the repository's
 // history if that reaches the point. Otherwise it takes the last state before the point from dir, unless that is empty.
 func (t *Transfer) RestoreTo(ctx context.Context, name string, at Point, dir string) (Rollback, error) {
+	if dir != "" { // A wrong one is refused even if it is not needed today.
+		f, err := openFolder(ctx, dir)
+		if err != nil {
+			return Rollback{}, err
+		}
+		f.Close()
+	}
 	there, err := t.Client.Describe(ctx, name, types.DescribeRepoParams{})
 	switch {
 	case absent(err):
@@ -108,11 +114,11 @@ func (r *rollback) fromHistory(ctx context.Context, at Point) (err error) {
 
 // fromBackup is given the reason why the history would not do.
 func (r *rollback) fromBackup(ctx context.Context, at Point, dir string, why error) error {
-	f, err := openFolder(dir, syscall.LOCK_SH)
+	f, err := openFolder(ctx, dir)
 	if err != nil {
 		return err
 	}
-	defer f.close()
+	defer f.Close()
 	state, err := f.stateAt(r.there.Summary, at)
 	if err != nil {
 		return fmt.Errorf("%w, and %w", why, err)

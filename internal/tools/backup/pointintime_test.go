@@ -2,7 +2,6 @@ package backup
 
 import (
 	"fmt"
-	"syscall"
 	"testing"
 	"time"
 
@@ -12,16 +11,16 @@ import (
 )
 
 func TestAPositionWhoseStateHasExpiredIsNotGivenAnOlderOne(t *testing.T) {
-	f, err := openFolder(t.TempDir(), syscall.LOCK_EX)
+	f, err := openFolder(t.Context(), t.TempDir())
 	require.NoError(t, err)
-	defer f.close()
+	defer f.Close()
 	there := types.Summary{Name: "app", Generation: 1, ObjectFormat: "sha1"}
 	// A state is saved on the day that has its position's number.
 	day := func(n uint64) time.Time { return time.Date(2027, 1, int(n), 0, 0, 0, 0, time.UTC) }
 	put := func(name string, replaced time.Time, positions ...uint64) {
 		m := manifest{Description: types.Description{Summary: there}, Replaced: replaced}
 		for _, p := range positions {
-			m.Bundles = append(m.Bundles, bundle{File: fmt.Sprint(p, ".bundle"), stamp: stamp{day(p), p}})
+			m.Bundles = append(m.Bundles, bundle{stored: stored{File: fmt.Sprint(p, ".bundle")}, stamp: stamp{day(p), p}})
 		}
 		require.NoError(t, f.claim("app"+repoSuffix, func(f folder) error { return f.putManifest(m, name) }))
 	}
@@ -35,7 +34,7 @@ func TestAPositionWhoseStateHasExpiredIsNotGivenAnOlderOne(t *testing.T) {
 	put(manifestName, time.Time{}, 20)
 	require.Equal(t, []uint64{2, 4, 4, 12, 20}, []uint64{chosen(3), chosen(4), chosen(9), chosen(15), chosen(25)})
 
-	require.NoError(t, f.Remove(fileOf("app", "manifest-1-until-20.json")))
+	require.NoError(t, f.Remove(t.Context(), fileOf("app", "manifest-1-until-20.json")))
 	require.Equal(t, []uint64{2, 4, 20}, []uint64{chosen(3), chosen(4), chosen(25)})
 	_, err = f.stateAt(there, Point{Position: 15})
 	require.ErrorContains(t, err, "no longer has the states")

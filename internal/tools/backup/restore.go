@@ -6,15 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/policy"
-	"quorate/internal/git"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -32,19 +31,16 @@ func (t *Transfer) Restore(ctx context.Context, dir string, selection Selection)
 	if prefix := selection.Prefix; t.Force && !t.DryRun && prefix != "" && !strings.HasSuffix(prefix, "/") {
 		return Report{}, fmt.Errorf("--force would overwrite every name that starts with %s: name the repositories, or end the prefix with /", prefix)
 	}
-	f, err := openFolder(dir, syscall.LOCK_SH)
+	f, err := openFolder(ctx, dir)
 	if err != nil {
 		return Report{}, err
 	}
-	defer f.close()
-	names, err := f.selected(selection)
-	deleted, catalogErr := f.deletions(selection)
-	if errors.Is(err, errNotSaved) && len(deleted) > 0 { // They may be all that there is.
-		err = nil
-		t.note(wholeCluster, "it gets no repository, as the backup has all that were selected as deleted: see --deleted")
-	}
-	if err := cmp.Or(err, catalogErr); err != nil {
+	defer f.Close()
+	names, deleted, err := f.selected(selection)
+	if err != nil {
 		return Report{}, fmt.Errorf("%s: %w", dir, err)
+	} else if len(names) == 0 {
+		t.note(wholeCluster, "it gets no repository, as the backup has all that were selected as deleted: see --deleted")
 	}
 	err = retry(ctx, func() error {
 		hooks, err := t.restoreAccess(ctx, f, len(selection.Names) == 0 && selection.Prefix == "" && !selection.Deleted)
@@ -79,7 +75,13 @@ func (t *Transfer) eachSaved(ctx context.Context, f folder, names []string, do r
 			return false, err
 		}
 		m.Settings.HiddenFromFetch = new(missing(*m.Settings.HiddenFromFetch, []string{types.SliceRefs})) // An earlier release's run may have left it.
-		return do(ctx, restorer{to: to, from: f, saved: m})
+		changed, err := do(ctx, restorer{to: to, from: f, saved: m})
+		if errors.Is(err, fs.ErrNotExist) {
+			if now, _ := f.manifest(name); !slices.Equal(now.files(), m.files()) {
+				err = fmt.Errorf("a backup has replaced its bundles meanwhile: %w", errTransient)
+			}
+		}
+		return changed, err
 	})
 }
 
@@ -215,7 +217,7 @@ func (r restorer) unbundler(ctx context.Context) filler {
 	return func(stage remote, present refs, updates []update) (cleanup []update, _ error) {
 		if bundles := r.saved.Bundles; len(bundles) == 1 && bundles[0].Bytes <= stage.SliceBytes && len(updates) <= maxUpdates {
 			// Its pack will do as it is.
-			err := r.from.readBundle(r.saved.Name, bundles[0], func(_ refs, pack *io.SectionReader) error { return stage.push(ctx, updates, pack) })
+			err := r.from.readPack(r.saved.Name, bundles[0], func(pack *io.SectionReader) error { return stage.push(ctx, updates, pack) })
 			if !errors.Is(err, errOverLimit) && !errors.Is(err, errTooMany) && !errors.Is(err, errDeepDeltas) {
 				return nil, err
 			}
@@ -226,16 +228,4 @@ func (r restorer) unbundler(ctx context.Context) filler {
 		})
 		return cleanup, err
 	}
-}
-
-// withUnbundled calls use with a temporary repository that has the objects of m's bundles.
-func (f folder) withUnbundled(ctx context.Context, m manifest, format git.Format, use func(local) error) error {
-	return withScratch(format, branches+"main", func(scratch local) error {
-		for _, b := range m.Bundles {
-			if err := f.readBundle(m.Name, b, func(_ refs, pack *io.SectionReader) error { return scratch.takeIn(ctx, pack) }); err != nil {
-				return err
-			}
-		}
-		return use(scratch)
-	})
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/base/bucket"
 	"quorate/internal/protocol"
 	"quorate/internal/tools/client"
 )
@@ -88,51 +89,68 @@ var errTransient = errors.New("try again")
 
 // each runs a job for every name. One that fails stops no other.
 func (t *Transfer) each(ctx context.Context, names []string, do job) (Report, error) {
+	return t.inTurns(ctx, [][]string{names}, do)
+}
+
+// inTurns is each for several lists of names, one after another.
+func (t *Transfer) inTurns(ctx context.Context, turns [][]string, do job) (Report, error) {
+	total := len(slices.Concat(turns...))
 	report, began := Report{Failed: []Failure{}}, time.Now()
 	var mu sync.Mutex
 	defer every(progressGap, func() {
 		mu.Lock()
 		defer mu.Unlock()
 		fmt.Fprintf(t.Progress, "%v: %d of %d repositories, %d failed, %s\n", time.Since(began).Round(time.Second),
-			report.Changed+report.Unchanged+len(report.Failed), len(names), len(report.Failed), humanize.IBytes(uint64(t.moved.Load())))
+			report.Changed+report.Unchanged+len(report.Failed), total, len(report.Failed), humanize.IBytes(uint64(t.moved.Load())))
 	})()
-	jobs, ctx := errgroup.WithContext(ctx)
-	jobs.SetLimit(t.Parallel)
-	for _, name := range names {
-		jobs.Go(func() error {
-			changed, err := persist(ctx, name, do)
-			if err != nil && ctx.Err() == nil && !t.reachable(ctx, err) {
-				return fmt.Errorf("%s: %w", name, err)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			switch {
-			case err == nil && changed:
-				report.Changed++
-			case err == nil:
-				report.Unchanged++
-			case ctx.Err() != nil:
-				return errors.New("interrupted: run it again to go on")
-			default:
-				report.Failed = append(report.Failed, Failure{name, err.Error()})
-			}
-			return nil
-		})
+	run := func(ctx context.Context, name string) error {
+		changed, err := persist(ctx, name, do)
+		if err != nil && ctx.Err() == nil && !t.reachable(ctx, err) {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		switch {
+		case err == nil && changed:
+			report.Changed++
+		case err == nil:
+			report.Unchanged++
+		case ctx.Err() != nil:
+			return errors.New("interrupted: run it again to go on")
+		default:
+			report.Failed = append(report.Failed, Failure{name, err.Error()})
+		}
+		return nil
 	}
-	err := jobs.Wait()
+	var err error
+	for i := 0; i < len(turns) && err == nil; i++ {
+		jobs, ctx := errgroup.WithContext(ctx)
+		jobs.SetLimit(t.Parallel)
+		for _, name := range turns[i] {
+			jobs.Go(func() error { return run(ctx, name) })
+		}
+		err = jobs.Wait()
+	}
 	mu.Lock()
 	defer mu.Unlock()
 	report.Bytes = t.moved.Load()
 	slices.SortFunc(report.Failed, func(a, b Failure) int { return strings.Compare(a.Name, b.Name) })
-	slices.SortFunc(t.notes, func(a, b Note) int { return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.Text, b.Text)) })
-	report.Notes = slices.Compact(t.notes) // A job that is repeated says the same again.
+	report.Notes = t.takeNotes()
 	return report, err
+}
+
+func (t *Transfer) takeNotes() (notes []Note) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	notes, t.notes = t.notes, nil
+	slices.SortFunc(notes, func(a, b Note) int { return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.Text, b.Text)) })
+	return slices.Compact(notes) // A job that is repeated says the same again.
 }
 
 // reachable reports whether, after one job's failure, others can hope to succeed.
 func (t *Transfer) reachable(ctx context.Context, failure error) bool {
 	_, err := t.Client.URL(ctx)
-	return err == nil && client.Status(failure) != http.StatusUnauthorized
+	return err == nil && client.Status(failure) != http.StatusUnauthorized && !errors.Is(failure, bucket.ErrUnreachable)
 }
 
 // every calls fn at intervals until the function that it returns is called.
@@ -180,7 +198,7 @@ func retry(ctx context.Context, do func() error) error {
 func transient(err error) bool {
 	_, network := errors.AsType[*net.OpError](err)
 	return network || errors.Is(err, errTransient) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) ||
-		client.Status(err) > http.StatusInternalServerError
+		errors.Is(err, bucket.ErrOvertaken) || client.Status(err) > http.StatusInternalServerError
 }
 
 func absent(err error) bool { return client.Status(err) == http.StatusNotFound }

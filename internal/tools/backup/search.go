@@ -8,26 +8,25 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
-	"path/filepath"
+	"path"
 	"slices"
 	"strings"
-	"syscall"
 
 	"quorate/internal/protocol"
 )
 
 // requireBackup refuses a folder that no backup was written to, such as an empty mount point or the one above a backup.
-func requireBackup(dir string) error {
-	root, err := os.OpenRoot(dir)
+func requireBackup(ctx context.Context, dir string) error {
+	f, err := openFolder(ctx, dir)
 	if err != nil {
 		return err
 	}
-	defer root.Close()
-	if exists(dir, accessName) || exists(dir, catalogName) {
-		return nil
+	defer f.Close()
+	for _, name := range []string{accessName, catalogName} {
+		if _, err := f.Stat(ctx, name); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
-	f := folder{Root: root}
 	names, err := f.folders() // The first release wrote neither file.
 	if err == nil && !slices.ContainsFunc(names, func(name string) bool { _, err := f.manifest(name); return err == nil }) {
 		err = fmt.Errorf("%s is not a backup: give the folder that quorate backup was given", dir)
@@ -38,11 +37,11 @@ func requireBackup(dir string) error {
 // inBackup returns the files that have, or may have, any of the objects. It goes by the folder for a repository's relatives,
 // as the cluster no longer has the objects of one that was purged or rewritten.
 func inBackup(ctx context.Context, dir string, e Erasure) (copies []Copy, _ error) {
-	f, err := openFolder(dir, syscall.LOCK_SH)
+	f, err := openFolder(ctx, dir)
 	if err != nil {
 		return nil, err
 	}
-	defer f.close()
+	defer f.Close()
 	repos, err := f.catalog()
 	if err != nil {
 		return nil, err
@@ -53,16 +52,35 @@ func inBackup(ctx context.Context, dir string, e Erasure) (copies []Copy, _ erro
 		if ours := protocol.FamilyOf(repo); ours == family {
 			found, err = f.search(ctx, repo, e)
 		} else if inner, nested := strings.CutSuffix(ours, "/"+family); nested && f.isMisplaced(repo) {
-			found["."] = "it is of another backup, inside this one: give --backup " + filepath.Join(dir, inner)
+			found["."] = "it is of another backup, inside this one: give --backup " + f.Location(inner)
 		}
 		if err != nil {
 			return nil, err
 		}
 		for _, name := range slices.Sorted(maps.Keys(found)) {
-			copies = append(copies, Copy{filepath.Join(dir, fileOf(repo, name)), found[name]})
+			copies = append(copies, Copy{f.Location(fileOf(repo, name)), found[name]})
 		}
 	}
-	return copies, nil
+	pooled, poolErr := f.searchPool(ctx, family, e.Objects)
+	remnants, err := f.remnantsOf(family)
+	return slices.Concat(copies, pooled, remnants), errors.Join(poolErr, err)
+}
+
+// searchPool goes by the files, as the manifests that named them may have been removed.
+func (f folder) searchPool(ctx context.Context, family string, objects []string) (copies []Copy, _ error) {
+	entries, err := f.list(family + poolSuffix)
+	for _, entry := range entries {
+		key, held := path.Join(family+poolSuffix, entry.Name), false
+		b, failure := f.describeBundle(family, relative(family, key))
+		if m := (manifest{Bundles: []bundle{b}}); failure == nil {
+			m.Name, m.ObjectFormat = family, strings.Split(entry.Name, "-")[0]
+			held, failure = f.holds(ctx, m, objects)
+		}
+		if held || failure != nil {
+			copies = append(copies, Copy{f.Location(key), "forks share this bundle, which may have the objects: erase them in each fork that has them, and run quorate backup"})
+		}
+	}
+	return copies, err
 }
 
 // isMisplaced reports whether a folder is not known to be that of the repository which its path names.
@@ -73,13 +91,13 @@ func (f folder) isMisplaced(repo string) bool {
 
 // search says what to do about each file of a repository's folder that has, or may have, the objects.
 func (f folder) search(ctx context.Context, repo string, e Erasure) (map[string]string, error) {
-	entries, err := fs.ReadDir(f.FS(), repo+repoSuffix)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	entries, err := f.list(repo + repoSuffix)
+	if err != nil {
 		return nil, err
 	}
 	found, manifests := map[string]string{}, map[string]manifest{}
 	for _, entry := range entries {
-		name := entry.Name()
+		name := entry.Name
 		if !isManifest(name) {
 			continue
 		}
@@ -103,7 +121,7 @@ func (f folder) search(ctx context.Context, repo string, e Erasure) (map[string]
 	}
 	named := namedBy(manifests)
 	for _, entry := range entries {
-		if name := entry.Name(); !named[name] && !strings.HasSuffix(name, ".json") {
+		if name := entry.Name; !named[name] && !strings.HasSuffix(name, ".json") {
 			found[name] = "no manifest names it, so it cannot be searched: run quorate backup, and delete it if it stays"
 		}
 	}

@@ -1,0 +1,248 @@
+package backup
+
+// A fork's chain starts from the bundles of its family's lender, which is the first live repository of the family by name.
+// The fork's first bundle relies only on objects that the fork itself reaches, so pool.go can replace the rest.
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/api/types"
+	"quorate/internal/base/bucket"
+	"quorate/internal/protocol"
+)
+
+// lentName is a file in each folder whose bundles a fork may need.
+const lentName = "lent.json"
+
+// sharing is what a run knows about forks.
+type sharing struct {
+	// families is held shared to save a repository, and exclusively to remove what another may have borrowed.
+	families locks
+
+	membersMu sync.Mutex
+	// members has each family's forks in the backup.
+	members map[string]map[string]bool
+
+	levelMu    sync.Mutex
+	level      uint32
+	levelAsked time.Time
+
+	// history is that of the last loan which needed one. The forks of a family are saved one after another.
+	history atomic.Pointer[lentHistory]
+}
+
+type lentHistory struct {
+	tips    []string
+	commits func() ([]string, error)
+}
+
+func isFork(name string) bool { return protocol.FamilyOf(name) != name }
+
+func (s *sharing) addMembers(names ...string) {
+	s.membersMu.Lock()
+	defer s.membersMu.Unlock()
+	if s.members == nil {
+		s.members = map[string]map[string]bool{}
+	}
+	for _, name := range names {
+		if family := protocol.FamilyOf(name); s.members[family] != nil && isFork(name) {
+			s.members[family][name] = true
+		} else if isFork(name) {
+			s.members[family] = map[string]bool{name: true}
+		}
+	}
+}
+
+func (s *sharing) membersOf(family string) []string {
+	s.membersMu.Lock()
+	defer s.membersMu.Unlock()
+	return slices.Sorted(maps.Keys(s.members[family]))
+}
+
+// mayShare reports whether a chain may have a base. Until the cluster is finalized, the last release must be able to read the backup.
+func (s *saver) mayShare(ctx context.Context) bool {
+	s.levelMu.Lock()
+	defer s.levelMu.Unlock()
+	if s.level < protocol.RegionsLevel && time.Since(s.levelAsked) > time.Minute {
+		_ = retry(ctx, func() error { // Without an answer, whole bundles are right.
+			status, err := s.Client.GetStatus(ctx)
+			s.level, s.levelAsked = status.Level, time.Now()
+			return err
+		})
+	}
+	return s.level >= protocol.RegionsLevel
+}
+
+// lendersFirst splits sorted names in two, so that the forks find their lenders saved.
+func (l listing) lendersFirst(names []string) [][]string {
+	turns, hasLender := make([][]string, 2), map[string]bool{}
+	for _, name := range names {
+		if family := protocol.FamilyOf(name); hasLender[family] {
+			turns[1] = append(turns[1], name)
+		} else {
+			turns[0] = append(turns[0], name)
+			_, hasLender[family] = l.live[name]
+		}
+	}
+	return turns
+}
+
+// lenderOf returns the zero value if the family has no live repository.
+func (t *Transfer) lenderOf(ctx context.Context, family string) (types.Description, error) {
+	lender, err := t.Client.Describe(ctx, family, types.DescribeRepoParams{})
+	if !absent(err) {
+		return lender, err
+	}
+	for first, err := range t.Client.ReposBy(ctx, types.ListReposParams{Prefix: family + "~", Limit: 1, Partial: true}) {
+		if err != nil {
+			return lender, err
+		}
+		return t.Client.Describe(ctx, first.Name, types.DescribeRepoParams{})
+	}
+	return types.Description{}, nil
+}
+
+// loan is a base for a fork's chain.
+type loan struct {
+	bundles []bundle
+	// The bundles have the objects in held, which is sorted, and in commits, with all that those reach.
+	held, commits []string
+}
+
+// borrow returns a loan whose commits the fork has too, or the zero loan. The caller holds the family's lock.
+func (s *saver) borrow(ctx context.Context, fork remote, now types.Description) (loan, error) {
+	offer, lender, err := s.offerTo(ctx, now)
+	if err != nil || len(offer.commits) == 0 {
+		return loan{}, err
+	}
+	common, err := fork.common(ctx, offer.commits)
+	if err == nil && len(common) < len(offer.commits) {
+		common, err = s.forkPoints(ctx, fork, lender, offer.commits, common)
+	}
+	if offer.commits = common; err != nil || len(common) == 0 {
+		return loan{}, err
+	}
+	return offer, nil
+}
+
+// offerTo returns what a fork could borrow, and from which repository.
+func (s *saver) offerTo(ctx context.Context, fork types.Description) (offer loan, from string, _ error) {
+	if fork.ForkOf == "" || !s.mayShare(ctx) {
+		return loan{}, "", nil
+	}
+	lender, err := s.lenderOf(ctx, protocol.FamilyOf(fork.Name))
+	if err != nil || lender.Name == "" || lender.Name >= fork.Name { // The order keeps two claims from waiting for each other.
+		return loan{}, "", err
+	}
+	err = s.claim(lender.Name+repoSuffix, func(f folder) error {
+		m, err := f.manifest(lender.Name)
+		current := manifest{Description: lender}.follows(m) && m.Pruned.Equal(lender.Pruned) && m.Deleted.IsZero()
+		if err == nil && current && m.ObjectFormat == fork.ObjectFormat && len(m.Bundles) > 0 {
+			offer, err = f.lend(m, fork.Name, s.Mode)
+		}
+		return err
+	})
+	if isLoss(err) {
+		return loan{}, "", nil
+	}
+	return offer, lender.Name, err
+}
+
+// lend offers the bundles of m. If m has borrowed some itself, it passes on only those.
+func (f folder) lend(m manifest, to string, mode Mode) (loan, error) {
+	lent, described := m.Bundles, m.lastBundle()
+	if len(m.borrowed()) > 0 {
+		lent, described = m.borrowed(), m.own()[0]
+	}
+	if err := doAll(lent, func(b bundle) error { return f.checkBase(m.Name, b.stored, mode) }); err != nil {
+		return loan{}, err
+	}
+	h, err := f.readHeader(m.Name, described)
+	if err != nil || len(m.borrowed()) > 0 {
+		return loan{bundles: asBase(lent, m.Name, to), commits: h.needs}, err
+	}
+	if _, err = f.readFile(fileOf(m.Name, lentName)); errors.Is(err, fs.ErrNotExist) {
+		err = putJSON(f, lentName, &header{})
+	}
+	return loan{asBase(lent, m.Name, to), h.refs.ids(""), h.refs.ids(branches)}, err
+}
+
+func (f folder) lends(repo string) (bool, error) {
+	listing, err := f.list(repo + repoSuffix)
+	return slices.ContainsFunc(listing, func(entry bucket.Info) bool { return entry.Name == lentName }), err
+}
+
+// forkPoints adds to common the newest commits that a fork has of those that the lender's tips reach. As Git does, it asks about ever more of them at a time.
+func (s *saver) forkPoints(ctx context.Context, fork remote, lender string, tips, common []string) ([]string, error) {
+	commits, err := s.historyOf(ctx, remote{Transfer: s.Transfer, name: lender, format: fork.format}, tips)
+	if errors.Is(err, errNoObject) || errors.Is(err, errTooMany) {
+		return common, nil
+	} else if err != nil {
+		return nil, err
+	}
+	// A commit is covered if it is the parent of one that the fork has.
+	has, covered := map[string]bool{}, map[string]bool{}
+	var points []string
+	for size := 256; len(commits) > 0; size *= 4 {
+		round := commits[max(len(commits)-size, 0):]
+		commits = commits[:len(commits)-len(round)]
+		var asked []string
+		for _, commit := range round {
+			if id, _, _ := strings.Cut(commit, " "); !covered[id] {
+				asked = append(asked, id)
+			}
+		}
+		slices.Reverse(asked)
+		found, err := fork.common(ctx, asked)
+		if err != nil {
+			return nil, err
+		}
+		for _, id := range slices.Concat(found, common) {
+			has[id] = true
+		}
+		for _, commit := range slices.Backward(round) {
+			ids := strings.Fields(commit)
+			if has[ids[0]] && !covered[ids[0]] {
+				points = append(points, ids[0])
+			}
+			for _, parent := range ids[1:] {
+				covered[parent] = covered[parent] || has[ids[0]] || covered[ids[0]]
+			}
+		}
+	}
+	return points, nil
+}
+
+// historyOf lists the commits that tips reach, as local.commits does. It fetches no folder and no file.
+func (s *saver) historyOf(ctx context.Context, lender remote, tips []string) ([]string, error) {
+	h := s.history.Load()
+	for h == nil || !slices.Equal(h.tips, tips) {
+		mine := &lentHistory{tips, sync.OnceValues(func() (commits []string, _ error) {
+			err := withScratch(lender.format, noBranch, func(scratch local) (err error) {
+				if err = scratch.seed(ctx, lender, tips, "tree:0"); err == nil {
+					commits, err = scratch.commits(ctx, tips, nil)
+				}
+				return err
+			})
+			return commits, err
+		})}
+		if s.history.CompareAndSwap(h, mine) {
+			h = mine
+		} else {
+			h = s.history.Load()
+		}
+	}
+	commits, err := h.commits()
+	if err != nil {
+		s.history.CompareAndSwap(h, nil)
+	}
+	return commits, err
+}

@@ -1,0 +1,260 @@
+package backup
+
+// A backup that follows the feed saves a repository when it changes. Once a day, and whenever it has missed events,
+// it also makes an ordinary run beside that, which checks the files and expires old states.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"quorate/internal/api/changes"
+	"quorate/internal/api/types"
+	"quorate/internal/base/bucket"
+	"quorate/internal/base/wake"
+	"quorate/internal/protocol"
+	"quorate/internal/tools/client"
+)
+
+const (
+	// followDir is a folder of its own, as a claim may list its folder.
+	followDir, checkpointName = "@follow", "checkpoint.json"
+	// stateGap is the least time between two states of a repository, so that a busy one's pushes share a bundle.
+	stateGap = 2 * time.Second
+	// checkpointGap is also how often the cluster's rights are read, which the feed lacks.
+	checkpointGap = 3 * time.Second
+	// catalogGap is longer, as that file grows with the number of repositories. An idle run writes its checkpoint as seldom.
+	catalogGap = time.Minute
+	sweepGap   = 24 * time.Hour
+	// maxWaiting is how many repositories may wait for their stateGap without holding up others.
+	maxWaiting = 1024
+)
+
+type checkpointFile struct {
+	header
+	Prefix string `json:"prefix,omitempty"`
+	changes.Checkpoint
+}
+
+// follower is a run that lasts.
+type follower struct {
+	*saver
+	feed    changes.Follower
+	workers *semaphore.Weighted
+	fail    context.CancelCauseFunc
+	// partial says that the last sweep has saved all that could be listed.
+	partial bool
+
+	mu sync.Mutex
+	// saved has the time of each repository's last visit, if that succeeded.
+	saved map[string]time.Time
+	// entries are still to be put in the catalog.
+	entries catalog
+	report  Report
+}
+
+// Follow keeps a backup up to date until ctx ends. It outlasts outages of the cluster and of the bucket.
+func (t *Transfer) Follow(ctx context.Context, location string, options Options) (Report, error) {
+	running, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	s, err := t.newSaver(running, location, options)
+	if err != nil {
+		return Report{}, err
+	}
+	defer s.folder.Close()
+	all, err := s.folder.catalog()
+	if err != nil {
+		return Report{}, err
+	}
+	s.addMembers(all.names("")...)
+	var from checkpointFile
+	if err := readJSON(s.folder, followDir+"/"+checkpointName, &from); err != nil && !isLoss(err) {
+		return Report{}, err
+	} else if err != nil || from.Prefix != options.Prefix {
+		from = checkpointFile{}
+	}
+	f := &follower{saver: s, workers: semaphore.NewWeighted(int64(t.Parallel)), fail: fail, saved: map[string]time.Time{}, entries: catalog{}}
+	f.report.Failed = []Failure{}
+	f.feed = changes.Follower{
+		Read: f.read, Sync: f.sync, Sweep: f.sweep, Parallel: maxWaiting, SweepEvery: sweepGap,
+		Wants: func(name string) bool {
+			return strings.HasPrefix(name, options.Prefix) && protocol.ValidRepoName(name) == nil
+		},
+	}
+	var reader sync.WaitGroup
+	reader.Go(func() { f.feed.Run(running, from.Checkpoint) })
+	f.record(running)
+	reader.Wait()
+	if f.report.Bytes = t.moved.Load(); ctx.Err() == nil {
+		return f.report, context.Cause(running)
+	}
+	ending, cancel := context.WithTimeout(context.WithoutCancel(ctx), catalogGap)
+	defer cancel()
+	s.folder.ctx = ending
+	return f.report, errors.Join(f.saveCatalog(), f.saveCheckpoint(f.feed.Progress().Checkpoint))
+}
+
+func (f *follower) read(ctx context.Context, cursor string, wait time.Duration) (types.FeedPage, error) {
+	page, err := f.Client.ReadFeedByPost(ctx, types.ReadFeedByPostParams{Wait: wait.String()}, types.FeedRequest{Cursor: cursor})
+	if status := client.Status(err); status == http.StatusUnauthorized || status == http.StatusForbidden {
+		f.fail(err)
+	}
+	return page, err
+}
+
+// sync saves a repository that has changed.
+func (f *follower) sync(ctx context.Context, name string) error {
+	last := f.lastSaved(name)
+	if err := cmp.Or(wake.After(ctx, time.Until(last.Add(stateGap))), f.workers.Acquire(ctx, 1)); err != nil {
+		return err
+	}
+	defer f.workers.Release(1)
+	if family := protocol.FamilyOf(name); last.IsZero() && isFork(name) && f.feed.Wants(family) {
+		// The parent's own event may be waiting. If its save fails for good, the fork is saved whole.
+		if err := f.saveOne(ctx, family); transient(err) {
+			return err
+		}
+	}
+	return f.saveOne(ctx, name)
+}
+
+func (f *follower) lastSaved(name string) time.Time {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.saved[name]
+}
+
+func (f *follower) saveOne(ctx context.Context, name string) error {
+	f.addMembers(name)
+	v, err := visited{}, errNoIncrement
+	if !f.lastSaved(name).IsZero() {
+		v, err = f.visit(ctx, name, trusting)
+	}
+	closely := errors.Is(err, errNoIncrement)
+	if closely {
+		if v, err = f.visit(ctx, name, Quick); err == nil {
+			err = f.trimPools(ctx, []string{name})
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if delete(f.saved, name); errors.Is(err, errNoFolder) { // It was deleted before it could be saved.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if f.saved[name] = time.Now(); closely {
+		f.entries[name] = catalogEntry{Deleted: v.deleted}
+	}
+	if v.changed {
+		f.report.Changed++
+	}
+	return nil
+}
+
+// sweep leaves the repositories that fail to the feed's reader, which tries them until they are saved.
+func (f *follower) sweep(ctx context.Context, again func(name string)) error {
+	listed, err := f.listAvailable(ctx, f.Prefix)
+	if err != nil || listed.incomplete != nil && f.partial {
+		return cmp.Or(err, listed.incomplete)
+	}
+	report, err := f.saveAll(ctx, listed)
+	f.say(report.Notes)
+	if err != nil {
+		return err
+	}
+	for _, failure := range report.Failed {
+		if f.say([]Note{{failure.Name, failure.Error}}); listed.has(failure.Name) {
+			again(failure.Name)
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.partial, f.report.Changed, f.report.Unchanged = listed.incomplete != nil, f.report.Changed+report.Changed, report.Unchanged
+	return listed.incomplete
+}
+
+func (f *follower) say(notes []Note) {
+	for _, note := range notes {
+		fmt.Fprintf(f.Progress, "%s: %s\n", note.Name, note.Text)
+	}
+}
+
+// record saves what is no repository's, and says how far the backup is, until ctx ends.
+func (f *follower) record(ctx context.Context) {
+	var access *types.Access
+	var stored changes.Checkpoint
+	var said string
+	for cataloged := time.Now(); wake.After(ctx, checkpointGap) == nil; {
+		p, due := f.feed.Progress(), time.Since(cataloged) >= catalogGap
+		var err error
+		access, err = f.saveAccess(ctx, access)
+		if due {
+			cataloged, err = time.Now(), cmp.Or(f.saveCatalog(), err)
+		}
+		if c := p.Checkpoint; due || c.Cursor != stored.Cursor || !c.Swept.Equal(stored.Swept) || !slices.Equal(c.Pending, stored.Pending) {
+			if err = cmp.Or(f.saveCheckpoint(c), err); err == nil {
+				stored = c
+			}
+		}
+		if errors.Is(err, bucket.ErrLocked) {
+			f.fail(fmt.Errorf("another backup has taken over %s", f.folder.Location(".")))
+		}
+		f.say(f.takeNotes())
+		if state := describeProgress(p, err); ctx.Err() == nil && (due || state != said) {
+			said = state
+			fmt.Fprintf(f.Progress, "%s %s\n", time.Now().UTC().Format(time.RFC3339), state)
+		}
+	}
+}
+
+func describeProgress(p changes.Progress, err error) string {
+	const usualLag = 10 * time.Second
+	state := "The backup is up to date."
+	if lag := p.Lag(time.Now()); p.Comparing {
+		state = "Every repository is being compared with its backup."
+	} else if lag > usualLag {
+		state = fmt.Sprintf("The backup is over %v behind.", lag.Truncate(usualLag))
+	} else if p.Error != "" || err != nil {
+		state = "The backup is falling behind."
+	}
+	if err != nil {
+		p.Error = cmp.Or(p.Error, err.Error())
+	}
+	if p.Error != "" {
+		state += " It keeps trying after this failure: " + p.Error
+	}
+	return state
+}
+
+func (f *follower) saveCheckpoint(c changes.Checkpoint) error {
+	return f.claim(followDir, func(dir folder) error {
+		if _, err := dir.readFile(followDir + "/" + checkpointName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return putJSON(dir, checkpointName, &checkpointFile{Prefix: f.Prefix, Checkpoint: c})
+	})
+}
+
+func (f *follower) saveCatalog() error {
+	f.mu.Lock()
+	entries := maps.Clone(f.entries)
+	f.mu.Unlock()
+	if err := f.amendCatalog(entries, nil); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	maps.DeleteFunc(f.entries, func(name string, now catalogEntry) bool { written, was := entries[name]; return was && written == now })
+	return nil
+}

@@ -1,0 +1,61 @@
+package backup
+
+// An S3 bucket may store what no listing shows: the old versions of files, and the parts of uploads that were never finished.
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+)
+
+// destroyOldVersions does that for the bundles in dir. It spares those that are needed, as they may have been deleted by mistake.
+func (f folder) destroyOldVersions(dir string, needed map[string]bool) error {
+	versions, err := f.OldVersions(f.ctx, dir+"/")
+	for i := 0; i < len(versions) && err == nil; i++ {
+		if name := path.Base(versions[i].Key); strings.HasSuffix(name, bundleSuffix) && !needed[name] {
+			err = versions[i].Destroy(f.ctx)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the bucket may keep old versions of bundles with objects that were pruned: %w", err)
+	}
+	return nil
+}
+
+// dropUploads ends those that killed runs have left in the folders of some repositories, whose names are sorted, or in their pools.
+func (s *saver) dropUploads(repos []string) error {
+	uploads, err := s.folder.Uploads(s.folder.ctx, "")
+	for _, upload := range uploads {
+		dir := path.Dir(upload.Key)
+		_, ours := slices.BinarySearch(repos, strings.TrimSuffix(dir, repoSuffix))
+		if !strings.HasSuffix(upload.Key, bundleSuffix) || !ours && len(s.membersOf(strings.TrimSuffix(dir, poolSuffix))) == 0 {
+			continue
+		}
+		// If it is this run's own, it has ended by the time of the claim.
+		err = errors.Join(err, s.claim(dir, func(f folder) error { return upload.Destroy(f.ctx) }))
+	}
+	return err
+}
+
+// remnantsOf lists those in a family's folders, even in folders that have been removed.
+func (f folder) remnantsOf(family string) (copies []Copy, _ error) {
+	for _, prefix := range []string{family + repoSuffix + "/", family + "~"} {
+		versions, versionsErr := f.OldVersions(f.ctx, prefix)
+		uploads, err := f.Uploads(f.ctx, prefix)
+		if err := cmp.Or(versionsErr, err); err != nil {
+			return nil, err
+		}
+		for _, version := range versions {
+			if strings.HasSuffix(version.Key, bundleSuffix) {
+				copies = append(copies, Copy{f.Location(version.Key), "the bucket keeps an old version of it: run quorate backup, and delete that version if it stays"})
+			}
+		}
+		for _, upload := range uploads {
+			copies = append(copies, Copy{f.Location(upload.Key), "the bucket keeps the parts of its unfinished upload: run quorate backup, and abort that upload if it stays"})
+		}
+	}
+	return slices.Compact(copies), nil
+}

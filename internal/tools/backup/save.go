@@ -1,0 +1,203 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"quorate/internal/api/types"
+	"quorate/internal/protocol"
+)
+
+// keep checks the bundles of a repository that the cluster does not have. If it was deleted, they stay, but out of a restore.
+func (t *Transfer) keep(f folder, name string, tombstone types.Summary, mode Mode) (changed bool, _ error) {
+	m, err := f.latest(name)
+	if err == nil {
+		changed, err = t.markDeleted(f, m, tombstone)
+	}
+	if err != nil {
+		return false, err
+	}
+	if err := f.check(m, mode); err != nil {
+		return changed, fmt.Errorf("%w, and the cluster no longer has the repository", err)
+	}
+	return changed, nil
+}
+
+// save brings one repository's backup up to now or later.
+func (s *saver) save(ctx context.Context, f folder, now types.Description, mode Mode) (changed bool, _ error) {
+	if now.Head == protocol.RestoringHead {
+		return false, errors.New("its restore has not finished, so its backup is left as it is")
+	}
+	last, err := f.manifest(now.Name)
+	// After a prune the chain starts afresh, so that the destroyed objects leave the backup too.
+	goesOn := manifest{Description: now}.follows(last) && last.Pruned.Equal(now.Pruned)
+	if mode == trusting && !goesOn {
+		return false, errNoIncrement
+	}
+	if errors.Is(err, errDamaged) {
+		s.note(now.Name, "%v, so the repository is saved afresh", err)
+		err = f.keepDamaged(now.Name)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	if last.Deleted.After(startOf(now.Generation)) {
+		s.note(now.Name, "another cluster deleted it at %s, but this one serves it, so the backup has it again", last.Deleted.Format(time.RFC3339))
+	}
+	f.date(last)
+	m := manifest{Description: now, Bundles: []bundle{}, Tombstones: last.Tombstones}
+	if mode != trusting {
+		if err := s.adoptStrays(ctx, f, m); err != nil {
+			return false, err
+		}
+	}
+	mends := false
+	if mode != Full && goesOn {
+		switch damage := f.check(last, mode); {
+		case isLoss(damage):
+			s.note(now.Name, "%v, so the repository is saved afresh", damage)
+			mends = last.Version == now.Version && len(last.own()) == 1
+		case damage != nil:
+			return false, damage
+		case last.Version == now.Version && last.Layout >= layout && last.Rewinds != nil && last.Deleted.IsZero():
+			return false, nil
+		default:
+			m.Bundles, m.Empty, m.Landings = last.Bundles, last.Empty, last.Landings
+		}
+	}
+	if err := s.addBundle(ctx, f, &m); err != nil {
+		return false, err
+	}
+	if mends && len(m.own()) == 1 && m.lastBundle().Position == now.Position {
+		return true, s.mend(f, last, m)
+	}
+	if err := s.setAside(f, last, m); err != nil {
+		return false, err
+	}
+	return true, f.putManifest(m, manifestName)
+}
+
+// mend puts m in place, whose one bundle has the same state as a damaged one, so that no state is lost.
+func (s *saver) mend(f folder, last, m manifest) error {
+	damaged, sound := last.lastBundle(), &m.Bundles[len(m.Bundles)-1]
+	m.Empty = last.Empty
+	sound.Saved, sound.Position = cmp.Or(damaged.Saved, sound.Saved), damaged.Position
+	if err := f.putManifest(m, manifestName); err != nil {
+		return err
+	}
+	if err := s.substitute(f, damaged, m); err != nil {
+		return err
+	}
+	kept, err := f.manifests(m.Name)
+	if err != nil {
+		return err
+	}
+	return f.removeBundles(map[string]bool{damaged.File: true}, kept)
+}
+
+// setAside keeps last under another name, unless next has all its bundles.
+// It stays for good if it may have the only copy of some pushes, and otherwise until it expires.
+func (t *Transfer) setAside(f folder, last, next manifest) error {
+	last.Replaced = time.Now().UTC()
+	switch {
+	case last.Generation == 0:
+		return nil
+	case next.follows(last) && next.extends(last):
+		return nil
+	case next.follows(last):
+		return f.keepUntilExpiry(last)
+	}
+	label := last.series()
+	if last.series() == next.series() {
+		label = fmt.Sprintf("%s-%.8s", last.series(), last.Version)
+	}
+	kept, err := f.putAside(last, label)
+	if err == nil && last.Generation == next.Generation {
+		t.note(last.Name, "the cluster may have lost pushes since the last run; the bundles that have them stay, with %s", kept)
+	}
+	return err
+}
+
+func (m manifest) extends(last manifest) bool {
+	same := func(a, b bundle) bool { return a.File == b.File && a.Saved.Equal(b.Saved) }
+	return (last.Empty.Saved.IsZero() || m.Empty.Saved.Equal(last.Empty.Saved)) &&
+		len(m.Bundles) >= len(last.Bundles) && slices.EqualFunc(m.Bundles[:len(last.Bundles)], last.Bundles, same)
+}
+
+// addBundle makes m's bundles lead to the present references.
+func (s *saver) addBundle(ctx context.Context, f folder, m *manifest) error {
+	r, err := s.remote(m.Name, m.ObjectFormat)
+	if err != nil {
+		return err
+	}
+	all, position, err := r.refsUnder(ctx, m.Description)
+	if err != nil {
+		return err
+	}
+	listed := stamp{time.Now().UTC(), position}
+	if m.Rewinds, err = r.rewinds(ctx); err != nil {
+		return err
+	}
+	if m.Landings, err = r.saveLandings(ctx, f, m.Landings); err != nil {
+		return err
+	}
+	before, err := f.refs(*m)
+	switch {
+	case err == nil && maps.Equal(all, before) && !m.stamp().Saved.IsZero():
+		return nil
+	case err != nil && !isLoss(err):
+		return err
+	case len(all) == 0:
+		m.Bundles, m.Empty = []bundle{}, listed
+		return nil
+	case err != nil, m.overgrown() && !s.mayShare(ctx):
+		m.Bundles, m.Empty = nil, stamp{}
+	case m.overgrown():
+		m.Bundles, m.Empty = m.nextBase(), stamp{}
+		if before, err = f.refs(*m); err != nil {
+			return err
+		}
+	}
+	// A bundle may require only commits, which only branches are sure to name.
+	held, haves := before.ids(""), before.ids(branches)
+	if len(m.Bundles) == 0 {
+		l, err := s.borrow(ctx, r, m.Description)
+		if err != nil {
+			return err
+		}
+		m.Bundles, held, haves = l.bundles, l.held, l.commits
+	}
+	wants := slices.DeleteFunc(all.ids(""), func(id string) bool {
+		_, found := slices.BinarySearch(held, id)
+		return found
+	})
+	label := fmt.Sprintf("%s-%03d", m.series(), len(m.Bundles)+1)
+	b, err := f.putBundle(label, types.UnescapeRef(m.Head), r.format, all, haves, func(w io.Writer) error {
+		return r.fetchAll(ctx, wants, haves, all.ids(branches), w)
+	})
+	b.stamp = listed
+	m.Bundles = append(m.Bundles, b)
+	return err
+}
+
+// refsUnder returns references that held together with an earlier description's generation and settings,
+// and a position that they are not past.
+func (r remote) refsUnder(ctx context.Context, was types.Description) (_ refs, position uint64, _ error) {
+	all, err := r.refs(ctx)
+	var now types.Description
+	if err == nil {
+		now, err = r.Client.Describe(ctx, r.name, types.DescribeRepoParams{Secrets: true})
+	}
+	if err == nil && (!(manifest{Description: now}).follows(manifest{Description: was}) || !reflect.DeepEqual(now.Settings, was.Settings)) {
+		err = fmt.Errorf("it was deleted, or its settings changed, meanwhile: %w", errTransient)
+	}
+	return all, now.Position, err
+}
