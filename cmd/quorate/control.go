@@ -58,6 +58,7 @@ func (c *controlFound) Run(ctx context.Context) (err error) {
 
 type controlSet struct {
 	clusterFlags
+	Groups       uint32        `placeholder:"N" help:"Twice the present number of groups. Every node then restarts itself."`
 	Replicas     uint32        `placeholder:"N" help:"Copies of each repository: 3 or 5."`
 	Grace        time.Duration `placeholder:"D" help:"How long a node may be silent before its groups move elsewhere."`
 	MovesPerNode uint32        `placeholder:"N" help:"About how many repositories a node helps to move at a time."`
@@ -69,14 +70,15 @@ func (c *controlSet) Run(s *session) error {
 		return errors.New("--grace is out of range")
 	}
 	settings, err := s.ConfigureControl(s.ctx, types.ControlSettings{
-		Replicas: c.Replicas, GraceSeconds: uint32(math.Ceil(c.Grace.Seconds())), MovesPerNode: c.MovesPerNode, TrustDisks: c.TrustDisks,
+		Groups: c.Groups, Replicas: c.Replicas, GraceSeconds: uint32(math.Ceil(c.Grace.Seconds())),
+		MovesPerNode: c.MovesPerNode, TrustDisks: c.TrustDisks,
 	})
 	if err != nil {
 		return err
 	}
 	return output(s.json, settings, func(w io.Writer) {
 		fmt.Fprintf(w, "replicas\t%d\ngrace\t%v\nmoves-per-node\t%d\n", settings.Replicas, time.Duration(settings.GraceSeconds)*time.Second, settings.MovesPerNode)
-		fmt.Fprintf(w, "trust-disks\t%t\n", *cmp.Or(settings.TrustDisks, new(false)))
+		fmt.Fprintf(w, "trust-disks\t%t\ngroups\t%d\n", *cmp.Or(settings.TrustDisks, new(false)), settings.Groups)
 	})
 }
 

@@ -18,7 +18,7 @@ type folderFlag struct {
 // fixedFlags converts to provision.Fixed.
 type fixedFlags struct {
 	Port       int    `placeholder:"7400" help:"The first gateway's port, from which the others are counted."`
-	Groups     uint32 `placeholder:"16384" help:"How many groups the repositories are spread over. Fixed for good."`
+	Groups     uint32 `placeholder:"16384" help:"How many groups the repositories are spread over. They can be doubled later."`
 	Replicas   int    `placeholder:"3" help:"Copies of each repository, from 1 to 7. Three survive the loss of one, and five of two. 'control set' changes it later."`
 	TrustDisks *bool  `help:"Say that no node's disk is ever put back to an older copy. 'control set' changes it later."`
 }

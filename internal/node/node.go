@@ -55,7 +55,10 @@ const (
 	mapCopyFile = "map-copy"
 )
 
-var errRoomy = errors.New("the disk has room again")
+var (
+	errRoomy   = errors.New("the disk has room again")
+	errDoubled = errors.New("the groups have been doubled")
+)
 
 // process is what lasts as long as the process.
 type process struct {
@@ -148,7 +151,7 @@ func (p *process) keepRunning(ctx context.Context) (err error) {
 			p.log.Error("setting the disk's contents aside, to rejoin as a new member", "reason", err)
 			p.failedDisk = cmp.Or(p.failedDisk, p.control.View().Node(cfg.Name).GetDisk()) // A damaged disk may not say which it is.
 			err = quarantine.SetDiskAside(cfg.Data)
-		case errors.Is(err, clustermap.ErrDiskDead), errors.Is(err, errRoomy), errors.Is(err, errNoVolume):
+		case errors.Is(err, clustermap.ErrDiskDead), errors.Is(err, errRoomy), errors.Is(err, errNoVolume), errors.Is(err, errDoubled):
 			err = nil
 		case errors.Is(err, store.ErrFull):
 			p.log.Error("the node cannot start on this disk yet, and will try again", "error", err)
@@ -185,6 +188,8 @@ func (p *process) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer p.control.KeepCopy(mapCopy)()
+	p.control.DoubleMap()
+	go n.endAtDoubling(ctx, p.control.Map().Doublings())
 	if err := n.openStore(); err != nil {
 		return err
 	}
@@ -196,18 +201,27 @@ func (p *process) run(ctx context.Context) (err error) {
 	defer disconnect()
 
 	if err := n.examine(ctx); err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	p.volume.Mark()
 	n.examined.Store(true)
 	return n.serve(ctx, streamsPort)
 }
 
+// endAtDoubling ends the run once the groups have been doubled again, as its store and its roles count them once.
+func (n *node) endAtDoubling(ctx context.Context, doublings uint32) {
+	if n.control.Await(ctx, func(v *clustermap.View) bool { return v.Doublings() > doublings }) == nil {
+		n.log.Info("restarting, as the groups have been doubled", "groups", n.control.View().Groups())
+		n.stop(errDoubled)
+	}
+}
+
 func (n *node) openStore() (err error) {
 	n.deliverer = feed.New(webhook.New(n.cfg.Webhooks.Allow, n.cfg.Webhooks.Timeout.Duration), n.firstUp, n.log)
 	n.jobs = jobs.New(jobs.Options{Delay: n.pushDelay})
 	n.store, err = store.Open(store.Options{
-		Dir: n.cfg.Data, Groups: n.control.Map().Groups(), Log: n.log, History: n.cfg.History.Duration, Clock: n.clock.Bounds,
+		Dir: n.cfg.Data, Groups: n.control.View().Cluster().Groups, Doublings: n.control.Map().Doublings(),
+		Log: n.log, History: n.cfg.History.Duration, Clock: n.clock.Bounds,
 		ScrubEvery: n.cfg.ScrubEvery.Duration, ReserveBytes: uint64(n.cfg.ReserveBytes), Signing: n.signing,
 		OnSpaceRecovered: func() { n.stop(errRoomy) },
 		Damaged:          n.diskDamaged, Unsound: n.Damaged, Jobs: n.jobs, MemberDown: n.memberDown, Turn: n.turn,
@@ -227,7 +241,7 @@ func (n *node) diskDamaged(err error) { n.stop(fmt.Errorf("%w: %w", store.ErrDis
 func (n *node) connect(port net.Listener) (streamsPort net.Listener, disconnect func(), err error) {
 	n.network = transport.New(transport.Options{
 		Name: n.cfg.Name, TLS: n.tls, Address: n.control.Address, Level: n.control.Level, Watermark: n.watermark, Log: n.log,
-		Receive: n.receive, Health: n.cfg.Health.Settings(),
+		Doublings: n.control.Map().Doublings(), Receive: n.receive, Health: n.cfg.Health.Settings(),
 		Report: func() health.Report {
 			set := n.roles.Load()
 			return health.Report{SyncDelay: n.store.SyncDelay(), Repairing: set != nil && set.Replica.Repairing()}
@@ -315,7 +329,9 @@ func (n *node) serveStreams(port net.Listener) (_ *streams.Server, stop func()) 
 	n.reads.Store(reader)
 	events, stopFeed := n.newFeed()
 	server := streams.NewServer(reader, &staging.Service{Views: opener, Jobs: n.jobs}, &copier.Service{Views: opener, Jobs: n.jobs},
-		&inspect.Service{Views: opener, Jobs: n.jobs, Groups: n.listed, ControlTables: n.tables, NodesVersion: n.nodesVersion}, events)
+		&inspect.Service{
+			Views: opener, Jobs: n.jobs, Groups: n.listed, Doublings: n.control.Map().Doublings(), ControlTables: n.tables, NodesVersion: n.nodesVersion,
+		}, events)
 	go func() { n.stop(server.Serve(port)) }()
 	return server, func() {
 		server.Close()

@@ -4,7 +4,6 @@ import (
 	"path/filepath"
 
 	"quorate/internal/control/clustermap"
-	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
@@ -14,5 +13,5 @@ func LastConfig(dir, repo string) (*pb.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return view.Config(protocol.GroupOf(repo, view.Cluster().Groups)), nil
+	return view.Config(view.GroupOf(repo)), nil
 }

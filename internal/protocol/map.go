@@ -12,7 +12,7 @@ import (
 
 // Map is a process's cache of every group's configuration. It is safe for concurrent use.
 type Map struct {
-	configs []atomic.Pointer[known]
+	table atomic.Pointer[table]
 	// reads is nil except in tests.
 	reads *atomic.Uint64
 
@@ -22,10 +22,28 @@ type Map struct {
 	indexes map[string]*nodeIndex
 }
 
+// table has a place for each group.
+type table struct {
+	configs   []atomic.Pointer[known]
+	doublings uint32
+}
+
+func newTable(groups, doublings uint32) *table {
+	return &table{make([]atomic.Pointer[known], groups), doublings}
+}
+
 // known is a configuration, with its NodesOf.
 type known struct {
 	config *pb.Config
 	nodes  []string
+}
+
+func knownOf(c *pb.Config) *known {
+	nodes := NodesOf(c)
+	for i, node := range nodes {
+		nodes[i] = unique.Make(node).Value() // One copy of each name stays in the processor's cache.
+	}
+	return &known{c, slices.Clip(nodes)}
 }
 
 // nodeIndex lets a node find its own groups without a walk over those of the whole fleet.
@@ -38,11 +56,13 @@ type nodeIndex struct {
 
 // NewMap returns a map that knows no configuration yet.
 func NewMap(groups uint32) *Map {
-	return &Map{configs: make([]atomic.Pointer[known], groups), indexes: map[string]*nodeIndex{}}
+	m := &Map{indexes: map[string]*nodeIndex{}}
+	m.table.Store(newTable(groups, 0))
+	return m
 }
 
 // Groups returns the number of groups in the cluster.
-func (m *Map) Groups() uint32 { return uint32(len(m.configs)) }
+func (m *Map) Groups() uint32 { return uint32(len(m.table.Load().configs)) }
 
 // Group returns the group of a repository.
 func (m *Map) Group(repo string) uint32 { return GroupOf(repo, m.Groups()) }
@@ -58,8 +78,8 @@ func (m *Map) ConfigAndNodes(group uint32) (*pb.Config, []string) {
 	if m.reads != nil {
 		m.reads.Add(1)
 	}
-	if group < m.Groups() {
-		if k := m.configs[group].Load(); k != nil {
+	if configs := m.table.Load().configs; int(group) < len(configs) {
+		if k := configs[group].Load(); k != nil {
 			return k.config, k.nodes
 		}
 	}
@@ -75,22 +95,19 @@ func (m *Map) CountReads() *atomic.Uint64 {
 
 // Learn keeps c if it is newer than what the map has, and reports whether it was.
 func (m *Map) Learn(c *pb.Config) bool {
-	if c == nil || c.Group >= m.Groups() || m.Config(c.Group).GetVersion() >= c.Version {
+	if c == nil || c.Group >= m.Groups() || m.Config(c.Group).GetVersion() >= c.Version || c.Version >= LeastVersionAfter(m.Doublings()+1) {
 		return false
 	}
-	nodes := NodesOf(c)
-	for i, node := range nodes {
-		nodes[i] = unique.Make(node).Value() // One copy of each name stays in the processor's cache.
-	}
+	k := knownOf(c)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	old, oldNodes := m.ConfigAndNodes(c.Group)
 	if old.GetVersion() >= c.Version {
 		return false
 	}
-	m.configs[c.Group].Store(&known{c, slices.Clip(nodes)})
+	m.table.Load().configs[c.Group].Store(k)
 	for node, index := range m.indexes {
-		index.update(c.Group, slices.Contains(oldNodes, node), slices.Contains(nodes, node))
+		index.update(c.Group, slices.Contains(oldNodes, node), slices.Contains(k.nodes, node))
 	}
 	return true
 }
@@ -112,15 +129,18 @@ func (x *nodeIndex) update(group uint32, wasIn, isIn bool) {
 // index needs mu.
 func (m *Map) index(node string) *nodeIndex {
 	if m.indexes[node] == nil {
-		index := &nodeIndex{groups: map[uint32]struct{}{}}
-		for group := range m.Groups() {
-			if _, nodes := m.ConfigAndNodes(group); slices.Contains(nodes, node) {
-				index.update(group, false, true)
-			}
-		}
-		m.indexes[node] = index
+		m.indexes[node] = &nodeIndex{groups: map[uint32]struct{}{}}
+		m.fill(m.indexes[node], node)
 	}
 	return m.indexes[node]
+}
+
+func (m *Map) fill(index *nodeIndex, node string) {
+	for group := range m.Groups() {
+		if _, nodes := m.ConfigAndNodes(group); slices.Contains(nodes, node) {
+			index.update(group, false, true)
+		}
+	}
 }
 
 // GroupsOf returns, in order, the groups in which some disk of a node is an old or a new member. The caller must not change the result.

@@ -114,7 +114,7 @@ func (s *Store) pinNew(name string) *repo {
 		_ = s.log.CatchUp() // The database has reported its damage.
 	}
 	fresh := &repo{
-		store: s, name: strings.Clone(name), keys: db.ContentsOf(s.group(name), name), rowKey: slices.Clone(s.rowKey(name)),
+		store: s, name: strings.Clone(name), keys: s.contentsOf(name), rowKey: slices.Clone(s.rowKey(name)),
 		folder: s.objects.NewFolder(s.folderOf(name)),
 	}
 	return s.repos.Update(fresh.name, func(r *repo, _ bool) *repo {

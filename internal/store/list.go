@@ -31,7 +31,7 @@ func (s *Store) Head(repo string, row *pb.Row) (string, error) {
 	if r, found := s.repos.Peek(repo); found && r.state.Load() != nil {
 		return r.state.Load().headBranch()
 	}
-	stored := repoState{row: row, tables: refs.Tables{Refs: refs.Stored(s.db, db.ContentsOf(s.group(repo), repo))}}
+	stored := repoState{row: row, tables: refs.Tables{Refs: refs.Stored(s.db, s.contentsOf(repo))}}
 	return stored.headBranch()
 }
 
@@ -56,9 +56,10 @@ func (s *Store) List(group uint32) ([]*pb.Summary, error) {
 		return nil, err
 	}
 	rows := map[string]*pb.Row{}
-	if err := s.scanRows(db.GroupKey(db.RowKeys, group), func(name string, row *pb.Row) { rows[name] = row }); err != nil {
+	if err := s.scanRows(s.rowsAround(group), func(name string, row *pb.Row) { rows[name] = row }); err != nil {
 		return nil, err
 	}
+	maps.DeleteFunc(rows, func(name string, _ *pb.Row) bool { return s.group(name) != group })
 	for _, name := range unapplied {
 		if s.group(name) != group {
 			continue

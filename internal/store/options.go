@@ -20,9 +20,11 @@ const minHistory = protocol.KeyLifetime + 6*time.Hour
 // Options configures a Store. Only Dir and Groups are required.
 type Options struct {
 	Dir string
-	// Groups is the number of groups in the cluster. Zero opens only a folder that is in use.
+	// Groups is the number of groups that the cluster was made with. Zero opens only a folder that is in use.
 	Groups uint32
-	Log    *slog.Logger
+	// Doublings is how often they have been doubled since.
+	Doublings uint32
+	Log       *slog.Logger
 	// Damaged is told, once, that the disk as a whole is unsound.
 	Damaged func(error)
 	// OnSpaceRecovered is told, once, that a store which was opened read-only on a full disk should be opened again.

@@ -21,7 +21,7 @@ func (s *Store) Quarantine() *quarantine.Area { return s.quarantine }
 func (s *Store) newQuarantine() *quarantine.Area {
 	o := &s.options
 	return &quarantine.Area{Core: quarantine.Core{
-		Dir: o.Dir, ReadOnly: o.readOnly, Groups: o.Groups, Cutoff: s.cutoff, Date: s.date, Jobs: o.Jobs, Log: o.Log, Reopened: o.Reopened,
+		Dir: o.Dir, ReadOnly: o.readOnly, Groups: s.groups(), Cutoff: s.cutoff, Date: s.date, Jobs: o.Jobs, Log: o.Log, Reopened: o.Reopened,
 		Disk: s.disk, Space: &s.space, Row: s.Row, OrderPurge: s.purgeOrphan,
 	}}
 }

@@ -31,7 +31,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -110,6 +109,8 @@ type Store struct {
 	// boot holds the disk id and the start counter, and watermark what Watermark last returned.
 	boot, watermark atomic.Pointer[pb.Watermark]
 	digests         []atomic.Uint64
+	// doubled is set if the groups had been doubled since the promises were stored.
+	doubled bool
 	// existing counts repositories, and byGroup those of each group.
 	existing atomic.Int64
 	byGroup  []atomic.Int32
@@ -218,15 +219,11 @@ func (s *Store) loadNode() error {
 		return err
 	}
 	s.boot.Store(boot)
-	return s.db.Scan([]byte{db.PromiseKeys}, func(group, value []byte) error {
-		epoch := &pb.Epoch{}
-		s.promises[db.GroupOfKey(group)] = epoch
-		return s.db.Decode(value, epoch)
-	})
+	return s.loadPromises()
 }
 
 func (s *Store) loadRows() error {
-	s.digests, s.byGroup = make([]atomic.Uint64, s.options.Groups), make([]atomic.Int32, s.options.Groups)
+	s.digests, s.byGroup = make([]atomic.Uint64, s.groups()), make([]atomic.Int32, s.groups())
 	return s.scanRows([]byte{db.RowKeys}, func(name string, row *pb.Row) {
 		s.account(name, nil, row.State)
 		if row.Recorded != nil || row.Diverged {
@@ -253,10 +250,6 @@ func (s *Store) account(name string, from, to *pb.State) {
 		s.options.Undelivered(name, to)
 	}
 }
-
-func (s *Store) group(name string) uint32 { return protocol.GroupOf(name, s.options.Groups) }
-
-func (s *Store) rowKey(name string) []byte { return db.RowKey(s.group(name), name) }
 
 // Watermark says how far the disk has durably come. Disk is zero on an empty disk. Callers share the result.
 func (s *Store) Watermark() *pb.Watermark {
@@ -286,24 +279,13 @@ func (s *Store) Start(disk uint64) error {
 		return space.AsFull(err)
 	}
 	s.boot.Store(boot)
-	if err := cmp.Or(s.saveHorizon(), s.upgrade()); err != nil {
+	if err := cmp.Or(s.saveDoubling(), s.saveHorizon(), s.upgrade()); err != nil {
 		return space.AsFull(err)
 	}
 	if !s.options.still {
 		s.startMaintenance()
 	}
 	return nil
-}
-
-// Promise implements replica.Store.
-func (s *Store) Promise(group uint32, epoch *pb.Epoch) error {
-	err := s.setDurably(db.GroupKey(db.PromiseKeys, group), epoch)
-	if err == nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.promises[group] = epoch
-	}
-	return err
 }
 
 // setDurably sets a key that is read only when the store opens.
@@ -341,31 +323,6 @@ func (s *Store) submit(how durability, owner string, b db.Batch) (end uint64, er
 func (s *Store) Sync() error {
 	_, err := s.log.Commit("", nil)
 	return err
-}
-
-// Promises returns every group's promise.
-func (s *Store) Promises() map[uint32]*pb.Epoch {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return maps.Clone(s.promises)
-}
-
-// GroupDigest sums protocol.GroupTerm over a group's published states. It never blocks.
-func (s *Store) GroupDigest(group uint32) uint64 {
-	if group >= s.options.Groups {
-		return 0
-	}
-	return s.digests[group].Load()
-}
-
-// GroupSizes lists the groups that have repositories here, and how many each has. It never blocks.
-func (s *Store) GroupSizes() (groups, sizes []uint32) {
-	for group := range s.byGroup {
-		if size := s.byGroup[group].Load(); size > 0 {
-			groups, sizes = append(groups, uint32(group)), append(sizes, uint32(size))
-		}
-	}
-	return groups, sizes
 }
 
 // Unfinished lists the repositories that had a recorded entry or the diverged flag at Open.

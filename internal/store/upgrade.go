@@ -30,7 +30,7 @@ func (s *Store) upgrade() error {
 		s.keeper.queues[ancestryTask].Add(name)
 		return s.write(lazily, func(b db.Batch) error {
 			b.Set(db.TaskKey(byte(ancestryTask), name), nil)
-			return refs.IndexTags(s.db, db.ContentsOf(s.group(name), name), b)
+			return refs.IndexTags(s.db, s.contentsOf(name), b)
 		})
 	})
 	if err != nil {

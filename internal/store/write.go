@@ -301,10 +301,8 @@ func (s *Store) Drop(group uint32) error {
 		c.repoState = repoState{row: emptyRow(), tables: c.tables, objects: c.objects, era: c.era, indexDrops: c.indexDrops}
 		b.Delete(s.rowKey(r.name))
 		b.Delete(db.NamedKey(db.NameKeys, r.name))
+		b.DeletePrefix(r.keys)
 		changes = append(changes, c)
-	}
-	if len(changes) > 0 {
-		b.DeletePrefix(db.GroupKey(db.ContentKeys, group))
 	}
 	end, err := s.log.Commit("", b.Bytes())
 	if err == nil {

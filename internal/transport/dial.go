@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -149,7 +150,7 @@ func (p *peer) dial(timeout time.Duration) (*conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, raw.Close())
 	}
-	config := t.tlsConfig(alpn)
+	config := t.tlsConfig(t.ownALPN())
 	config.ServerName = p.name
 	c := &conn{peer: p, socket: &socket{Conn: raw}, dialled: true}
 	c.tls = tls.Client(c.socket, config)
@@ -173,6 +174,9 @@ func (p *peer) awaitTurn() (end func(), _ error) {
 	}
 	return end, p.t.ctx.Err()
 }
+
+// ownALPN is what the process offers when it dials. The hello has no room for the doublings.
+func (t *Transport) ownALPN() string { return alpn + strings.Repeat("+", int(t.opts.Doublings)) }
 
 func (t *Transport) tlsConfig(protocols ...string) *tls.Config {
 	config := t.opts.TLS.Clone()

@@ -19,3 +19,20 @@ func TestAFinalizedProcessNoLongerSpeaksEarlierVersions(t *testing.T) {
 	old.awaitFailedDial("new")
 	require.True(t, old.Incompatible("new"))
 }
+
+func TestNodesTalkOnlyIfTheyHaveDoubledTheirGroupsAsOften(t *testing.T) {
+	for theirs := range uint32(4) {
+		n := newNetwork(t)
+		node := n.start("node", auth.Node, func(o *Options) { o.Doublings = 2 })
+		peer, gateway := n.start("peer", auth.Node, func(o *Options) { o.Doublings = theirs }), n.start("gateway", auth.Gateway)
+		gateway.Send("node", numbered(1))
+		node.next()
+		if peer.Send("node", numbered(2)); theirs == 2 {
+			node.next()
+			continue
+		}
+		node.Send("peer", numbered(3))
+		peer.awaitFailedDial("node")
+		node.awaitFailedDial("peer")
+	}
+}

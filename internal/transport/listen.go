@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"strings"
 	"time"
 
 	"quorate/internal/auth"
@@ -17,7 +18,7 @@ import (
 func (t *Transport) Listen(l net.Listener) net.Listener {
 	streams := &handover{addr: l.Addr(), conns: make(chan net.Conn)}
 	streams.ctx, streams.close = context.WithCancel(t.ctx)
-	config := t.tlsConfig(alpn, "h2")
+	config := t.tlsConfig(t.ownALPN(), alpn, "h2")
 	context.AfterFunc(t.ctx, func() { l.Close() })
 	t.spawn(func() {
 		defer l.Close() // So that the port is free when Close returns.
@@ -41,8 +42,11 @@ func (t *Transport) accept(raw net.Conn, config *tls.Config, streams *handover) 
 	c := &conn{socket: &socket{Conn: raw}}
 	c.tls = tls.Server(c.socket, config)
 	err := t.handshake(c, func(who auth.Identity) error {
-		if c.tls.ConnectionState().NegotiatedProtocol != alpn {
+		switch negotiated := c.tls.ConnectionState().NegotiatedProtocol; {
+		case !strings.HasPrefix(negotiated, alpn):
 			return streams.give(c.tls)
+		case who.Role == auth.Node && negotiated != t.ownALPN():
+			return errors.New("the node has yet to double its groups")
 		}
 		c.peer = t.peer(who.Name)
 		if c.peer == t.self {

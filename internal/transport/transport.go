@@ -50,6 +50,8 @@ type Options struct {
 	Versions protocol.Versions
 	// Level, if set, returns the cluster's level.
 	Level func() uint32
+	// Doublings is how often a node has doubled its groups. It talks to no node that differs in that.
+	Doublings uint32
 	// Health is health.Defaults unless set.
 	Health health.Settings
 	Log    *slog.Logger

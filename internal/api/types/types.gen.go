@@ -209,6 +209,9 @@ type Comparison struct {
 // ControlSettings defines model for ControlSettings.
 type ControlSettings struct {
 	GraceSeconds uint32 `json:"grace_seconds"`
+
+	// Groups Can only be doubled, which restarts every node.
+	Groups       uint32 `json:"groups"`
 	MovesPerNode uint32 `json:"moves_per_node"`
 	Replicas     uint32 `json:"replicas"`
 

@@ -65,6 +65,7 @@ func (f *Finder) sharedDigests() *pb.Surveyed {
 		}
 		surveyed.SharedDigests = append(surveyed.SharedDigests, sum)
 	}
+	surveyed.Doublings = f.Map.Doublings()
 	return surveyed
 }
 
@@ -160,8 +161,8 @@ func (f *Finder) conclude(s *survey, stale []string, durable bool) {
 		Overruled: overruled[:min(len(overruled), maxNamed)], OverruledCount: uint32(len(overruled)),
 		Disk: f.Disk.Watermark().Disk, Stale: uint64(len(stale)), Names: stale[:min(len(stale), maxNamed)], Unchecked: s.unchecked,
 		Awaited: awaited, OldDisk: f.IsOld(), WaitingGroups: uint32(waiting), LeftoverGroups: uint32(len(s.leftovers)), Repaired: f.Replica.Repaired(),
-		HeldGroups: f.HeldGroups(),
-		SlowPeers:  slices.DeleteFunc(f.Peers(), func(peer string) bool { return !f.isSlow(peer) }),
+		HeldGroups: f.HeldGroups(), Doublings: f.Map.Doublings(),
+		SlowPeers: slices.DeleteFunc(f.Peers(), func(peer string) bool { return !f.isSlow(peer) }),
 	}
 	if !durable { // A crash would set at least one replica back.
 		surveyed.Stale = max(surveyed.Stale, 1)

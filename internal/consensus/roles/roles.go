@@ -106,8 +106,8 @@ func (s *Set) Receive(from protocol.Peer, m *pb.Message) {
 		s.relay(from, relay)
 		return
 	}
-	if !protocol.IsSupported(m) {
-		s.refuse(from.Node, m, protocol.Unsupported(m))
+	if refusal := s.refusalOf(m); refusal != nil {
+		s.refuse(from.Node, m, refusal)
 		return
 	}
 	switch m.To {
@@ -118,6 +118,17 @@ func (s *Set) Receive(from protocol.Peer, m *pb.Message) {
 	case pb.Role_CLIENT:
 		s.ClientLoop.Post(s.deliveryOf(from, m))
 	}
+}
+
+// refusalOf returns nil for a message that a role may be given. Only a gateway can count other groups than this node does.
+func (s *Set) refusalOf(m *pb.Message) *pb.Message {
+	switch {
+	case !protocol.IsSupported(m):
+		return protocol.Unsupported(m)
+	case m.From == pb.Role_CLIENT && s.Map.Misdirects(m):
+		return protocol.AnswerTo(m, protocol.Refuse(pb.Why_OUTDATED, "the groups have been doubled"))
+	}
+	return nil
 }
 
 // delivery is a message on its way into a role's loop. It is used again, with event bound to it.
@@ -182,8 +193,8 @@ func (s *Set) relay(from protocol.Peer, relay *pb.Relay) {
 	case !relay.Forwarded:
 		s.ClientLoop.Do(func() { s.ClientLoop.Send(relay.Peer, protocol.Relayed(inner, from.Node, true)) })
 	case inner == nil:
-	case !protocol.IsSupported(inner):
-		s.refuse(from.Node, inner, protocol.Relayed(protocol.Unsupported(inner), relay.Peer, false))
+	case s.refusalOf(inner) != nil:
+		s.refuse(from.Node, inner, protocol.Relayed(s.refusalOf(inner), relay.Peer, false))
 	case inner.GetTo() == pb.Role_CLIENT:
 		s.ClientLoop.Do(func() { s.Client.Receive(protocol.Peer{Node: relay.Peer}, inner) })
 	case inner.GetTo() == pb.Role_COORDINATOR:

@@ -109,7 +109,7 @@ func (c *Client) Survey(node string, survey *pb.Survey, done func(Survey, error)
 	deadline, asked := c.now().Add(surveyTimeout), &call.Call{Node: node}
 	asked.Answer = func(_ protocol.Peer, answer *pb.Message) {
 		c.calls.Close(asked)
-		if s := answer.GetSurveyed(); s != nil {
+		if s := answer.GetSurveyed(); s != nil && s.Doublings == c.cluster.Doublings() { // Otherwise it serves this process nothing.
 			done(Survey{
 				Disk: s.Disk, Stale: int(s.Stale), Names: s.Names, Unchecked: s.Unchecked, Health: c.env.Health(node), SlowPeers: s.SlowPeers,
 				UpFor:         c.env.UpFor(node),

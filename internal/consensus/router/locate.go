@@ -264,6 +264,7 @@ func (p *probe) advance() {
 }
 
 func (p *probe) late() {
+	p.group = p.client.cluster.Group(p.repo) // The groups may have been doubled.
 	p.client.noteQueue(p.group)
 	// A newer configuration may have a majority.
 	g, reachable := p.client.group(p.group), p.outdated() || protocol.Reachable(p.config, p.client.env)

@@ -107,6 +107,7 @@ func (p *pendingPush) refuse(reason error) {
 
 // later calls fn after a pause that grows with each call, and at once the first time.
 func (p *pendingPush) later(fn func()) {
+	p.group = p.client.group(p.client.cluster.Group(p.repo)) // The groups may have been doubled.
 	p.client.noteQueue(p.group.id)
 	pause := p.pause
 	p.pause = min(2*pause+retryGap, maxRetryGap)

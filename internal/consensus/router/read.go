@@ -49,6 +49,10 @@ func (c *Client) Read(place Place, read *pb.Read, done func(*pb.Reading, error))
 }
 
 func (r *reading) late() {
+	if group := r.client.cluster.Group(r.request.Repo); group != r.request.Group { // The groups have been doubled.
+		r.request = r.request.CloneVT()
+		r.request.Group = group
+	}
 	r.client.noteQueue(r.request.Group)
 	r.next()
 }

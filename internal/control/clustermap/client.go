@@ -367,6 +367,9 @@ func (c *Client) install(view *View, taken []*Row) {
 	if groups == nil && view.Cluster() != nil {
 		groups, taken = protocol.NewMap(view.Cluster().Groups), view.all()
 	}
+	if groups != nil && (c.Map() == nil || !c.isNode()) {
+		view.double(groups)
+	}
 	var change Change
 	for _, row := range taken {
 		if row.Config == nil {

@@ -93,7 +93,7 @@ func ReadCopy(path string) (*View, error) {
 		return nil, err
 	}
 	v, err := parseSnapshot(data)
-	if err == nil && (v.Cluster() == nil || v.groups.len() != int(v.Cluster().Groups)) {
+	if err == nil && (v.Cluster() == nil || v.groups.len() < int(v.Groups())) {
 		return nil, errNoSnapshot
 	}
 	return v, err

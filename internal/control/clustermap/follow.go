@@ -163,11 +163,11 @@ func (l *Link) offer(ctx context.Context, base *View, rows []*Row, known *View) 
 	waiting := Revise(RecoveryRow, base.Row(RecoveryRow))
 	waiting.Recovery = &Recovery{Waiting: true, LeastVersion: max(base.Recovery().GetLeastVersion(), known.Recovery().GetLeastVersion())}
 	waiting.Version = max(waiting.Version, known.Row(RecoveryRow).GetVersion()+1)
-	// A group's row names nodes, and the cluster's says that every group has one.
+	// A group's row names nodes, and the cluster's and its doublings' say that every group has one.
 	var others, groups, cluster []*Row
 	for _, row := range rows {
 		switch {
-		case row.Cluster != nil:
+		case row.Cluster != nil || row.Key == DoublingsRow:
 			cluster = append(cluster, row)
 		case row.Config != nil:
 			groups = append(groups, row)

@@ -320,12 +320,11 @@ func (c *Client) Moved(ctx context.Context, moving []*pb.Config) error {
 			after = append(after, GroupRow(view.Successor(config, members, next)))
 		}
 	}
-	same := Holds(RecoveryRow, view.Row(RecoveryRow))
-	if n, failed := c.link.Swap(ctx, viewOf(before), after, same); failed != nil || n == len(after) {
+	if n, failed := c.link.Swap(ctx, viewOf(before), after, view.AllowsSuccessors()...); failed != nil || n == len(after) {
 		return cmp.Or(failed, err)
 	}
 	// Some were not written: either they had been replaced, or a recovery has begun.
-	if reply, failed := c.link.Txn(ctx, []etcd.Cmp{same}, etcd.OpGet(HeadKey)); failed != nil || reply.Succeeded {
+	if reply, failed := c.link.Txn(ctx, view.AllowsSuccessors(), etcd.OpGet(HeadKey)); failed != nil || reply.Succeeded {
 		return cmp.Or(failed, err)
 	}
 	return fmt.Errorf("%w: a recovery has begun or ended", ErrUnavailable)

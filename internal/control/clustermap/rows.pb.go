@@ -186,11 +186,12 @@ func (x *Row) GetHot() *Hot {
 
 // Cluster holds the cluster's settings. It exists once every group is placed.
 type Cluster struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Format   uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	Id       uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
-	Groups   uint32                 `protobuf:"varint,3,opt,name=groups,proto3" json:"groups,omitempty"`
-	Replicas uint32                 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Id     uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// How many groups it was made with. They may have been doubled since.
+	Groups   uint32 `protobuf:"varint,3,opt,name=groups,proto3" json:"groups,omitempty"`
+	Replicas uint32 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// The level that has been finalized.
 	Level uint32 `protobuf:"varint,5,opt,name=level,proto3" json:"level,omitempty"`
 	// How long a node may be silent before its groups move elsewhere.

@@ -41,9 +41,10 @@ const (
 // View is every row at one moment. It never changes.
 type View struct {
 	// groups holds the configurations, which are most rows; rows holds the others.
-	groups  tree[groupKey, *pb.Config]
-	rows    tree[rowKey, *Row]
-	cluster *Cluster
+	groups    tree[groupKey, *pb.Config]
+	rows      tree[rowKey, *Row]
+	cluster   *Cluster
+	doublings uint32
 	// reopenings is the sum of the groups' lineages.
 	reopenings uint64
 	// reopeningRanks is the sum of their protocol.ReopeningRank.
@@ -193,6 +194,12 @@ func (v *View) With(rows []*Row) (*View, []*Row) {
 			next.setConfig(old.GetConfig(), row.Config)
 		}
 	}
+	if next.Groups() != v.Groups() {
+		next.reopenings, next.reopeningRanks = 0, 0
+		for _, c := range next.groups.from(0) {
+			next.countReopenings(nil, c)
+		}
+	}
 	return next, taken
 }
 
@@ -214,8 +221,11 @@ func (v *View) DigestWithoutGroups() uint64 { return v.othersDigest }
 
 func (v *View) setRow(old, row *Row) {
 	v.rows.set(keyOf(row.Key), row)
-	if row.Key == ClusterRow {
+	switch row.Key {
+	case ClusterRow:
 		v.cluster = row.Cluster
+	case DoublingsRow:
+		v.doublings = uint32(row.Version)
 	}
 	if row.Node == nil {
 		return
@@ -229,6 +239,13 @@ func (v *View) setRow(old, row *Row) {
 
 func (v *View) setConfig(old, c *pb.Config) {
 	v.groups.set(groupKey(c.Group), c)
+	v.countReopenings(old, c)
+}
+
+func (v *View) countReopenings(old, c *pb.Config) {
+	if v.isPrepared(c.Group) {
+		return
+	}
 	v.reopenings += c.Lineage - old.GetLineage()
 	v.reopeningRanks += protocol.ReopeningRank(c) - protocol.ReopeningRank(old)
 }
@@ -240,7 +257,7 @@ func viewOf(rows []*Row) *View {
 
 // Successor returns the configuration that follows c.
 func (v *View) Successor(c *pb.Config, members, next []*pb.Member) *pb.Config {
-	version := max(c.Version+1, v.Recovery().GetLeastVersion())
+	version := max(c.Version+1, v.Recovery().GetLeastVersion(), protocol.LeastVersionAfter(v.doublings))
 	return &pb.Config{Group: c.Group, Version: version, Members: members, Next: next, Lineage: c.Lineage, Reopening: c.Reopening}
 }
 
@@ -275,7 +292,7 @@ func (v *View) Reopened() (configs []*pb.Config) {
 		return nil
 	}
 	for _, c := range v.groups.from(0) {
-		if c.GetLineage() > 0 {
+		if c.GetLineage() > 0 && !v.isPrepared(c.Group) {
 			configs = append(configs, c)
 		}
 	}
@@ -327,6 +344,9 @@ func (v *View) Configs() []*pb.Config {
 func (v *View) listConfigs() []*pb.Config {
 	configs := make([]*pb.Config, 0, v.groups.len())
 	for group, c := range v.groups.from(0) {
+		if v.isPrepared(c.Group) {
+			break
+		}
 		missing := make([]*pb.Config, int(group)-len(configs)) // A control that is being rebuilt lacks some.
 		configs = append(append(configs, missing...), c)
 	}

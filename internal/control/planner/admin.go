@@ -15,7 +15,6 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/control/placement"
-	"quorate/internal/protocol"
 	pb "quorate/internal/protocol/pb"
 )
 
@@ -213,11 +212,11 @@ func (a *Admin) running(ctx context.Context, names []string) map[string]router.S
 // Pin keeps a repository's whole group on some of these machines. With none, it lifts the pin.
 func (a *Admin) Pin(ctx context.Context, repo string, machines []string) error {
 	return a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) {
-		group := protocol.GroupOf(repo, v.Cluster().Groups)
+		group := v.GroupOf(repo)
 		key := clustermap.PinRows + strconv.Itoa(int(group))
 		row := clustermap.Revise(key, v.Row(key))
 		row.Pin = &clustermap.Pin{Group: group, Repo: repo, Machines: slices.Compact(slices.Sorted(slices.Values(machines)))}
-		if old := v.Row(key).GetPin(); len(old.GetMachines()) > 0 && old.Repo != repo {
+		if old := v.Row(key).GetPin(); len(old.GetMachines()) > 0 && old.Repo != repo && v.GroupOf(old.Repo) == group {
 			return nil, fmt.Errorf("%w: %s shares its group with %s, which is pinned; unpin that first", clustermap.ErrRefused, repo, old.Repo)
 		}
 		if len(machines) == 0 {
@@ -234,8 +233,11 @@ func (a *Admin) Pin(ctx context.Context, repo string, machines []string) error {
 	})
 }
 
-func settingsOf(c *clustermap.Cluster) types.ControlSettings {
-	return types.ControlSettings{Replicas: c.Replicas, GraceSeconds: c.GraceSeconds, MovesPerNode: c.MovesPerNode, TrustDisks: new(c.TrustDisks)}
+func settingsOf(v *clustermap.View) types.ControlSettings {
+	c := v.Cluster()
+	return types.ControlSettings{
+		Groups: v.Groups(), Replicas: c.Replicas, GraceSeconds: c.GraceSeconds, MovesPerNode: c.MovesPerNode, TrustDisks: new(c.TrustDisks),
+	}
 }
 
 // Configure changes those settings that are not zero, and returns them all.
@@ -245,6 +247,11 @@ func (a *Admin) Configure(ctx context.Context, s types.ControlSettings) (types.C
 	}
 	if s.GraceSeconds != 0 && s.GraceSeconds < uint32(quietFor.Seconds()) {
 		return s, fmt.Errorf("%w: the grace period must be at least %v", clustermap.ErrRefused, quietFor)
+	}
+	if s.Groups != 0 {
+		if err := a.setGroups(ctx, s.Groups); err != nil {
+			return s, err
+		}
 	}
 	err := a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) {
 		row := v.EditCluster(func(c *clustermap.Cluster) {
@@ -256,7 +263,7 @@ func (a *Admin) Configure(ctx context.Context, s types.ControlSettings) (types.C
 		}
 		return []*clustermap.Row{row}, nil
 	})
-	return settingsOf(a.View().Cluster()), err
+	return settingsOf(a.View()), err
 }
 
 // Forget stops status from expecting a gateway or a control, until it runs again.

@@ -128,12 +128,14 @@ func (f *fleet) steps() (steps []step) {
 			steps = append(steps, f.refill(c))
 		}
 	}
-	for _, row := range f.view.Under(clustermap.PinRows) {
-		groups[row.Pin.Group].Pin = row.Pin.Machines
+	for pin := range f.view.Pins() {
+		groups[pin.Group].Pin = pin.Machines
 	}
 	for n, c := range f.conditions {
 		for _, g := range c.usage.GetDeclined() {
-			groups[g].Declined = append(groups[g].Declined, n)
+			if int(g) < len(groups) { // The node may have heard of a doubling first.
+				groups[g].Declined = append(groups[g].Declined, n)
+			}
 		}
 	}
 	for i, hot := range hotGroups(f.view) {

@@ -26,7 +26,7 @@ func (f *fleet) forgotten() map[uint32][]promiser {
 	groups := map[uint32][]promiser{}
 	for n, c := range f.conditions {
 		for _, promised := range c.usage.GetPromised() {
-			if f.nodes[n].State != clustermap.State_REMOVED && promised.Version > f.view.Configs()[promised.Group].Version {
+			if f.nodes[n].State != clustermap.State_REMOVED && promised.Group < f.view.Groups() && promised.Version > f.view.Config(promised.Group).Version {
 				groups[promised.Group] = append(groups[promised.Group], promiser{n, promised})
 			}
 		}

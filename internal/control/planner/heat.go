@@ -110,10 +110,10 @@ func hotRow(view *clustermap.View, group uint32, hot *clustermap.Hot) *clusterma
 	return row
 }
 
-// hotGroups returns the hot groups, the oldest first.
+// hotGroups returns the hot groups, the oldest first. Of one that has been doubled, only the half with its busiest repository is hot.
 func hotGroups(view *clustermap.View) (hot []*clustermap.Hot) {
 	for _, row := range view.Under(clustermap.HotRows) {
-		if row.Hot != nil {
+		if row.Hot != nil && view.GroupOf(row.Hot.Repo) == row.Hot.Group {
 			hot = append(hot, row.Hot)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAHotRepositoryIsGivenRoomAndKeepsItUntilItHasLongBeenCool(t *testing.T) {
-	const group = 5
+	group := protocol.GroupOf("mono", 300)
 	p, thermostat := newPaper(t, 30, 300), newThermostat()
 	nodes := protocol.NodesOf(p.view.Configs()[group])
 	pass := func(d time.Duration, shares ...float64) {

@@ -127,7 +127,7 @@ func (p *planner) begin(ctx context.Context, s *schedule, view *clustermap.View)
 		slog.Info("changing groups", "now", len(rows), "later", len(s.steps)-len(rows))
 	}
 	rows = append(rows, finalizeFullStop(view)...)
-	if _, err := p.Link().Swap(ctx, view, rows, p.reigning(), clustermap.Holds(clustermap.RecoveryRow, view.Row(clustermap.RecoveryRow))); err != nil {
+	if _, err := p.Link().Swap(ctx, view, rows, append(view.AllowsSuccessors(), p.reigning())...); err != nil {
 		return err
 	}
 	// Steps that were admitted before these rows arrive would take the same room twice.

@@ -78,7 +78,7 @@ func (a *Admin) status(ctx context.Context) *types.Status {
 		return answers && !survey.Incompatible, survey.HeldGroups
 	})
 	served := f.availability()
-	s.Planner, s.Settings, s.Level = known.plan.Planner, settingsOf(known.view.Cluster()), known.view.Cluster().Level
+	s.Planner, s.Settings, s.Level = known.plan.Planner, settingsOf(known.view), known.view.Cluster().Level
 	s.Nodes, s.Groups, s.Pins = f.describe(surveys), served.groups, pins(known.view)
 	s.Groups.Waiting, s.Hot = len(f.steps()), describeHot(known.view)
 	for _, n := range f.nodes {
@@ -181,10 +181,8 @@ func (f *fleet) describe(surveys map[string]router.Survey) (nodes []types.NodeSt
 }
 
 func pins(v *clustermap.View) (pins []types.PinStatus) {
-	for _, row := range v.Under(clustermap.PinRows) {
-		if len(row.Pin.Machines) > 0 {
-			pins = append(pins, types.PinStatus{Repo: row.Pin.Repo, Group: row.Pin.Group, Machines: row.Pin.Machines})
-		}
+	for pin := range v.Pins() {
+		pins = append(pins, types.PinStatus{Repo: pin.Repo, Group: pin.Group, Machines: pin.Machines})
 	}
 	slices.SortFunc(pins, func(a, b types.PinStatus) int { return strings.Compare(a.Repo, b.Repo) })
 	return pins

@@ -98,7 +98,7 @@ func (s *Server) listPage(ctx context.Context, listing inspect.Listing, partial 
 		names, next = names[:limit], names[limit-1]
 	}
 	if short != nil {
-		names = slices.DeleteFunc(names, func(name string) bool { return !answers.hasMajority(answers.configs[s.Map.Group(name)]) })
+		names = slices.DeleteFunc(names, func(name string) bool { return !answers.hasMajority(answers.configOf(name)) })
 	}
 	states, err := s.settle(ctx, answers, names)
 	if err != nil && !partial {
@@ -153,6 +153,10 @@ func (l listings) speaksFor(config *pb.Config, m *pb.Member) bool {
 	return member && promised <= config.Version && l.pages[m.Node].Disk == m.Disk
 }
 
+func (l listings) configOf(repo string) *pb.Config {
+	return l.configs[protocol.GroupOf(repo, uint32(len(l.configs)))]
+}
+
 func (l listings) hasMajority(config *pb.Config) bool {
 	return protocol.HasMajority(config, func(m *pb.Member) bool { return l.speaksFor(config, m) })
 }
@@ -186,7 +190,8 @@ func (s *Server) replaced(ctx context.Context, config *pb.Config, answers listin
 func (s *Server) gather(ctx context.Context, listing inspect.Listing) (answers listings, horizon string, short *pb.Config) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	configs, nodes := make([]*pb.Config, s.Map.Groups()), map[string]bool{}
+	groups, doublings := s.Map.Size()
+	configs, nodes := make([]*pb.Config, groups), map[string]bool{}
 	for group := range configs {
 		configs[group] = s.Map.Config(uint32(group))
 		for _, node := range protocol.NodesOf(configs[group]) {
@@ -211,7 +216,7 @@ func (s *Server) gather(ctx context.Context, listing inspect.Listing) (answers l
 	answers = listings{map[string]nodePage{}, configs}
 	for range nodes {
 		a := <-arrivals
-		if a.err != nil {
+		if a.err != nil || a.page.Doublings != doublings {
 			continue
 		}
 		repos, byName := a.page.Repos, map[string]inspect.Listed{}
@@ -258,7 +263,7 @@ func (s *Server) settle(ctx context.Context, answers listings, names []string) (
 	var reads errgroup.Group
 	reads.SetLimit(listReads)
 	for i, name := range names {
-		agreed, config := true, answers.configs[s.Map.Group(name)]
+		agreed, config := true, answers.configOf(name)
 		for _, m := range slices.Concat(config.Members, config.Next) {
 			switch listed, found := answers.pages[m.Node].byName[name]; {
 			case !answers.speaksFor(config, m):

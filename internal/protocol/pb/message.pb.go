@@ -4029,6 +4029,8 @@ type Surveyed struct {
 	// For each peer, the sum of the node's digests of the groups that the two share.
 	Peers         []string `protobuf:"bytes,150,rep,name=peers,proto3" json:"peers,omitempty"`
 	SharedDigests []uint64 `protobuf:"fixed64,151,rep,packed,name=shared_digests,json=sharedDigests,proto3" json:"shared_digests,omitempty"`
+	// How often it has doubled its groups.
+	Doublings     uint32 `protobuf:"varint,152,opt,name=doublings,proto3" json:"doublings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4173,6 +4175,13 @@ func (x *Surveyed) GetSharedDigests() []uint64 {
 		return x.SharedDigests
 	}
 	return nil
+}
+
+func (x *Surveyed) GetDoublings() uint32 {
+	if x != nil {
+		return x.Doublings
+	}
+	return 0
 }
 
 // AsideCopy is a bare repository that a node keeps for an operator.
@@ -4965,7 +4974,7 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\"S\n" +
 	"\x06Survey\x12!\n" +
 	"\fonly_digests\x18\x04 \x01(\bR\vonlyDigests\x12\x14\n" +
-	"\x05equal\x18\x05 \x03(\tR\x05equalJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x9b\x04\n" +
+	"\x05equal\x18\x05 \x03(\tR\x05equalJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xba\x04\n" +
 	"\bSurveyed\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\x04R\x05stale\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x1c\n" +
@@ -4984,7 +4993,8 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\x0foverruled_count\x18+ \x01(\rR\x0eoverruledCount\x12\x1a\n" +
 	"\brepaired\x182 \x01(\x04R\brepaired\x12\x15\n" +
 	"\x05peers\x18\x96\x01 \x03(\tR\x05peers\x12&\n" +
-	"\x0eshared_digests\x18\x97\x01 \x03(\x06R\rsharedDigestsJ\x04\b\x05\x10\x06\"3\n" +
+	"\x0eshared_digests\x18\x97\x01 \x03(\x06R\rsharedDigests\x12\x1d\n" +
+	"\tdoublings\x18\x98\x01 \x01(\rR\tdoublingsJ\x04\b\x05\x10\x06\"3\n" +
 	"\tAsideCopy\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\"\x1c\n" +

@@ -1940,6 +1940,8 @@ func (m *Surveyed) ReadFields(r *protoread.Reader) {
 				m.SharedDigests = append(m.SharedDigests, r.Fixed64())
 			}
 			r.Leave(outer)
+		case 152:
+			m.Doublings = uint32(r.Varint())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -1676,6 +1676,7 @@ func (m *Surveyed) CloneVT() *Surveyed {
 	r.LeftoverGroups = m.LeftoverGroups
 	r.OverruledCount = m.OverruledCount
 	r.Repaired = m.Repaired
+	r.Doublings = m.Doublings
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -4982,6 +4983,9 @@ func (this *Surveyed) EqualVT(that *Surveyed) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Doublings != that.Doublings {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -9227,6 +9231,13 @@ func (m *Surveyed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Doublings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doublings))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.SharedDigests) > 0 {
 		for iNdEx := len(m.SharedDigests) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -11708,6 +11719,9 @@ func (m *Surveyed) SizeVT() (n int) {
 	}
 	if len(m.SharedDigests) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SharedDigests)*8)) + len(m.SharedDigests)*8
+	}
+	if m.Doublings != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Doublings))
 	}
 	n += len(m.unknownFields)
 	return n

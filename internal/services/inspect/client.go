@@ -56,6 +56,8 @@ type Page struct {
 	Groups []uint32
 	// Versions has the version that the node has promised to each of Groups. Earlier releases leave it empty.
 	Versions []uint64
+	// Doublings is how often the node has doubled its groups.
+	Doublings uint32
 }
 
 // Remains is one node's answer about an erasure.
@@ -104,7 +106,7 @@ func (c *Client) ListRepos(ctx context.Context, node string, listing Listing) (p
 	request := &inspectpb.ListRequest{Prefix: listing.Prefix, After: listing.After, Limit: uint32(listing.Limit), Deleted: listing.Deleted}
 	err = streams.Call(ctx, c.streams, node, streams.Narrow, inspectpb.NewInspectClient, func(ctx context.Context, stub inspectpb.InspectClient) error {
 		answer, err := stub.List(ctx, request)
-		page.Disk, page.Groups, page.Versions = answer.GetDisk(), answer.GetGroups(), answer.GetVersions()
+		page.Disk, page.Groups, page.Versions, page.Doublings = answer.GetDisk(), answer.GetGroups(), answer.GetVersions(), answer.GetDoublings()
 		for _, r := range answer.GetItems() {
 			page.Repos = append(page.Repos, Listed{Repo: r.Name, State: r.State, Changing: r.Changing})
 		}

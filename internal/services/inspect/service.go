@@ -27,6 +27,8 @@ type Service struct {
 	Jobs  *jobs.Scheduler
 	// Groups returns, in order, the groups that the node's disk is a member of and can list in full, and the version that it has promised to each.
 	Groups func() (groups []uint32, versions []uint64)
+	// Doublings is how often the node has doubled its groups.
+	Doublings uint32
 	// NodesVersion is that of the node's view of control.
 	NodesVersion func() uint64
 	// ControlTables answers Client.Tables.
@@ -71,7 +73,7 @@ func (s *Service) Verify(request *inspectpb.VerifyRequest, stream grpc.ServerStr
 
 // List returns a page of the node's repositories.
 func (s *Service) List(ctx context.Context, request *inspectpb.ListRequest) (*inspectpb.Repos, error) {
-	page, limit := &inspectpb.Repos{Disk: s.Views.Store.Watermark().GetDisk()}, int(min(request.Limit, MaxListed))
+	page, limit := &inspectpb.Repos{Disk: s.Views.Store.Watermark().GetDisk(), Doublings: s.Doublings}, int(min(request.Limit, MaxListed))
 	// A group must be whole before the scan, as an old disk may catch up behind it, and after, as a node may leave the group and drop it.
 	before, _ := s.groups()
 	var failure error

@@ -24,6 +24,7 @@ const (
 	RowKeys           = 'r' // group, name → StoredRow
 	ScrubKey          = 's' // → StoredScrub
 	UpgradeKey        = 'u' // → nothing, while the folder is between two formats
+	DoublingsKey      = 'x' // → StoredDoublings
 )
 
 // The parts of a repository's contents. The first four make its state in memory, and lie together.

@@ -654,6 +654,51 @@ func (x *StoredHorizon) GetKeptSinceMs() int64 {
 	return 0
 }
 
+// StoredDoublings says how often the groups had been doubled when the promises were stored.
+type StoredDoublings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredDoublings) Reset() {
+	*x = StoredDoublings{}
+	mi := &file_internal_store_db_stored_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredDoublings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredDoublings) ProtoMessage() {}
+
+func (x *StoredDoublings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_db_stored_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredDoublings.ProtoReflect.Descriptor instead.
+func (*StoredDoublings) Descriptor() ([]byte, []int) {
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StoredDoublings) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 var File_internal_store_db_stored_proto protoreflect.FileDescriptor
 
 const file_internal_store_db_stored_proto_rawDesc = "" +
@@ -710,7 +755,9 @@ const file_internal_store_db_stored_proto_rawDesc = "" +
 	"\rStoredHorizon\x12\x1d\n" +
 	"\n" +
 	"history_ms\x18\x01 \x01(\x03R\thistoryMs\x12\"\n" +
-	"\rkept_since_ms\x18\x02 \x01(\x03R\vkeptSinceMsB\x1bZ\x19quorate/internal/store/dbb\x06proto3"
+	"\rkept_since_ms\x18\x02 \x01(\x03R\vkeptSinceMs\"'\n" +
+	"\x0fStoredDoublings\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05countB\x1bZ\x19quorate/internal/store/dbb\x06proto3"
 
 var (
 	file_internal_store_db_stored_proto_rawDescOnce sync.Once
@@ -724,7 +771,7 @@ func file_internal_store_db_stored_proto_rawDescGZIP() []byte {
 	return file_internal_store_db_stored_proto_rawDescData
 }
 
-var file_internal_store_db_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_store_db_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_store_db_stored_proto_goTypes = []any{
 	(*StoredRow)(nil),       // 0: quorate.store.db.StoredRow
 	(*StoredEntry)(nil),     // 1: quorate.store.db.StoredEntry
@@ -735,14 +782,15 @@ var file_internal_store_db_stored_proto_goTypes = []any{
 	(*StoredPurge)(nil),     // 6: quorate.store.db.StoredPurge
 	(*StoredScrub)(nil),     // 7: quorate.store.db.StoredScrub
 	(*StoredHorizon)(nil),   // 8: quorate.store.db.StoredHorizon
-	(*pb.Row)(nil),          // 9: quorate.protocol.Row
-	(*pb.Entry)(nil),        // 10: quorate.protocol.Entry
-	(pb.ObjectFormat)(0),    // 11: quorate.protocol.ObjectFormat
+	(*StoredDoublings)(nil), // 9: quorate.store.db.StoredDoublings
+	(*pb.Row)(nil),          // 10: quorate.protocol.Row
+	(*pb.Entry)(nil),        // 11: quorate.protocol.Entry
+	(pb.ObjectFormat)(0),    // 12: quorate.protocol.ObjectFormat
 }
 var file_internal_store_db_stored_proto_depIdxs = []int32{
-	9,  // 0: quorate.store.db.StoredRow.row:type_name -> quorate.protocol.Row
-	10, // 1: quorate.store.db.StoredEntry.entry:type_name -> quorate.protocol.Entry
-	11, // 2: quorate.store.db.StoredPack.format:type_name -> quorate.protocol.ObjectFormat
+	10, // 0: quorate.store.db.StoredRow.row:type_name -> quorate.protocol.Row
+	11, // 1: quorate.store.db.StoredEntry.entry:type_name -> quorate.protocol.Entry
+	12, // 2: quorate.store.db.StoredPack.format:type_name -> quorate.protocol.ObjectFormat
 	3,  // 3: quorate.store.db.StoredPack.indexes:type_name -> quorate.store.db.StoredIndex
 	2,  // 4: quorate.store.db.StoredPacks.packs:type_name -> quorate.store.db.StoredPack
 	5,  // [5:5] is the sub-list for method output_type
@@ -763,7 +811,7 @@ func file_internal_store_db_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_db_stored_proto_rawDesc), len(file_internal_store_db_stored_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

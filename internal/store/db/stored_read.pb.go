@@ -242,3 +242,20 @@ func (m *StoredHorizon) ReadFields(r *protoread.Reader) {
 		}
 	}
 }
+
+func (m *StoredDoublings) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *StoredDoublings) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Count = uint32(r.Varint())
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}

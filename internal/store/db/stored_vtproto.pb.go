@@ -250,6 +250,23 @@ func (m *StoredHorizon) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *StoredDoublings) CloneVT() *StoredDoublings {
+	if m == nil {
+		return (*StoredDoublings)(nil)
+	}
+	r := new(StoredDoublings)
+	r.Count = m.Count
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *StoredDoublings) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (this *StoredRow) EqualVT(that *StoredRow) bool {
 	if this == that {
 		return true
@@ -554,6 +571,25 @@ func (this *StoredHorizon) EqualVT(that *StoredHorizon) bool {
 
 func (this *StoredHorizon) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*StoredHorizon)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *StoredDoublings) EqualVT(that *StoredDoublings) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Count != that.Count {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *StoredDoublings) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*StoredDoublings)
 	if !ok {
 		return false
 	}
@@ -1184,6 +1220,44 @@ func (m *StoredHorizon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *StoredDoublings) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *StoredDoublings) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StoredDoublings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Count != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Count))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *StoredRow) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1415,6 +1489,19 @@ func (m *StoredHorizon) SizeVT() (n int) {
 	}
 	if m.KeptSinceMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptSinceMs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *StoredDoublings) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Count != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Count))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -38,7 +38,7 @@ func (f *Folder) Fix(local bool, want Fixed) error {
 	case want.Port != 0 && want.Port != plan.Port:
 		return fmt.Errorf("this cluster was made with --port %d, which cannot change", plan.Port)
 	case want.Groups != 0 && want.Groups != have.Groups:
-		return fmt.Errorf("this cluster was made with --groups %d, which cannot change", have.Groups)
+		return fmt.Errorf("this cluster was made with --groups %d; only `quorate control set --groups` can change that", have.Groups)
 	case want.Replicas != 0 && want.Replicas != have.Replicas:
 		return fmt.Errorf("this cluster was made with --replicas %d: to change that, use quorate control set --replicas", have.Replicas)
 	case !local && want.TrustDisks != nil && *want.TrustDisks != have.TrustDisks:

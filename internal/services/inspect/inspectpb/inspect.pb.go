@@ -213,7 +213,9 @@ type Repos struct {
 	Disk   uint64   `protobuf:"varint,2,opt,name=disk,proto3" json:"disk,omitempty"`
 	Groups []uint32 `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	// For each of groups, the version of the configuration that the node has promised.
-	Versions      []uint64 `protobuf:"varint,4,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Versions []uint64 `protobuf:"varint,4,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	// How often the node has doubled its groups.
+	Doublings     uint32 `protobuf:"varint,5,opt,name=doublings,proto3" json:"doublings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +276,13 @@ func (x *Repos) GetVersions() []uint64 {
 		return x.Versions
 	}
 	return nil
+}
+
+func (x *Repos) GetDoublings() uint32 {
+	if x != nil {
+		return x.Doublings
+	}
+	return 0
 }
 
 type TablesRequest struct {
@@ -589,12 +598,13 @@ const file_internal_services_inspect_inspectpb_inspect_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05state\x18\x02 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x14\n" +
 	"\x05fault\x18\x03 \x01(\tR\x05fault\x12\x1a\n" +
-	"\bchanging\x18\x04 \x01(\bR\bchanging\"|\n" +
+	"\bchanging\x18\x04 \x01(\bR\bchanging\"\x9a\x01\n" +
 	"\x05Repos\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.quorate.inspect.RepoR\x05items\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x04R\x04disk\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12\x1a\n" +
-	"\bversions\x18\x04 \x03(\x04R\bversions\"A\n" +
+	"\bversions\x18\x04 \x03(\x04R\bversions\x12\x1c\n" +
+	"\tdoublings\x18\x05 \x01(\rR\tdoublings\"A\n" +
 	"\rTablesRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x18\n" +
 	"\aoffered\x18\x02 \x01(\fR\aoffered\"i\n" +

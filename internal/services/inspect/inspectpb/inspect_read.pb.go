@@ -110,6 +110,8 @@ func (m *Repos) ReadFields(r *protoread.Reader) {
 				m.Versions = append(m.Versions, r.Varint())
 			}
 			r.Leave(outer)
+		case 5:
+			m.Doublings = uint32(r.Varint())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

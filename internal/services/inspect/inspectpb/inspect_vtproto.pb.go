@@ -99,6 +99,7 @@ func (m *Repos) CloneVT() *Repos {
 	}
 	r := new(Repos)
 	r.Disk = m.Disk
+	r.Doublings = m.Doublings
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*Repo, len(rhs))
 		for k, v := range rhs {
@@ -407,6 +408,9 @@ func (this *Repos) EqualVT(that *Repos) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Doublings != that.Doublings {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -803,6 +807,11 @@ func (m *Repos) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Doublings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doublings))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Versions) > 0 {
 		var pksize2 int
@@ -1296,6 +1305,9 @@ func (m *Repos) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Doublings != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doublings))
 	}
 	n += len(m.unknownFields)
 	return n

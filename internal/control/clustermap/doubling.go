@@ -1,0 +1,108 @@
+package clustermap
+
+import (
+	"context"
+	"iter"
+	"strconv"
+
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"quorate/internal/protocol"
+)
+
+// DoublingsRow has no contents. Its version counts how often the groups have been doubled, so no clock and no old snapshot can lower that.
+const DoublingsRow = "doublings"
+
+// Doublings returns how often the groups have been doubled.
+func (v *View) Doublings() uint32 { return v.doublings }
+
+// Groups returns the number of groups. A row of a higher group is one that a doubling has prepared, and means nothing yet.
+func (v *View) Groups() uint32 { return v.Cluster().GetGroups() << v.doublings }
+
+// isPrepared is false for every group of a control that is being rebuilt, and does not know their number yet.
+func (v *View) isPrepared(group uint32) bool { return v.cluster != nil && group >= v.Groups() }
+
+// GroupOf returns the group of a repository.
+func (v *View) GroupOf(repo string) uint32 { return protocol.GroupOf(repo, v.Groups()) }
+
+// AllowsSuccessors is the condition for writing what Successor has made of this view.
+func (v *View) AllowsSuccessors() []etcd.Cmp {
+	return []etcd.Cmp{Holds(RecoveryRow, v.Row(RecoveryRow)), Holds(DoublingsRow, v.Row(DoublingsRow))}
+}
+
+// Pins yields the pins that keep a group somewhere. A doubling gives a pin to both halves, and it holds for the one that has its repository.
+func (v *View) Pins() iter.Seq[*Pin] {
+	return func(yield func(*Pin) bool) {
+		for _, row := range v.Under(PinRows) {
+			if pin := row.Pin; len(pin.Machines) > 0 && v.GroupOf(pin.Repo) == pin.Group && !yield(pin) {
+				return
+			}
+		}
+	}
+}
+
+// unprepared returns the rows that the upper halves lack to be like the groups that they come from.
+func (v *View) unprepared() (rows []*Row) {
+	for _, c := range v.Configs() {
+		half := c.CloneVT()
+		if half.Group += v.Groups(); !half.EqualVT(v.Config(half.Group)) {
+			rows = append(rows, GroupRow(half))
+		}
+		for _, kind := range []string{PinRows, HotRows} {
+			if row := v.Row(kind + strconv.Itoa(int(c.Group))); row != nil {
+				if row = copyFor(row, kind, half.Group); !row.EqualVT(v.Row(row.Key)) {
+					rows = append(rows, row)
+				}
+			}
+		}
+	}
+	return rows
+}
+
+func copyFor(row *Row, kind string, group uint32) *Row {
+	row = row.CloneVT()
+	row.Key = kind + strconv.Itoa(int(group))
+	if row.Pin != nil {
+		row.Pin.Group = group
+	}
+	if row.Hot != nil {
+		row.Hot.Group = group
+	}
+	return row
+}
+
+// DoubleGroups doubles the groups, unless there are no longer as few as from.
+// It takes effect by one row, which is written only if no other has changed since both halves of every group were found alike.
+func (c *Client) DoubleGroups(ctx context.Context, from uint32) error {
+	for {
+		at, err := c.link.reconcile(ctx, c.View())
+		if err != nil {
+			return err
+		}
+		if at.View.Groups() != from {
+			c.publishView(at.View)
+			return nil
+		}
+		if rows := at.View.unprepared(); len(rows) > 0 {
+			_, err = c.link.Swap(ctx, at.View, rows)
+		} else {
+			_, err = c.link.Swap(ctx, at.View, []*Row{{Key: DoublingsRow, Version: uint64(at.View.doublings) + 1}}, at.Current()...)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// DoubleMap gives Map all the groups that the view has. A node calls it while its roles are stopped. Other processes need not call it.
+func (c *Client) DoubleMap() {
+	c.publishing.Lock()
+	defer c.publishing.Unlock()
+	c.View().double(c.Map())
+}
+
+func (v *View) double(groups *protocol.Map) {
+	if v.doublings > groups.Doublings() {
+		groups.Double(v.doublings, v.Configs())
+	}
+}

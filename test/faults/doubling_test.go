@@ -1,0 +1,80 @@
+package faults_test
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api/types"
+	"quorate/internal/config"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/protocol"
+	"quorate/internal/tools/bench"
+	"quorate/test/faults/trial"
+	"quorate/test/harness"
+)
+
+// doubleUnchecked doubles the groups as the command would, had a fault come just after it found the cluster healthy.
+func doubleUnchecked(c *trial.Trial, from uint32) {
+	cfg := config.DefaultNode()
+	require.NoError(c.T, config.Load(filepath.Join(c.Dir, "config", "node1", "config.toml"), cfg))
+	cfg.State = c.T.TempDir()
+	control, err := clustermap.Connect(&cfg.Process, types.Process{})
+	require.NoError(c.T, err)
+	defer control.Close()
+	ctx, cancel := context.WithTimeout(c.T.Context(), harness.Timeout)
+	defer cancel()
+	harness.Eventually(c.T, func() error { return control.DoubleGroups(ctx, from) })
+}
+
+func TestGroupsAreDoubledAndThenMoveApartUnderLoad(t *testing.T) {
+	c := trial.New(t, "--groups=1")
+	pinned := "pinned"
+	for i := 0; protocol.GroupOf(pinned, 4) != 3; i++ {
+		pinned = fmt.Sprint("pinned", i)
+	}
+	c.Quorate("repo", "create", pinned)
+	c.Quorate("nodes", "pin", pinned, "node1", "node2", "node3")
+	load := c.StartLoad("fleet/", &bench.Fleet{Repos: 12, Clients: 4, Zipf: 1})
+	require.Contains(t, c.Try("control", "set", "--groups=4").Stderr, "can only be doubled")
+
+	over := c.Failures.Excuse(trial.NoQuorum)
+	for range 2 { // A retry doubles nothing.
+		harness.Eventually(t, func() error {
+			_, err := c.API.ConfigureControl(t.Context(), types.ControlSettings{Groups: 2})
+			return err
+		})
+	}
+	load.AwaitProgress()
+	c.AwaitHealth()
+	c.Pause("node3", "gateway2")
+	doubleUnchecked(c, 2)
+	c.Resume("node3", "gateway2")
+	harness.Eventually(t, func() error {
+		status, err := c.API.Status(t.Context(), harness.Timeout)
+		if err == nil && (!status.Healthy || status.Groups.Total != 4) {
+			return fmt.Errorf("%d groups, and %v", status.Groups.Total, status.Problems)
+		}
+		return err
+	})
+	over()
+
+	c.Up("--nodes=6")
+	c.AwaitHealth()
+	shown := c.AwaitShown(pinned, func(shown types.Repo) bool { return shown.Quorum })
+	for _, replica := range shown.Replicas {
+		require.Contains(t, trial.Nodes, replica.Node)
+	}
+	c.Quorate("nodes", "unpin", pinned)
+	c.Quorate("nodes", "drain", "node1")
+	load.Finish()
+	c.AwaitHealth()
+	c.Quorate("verify")
+	require.Equal(t, load.Repos, c.Repos("fleet/"))
+	for _, node := range trial.Nodes {
+		require.Zero(t, c.Rejoins(node), "%s distrusted its data", node)
+	}
+}
