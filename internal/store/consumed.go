@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/base/loop"
 	"quorate/internal/git"
+	"quorate/internal/git/pack"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/store/db"
@@ -41,6 +42,33 @@ func (v *View) unapplied(each func(*pb.Consumed)) (applied uint64) {
 	return applied
 }
 
+// newRows is the rows that the database may lack, in a form that is quick to search.
+type newRows struct {
+	rows []*pb.Consumed
+	// hashes has a hash of each row's commit.
+	hashes []uint32
+	// applied counts the rows before them.
+	applied uint64
+}
+
+// unappliedOf is unapplied for one commit, and for a few others by chance.
+func (v *View) unappliedOf(commit []byte, each func(*pb.Consumed)) (applied uint64) {
+	if v.newRows == nil {
+		n := &newRows{}
+		n.applied = v.unapplied(func(row *pb.Consumed) {
+			n.rows, n.hashes = append(n.rows, row), append(n.hashes, pack.Sum(row.Commit))
+		})
+		v.newRows = n
+	}
+	wanted := pack.Sum(commit)
+	for i, hash := range v.newRows.hashes {
+		if hash == wanted {
+			each(v.newRows.rows[i])
+		}
+	}
+	return v.newRows.applied
+}
+
 // Consumed implements replica.View.
 func (v *View) Consumed(branch string, commit []byte) (rows []*pb.Consumed, _ error) {
 	match := func(row *pb.Consumed) {
@@ -48,7 +76,7 @@ func (v *View) Consumed(branch string, commit []byte) (rows []*pb.Consumed, _ er
 			rows = append(rows, row)
 		}
 	}
-	applied := v.unapplied(match)
+	applied := v.unappliedOf(commit, match)
 	if applied == 0 {
 		return rows, nil
 	}

@@ -78,9 +78,12 @@ func (v *View) SmallEntries(after uint64, maxBytes int, each func(*pb.Entry) boo
 
 // entry returns the published entry at a position, or nil.
 func (v *View) entry(position uint64) (found *db.StoredEntry, err error) {
+	if v.lastEntry != nil && v.lastEntry.Entry.Position == position {
+		return v.lastEntry, nil
+	}
 	err = v.kept(position-1, func(stored *db.StoredEntry) bool {
 		if stored.Entry.Position == position {
-			found = stored
+			found, v.lastEntry = stored, stored
 		}
 		return false
 	})

@@ -41,3 +41,13 @@ func TestTheLandingsIndexOutlivesARestartButNotAPrune(t *testing.T) {
 	require.Zero(t, keys())
 	require.True(t, n.keeper.queues[landingsTask].Has(demo))
 }
+
+func TestAViewDecodesAnEntryOnceForAllItsPacks(t *testing.T) {
+	n, client := started(t, Options{})
+	n.grow(demo, client, 1)
+	n.restart()
+	v := n.view(demo)
+	first := must(v.entry(v.Row().State.Position))
+	require.NotEmpty(t, must(v.Pack(first.Entry.Position, first.Entry.Pushes[0].Push)))
+	require.Same(t, first, must(v.entry(first.Entry.Position)))
+}

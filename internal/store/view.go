@@ -7,6 +7,7 @@ import (
 	"quorate/internal/git/intake"
 	"quorate/internal/git/pack"
 	pb "quorate/internal/protocol/pb"
+	"quorate/internal/store/db"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/space"
 	"quorate/internal/store/staged"
@@ -24,6 +25,9 @@ type View struct {
 	closed bool
 	// lookedUp, unless nil, is set by the lookups of checks.
 	lookedUp *atomic.Bool
+	// lastEntry and newRows keep what each of an entry's many pushes would otherwise read again.
+	lastEntry *db.StoredEntry
+	newRows   *newRows
 }
 
 // View implements replica.Store.

@@ -44,12 +44,13 @@ type evaluator struct {
 	rewinds map[string]*pb.Rewinds
 	// consumed holds the rows that earlier pushes added.
 	consumed map[consumedKey][]*pb.Consumed
-	// won says that a majority has accepted the pushes.
-	won bool
+	// won is the outcome that a majority has given the push in question, if it has.
+	won *pb.Outcome
 }
 
-func evaluate(view View, repo string, pushes []*pb.Push, packs [][]byte, won bool) ([]verdict, error) {
-	e := evaluator{view: view, won: won, state: view.Row().State, meta: view.Row().State.GetMeta()}
+// evaluate decides pushes. Won is nil, or has the majority's outcome for each.
+func evaluate(view View, repo string, pushes []*pb.Push, packs [][]byte, won []*pb.Outcome) ([]verdict, error) {
+	e := evaluator{view: view, state: view.Row().State, meta: view.Row().State.GetMeta()}
 	verdicts := make([]verdict, len(pushes))
 	if len(pushes) > 1 {
 		view.Expect(pushes, packs)
@@ -57,6 +58,9 @@ func evaluate(view View, repo string, pushes []*pb.Push, packs [][]byte, won boo
 	for i, push := range pushes {
 		v := &verdicts[i]
 		v.meta = e.meta
+		if won != nil {
+			e.won = won[i]
+		}
 		outcome, err := e.decide(push, packs[i], v)
 		if rejection, ok := errors.AsType[*git.Rejection](err); ok {
 			outcome = &pb.Outcome{Verdict: rejection.Verdict, Reason: rejection.Reason}
@@ -205,6 +209,11 @@ func (e *evaluator) land(push *pb.Push, pack []byte, v *verdict) (_ *pb.Outcome,
 	isCommit, _, err := v.checked.Target(u.New)
 	if err := e.confine(push, v.checked, err); err != nil || !isCommit {
 		return &pb.Outcome{Verdict: pb.Verdict_INVALID, Ref: u.Ref, Reason: "only a commit can land"}, err
+	}
+	if e.won != nil {
+		if same, err := v.checked.Redo(tip, e.meta.Settings, e.won); same || err != nil {
+			return e.won, err
+		}
 	}
 	rewinds, chained := e.rewinds[u.Ref]
 	if !chained {

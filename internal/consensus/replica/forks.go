@@ -79,7 +79,7 @@ func (t *trial) inherit(v verdict) bool {
 // It returns targets, the error of looking up the push's new values, if it finds nothing else.
 // Whether such a value exists may depend on the content of a foreign object.
 func (e *evaluator) confine(push *pb.Push, checked Checked, targets error) error {
-	if !protocol.Confines(e.meta, push) || e.won || targets != nil && !errors.As(targets, new(*git.Missing)) {
+	if !protocol.Confines(e.meta, push) || e.won != nil || targets != nil && !errors.As(targets, new(*git.Missing)) {
 		return targets
 	}
 	foreign, err := e.view.Foreign(checked)

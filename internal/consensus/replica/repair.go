@@ -35,10 +35,6 @@ const (
 type repairState struct {
 	// needSnapshot is set when entries cannot bring the replica up to date, or would take too long.
 	needSnapshot bool
-	pace         replayPace
-	// snapshotTook is how long the last attempt at a snapshot lasted, and installedAt is when one last succeeded.
-	snapshotTook time.Duration
-	installedAt  time.Time
 	// skippedAt is when skipIfFull last asked for a snapshot.
 	skippedAt time.Time
 	// pulling is set from when a pull is sent, or a snapshot decided on, until the queue lets the repair run.
@@ -93,9 +89,6 @@ func (p *repo) review() {
 	if p.repair.queued && !stale {
 		p.repair.queued = false
 		p.replica.repaired++
-	}
-	if p.known.GetPosition() <= p.published() {
-		p.repair.pace = replayPace{}
 	}
 	switch {
 	case p.repair.pulling:
@@ -236,7 +229,7 @@ func (p *repo) pull(source string, after uint64, maxBytes uint32, sources int) {
 func (p *repo) takePage(source string, after uint64, pulled *pb.Pulled) {
 	repairs.WithLabelValues("entries").Inc()
 	p.repair.attempts, p.repair.setbacks = 0, setbacks{}
-	p.repair.needSnapshot = tooFarBehind(pulled) && !p.followsShortSnapshot() || p.replaysTooSlowly(p.published())
+	p.repair.needSnapshot = tooFarBehind(pulled)
 	p.learn(pulled.Published.Position, pulled.Published.Id, source)
 	p.beginChase()
 	for _, packed := range pulled.Entries {
@@ -291,7 +284,6 @@ func (p *repo) snapshot(source string, sources int) {
 	mine := p.yielding(source)
 	yields := mine != p.row
 	var state *pb.State
-	began := p.env.Now()
 	p.exclusively(func() error {
 		if yields {
 			if err := p.replica.Store.KeepOverruled(p.name); err != nil {
@@ -311,7 +303,7 @@ func (p *repo) snapshot(source string, sources int) {
 		}
 		return p.replica.Store.Install(p.name, snapshot)
 	}, func(err error) {
-		p.repair.needSnapshot, p.repair.pace, p.repair.snapshotTook = false, replayPace{}, p.env.Now().Sub(began)
+		p.repair.needSnapshot = false
 		if err != nil {
 			p.replica.Log.Debug("no snapshot", "repo", p.name, "source", source, "error", err)
 			p.repair.setbacks.cause = err
@@ -324,7 +316,6 @@ func (p *repo) snapshot(source string, sources int) {
 			return
 		}
 		repairs.WithLabelValues("snapshot").Inc()
-		p.repair.installedAt = p.env.Now()
 		// Damage found during the copy of a replica that was merely behind has not been repaired.
 		row := &pb.Row{State: state, Diverged: p.doubt.unflagged}
 		if state.GetPosition() == mine.State.GetPosition() {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"time"
 
 	"quorate/internal/git"
 	"quorate/internal/protocol/pb"
@@ -37,7 +36,6 @@ type replay struct {
 	// The next three are the offer's, as the replay began.
 	entry             *pb.Entry
 	unvoted, hadPacks bool
-	began             time.Time
 	// packs and checked have an item for each push. The shares fill in checked.
 	packs   [][]byte
 	checked []Checked
@@ -64,13 +62,14 @@ type share struct {
 	room struct {
 		places [1]int
 		pushes [1]*pb.Push
+		won    [1]*pb.Outcome
 		packs  [1][]byte
 	}
 }
 
 func (p *repo) replay(o *offer, packs [][]byte) {
 	count := len(o.Entry.Pushes)
-	r := &replay{repo: p, offer: o, entry: o.Entry, unvoted: o.unvoted(), hadPacks: len(o.Packs) > 0, began: p.env.Now()}
+	r := &replay{repo: p, offer: o, entry: o.Entry, unvoted: o.unvoted(), hadPacks: len(o.Packs) > 0}
 	if !r.unvoted {
 		replays.Inc()
 	}
@@ -117,7 +116,10 @@ func (s *share) start() {
 	s.trial = p.trial(pushes)
 	s.trial.evenDiverged = p.takesWhileDiverged(r.offer)
 	if !r.unvoted { // Otherwise this run is the replica's vote, which owes nothing to another's.
-		s.trial.objectSources, s.trial.won, s.sound = p.others(), true, p.doubt.soundFor == r.entry.Position
+		s.trial.objectSources, s.trial.won, s.sound = p.others(), sized(&s.room.won, len(pushes)), p.doubt.soundFor == r.entry.Position
+		for i, place := range s.places {
+			s.trial.won[i] = r.entry.Pushes[place].Outcome
+		}
 	}
 	p.replica.start(p.name, s)
 }
@@ -177,9 +179,6 @@ func (r *replay) end(err error) {
 	switch {
 	case err == nil:
 		o.checked = r.checked
-		if o.committed {
-			p.noteReplay(o.Entry, p.env.Now().Sub(r.began))
-		}
 	case !hadPacks && len(o.Packs) > 0: // They came meanwhile.
 	case !unvoted && !o.unvoted() && p.givesUpOn(o):
 		p.markDiverged("a purge waits behind an entry that it cannot run: " + err.Error())

@@ -136,6 +136,8 @@ type Checked interface {
 	// Land replays on tip the commits of the push that tip does not reach, adds
 	// the objects that this makes, and returns the accepted outcome.
 	Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds, consumed protocol.FindConsumed) (*pb.Outcome, error)
+	// Redo is Land for a push that a majority has accepted. It reads no history, and reports whether it has made that outcome's objects.
+	Redo(tip []byte, settings *pb.Settings, won *pb.Outcome) (bool, error)
 	// Rewind returns a branch's rewinds with up to limit commits that u takes off it, or nil if it takes none.
 	Rewind(u *pb.Update, rewinds *pb.Rewinds, limit int) (*pb.Rewinds, error)
 	// Shrinks reports whether the push takes far more out of its references' history than it puts in.

@@ -20,8 +20,8 @@ type trial struct {
 	pushes []*pb.Push
 	// others may have a staged pack, and objectSources an object at a pack's edge.
 	others, objectSources []string
-	// won says that a majority has accepted the pushes.
-	won bool
+	// won has the outcome of each push, if a majority has accepted them.
+	won []*pb.Outcome
 	// evenDiverged says that the replica need not be sound.
 	evenDiverged bool
 	// lookedUp is the repository's sign of progress.

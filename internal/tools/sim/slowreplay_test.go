@@ -11,8 +11,8 @@ import (
 	"quorate/internal/tools/knownissue"
 )
 
-// snapshotsToCatchUp has a replica miss landings, and gives it a second for each to catch up.
-func snapshotsToCatchUp(t *testing.T, eachPiece time.Duration) int {
+// Deciding a landing again would cost what it did live, and a snapshot more, so in a storm the replica would never gain.
+func TestAReturningReplicaOnlyRedoesTheLandingsThatItMissed(t *testing.T) {
 	const landings = 20
 	s := newScene(t)
 	s.create(s.a)
@@ -24,17 +24,13 @@ func snapshotsToCatchUp(t *testing.T, eachPiece time.Duration) int {
 		tip = s.objects.add(tip, 2)
 		s.accepted(s.push(s.g1, &pb.Push{Op: pb.Op_OP_LAND, Updates: []*pb.Update{update(refMain, nil, tip)}}, tip))
 	}
+	decided := s.counts["landings decided"]
+	require.GreaterOrEqual(t, decided, 2*landings)
 	s.startWithControl(s.c)
-	s.c.process.sluggish = eachPiece
 	s.withControl(landings * time.Second)
 	require.Equal(t, s.r.head().Position, s.c.disk.copyOf(s.r.name).position())
-	return s.counts["snapshots"]
-}
-
-// Each piece of the replica's work takes a second, as a landing from far behind does. A snapshot is a few pieces.
-func TestAReplicaThatIsSlowToReplayLandingsTakesASnapshot(t *testing.T) {
-	require.Equal(t, 1, snapshotsToCatchUp(t, time.Second))
-	require.Zero(t, snapshotsToCatchUp(t, 50*time.Millisecond))
+	require.Equal(t, decided, s.counts["landings decided"])
+	require.Zero(t, s.counts["snapshots"])
 }
 
 func TestAReplicaThatIsSlowAtOneLandingStillMakesAQuorum(t *testing.T) {

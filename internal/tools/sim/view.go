@@ -229,6 +229,11 @@ func (c *checked) Reaches(tip, ancestor []byte) (bool, error) {
 }
 
 func (c *checked) Land(id []byte, _ *pb.Settings, _ *pb.Rewinds, _ protocol.FindConsumed) (*pb.Outcome, error) {
+	c.w.counts["landings decided"]++
+	return c.land(id)
+}
+
+func (c *checked) land(id []byte) (*pb.Outcome, error) {
 	objects := &c.w.objects
 	tip := objects.find(id)
 	if !c.below.covers(tip.history) {
@@ -240,6 +245,11 @@ func (c *checked) Land(id []byte, _ *pb.Settings, _ *pb.Rewinds, _ protocol.Find
 	landed := objects.replay(tip, c.pushed)
 	c.relied, c.brought = c.relied.with(tip), c.brought.plus(landed.history.minus(tip.history))
 	return &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Landed: update(refMain, tip, landed)}, nil
+}
+
+func (c *checked) Redo(tip []byte, _ *pb.Settings, won *pb.Outcome) (bool, error) {
+	own, err := c.land(tip)
+	return err == nil && own.EqualVT(won), nil // Land meets the error again.
 }
 
 // The simulated landings need no rewinds, so none are kept.
