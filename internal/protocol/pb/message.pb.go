@@ -1023,7 +1023,9 @@ type Refusal struct {
 	Why    Why                    `protobuf:"varint,1,opt,name=why,proto3,enum=quorate.protocol.Why" json:"why,omitempty"`
 	Detail string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
 	// With OUTDATED, the newest configuration that the sender knows.
-	Config        *Config `protobuf:"bytes,3,opt,name=config,proto3" json:"config,omitempty"`
+	Config *Config `protobuf:"bytes,3,opt,name=config,proto3" json:"config,omitempty"`
+	// With ABSTAIN, the ids of a run's landings for which the replica is still indexing the branch.
+	Unindexed     [][]byte `protobuf:"bytes,4,rep,name=unindexed,proto3" json:"unindexed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1075,6 +1077,13 @@ func (x *Refusal) GetDetail() string {
 func (x *Refusal) GetConfig() *Config {
 	if x != nil {
 		return x.Config
+	}
+	return nil
+}
+
+func (x *Refusal) GetUnindexed() [][]byte {
+	if x != nil {
+		return x.Unindexed
 	}
 	return nil
 }
@@ -1444,7 +1453,9 @@ type Run struct {
 	Pushes   []*Push  `protobuf:"bytes,3,rep,name=pushes,proto3" json:"pushes,omitempty"`
 	Packs    [][]byte `protobuf:"bytes,4,rep,name=packs,proto3" json:"packs,omitempty"`
 	// A node that has objects which this replica found missing.
-	ObjectSource  string `protobuf:"bytes,5,opt,name=object_source,json=objectSource,proto3" json:"object_source,omitempty"`
+	ObjectSource string `protobuf:"bytes,5,opt,name=object_source,json=objectSource,proto3" json:"object_source,omitempty"`
+	// The replica may abstain from landings for which its index is not ready, and name them.
+	MayDefer      bool `protobuf:"varint,6,opt,name=may_defer,json=mayDefer,proto3" json:"may_defer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1512,6 +1523,13 @@ func (x *Run) GetObjectSource() string {
 		return x.ObjectSource
 	}
 	return ""
+}
+
+func (x *Run) GetMayDefer() bool {
+	if x != nil {
+		return x.MayDefer
+	}
+	return false
 }
 
 type Vote struct {
@@ -4767,11 +4785,12 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\x05noted\x18j \x01(\v2\x16.quorate.protocol.NoteH\x00R\x05noted\x128\n" +
 	"\bwithdraw\x18k \x01(\v2\x1a.quorate.protocol.WithdrawH\x00R\bwithdraw\x122\n" +
 	"\x06untold\x18l \x01(\v2\x18.quorate.protocol.UntoldH\x00R\x06untoldB\x06\n" +
-	"\x04body\"|\n" +
+	"\x04body\"\x9a\x01\n" +
 	"\aRefusal\x12'\n" +
 	"\x03why\x18\x01 \x01(\x0e2\x15.quorate.protocol.WhyR\x03why\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x120\n" +
-	"\x06config\x18\x03 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\"\"\n" +
+	"\x06config\x18\x03 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\x12\x1c\n" +
+	"\tunindexed\x18\x04 \x03(\fR\tunindexed\"\"\n" +
 	"\x04Done\x12\x1a\n" +
 	"\bexcluded\x18\x01 \x03(\tR\bexcluded\"p\n" +
 	"\x05Probe\x12\x1f\n" +
@@ -4803,13 +4822,14 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\aoutcome\x18\x01 \x01(\v2\x19.quorate.protocol.OutcomeR\aoutcome\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x125\n" +
 	"\aholders\x18\x0f \x03(\v2\x1b.quorate.protocol.WatermarkR\aholders\x12\x14\n" +
-	"\x05shown\x18\x1e \x01(\x04R\x05shown\"\x9c\x01\n" +
+	"\x05shown\x18\x1e \x01(\x04R\x05shown\"\xb9\x01\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12.\n" +
 	"\x06pushes\x18\x03 \x03(\v2\x16.quorate.protocol.PushR\x06pushes\x12\x14\n" +
 	"\x05packs\x18\x04 \x03(\fR\x05packs\x12#\n" +
-	"\robject_source\x18\x05 \x01(\tR\fobjectSource\"I\n" +
+	"\robject_source\x18\x05 \x01(\tR\fobjectSource\x12\x1b\n" +
+	"\tmay_defer\x18\x06 \x01(\bR\bmayDefer\"I\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12-\n" +
 	"\x05votes\x18\x02 \x03(\v2\x17.quorate.protocol.VotedR\x05votes\"U\n" +

@@ -656,6 +656,8 @@ func (m *Refusal) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			m.Config.ReadFields(r)
 			r.Leave(outer)
+		case 4:
+			m.Unindexed = append(protoread.Room(r, m.Unindexed), r.Bytes())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -825,6 +827,8 @@ func (m *Run) ReadFields(r *protoread.Reader) {
 			m.Packs = append(protoread.Room(r, m.Packs), r.Bytes())
 		case 5:
 			m.ObjectSource = r.Text()
+		case 6:
+			m.MayDefer = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -465,6 +465,15 @@ func (m *Refusal) CloneVT() *Refusal {
 	r.Why = m.Why
 	r.Detail = m.Detail
 	r.Config = m.Config.CloneVT()
+	if rhs := m.Unindexed; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Unindexed = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -600,6 +609,7 @@ func (m *Run) CloneVT() *Run {
 	r := new(Run)
 	r.Position = m.Position
 	r.ObjectSource = m.ObjectSource
+	r.MayDefer = m.MayDefer
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3151,6 +3161,15 @@ func (this *Refusal) EqualVT(that *Refusal) bool {
 	if !this.Config.EqualVT(that.Config) {
 		return false
 	}
+	if len(this.Unindexed) != len(that.Unindexed) {
+		return false
+	}
+	for i, vx := range this.Unindexed {
+		vy := that.Unindexed[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3360,6 +3379,9 @@ func (this *Run) EqualVT(that *Run) bool {
 		}
 	}
 	if this.ObjectSource != that.ObjectSource {
+		return false
+	}
+	if this.MayDefer != that.MayDefer {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6366,6 +6388,15 @@ func (m *Refusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Unindexed) > 0 {
+		for iNdEx := len(m.Unindexed) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Unindexed[iNdEx])
+			copy(dAtA[i:], m.Unindexed[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unindexed[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if m.Config != nil {
 		size, err := m.Config.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6739,6 +6770,16 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayDefer {
+		i--
+		if m.MayDefer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.ObjectSource) > 0 {
 		i -= len(m.ObjectSource)
@@ -10530,6 +10571,12 @@ func (m *Refusal) SizeVT() (n int) {
 		l = m.Config.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Unindexed) > 0 {
+		for _, b := range m.Unindexed {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10683,6 +10730,9 @@ func (m *Run) SizeVT() (n int) {
 	l = len(m.ObjectSource)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MayDefer {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
