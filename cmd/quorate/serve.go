@@ -88,6 +88,7 @@ func serve[C config.File](ctx context.Context, flags configFlags, role auth.Role
 	if role != auth.Control {
 		memory.GuideCollector()
 		process.ShortenTimeSlices()
+		go process.GrowDescriptorTable()
 	}
 	stopTelemetry, err := telemetry.Start(cfg.Common(), string(role))
 	if err != nil {
