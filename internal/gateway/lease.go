@@ -39,20 +39,26 @@ func (r *Repos) leased(s *Session) (router.Place, *refs.View) {
 	return place, view
 }
 
-// fetchUnderLease puts a round of a fetch to one replica. It returns no reading if a quorum must decide.
+// fetchUnderLease puts a round of a fetch to one replica, unless one has just answered it. It returns no reading if a quorum must decide.
 // The replica may be behind, so its word that it lacks or refuses something counts for nothing.
 func (r *Repos) fetchUnderLease(s *Session, read *pb.Read) (router.Place, *pb.Reading) {
 	place, view := r.leased(s)
-	if fetch := read.GetFetch(); view == nil || fetch == nil || len(fetch.Deepen.GetExcluded()) > 0 { // Those are references.
+	fetch := read.GetFetch()
+	if view == nil || fetch == nil || len(fetch.Deepen.GetExcluded()) > 0 { // Those are references.
 		return place, nil
 	}
 	if len(view.State.Meta.Settings.GetHiddenFromFetch()) > 0 { // There is no grace, so any update may have hidden a commit.
 		return place, nil
 	}
+	key := r.Answers.keyOf(s.Repo, view.State, fetch)
+	if fetched := r.Answers.find(key); fetched != nil {
+		return place, &pb.Reading{State: view.State, Fetched: fetched}
+	}
 	reading, err := r.Cluster.Read(s.Ctx, place, read)
 	if err != nil || s.CheckServed(reading.State) != nil || reading.Fetched != nil && wire.Refusal(reading.Fetched) != "" {
 		return place, nil
 	}
+	r.Answers.keep(key, view, fetch, reading)
 	// Whichever replica sends the rest of the pack must have what this one had.
 	if reading.State.Position > place.Position {
 		place.Position, place.ID = reading.State.Position, 0

@@ -14,6 +14,9 @@ var (
 	busyRefusals = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "quorate_gateway_busy_total", Help: "Requests refused for want of memory or spool space.",
 	})
+	repeatedAnswers = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "quorate_gateway_repeated_fetches_total", Help: "Rounds of fetches that got an earlier one's pack, and asked no node.",
+	})
 )
 
 // NewBudget returns a budget of limit bytes, whose use is reported under kind.

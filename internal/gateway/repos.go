@@ -15,6 +15,7 @@ type Repos struct {
 	Refs    *refs.Cache
 	// StaleRefs is for router.StaleReads, so that what one replica alone has shown never reaches Refs.
 	StaleRefs *refs.Cache
+	Answers   *Answers
 	// ConfigOf returns the configuration of a repository's group.
 	ConfigOf func(repo string) *pb.Config
 }

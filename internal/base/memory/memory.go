@@ -49,6 +49,8 @@ const (
 	Requests Share = 250
 	// References is the references that listings and advertisements are made from.
 	References Share = 300
+	// Answers is the small packs that equal fetches share.
+	Answers Share = 40
 	// Racers is how each subject has fared in races for branches.
 	Racers Share = 10
 )

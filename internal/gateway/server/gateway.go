@@ -109,6 +109,7 @@ func assemble(o options) *parts {
 	refBytes := cmp.Or(int64(limits.RefCacheBytes), memory.References.Bytes())
 	repos := &gateway.Repos{
 		Cluster: cluster, Refs: refs.New(gateway.Admitted{Cluster: cluster}, o.Reads, refBytes), StaleRefs: refs.New(router.StaleReads{Cluster: cluster}, o.Reads, refBytes/8),
+		Answers:  gateway.NewAnswers(memory.Answers.Bytes()),
 		ConfigOf: func(repo string) *pb.Config { return o.Map.Config(o.Map.Group(repo)) },
 	}
 	repos.Refs.Admit = cluster.Admit

@@ -58,6 +58,34 @@ func TestOnlyAFetchThatOneReplicaGrantsGoesWithoutAQuorum(t *testing.T) {
 	}
 }
 
+func TestEqualFetchesOfTipsShareAPack(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		tip     []byte
+		between func(*rig)
+		more    []string
+		want    string
+	}{
+		"equal":             {tip: id(1), want: "first pack"},
+		"another request":   {tip: id(1), more: []string{"thin-pack"}, want: "second pack"},
+		"after a push":      {tip: id(1), between: func(r *rig) { r.set("refs/tags/new", id(1)) }, want: "second pack"},
+		"of what is no tip": {tip: id(2), want: "second pack"},
+	} {
+		var text string
+		for began := (time.Time{}); time.Since(began) >= gateway.ReadLease; { // Again if the machine was too slow.
+			r := newRig(t)
+			r.set(trunk, c.tip)
+			began = time.Now()
+			r.fetchAfterListing([]*pb.Fetched{{Pack: []byte("first pack")}})
+			if c.between != nil {
+				c.between(r)
+			}
+			text, _ = r.fetchAfterListing([]*pb.Fetched{{Pack: []byte("second pack")}}, c.more...)
+		}
+		require.Contains(t, text, c.want, name)
+	}
+}
+
 func TestAWriteThatTakesFromReadersOutlastsTheLease(t *testing.T) {
 	t.Parallel()
 	configure := func(settings *pb.Settings) *pb.Push {

@@ -125,7 +125,7 @@ func (c *cluster) Read(_ context.Context, _ router.Place, read *pb.Read) (*pb.Re
 			reading.Entries = append(reading.Entries, &pb.Entry{Position: at, Pushes: c.applied[at]})
 		}
 	}
-	reading.State = &pb.State{Position: c.position, Meta: c.meta, Digest: digest.Bytes()}
+	reading.State = &pb.State{Position: c.position, Id: fmt.Append(nil, c.position), Meta: c.meta, Digest: digest.Bytes()}
 	return reading, nil
 }
 
