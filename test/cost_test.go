@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
@@ -115,9 +116,10 @@ func (u *costUser) list(s *smart.Session) {
 	require.Equal(u.t, u.last.Commit.ID, listing.Value(costBranch))
 }
 
+// fetch also names a new commit of the user's own, so that no earlier pack will do and a node must make one.
 func (u *costUser) fetch(s *smart.Session) {
 	u.list(s)
-	pack, err := s.Fetch(costRepo, u.last.Commit.ID, u.last.Parent.Haves(), "thin-pack")
+	pack, err := s.Fetch(costRepo, u.last.Commit.ID, u.last.Parent.Haves(), "thin-pack", fmt.Sprintf("have %040x", u.rng.Uint64()))
 	require.NoError(u.t, err)
 	require.NotEmpty(u.t, pack)
 }
