@@ -3541,7 +3541,9 @@ type Listed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Repos []*Summary             `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
 	// In answer to Compare, the first group that did not fit; zero if all did.
-	Resume        uint32 `protobuf:"varint,2,opt,name=resume,proto3" json:"resume,omitempty"`
+	Resume uint32 `protobuf:"varint,2,opt,name=resume,proto3" json:"resume,omitempty"`
+	// In answer to List: the member has yet to have the others note that one of them is down (rule 20).
+	OwesNote      bool `protobuf:"varint,3,opt,name=owes_note,json=owesNote,proto3" json:"owes_note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3588,6 +3590,13 @@ func (x *Listed) GetResume() uint32 {
 		return x.Resume
 	}
 	return 0
+}
+
+func (x *Listed) GetOwesNote() bool {
+	if x != nil {
+		return x.OwesNote
+	}
+	return false
 }
 
 // Secure asks a replica to answer once it holds position durably.
@@ -4965,10 +4974,11 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x1a\n" +
 	"\brecorded\x18\x04 \x01(\bR\brecorded\x12\x1a\n" +
 	"\bdiverged\x18\x05 \x01(\bR\bdiverged\x12\x1c\n" +
-	"\treopening\x18\x1e \x01(\x06R\treopening\"Q\n" +
+	"\treopening\x18\x1e \x01(\x06R\treopening\"n\n" +
 	"\x06Listed\x12/\n" +
 	"\x05repos\x18\x01 \x03(\v2\x19.quorate.protocol.SummaryR\x05repos\x12\x16\n" +
-	"\x06resume\x18\x02 \x01(\rR\x06resume\"4\n" +
+	"\x06resume\x18\x02 \x01(\rR\x06resume\x12\x1b\n" +
+	"\towes_note\x18\x03 \x01(\bR\bowesNote\"4\n" +
 	"\x06Secure\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\"T\n" +

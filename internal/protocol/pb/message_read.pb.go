@@ -1705,6 +1705,8 @@ func (m *Listed) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 2:
 			m.Resume = uint32(r.Varint())
+		case 3:
+			m.OwesNote = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -1480,6 +1480,7 @@ func (m *Listed) CloneVT() *Listed {
 	}
 	r := new(Listed)
 	r.Resume = m.Resume
+	r.OwesNote = m.OwesNote
 	if rhs := m.Repos; rhs != nil {
 		tmpContainer := make([]*Summary, len(rhs))
 		for k, v := range rhs {
@@ -4650,6 +4651,9 @@ func (this *Listed) EqualVT(that *Listed) bool {
 		}
 	}
 	if this.Resume != that.Resume {
+		return false
+	}
+	if this.OwesNote != that.OwesNote {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -8808,6 +8812,16 @@ func (m *Listed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OwesNote {
+		i--
+		if m.OwesNote {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Resume != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Resume))
 		i--
@@ -11539,6 +11553,9 @@ func (m *Listed) SizeVT() (n int) {
 	}
 	if m.Resume != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Resume))
+	}
+	if m.OwesNote {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
