@@ -1211,7 +1211,9 @@ type ProbeReply struct {
 	// The start of the id of the entry at position.
 	Id uint64 `protobuf:"fixed64,7,opt,name=id,proto3" json:"id,omitempty"`
 	// That of its state.
-	Reopening     uint64 `protobuf:"fixed64,30,opt,name=reopening,proto3" json:"reopening,omitempty"`
+	Reopening uint64 `protobuf:"fixed64,30,opt,name=reopening,proto3" json:"reopening,omitempty"`
+	// If not zero, its node coordinates in the message's epoch, and neither that epoch nor an earlier one has called this position committed.
+	Undecided     uint64 `protobuf:"varint,31,opt,name=undecided,proto3" json:"undecided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1298,6 +1300,13 @@ func (x *ProbeReply) GetId() uint64 {
 func (x *ProbeReply) GetReopening() uint64 {
 	if x != nil {
 		return x.Reopening
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetUndecided() uint64 {
+	if x != nil {
+		return x.Undecided
 	}
 	return 0
 }
@@ -4806,7 +4815,7 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x10\n" +
 	"\x03min\x18\x02 \x01(\x04R\x03min\x124\n" +
-	"\tpiggyback\x18\x03 \x01(\v2\x16.quorate.protocol.ReadR\tpiggyback\"\x81\x02\n" +
+	"\tpiggyback\x18\x03 \x01(\v2\x16.quorate.protocol.ReadR\tpiggyback\"\x9f\x02\n" +
 	"\n" +
 	"ProbeReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1a\n" +
@@ -4818,7 +4827,8 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"unwritable\x12\"\n" +
 	"\rmay_have_held\x18\x06 \x01(\x04R\vmayHaveHeld\x12\x0e\n" +
 	"\x02id\x18\a \x01(\x06R\x02id\x12\x1c\n" +
-	"\treopening\x18\x1e \x01(\x06R\treopening\"\x91\x01\n" +
+	"\treopening\x18\x1e \x01(\x06R\treopening\x12\x1c\n" +
+	"\tundecided\x18\x1f \x01(\x04R\tundecided\"\x91\x01\n" +
 	"\x06Submit\x12*\n" +
 	"\x04push\x18\x01 \x01(\v2\x16.quorate.protocol.PushR\x04push\x12\x12\n" +
 	"\x04pack\x18\x02 \x01(\fR\x04pack\x12\x1d\n" +

@@ -737,6 +737,8 @@ func (m *ProbeReply) ReadFields(r *protoread.Reader) {
 			m.Id = r.Fixed64()
 		case 30:
 			m.Reopening = r.Fixed64()
+		case 31:
+			m.Undecided = r.Varint()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

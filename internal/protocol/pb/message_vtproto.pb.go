@@ -538,6 +538,7 @@ func (m *ProbeReply) CloneVT() *ProbeReply {
 	r.MayHaveHeld = m.MayHaveHeld
 	r.Id = m.Id
 	r.Reopening = m.Reopening
+	r.Undecided = m.Undecided
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3259,6 +3260,9 @@ func (this *ProbeReply) EqualVT(that *ProbeReply) bool {
 		return false
 	}
 	if this.Reopening != that.Reopening {
+		return false
+	}
+	if this.Undecided != that.Undecided {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6550,6 +6554,13 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Undecided != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Undecided))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Reopening != 0 {
 		i -= 8
@@ -10661,6 +10672,9 @@ func (m *ProbeReply) SizeVT() (n int) {
 	}
 	if m.Reopening != 0 {
 		n += 10
+	}
+	if m.Undecided != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Undecided))
 	}
 	n += len(m.unknownFields)
 	return n
