@@ -1,10 +1,12 @@
 package node
 
 import (
+	"math"
 	"runtime"
 	"time"
 
 	"quorate/internal/base/loop"
+	"quorate/internal/control/clustermap"
 )
 
 // syncsPerDelay scales a write of the log, which takes that many times longer than a wait for a core before it shows a queue.
@@ -21,4 +23,20 @@ func (n *node) pushDelay() time.Duration {
 // repairSlots gives repairs two slots for each core that long work may use. They run on the loop, so they are not jobs.
 func (n *node) repairSlots() int {
 	return max(2, int(n.jobs.Spare()*float64(max(8, 2*runtime.GOMAXPROCS(0)))))
+}
+
+// Moves, and repairs that can wait, each begin with leastRate repositories a second for each of the node's cores.
+// That rises by up to spareFactor while pushes need not wait.
+const leastRate, spareFactor = 50, 100
+
+// backgroundGap returns a function for the time between those. The machine's nodes share its cores.
+func (n *node) backgroundGap() func() time.Duration {
+	nodes := 1
+	for name, row := range n.control.View().Under(clustermap.NodeRows) {
+		if name != n.cfg.Name && row.Node.Info.Machine == n.cfg.Machine && row.Node.State != clustermap.State_REMOVED {
+			nodes++
+		}
+	}
+	longest := float64(time.Second) * float64(nodes) / float64(leastRate*runtime.NumCPU())
+	return func() time.Duration { return time.Duration(longest / math.Pow(spareFactor, n.jobs.Spare())) }
 }

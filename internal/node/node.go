@@ -309,7 +309,7 @@ func (n *node) serve(ctx context.Context, streamsPort net.Listener) error {
 		CoordinatorLoop: n.coordinatorLoop, ReplicaLoop: n.replicaLoop, ClientLoop: n.clientLoop,
 		Disk: n.store, Peers: watchedPeers{copier.Peers(peers, n.store), n.copied}, NotePush: n.jobs.NotePush, RepairSlots: n.repairSlots,
 		Moved: func(c *pb.Config) { moved.add(c) }, Damaged: n.diskDamaged, Listening: n.roles.Store,
-		HeardOf: n.network.HeardOf, Recovery: recovering,
+		HeardOf: n.network.HeardOf, Recovery: recovering, BackgroundGap: n.backgroundGap(),
 	})
 	server, stopStreams := n.serveStreams(streamsPort)
 	defer stopStreams()

@@ -20,6 +20,7 @@ package coordinator
 import (
 	"container/list"
 	"log/slog"
+	"time"
 
 	"quorate/internal/consensus/call"
 	"quorate/internal/protocol"
@@ -37,6 +38,8 @@ type Options struct {
 	// Moved reports, perhaps repeatedly, that the new members of a moving
 	// configuration hold everything durably. It must not block.
 	Moved func(*pb.Config)
+	// BackgroundGap returns the time between the repositories that moves begin with. It must not block.
+	BackgroundGap func() time.Duration
 	// Holds reports whether the node's replica has any repository of a group. It must not block.
 	Holds func(group uint32) bool
 	// Excluded returns the members that the node has declared absent. It must not block.
@@ -73,7 +76,7 @@ type Coordinator struct {
 func New(o Options) *Coordinator {
 	return &Coordinator{
 		Options: o, calls: call.NewTable(o.Env), terms: map[uint32]*term{},
-		moves: moves{groups: map[uint32]bool{}}, pace: pace{late: map[string]bool{}},
+		moves: moves{groups: map[uint32]bool{}, pacer: protocol.NewPacer(o.Env, o.BackgroundGap)}, pace: pace{late: map[string]bool{}},
 	}
 }
 

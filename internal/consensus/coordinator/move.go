@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -39,6 +40,7 @@ type moves struct {
 	reviewing bool
 	queued    []*term
 	running   int
+	pacer     *protocol.Pacer
 }
 
 type moveState int
@@ -145,7 +147,7 @@ func (t *term) leaveMove() {
 // one that became a voter before it had ended its wait (rule 20) could wait for a member that is down.
 func (t *term) listRepos() {
 	var members []protocol.Peer
-	names := map[string]bool{}
+	held := holdings{}
 	p := t.termPoll(&pb.Message_List{List: &pb.List{}})
 	silent := func(m *pb.Member) bool { return !protocol.IsJoint(t.config) && !protocol.IsAmong(m, members) }
 	endTerm := p.expired
@@ -161,16 +163,35 @@ func (t *term) listRepos() {
 			return false
 		}
 		for _, s := range m.GetListed().Repos {
-			names[s.Repo] = true
+			held[s.Repo] = append(held[s.Repo], holding{from, s.Position})
 		}
 		members = append(members, from)
 		if protocol.IsQuorum(t.config, members) && !slices.ContainsFunc(protocol.Additions(t.config), silent) {
 			p.close()
-			(&copying{term: t, left: slices.Sorted(maps.Keys(names))}).more()
+			(&copying{term: t, left: held.toSecure(t.config)}).more()
 		}
 		return true
 	}
 	t.open(p)
+}
+
+// holdings says how far the members that have listed each repository have published it.
+type holdings map[string][]holding
+
+type holding struct {
+	protocol.Peer
+	position uint64
+}
+
+// toSecure returns the repositories that an attempt goes through. The first stage leaves out those in which no learner is behind.
+func (h holdings) toSecure(config *pb.Config) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(h)), func(repo string) bool {
+		furthest := slices.MaxFunc(h[repo], func(a, b holding) int { return cmp.Compare(a.position, b.position) })
+		isBehind := func(m *pb.Member) bool {
+			return !slices.Contains(h[repo], holding{protocol.Peer{Node: m.Node, Disk: m.Disk}, furthest.position})
+		}
+		return !protocol.IsJoint(config) && !slices.ContainsFunc(protocol.Needed(config), isBehind)
+	})
 }
 
 // copying is one attempt to have the new members hold every repository durably.
@@ -185,9 +206,14 @@ type copying struct {
 
 func (c *copying) more() {
 	for len(c.left) > 0 && c.active < maxSecuring && !c.term.ended {
-		r := c.term.repo(c.left[0])
+		name := c.left[0]
 		c.left, c.active = c.left[1:], c.active+1
-		r.wait(waiter{met: func() bool { return true }, done: func() { c.secure(r) }})
+		c.term.coordinator.moves.pacer.Do(func() {
+			if !c.term.ended {
+				r := c.term.repo(name)
+				r.wait(waiter{met: func() bool { return true }, done: func() { c.secure(r) }})
+			}
+		})
 	}
 	if c.active == 0 && !c.term.ended {
 		c.end()

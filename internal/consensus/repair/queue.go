@@ -15,6 +15,7 @@ import (
 // can hurt live pushes. So the two are bounded apart. Many repairs have started,
 // and their first pulls share the connections to their sources. As few are
 // running as the load allows. A repair that a push waits for skips both bounds.
+// Those of repositories that nobody is pushing to also start no faster than the load allows.
 
 // Urgency orders repairs, the most urgent first.
 type Urgency int
@@ -79,6 +80,10 @@ type Queue struct {
 	slots      func() int
 	maxStarted int
 	start      func(repo string)
+	// Pace calls allow once another of the repairs that can wait may start. By default that is at once.
+	Pace func(allow func())
+	// pacing is set until it has, and allowed from then until the start.
+	pacing, allowed bool
 
 	jobs map[string]*job
 	// waiting may hold jobs that have since moved or ended. They are skipped.
@@ -94,7 +99,7 @@ type Queue struct {
 // NewQueue returns a queue that calls start for each repair whose turn has come, up to
 // maxStarted at once. That repair lasts until the repository is added again or removed.
 func NewQueue(slots func() int, maxStarted int, start func(repo string)) *Queue {
-	return &Queue{slots: slots, maxStarted: maxStarted, start: start, jobs: map[string]*job{}}
+	return &Queue{slots: slots, maxStarted: maxStarted, start: start, Pace: func(allow func()) { allow() }, jobs: map[string]*job{}}
 }
 
 // Add queues a repository, or moves it up.
@@ -197,6 +202,19 @@ func (q *Queue) runNext() bool {
 	return true
 }
 
+func (q *Queue) takeAllowance() bool {
+	if !q.allowed && !q.pacing {
+		q.pacing = true
+		q.Pace(func() {
+			q.pacing, q.allowed = false, true
+			q.fill()
+		})
+	}
+	allowed := q.allowed
+	q.allowed = false
+	return allowed
+}
+
 func (q *Queue) startNext() bool {
 	for urgency := range urgencies {
 		most := q.maxStarted
@@ -205,6 +223,9 @@ func (q *Queue) startNext() bool {
 		}
 		for line := &q.waiting[urgency]; len(*line) > 0 && q.started < most; {
 			j := (*line)[0]
+			if q.jobs[j.repo] == j && (urgency == Scarce || urgency == Rest) && !q.takeAllowance() {
+				break
+			}
 			*line = (*line)[1:]
 			if q.jobs[j.repo] == j {
 				j.stage = started

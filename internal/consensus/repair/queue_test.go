@@ -39,6 +39,23 @@ func TestARepairThatAPushAwaitsWaitsForNoOther(t *testing.T) {
 	require.Equal(t, []string{"r0", "r2", "r5"}, *ran)
 }
 
+func TestOnlyTheRepairsOfQuietRepositoriesArePaced(t *testing.T) {
+	var started []string
+	var allow func()
+	q := NewQueue(func() int { return 1 }, 10, func(repo string) { started = append(started, repo) })
+	q.Pace = func(next func()) { allow = next }
+	q.Add("quiet", Rest)
+	q.Add("scarce", Scarce)
+	q.Add("busy", Rest)
+	q.Add("busy", Busy)
+	q.Add("awaited", Awaited)
+	require.Equal(t, []string{"busy", "awaited"}, started)
+	allow()
+	require.Equal(t, []string{"scarce"}, started[2:])
+	allow()
+	require.Equal(t, []string{"scarce", "quiet"}, started[2:])
+}
+
 func TestFewerReplaysRunAtOnceThanCopies(t *testing.T) {
 	for cost, want := range map[Cost]int{Copying: 8, Replaying: 2} {
 		var q *Queue

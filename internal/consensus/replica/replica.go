@@ -25,6 +25,7 @@ package replica
 import (
 	"container/list"
 	"log/slog"
+	"time"
 
 	"quorate/internal/base/memory"
 	"quorate/internal/consensus/call"
@@ -58,6 +59,8 @@ type Options struct {
 	// NotePush is called for each entry that is recorded. RepairSlots says how many repairs may run, and be served, at once.
 	NotePush    func()
 	RepairSlots func() int
+	// BackgroundGap returns the time between the starts of repairs that can wait.
+	BackgroundGap func() time.Duration
 	// Advance asks the group's coordinator to commit up to a position. It must not block.
 	Advance func(repo string, position uint64)
 	// Damaged says that the disk as a whole cannot be trusted. It must not block.
@@ -105,6 +108,7 @@ func New(o Options) *Replica {
 	// A quarter of the replica's memory holds the first pages of the repairs that have started.
 	maxStarted := min(int(memory.Voting.Bytes()/4/firstPageBytes), maxStartedRepairs)
 	r.repairs = repair.NewQueue(o.RepairSlots, maxStarted, func(name string) { r.repos[name].startRepair() })
+	r.repairs.Pace = protocol.NewPacer(o.Env, o.BackgroundGap).Do
 	for id, epoch := range o.Promises {
 		r.groups[id] = &group{replica: r, env: r.Env, id: id, promised: epoch, durable: epoch}
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"quorate/internal/consensus/coordinator"
 	"quorate/internal/consensus/recovery"
@@ -46,9 +47,10 @@ type Options struct {
 	Peers replica.Peers
 	// Recovery needs no Env, Self, Map, Log or Disk.
 	Recovery recovery.Options
-	// NotePush and RepairSlots are those of replica.Options.
-	NotePush    func()
-	RepairSlots func() int
+	// NotePush, RepairSlots and BackgroundGap are those of replica.Options.
+	NotePush      func()
+	RepairSlots   func() int
+	BackgroundGap func() time.Duration
 	// Listening, if set, is given the set before that asks its first questions. Their answers may come before Start returns.
 	Listening func(*Set)
 	// Moved and HeardOf are those of coordinator.Options, and Damaged that of replica.Options.
@@ -76,13 +78,13 @@ func Start(o Options) *Set {
 	s.Recovery = recovery.New(o.Recovery)
 	s.Coordinator = coordinator.New(coordinator.Options{
 		Env: o.CoordinatorLoop, Self: o.Self, Disk: o.Disk.Watermark().Disk, Map: o.Map, Log: o.Log, Moved: o.Moved,
-		Excluded: s.Recovery.Excluded, HeardOf: o.HeardOf,
+		Excluded: s.Recovery.Excluded, HeardOf: o.HeardOf, BackgroundGap: o.BackgroundGap,
 		Holds: func(group uint32) bool { return o.Disk.GroupDigest(group) != 0 },
 	})
 	o.ReplicaLoop.Do(func() {
 		s.Replica = replica.New(replica.Options{
 			Env: o.ReplicaLoop, Self: o.Self, Map: o.Map, Log: o.Log, Store: o.Disk, Peers: o.Peers, NotePush: o.NotePush, RepairSlots: o.RepairSlots,
-			Promises: o.Disk.Promises(), UnfinishedAtStart: o.Disk.Unfinished(), Damaged: o.Damaged, Recovery: s.Recovery,
+			Promises: o.Disk.Promises(), UnfinishedAtStart: o.Disk.Unfinished(), Damaged: o.Damaged, Recovery: s.Recovery, BackgroundGap: o.BackgroundGap,
 			Advance: func(repo string, position uint64) {
 				o.ClientLoop.Do(func() { s.Client.Advance(repo, position, func() {}) })
 			},

@@ -141,6 +141,7 @@ func (p *process) serve(newDisk bool) {
 		Self:      p.name, Map: p.cluster, Log: p.logger(),
 		CoordinatorLoop: &loop{process: p}, ReplicaLoop: &loop{process: p}, ClientLoop: p.clientLoop,
 		Disk: p.disk, Peers: peers{p}, NotePush: func() {}, RepairSlots: func() int { return 2 },
+		BackgroundGap: func() time.Duration { return 10 * time.Millisecond },
 		Moved: func(c *pb.Config) {
 			p.after(p.between(time.Millisecond, 50*time.Millisecond), func() { p.control.moved(p, c) })
 		},
