@@ -17,17 +17,17 @@ import (
 )
 
 const (
-	// A gateway may have calmCalls in progress, which is enough for the largest batches. In an overload it has
-	// overloadCalls, which shortens their waits (journal/refusing-at-the-door.md).
+	// A gateway may have calmCalls in progress, which is enough for the largest batches. In an overload a command
+	// begins only below overloadCalls, which shortens the waits (journal/refusing-at-the-door.md).
 	// Below a backlog of fullBacklog, both grow as that shrinks.
 	// But the backlog is known late, so they stop at maxCalls.
-	calmCalls, overloadCalls, maxCalls = 512, 256, 1024
+	calmCalls, overloadCalls, maxCalls = 512, 128, 1024
 	fullBacklog                        = 10 * time.Millisecond
 	// A repository may have minRepoCalls in progress, or as many as make repoBacklog when multiplied by the backlog.
 	minRepoCalls, repoBacklog = 8, 12 * time.Second
 	// A call that has taken callTime and callBacklogs times the backlog waits for something other than a processor.
 	callTime, callBacklogs = 20 * time.Millisecond, 4
-	// In an overload, a new command is refused if shortLine calls would go before it.
+	// In an overload, a new command of the usual usage is refused if shortLine calls would go before it.
 	shortLine = 64
 	// The gate ticks each busyTick while calls wait, and otherwise each idleTick, until nobody has come for restAfter.
 	busyTick, idleTick, restAfter = 10 * time.Millisecond, 100 * time.Millisecond, 15 * time.Second
@@ -54,7 +54,7 @@ var (
 // Invariants:
 //   - Only calls that wait for a processor count. Those that wait for a stalled disk, a long route or a quorum soon stop counting.
 //   - Nothing is refused outside an overload.
-//   - A call is refused as it arrives. Once in line it is served, unless an overload keeps it there for MaxWait.
+//   - A command is refused before it has begun, unless an overload keeps it waiting for twice MaxWait.
 type Gate struct {
 	GateOptions
 	clock func() time.Duration
@@ -78,18 +78,19 @@ type Gate struct {
 	decided []*Permit
 	// tickGap is what the timer was set to, or zero while the gate rests. TickAt is when it is due, by clock.
 	tickGap, tickAt time.Duration
-	// usedAt is when somebody last came.
-	usedAt time.Duration
+	// usedAt is when somebody last came, and briskAt when no call had waited for half of MaxWait.
+	usedAt, briskAt time.Duration
 }
 
 // GateOptions is what a Gate is made from.
 type GateOptions struct {
 	// Backlog returns how long a repository's work waits for a thread, here or on its nodes. It must not block.
 	Backlog func(repo string) time.Duration
-	// The line is long once it has MaxWaiting calls, or one has waited for MaxWait.
+	// MaxWaiting is how many calls the gateway has the connections and the memory to keep waiting.
 	MaxWaiting int
-	MaxWait    time.Duration
-	Refusals   prometheus.Counter
+	// MaxWait is how long a new command may wait in an overload.
+	MaxWait  time.Duration
+	Refusals prometheus.Counter
 }
 
 // Call says whom a call is for.
@@ -99,6 +100,8 @@ type Call struct {
 	Push bool
 	// Begun says that its command has already cost something, which a refusal would waste.
 	Begun bool
+	// Waited is how long the earlier calls of its request have waited, which counts toward its own limit.
+	Waited time.Duration
 }
 
 // repoCalls exists while a repository has calls that wait or count.
@@ -115,7 +118,7 @@ type Permit struct {
 	gate *Gate
 	// repo is nil once the call no longer counts.
 	repo *repoCalls
-	// backlog is its repository's when it came.
+	// backlog is its repository's when it came, or when it last seemed late.
 	backlog time.Duration
 	// since and place are its key and place in the gate's waiting or working.
 	since time.Duration
@@ -133,7 +136,7 @@ type Permit struct {
 // NewGate returns a gate that is safe for concurrent use.
 func NewGate(o GateOptions) *Gate {
 	began := time.Now()
-	g := &Gate{GateOptions: o, repos: map[uint64]*repoCalls{}, held: map[*repoCalls]struct{}{}, usage: usage{}}
+	g := &Gate{GateOptions: o, repos: map[uint64]*repoCalls{}, held: map[*repoCalls]struct{}{}, usage: usage{counts: map[uint64]float64{}}}
 	g.clock, g.timer = func() time.Duration { return time.Since(began) }, loop.NewTimer(g.tick)
 	return g
 }
@@ -187,6 +190,9 @@ func (p *Permit) Release() {
 	sparePermits.Put(p)
 }
 
+// isLate reports whether a call in progress has taken longer than its backlog explains.
+func (p *Permit) isLate(now time.Duration) bool { return now-p.since > callTime+callBacklogs*p.backlog }
+
 // Starved reports whether the process has kept losing its processors for the last few seconds.
 func (g *Gate) Starved() bool {
 	g.mu.Lock()
@@ -204,7 +210,10 @@ func (g *Gate) tick() {
 		g.look(now)
 	}
 	for _, p := range slices.Collect(g.working.All) {
-		if age := now - p.since; age > callTime && age > callTime+callBacklogs*g.Backlog(p.call.Repo) {
+		if !p.isLate(now) {
+			continue
+		}
+		if p.backlog = g.Backlog(p.call.Repo); p.isLate(now) {
 			g.working.Remove(&p.place)
 			g.leaveRepo(p)
 		}
@@ -221,7 +230,7 @@ func (g *Gate) tick() {
 		g.tickAfter(idleTick)
 	default:
 		g.tickGap, g.detector.starving = 0, 0
-		clear(g.usage)
+		g.usage = usage{counts: map[uint64]float64{}}
 	}
 }
 
@@ -253,19 +262,31 @@ func (g *Gate) tickAfter(gap time.Duration) {
 }
 
 func (g *Gate) look(now time.Duration) {
-	waiting, overdue := g.waiting.Len(), false
-	if waiting > 0 {
+	s := sight{waiting: g.waiting.Len(), full: g.inProgress >= calmCalls}
+	var longestWait time.Duration
+	if s.waiting > 0 {
 		_, since := g.waiting.Min()
-		overdue = now-since >= g.MaxWait
+		longestWait = now - since
 	}
-	g.detector.look(now, sight{waiting: waiting, long: overdue || waiting >= g.MaxWaiting, full: g.inProgress >= calmCalls})
+	if longestWait < g.MaxWait/2 {
+		g.briskAt = now
+	}
+	s.long = s.waiting >= min(largestCrowd, g.MaxWaiting/2+1) || now-g.briskAt > g.MaxWait/2
+	fed := g.detector.isFed()
+	g.detector.look(now, s)
 	g.overloaded.Store(g.detector.overloaded)
-	g.usage.fade()
-	if !overdue || !g.detector.overloaded {
-		return
+	g.usage.fade(now)
+	if g.detector.overloaded {
+		g.shed(now, s.long && fed)
 	}
+}
+
+// shed refuses the calls that have waited for too long. It may also cut a long line, which is left from before the overload was known.
+// Serving that would keep everybody waiting for seconds more.
+func (g *Gate) shed(now time.Duration, cut bool) {
 	for _, p := range slices.Collect(g.waiting.All) {
-		if waited := now - p.since; waited >= 2*g.MaxWait || waited >= g.MaxWait && !p.call.Begun {
+		waited := now - p.since + p.call.Waited
+		if waited >= 2*g.MaxWait || !p.call.Begun && (waited >= g.MaxWait || cut && g.isInExcess(p.call, p.backlog)) {
 			g.countRefusal()
 			g.dismiss(p, ErrOverloaded)
 		}
@@ -273,22 +294,24 @@ func (g *Gate) look(now time.Duration) {
 }
 
 func (g *Gate) refuses(c Call, backlog time.Duration) bool {
-	most := min(shortLine, g.MaxWaiting)
-	if c.Begun {
-		most = floodLinesInGrace * g.MaxWaiting
+	refused := g.detector.overloaded && g.isInExcess(c, backlog)
+	if refused {
+		g.countRefusal()
 	}
-	if !g.detector.overloaded || g.waiting.Len() < most {
-		return false
-	}
-	rank := g.usage.rank(c)
+	return refused
+}
+
+// isInExcess reports whether more calls would go before c than an overload allows it.
+func (g *Gate) isInExcess(c Call, backlog time.Duration) bool {
+	used := g.usage.of(c)
+	rank, ahead := rankOf(c, used), 0
 	if r := g.repos[maphash.String(seed, c.Repo)]; r != nil {
-		most -= r.line.ahead(rank)
+		ahead = r.line.ahead(rank)
 	}
-	if most > 0 && (g.line.ahead(rank) < most || g.hasRoom(backlog)) {
-		return false
+	if !g.hasRoom(c, backlog) {
+		ahead += g.line.ahead(rank)
 	}
-	g.countRefusal()
-	return true
+	return ahead > g.MaxWaiting+maxCalls || !c.Begun && float64(ahead) >= g.usage.longestLine(used)
 }
 
 func (g *Gate) countRefusal() {
@@ -297,9 +320,9 @@ func (g *Gate) countRefusal() {
 }
 
 // hasRoom goes by the repository's own backlog, so that calls to idle nodes pass those that wait for busy ones.
-func (g *Gate) hasRoom(backlog time.Duration) bool {
+func (g *Gate) hasRoom(c Call, backlog time.Duration) bool {
 	calls, most := time.Duration(g.working.Len()), time.Duration(calmCalls)
-	if g.detector.overloaded {
+	if g.detector.overloaded && !c.Begun {
 		most = overloadCalls
 	}
 	return calls < most || calls < maxCalls && calls*backlog < most*fullBacklog
@@ -323,7 +346,7 @@ func (g *Gate) arrive(c Call, backlog time.Duration) *Permit {
 	case p.repo.line.len() > 0 || !g.repoHasRoom(p):
 		g.held[p.repo] = struct{}{}
 		g.wait(p, &p.repo.line)
-	case g.hasRoom(backlog):
+	case g.hasRoom(c, backlog):
 		p.repo.passed++
 		g.start(p, g.usedAt)
 	default:
@@ -348,11 +371,13 @@ func (g *Gate) repo(name string) *repoCalls {
 
 func (g *Gate) wait(p *Permit, in *line) {
 	g.arrivals++
-	p.number, p.rank, p.since = g.arrivals, g.usage.rank(p.call), g.usedAt
+	p.number, p.rank, p.since = g.arrivals, rankOf(p.call, g.usage.of(p.call)), g.usedAt
 	in.add(p)
 	g.waiting.Set(&p.place, p, p.since)
-	g.detector.noteLength(p.since, g.waiting.Len()/g.MaxWaiting)
-	g.overloaded.Store(g.detector.overloaded)
+	if g.waiting.Len() >= g.MaxWaiting {
+		g.detector.overloaded = true
+		g.overloaded.Store(true)
+	}
 	if g.tickGap != busyTick && g.tickAt > g.clock()+busyTick {
 		g.tickAfter(busyTick)
 	}
@@ -371,7 +396,7 @@ func (g *Gate) start(p *Permit, now time.Duration) {
 }
 
 func (g *Gate) startWaiters() {
-	for g.line.len() > 0 && g.hasRoom(g.line.first().backlog) {
+	for g.line.len() > 0 && g.hasRoom(g.line.first().call, g.line.first().backlog) {
 		p, now := g.line.takeFirst(), g.now()
 		g.endWait(p, now)
 		g.start(p, now)

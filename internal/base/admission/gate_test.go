@@ -20,8 +20,10 @@ func TestAnOverloadIsServedAtCapacityAndTheRestIsRefusedAtOnce(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(load.rate), func(t *testing.T) {
 			m := newModel(&load)
-			m.run(5 * time.Second)
-			require.Zero(t, load.refusedLate, "whoever was let in is served")
+			m.run(2 * time.Second)
+			require.Zero(t, load.wasted, "whoever has begun is served")
+			m.run(time.Second)
+			require.Zero(t, load.refusedLate, "once the overload is known, whoever is let in is served")
 			m.run(2 * time.Second)
 			require.InEpsilon(t, 2*capacity, load.served, 0.02)
 			require.Zero(t, load.refusedLate)
@@ -35,7 +37,7 @@ func TestAnOverloadIsServedAtCapacityAndTheRestIsRefusedAtOnce(t *testing.T) {
 
 			load.rate = 0
 			m.run(2 * restAfter)
-			require.Zero(t, len(m.repos)+len(m.held)+len(m.usage)+m.inProgress+int(m.timerAt), "nothing is left, and nothing ticks")
+			require.Zero(t, len(m.repos)+len(m.held)+len(m.usage.counts)+m.inProgress+int(m.timerAt), "nothing is left, and nothing ticks")
 		})
 	}
 }
@@ -65,9 +67,51 @@ func TestWhoeverAsksForLittlePassesAnOverload(t *testing.T) {
 			m.run(2 * time.Second)
 			require.True(t, m.detector.overloaded)
 			require.Zero(t, quiet.failed(), name)
-			require.Less(t, quiet.slowest, overloadCalls*time.Second/capacity+5*step, "%s waits only in the cluster", name)
+			require.Less(t, quiet.slowest, 30*time.Millisecond, name)
 		}
 	}
+}
+
+func TestAHiccupInAnOverloadRefusesNobodyWhoIsQuiet(t *testing.T) {
+	quiet := &crowd{Call: Call{Repo: "quiet"}, repos: 5000, rate: capacity / 5}
+	m := newModel(&crowd{repos: 100, rate: 3 * capacity, connections: 4096}, quiet)
+	m.run(3 * time.Second)
+	m.perStep /= 100
+	m.run(150 * time.Millisecond)
+	require.True(t, m.Overloaded())
+	require.Zero(t, quiet.failed())
+}
+
+// Its connections make a line of four seconds, and the rest wait in the client.
+func TestAClientWithFewConnectionsIsToldBusyBeforeItsRequestsTimeOut(t *testing.T) {
+	load := &crowd{repos: 100, rate: 170, connections: 1000}
+	m := newModel(load)
+	m.perStep /= 40
+	m.run(time.Minute)
+	require.Positive(t, load.refused)
+	require.Less(t, load.slowest, 10*time.Second)
+}
+
+func TestTheCallsOfARequestShareItsWait(t *testing.T) {
+	for waited, want := range map[time.Duration]error{0: nil, 10*time.Second - step: ErrOverloaded} {
+		call := Call{Repo: "r", Begun: true}
+		m := newModel(&crowd{Call: call, due: 3000, closed: true})
+		m.perStep /= 10
+		m.run(2 * time.Second)
+		call.Waited = waited
+		p := m.arrive(call, m.backlog(call.Repo))
+		m.run(2 * lookGap)
+		require.Equal(t, want, p.refusal)
+	}
+}
+
+func TestAnOverloadEndsUnderALoadJustBelowTheCapacity(t *testing.T) {
+	load := &crowd{repos: 1000, rate: 3 * capacity}
+	m := newModel(load)
+	m.run(5 * time.Second)
+	load.rate = 0.99 * capacity
+	m.run(time.Second)
+	require.False(t, m.Overloaded())
 }
 
 func TestAnOverloadOfSomeNodesHoldsBackNoCallToOthers(t *testing.T) {
@@ -81,12 +125,12 @@ func TestAnOverloadOfSomeNodesHoldsBackNoCallToOthers(t *testing.T) {
 }
 
 func TestABurstAndACrowdThatWaitsForItsAnswersAreServedWhole(t *testing.T) {
-	for _, load := range []crowd{{due: 3000, repos: 100}, {due: 3000, repos: 1}, {due: 1400, repos: 1, closed: true}} {
+	for _, load := range []crowd{{due: 10_000, repos: 100}, {due: 10_000, repos: 1}, {due: 1400, repos: 1, closed: true}} {
 		m := newModel(&load)
 		m.perStep /= 5
-		m.run(5 * time.Second)
+		m.run(12 * time.Second)
 		require.Zero(t, load.failed())
-		require.GreaterOrEqual(t, load.served, 3000)
+		require.GreaterOrEqual(t, load.served, 10_000)
 	}
 }
 

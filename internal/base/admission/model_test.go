@@ -45,7 +45,9 @@ type crowd struct {
 	unsent                       []time.Duration
 	open                         int
 	served, refused, refusedLate int
-	slowest                      time.Duration
+	// wasted counts those of refusedLate that had begun.
+	wasted  int
+	slowest time.Duration
 }
 
 type command struct {
@@ -57,7 +59,7 @@ type command struct {
 
 func newModel(crowds ...*crowd) *model {
 	m := &model{crowds: crowds, rng: rand.New(rand.NewPCG(1, 2)), perStep: 2 * capacity * step.Seconds()}
-	m.Gate = NewGate(GateOptions{Backlog: m.backlog, MaxWaiting: 1500, MaxWait: 5 * time.Second, Refusals: prometheus.NewCounter(prometheus.CounterOpts{})})
+	m.Gate = NewGate(GateOptions{Backlog: m.backlog, MaxWaiting: 12_288, MaxWait: 5 * time.Second, Refusals: prometheus.NewCounter(prometheus.CounterOpts{})})
 	m.clock, m.timer = func() time.Duration { return m.at }, m
 	return m
 }
@@ -109,7 +111,7 @@ func (m *model) work() {
 		case c.permit.line != nil:
 			return false
 		case c.permit.refusal != nil:
-			m.end(c, &c.crowd.refusedLate)
+			m.refuseLate(c)
 		case c.call.Repo == m.stalled:
 			m.stuck = append(m.stuck, c)
 		case c.call.Repo == m.remote:
@@ -140,10 +142,17 @@ func (m *model) enter(c *command) {
 	case !m.Refuses(c.call):
 		c.permit, m.inLine = m.arrive(c.call, m.backlog(c.call.Repo)), append(m.inLine, c)
 	case c.call.Begun:
-		m.end(c, &c.crowd.refusedLate)
+		m.refuseLate(c)
 	default:
 		m.end(c, &c.crowd.refused)
 	}
+}
+
+func (m *model) refuseLate(c *command) {
+	if c.call.Begun {
+		c.crowd.wasted++
+	}
+	m.end(c, &c.crowd.refusedLate)
 }
 
 func (m *model) end(c *command, count *int) {

@@ -9,11 +9,13 @@ const (
 	lookGap = 250 * time.Millisecond
 	// An overload takes standingLooks in a row. A burst may still be arriving at the first two.
 	standingLooks = 3
-	// A line of floodLines long ones is an overload at once, or it would take every connection before the next look.
-	floodLines, floodLinesInGrace = 2, 4
+	// largestCrowd is how many clients can keep waiting at one gateway without being taken for an overload.
+	largestCrowd = 1500
 	// A line shrinks if it loses one waiter for each shrinkPer calls that end.
 	shrinkPer = 32
-	// An overload is over once fewer than one new command in refusedOf is refused.
+	// A command makes up to mostCalls.
+	mostCalls = 4
+	// An overload is over once standingLooks in a row find that fewer than one new command in refusedOf was refused.
 	refusedOf = 10
 	// What piles up in a stall may wait in the clients, so that the line does not shrink at first.
 	// At four fifths of the capacity, working it off takes gracePerStall times as long as the stall.
@@ -36,14 +38,14 @@ type detector struct {
 	graceUntil, lookedAt time.Duration
 	// waiting is as of the last look.
 	waiting int
-	// These count the latest looks in a row that found a standing line, and that were late.
-	standing, starving int
+	// These count the latest looks in a row that found a standing line, that found few refusals, and that were late.
+	standing, easing, starving int
 }
 
 // sight is what a look at a gate finds.
 type sight struct {
 	waiting int
-	// long says that the line has too many calls, or too old a one.
+	// long says that the line has too many calls, or has kept having too old a one.
 	long bool
 	// full says that the cluster has as many calls as it needs to be busy.
 	full bool
@@ -63,10 +65,8 @@ func (d *detector) noteStall(now, length time.Duration) {
 	d.graceUntil = min(max(d.graceUntil, now)+gracePerStall*length, now+maxGrace)
 }
 
-// noteLength takes the line's length, in multiples of a long one.
-func (d *detector) noteLength(now time.Duration, lines int) {
-	d.overloaded = d.overloaded || lines >= floodLinesInGrace || lines >= floodLines && now >= d.graceUntil
-}
+// isFed reports whether new commands have kept coming since the last look. If not, a long line is a burst's, and will end.
+func (d *detector) isFed() bool { return d.admitted+d.refused > d.ended/mostCalls }
 
 func (d *detector) look(now time.Duration, s sight) {
 	if s.full && d.ended == 0 {
@@ -74,7 +74,8 @@ func (d *detector) look(now time.Duration, s sight) {
 	}
 	d.standing = streak(d.standing, s.long && s.waiting >= d.waiting-d.ended/shrinkPer && now >= d.graceUntil)
 	d.starving = streak(d.starving, d.late)
-	d.overloaded = d.standing >= standingLooks || d.overloaded && d.refused*refusedOf > d.admitted+d.refused
+	d.easing = streak(d.easing, d.overloaded && d.refused*refusedOf <= d.admitted+d.refused)
+	d.overloaded = d.standing >= standingLooks || d.overloaded && d.easing < standingLooks
 	d.admitted, d.refused, d.ended, d.late = 0, 0, 0, false
 	d.lookedAt, d.waiting = now, s.waiting
 }

@@ -3,23 +3,30 @@ package admission
 import (
 	"hash/maphash"
 	"math"
+	"time"
 )
 
 const (
 	// A call's rank rises by four each time that its usage doubles. A begun command's is lower by begunLead.
 	ranks, begunLead = 80, 4
-	// pushCost is what a push's call counts for, beside a read's 1. It takes five times as long,
-	// so where both are in excess, pushes get over two thirds of the time.
-	pushCost = 2
-	// keptPerLook halves all usage each second.
-	keptPerLook = 0.84
+	// pushCost is what a push's call counts for, beside a read's 1, as it takes five times as long.
+	pushCost = 5
+	// All usage is halved each halfLife. With a shorter memory, chance would hide who is quiet.
+	halfLife = 4 * time.Second
 )
 
 var seed = maphash.MakeSeed()
 
 // usage counts the calls that were lately let in, for each repository and for each subject within it.
-// Pushes and reads count apart, so no flood of reads takes a push's turn. Keys are hashes, so the collector has nothing to scan.
-type usage map[uint64]float64
+// Pushes and reads count apart, so no flood of reads takes a push's turn.
+type usage struct {
+	// counts is by hashes, so the collector has nothing to scan.
+	counts map[uint64]float64
+	// The usual usage is the mean of what new commands had as they were let in, over the last two looks or so.
+	// It must not follow a hiccup, in which only the quiet are let in.
+	usedSum, commands float64
+	halvedAt          time.Duration
+}
 
 func usageKeys(c Call) (repo, subject uint64) {
 	if repo = maphash.String(seed, c.Repo); c.Push {
@@ -28,33 +35,53 @@ func usageKeys(c Call) (repo, subject uint64) {
 	return repo, maphash.Comparable(seed, [2]uint64{repo, maphash.String(seed, c.Subject)})
 }
 
-// rank is lower for a call that should go sooner. Its repository's usage weighs as much as its subject's.
-func (u usage) rank(c Call) int {
+// of returns a call's usage, which is at least 1. Its repository's count weighs as much as its subject's.
+func (u *usage) of(c Call) float64 {
 	repo, subject := usageKeys(c)
-	used := (1 + u[repo]) * (1 + u[subject])
-	rank := min(math.Ilogb(used*used), ranks-1-begunLead)
+	return math.Sqrt((1 + u.counts[repo]) * (1 + u.counts[subject]))
+}
+
+// rankOf is lower for a call that should go sooner.
+func rankOf(c Call, used float64) int {
+	rank := min(math.Ilogb(used*used*used*used), ranks-1-begunLead)
 	if !c.Begun {
 		rank += begunLead
 	}
 	return rank
 }
 
-func (u usage) charge(c Call) {
+// longestLine returns how many calls may go before a new command with that usage in an overload.
+// So the busiest askers keep the line short by themselves, and a quiet one is let in even while a hiccup has made it long.
+func (u *usage) longestLine(used float64) float64 {
+	quietness := (1 + u.usedSum) / (1 + u.commands) / used
+	return shortLine * quietness * quietness
+}
+
+func (u *usage) charge(c Call) {
+	if !c.Begun {
+		u.usedSum, u.commands = u.usedSum+u.of(c), u.commands+1
+	}
 	cost := 1.0
 	if c.Push {
 		cost = pushCost
 	}
 	repo, subject := usageKeys(c)
-	u[repo] += cost
-	u[subject] += cost
+	u.counts[repo] += cost
+	u.counts[subject] += cost
 }
 
-func (u usage) fade() {
-	for key, used := range u {
-		if used < 0.5 {
-			delete(u, key)
+// fade is called at each look.
+func (u *usage) fade(now time.Duration) {
+	u.usedSum, u.commands = u.usedSum/2, u.commands/2
+	if now-u.halvedAt < halfLife {
+		return
+	}
+	u.usedSum, u.halvedAt = u.usedSum/2, now
+	for key, count := range u.counts {
+		if count < 1 {
+			delete(u.counts, key)
 		} else {
-			u[key] = used * keptPerLook
+			u.counts[key] = count / 2
 		}
 	}
 }

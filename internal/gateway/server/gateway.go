@@ -36,9 +36,6 @@ import (
 // keepPacksFor is how long a gateway keeps a pack for equal requests. The node that made it keeps it longer.
 const keepPacksFor = 30 * time.Second
 
-// largestCrowd is how many clients can keep waiting at one gateway without being taken for an overload.
-const largestCrowd = 1500
-
 // reader reads what is too large for a message. A *reads.Client is one.
 type reader interface {
 	refs.Lister
@@ -100,8 +97,8 @@ type parts struct {
 func assemble(o options) *parts {
 	limits := &o.Config.Limits
 	requestBytes := cmp.Or(int64(limits.RequestMemoryBytes), memory.Requests.Bytes())
-	// Waiters must not use up the connections, or one repository's half of the memory.
-	maxWaiting := max(min(largestCrowd, limits.MaxConnections/2, int(requestBytes/gateway.SessionBytes)/4), 1)
+	// Waiters must not use up the connections or the memory.
+	maxWaiting := max(min(limits.MaxConnections, int(requestBytes/gateway.SessionBytes))*3/4, 1)
 	gate := gateway.NewGate(admission.GateOptions{Backlog: o.backlog, MaxWait: limits.QueueTime.Duration, MaxWaiting: maxWaiting})
 	cluster := gateway.Cluster{Cluster: o.Cluster, Gate: gate, Reachable: func(repo string) bool {
 		return o.reachable(o.Map.Group(repo))
