@@ -21,8 +21,10 @@ const (
 	// begins only below overloadCalls, which shortens the waits (journal/refusing-at-the-door.md).
 	// Below a backlog of fullBacklog, both grow as that shrinks.
 	// But the backlog is known late, so they stop at maxCalls.
-	calmCalls, overloadCalls, maxCalls = 512, 128, 1024
+	calmCalls, overloadCalls, maxCalls = 512, 32, 1024
 	fullBacklog                        = 10 * time.Millisecond
+	// The first in line asks for its backlog again after backlogLasts.
+	backlogLasts = time.Millisecond
 	// A repository may have minRepoCalls in progress, or as many as make repoBacklog when multiplied by the backlog.
 	minRepoCalls, repoBacklog = 8, 12 * time.Second
 	// A call that has taken callTime and callBacklogs times the backlog waits for something other than a processor.
@@ -59,8 +61,8 @@ type Gate struct {
 	GateOptions
 	clock func() time.Duration
 	timer interface{ Reset(time.Duration) }
-	// overloaded follows the detector's, and needs no lock.
-	overloaded atomic.Bool
+	// These need no lock. Overloaded follows the detector's, and full says that calmCalls count.
+	overloaded, full atomic.Bool
 
 	mu sync.Mutex
 	// repos is by the hash of the name.
@@ -118,8 +120,8 @@ type Permit struct {
 	gate *Gate
 	// repo is nil once the call no longer counts.
 	repo *repoCalls
-	// backlog is its repository's when it came, or when it last seemed late.
-	backlog time.Duration
+	// backlog is its repository's, as of when that last mattered. BacklogAt is that time, by the gate's clock, while it waits.
+	backlog, backlogAt time.Duration
 	// since and place are its key and place in the gate's waiting or working.
 	since time.Duration
 	place minheap.Place
@@ -154,7 +156,10 @@ func (g *Gate) Refuses(c Call) bool {
 
 // Enter waits until a call may start. It fails with ErrOverloaded, or as ctx ends.
 func (g *Gate) Enter(ctx context.Context, c Call) (*Permit, error) {
-	backlog := g.Backlog(c.Repo)
+	var backlog time.Duration
+	if g.overloaded.Load() || g.full.Load() { // Otherwise there is room whatever it is.
+		backlog = g.Backlog(c.Repo)
+	}
 	g.mu.Lock()
 	defer g.unlock()
 	if g.refuses(c, backlog) {
@@ -240,6 +245,7 @@ func (g *Gate) tick() {
 func (g *Gate) unlock() {
 	decided := append(make([]*Permit, 0, 8), g.decided...)
 	g.decided = g.decided[:0]
+	g.full.Store(g.working.Len() >= calmCalls)
 	g.mu.Unlock()
 	for _, p := range decided {
 		p.decided.Set() // If its permit has been reused by now, that waiter only looks again.
@@ -328,6 +334,14 @@ func (g *Gate) hasRoom(c Call, backlog time.Duration) bool {
 	return calls < most || calls < maxCalls && calls*backlog < most*fullBacklog
 }
 
+// hasRoomNow is hasRoom for a call that has waited. By the backlog that it came with, it could hold up the line for good while newcomers passed.
+func (g *Gate) hasRoomNow(p *Permit) bool {
+	if now := g.detector.awakeAt; now-p.backlogAt >= backlogLasts {
+		p.backlog, p.backlogAt = g.Backlog(p.call.Repo), now
+	}
+	return g.hasRoom(p.call, p.backlog)
+}
+
 func (g *Gate) repoHasRoom(p *Permit) bool {
 	calls := time.Duration(p.repo.passed)
 	return calls < minRepoCalls || calls < maxCalls && calls*g.Backlog(p.call.Repo) < repoBacklog
@@ -341,7 +355,7 @@ func (g *Gate) arrive(c Call, backlog time.Duration) *Permit {
 		g.detector.admitted++
 	}
 	p := sparePermits.Get().(*Permit)
-	p.call, p.gate, p.repo, p.backlog = c, g, g.repo(c.Repo), backlog
+	p.call, p.gate, p.repo, p.backlog, p.backlogAt = c, g, g.repo(c.Repo), backlog, g.detector.awakeAt
 	switch {
 	case p.repo.line.len() > 0 || !g.repoHasRoom(p):
 		g.held[p.repo] = struct{}{}
@@ -396,7 +410,7 @@ func (g *Gate) start(p *Permit, now time.Duration) {
 }
 
 func (g *Gate) startWaiters() {
-	for g.line.len() > 0 && g.hasRoom(g.line.first().call, g.line.first().backlog) {
+	for g.line.len() > 0 && g.hasRoomNow(g.line.first()) {
 		p, now := g.line.takeFirst(), g.now()
 		g.endWait(p, now)
 		g.start(p, now)

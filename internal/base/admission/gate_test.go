@@ -106,10 +106,11 @@ func TestTheCallsOfARequestShareItsWait(t *testing.T) {
 }
 
 func TestAnOverloadEndsUnderALoadJustBelowTheCapacity(t *testing.T) {
-	load := &crowd{repos: 1000, rate: 3 * capacity}
-	m := newModel(load)
+	load, hot := &crowd{repos: 1000, rate: 2 * capacity}, &crowd{Call: Call{Repo: "hot"}, rate: capacity}
+	m := newModel(load, hot)
 	m.run(5 * time.Second)
-	load.rate = 0.99 * capacity
+	require.Less(t, m.waiting.Len(), 2*shortLine, "no call is left in line while newcomers pass")
+	load.rate, hot.rate = 0.66*capacity, 0.33*capacity
 	m.run(time.Second)
 	require.False(t, m.Overloaded())
 }

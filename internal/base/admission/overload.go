@@ -15,8 +15,8 @@ const (
 	shrinkPer = 32
 	// A command makes up to mostCalls.
 	mostCalls = 4
-	// An overload is over once standingLooks in a row find that fewer than one new command in refusedOf was refused.
-	refusedOf = 10
+	// An overload is over once easingLooks in a row find that fewer than one new command in refusedOf was refused.
+	easingLooks, refusedOf = 2, 10
 	// What piles up in a stall may wait in the clients, so that the line does not shrink at first.
 	// At four fifths of the capacity, working it off takes gracePerStall times as long as the stall.
 	gracePerStall, maxGrace = 4, 30 * time.Second
@@ -75,7 +75,7 @@ func (d *detector) look(now time.Duration, s sight) {
 	d.standing = streak(d.standing, s.long && s.waiting >= d.waiting-d.ended/shrinkPer && now >= d.graceUntil)
 	d.starving = streak(d.starving, d.late)
 	d.easing = streak(d.easing, d.overloaded && d.refused*refusedOf <= d.admitted+d.refused)
-	d.overloaded = d.standing >= standingLooks || d.overloaded && d.easing < standingLooks
+	d.overloaded = d.standing >= standingLooks || d.overloaded && d.easing < easingLooks
 	d.admitted, d.refused, d.ended, d.late = 0, 0, 0, false
 	d.lookedAt, d.waiting = now, s.waiting
 }
