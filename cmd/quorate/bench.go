@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/auth"
+	"quorate/internal/process"
 	"quorate/internal/tools/bench"
 	"quorate/internal/tools/bench/baseline"
 	"quorate/internal/tools/bench/browsing"
@@ -88,6 +89,7 @@ func (f *loadFlags) drive(ctx context.Context, workload bench.Workload) (err err
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(generatorGCPercent)
 	}
+	process.GrowDescriptorTable()
 	result, err := bench.Run(ctx, target, f.Options, workload)
 	if result == nil {
 		return err
