@@ -33,6 +33,7 @@ type initCommand struct {
 	Root            string   `placeholder:"/var/lib/quorate" help:"Where the machines keep data."`
 	BehindProxy     bool     `help:"Gateways speak plain HTTP, to a proxy that ends TLS."`
 	fixedFlags
+	followFlags
 	JSON bool `help:"Print JSON."`
 }
 
@@ -48,6 +49,7 @@ func (c *initCommand) Run() error {
 	}
 	defer folder.Close()
 	grown := !folder.Fresh()
+	folder.Follow = provision.Follow(c.followFlags)
 	added, err := folder.Init(provision.Request{
 		Fixed: provision.Fixed(c.fixedFlags), Nodes: c.Nodes, Controls: c.Controls, Gateways: c.Gateways,
 		NodesPerMachine: c.NodesPerMachine, PlannedNodes: c.PlannedNodes, Root: c.Root, BehindProxy: c.BehindProxy,

@@ -43,6 +43,9 @@ type commands struct {
 	Export     exportCommand     `cmd:"" group:"Operating" help:"Write a stopped node's replica as a bare repository."`
 	Verify     verifyCommand     `cmd:"" group:"Operating" help:"Check that all replicas are sound and equal."`
 
+	Promote promoteCommand `cmd:"" group:"Regions" help:"Make a follower the primary."`
+	Regions regionsCommand `cmd:"" group:"Regions" help:"Show and change the primary's followers."`
+
 	Import  importCommand  `cmd:"" group:"Data in and out" help:"Bring in a repository, or a folder of them. Run it again to bring what is new."`
 	Backup  backupCommand  `cmd:"" group:"Data in and out" help:"Save every repository to a folder, or what has changed since last time."`
 	Restore restoreCommand `cmd:"" group:"Data in and out" help:"Bring a backup into a cluster."`

@@ -100,6 +100,7 @@ func printStatus(w io.Writer, s *types.Status) {
 	}
 	printStorage(w, s.Storage)
 	printRepositories(w, s, stale)
+	printRegions(w, s)
 	if s.Healthy {
 		fmt.Fprintln(w, "\nHealthy.")
 	}

@@ -21,12 +21,13 @@ type upCommand struct {
 	Gateways *int `placeholder:"2" help:"How many gateways. A larger number adds some."`
 	Controls *int `placeholder:"3" help:"How many controls. Fixed for good."`
 	fixedFlags
+	followFlags
 	Detach  bool          `help:"Exit once the cluster is ready, and leave it running."`
 	Timeout time.Duration `default:"1m" help:"How long to wait for the cluster to be ready."`
 }
 
 func (c *upCommand) Run(ctx context.Context) (err error) {
-	o := local.Options{Dir: c.Dir, Fixed: provision.Fixed(c.fixedFlags), Timeout: c.Timeout}
+	o := local.Options{Dir: c.Dir, Fixed: provision.Fixed(c.fixedFlags), Follow: provision.Follow(c.followFlags), Timeout: c.Timeout}
 	for to, flag := range map[*int]*int{&o.Nodes: c.Nodes, &o.Gateways: c.Gateways, &o.Controls: c.Controls} {
 		if flag != nil && *flag < 1 {
 			return errors.New("--nodes, --gateways and --controls must each be at least 1")

@@ -121,6 +121,13 @@ groups:
         annotations:
           summary: The disk is nearly full, or will be in a day. Add nodes, or lower this one's weight.
 
+      - alert: QuorateFollowerBehind
+        expr: max(quorate_follower_lag_seconds) > 60
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: A follower is over a minute behind its primary. Run quorate status there.
+
       - alert: QuorateWebhookEventsLost
         expr: increase(quorate_webhook_gaps_total[1h]) > 0
         labels: {severity: ticket}

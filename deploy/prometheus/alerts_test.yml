@@ -259,3 +259,16 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations:
               summary: Events left history before a post-receive webhook took them. The node's log names the repository.
+
+  - name: a follower's link is cut
+    interval: 1m
+    input_series:
+      - {series: quorate_follower_lag_seconds, values: 0.5x10 60+60x10}
+    alert_rule_test:
+      - {eval_time: 12m, alertname: QuorateFollowerBehind, exp_alerts: []}
+      - eval_time: 15m
+        alertname: QuorateFollowerBehind
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: A follower is over a minute behind its primary. Run quorate status there.

@@ -30,6 +30,9 @@ func (a *Access) Authenticate(r *http.Request) (*Token, error) {
 // Admit is Authenticate for a request about one repository, whose stored name it returns too. The forge, if there is one,
 // decides on whatever is not a token of the cluster. The caller still checks that the token allows the action.
 func (a *Access) Admit(r *http.Request, name string, action Scope) (_ *Token, repo string, _ error) {
+	if credential, relayed := strings.CutPrefix(r.Header.Get("Authorization"), relayedScheme); relayed {
+		return a.admitRelayed(credential, name, action)
+	}
 	token, err := a.Authenticate(r)
 	if a.Forge == nil || !errors.As(err, new(foreign)) {
 		return token, name, err
@@ -56,6 +59,9 @@ func (a *Access) Admit(r *http.Request, name string, action Scope) (_ *Token, re
 // AdmitSSH is Admit for a key. A certificate never goes to the forge, which might take it for one that had been checked.
 func (a *Access) AdmitSSH(key ssh.PublicKey, name string, action Scope) (_ *Grant, repo string, _ error) {
 	grant, err := a.VerifySSH(key)
+	if err != nil && action == LogIn && a.Refresh != nil && a.Refresh() { // It may just have been added at the primary.
+		grant, err = a.VerifySSH(key)
+	}
 	if _, certified := key.(*ssh.Certificate); a.Forge == nil || certified || !errors.As(err, new(foreign)) {
 		return grant, name, err
 	}

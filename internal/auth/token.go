@@ -81,6 +81,10 @@ type Access struct {
 	InDoubt func() bool
 	// AuthorityFile has the certificates by which Proven checks a process's. Set it before the first request.
 	AuthorityFile string
+	// IsRegion reports whether a secret is a follower's. Refresh copies the primary's rights, and reports whether it did.
+	// Either may be nil. Set them before the first request.
+	IsRegion func(secret string) bool
+	Refresh  func() bool
 
 	tables   Tables
 	first    ed25519.PrivateKey

@@ -86,6 +86,9 @@ func (f *Node) check(c *checker) {
 func (f *Gateway) check(c *checker) {
 	f.Process.check(c)
 	c.readable("token_key", &f.TokenKey)
+	if f.Follow != "" {
+		c.readable("follow", &f.Follow)
+	}
 	c.label("zone", f.Zone)
 	host, ok := c.listen("listen", f.Listen)
 	if f.HTTPS != (HTTPS{}) {

@@ -137,10 +137,12 @@ type Gateway struct {
 	TrustedProxies []netip.Prefix `toml:"trusted_proxies"`
 	// TokenKey is the file of the cluster's first token-signing key.
 	TokenKey string `toml:"token_key"`
-	HTTPS    HTTPS  `toml:"https"`
-	SSH      SSH    `toml:"ssh"`
-	Limits   Limits `toml:"limits"`
-	Stop     Stop   `toml:"stop"`
+	// Follow is the file that enrols a cluster which was made as a follower.
+	Follow string `toml:"follow"`
+	HTTPS  HTTPS  `toml:"https"`
+	SSH    SSH    `toml:"ssh"`
+	Limits Limits `toml:"limits"`
+	Stop   Stop   `toml:"stop"`
 	// LFSURL is the Git LFS server of repositories that name none. In it, {repo} stands for the name.
 	LFSURL string `toml:"lfs_url"`
 	// Spool is the folder in which large packs wait. Empty is the state folder.

@@ -53,25 +53,41 @@ func (t Transfers) Transfer(ctx context.Context, wanted Transfer, held *admissio
 	if err != nil {
 		return nil, err
 	}
-	place, err := t.Repos.Locate(ctx, wanted.From, nil)
+	var pack []byte
+	fetch := &pb.Fetch{Wants: wanted.Wants, Haves: haves, Done: true, Thin: true, Offsets: true, SeeHidden: wanted.SeeHidden}
+	err = t.Send(ctx, wanted.From, wanted.Generation, fetch, func(data []byte) error {
+		if len(pack)+len(data) > maxTransferBytes {
+			return ErrTransferTooLarge
+		}
+		pack = append(pack, data...)
+		return held.Take(int64(len(data)))
+	})
+	return pack, err // If a want has gone just now, the push will say that it is missing.
+}
+
+// Send gives each the pieces of a fetch's pack. It gives none if the repository lacks a want.
+func (t Transfers) Send(ctx context.Context, repo string, generation uint64, wanted *pb.Fetch, each func([]byte) error) error {
+	place, err := t.Repos.Locate(ctx, repo, nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	fetch := reads.Fetch{
-		From: refs.Source(place), Generation: wanted.Generation, Subject: request.From(ctx).Subject,
-		Request: &pb.Fetch{Wants: wanted.Wants, Haves: haves, Done: true, Thin: true, Offsets: true, SeeHidden: wanted.SeeHidden},
-	}
+	fetch := reads.Fetch{From: refs.Source(place), Generation: generation, Subject: request.From(ctx).Subject, Request: wanted}
 	fetched, err := t.Streams.Round(ctx, fetch)
 	switch {
-	case err != nil:
-		return nil, err
-	case fetched.Unknown != nil || fetched.Refusal != "": // It has gone just now. The push will say that it is missing.
-		return nil, nil
+	case err != nil || fetched.Unknown != nil || fetched.Refusal != "":
+		return err
 	case fetched.Rest == nil:
-		return fetched.Pack, held.Take(int64(len(fetched.Pack)))
+		return each(fetched.Pack)
 	}
-	fetch.Request = fetched.Rest
-	return t.read(ctx, fetch, held)
+	fetch.Request, fetched.Rest.SeeHidden = fetched.Rest, wanted.SeeHidden // Only then is a tombstone read.
+	r, err := t.Streams.Pack(ctx, fetch, t.Packs)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	piece := WriteBuffers.Get().(*[WriteBytes]byte)
+	defer WriteBuffers.Put(piece)
+	return r.Each(ctx, piece[:], each)
 }
 
 // haves returns commits that the target's references reach, and so no prune takes: of the offered
@@ -89,22 +105,4 @@ func (t Transfers) haves(ctx context.Context, wanted Transfer) ([][]byte, error)
 		return common.GetCommon(), err
 	}
 	return slices.Concat(common.GetCommon(), view.Landmarks()), err
-}
-
-func (t Transfers) read(ctx context.Context, fetch reads.Fetch, held *admission.Reservation) (pack []byte, _ error) {
-	r, err := t.Streams.Pack(ctx, fetch, t.Packs)
-	if err != nil {
-		return nil, err
-	}
-	defer r.Close()
-	piece := WriteBuffers.Get().(*[WriteBytes]byte)
-	defer WriteBuffers.Put(piece)
-	err = r.Each(ctx, piece[:], func(data []byte) error {
-		if len(pack)+len(data) > maxTransferBytes {
-			return ErrTransferTooLarge
-		}
-		pack = append(pack, data...)
-		return held.Take(int64(len(data)))
-	})
-	return pack, err
 }

@@ -24,6 +24,9 @@ func ParseDigest(b []byte) (d Digest) {
 	return d
 }
 
+// SameDigest reports whether two stored forms stand for the same references.
+func SameDigest(a, b []byte) bool { return ParseDigest(a) == ParseDigest(b) }
+
 // Bytes returns the stored form.
 func (d *Digest) Bytes() []byte { return new(d.stored())[:] }
 

@@ -76,3 +76,22 @@ func byName(refs []*pb.Ref) map[string]*pb.Ref {
 	}
 	return named
 }
+
+// UpdatesBetween returns the updates that turn some references into others. Both are in order. Deletes come first, as they may free a name.
+func UpdatesBetween(from, to []*pb.Ref) []*pb.Update {
+	var deletes, sets []*pb.Update
+	for len(from) > 0 || len(to) > 0 {
+		switch {
+		case len(to) == 0 || len(from) > 0 && from[0].Name < to[0].Name:
+			deletes, from = append(deletes, &pb.Update{Ref: from[0].Name, Old: from[0].Id}), from[1:]
+		case len(from) == 0 || to[0].Name < from[0].Name:
+			sets, to = append(sets, &pb.Update{Ref: to[0].Name, New: to[0].Id}), to[1:]
+		default:
+			if !bytes.Equal(from[0].Id, to[0].Id) {
+				sets = append(sets, &pb.Update{Ref: to[0].Name, Old: from[0].Id, New: to[0].Id})
+			}
+			from, to = from[1:], to[1:]
+		}
+	}
+	return append(deletes, sets...)
+}

@@ -39,6 +39,8 @@ type Follower struct {
 	Sweep func(ctx context.Context, differs func(repo string)) error
 	// Wants chooses among the feed's repositories.
 	Wants func(repo string) bool
+	// Copied, unless nil, is told the time of the oldest event that a Sync has dealt with. It must not block.
+	Copied func(changedAt time.Time)
 	// Parallel is how many calls of Sync run at once.
 	Parallel int
 	// SweepEvery is the time between sweeps while the feed has no gap.
@@ -184,6 +186,9 @@ func (f *Follower) work(ctx context.Context) {
 
 // settle takes in how a Sync ended. It needs mu.
 func (f *Follower) settle(repo string, d *debt, err error) {
+	if err == nil && f.Copied != nil {
+		f.Copied(d.since)
+	}
 	switch d.running, d.err = false, err; {
 	case err != nil:
 		d.pause = min(max(2*d.pause, firstRetry), lastRetry)

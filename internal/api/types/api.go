@@ -75,5 +75,5 @@ const ProofHeader = "Quorate-Proof"
 
 // TakesProof reports whether ProofHeader counts for a path under Prefix.
 func TakesProof(path string) bool {
-	return strings.HasPrefix(path, "nodes/") || strings.HasPrefix(path, "control/")
+	return strings.HasPrefix(path, "nodes/") || strings.HasPrefix(path, "control/") || strings.HasPrefix(path, "regions/")
 }

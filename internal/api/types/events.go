@@ -68,12 +68,13 @@ func FeedEventsOf(repo string, entry *pb.Entry) []FeedEvent {
 			Pusher: v.Push.Pusher, IssuedBy: v.Push.Issuers, Time: time.UnixMilli(v.Push.TimeMs).UTC(), Updates: []Update{}, Options: v.Push.Options,
 			OnBehalfOf: v.Push.OnBehalfOf,
 		}
-		if protocol.IsVerbatim(v.Push) {
+		switch {
+		case protocol.IsVerbatim(v.Push):
 			event.Op = Copy
-		} else if v.Push.Replace != nil {
+		case v.Push.Replace != nil:
 			event.Head, event.Settings = EscapeRef(v.Outcome.Meta.Head), changeOf(v.Push.OldSettings, v.Outcome.Meta.Settings)
 			event.Restored = v.Push.NewTimeline != nil
-		} else if v.Push.Op == pb.Op_OP_CONFIGURE || protocol.IsUnfinished(v.Push.Meta) {
+		case v.Push.Op == pb.Op_OP_CONFIGURE || protocol.IsUnfinished(v.Push.Meta):
 			event.Head, event.Settings = EscapeRef(v.Push.Meta.GetHead()), changeOf(v.Push.OldSettings, v.Push.Meta.GetSettings())
 		}
 		for i, u := range protocol.Changes(v) {

@@ -649,6 +649,45 @@ paths:
       x-scope: admin
       parameters: [{name: name, in: query, required: true, schema: {type: string}}]
       responses: *done
+  /regions/followers:
+    post:
+      operationId: enrolFollower
+      summary: Add a follower, as --follow does. It needs the cluster's key, and not only a token.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/EnrolRequest"}}}}
+      responses:
+        "201": {description: What the follower's gateways need., content: {application/json: {schema: {$ref: "#/components/schemas/Enrolment"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeRegion
+      summary: End a follower's access for good.
+      x-scope: admin
+      parameters: [{name: name, in: query, required: true, schema: {type: string}}]
+      responses: *done
+  /regions/address:
+    post:
+      operationId: readdressRegion
+      summary: Change where the other regions reach one. It needs the primary's key, and not only a token.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Member"}}}}
+      responses: *done
+  /regions/promote:
+    post:
+      operationId: promoteRegion
+      summary: Make this follower the primary.
+      x-scope: admin
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/PromoteRequest"}}}}
+      responses:
+        "200": {description: It is the primary., content: {application/json: {schema: {$ref: "#/components/schemas/Promotion"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /regions/unsent:
+    get:
+      operationId: listUnsent
+      summary: List the pushes that this cluster took as the primary, and that never reached its successor.
+      x-scope: admin
+      responses:
+        "200": {description: The forks that keep them., content: {application/json: {schema: {$ref: "#/components/schemas/UnsentList"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /openapi.yaml:
     get:
       operationId: getSpecification
@@ -1156,7 +1195,7 @@ components:
       required: [position, op, pusher, time, updates]
       properties:
         position: {$ref: "#/components/schemas/Count"}
-        op: {type: string, enum: [push, update, land, create, delete, undelete, purge, prune, configure, expire, gap, reset], x-go-type: string}
+        op: {type: string, enum: [push, update, land, create, delete, undelete, purge, prune, configure, expire, gap, reset, copy], x-go-type: string}
         timeline: {type: string, description: "In a reset, the random id of the timeline that it begins."}
         reopened: {type: boolean, description: "In a reset, that a reopening or a handover caused it, rather than a restore."}
         pusher: {type: string}
@@ -1370,6 +1409,8 @@ components:
         pins: {type: array, items: {$ref: "#/components/schemas/PinStatus"}}
         hot: {type: array, items: {$ref: "#/components/schemas/HotStatus"}, description: "The repositories that control gives room to, because they keep their nodes busy."}
         settings: {$ref: "#/components/schemas/ControlSettings"}
+        regions: {type: array, items: {$ref: "#/components/schemas/RegionStatus"}, description: Absent if the cluster has never had another region.}
+        keeps_unsent: {type: boolean, description: "The cluster has kept pushes that never reached the primary: see regions/unsent."}
     Repositories:
       type: object
       description: Counts each repository by the worst that is true of it, from the nodes' last reports.
@@ -1603,3 +1644,80 @@ components:
       required: [data]
       properties:
         data: {type: string, format: byte}
+    Member:
+      type: object
+      additionalProperties: false
+      required: [name, urls]
+      properties:
+        name: {type: string}
+        urls: {type: array, items: {type: string}, x-go-name: URLs, description: Where the other regions reach it.}
+        ca: {type: string, x-go-name: CA, description: "The private authorities that vouch for those URLs, in PEM."}
+        prefixes: {type: array, items: {type: string}, description: "If there are any, it holds only the repositories whose names start so."}
+        secret_hash: {type: string}
+        removed: {type: boolean}
+    EnrolRequest:
+      type: object
+      additionalProperties: false
+      required: [follower, primary]
+      properties:
+        follower: {$ref: "#/components/schemas/Member"}
+        primary: {$ref: "#/components/schemas/Member"}
+        readdress: {type: boolean, description: "Take the primary's URLs and authority even if it has had a follower before."}
+    Enrolment:
+      type: object
+      additionalProperties: false
+      required: [self, secret, term, primary, members]
+      properties:
+        self: {type: string}
+        secret: {type: string}
+        term: {$ref: "#/components/schemas/Count"}
+        primary: {type: string}
+        members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+    CopyProgress:
+      type: object
+      additionalProperties: false
+      required: [lag_seconds, pending, comparing]
+      properties:
+        lag_seconds: {type: number, format: double, description: "The follower has every write that is older than this, once it is no longer comparing."}
+        pending: {type: integer, description: The repositories that it knows to be behind.}
+        comparing: {type: boolean, description: "It has yet to finish comparing all repositories, as it is new, has a new primary or has missed a part of the feed."}
+        error: {type: string}
+    RegionStatus:
+      type: object
+      additionalProperties: false
+      required: [name, urls, primary, self]
+      properties:
+        name: {type: string}
+        urls: {type: array, items: {type: string}, x-go-name: URLs, description: Where the other regions reach it.}
+        prefixes: {type: array, items: {type: string}, description: "If there are any, it holds only the repositories whose names start so."}
+        primary: {type: boolean}
+        self: {type: boolean, description: It is the cluster that answers.}
+        switching: {type: boolean, description: It is taking over from the primary.}
+        progress: {allOf: [{$ref: "#/components/schemas/CopyProgress"}], x-go-type: CopyProgress, x-go-type-skip-optional-pointer: false}
+    PromoteRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        accept_loss: {type: boolean, description: Go on even if the primary cannot be reached.}
+    Promotion:
+      type: object
+      additionalProperties: false
+      required: [forced]
+      properties:
+        former: {type: string, description: "The last primary. Absent if this cluster was the primary already."}
+        forced: {type: boolean, description: "The last primary took no part, so pushes may be missing."}
+        progress: {allOf: [{$ref: "#/components/schemas/CopyProgress"}], x-go-type: CopyProgress, x-go-type-skip-optional-pointer: false}
+    Unsent:
+      type: object
+      additionalProperties: false
+      required: [repository, kept_in, events]
+      properties:
+        repository: {type: string}
+        kept_in: {type: string, description: "A read-only fork in this cluster alone, with the references that the repository had here."}
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+    UnsentList:
+      type: object
+      additionalProperties: false
+      required: [unsent]
+      properties:
+        unsent: {type: array, items: {$ref: "#/components/schemas/Unsent"}}

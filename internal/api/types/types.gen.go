@@ -219,6 +219,19 @@ type ControlSettings struct {
 	TrustDisks *bool `json:"trust_disks,omitempty"`
 }
 
+// CopyProgress defines model for CopyProgress.
+type CopyProgress struct {
+	// Comparing It has yet to finish comparing all repositories, as it is new, has a new primary or has missed a part of the feed.
+	Comparing bool   `json:"comparing"`
+	Error     string `json:"error,omitempty"`
+
+	// LagSeconds The follower has every write that is older than this, once it is no longer comparing.
+	LagSeconds float64 `json:"lag_seconds"`
+
+	// Pending The repositories that it knows to be behind.
+	Pending int `json:"pending"`
+}
+
 // Count defines model for Count.
 type Count = uint64
 
@@ -280,6 +293,24 @@ type Drain struct {
 // DrainList defines model for DrainList.
 type DrainList struct {
 	Drains []Drain `json:"drains"`
+}
+
+// EnrolRequest defines model for EnrolRequest.
+type EnrolRequest struct {
+	Follower Member `json:"follower"`
+	Primary  Member `json:"primary"`
+
+	// Readdress Take the primary's URLs and authority even if it has had a follower before.
+	Readdress bool `json:"readdress,omitempty"`
+}
+
+// Enrolment defines model for Enrolment.
+type Enrolment struct {
+	Members []Member `json:"members"`
+	Primary string   `json:"primary"`
+	Secret  string   `json:"secret"`
+	Self    string   `json:"self"`
+	Term    Count    `json:"term"`
 }
 
 // ErrorBody defines model for Error.
@@ -454,6 +485,21 @@ type LandingsPage struct {
 
 	// Rows In a form that only Quorate reads.
 	Rows [][]byte `json:"rows"`
+}
+
+// Member defines model for Member.
+type Member struct {
+	// CA The private authorities that vouch for those URLs, in PEM.
+	CA   string `json:"ca,omitempty"`
+	Name string `json:"name"`
+
+	// Prefixes If there are any, it holds only the repositories whose names start so.
+	Prefixes   []string `json:"prefixes,omitempty"`
+	Removed    bool     `json:"removed,omitempty"`
+	SecretHash string   `json:"secret_hash,omitempty"`
+
+	// URLs Where the other regions reach it.
+	URLs []string `json:"urls"`
 }
 
 // MergeRequest defines model for MergeRequest.
@@ -690,6 +736,22 @@ type Process struct {
 	Version string `json:"version,omitempty"`
 }
 
+// PromoteRequest defines model for PromoteRequest.
+type PromoteRequest struct {
+	// AcceptLoss Go on even if the primary cannot be reached.
+	AcceptLoss bool `json:"accept_loss,omitempty"`
+}
+
+// Promotion defines model for Promotion.
+type Promotion struct {
+	// Forced The last primary took no part, so pushes may be missing.
+	Forced bool `json:"forced"`
+
+	// Former The last primary. Absent if this cluster was the primary already.
+	Former   string        `json:"former,omitempty"`
+	Progress *CopyProgress `json:"progress,omitempty"`
+}
+
 // Protection defines model for Protection.
 type Protection struct {
 	NoDelete bool `json:"no_delete"`
@@ -740,6 +802,25 @@ type RefPage struct {
 	Next       string `json:"next,omitempty"`
 	Position   Count  `json:"position"`
 	Refs       []Ref  `json:"refs"`
+}
+
+// RegionStatus defines model for RegionStatus.
+type RegionStatus struct {
+	Name string `json:"name"`
+
+	// Prefixes If there are any, it holds only the repositories whose names start so.
+	Prefixes []string      `json:"prefixes,omitempty"`
+	Primary  bool          `json:"primary"`
+	Progress *CopyProgress `json:"progress,omitempty"`
+
+	// Self It is the cluster that answers.
+	Self bool `json:"self"`
+
+	// Switching It is taking over from the primary.
+	Switching bool `json:"switching,omitempty"`
+
+	// URLs Where the other regions reach it.
+	URLs []string `json:"urls"`
 }
 
 // Remains defines model for Remains.
@@ -971,6 +1052,9 @@ type Status struct {
 	// Hot The repositories that control gives room to, because they keep their nodes busy.
 	Hot []HotStatus `json:"hot,omitempty"`
 
+	// KeepsUnsent The cluster has kept pushes that never reached the primary: see regions/unsent.
+	KeepsUnsent bool `json:"keeps_unsent,omitempty"`
+
 	// Level The level of formats and rules that has been finalized.
 	Level     uint32       `json:"level,omitempty"`
 	Nodes     []NodeStatus `json:"nodes"`
@@ -978,6 +1062,9 @@ type Status struct {
 	Planner   string       `json:"planner,omitempty"`
 	Problems  []Problem    `json:"problems"`
 	Processes []Presence   `json:"processes"`
+
+	// Regions Absent if the cluster has never had another region.
+	Regions []RegionStatus `json:"regions,omitempty"`
 
 	// Removed The nodes that have been removed.
 	Removed []string `json:"removed,omitempty"`
@@ -1077,6 +1164,20 @@ type TrustRequest struct {
 	// AcceptLoss If one of these disks was put back to an older copy, the last acknowledged pushes are lost.
 	AcceptLoss bool  `json:"accept_loss,omitempty"`
 	Nodes      Names `json:"nodes"`
+}
+
+// Unsent defines model for Unsent.
+type Unsent struct {
+	Events []Event `json:"events"`
+
+	// KeptIn A read-only fork in this cluster alone, with the references that the repository had here.
+	KeptIn     string `json:"kept_in"`
+	Repository string `json:"repository"`
+}
+
+// UnsentList defines model for UnsentList.
+type UnsentList struct {
+	Unsent []Unsent `json:"unsent"`
 }
 
 // Unsettled Pushes that a survivor has recorded, and that may have been acknowledged or refused. They apply together or not at all.
@@ -1203,6 +1304,11 @@ type ReadFeedByPostParams struct {
 // CheckStopParams defines parameters for CheckStop.
 type CheckStopParams struct {
 	Name []string `form:"name" json:"name"`
+}
+
+// RemoveRegionParams defines parameters for RemoveRegion.
+type RemoveRegionParams struct {
+	Name string `form:"name" json:"name"`
 }
 
 // ListReposParams defines parameters for ListRepos.

@@ -81,7 +81,7 @@ func preconditions(state *pb.State, push *pb.Push) *pb.Outcome {
 		settings = &pb.Settings{}
 	}
 	switch {
-	case !protocol.Exists(state) && !appliesToTombstone(meta, push.Op):
+	case !protocol.Exists(state) && !appliesToTombstone(meta, push.Op) && !protocol.IsVerbatim(push):
 		return reject(pb.Verdict_NO_REPOSITORY, "", "repository not found")
 	case push.Generation != 0 && push.Generation != meta.GetGeneration():
 		return reject(pb.Verdict_WRONG_GENERATION, "", "the repository was deleted or made anew, and is now in generation %d", meta.GetGeneration())

@@ -34,10 +34,15 @@ func checkReplacement(state *pb.State, push *pb.Push) *pb.Outcome {
 // replaceSettings gives meta the default branch and the settings with which a replacement leaves a repository that had before.
 func replaceSettings(meta, before *pb.Meta, push *pb.Push) {
 	meta.Head, meta.Settings = push.Meta.GetHead(), RestoredSettings(before, push.Meta.GetSettings())
-	if own := meta.Settings; push.Replace.Unfinished {
-		meta.Head = protocol.RestoringHead
-		meta.Settings = &pb.Settings{Blocked: true, Hidden: own.Hidden, HiddenFromFetch: own.HiddenFromFetch, Suspended: own}
+	if push.Replace.Unfinished {
+		Suspend(meta, meta.Settings)
 	}
+}
+
+// Suspend blocks a repository whose replacement is unfinished, and sets its own settings aside.
+func Suspend(meta *pb.Meta, own *pb.Settings) {
+	meta.Head = protocol.RestoringHead
+	meta.Settings = &pb.Settings{Blocked: true, Hidden: own.Hidden, HiddenFromFetch: own.HiddenFromFetch, Suspended: own}
 }
 
 // RestoredSettings returns the settings that a repository has after saved ones are restored over it.

@@ -62,9 +62,7 @@ func (c *Client) callGateways(ctx context.Context, began time.Time) (standing, e
 		_, err = c.Fresh(ctx)
 	}
 	if err == nil {
-		_, err = c.call(ctx, tablesCallKey, relayEvery+tablesLease, func(answer rollCallAnswer, _, asked int64) bool {
-			return answer.Role != string(auth.Gateway) || answer.TablesAt >= asked
-		})
+		_, err = c.SilentGateways(ctx)
 	}
 	if err != nil {
 		return s, err
@@ -74,6 +72,14 @@ func (c *Client) callGateways(ctx context.Context, began time.Time) (standing, e
 		_, err = c.Fresh(ctx)
 	}
 	return after, err
+}
+
+// SilentGateways has every gateway on the roll take in the tables, and names those that do not say that they have.
+func (c *Client) SilentGateways(ctx context.Context) ([]string, error) {
+	roll, err := c.call(ctx, tablesCallKey, relayEvery+tablesLease, func(answer rollCallAnswer, _, asked int64) bool {
+		return answer.Role != string(auth.Gateway) || answer.TablesAt >= asked
+	})
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(roll)), func(name string) bool { return roll[name].Up }), err
 }
 
 // spread succeeds once a majority of the voters has every row of this gateway's.

@@ -158,8 +158,29 @@ func (t *Table[T]) Update(ctx context.Context, key string, change func(value T, 
 	})
 }
 
-// write stores the rows that propose makes of a view, if its conditions hold and control has what the view has in their places.
+// Copy stores another cluster's values: those whose keys are new or, with overwrites, all. It does not wait for the other gateways.
+func (t *Table[T]) Copy(ctx context.Context, values map[string]T, overwrites bool) error {
+	return t.store(ctx, func(view *View) (rows []*Row, _ []etcd.Cmp, err error) {
+		for key, value := range values {
+			if old := view.Row(t.prefix + key); err == nil && (old == nil || overwrites) {
+				rows = append(rows, Revise(t.prefix+key, old))
+				rows[len(rows)-1].Value, err = encodeValue(key, value)
+			}
+		}
+		return rows, nil, err
+	})
+}
+
+// write is store, and returns once the rows are in force at every gateway.
 func (t *Table[T]) write(ctx context.Context, propose func(*View) ([]*Row, []etcd.Cmp, error)) error {
+	if err := t.store(ctx, propose); err != nil {
+		return err
+	}
+	return t.client.announce(ctx)
+}
+
+// store stores the rows that propose makes of a view, if its conditions hold and control has what the view has in their places.
+func (t *Table[T]) store(ctx context.Context, propose func(*View) ([]*Row, []etcd.Cmp, error)) error {
 	c := t.client
 	if _, err := c.sync(ctx); err != nil {
 		return err
@@ -172,7 +193,7 @@ func (t *Table[T]) write(ctx context.Context, propose func(*View) ([]*Row, []etc
 		n, err := c.link.Swap(ctx, view, rows, conditions...)
 		if n == len(rows) {
 			c.publish(rows...)
-			return c.announce(ctx)
+			return nil
 		}
 		if err == nil {
 			view, err = c.Fresh(ctx)

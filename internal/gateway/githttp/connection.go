@@ -129,7 +129,9 @@ func (h *Handler) mayBeCopy(r *http.Request) bool {
 }
 
 // sendsUnmarkedCopies reports whether r's client repeats a POST in a way that no connection shows. Java's HttpURLConnection does, on a new one too.
-func sendsUnmarkedCopies(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "JGit/") }
+func sendsUnmarkedCopies(r *http.Request) bool {
+	return strings.HasPrefix(r.UserAgent(), "JGit/") || r.Header[mayBeCopyHeader] != nil
+}
 
 // takePush returns how long the advertisement before a push took, or 0 if there was none.
 func (h *Handler) takePush(r *http.Request, p pusher) time.Duration {

@@ -166,6 +166,11 @@ func (c *command) Reauthorize(*gateway.Session) error {
 	return cmp.Or(c.session.Grant(grant, c.service, repo), c.session.CheckDoubt(c.server.Access))
 }
 
+// Client implements gateway.Identified.
+func (c *command) Client() gateway.Client {
+	return gateway.Client{Name: c.name, SSHKey: []byte(c.client.Permissions.Extensions[keyExtension])}
+}
+
 // parseCommand reads what Git would have a shell run. A forge's names may have spaces and quotes.
 func parseCommand(s *gateway.Session, command string) (service string, err error) {
 	if rest, ok := strings.CutPrefix(command, "git "); ok {

@@ -20,6 +20,7 @@ import (
 	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/connlimit"
+	"quorate/internal/gateway/region"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git/signing"
 	"quorate/internal/protocol"
@@ -69,6 +70,7 @@ type Options struct {
 	Feed    *feed.Reader
 	Hooks   *feed.ClusterHooks
 	Signing *signing.Ring
+	Region  *region.Region
 	// Survey has a node compare itself with its peers now.
 	Survey func(ctx context.Context, node string, survey *pb.Survey) (router.Survey, error)
 }
@@ -158,6 +160,9 @@ func (s *Server) serve(c *call) (err error) {
 		return err
 	}
 	c.admitted = rightsCheck{s.Access, chosen.scope, time.Now()}
+	if answered, err := s.inRegion(c, chosen); answered {
+		return err
+	}
 	if err := c.accept(chosen.takes); err != nil {
 		return err
 	}

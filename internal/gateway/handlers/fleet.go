@@ -29,7 +29,7 @@ func (s *Server) heldBy(ctx context.Context, node string) (names []string, _ err
 }
 
 func (s *Server) getStatus(c *call) error {
-	return reply(c, http.StatusOK, s.Admin().Status(c.Context()))
+	return reply(c, http.StatusOK, s.Status(c.Context()))
 }
 
 func (s *Server) listDrains(c *call) error {
@@ -110,6 +110,9 @@ func (s *Server) snapshotControl(c *call) error {
 	// Only now, so that the check covers every key that the snapshot has.
 	if _, hasKey := proven(s.Access, c.Request); !hasKey && !s.Access.MayReadKeys(c.token) {
 		return problem(http.StatusForbidden, "the snapshot has a signing key that would outlive this token's: retire all keys but one and use its token, or %s", giveProof)
+	}
+	if err := s.needKey(c); err != nil && s.Region.HasOthers() { // It has this region's secret.
+		return err
 	}
 	return reply(c, http.StatusOK, types.Snapshot{Data: data})
 }

@@ -1,7 +1,6 @@
 package handlers
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -17,6 +16,7 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -103,7 +103,7 @@ func (s *Server) readReplacement(c *call) (r replacement, err error) {
 	if err != nil {
 		return r, err
 	}
-	if !protocol.Exists(stage) || stage.Meta.Generation != r.Stage || stage.Meta.Format != r.meta.Format || !sameDigest(stage.Digest, r.digest) {
+	if !protocol.Exists(stage) || stage.Meta.Generation != r.Stage || stage.Meta.Format != r.meta.Format || !protocol.SameDigest(stage.Digest, r.digest) {
 		return r, errStageChanged
 	}
 	r.stage, r.refs = &pb.Staging{Generation: r.Stage, Position: stage.Position}, refs
@@ -124,8 +124,6 @@ func versionOf(state *pb.State) string {
 	return hex.EncodeToString(state.Id)
 }
 
-func sameDigest(a, b []byte) bool { return protocol.ParseDigest(a) == protocol.ParseDigest(b) }
-
 // replacing returns the push that takes the repository from its present state to the replacement, or as far as one entry can.
 func (s *Server) replacing(c *call, r replacement) (*pb.Push, error) {
 	state, present, err := s.Repos.Refs(c.Context(), c.repo, "refs/", "", math.MaxInt, true)
@@ -138,7 +136,7 @@ func (s *Server) replacing(c *call, r replacement) (*pb.Push, error) {
 		return nil, err
 	case generation != 0 && generation != state.GetMeta().GetGeneration():
 		return nil, errGeneration
-	case !forced && r.Version != versionOf(state), r.stage == nil && !sameDigest(state.GetDigest(), r.digest):
+	case !forced && r.Version != versionOf(state), r.stage == nil && !protocol.SameDigest(state.GetDigest(), r.digest):
 		return nil, errTargetChanged
 	case state.GetMeta().GetStorageId() != 0 && state.Meta.Format != r.meta.Format:
 		return nil, problem(http.StatusConflict, "the repository has another object format: purge it first")
@@ -162,11 +160,11 @@ func (s *Server) replacing(c *call, r replacement) (*pb.Push, error) {
 		}
 	}
 	switch {
-	case sameDigest(state.GetDigest(), r.digest):
+	case protocol.SameDigest(state.GetDigest(), r.digest):
 	case push.Op == pb.Op_OP_UNDELETE: // Nobody can list its references until then.
 		push.Replace.Unfinished = true
 	default:
-		push.Updates, push.Replace.Unfinished = s.oneEntryOf(changes(present, r.refs))
+		push.Updates, push.Replace.Unfinished = gateway.OneEntryOf(s.Repos.Limits(), protocol.UpdatesBetween(present, r.refs))
 	}
 	for size := 0; len(rewinds) > 0 && size < maxCarriedBytes; rewinds = rewinds[1:] {
 		push.Rewinds, size = append(push.Rewinds, rewinds[0]), size+rewinds[0].SizeVT()
@@ -177,36 +175,6 @@ func (s *Server) replacing(c *call, r replacement) (*pb.Push, error) {
 	}
 	push.Replace.Unfinished = push.Replace.Unfinished || len(rewinds) > 0 || len(rows) > 0
 	return push, err
-}
-
-// changes returns the updates that turn some references into others. Both are in order. Deletes come first, as they may free a name.
-func changes(from, to []*pb.Ref) []*pb.Update {
-	var deletes, sets []*pb.Update
-	for len(from) > 0 || len(to) > 0 {
-		switch {
-		case len(to) == 0 || len(from) > 0 && from[0].Name < to[0].Name:
-			deletes, from = append(deletes, &pb.Update{Ref: from[0].Name, Old: from[0].Id}), from[1:]
-		case len(from) == 0 || to[0].Name < from[0].Name:
-			sets, to = append(sets, &pb.Update{Ref: to[0].Name, New: to[0].Id}), to[1:]
-		default:
-			if !bytes.Equal(from[0].Id, to[0].Id) {
-				sets = append(sets, &pb.Update{Ref: to[0].Name, Old: from[0].Id, New: to[0].Id})
-			}
-			from, to = from[1:], to[1:]
-		}
-	}
-	return append(deletes, sets...)
-}
-
-// oneEntryOf returns the first of some updates that are within the limits of a push, and whether there are more.
-func (s *Server) oneEntryOf(updates []*pb.Update) (first []*pb.Update, more bool) {
-	limits, names := s.Repos.Limits(), int64(0)
-	for i, u := range updates {
-		if names += int64(len(u.Ref)); i > 0 && (i == limits.MaxUpdates || names > int64(limits.MaxUpdateBytes)) {
-			return updates[:i], true
-		}
-	}
-	return updates, false
 }
 
 // lackedRewinds returns, in order, what a repository has yet to remember once it has some saved Rewinds, and a change of its settings.

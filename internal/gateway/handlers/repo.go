@@ -64,6 +64,9 @@ func (s *Server) createRepo(c *call) error {
 	if err != nil {
 		return err
 	}
+	if _, reserved := protocol.CutUnsent(c.repo); reserved {
+		return invalid("invalid repository name: use only letters, digits and . _ - ~ /")
+	}
 	meta := &pb.Meta{Settings: &pb.Settings{Landing: request.Landing, Blocked: request.Blocked, StaleReads: request.StaleReads}}
 	meta.Head, err = c.head(cmp.Or(request.DefaultBranch, "main"))
 	if err != nil {

@@ -84,7 +84,7 @@ func ownHead(state *pb.State) string {
 	return ""
 }
 
-func hasNoRef(state *pb.State) bool { return sameDigest(state.Digest, nil) }
+func hasNoRef(state *pb.State) bool { return protocol.SameDigest(state.Digest, nil) }
 
 // maxPageBytes is more than a page of Rewinds or of rows that was listed has.
 const maxPageBytes = 1 << 20

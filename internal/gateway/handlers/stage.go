@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"quorate/internal/api/types"
+	"quorate/internal/gateway"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -48,7 +49,7 @@ func (s *Server) openStage(c *call) error {
 	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta}
 	if protocol.Exists(target) && len(refs) > 0 && target.Meta.Format == format {
 		meta.ForkOf, meta.ForkPosition = c.repo, target.Position
-		push.Updates, _ = s.oneEntryOf(changes(nil, refs))
+		push.Updates, _ = gateway.OneEntryOf(s.Repos.Limits(), protocol.UpdatesBetween(nil, refs))
 	}
 	stage := c.onStage()
 	state, _, err := s.state(c.Context(), stage.repo)

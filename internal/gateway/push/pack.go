@@ -85,13 +85,9 @@ func (s *spool) Close() error {
 
 // receivePack reads a pack to its end. It stays in memory while it is small and memory is plentiful.
 func (svc *Service) receivePack(s *gateway.Session, idBytes int, p *pack) error {
-	format := git.SHA1
-	if idBytes == git.SHA256.Size() {
-		format = git.SHA256
-	}
 	var in io.Reader = s
 	if s.Stateful {
-		bounded := untilPackEnd(s, format)
+		bounded := untilPackEnd(s, formatOf(idBytes))
 		defer bounded.Close()
 		in = bounded
 	}
@@ -113,12 +109,19 @@ func (svc *Service) receivePack(s *gateway.Session, idBytes int, p *pack) error 
 		p.about, p.inline = protocol.InlinePack(data), data
 		return nil
 	}
-	sum := format.Checksum()
+	sum := formatOf(idBytes).Checksum()
 	sum.Write(data[:wire.PackHeaderBytes])
 	if !bytes.Equal(sum.Sum(nil), data[wire.PackHeaderBytes:]) {
 		return wire.Error("pack is corrupt: its checksum does not match")
 	}
 	return nil
+}
+
+func formatOf(idBytes int) git.Format {
+	if idBytes == git.SHA256.Size() {
+		return git.SHA256
+	}
+	return git.SHA1
 }
 
 func (svc *Service) packTooLarge() error {

@@ -17,6 +17,7 @@ import (
 	"quorate/internal/gateway/githttp"
 	"quorate/internal/gateway/handlers"
 	"quorate/internal/gateway/offloop"
+	"quorate/internal/gateway/region"
 	"quorate/internal/gateway/request"
 	"quorate/internal/gateway/statuspage"
 )
@@ -65,17 +66,18 @@ func (rs *routes) await(r *http.Request) *endpoints {
 type endpoints struct {
 	parts     *parts
 	api, page http.Handler
+	region    *region.Region
 }
 
 // admits answers a request that cannot be judged, and then returns false.
-// The status is spared, as it is needed most when nothing answers.
+// The status and the news of a promotion are spared, as they are needed most when nothing answers.
 func (h *endpoints) admits(w http.ResponseWriter, r *http.Request) bool {
 	h.parts.Access.AwaitChanges()
 	path, ofAPI := strings.CutPrefix(r.URL.Path, types.Prefix)
-	if !ofAPI || path == "status" { // Git's sessions ask for themselves.
-		return true
+	err := h.region.Admit(r)
+	if err == nil && ofAPI && path != "status" && path != "link/hello" { // Git's sessions ask for themselves.
+		err = handlers.Doubt(h.parts.Access, r)
 	}
-	err := handlers.Doubt(h.parts.Access, r)
 	if err == nil {
 		return true
 	}
@@ -113,6 +115,8 @@ func (rs *routes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Path == "/readyz":
 		offloop.Run(func() { rs.serveReady(w, h, r.URL.Query().Has("all")) })
 	case !h.admits(w, r):
+	case strings.HasPrefix(r.URL.Path, region.LinkPath):
+		rs.serveLink(w, r, h)
 	case strings.HasPrefix(r.URL.Path, types.Prefix):
 		rs.serveRecorded(w, r, request.API, h.api)
 	case r.URL.Path == statuspage.Path:

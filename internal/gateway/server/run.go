@@ -23,6 +23,7 @@ import (
 	"quorate/internal/gateway/gitssh"
 	"quorate/internal/gateway/handlers"
 	"quorate/internal/gateway/httploop"
+	"quorate/internal/gateway/region"
 	"quorate/internal/gateway/statuspage"
 	"quorate/internal/git/signing"
 	"quorate/internal/process/telemetry"
@@ -80,6 +81,11 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	}
 	commitKeys := signing.NewRing(clustermap.NewTable[signing.Key](ctl, signing.TableName))
 	hooks := feed.NewClusterHooks(ctl)
+	own, err := region.New(cfg, ctl)
+	if err != nil {
+		return err
+	}
+	defer own.Close()
 	if ctl.Ready(ctx) != nil {
 		return nil
 	}
@@ -108,30 +114,32 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	}
 
 	g := assemble(options{
-		Config: cfg, Cluster: cluster, Reads: reads.NewClient(nodes), Stager: staging.NewClient(nodes, slog.Default()), Map: ctl.Map(), Access: access, Rules: ctl.Level,
+		Config: cfg, Cluster: own.Fenced(cluster), Reads: reads.NewClient(nodes), Stager: staging.NewClient(nodes, slog.Default()), Map: ctl.Map(), Access: access, Rules: ctl.Level,
 		WatchedFrom: ctl.WatchedFrom, Log: slog.Default(), LogLater: telemetry.Later, Tracer: tracer, Signing: commitKeys,
 		Up: up, Backlog: cluster.Backlog, PreReceive: func() *pb.Webhook { return hooks.Get().PreReceive },
 	})
 	ctl.Describe(func() ([]types.Busy, string) { return g.busiest(), g.fault() })
+	rest := handlers.New(handlers.Options{
+		Access: access, Cluster: g.cluster, Repos: g, Memory: g.memory, Region: own,
+		Inspect: inspector, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey, Feed: hooks.Feed, Hooks: hooks, Signing: commitKeys,
+	})
+	g.join(own, cluster, hooks.Feed, rest)
+	go own.Run()
 	closeSSH, err := g.listenSSH()
 	if err != nil {
 		return err
 	}
 	defer closeSSH()
-	rest := handlers.New(handlers.Options{
-		Access: access, Cluster: g.cluster, Repos: g, Memory: g.memory,
-		Inspect: inspector, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey, Feed: hooks.Feed, Hooks: hooks, Signing: commitKeys,
-	})
 	var calling sync.WaitGroup
 	defer calling.Wait()
 	calling.Go(func() {
 		hooks.Run(ctx, cfg.Name, cluster, webhook.New(cfg.Webhooks.Allow, cfg.Webhooks.Timeout.Duration), rest.EachRepo)
 	})
 	routes.open(&endpoints{
-		parts: g,
+		parts: g, region: own,
 		// A browser that has shown the page sends its admin token with any site's forms too.
 		api:  http.NewCrossOriginProtection().Handler(rest),
-		page: statuspage.New(statuspage.Options{Gateway: cfg.Name, Activity: g.requests.Activity, Access: access, Status: rest.Admin().Status}),
+		page: statuspage.New(statuspage.Options{Gateway: cfg.Name, Activity: g.requests.Activity, Access: access, Status: rest.Status}),
 	})
 	slog.Info("serving", "listen", cfg.Listen, "ssh", cfg.SSH.Listen)
 
@@ -145,11 +153,12 @@ func Check(cfg *config.Gateway) error {
 	_, badToken := auth.NewAccess(cfg.TokenKey, auth.Tables{})
 	_, badHTTPS := auth.HTTPS(cfg.HTTPS)
 	_, badForge := auth.NewForge(cfg.Forge)
+	_, badFollow := region.ReadEnrolment(cfg.Follow)
 	var badSSH error
 	if cfg.SSH.Listen != "" {
 		_, badSSH = auth.HostKeys(cfg.SSH.HostKey)
 	}
-	return errors.Join(badToken, badHTTPS, badForge, badSSH)
+	return errors.Join(badToken, badHTTPS, badForge, badFollow, badSSH)
 }
 
 func listen(address string) (*net.TCPListener, error) {

@@ -25,6 +25,26 @@ type follower struct {
 	// passed, unless it is zero, is the last change of another shard, and follows all that was sent. The session is told at passAt.
 	passed uint64
 	passAt time.Time
+	// told is the last change that the session knows of. It is told at once if it may be waiting for the log's end.
+	told uint64
+	end  *awaitedEnd
+}
+
+// awaitedEnd is the last end of the log that a reader has asked to reach.
+type awaitedEnd struct {
+	sequence atomic.Uint64
+	moved    wake.Broadcast
+}
+
+func (e *awaitedEnd) raise(to uint64) {
+	for at := e.sequence.Load(); at < to && !e.sequence.CompareAndSwap(at, to); {
+		at = e.sequence.Load()
+	}
+	e.moved.Fire()
+}
+
+func (f *follower) mustPass() bool {
+	return f.passed != 0 && (!time.Now().Before(f.passAt) || f.told < f.end.sequence.Load())
 }
 
 func (f *follower) run(ctx context.Context, first *feedpb.Batch) (err error) {
@@ -76,12 +96,15 @@ func (f *follower) fill(ctx context.Context, batch *feedpb.Batch, after uint64) 
 		}
 		return !batch.Full
 	})
-	if f.passed != 0 && !time.Now().Before(f.passAt) {
+	if f.mustPass() {
 		batch.Changes, f.passed = append(batch.Changes, &feedpb.Change{Sequence: f.passed}), 0
 		batch.Full = int64(len(batch.Changes)) >= credit
 	}
 	if len(batch.Changes) > 0 || batch.At != nil {
 		f.passAt = time.Now().Add(passGap)
+	}
+	if n := len(batch.Changes); n > 0 {
+		f.told = batch.Changes[n-1].Sequence
 	}
 	f.credit.Add(-int64(len(batch.Changes)))
 	trimmed, err := f.log.Trimmed() // Read last, so that it covers a trim during the scan.
@@ -97,7 +120,17 @@ func (f *follower) awaitChange(ctx context.Context, after uint64) error {
 	}
 	untilDue, cancel := context.WithDeadline(ctx, f.passAt)
 	defer cancel()
-	_ = f.log.Await(untilDue, after) // It fails only with its context.
+	moved := f.end.moved.Next()
+	go func() {
+		defer cancel()
+		select {
+		case <-moved:
+		case <-untilDue.Done():
+		}
+	}()
+	if !f.mustPass() {
+		_ = f.log.Await(untilDue, after) // It fails only with its context.
+	}
 	return ctx.Err()
 }
 

@@ -69,6 +69,7 @@ type Service struct {
 	run       uint64
 	followers atomic.Int32
 	idle      idleSessions
+	end       awaitedEnd
 }
 
 // NewService returns a service that must be closed.
@@ -87,6 +88,9 @@ func (s *Service) End(ctx context.Context, request *feedpb.Place) (*feedpb.Place
 		unsettled = s.Unsettled()
 	}
 	last, err := s.Log.Last(ctx)
+	if request.WantsUnsettled {
+		s.end.raise(last)
+	}
 	return &feedpb.Place{Sequence: last, Run: s.run, Unsettled: unsettled}, err
 }
 
@@ -106,7 +110,7 @@ func (s *Service) Follow(stream feedpb.Feed_FollowServer) error {
 	}
 	ctx, stop := context.WithCancel(stream.Context())
 	defer stop()
-	f := &follower{log: s.Log, send: stream.Send, shard: request.Open.Shard, granted: make(chan struct{}, 1), gap: time.Duration(request.Open.GapMs) * time.Millisecond}
+	f := &follower{end: &s.end, log: s.Log, send: stream.Send, shard: request.Open.Shard, granted: make(chan struct{}, 1), gap: time.Duration(request.Open.GapMs) * time.Millisecond}
 	f.credit.Store(int64(request.Credit))
 	go func() {
 		defer stop()

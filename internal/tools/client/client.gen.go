@@ -133,6 +133,37 @@ func (c *Client) GetSpecification(ctx context.Context, headers ...Header) (io.Re
 	return c.stream(ctx, r)
 }
 
+// ReaddressRegion calls POST /regions/address. Change where the other regions reach one. It needs the primary's key, and not only a token.
+func (c *Client) ReaddressRegion(ctx context.Context, body types.Member, headers ...Header) error {
+	r := call{method: "POST", path: expand("/regions/address"), headers: headers, body: body}
+	return c.do(ctx, r)
+}
+
+// RemoveRegion calls DELETE /regions/followers. End a follower's access for good.
+func (c *Client) RemoveRegion(ctx context.Context, name string, headers ...Header) error {
+	r := call{method: "DELETE", path: expand("/regions/followers"), headers: headers, query: url.Values{}}
+	add(r.query, "name", name)
+	return c.do(ctx, r)
+}
+
+// EnrolFollower calls POST /regions/followers. Add a follower, as --follow does. It needs the cluster's key, and not only a token.
+func (c *Client) EnrolFollower(ctx context.Context, body types.EnrolRequest, headers ...Header) (types.Enrolment, error) {
+	r := call{method: "POST", path: expand("/regions/followers"), headers: headers, body: body}
+	return fetch[types.Enrolment](ctx, c, r)
+}
+
+// PromoteRegion calls POST /regions/promote. Make this follower the primary.
+func (c *Client) PromoteRegion(ctx context.Context, body types.PromoteRequest, headers ...Header) (types.Promotion, error) {
+	r := call{method: "POST", path: expand("/regions/promote"), headers: headers, body: body}
+	return fetch[types.Promotion](ctx, c, r)
+}
+
+// ListUnsent calls GET /regions/unsent. List the pushes that this cluster took as the primary, and that never reached its successor.
+func (c *Client) ListUnsent(ctx context.Context, headers ...Header) (types.UnsentList, error) {
+	r := call{method: "GET", path: expand("/regions/unsent"), headers: headers}
+	return fetch[types.UnsentList](ctx, c, r)
+}
+
 // ListRepos calls GET /repos. List repositories in order of name. Needs read scope over all that start with the prefix.
 func (c *Client) ListRepos(ctx context.Context, params types.ListReposParams, headers ...Header) (types.RepoPage, error) {
 	r := call{method: "GET", path: expand("/repos"), headers: headers, query: url.Values{}}

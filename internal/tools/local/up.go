@@ -22,6 +22,7 @@ type Options struct {
 	// Binary is the quorate command.
 	Binary string
 	provision.Fixed
+	Follow provision.Follow
 	// Each count is zero to keep it as it is, or for the default.
 	Nodes, Gateways, Controls int
 	// Timeout bounds the wait until a push would succeed.
@@ -39,6 +40,7 @@ func Up(ctx context.Context, o Options) (*provision.Cluster, error) {
 		return nil, err
 	}
 	defer folder.Close()
+	folder.Follow = o.Follow
 	if err := plan(folder, o); err != nil {
 		return nil, err
 	}

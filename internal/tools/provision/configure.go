@@ -32,6 +32,9 @@ func (f *Folder) configure(p Process) error {
 		gateway := config.DefaultGateway()
 		gateway.Listen, gateway.BehindProxy, gateway.TokenKey = p.listen(p.Port), f.Plan.BehindProxy, tokenKey
 		gateway.Zone = p.Zone
+		if f.isEnrolled() {
+			gateway.Follow = followFile
+		}
 		gateway.SSH.Listen, gateway.SSH.HostKey = p.listen(p.SecondPort), hostKey
 		if f.Plan.https() {
 			gateway.HTTPS.Cert, gateway.HTTPS.Key = "https.crt", "https.key"

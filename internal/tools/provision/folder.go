@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ type Folder struct {
 	// Dir is absolute.
 	Dir  string
 	Plan Plan
+	// Follow may be set before Save.
+	Follow Follow
 	// saved is how many of the plan's processes have their files.
 	saved int
 	lock  *os.File
@@ -73,11 +76,16 @@ func (f *Folder) Added() []Process { return f.Plan.Processes[f.saved:] }
 
 // Save writes the files of the added processes. Those of the others, which may have been edited, only learn of new controls.
 func (f *Folder) Save() error {
-	if err := f.Plan.Check(); err != nil || len(f.Added()) == 0 {
+	if err := cmp.Or(f.Plan.Check(), f.checkFollow()); err != nil || len(f.Added()) == 0 {
 		return err
 	}
 	if f.Fresh() {
 		if err := f.makeKeys(); err != nil {
+			return err
+		}
+	}
+	if f.Fresh() && f.Follow.Primary != "" {
+		if err := f.enrol(); err != nil {
 			return err
 		}
 	}

@@ -98,6 +98,9 @@ func (f *Folder) certifyOne(ca *auth.Authority, p Process) error {
 	// An operator may have put their own host keys or HTTPS certificate here, and have no other copy.
 	if p.Role == auth.Gateway {
 		shared = append(shared, tokenKey)
+		if f.isEnrolled() {
+			shared = append(shared, followFile)
+		}
 		if _, err := os.Stat(f.processFile(p, hostKey)); errors.Is(err, fs.ErrNotExist) {
 			shared = append(shared, hostKey)
 		}

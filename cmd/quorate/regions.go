@@ -1,0 +1,124 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/alecthomas/kong"
+
+	"quorate/internal/api/types"
+)
+
+// followFlags converts to provision.Follow.
+type followFlags struct {
+	Primary     string   `name:"follow" type:"path" placeholder:"DIR" help:"Make the new cluster a follower of the running one in that folder."`
+	Prefixes    []string `name:"follow-prefix" placeholder:"P" help:"Copy only the repositories whose names start so. Such a follower cannot be promoted."`
+	PrimaryURLs []string `name:"primary-url" placeholder:"URL" help:"Where other regions reach the primary, if not at the URLs in its cluster.json."`
+	OwnURLs     []string `name:"own-url" placeholder:"URL" help:"Where other regions reach the follower, if not at its gateways' own addresses."`
+}
+
+type promoteCommand struct {
+	clusterFlags
+	AcceptLoss bool `help:"Go on even if the primary cannot be reached. The pushes that have not been copied are then missing."`
+}
+
+func (*promoteCommand) Help() string {
+	return "Without --accept-loss it loses nothing: the primary stops taking writes, and follows this cluster from then on.\n\n" +
+		"A primary that is cut off goes on taking pushes until it hears of the promotion. Stop it, or keep clients from it. See docs/regions.md."
+}
+
+func (c *promoteCommand) Run(s *session) error {
+	status, err := s.GetStatus(s.ctx)
+	if err != nil {
+		return err
+	}
+	for _, region := range status.Regions {
+		if region.Self && region.Progress != nil {
+			fmt.Fprintf(os.Stderr, "This follower is %s.\n", region.Progress)
+		}
+	}
+	done, err := s.PromoteRegion(s.ctx, types.PromoteRequest{AcceptLoss: c.AcceptLoss})
+	if err != nil {
+		return err
+	}
+	return output(s.json, done, func(w io.Writer) {
+		switch {
+		case done.Former == "":
+			fmt.Fprintln(w, "This cluster is the primary already.")
+		case done.Forced:
+			fmt.Fprintf(w, "This cluster is the primary, without the pushes that it had not copied.\n"+
+				"Keep clients from %s until it can reach this cluster. It then follows, and keeps those pushes: see `quorate regions unsent`.\n", done.Former)
+		default:
+			fmt.Fprintf(w, "This cluster is the primary, and %s follows it. Nothing was lost.\n", done.Former)
+		}
+	})
+}
+
+type regionsCommand struct {
+	clusterFlags
+	List    regionsListCommand    `cmd:"" help:"Show the primary and its followers."`
+	Address regionsAddressCommand `cmd:"" help:"Change where the other regions reach one. Run it at the primary."`
+	Remove  regionsRemoveCommand  `cmd:"" help:"End a follower's access to the primary, for good."`
+	Unsent  regionsUnsentCommand  `cmd:"" help:"Show the pushes that this cluster took as the primary, and that never reached its successor."`
+}
+
+type regionsListCommand struct{}
+
+func (*regionsListCommand) Run(s *session) error {
+	status, err := s.GetStatus(s.ctx)
+	if err != nil {
+		return err
+	}
+	return output(s.json, map[string]any{"regions": append([]types.RegionStatus{}, status.Regions...)}, func(w io.Writer) {
+		for _, region := range status.Regions {
+			fmt.Fprintf(w, "%s\t%s\t%s\n", region.Name, strings.Join(region.URLs, ","), region.Role())
+		}
+	})
+}
+
+type regionsAddressCommand struct {
+	Name string               `arg:""`
+	URLs []string             `arg:"" name:"url"`
+	CA   kong.FileContentFlag `name:"ca" placeholder:"FILE" help:"The certificates of the private authorities that vouch for those URLs."`
+}
+
+func (c *regionsAddressCommand) Run(s *session) error {
+	return s.done(s.ReaddressRegion(s.ctx, types.Member{Name: c.Name, URLs: c.URLs, CA: string(c.CA)}), "Changed.")
+}
+
+type regionsRemoveCommand struct {
+	Name string `arg:""`
+}
+
+func (c *regionsRemoveCommand) Run(s *session) error {
+	err := s.RemoveRegion(s.ctx, c.Name)
+	return s.done(err, "Removed. It still has its copies and the keys that sign tokens: if you do not trust it, rotate those.")
+}
+
+type regionsUnsentCommand struct{}
+
+func (*regionsUnsentCommand) Run(s *session) error {
+	list, err := s.ListUnsent(s.ctx)
+	if err != nil {
+		return err
+	}
+	return output(s.json, list, func(w io.Writer) {
+		for _, unsent := range list.Unsent {
+			fmt.Fprintf(w, "%s, kept in %s\n", unsent.Repository, unsent.KeptIn)
+			for _, e := range unsent.Events {
+				printEvent(w, fmt.Sprintf("  %s\t%s\t%q%s", e.Time.Format(eventTime), e.Op, e.Pusher, forUser(e)), e)
+			}
+		}
+	})
+}
+
+func printRegions(w io.Writer, s *types.Status) {
+	for _, region := range s.Regions {
+		fmt.Fprintf(w, "Region\t%s: %s\n", region.Name, region.Role())
+	}
+	if s.KeepsUnsent {
+		fmt.Fprintln(w, "  unsent\tthis cluster keeps pushes that never reached the primary: see `quorate regions unsent`")
+	}
+}

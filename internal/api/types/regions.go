@@ -1,0 +1,42 @@
+package types
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// String ends a sentence that begins "the follower is".
+func (p *CopyProgress) String() string {
+	text := fmt.Sprintf("%v behind", time.Duration(p.LagSeconds*float64(time.Second)).Round(100*time.Millisecond))
+	if p.Pending > 0 {
+		text += fmt.Sprintf(", with %d repositories to copy", p.Pending)
+	}
+	if p.Comparing {
+		text += ", and has yet to finish comparing all repositories"
+	}
+	if p.Error != "" {
+		text += fmt.Sprintf(" (%q)", p.Error)
+	}
+	return text
+}
+
+// Role says what a region is, and how far a follower has come.
+func (r RegionStatus) Role() string {
+	text := "a follower"
+	switch {
+	case r.Primary:
+		text = "the primary"
+	case r.Switching:
+		text = "taking over"
+	case len(r.Prefixes) > 0:
+		text += " of " + strings.Join(r.Prefixes, " ")
+	}
+	if r.Self {
+		text = "this cluster, " + text
+	}
+	if r.Progress != nil {
+		text += ", " + r.Progress.String()
+	}
+	return text
+}

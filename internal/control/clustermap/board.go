@@ -1,0 +1,34 @@
+package clustermap
+
+import (
+	"context"
+
+	etcd "go.etcd.io/etcd/client/v3"
+)
+
+const boardKeys = "/quorate/board/"
+
+// Post is a value on a board. Its revision changes whenever it is posted again.
+type Post struct {
+	Value    []byte
+	Revision int64
+}
+
+// Board posts some values, and returns all that the board with a name then has. Unlike a table it is cached nowhere,
+// so it suits what changes every second, and what may be lost along with control.
+func (c *Client) Board(ctx context.Context, name string, posts map[string][]byte) (map[string]Post, error) {
+	prefix := boardKeys + name + "/"
+	var ops []etcd.Op
+	for key, value := range posts {
+		ops = append(ops, etcd.OpPut(prefix+key, string(value)))
+	}
+	reply, err := c.link.Txn(ctx, nil, append(ops, etcd.OpGet(prefix, etcd.WithPrefix()))...)
+	if err != nil {
+		return nil, err
+	}
+	posted := map[string]Post{}
+	for _, kv := range reply.Responses[len(ops)].GetResponseRange().GetKvs() {
+		posted[string(kv.Key[len(prefix):])] = Post{kv.Value, kv.ModRevision}
+	}
+	return posted, nil
+}

@@ -1,0 +1,136 @@
+package handlers
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strings"
+
+	"quorate/internal/api/types"
+	"quorate/internal/gateway"
+	"quorate/internal/gateway/region"
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
+	"quorate/internal/services/inspect"
+)
+
+// handlingOf returns what a follower does with a request for an endpoint. One that is not named here goes to the primary.
+func handlingOf(r route) region.Handling {
+	area, _, _ := strings.Cut(r.path, "/")
+	switch r.method + " " + strings.TrimPrefix(r.path, repoPath) {
+	case "GET /-/archive", "GET /-/blame", "GET /-/commits", "GET /-/compare", "GET /-/raw", "GET /-/refs", "GET /-/tree", "POST /-/objects",
+		"GET /-/settings", "GET /-/remains":
+		return region.Read
+	case "GET ", "POST /-/verify":
+		return region.Inspect
+	case "GET status", "GET ok-to-stop", "GET openapi.yaml", "GET repos", "POST verify", "POST tokens", "GET tokens/self",
+		"POST regions/promote", "GET regions/unsent", "POST regions/followers":
+		return region.Own
+	}
+	if area == "nodes" || area == "control" {
+		return region.Own
+	}
+	return region.Pass
+}
+
+// inRegion passes a call on to the primary and reports so, or else readies this region to answer it.
+func (s *Server) inRegion(c *call, chosen route) (answered bool, err error) {
+	if !s.Region.HasOthers() {
+		return false, nil
+	}
+	how := handlingOf(chosen)
+	if c.token.InspectsPush { // The primary holds that push.
+		how = region.Pass
+	}
+	if !s.Region.Leads() && how != region.Own {
+		if answered, err = s.Region.Intercept(c.w, c.Request, c.repo, how); answered || err != nil {
+			return true, err
+		}
+		c.admitted.at = c.admitted.at.Add(-gateway.RightsHoldFor) // The primary may have told of a revocation.
+		err = c.checkRights()
+	}
+	// These two go by the numbers of entries, which in a copy are not those that clients have seen.
+	if err == nil && (chosen.path == repoPath+"/-/events" || chosen.path == repoPath+"/-/description") {
+		err = s.Region.Adopt(c.Context(), c.repo)
+	}
+	return err != nil, err
+}
+
+// Status is the cluster's, with its regions.
+func (s *Server) Status(ctx context.Context) *types.Status {
+	status := s.Admin().Status(ctx)
+	s.Region.AddStatus(ctx, status)
+	return status
+}
+
+// ListStates implements region.Catalog.
+func (s *Server) ListStates(ctx context.Context, listing inspect.Listing, each func(string, *pb.State)) (next string, _ error) {
+	return s.listPage(ctx, listing, false, each)
+}
+
+// RewindsOf implements region.Catalog.
+func (s *Server) RewindsOf(ctx context.Context, repo string, state *pb.State) ([]*pb.Rewinds, error) {
+	all, err := s.allRewinds(ctx, repo)
+	return s.withUnknownPast(state.Meta, all, append(protocol.AlwaysWatched(state.Meta.Head), protocol.Branches)), err
+}
+
+// needKey refuses a caller who has only a token. A region holds every signing key, so its access outlives any token.
+func (s *Server) needKey(c *call) error {
+	if _, hasKey := proven(s.Access, c.Request); !hasKey {
+		return problem(http.StatusForbidden, "a region's access outlives any token, so %s", giveProof)
+	}
+	return nil
+}
+
+func (s *Server) enrolFollower(c *call) error {
+	request, err := decode[types.EnrolRequest](c)
+	if err := cmp.Or(s.needKey(c), err); err != nil {
+		return err
+	}
+	enrolment, err := s.Region.Enrol(c.Context(), request)
+	if err != nil {
+		return err
+	}
+	c.audit("follower added", "region", enrolment.Self, "urls", request.Follower.URLs)
+	return reply(c, http.StatusCreated, enrolment)
+}
+
+func (s *Server) readdressRegion(c *call) error {
+	member, err := decode[types.Member](c)
+	if err = cmp.Or(s.needKey(c), err); err == nil {
+		err = s.Region.Readdress(c.Context(), member)
+	}
+	if err == nil {
+		c.audit("a region's addresses changed", "region", member.Name, "urls", member.URLs)
+	}
+	return c.done(err)
+}
+
+func (s *Server) removeRegion(c *call) error {
+	err := s.Region.Remove(c.Context(), c.query("name"))
+	if err == nil {
+		c.audit("follower removed", "region", c.query("name"))
+	}
+	return c.done(err)
+}
+
+func (s *Server) promoteRegion(c *call) error {
+	request, err := decode[types.PromoteRequest](c)
+	if err != nil {
+		return err
+	}
+	done, err := s.Region.Promote(c.Context(), request.AcceptLoss)
+	if err != nil {
+		return err
+	}
+	c.audit("region promoted", "former", done.Former, "forced", done.Forced)
+	return reply(c, http.StatusOK, done)
+}
+
+func (s *Server) listUnsent(c *call) error {
+	unsent, err := s.Region.Unsent(c.Context())
+	if err != nil {
+		return err
+	}
+	return reply(c, http.StatusOK, types.UnsentList{Unsent: unsent})
+}

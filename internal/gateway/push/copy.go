@@ -1,0 +1,46 @@
+package push
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"quorate/internal/base/admission"
+	"quorate/internal/consensus/router"
+	"quorate/internal/gateway"
+	"quorate/internal/git"
+	"quorate/internal/git/intake"
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
+)
+
+// Copy submits a follower's own write to a repository that is at a position. Its pack, if from is not nil, has passed the primary's limits and webhooks.
+func (svc *Service) Copy(ctx context.Context, repo string, position uint64, push *pb.Push, from io.Reader, memory *admission.Budget) router.Answer {
+	push.Rules, push.TimeMs = intake.Trusted.CloneVT(), svc.nowMs()
+	if push.Rules.Version = svc.Rules(); push.Rules.Version < protocol.RegionsLevel {
+		return failed(errors.New("this cluster can copy only once its upgrade is finished: run `quorate control finalize`"))
+	}
+	var p pack
+	defer p.discard()
+	if from != nil {
+		s := &gateway.Session{Ctx: ctx, Repo: repo, Memory: memory.For(repo), Conn: packConn{from: from}}
+		defer s.Memory.Release()
+		if err := svc.receivePack(s, git.Format(push.Meta.Format).Size(), &p); err != nil {
+			return router.Answer{Status: router.Refused, Err: err}
+		}
+	}
+	if push.Pack = p.about; p.about.GetStaged() {
+		if err := svc.Stager.Stage(ctx, svc.Map.Config(svc.Map.Group(repo)), repo, position, push, p.share()); err != nil {
+			return failed(err)
+		}
+	}
+	return svc.Repos.Cluster.Push(repo, push, p.inline)
+}
+
+// packConn is a connection that is only read.
+type packConn struct {
+	gateway.Conn
+	from io.Reader
+}
+
+func (c packConn) Read(p []byte) (int, error) { return c.from.Read(p) }

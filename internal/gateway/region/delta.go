@@ -1,0 +1,166 @@
+package region
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
+)
+
+const (
+	// A copy that is behind by more entries or bytes than these is compared whole.
+	maxDeltaEntries, maxDeltaBytes = 20_000, 8 << 20
+	// maxSteps is how many earlier states a copy passes through on its way.
+	maxSteps = 256
+)
+
+// delta sums up a run of entries. It stops at an earlier state only where a later entry has lately forced off or deleted a value of
+// that state. A job that the earlier push has started can then fetch its commit at the follower, as it could at the primary.
+type delta struct {
+	steps []*regionpb.Changes
+	// The rest is of the entries since the last step. Meta is nil until an entry changes it.
+	last    *pb.Entry
+	meta    *pb.Meta
+	updates map[string]*pb.Update
+	rewinds map[string]*pb.Rewinds
+	rows    []*pb.Consumed
+	// watchedFrom is the doubt that the primary has of every branch's past.
+	watchedFrom int64
+}
+
+// displaces reports whether an entry may make a value unreachable that the present step has set.
+func (d *delta) displaces(entry *pb.Entry) bool {
+	for _, v := range entry.Pushes {
+		for i, u := range protocol.Changes(v) {
+			forward := v.Outcome.Landed != nil || len(u.New) > 0 && i < len(v.Forced) && v.Forced[i] == pb.Forced_FORCED_NO
+			if !forward && len(d.updates[u.Ref].GetNew()) > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (d *delta) add(entry *pb.Entry) {
+	for old, ref := range protocol.RefsChangedBy(entry) {
+		if d.updates[ref.Name] == nil {
+			d.updates[ref.Name] = &pb.Update{Ref: ref.Name, Old: old}
+		}
+		d.updates[ref.Name].New = ref.Id
+	}
+	for _, set := range protocol.RewindsSetBy(entry) {
+		d.rewinds[set.Ref] = protocol.JoinRewinds(set, &pb.Rewinds{Ref: set.Ref, WholeFrom: d.watchedFrom})
+	}
+	for _, v := range entry.Pushes {
+		d.meta = cmp.Or(v.Outcome.Meta, d.meta)
+	}
+	d.last, d.rows = entry, append(d.rows, protocol.ConsumedBy(entry)...)
+}
+
+func (d *delta) endStep() {
+	maps.DeleteFunc(d.updates, func(_ string, u *pb.Update) bool { return bytes.Equal(u.Old, u.New) })
+	d.steps = append(d.steps, &regionpb.Changes{
+		Summary: &regionpb.Summary{Id: d.last.Id, Position: d.last.Position, Shown: uint64(protocol.ShownEntry(d.last)), Digest: d.last.Digest},
+		State:   &pb.State{Meta: d.meta, Digest: d.last.Digest}, Delta: true, Updates: byName(d.updates), Rewinds: byName(d.rewinds), Rows: d.rows,
+	})
+	clear(d.updates)
+	clear(d.rewinds)
+	d.rows = nil
+}
+
+// startOf returns the entry after which a copy may be in a history and, if that is known, the entry's id.
+func startOf(have *regionpb.Summary, now *pb.State) (after uint64, id []byte, found bool) {
+	switch meta := now.Meta; {
+	case protocol.Follows(now): // Its entries are not those that clients have seen.
+		return 0, nil, false
+	case meta.Origin.GetHeldAt() > 0 && len(have.Id) > 0 && bytes.Equal(meta.Origin.Id, have.Id): // It is from before a promotion.
+		after = meta.Origin.HeldAt
+	case isWholeCopy(have):
+		after, id = have.Position, have.Id
+	case protocol.SameDigest(have.Digest, nil) && meta.Generation == meta.StorageId && !protocol.IsFork(meta) && isRecent(int64(meta.Generation)) &&
+		now.Born > meta.Origin.GetHeldAt():
+		after = now.Born - 1
+	default:
+		return 0, nil, false
+	}
+	return after, id, after < now.Position && now.Position-after <= maxDeltaEntries
+}
+
+func isRecent(ms int64) bool { return time.Since(time.UnixMilli(ms)) < protocol.ReadersGrace }
+
+// stepsFrom returns what has changed since the copy's state, or nil unless the history has that state and it is not far back.
+func (r *Region) stepsFrom(ctx context.Context, now contents, have *regionpb.Summary) ([]*regionpb.Changes, error) {
+	after, id, found := startOf(have, now.state)
+	if !found {
+		return nil, nil
+	}
+	d := &delta{updates: map[string]*pb.Update{}, rewinds: map[string]*pb.Rewinds{}, watchedFrom: r.control.WatchedFrom(now.state.Meta)}
+	var entries []*pb.Entry
+	var pruned uint64
+	for size := 0; after < now.state.Position; id = nil {
+		reading, err := router.Entries(ctx, r.Cluster, now.place, after, now.state.Position-after)
+		page := reading.GetEntries()
+		if errors.Is(err, router.ErrTrimmed) || err == nil && id != nil && !bytes.Equal(page[0].Parent, id) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		for _, entry := range page {
+			if after, size = entry.Position, size+entry.SizeVT(); size > maxDeltaBytes {
+				return nil, nil
+			}
+			if slices.ContainsFunc(entry.Pushes, func(v *pb.Voted) bool { return v.Push.Op == pb.Op_OP_PRUNE }) {
+				pruned = entry.Position // What only earlier states reach is gone.
+			}
+		}
+		entries = append(entries, page...)
+	}
+	for _, entry := range entries {
+		if entry.Position > pruned && len(d.steps) < maxSteps && isRecent(entry.TimeMs) && d.displaces(entry) {
+			d.endStep()
+		}
+		d.add(entry)
+	}
+	d.endStep()
+	digest := have.Digest
+	for _, step := range d.steps {
+		digest = digestAfter(digest, step.Updates)
+	}
+	if !protocol.SameDigest(digest, now.state.Digest) {
+		return nil, nil
+	}
+	return d.steps, nil
+}
+
+// addPacks gives the first steps their objects, where those are few.
+func (r *Region) addPacks(ctx context.Context, now contents, steps []*regionpb.Changes) {
+	// values has the references that change, as the copy has them before each step.
+	values := map[string][]byte{}
+	for _, step := range slices.Backward(steps) {
+		for _, u := range step.Updates {
+			values[u.Ref] = u.Old
+		}
+	}
+	unchanged, size := now.values(maxQuickHaves, values), 0
+	for _, step := range steps {
+		wants, haves := wantsAndHaves(step.Updates, slices.AppendSeq(slices.Clip(unchanged), maps.Values(values)))
+		if len(wants) > 0 && len(wants)+len(haves) <= maxQuickIDs && size < maxDeltaBytes {
+			// If this fails, the follower asks for the objects by themselves.
+			reading, _ := r.Cluster.Read(ctx, now.place, &pb.Read{What: &pb.Read_Fetch{Fetch: fetchOf(wants, haves)}})
+			if reading.GetState().GetMeta().GetGeneration() == now.state.Meta.Generation {
+				step.Pack, size = reading.Fetched.GetPack(), size+len(reading.Fetched.GetPack())
+			}
+		}
+		for _, u := range step.Updates {
+			values[u.Ref] = u.New
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package region
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+
+	"quorate/internal/api/types"
+	"quorate/internal/protocol"
+)
+
+const maxURLs = 64
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][\w.-]{0,62}$`)
+
+func conflict(format string, args ...any) error {
+	return types.Errorf(http.StatusConflict, format, args...)
+}
+
+func hashOf(secret string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(secret))) }
+
+// memberWith returns the name of the region that has a secret, or "".
+func (r *Region) memberWith(secret string) string {
+	if s, hash := r.standing.Load(), hashOf(secret); s != nil {
+		for name, m := range s.members {
+			if m.SecretHash == hash && !m.Removed {
+				return name
+			}
+		}
+	}
+	return ""
+}
+
+// Vouches is auth.Access.IsRegion.
+func (r *Region) Vouches(secret string) bool { return r.memberWith(secret) != "" }
+
+func checkMember(m types.Member) error {
+	badURL := func(text string) bool {
+		u, err := url.Parse(text)
+		return err != nil || u.Host == "" || strings.TrimSuffix(text, "/") != u.Scheme+"://"+u.Host || u.Scheme != "http" && u.Scheme != "https"
+	}
+	badPrefix := func(prefix string) bool { return prefix == "" || protocol.ValidRepoName(prefix+"x") != nil }
+	var fault string
+	switch {
+	case !validName.MatchString(m.Name):
+		fault = "a region's name is up to 63 letters, digits and . _ -"
+	case len(m.URLs) == 0 || len(m.URLs) > maxURLs || slices.ContainsFunc(m.URLs, badURL):
+		fault = fmt.Sprintf("a region needs from 1 to %d URLs with no path, such as https://git.example.com", maxURLs)
+	case m.CA != "" && !x509.NewCertPool().AppendCertsFromPEM([]byte(m.CA)):
+		fault = "ca has no certificate in PEM"
+	case slices.ContainsFunc(m.Prefixes, badPrefix):
+		fault = "each prefix must be the start of a repository's name, with no *"
+	default:
+		return nil
+	}
+	return types.Errorf(http.StatusBadRequest, "%s", fault)
+}
+
+// Enrol adds a follower. It takes the place of any member with the same URLs.
+func (r *Region) Enrol(ctx context.Context, request types.EnrolRequest) (e types.Enrolment, _ error) {
+	follower := types.Member{Name: request.Follower.Name, URLs: request.Follower.URLs, CA: request.Follower.CA, Prefixes: request.Follower.Prefixes}
+	self := types.Member{Name: request.Primary.Name, URLs: request.Primary.URLs, CA: request.Primary.CA}
+	if err := cmp.Or(checkMember(follower), checkMember(self)); err != nil {
+		return e, err
+	}
+	if r.control.Level() < protocol.RegionsLevel {
+		return e, conflict("a cluster can have followers only once its upgrade is finished: run `quorate control finalize`")
+	}
+	var own record
+	err := r.change(ctx, func(now *record) error {
+		if now.Self == "" {
+			*now = record{Self: self.Name, Secret: rand.Text(), Term: nextTerm(0), Primary: self.Name}
+		}
+		if own = *now; own.Primary != own.Self {
+			return conflict("this cluster is a follower: follow its primary, %s", own.Primary)
+		}
+		return nil
+	})
+	if err != nil {
+		return e, err
+	}
+	if _, taken := r.members.Get(follower.Name); taken || follower.Name == own.Self {
+		return e, conflict("there is a region named %s already", follower.Name)
+	}
+	for name, m := range r.members.All() {
+		if name != own.Self && !m.Removed && slices.Equal(m.URLs, follower.URLs) {
+			err = cmp.Or(err, r.Remove(ctx, name))
+		}
+	}
+	e = types.Enrolment{Self: follower.Name, Secret: rand.Text(), Term: own.Term, Primary: own.Self}
+	self.Name, self.SecretHash, follower.SecretHash = own.Self, hashOf(own.Secret), hashOf(e.Secret)
+	err = cmp.Or(err, r.members.Add(ctx, map[string]types.Member{self.Name: self, follower.Name: follower}))
+	if request.Readdress && err == nil {
+		err = r.Readdress(ctx, self)
+	}
+	e.Members = slices.Collect(maps.Values(r.members.All()))
+	return e, err
+}
+
+// Remove ends a follower's access for good.
+func (r *Region) Remove(ctx context.Context, name string) error {
+	if s := r.standing.Load(); s != nil && name == s.Primary {
+		return conflict("%s is the primary: promote another region first", name)
+	}
+	return r.editMember(ctx, name, func(m *types.Member) { m.Removed = true })
+}
+
+// Readdress changes the URLs at which the others reach a region and, unless that is empty, the authority that vouches for them.
+func (r *Region) Readdress(ctx context.Context, to types.Member) error {
+	if err := checkMember(to); err != nil {
+		return err
+	}
+	return r.editMember(ctx, to.Name, func(m *types.Member) { m.URLs, m.CA = to.URLs, cmp.Or(to.CA, m.CA) })
+}
+
+func (r *Region) editMember(ctx context.Context, name string, edit func(*types.Member)) error {
+	return r.members.Update(ctx, name, func(m types.Member, found bool) (types.Member, error) {
+		if !found {
+			return m, types.Errorf(http.StatusNotFound, "there is no region named %.100q", name)
+		}
+		edit(&m)
+		return m, nil
+	})
+}

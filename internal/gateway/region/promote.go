@@ -1,0 +1,188 @@
+package region
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"quorate/internal/api/types"
+	"quorate/internal/base/report"
+	"quorate/internal/gateway/region/regionpb"
+)
+
+// A planned switch takes four steps, none of which looks at a repository that has not just changed.
+//  1. The primary yields: it records that it follows its successor, and waits until each of its gateways has that.
+//  2. The successor drains: each shard copies to the end of the feed.
+//  3. The successor opens: its gateways stop copying.
+//  4. It records that it is the primary.
+//
+// Once the first is done, the successor's gateways take the others by themselves, through any restart. A forced switch takes only the last two.
+const (
+	// closeEnough is the lag at which a switch may begin. Writes wait while the rest is copied.
+	closeEnough = 5 * time.Second
+	// switchTimeout is how long each half of a planned switch is waited for. An operator who accepts a loss waits for lossTimeout.
+	switchTimeout, lossTimeout = time.Minute, 10 * time.Second
+)
+
+// Promote makes this region the primary. If it cannot do so without loss, it does so only if that is accepted.
+func (r *Region) Promote(ctx context.Context, acceptLoss bool) (types.Promotion, error) {
+	s, err := r.hold(ctx, func(s *standing) bool { return s == nil || !s.leads() || r.hasLooked(s) })
+	switch {
+	case err != nil:
+		return types.Promotion{}, err
+	case s == nil:
+		return types.Promotion{}, conflict("this cluster follows no other")
+	case s.leads():
+		return types.Promotion{}, nil
+	case !mayLead(s.members[s.Self]):
+		return types.Promotion{}, conflict("this follower holds only some prefixes, or has been removed, so it cannot be the primary")
+	}
+	patience := switchTimeout
+	if acceptLoss {
+		patience = lossTimeout
+	}
+	done := types.Promotion{Former: s.Primary}
+	if err = r.switchOver(ctx, s, patience); err == nil || ctx.Err() != nil {
+		return done, err
+	} else if !acceptLoss {
+		return done, conflict("%v. To promote this follower all the same, and lose what it has not copied, give --accept-loss", err)
+	}
+	done.Forced, done.Progress = true, r.progress(s)
+	slog.Warn("promoting this region without its primary", "reason", err)
+	return done, r.open(ctx, s.Term)
+}
+
+func (r *Region) switchOver(ctx context.Context, s *standing, patience time.Duration) error {
+	within := func(until func(*standing) bool) bool {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		_, err := r.await(ctx, until)
+		return err == nil
+	}
+	if _, err := (primary{Region: r, standing: s}).reach(ctx); err != nil {
+		return fmt.Errorf("the primary, %s, cannot be reached: %w", s.Primary, err)
+	}
+	ready := func(now *standing) bool {
+		p := r.progress(now)
+		return now.Term != s.Term || now.Phase != "" || !p.Comparing && p.Error == "" && p.LagSeconds < closeEnough.Seconds()
+	}
+	if !within(ready) {
+		return fmt.Errorf("nothing has changed, as this follower is not ready: it is %s", r.progress(s))
+	}
+	if now := r.standing.Load(); now.Term == s.Term && now.Phase == "" {
+		if err := r.takeOver(ctx); err != nil && !errors.Is(err, errSwitching) {
+			return fmt.Errorf("the primary did not yield: %w", err)
+		}
+	}
+	if !within(func(now *standing) bool { return now.Term != s.Term }) {
+		return fmt.Errorf("no region takes writes until this one has the primary's last changes, and it is %s", r.progress(s))
+	} else if now := r.standing.Load(); !now.leads() {
+		return fmt.Errorf("%s has become the primary meanwhile", now.Primary)
+	}
+	return nil
+}
+
+// takeOver has the primary yield, and begins to drain it.
+func (r *Region) takeOver(ctx context.Context) error {
+	s, yielded := r.standing.Load(), new(regionpb.Hello)
+	if s.leads() {
+		return nil
+	}
+	if err := r.ask(ctx, s, "yield", "", new(regionpb.Hello), yielded); err != nil {
+		return err
+	}
+	if err := r.copyRights(ctx); err != nil {
+		return err
+	}
+	return r.changeSoon(ctx, s.Term, func(own *record) { own.Phase, own.Next = cmp.Or(own.Phase, draining), max(own.Next, yielded.Term) })
+}
+
+// yield is the primary's side of that. It may be repeated.
+func (r *Region) yield(ctx context.Context, to string, term uint64) (*regionpb.Hello, error) {
+	if !mayLead(r.standing.Load().members[to]) {
+		return nil, conflict("%s cannot be the primary", to)
+	}
+	if err := r.hearEveryGateway(ctx); err != nil { // Writes must not stop for a switch that cannot go on.
+		return nil, err
+	}
+	yielded := new(regionpb.Hello)
+	err := r.change(ctx, func(own *record) error {
+		if own.Primary == own.Self && own.Term == term {
+			slog.Warn("this region yields to another, which it then follows", "primary", to)
+			own.Primary, own.Term, own.Yielded = to, nextTerm(term), term
+		}
+		if yielded.Term = own.Term; own.Primary != to || own.Yielded != term {
+			return errSwitching
+		}
+		return nil
+	})
+	if err == nil {
+		err = r.hearEveryGateway(ctx)
+	}
+	return yielded, err
+}
+
+// hearEveryGateway succeeds once each has itself said that it has the record. The end of a silent one's lease would rest on its clock.
+func (r *Region) hearEveryGateway(ctx context.Context) error {
+	silent, err := r.control.SilentGateways(ctx)
+	if len(silent) > 0 {
+		return conflict("these gateways of the primary do not answer: %s. Start them or, if they are stopped for certain, run `quorate control forget NAME` there",
+			report.Few(silent))
+	}
+	return err
+}
+
+// open ends this region's time as a follower in a term.
+func (r *Region) open(ctx context.Context, term uint64) error {
+	r.mu.Lock()
+	heard := r.later.term
+	r.mu.Unlock()
+	err := r.change(ctx, during(term, func(own *record) {
+		if own.Phase = opening; own.Next < max(heard, term+1) {
+			own.Next = nextTerm(max(heard, term))
+		}
+	}))
+	if err == nil {
+		err = r.changeSoon(ctx, term, func(own *record) {
+			*own = record{Self: own.Self, Secret: own.Secret, Term: own.Next, Primary: own.Self}
+		})
+	}
+	if !r.standing.Load().leads() {
+		return cmp.Or(err, errSwitching)
+	}
+	if err == nil {
+		slog.Warn("this region is now the primary")
+	}
+	r.addresses.hurry()
+	return nil
+}
+
+// during returns an edit of the record that fails once a term has ended.
+func during(term uint64, edit func(*record)) func(*record) error {
+	return func(own *record) error {
+		if own.Term != term {
+			return errSwitching
+		}
+		edit(own)
+		return nil
+	}
+}
+
+// changeSoon is change for an edit that other gateways may learn of later. One that is down would hold it up for seconds.
+func (r *Region) changeSoon(ctx context.Context, term uint64, edit func(*record)) error {
+	ctx, ended := context.WithCancelCause(ctx)
+	defer ended(nil)
+	go func() { ended(r.change(r.life, during(term, edit))) }()
+	made := func(s *standing) bool {
+		edited := s.record
+		edit(&edited)
+		return s.Term != term || edited == s.record
+	}
+	if _, err := r.await(ctx, made); err != nil && !made(r.standing.Load()) {
+		return context.Cause(ctx)
+	}
+	return nil
+}

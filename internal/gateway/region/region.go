@@ -1,0 +1,153 @@
+// Package region makes a cluster one of several that hold the same repositories. One is the primary, and takes every write.
+// The others follow it: they copy its changes, serve reads once they have asked it how far it is, and pass writes on to it.
+//
+// Each promotion begins a term, which is higher than every term that its region has heard of. A region that hears of a
+// higher term than its own follows that term's primary.
+//
+// Invariants:
+//   - A copy moves only to a state that the primary showed after the copy was read, by a write that is conditional on what was read.
+//   - A gateway acknowledges a write only if its region is still the primary after the commit, or the next primary has the write.
+//   - A region takes writes only once none of its gateways can begin to copy.
+//   - References that a region accepted, and that never crossed, are kept in a fork before they are overwritten.
+//
+// The files:
+//
+//	standing.go   who is the primary; members.go and rights.go are the tables that regions share
+//	link.go       calls another region; watch.go greets each, and serve.go and source.go answer
+//	shards.go     shares the feed among a follower's gateways; sweep.go compares everything
+//	copy.go       copies one repository; fork.go starts one from a relative, and unsent.go keeps what never crossed
+//	current.go    makes a read current; clients.go passes the rest on
+//	writes.go     fences writes; promote.go changes the primary
+package region
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"quorate/internal/api/types"
+	"quorate/internal/auth"
+	"quorate/internal/base/admission"
+	"quorate/internal/base/wake"
+	"quorate/internal/config"
+	"quorate/internal/consensus/router"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/gateway"
+	"quorate/internal/gateway/push"
+	"quorate/internal/gateway/refs"
+	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/protocol/pb"
+	"quorate/internal/services/feed"
+	"quorate/internal/services/inspect"
+)
+
+// Catalog is what a region shares with the API. A *handlers.Server is one.
+type Catalog interface {
+	// ListStates calls each for one page of repositories, and returns the name that the next page follows, if there is one.
+	ListStates(ctx context.Context, listing inspect.Listing, each func(string, *pb.State)) (next string, _ error)
+	// RewindsOf returns all that another cluster must know of what was forced off a repository's branches.
+	RewindsOf(ctx context.Context, repo string, state *pb.State) ([]*pb.Rewinds, error)
+}
+
+// Parts is what a Region needs of its gateway. They are set before it runs or serves.
+type Parts struct {
+	Access    *auth.Access
+	Cluster   router.Cluster
+	Transfers gateway.Transfers
+	Lister    refs.Lister
+	Pushes    *push.Service
+	Memory    *admission.Budget
+	Feed      *feed.Reader
+	Catalog   Catalog
+}
+
+// Region is one gateway's part in its region. It is safe for concurrent use.
+type Region struct {
+	Parts
+	config  *config.Gateway
+	control *clustermap.Client
+	// life ends with the gateway. Work that several requests share runs under it.
+	life context.Context
+	// Close ends life.
+	Close context.CancelFunc
+
+	records *clustermap.Table[record]
+	members *clustermap.Table[types.Member]
+	// enrolled is the zero value unless the cluster was made as a follower.
+	enrolled types.Enrolment
+	// standing is nil in a cluster that has never had another region.
+	standing atomic.Pointer[standing]
+	changed  wake.Broadcast
+	// mu guards later, and orders the changes of standing.
+	mu    sync.Mutex
+	later claim
+
+	rights    func() *rights
+	addresses addresses
+	crew      atomic.Pointer[crew]
+	// wanted has the repositories that readers await, and copying the families whose large packs are on their way.
+	wanted, copying tally
+	largePacks      chan struct{}
+
+	peeks  flights[*regionpb.Summary]
+	copies flights[struct{}]
+	chores flights[struct{}]
+}
+
+// New returns the region of a gateway. It must be closed.
+func New(cfg *config.Gateway, control *clustermap.Client) (_ *Region, err error) {
+	r := &Region{
+		config: cfg, control: control, largePacks: make(chan struct{}, maxLargePacks),
+		records: clustermap.NewTable[record](control, recordTable), members: clustermap.NewTable[types.Member](control, memberTable),
+	}
+	r.rights = sync.OnceValue(func() *rights { return newRights(control) })
+	if r.enrolled, err = ReadEnrolment(cfg.Follow); err != nil {
+		return nil, err
+	}
+	r.life, r.Close = context.WithCancel(context.Background())
+	control.OnChange(func(change clustermap.Change) {
+		if change.Other {
+			r.restate()
+		}
+	})
+	return r, nil
+}
+
+// ReadEnrolment reads the file that a gateway's setting follow names, if it names one.
+func ReadEnrolment(file string) (e types.Enrolment, _ error) {
+	if file == "" {
+		return e, nil
+	}
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return e, err
+	}
+	if json.Unmarshal(text, &e) != nil || e.Self == "" || e.Primary == "" || e.Secret == "" {
+		return e, fmt.Errorf("%s is not the file that --follow wrote", file)
+	}
+	return e, nil
+}
+
+// Run keeps in touch with the other regions, and copies whenever this one follows. It returns when the gateway's life ends.
+func (r *Region) Run() {
+	if _, err := r.await(r.life, func(s *standing) bool { return s != nil }); err != nil {
+		return
+	}
+	running.Store(r)
+	go r.watch()
+	for {
+		s, err := r.await(r.life, func(s *standing) bool { return !s.leads() })
+		if err != nil || r.life.Err() != nil {
+			return
+		}
+		term, end := context.WithCancel(r.life)
+		go func() {
+			defer end()
+			_, _ = r.await(term, func(now *standing) bool { return now.Term != s.Term }) // Either way the term is over.
+		}()
+		r.follow(term, s)
+	}
+}

@@ -1,0 +1,167 @@
+package region
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"quorate/internal/control/clustermap"
+	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/git/signing"
+)
+
+// sharedTables are the same in every region. They are copied in this order, so that no certificate works for a moment although it was revoked.
+// Rows are merged by union, so a revocation that never crossed reaches the next primary too. Where two values differ, the primary's wins.
+var sharedTables = []string{"revoked", "keys", "ssh", signing.TableName, "webhooks", memberTable}
+
+// buckets is how many parts of the rows are compared, so that a change moves few of them.
+const buckets = 256
+
+// rights is this region's copy of the shared tables.
+type rights struct {
+	tables map[string]*clustermap.Table[json.RawMessage]
+	// outdated says that last may lack a change.
+	outdated atomic.Bool
+	mu       sync.Mutex
+	last     *rowSet
+	// merged is the primary's sum and this region's, as they were after the last exchange.
+	merged atomic.Pointer[[2]uint64]
+}
+
+// rowSet is all the rows at one moment.
+type rowSet struct {
+	rows [buckets][]*regionpb.Row
+	sums [buckets]uint64
+	sum  uint64
+}
+
+func newRights(control *clustermap.Client) *rights {
+	r := &rights{tables: map[string]*clustermap.Table[json.RawMessage]{}}
+	for _, name := range sharedTables {
+		r.tables[name] = clustermap.NewTable[json.RawMessage](control, name)
+	}
+	control.OnChange(func(change clustermap.Change) {
+		if change.Other {
+			r.outdated.Store(true)
+		}
+	})
+	return r
+}
+
+// orNull gives a row that an earlier release deleted a value that means the same.
+func orNull(value json.RawMessage) json.RawMessage {
+	if len(value) == 0 {
+		return json.RawMessage("null")
+	}
+	return value
+}
+
+func (r *rights) present() *rowSet {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.outdated.Swap(false) {
+		return r.last
+	}
+	r.last = &rowSet{}
+	for name, table := range r.tables {
+		for key, value := range table.Under("") {
+			row := &regionpb.Row{Key: name + "/" + key, Value: orNull(value)}
+			hash := sha256.Sum256(slices.Concat([]byte(row.Key), []byte{0}, row.Value))
+			i, sum := xxhash.Sum64String(row.Key)%buckets, binary.BigEndian.Uint64(hash[:])
+			r.last.rows[i], r.last.sums[i], r.last.sum = append(r.last.rows[i], row), r.last.sums[i]+sum, r.last.sum+sum
+		}
+	}
+	return r.last
+}
+
+// differing returns the rows of the buckets whose sums are not another region's.
+func (set *rowSet) differing(sums []uint64) (rows []*regionpb.Row) {
+	for i, sum := range sums[:min(len(sums), buckets)] {
+		if sum != set.sums[i] {
+			rows = append(rows, set.rows[i]...)
+		}
+	}
+	return rows
+}
+
+// store adds the rows that are new and, if overwrites is set, changes those that differ. It returns once this gateway has them.
+// The others need not be waited for, as each compares its own rows with the primary's before it serves a read.
+func (r *rights) store(ctx context.Context, rows []*regionpb.Row, overwrites bool) error {
+	for _, name := range sharedTables {
+		values := map[string]json.RawMessage{}
+		for _, row := range rows {
+			if key, ofTable := strings.CutPrefix(row.Key, name+"/"); ofTable {
+				if had, found := r.tables[name].Get(key); !found || overwrites && !bytes.Equal(orNull(had), row.Value) {
+					values[key] = row.Value
+				}
+			}
+		}
+		if len(values) > 0 {
+			if err := r.tables[name].Copy(ctx, values, overwrites); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// answerRights is the primary's side of an exchange.
+func (r *Region) answerRights(ctx context.Context, theirs *regionpb.Rights) (*regionpb.Rights, error) {
+	err := r.rights().store(ctx, theirs.Rows, false)
+	ours := r.rights().present()
+	return &regionpb.Rights{Rows: ours.differing(theirs.Sums), Sums: ours.sums[:]}, err
+}
+
+// matchRights returns once this gateway has every row that the primary had when it gave a sum.
+func (r *Region) matchRights(ctx context.Context, theirs uint64) error {
+	now := [2]uint64{theirs, r.rights().present().sum}
+	if merged := r.rights().merged.Load(); now[0] == now[1] || merged != nil && *merged == now {
+		return nil
+	}
+	return r.copyRights(ctx)
+}
+
+// copyRights returns once this gateway has every row that the primary had at the call.
+func (r *Region) copyRights(ctx context.Context) error {
+	_, err := r.chores.do(ctx, "an exchange of rights", func() (struct{}, error) { return struct{}{}, r.exchangeRights(r.life) })
+	return err
+}
+
+func (r *Region) exchangeRights(ctx context.Context) error {
+	s, err := r.mayCopy()
+	if err != nil {
+		return err
+	}
+	theirs := new(regionpb.Rights)
+	if err := r.ask(ctx, s, "rights", "", &regionpb.Rights{Sums: r.rights().present().sums[:]}, theirs); err != nil {
+		return err
+	}
+	if err := r.rights().store(ctx, theirs.Rows, true); err != nil {
+		return err
+	}
+	ours, sum := r.rights().present(), uint64(0)
+	for _, part := range theirs.Sums {
+		sum += part
+	}
+	r.rights().merged.Store(&[2]uint64{sum, ours.sum})
+	if more := ours.differing(theirs.Sums); len(more) > 0 {
+		r.start("giving the primary the rights that it lacks", func(ctx context.Context) error {
+			return r.ask(ctx, s, "rights", "", &regionpb.Rights{Rows: more}, new(regionpb.Rights))
+		})
+	}
+	return nil
+}
+
+// Refresh is auth.Access.Refresh.
+func (r *Region) Refresh() bool {
+	s := r.standing.Load()
+	return !s.leads() && r.addresses.choose(s.Primary, "") != nil && r.copyRights(r.life) == nil
+}

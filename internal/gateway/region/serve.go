@@ -1,0 +1,123 @@
+package region
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"quorate/internal/api/types"
+	"quorate/internal/auth"
+	"quorate/internal/gateway"
+	"quorate/internal/gateway/connlimit"
+	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/gateway/request"
+)
+
+const (
+	// maxQuestionBytes holds the values of two million references.
+	maxQuestionBytes = 128 << 20
+	// stoppingHeader has the caller try another gateway.
+	stoppingHeader = "Quorate-Stopping"
+)
+
+// IsRoutine reports whether a call of the link comes several times a second whatever happens, and so is not worth a line in the log.
+func IsRoutine(path string) bool { return path == LinkPath+"hello" || path == LinkPath+"feed" }
+
+// TurnAway answers a call of the link at a gateway that is stopping.
+func TurnAway(w http.ResponseWriter) {
+	w.Header().Set(stoppingHeader, "true")
+	http.Error(w, gateway.ErrStopping.Error(), http.StatusServiceUnavailable)
+}
+
+// ServeHTTP answers another region.
+func (r *Region) ServeHTTP(w http.ResponseWriter, call *http.Request) {
+	err, status := r.serve(w, call), http.StatusServiceUnavailable
+	if e, ok := errors.AsType[*types.Error](err); ok {
+		status = e.Status
+	} else if errors.Is(err, errSwitching) {
+		status = http.StatusMisdirectedRequest
+	} else if errors.Is(err, auth.ErrUnauthenticated) {
+		status = http.StatusUnauthorized
+	}
+	if err != nil {
+		gateway.End(request.From(call.Context()), err)
+		http.Error(w, err.Error(), status)
+	}
+}
+
+func (r *Region) serve(w http.ResponseWriter, call *http.Request) error {
+	from := r.memberWith(strings.TrimPrefix(call.Header.Get("Authorization"), "Bearer "))
+	if from == "" {
+		return fmt.Errorf("%w: the caller is no region of this cluster's, or has been removed", auth.ErrUnauthenticated)
+	}
+	request.From(call.Context()).Subject = "region " + from
+	connlimit.Identify(call.Context(), "region "+from)
+	s, term, verb := r.standing.Load(), termOf(call), strings.TrimPrefix(call.URL.Path, LinkPath)
+	switch {
+	case verb == "hello":
+		return reply(w, call, func(_ context.Context, theirs *regionpb.Hello) (*regionpb.Hello, error) {
+			r.takeHello(from, theirs)
+			return r.hello(r.standing.Load()), nil
+		})
+	case s.leads() && term == s.Term, s.Primary == from && term == s.Yielded:
+	default:
+		return errSwitching
+	}
+	switch verb {
+	case "yield":
+		return reply(w, call, func(ctx context.Context, _ *regionpb.Hello) (*regionpb.Hello, error) { return r.yield(ctx, from, term) })
+	case "rights":
+		return reply(w, call, r.answerRights)
+	case "feed":
+		return reply(w, call, r.answerFeed)
+	case "list":
+		return reply(w, call, r.listPage)
+	case "changes":
+		return reply(w, call, r.answerChanges)
+	case "rows":
+		return reply(w, call, r.answerRows)
+	case "pack":
+		return r.sendPack(w, call)
+	}
+	return types.Errorf(http.StatusNotFound, "this region's release does not know that call")
+}
+
+func termOf(call *http.Request) uint64 {
+	if values := call.Header[termHeader]; values != nil {
+		term, _ := strconv.ParseUint(values[0], 10, 64) // What is malformed names no term.
+		return term
+	}
+	return 0
+}
+
+func readQuestion(call *http.Request, question message) error {
+	data, err := io.ReadAll(http.MaxBytesReader(nil, call.Body, maxQuestionBytes))
+	if err != nil {
+		return err
+	}
+	return question.UnmarshalVT(data)
+}
+
+func reply[T any, Q interface {
+	*T
+	message
+}, A message](w http.ResponseWriter, call *http.Request, answer func(context.Context, Q) (A, error)) error {
+	question := Q(new(T))
+	if err := readQuestion(call, question); err != nil {
+		return err
+	}
+	said, err := answer(call.Context(), question)
+	if err != nil {
+		return err
+	}
+	data, err := said.MarshalVT()
+	if err == nil {
+		w.Header().Set("Content-Type", "application/x-protobuf")
+		_, _ = w.Write(data) // A caller that has gone asks again.
+	}
+	return err
+}

@@ -1,0 +1,233 @@
+package region
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/api/changes"
+	"quorate/internal/api/types"
+	"quorate/internal/base/wake"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/protocol"
+)
+
+// A follower's gateways share the primary's feed by way of a board in control. Each posts there that it is present, and how far its
+// shards have come. All work out the same owners from that. For a moment a shard may have two, which does no harm.
+const (
+	board                  = "follow"
+	gatewayKeys, shardKeys = "gateway/", "shard/"
+	postEvery              = 250 * time.Millisecond
+	absentAfter            = 3 * time.Second
+	// maxShards bounds what a follower costs its primary's feed.
+	maxShards = 8
+	// parallelCopies lets a shard keep up with 2,000 changes a second, 100 ms from the primary.
+	parallelCopies = 256
+	sweepEvery     = 6 * time.Hour
+)
+
+// gatewayPost is a gateway's word that it is present.
+type gatewayPost struct {
+	Wanted  []string `json:"wanted,omitempty"`
+	Copying []string `json:"copying,omitempty"`
+}
+
+// shardPost is how far a shard has come.
+type shardPost struct {
+	Term uint64 `json:"term"`
+	changes.Progress
+	// Drained says that it has all that a primary which has yielded ever acknowledged.
+	Drained bool `json:"drained,omitempty"`
+}
+
+// crew is what the board showed last.
+type crew struct {
+	term uint64
+	// since is when this gateway began to follow the term's primary.
+	since time.Time
+	// owners and shards have an element for each shard.
+	owners []string
+	shards []shardPost
+	// copying has the families whose large packs are on their way to other gateways.
+	copying map[string]bool
+}
+
+func (c *crew) ownerOf(repo string) string {
+	if c == nil {
+		return ""
+	}
+	return c.owners[protocol.GroupOf(repo, uint32(len(c.owners)))]
+}
+
+func shardKey(index, count int) string { return fmt.Sprint(shardKeys, index, "/", count) }
+
+// following is this gateway's part in copying one term's primary.
+type following struct {
+	*Region
+	standing *standing
+	since    time.Time
+	// seen has each gateway's last post, and when this one first saw it.
+	seen   map[string]sighting
+	shards map[string]*shard
+}
+
+type sighting struct {
+	revision int64
+	at       time.Time
+}
+
+// follow copies until ctx ends. While control is down, the gateway goes on with the shards that it has.
+func (r *Region) follow(ctx context.Context, s *standing) {
+	f := &following{Region: r, standing: s, since: time.Now(), seen: map[string]sighting{}, shards: map[string]*shard{}}
+	defer r.crew.Store(nil)
+	var posted map[string]clustermap.Post
+	for err := ctx.Err(); err == nil; err = wake.After(ctx, postEvery) {
+		posts := f.posts()
+		if now, err := r.control.Board(ctx, board, posts); err == nil {
+			posted = now
+		} else if posted == nil {
+			continue
+		}
+		for key, value := range posts {
+			posted[key] = clustermap.Post{Value: value, Revision: time.Now().UnixNano()}
+		}
+		c := f.read(ctx, posted)
+		f.takeShards(ctx, c)
+		r.crew.Store(c)
+		r.changed.Fire()
+		if now := r.standing.Load(); c.owners[0] == r.config.Name && (now.Phase == opening || now.Phase == draining && c.isDrained()) {
+			r.start("opening", func(ctx context.Context) error { return r.open(ctx, s.Term) })
+		}
+	}
+}
+
+func (c *crew) isDrained() bool {
+	return !slices.ContainsFunc(c.shards, func(p shardPost) bool { return !p.Drained })
+}
+
+func (f *following) posts() map[string][]byte {
+	posts := map[string][]byte{}
+	posts[gatewayKeys+f.config.Name], _ = json.Marshal(gatewayPost{f.wanted.some(parallelCopies), f.copying.some(parallelCopies)}) // Strings always encode.
+	drains := f.Region.standing.Load().Phase != ""
+	for key, sh := range f.shards {
+		if drains && !sh.toEnd.Swap(true) {
+			sh.drainsSince = time.Now()
+		}
+		progress := sh.Progress()
+		if progress.Checkpoint.Cursor == "" { // It may not have begun to run.
+			progress = sh.from
+		}
+		posts[key], _ = json.Marshal(shardPost{f.standing.Term, progress, drains && progress.CaughtUp(sh.drainsSince)})
+	}
+	return posts
+}
+
+// read works out the crew from the board, and copies what readers at other gateways await of this one.
+func (f *following) read(ctx context.Context, posted map[string]clustermap.Post) *crew {
+	c := &crew{term: f.standing.Term, since: f.since, copying: map[string]bool{}}
+	var present, wanted []string
+	for _, key := range slices.Sorted(maps.Keys(posted)) {
+		name, isGateway := strings.CutPrefix(key, gatewayKeys)
+		if isGateway && f.seen[name].revision != posted[key].Revision {
+			f.seen[name] = sighting{posted[key].Revision, time.Now()}
+		}
+		var post gatewayPost
+		if !isGateway || time.Since(f.seen[name].at) > absentAfter || json.Unmarshal(posted[key].Value, &post) != nil {
+			continue
+		}
+		present, wanted = append(present, name), append(wanted, post.Wanted...)
+		for _, family := range post.Copying {
+			c.copying[family] = c.copying[family] || name != f.config.Name
+		}
+	}
+	count := 1
+	for count < maxShards && (count < len(present) || hasShardsOver(posted, count)) {
+		count *= 2
+	}
+	for i := range count {
+		c.owners, c.shards = append(c.owners, present[i%len(present)]), append(c.shards, f.postOf(posted, i, count))
+	}
+	for _, repo := range wanted {
+		if c.ownerOf(repo) == f.config.Name {
+			go func() { _ = f.sync(ctx, repo) }() // If it fails, the reader's own gateway tries.
+		}
+	}
+	return c
+}
+
+// hasShardsOver reports whether the feed has ever been split further. A cursor can be split, but two cannot be joined.
+func hasShardsOver(posted map[string]clustermap.Post, count int) bool {
+	for key := range posted {
+		var index, of int
+		if _, err := fmt.Sscanf(key, shardKeys+"%d/%d", &index, &of); err == nil && of > count {
+			return true
+		}
+	}
+	return false
+}
+
+// postOf returns this term's post of a shard or, until it has one, of the shard that it was split from.
+func (f *following) postOf(posted map[string]clustermap.Post, index, count int) shardPost {
+	for ; count > 0; count /= 2 {
+		var post shardPost
+		if json.Unmarshal(posted[shardKey(index%count, count)].Value, &post) == nil && post.Term == f.standing.Term {
+			return post
+		}
+	}
+	return shardPost{Progress: changes.Progress{Comparing: true}}
+}
+
+func (f *following) takeShards(ctx context.Context, c *crew) {
+	had := f.shards
+	f.shards = map[string]*shard{}
+	for i, owner := range c.owners {
+		if key := shardKey(i, len(c.owners)); owner == f.config.Name {
+			if f.shards[key] = had[key]; had[key] == nil {
+				scope := &regionpb.Scope{Shard: uint32(i), Shards: uint32(len(c.owners)), Prefixes: f.standing.members[f.standing.Self].Prefixes}
+				f.shards[key] = f.startShard(ctx, scope, c.shards[i].Progress)
+			}
+			delete(had, key)
+		}
+	}
+	for _, sh := range had {
+		sh.stop()
+	}
+}
+
+// shard is one that this gateway copies.
+type shard struct {
+	changes.Follower
+	stop context.CancelFunc
+	// from is how far its last owner came.
+	from changes.Progress
+	// toEnd is set before drainsSince, so every read that begins after that time goes to the feed's end.
+	toEnd       atomic.Bool
+	drainsSince time.Time
+}
+
+func (f *following) startShard(ctx context.Context, scope *regionpb.Scope, from changes.Progress) *shard {
+	from.Asked = time.Time{} // It is by another machine's clock.
+	sh := &shard{from: from, Follower: changes.Follower{
+		Sync: f.sync, Wants: func(string) bool { return true }, Parallel: parallelCopies, SweepEvery: sweepEvery,
+		Sweep:  func(ctx context.Context, differs func(string)) error { return f.sweep(ctx, f.standing, scope, differs) },
+		Copied: func(changedAt time.Time) { copySeconds.Observe(time.Since(changedAt).Seconds()) },
+	}}
+	sh.Read = func(ctx context.Context, cursor string, wait time.Duration) (types.FeedPage, error) {
+		q, answer := &regionpb.FeedRequest{Scope: scope, Cursor: cursor, WaitMs: uint32(wait.Milliseconds()), ToEnd: sh.toEnd.Load()}, new(regionpb.FeedPage)
+		err := f.ask(ctx, f.standing, "feed", fmt.Sprint(scope.Shard), q, answer)
+		page := types.FeedPage{Cursor: answer.Cursor, More: answer.More}
+		for i := range min(len(answer.Repos), len(answer.TimesMs)) {
+			page.Events = append(page.Events, types.FeedEvent{Repository: answer.Repos[i], Event: types.Event{Time: time.UnixMilli(answer.TimesMs[i])}})
+		}
+		return page, err
+	}
+	ctx, sh.stop = context.WithCancel(ctx)
+	go sh.Run(ctx, from.Checkpoint)
+	return sh
+}

@@ -1,0 +1,165 @@
+package region
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"quorate/internal/api/types"
+	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
+	"quorate/internal/services/feed"
+)
+
+// This file is what a primary tells its followers of its repositories.
+
+const (
+	// maxQuickHaves is how many references beside the changed ones say what a small pack may leave out.
+	maxQuickHaves = 256
+	// maxQuickIDs is the most wants and haves of a pack that comes with the changes.
+	maxQuickIDs = 4096
+)
+
+var errMoved = errors.New("the repository has changed meanwhile")
+
+func (r *Region) answerFeed(ctx context.Context, q *regionpb.FeedRequest) (_ *regionpb.FeedPage, err error) {
+	reader, page := *r.Feed, types.FeedPage{}
+	if reader.Shard = shardOf(q.Scope); q.ToEnd {
+		page, err = reader.ReadTowardEnd(ctx, q.Cursor)
+	} else {
+		page, err = reader.Read(ctx, q.Cursor, feed.MaxPage, min(time.Duration(q.WaitMs)*time.Millisecond, helloTimeout))
+	}
+	if errors.Is(err, feed.ErrExpired) || errors.Is(err, feed.ErrReopened) || errors.Is(err, feed.ErrBadCursor) || errors.Is(err, feed.ErrOtherShard) {
+		return nil, types.Errorf(http.StatusGone, "%v", err)
+	}
+	answer, named := &regionpb.FeedPage{Cursor: page.Cursor, More: page.More}, map[string]bool{}
+	for _, e := range page.Events {
+		if !named[e.Repository] && inScope(q.Scope, e.Repository) {
+			named[e.Repository] = true
+			answer.Repos, answer.TimesMs = append(answer.Repos, e.Repository), append(answer.TimesMs, e.Time.UnixMilli())
+		}
+	}
+	return answer, err
+}
+
+func (r *Region) answerChanges(ctx context.Context, q *regionpb.ChangesRequest) (*regionpb.Changes, error) {
+	have, repo := q.Have, q.Have.GetRepo()
+	if err := protocol.ValidRepoName(repo); err != nil {
+		return nil, err
+	}
+	state, place, err := router.Current(ctx, r.Cluster, repo)
+	answer := &regionpb.Changes{Summary: summarize(repo, state), Rights: r.rights().present().sum}
+	if err != nil || q.Peek || isSame(have, answer.Summary) {
+		return answer, err
+	}
+	now, err := r.contentsOf(ctx, place, state)
+	if err != nil {
+		return nil, err
+	}
+	answer.State, answer.Summary = cmp.Or(now.state, &pb.State{}), summarize(repo, now.state)
+	if answer.Summary.StorageId == 0 {
+		return answer, nil
+	}
+	if have.StorageId != answer.Summary.StorageId {
+		have = &regionpb.Summary{}
+	}
+	steps, err := r.stepsFrom(ctx, now, have)
+	if err != nil {
+		return nil, err
+	} else if steps == nil {
+		return answer, r.addWhole(ctx, answer, now, have)
+	}
+	r.addPacks(ctx, now, steps)
+	last := steps[len(steps)-1]
+	last.Summary, last.Rights, last.State, last.Earlier = answer.Summary, answer.Rights, answer.State, steps[:len(steps)-1]
+	return last, nil
+}
+
+func byName[T any](named map[string]T) (values []T) {
+	for _, name := range slices.Sorted(maps.Keys(named)) {
+		values = append(values, named[name])
+	}
+	return values
+}
+
+func digestAfter(before []byte, updates []*pb.Update) []byte {
+	digest := protocol.ParseDigest(before)
+	for _, u := range updates {
+		digest.Change(u.Ref, u.Old, u.New)
+	}
+	return digest.Bytes()
+}
+
+// addWhole fills in all that may differ from the copy.
+func (r *Region) addWhole(ctx context.Context, answer *regionpb.Changes, now contents, have *regionpb.Summary) (err error) {
+	meta := now.state.Meta
+	if !protocol.SameDigest(have.Digest, now.state.Digest) {
+		answer.Refs = slices.Collect(now.refs)
+	}
+	if have.StorageId == 0 && protocol.IsFork(meta) {
+		answer.Offered = r.offeredBy(ctx, now)
+	} else if protocol.SameDigest(have.Digest, nil) {
+		all := &regionpb.Changes{Updates: protocol.UpdatesBetween(nil, answer.Refs)}
+		r.addPacks(ctx, now, []*regionpb.Changes{all})
+		answer.Pack = all.Pack
+	}
+	if !protocol.SameDigest(have.RewindsDigest, now.state.RewindsDigest) || r.control.WatchedFrom(meta) != 0 {
+		answer.Rewinds, err = r.Catalog.RewindsOf(ctx, now.place.Repo, now.state)
+	}
+	return err
+}
+
+// wantsAndHaves returns what a fetch for some updates names, for a copy that has their old values and some others.
+func wantsAndHaves(updates []*pb.Update, others [][]byte) (wants, haves [][]byte) {
+	named := map[string]bool{"": true}
+	add := func(to *[][]byte, id []byte) {
+		if !named[string(id)] {
+			named[string(id)], *to = true, append(*to, id)
+		}
+	}
+	for _, u := range updates {
+		add(&haves, u.Old)
+	}
+	for _, id := range others {
+		add(&haves, id)
+	}
+	for _, u := range updates {
+		add(&wants, u.New)
+	}
+	return wants, haves
+}
+
+func fetchOf(wants, haves [][]byte) *pb.Fetch {
+	return &pb.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true, Offsets: true, SeeHidden: true}
+}
+
+func (r *Region) sendPack(w http.ResponseWriter, call *http.Request) error {
+	q, begun := new(regionpb.PackRequest), false
+	if err := cmp.Or(readQuestion(call, q), protocol.ValidRepoName(q.GetRepo())); err != nil {
+		return err
+	}
+	err := r.Transfers.Send(call.Context(), q.Repo, q.Generation, fetchOf(q.Wants, q.Haves), func(data []byte) error {
+		begun = true
+		_, err := w.Write(data)
+		return err
+	})
+	if err != nil && begun {
+		panic(http.ErrAbortHandler) // A cut-off answer must not look whole.
+	} else if !begun {
+		return cmp.Or(err, errMoved)
+	}
+	return nil
+}
+
+func (r *Region) answerRows(ctx context.Context, q *regionpb.Rows) (_ *regionpb.Rows, err error) {
+	if err = protocol.ValidRepoName(q.Repo); err == nil {
+		_, q.Rows, err = router.ReadConsumed(ctx, r.Cluster, q.Repo, &pb.ReadConsumed{Which: &pb.ReadConsumed_From{From: q.From}})
+	}
+	return q, err
+}

@@ -1,0 +1,33 @@
+package server
+
+import (
+	"net/http"
+
+	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/offloop"
+	"quorate/internal/gateway/region"
+	"quorate/internal/gateway/request"
+	"quorate/internal/services/feed"
+)
+
+// join gives a region the gateway's parts, and puts it in front of Git's services.
+func (g *parts) join(r *region.Region, cluster router.Cluster, reader *feed.Reader, catalog region.Catalog) {
+	r.Parts = region.Parts{
+		Access: g.Access, Cluster: cluster, Transfers: g.Transfers, Lister: g.Reads, Pushes: g.pushes, Memory: g.memory, Feed: reader, Catalog: catalog,
+	}
+	g.Access.IsRegion, g.Access.Refresh = r.Vouches, r.Refresh
+	g.services = r.Services(g.services)
+	g.http.Services = g.services
+}
+
+// serveLink answers another region.
+func (rs *routes) serveLink(w http.ResponseWriter, r *http.Request, h *endpoints) {
+	switch {
+	case rs.closed.Err() != nil:
+		region.TurnAway(w)
+	case region.IsRoutine(r.URL.Path):
+		offloop.Run(func() { h.region.ServeHTTP(w, r.Clone(r.Context())) })
+	default:
+		rs.serveRecorded(w, r, request.API, h.region)
+	}
+}

@@ -1,0 +1,132 @@
+package regions_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api/types"
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/internal/tools/relay"
+	"quorate/test/harness"
+)
+
+func TestEachObjectCrossesOnce(t *testing.T) {
+	t.Parallel()
+	const size = 3 << 20
+	a, link := start(t), new(relay.Link)
+	work := a.NewRepo("app")
+	work.Commit("large", "large", noise(size))
+	work.Git("tag", "--annotate", "--message=first", "v1")
+	work.Git("push", a.Remote(0, "app"), "main", "v1")
+	forks := []string{"app~one", "app~two", "app~three"}
+	for i, fork := range forks {
+		a.REST(a.Token, 0).Call("PUT repos/"+fork, `{"fork_of": "`+append([]string{"app"}, forks...)[i]+`"}`).Is(201)
+	}
+	for _, repo := range []string{"app", "app~one", "app~three"} {
+		work.Git("checkout", "--quiet", "--detach", "v1")
+		work.Commit(repo, "own", repo)
+		work.Git("push", a.Remote(0, repo), "HEAD:main", ":refs/tags/v1")
+	}
+	b := follow(t, a, link)
+	awaitSameList(t, a, b, "")
+	for _, repo := range append(forks, "app") {
+		requireSame(t, a, b, repo)
+	}
+	received := func() float64 { return b.Metric("quorate_follower_received_bytes_total", "gateway1", "gateway2") }
+	require.InDelta(t, 1.5*size, received(), 0.5*size, "forks share")
+
+	work.Commit("more", "more", noise(size))
+	work.Git("push", a.Remote(0, "app"), "HEAD:refs/heads/topic")
+	awaitSameList(t, a, b, "")
+	work.Commit("stacked", "stacked", "on a branch that has crossed")
+	work.Git("push", a.Remote(0, "app"), "HEAD:refs/heads/stacked")
+	for i := range 4 {
+		clone := gittest.New(t, git.SHA1)
+		clone.Git("fetch", b.Remote(i%2, "app"), "stacked")
+		require.Equal(t, work.ID("HEAD"), clone.ID("FETCH_HEAD"))
+	}
+	require.InDelta(t, 2.5*size, received(), 0.5*size)
+	b.Quorate("verify")
+}
+
+func TestAFollowerHasAllThatAPromotionNeeds(t *testing.T) {
+	t.Parallel()
+	a, link := start(t, small...), new(relay.Link)
+	work := a.NewRepo("app")
+	api := a.REST(a.Token, 0)
+	api.Call("PATCH repos/app/-/settings", `{"landing": true, "hidden_from_fetch": ["refs/private/"]}`).Is(200)
+	base := work.Commit("base", "file", "base")
+	for _, repo := range []string{"app", "deleted", "purged", "anew", "pruned"} {
+		api.Call("PUT repos/"+repo, "")
+		work.Git("push", a.Remote(0, repo), "main")
+	}
+	land := func(c *harness.Cluster, name string) git.ID {
+		work.Git("checkout", "--quiet", "--detach", base.String())
+		id := work.Commit(name, name, name)
+		work.Git("push", c.Remote(0, "app"), "HEAD:refs/land/main")
+		return id
+	}
+	land(a, "first")
+	early := land(a, "early")
+	secret := work.Commit("secret", "secret", noise(100))
+	work.Git("push", a.Remote(0, "pruned"), "HEAD:refs/heads/leak")
+	api.Call("PUT repos/wide", `{"object_format": "sha256"}`).Is(201)
+	wide := gittest.New(t, git.SHA256)
+	wide.Commit("wide", "file", "wide")
+	wide.Git("push", a.Remote(0, "wide"), "main")
+	b := follow(t, a, link, small...)
+	awaitSameList(t, a, b, "")
+
+	heal := link.Hold()
+	defer heal()
+	late := land(a, "late")
+	kept := strings.Fields(work.Git("ls-remote", a.Remote(0, "app"), "refs/heads/main"))[0]
+	forcedOff := land(a, "forced")
+	work.Git("fetch", a.Remote(0, "app"), "main")
+	work.Git("push", "--force", a.Remote(0, "app"), kept+":main")
+	work.Git("push", a.Remote(0, "deleted"), late.String()+":refs/heads/last")
+	api.Call("DELETE repos/deleted", "").Is(204)
+	api.Call("POST repos/purged/-/purge", "").Is(204)
+	api.Call("POST repos/anew/-/purge", "").Is(204)
+	api.Call("PUT repos/anew", `{"default_branch": "trunk"}`).Is(201)
+	work.Git("push", a.Remote(0, "pruned"), ":leak")
+	api.Call("POST repos/pruned/-/prune", "").Is(204)
+	api.Call("PATCH repos/pruned/-/settings", `{"read_only": true}`).Is(200)
+	signer := a.Quorate("signing-key")
+	heal()
+	awaitSameList(t, a, b, "")
+	harness.Eventually(t, func() error {
+		remains := harness.Decode[types.Remains](b.REST(b.Token, 0).Call("GET repos/pruned/-/remains?object="+secret.String(), ""))
+		if n := remains.Nodes; len(n) != 1 || n[0].State != types.Erased || len(n[0].Objects) > 0 {
+			return fmt.Errorf("the secret is not erased: %+v", n)
+		}
+		return nil
+	})
+
+	remembered := func(c *harness.Cluster) (bodies []string) {
+		for _, path := range []string{"rewinds", "landings"} {
+			bodies = append(bodies, c.REST(c.Token, 0).Call("GET repos/app/-/"+path, "").Is(200).Body)
+		}
+		return bodies
+	}
+	before := remembered(a)
+	killAll(a)
+	b.Try("promote").Fails(t, "--accept-loss")
+	b.Quorate("promote", "--accept-loss")
+	require.Equal(t, before, remembered(b))
+	require.Equal(t, signer, b.Quorate("signing-key"))
+	for _, landed := range []git.ID{early, late} {
+		work.Git("push", b.Remote(0, "app"), landed.String()+":refs/land/main")
+	}
+	require.Contains(t, work.Git("ls-remote", b.Remote(0, "app"), "refs/heads/main"), kept, "nothing lands twice")
+	work.Git("push", b.Remote(0, "anew"), forcedOff.String()+":refs/heads/trunk")
+	b.Quorate("repo", "undelete", "deleted")
+	require.Contains(t, work.Git("ls-remote", b.Remote(0, "deleted"), "last"), late.String())
+	gitFails(t, work, "read-only", "push", b.Remote(0, "pruned"), "HEAD:refs/heads/more")
+	gitFails(t, work, "not found", "ls-remote", b.Remote(0, "purged"))
+	b.Quorate("verify")
+}
