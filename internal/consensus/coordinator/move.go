@@ -143,13 +143,13 @@ func (t *term) leaveMove() {
 
 // listRepos learns the group's repositories from a majority. Each of those has
 // promised this epoch, so any repository that they omit has nothing committed
-// in an earlier one, and never will. Learners must answer too, even if there is nothing to copy:
-// one that became a voter before it had ended its wait (rule 20) could wait for a member that is down.
+// in an earlier one, and never will. Added members must answer too, even if there is nothing to copy. One could wait for a member
+// that is down (rule 20) if it became a voter before its wait had ended, or crashed after the move while it owed a note.
 func (t *term) listRepos() {
 	var members []protocol.Peer
 	held := holdings{}
 	p := t.termPoll(&pb.Message_List{List: &pb.List{}})
-	silent := func(m *pb.Member) bool { return !protocol.IsJoint(t.config) && !protocol.IsAmong(m, members) }
+	silent := func(m *pb.Member) bool { return !protocol.IsAmong(m, members) }
 	endTerm := p.expired
 	p.expired = func() {
 		if protocol.IsQuorum(t.config, members) {
@@ -161,6 +161,11 @@ func (t *term) listRepos() {
 	p.heard = func(from protocol.Peer, m *pb.Message) bool {
 		if m.GetListed() == nil {
 			return false
+		}
+		if m.GetListed().OwesNote && slices.ContainsFunc(protocol.Additions(t.config), from.Is) {
+			p.close()
+			t.leaveMove()
+			return true
 		}
 		for _, s := range m.GetListed().Repos {
 			held[s.Repo] = append(held[s.Repo], holding{from, s.Position})

@@ -269,6 +269,13 @@ func (r *Recovery) notesDue(absent protocol.Peer, groups []uint32, voids uint64)
 	return due
 }
 
+// OwesNote reports whether a member that a move keeps is down, and some keeper has yet to store that. After a crash the node would wait for that member.
+func (r *Recovery) OwesNote(group uint32) bool {
+	return slices.ContainsFunc(r.others(r.Map.Config(group).GetNext()), func(member protocol.Peer) bool {
+		return !r.isUp(member) && len(r.notesDue(member, []uint32{group}, r.Cluster.Voids(r.Self, member.Disk))) > 0
+	})
+}
+
 // keepersFor returns the members that can take a note about a group now. They catch up with this node, so it must lack nothing itself.
 func (r *Recovery) keepersFor(absent protocol.Peer, config *pb.Config) (members []protocol.Peer) {
 	if r.IsIncomplete(config.Group) {

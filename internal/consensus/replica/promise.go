@@ -117,7 +117,7 @@ func (g *group) list(req request) {
 			g.replica.abstain(req)
 			return
 		}
-		g.replica.answer(req, &pb.Message_Listed{Listed: &pb.Listed{Repos: repos}})
+		g.replica.answer(req, &pb.Message_Listed{Listed: &pb.Listed{Repos: repos, OwesNote: g.replica.Recovery.OwesNote(g.id)}})
 	})
 }
 

@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +8,6 @@ import (
 
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
-	"quorate/internal/tools/knownissue"
 )
 
 // These are about groups that a node is not in when it starts.
@@ -24,6 +21,7 @@ func TestScenariosOfJoining(t *testing.T) {
 		{"a node that has restarted replaces a dead member", (*scene).restartedNodeReplacesADeadOne},
 		{"even in a group that gets its first repository meanwhile", (*scene).emptyGroupAwaitsItsLearner},
 		{"even if it restarts again as it becomes a voter", (*scene).restartAsItBecomesAVoter},
+		{"one that crashes just after its move serves beside a dead member", (*scene).crashJustAfterTheMove},
 		{"a move that has ended is not taken for unfinished by an old map", (*scene).endedMoveByAnOldMap},
 	})
 	t.Run("an absence holds in no group that its node did not know of", func(t *testing.T) {
@@ -218,8 +216,7 @@ func TestAMachineRestartsWhileTwoDisksOfFiveAreRefilled(t *testing.T) {
 	s.finish()
 }
 
-func TestANodeThatCrashesJustAfterItsMoveServesBesideADeadMember(t *testing.T) {
-	s := newScene(t)
+func (s *scene) crashJustAfterTheMove() {
 	s.create(s.a)
 	s.c.process.kill()
 	s.withControl(3 * time.Second)
@@ -229,9 +226,8 @@ func TestANodeThatCrashesJustAfterItsMoveServesBesideADeadMember(t *testing.T) {
 	s.d.process.kill()
 	s.startWithControl(s.d)
 	s.withControl(30 * time.Second)
-	var broken error
-	if awaited, _ := s.d.process.set.Recovery.Awaited(); slices.Contains(awaited, s.c.name) {
-		broken = errors.New("it waits for a member that died before it joined")
-	}
-	knownissue.Expect(t, "restart-after-move-beside-dead-node", "died before it joined", broken)
+	awaited, _ := s.d.process.set.Recovery.Awaited()
+	require.NoError(s.t, s.failure)
+	require.Empty(s.t, awaited)
+	require.False(s.t, s.d.process.set.Recovery.Waits(0))
 }

@@ -89,6 +89,7 @@ var mutants = []mutant{
 	{"rule 15 does not wait for the learners", "consensus/coordinator/move.go", "case c.failed:", "case c.failed && protocol.IsJoint(t.config):"},
 	{"rule 15 copies to the learners only once", "consensus/coordinator/move.go", "case c.slow && ", "case false && "},
 	{"rule 15 overlooks a learner's absence", "consensus/coordinator/move.go", "t.move = move{}", ""},
+	{"rule 15 ends a move whose new member owes a note", "consensus/coordinator/move.go", "if m.GetListed().OwesNote && ", "if false && "},
 	{"rule 16 does not ask the peers", "consensus/witness/verdict.go", "old := peers.Later || ", "old := "},
 	{"rule 16 does not ask control", "consensus/witness/verdict.go", "e.Record.Disproves(e.Own) || ", ""},
 	{"rule 16 does not count writes", "consensus/witness/verdict.go", " || own.GetWrites() < seen.GetWrites()", ""},

@@ -12,7 +12,7 @@ var restartMutants = []mutant{
 	{"rule 20 presumes past what it may have held", "consensus/coordinator/oneround.go", "m.GetSettled().MayHaveHeld != nil || ", ""},
 	{"rule 20 lists a group that lacks repositories", "consensus/replica/promise.go", "g.replica.Recovery.IsIncomplete(g.id)", "false"},
 	{"rule 20 asks for no recorded entry", "consensus/recovery/holdings.go", "if s.Recorded {", "if false {"},
-	{"rule 20 lets a learner vote before it has asked", "consensus/coordinator/move.go", "!protocol.IsJoint(t.config) && !protocol.IsAmong(m, members)", "false"},
+	{"rule 20 lets a learner vote before it has asked", "consensus/coordinator/move.go", "!protocol.IsAmong(m, members)", "false"},
 	{"rule 20 takes up no promise", "consensus/recovery/holdings.go", "if r.isMember(r.Map.Config(promise.Group)) {", "if false {"},
 	{"rule 20 lets a learner coordinate", "consensus/coordinator/term.go", "protocol.Voters(config)", "slices.Concat(config.Members, protocol.Target(config))"},
 	{"rule 20 asks without its map", "consensus/recovery/holdings.go", "r.learn(question.Configs)", ""},
