@@ -230,4 +230,5 @@ func (s *scene) crashJustAfterTheMove() {
 	require.NoError(s.t, s.failure)
 	require.Empty(s.t, awaited)
 	require.False(s.t, s.d.process.set.Recovery.Waits(0))
+	s.startWithControl(s.c)
 }
