@@ -9,8 +9,8 @@ import (
 	"quorate/internal/protocol/pb"
 )
 
-// maxQueuedRefs is the most references that a push queues on one by one.
-const maxQueuedRefs = 1024
+// usualNeeds stay on the caller's stack.
+const usualNeeds = 8
 
 // Need is a queue in which a push must have its turn. Pushes conflict if they
 // need the same name and not both needs are shared.
@@ -27,28 +27,39 @@ func ChangesRefs(p *pb.Push) bool {
 // NeedsOf lists the push's queues, each once. Every push shares the repository,
 // named "", and a/b shares a, so that it conflicts with a but not with a/c.
 func NeedsOf(p *pb.Push) []Need {
-	const usualNeeds = 8 // The call is inlined, so this many stay on the caller's stack.
-	return needsIn(make([]Need, 0, usualNeeds), p)
+	return distinctNeedsIn(make([]Need, 0, usualNeeds), p)
 }
 
-func needsIn(needs []Need, p *pb.Push) []Need {
+// NeedsBesideRefs is NeedsOf without the queues of the push's references and their folders.
+func NeedsBesideRefs(p *pb.Push) []Need { return needsIn(nil, p, nil) }
+
+// needsIn may list a name more than once.
+func needsIn(needs []Need, p *pb.Push, updates []*pb.Update) []Need {
 	needs = append(needs[:0], Need{Shared: true})
 	switch {
 	case p.Op == pb.Op_OP_DELIVERED:
 		return append(needs, Need{Name: "delivered"})
-	case !ChangesRefs(p) || len(p.Updates) > maxQueuedRefs || p.NewTimeline != nil:
+	case !ChangesRefs(p) || p.NewTimeline != nil:
 		return []Need{{}}
 	}
 	if p.Key != "" {
 		needs = append(needs, Need{Name: "key " + p.Key})
 	}
-	for _, u := range p.Updates {
+	last := ""
+	for _, u := range updates {
 		needs = append(needs, Need{Name: u.Ref})
 		for folder := range Folders(u.Ref) {
-			needs = append(needs, Need{Name: folder, Shared: true})
+			if !strings.HasPrefix(last, u.Ref[:len(folder)+1]) {
+				needs = append(needs, Need{Name: folder, Shared: true})
+			}
 		}
+		last = u.Ref
 	}
-	if len(p.Updates) > 1 {
+	return needs
+}
+
+func distinctNeedsIn(needs []Need, p *pb.Push) []Need {
+	if needs = needsIn(needs, p, p.Updates); len(p.Updates) > 1 {
 		slices.SortFunc(needs, func(a, b Need) int {
 			if c := strings.Compare(a.Name, b.Name); c != 0 || a.Shared == b.Shared {
 				return c
@@ -84,14 +95,14 @@ type Footprint map[string]bool
 
 // Add takes in a push.
 func (f Footprint) Add(p *pb.Push) {
-	for _, n := range NeedsOf(p) {
+	for _, n := range needsIn(make([]Need, 0, usualNeeds), p, p.Updates) {
 		f[n.Name] = f[n.Name] || !n.Shared
 	}
 }
 
 // Conflicts reports whether p conflicts with any push added.
 func (f Footprint) Conflicts(p *pb.Push) bool {
-	return slices.ContainsFunc(NeedsOf(p), func(n Need) bool {
+	return slices.ContainsFunc(needsIn(make([]Need, 0, usualNeeds), p, p.Updates), func(n Need) bool {
 		alone, needed := f[n.Name]
 		return alone || needed && !n.Shared
 	})

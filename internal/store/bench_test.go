@@ -133,12 +133,11 @@ func BenchmarkPush(b *testing.B) {
 func BenchmarkRead(b *testing.B) {
 	n := newNode(b, Options{})
 	n.create(demo, git.SHA1)
-	require.NoError(b, n.update(demo, durably, func(c *change) error {
-		for i := range 30_000 {
-			require.NoError(b, c.tableChange.SetRef(nil, &pb.Ref{Name: fmt.Sprint("refs/heads/", i), Id: make([]byte, git.SHA1.Size())}))
-		}
-		return nil
-	}))
+	var updates []*pb.Update
+	for i := range 30_000 {
+		updates = append(updates, &pb.Update{Ref: fmt.Sprint("refs/heads/", i), New: make([]byte, git.SHA1.Size())})
+	}
+	require.NoError(b, n.update(demo, durably, func(c *change) error { return c.tableChange.SetRefs(updates, nil) }))
 	b.Run("a view and one of 30,000 references", func(b *testing.B) {
 		for b.Loop() {
 			v, _ := n.View(demo)

@@ -25,6 +25,9 @@ const (
 	inLog
 )
 
+// The database takes largeWriteBytes in a few milliseconds.
+const largeWriteBytes = 256 << 10
+
 // change is one write to one repository: the state that it leads to, and the
 // batch that makes the database agree. Nothing shows until it is committed.
 type change struct {
@@ -62,7 +65,7 @@ func (s *Store) update(name string, how durability, build func(*change) error) e
 	defer b.Close()
 	loop.Lock(&r.writing)
 	defer r.writing.Unlock()
-	if how == inLog && r.state.Load().tables.AwaitDatabase() {
+	if st := r.state.Load(); how == inLog && st.tables.AwaitDatabase() && st.largeWrite <= s.log.Applied().Address {
 		how = durably
 	}
 	if how == durably {
@@ -115,6 +118,9 @@ func (c *change) show(end uint64) {
 		c.remember(c.entry, end, s.log.Applied().Address)
 	}
 	c.tableChange.Keep()
+	if len(c.batch.Bytes()) > largeWriteBytes {
+		c.largeWrite = end
+	}
 	if end <= s.log.Applied().Address {
 		c.tables.Applied()
 	}

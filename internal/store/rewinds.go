@@ -57,14 +57,13 @@ func (v *View) verifyRewinds() error {
 }
 
 func (c *change) setRewinds(all []*pb.Rewinds) error {
-	for _, rewinds := range all {
+	branches := make([]*pb.Ref, len(all))
+	for i, rewinds := range all {
 		value, err := rewinds.MarshalVT()
-		if err == nil {
-			err = c.tableChange.SetRewinds(rewinds.Ref, value)
-		}
 		if err != nil {
 			return err
 		}
+		branches[i] = &pb.Ref{Name: rewinds.Ref, Id: value}
 	}
-	return nil
+	return c.tableChange.SetRewinds(branches)
 }

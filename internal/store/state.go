@@ -21,6 +21,8 @@ type repoState struct {
 	recordedChecks []*checked
 
 	tables refs.Tables
+	// largeWrite is the log address after the last write that takes the database long. No push waits for that.
+	largeWrite uint64
 	// newest holds the last published entries: those that the database lacks,
 	// and those that readers are likely to ask for. Updates counts theirs.
 	newest  []loggedEntry

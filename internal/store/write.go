@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"unsafe"
 
 	"quorate/internal/base/loop"
@@ -19,7 +20,7 @@ import (
 )
 
 // manyRefs take about a millisecond to set.
-const manyRefs = 256
+const manyRefs = 2048
 
 // Record implements replica.Store.
 func (s *Store) Record(repo string, recorded *pb.Recorded, checks []replica.Checked) error {
@@ -76,8 +77,8 @@ func (s *Store) Publish(repo string, state *pb.State, entry *pb.Entry, checks []
 			return err
 		}
 		c.planAfterAdoption(entry)
-		if defaultBranch.GetId() != nil {
-			c.follow(defaultBranch.Name, defaultBranch.Id)
+		if defaultBranch.GetNew() != nil {
+			c.follow(defaultBranch.Ref, defaultBranch.New)
 		} else if !c.followsDefault() {
 			c.followHead()
 		}
@@ -87,20 +88,26 @@ func (s *Store) Publish(repo string, state *pb.State, entry *pb.Entry, checks []
 }
 
 // setRefs sets the references that an entry changes, and returns what it last does to the default branch, or nil.
-func (c *change) setRefs(entry *pb.Entry, defaultName string) (defaultBranch *pb.Ref, _ error) {
-	count := 0
-	for old, ref := range protocol.RefsChangedBy(entry) {
-		if count++; count == manyRefs {
-			loop.Detach()
-		}
-		if ref.Name == defaultName {
-			defaultBranch = ref
-		}
-		if err := c.tableChange.SetRef(old, ref); err != nil {
-			return nil, err
+func (c *change) setRefs(entry *pb.Entry, defaultName string) (defaultBranch *pb.Update, _ error) {
+	var updates []*pb.Update
+	var tags []*pb.Ref
+	for _, v := range entry.Pushes {
+		if updates == nil {
+			updates, tags = slices.Clip(protocol.AppliedUpdates(v)), slices.Clip(v.Outcome.Tags)
+		} else {
+			updates, tags = append(updates, protocol.AppliedUpdates(v)...), append(tags, v.Outcome.Tags...)
 		}
 	}
-	return defaultBranch, nil
+	if len(updates) > manyRefs {
+		loop.Detach()
+		c.batch.Grow(2 * entry.SizeVT()) // It takes the references and the entry.
+	}
+	for _, u := range updates {
+		if u.Ref == defaultName {
+			defaultBranch = u
+		}
+	}
+	return defaultBranch, c.tableChange.SetRefs(updates, tags)
 }
 
 // takeIn makes sure that an entry's checks still hold and that its inline

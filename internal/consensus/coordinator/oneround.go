@@ -47,7 +47,7 @@ func (p *pace) forThird() time.Duration { return min(max(minWait, p.round/4), fi
 // mayTakeOneRound reports whether the own replica's vote is enough to propose a push.
 func (r *repo) mayTakeOneRound(p *push) bool {
 	return p.seenAt != nil && len(r.term.config.Members) == 3 && !protocol.IsMoving(r.term.config) &&
-		r.proposal == nil && len(r.accepted) == 0
+		r.proposal == nil && len(r.accepted) == 0 && !p.isWide() // Other pushes would wait while the replicas ran it.
 }
 
 // isQuiet reports whether nothing contends with p, so that the others need not be asked for votes of their own.

@@ -36,6 +36,8 @@ type push struct {
 	// tickets are its places in the queues, and blocked counts those not yet granted.
 	tickets []ticket
 	blocked int
+	// hadTurn is set once its turn has come.
+	hadTurn bool
 	stage   stage
 }
 

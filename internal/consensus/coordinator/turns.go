@@ -12,6 +12,8 @@ import (
 // earlier ones: there is no deadlock, and nobody starves.
 type turns struct {
 	queues map[string]*queue
+	// wide holds the pushes of many references, in order.
+	wide []*widePush
 	// ready holds the pushes whose turn has come, in order.
 	ready []*push
 }
@@ -37,17 +39,40 @@ func (t *turns) join(p *push) {
 	if t.queues == nil {
 		t.queues = map[string]*queue{}
 	}
-	needs := protocol.NeedsOf(p.Push)
-	p.tickets, p.blocked = make([]ticket, len(needs)), len(needs)
+	p.blocked = 1 // Its turn must not come before it has all its tickets.
+	if p.isWide() {
+		t.joinWide(p)
+	} else {
+		t.queueFor(p, protocol.NeedsOf(p.Push))
+	}
+	t.unblock(p)
+}
+
+func (t *turns) queueFor(p *push, needs []protocol.Need) {
+	p.tickets = make([]ticket, len(needs))
 	for i, need := range needs {
 		q := t.queues[need.Name]
 		if q == nil {
 			q = &queue{name: need.Name}
 			t.queues[need.Name], q.waiting = q, q.room[:0]
+			for _, earlier := range t.wide {
+				t.enterIfNeeded(earlier, q)
+			}
 		}
 		p.tickets[i] = ticket{push: p, queue: q, shared: need.Shared}
-		q.waiting = append(q.waiting, &p.tickets[i])
-		t.grant(q)
+		t.enter(&p.tickets[i])
+	}
+}
+
+func (t *turns) enter(k *ticket) {
+	k.push.blocked++
+	k.queue.waiting = append(k.queue.waiting, k)
+	t.grant(k.queue)
+}
+
+func (t *turns) unblock(p *push) {
+	if p.blocked--; p.blocked == 0 && !p.hadTurn {
+		p.hadTurn, t.ready = true, append(t.ready, p)
 	}
 }
 
@@ -55,15 +80,22 @@ func (t *turns) join(p *push) {
 func (t *turns) leave(p *push) {
 	p.stage = answered
 	for i := range p.tickets {
-		q := p.tickets[i].queue
-		if p.tickets[i].granted {
-			protocol.Assert(q.holders > 0, "a turn is given up once")
-			q.holders--
-		}
-		t.grant(q)
-		if q.holders == 0 {
-			delete(t.queues, q.name)
-		}
+		t.giveUp(&p.tickets[i])
+	}
+	if p.isWide() {
+		t.leaveWide(p)
+	}
+}
+
+func (t *turns) giveUp(k *ticket) {
+	q := k.queue
+	if k.granted {
+		protocol.Assert(q.holders > 0, "a turn is given up once")
+		q.holders--
+	}
+	t.grant(q)
+	if q.holders == 0 {
+		delete(t.queues, q.name)
 	}
 }
 
@@ -77,10 +109,7 @@ func (t *turns) grant(q *queue) {
 			return
 		}
 		q.holders, q.alone, head.granted = q.holders+1, !head.shared, true
-		head.push.blocked--
-		if head.push.blocked == 0 {
-			t.ready = append(t.ready, head.push)
-		}
+		t.unblock(head.push)
 	}
 }
 

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -14,6 +15,10 @@ import (
 // The naive twin: a push has its turn exactly when no earlier one that is still here conflicts with it.
 func TestTurnComesWhenNoEarlierPushConflicts(t *testing.T) {
 	names := rapid.SliceOfNDistinct(rapid.StringMatching("refs/heads/[abc](/[ab])?"), 0, 3, rapid.ID)
+	var tags []*pb.Update
+	for i := range maxQueuedRefs {
+		tags = append(tags, &pb.Update{Ref: fmt.Sprint("refs/tags/", i)})
+	}
 	rapid.Check(t, func(t *rapid.T) {
 		var queues turns
 		var present []*push
@@ -22,6 +27,9 @@ func TestTurnComesWhenNoEarlierPushConflicts(t *testing.T) {
 				p := &push{Push: &pb.Push{Op: pb.Op_OP_DELETE}}
 				for _, ref := range names.Draw(t, "refs") {
 					p.Op, p.Updates = pb.Op_OP_PUSH, append(p.Updates, &pb.Update{Ref: ref})
+				}
+				if p.Op == pb.Op_OP_PUSH && rapid.IntRange(0, 4).Draw(t, "width") == 4 {
+					p.Updates = append(p.Updates, tags...)
 				}
 				queues.join(p)
 				present = append(present, p)

@@ -3,6 +3,7 @@ package db
 import (
 	"encoding/binary"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -16,6 +17,23 @@ func (d *DB) NewBatch() Batch { return Batch{d.pebble.NewBatch()} }
 
 // Set sets a key's value.
 func (b Batch) Set(key, value []byte) { _ = b.pebble.Set(key, value, nil) }
+
+// SetRef sets a reference of a repository, or deletes one that has no id.
+func (b Batch) SetRef(keys Contents, name string, id, peeled []byte) {
+	var op *pebble.DeferredBatchOp
+	if keyBytes := len(keys) + 1 + len(name); len(id) == 0 {
+		op = b.pebble.DeleteDeferred(keyBytes)
+	} else {
+		op = b.pebble.SetDeferred(keyBytes, len(id)+len(peeled))
+		copy(op.Value[copy(op.Value, id):], peeled)
+	}
+	op.Key[copy(op.Key, keys)] = RefPart
+	copy(op.Key[len(keys)+1:], name)
+	_ = op.Finish()
+}
+
+// Grow makes room for that many more bytes.
+func (b Batch) Grow(bytes int) { _ = b.pebble.SetRepr(slices.Grow(b.pebble.Repr(), bytes)) }
 
 // Delete deletes one key.
 func (b Batch) Delete(key []byte) { _ = b.pebble.Delete(key, nil) }

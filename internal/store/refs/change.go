@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 
 	"quorate/internal/protocol/pb"
 	"quorate/internal/store/db"
@@ -20,8 +21,6 @@ type Change struct {
 	batch db.Batch
 	// was is the set as readers have it.
 	was Set
-	// cloned says that the set has a tree of its own.
-	cloned bool
 	// undo is on the chain of was, once a large set is changed.
 	undo *undo
 }
@@ -57,60 +56,82 @@ func (c *Change) link() *undo {
 	return c.undo
 }
 
-// Set sets a reference, or deletes one that has no id.
-func (c *Change) Set(ref *pb.Ref) (err error) {
-	var old *pb.Ref
+// Set sets references, and deletes those that have no id.
+func (c *Change) Set(refs ...*pb.Ref) error {
+	refs = inOrder(refs, (*pb.Ref).GetName, func(_, later *pb.Ref) *pb.Ref { return later })
+	var old []record
 	if c.set.since != nil {
-		old, err = c.get(ref.Name)
+		old = make([]record, len(refs))
+		err := c.set.newestValues(len(refs), func(i int) string { return refs[i].Name }, func(i int, r record) {
+			old[i] = record{r.name, slices.Clone(r.id), slices.Clone(r.peeled)}
+		})
+		if err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		c.update(old, ref)
-	}
-	return err
+	c.update(func(i int) record { return old[i] }, recordsOf(refs))
+	return nil
 }
 
-// update is Set for a caller that has the old value, or nil if there was none. A small set does not need it.
-func (c *Change) update(old, ref *pb.Ref) {
+// inOrder returns a list in order of name, with the items of one name joined. It leaves the list as it is, and copies it only if it must.
+func inOrder[T any](list []T, name func(T) string, join func(earlier, later T) T) []T {
+	ordered := true
+	for i := 1; ordered && i < len(list); i++ {
+		ordered = name(list[i-1]) < name(list[i])
+	}
+	if ordered {
+		return list
+	}
+	type place struct {
+		name string
+		at   int
+	}
+	places := make([]place, len(list))
+	for i, item := range list {
+		places[i] = place{name(item), i}
+	}
+	slices.SortFunc(places, func(a, b place) int { return cmp.Or(strings.Compare(a.name, b.name), a.at-b.at) })
+	sorted := make([]T, 0, len(list))
+	for i, p := range places {
+		if last := len(sorted) - 1; i > 0 && p.name == places[i-1].name {
+			sorted[last] = join(sorted[last], list[p.at])
+		} else {
+			sorted = append(sorted, list[p.at])
+		}
+	}
+	return sorted
+}
+
+// update is Set for a caller that has the old values. A small set does not ask for them.
+func (c *Change) update(old func(i int) record, changes records) {
 	s := c.set
+	if changes.count == 0 {
+		return
+	}
 	if s.since != nil {
-		c.link().note(ref.Name, old)
+		c.link().note(records{changes.count, old})
 	}
-	if !c.cloned {
-		s.tree, c.cloned = s.tree.clone(), true
+	s.tree = s.tree.with(changes, s.since == nil)
+	for i := range changes.count {
+		c.write(changes.at(i))
 	}
-	if len(ref.Id) == 0 && s.since == nil {
-		s.tree.delete(ref.Name)
-	} else {
-		s.tree.put(ref)
-	}
-	c.write(ref)
 }
 
-// note keeps the value that a reference had, or nil, unless the change has touched it before.
-func (u *undo) note(name string, old *pb.Ref) {
+// note keeps the values that references had, apart from those that the change has touched before.
+func (u *undo) note(old records) {
+	noted := u.old.with(records{old.count, func(i int) record {
+		r := old.at(i)
+		if first, touched := u.old.lookUp(r.name); touched {
+			return first
+		}
+		return r
+	}}, false)
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if _, noted := u.old.lookUp(name); !noted {
-		u.old.put(cmp.Or(old, &pb.Ref{Name: name}))
-	}
+	u.old = noted
 }
 
-// get is Get for the set as it is so far.
-func (c *Change) get(name string) (*pb.Ref, error) {
-	newest := *c.set
-	if newest.since != nil {
-		newest.since = &undo{} // Nothing comes after it, and this spares a walk through the change itself.
-	}
-	return newest.Get(name)
-}
-
-func (c *Change) write(ref *pb.Ref) {
-	if key := c.set.keys.Ref(ref.Name); len(ref.Id) == 0 {
-		c.batch.Delete(key)
-	} else {
-		c.batch.Set(key, append(slices.Clip(ref.Id), ref.Peeled...))
-	}
-}
+func (c *Change) write(r record) { c.batch.SetRef(c.set.keys, r.name, r.id, r.peeled) }
 
 // Clear deletes every reference.
 func (c *Change) Clear() {
@@ -118,7 +139,7 @@ func (c *Change) Clear() {
 		c.batch.DeletePrefix(c.set.keys.Part(db.RefPart))
 	} else {
 		c.set.tree.ascend("", func(ref *pb.Ref) bool {
-			c.write(&pb.Ref{Name: ref.Name})
+			c.write(record{name: ref.Name})
 			return true
 		})
 	}
@@ -135,30 +156,24 @@ func (c *Change) restart() {
 
 // Replace replaces all the references, and writes only those that differ.
 func (c *Change) Replace(all []*pb.Ref) error {
-	var next tree
-	for _, ref := range all {
-		if len(ref.Id) > 0 {
-			next.put(ref)
-		} else {
-			next.delete(ref.Name)
-		}
-	}
-	differing := next.clone()
+	all = inOrder(all, (*pb.Ref).GetName, func(_, later *pb.Ref) *pb.Ref { return later })
+	next, same := tree{}.with(recordsOf(all), true), tree{}
 	err := c.set.Each("", "", func(old *pb.Ref) bool {
-		if ref := next.get(old.Name); ref == nil {
-			c.write(&pb.Ref{Name: old.Name})
-		} else if bytes.Equal(ref.Id, old.Id) && bytes.Equal(ref.Peeled, old.Peeled) {
-			differing.delete(old.Name)
+		if r, stays := next.lookUp(old.Name); !stays {
+			c.write(record{name: old.Name})
+		} else if bytes.Equal(r.id, old.Id) && bytes.Equal(r.peeled, old.Peeled) {
+			same.add(record{name: old.Name})
 		}
 		return true
 	})
 	if err != nil {
 		return err
 	}
-	differing.ascend("", func(ref *pb.Ref) bool {
-		c.write(ref)
-		return true
-	})
+	for r := range next.from("") {
+		if _, stored := same.lookUp(r.name); !stored {
+			c.write(r)
+		}
+	}
 	c.restart()
 	c.set.tree = next // Applied lets go of a large one.
 	return nil

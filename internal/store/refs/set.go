@@ -122,8 +122,7 @@ func (s *Set) Prefetch(name string) {
 		return
 	}
 	if ref, err := s.Get(name); err == nil { // Whoever reads the reference meets any error again.
-		s.tree = s.tree.clone()
-		s.tree.put(cmp.Or(ref, &pb.Ref{Name: name}))
+		s.tree = s.tree.with(records{1, func(int) record { return record{name, ref.GetId(), ref.GetPeeled()} }}, false)
 	}
 }
 
@@ -160,6 +159,27 @@ func (s *Set) Get(name string) (*pb.Ref, error) {
 		ref = existing(old)
 	}
 	return ref, err
+}
+
+// newestValues calls use with the values of count names, which are in order, but for those that are "". One that does not exist has no id.
+// The bytes are valid only during the call. No later change may have reached the database.
+func (s *Set) newestValues(count int, name func(i int) string, use func(i int, r record)) error {
+	stored := s.db.NewSeeker()
+	var key []byte
+	for i := range count {
+		name := name(i)
+		if name == "" {
+			continue
+		}
+		r, found := s.tree.lookUp(name)
+		if !found && s.since != nil {
+			key = append(append(append(key[:0], s.keys...), db.RefPart), name...)
+			r = recordOf(name, stored.Value(key))
+		}
+		r.name = name
+		use(i, r)
+	}
+	return stored.Close()
 }
 
 func existing(ref *pb.Ref) *pb.Ref {
@@ -237,6 +257,16 @@ func (s *Set) page(prefix, from string, size int) (page []*pb.Ref, next string, 
 	inPage := func(name string) bool {
 		return strings.HasPrefix(name, prefix) && (next == "" || name < next)
 	}
+	kept := 0
+	for r := range s.tree.from(from) { // The database may lack a great many changes.
+		if kept++; !inPage(r.name) {
+			break
+		} else if kept > size {
+			next = r.name
+			break
+		}
+	}
+	page = slices.DeleteFunc(page, func(ref *pb.Ref) bool { return !inPage(ref.Name) })
 	corrections, err := s.undone(from, inPage)
 	if err != nil {
 		return nil, "", err

@@ -1,6 +1,7 @@
 package refs
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -88,7 +89,7 @@ func IndexTags(database *db.DB, keys db.Contents, batch db.Batch) error {
 	index := t.tags.Change(batch)
 	return database.Scan(keys.Ref(tagPrefix), func(name, value []byte) error {
 		if tag := tagOf(parse(tagPrefix+string(name), value)); tag != nil {
-			index.write(tag)
+			index.write(record{name: tag.Name, id: tag.Id})
 		}
 		return nil
 	})
@@ -125,32 +126,80 @@ func (c *TablesChange) Clear() {
 	}
 }
 
-// SetRef sets a reference, or deletes one that has no id. OldID is the value that it replaces, if any.
-func (c *TablesChange) SetRef(oldID []byte, ref *pb.Ref) (err error) {
-	var old *pb.Ref
-	switch {
-	case len(oldID) == 0:
-	case !strings.HasPrefix(ref.Name, "refs/heads/"): // It may name a tag, whose peeled id only the set knows.
-		old, err = c.refs.get(ref.Name)
-	case c.refs.set.since != nil:
-		old = &pb.Ref{Name: ref.Name, Id: oldID}
+// SetRefs applies updates, whose old values must be right. Tags has those of the new values that are annotated tags.
+func (c *TablesChange) SetRefs(updates []*pb.Update, tags []*pb.Ref) error {
+	updates = inOrder(updates, (*pb.Update).GetRef, func(earlier, later *pb.Update) *pb.Update {
+		return &pb.Update{Ref: later.Ref, Old: earlier.Old, New: later.New}
+	})
+	oldTags, err := c.tagsBefore(updates)
+	if err != nil {
+		return err
 	}
-	if tag := tagOf(old); tag != nil && err == nil {
-		err = c.tags.Set(&pb.Ref{Name: tag.Name})
+	var newTags tagsByPlace
+	for _, tag := range tags {
+		i, found := slices.BinarySearchFunc(updates, tag.Name, func(u *pb.Update, name string) int { return strings.Compare(u.Ref, name) })
+		if found && bytes.Equal(updates[i].New, tag.Id) {
+			newTags.set(i, tag)
+		}
 	}
-	if tag := tagOf(ref); tag != nil && err == nil {
-		err = c.tags.Set(tag)
+	if err := c.reindex(oldTags, newTags); err != nil {
+		return err
 	}
-	if err == nil {
-		c.refs.update(old, ref)
-	}
-	return err
+	c.refs.update(
+		func(i int) record { return record{updates[i].Ref, updates[i].Old, oldTags.peeled(i)} },
+		records{len(updates), func(i int) record { return record{updates[i].Ref, updates[i].New, newTags.peeled(i)} }})
+	return nil
 }
 
-// SetRewinds sets a branch's encoded rewinds, or deletes them if they are empty.
-func (c *TablesChange) SetRewinds(branch string, encoded []byte) error {
-	return c.rewinds.Set(&pb.Ref{Name: branch, Id: encoded})
+// tagsByPlace has annotated tags in the places of their updates. It ends after the last.
+type tagsByPlace []*pb.Ref
+
+func (t *tagsByPlace) set(i int, tag *pb.Ref) {
+	*t = append(*t, make([]*pb.Ref, max(i+1-len(*t), 0))...)
+	(*t)[i] = tag
 }
+
+func (t tagsByPlace) peeled(i int) []byte {
+	if i >= len(t) {
+		return nil
+	}
+	return t[i].GetPeeled()
+}
+
+// tagsBefore returns the annotated tags that updates replace. Only the set knows their peeled ids.
+func (c *TablesChange) tagsBefore(updates []*pb.Update) (tags tagsByPlace, _ error) {
+	mayBeTag := func(i int) string {
+		if u := updates[i]; len(u.Old) > 0 && !strings.HasPrefix(u.Ref, "refs/heads/") {
+			return u.Ref
+		}
+		return ""
+	}
+	err := c.refs.set.newestValues(len(updates), mayBeTag, func(i int, r record) {
+		if len(r.peeled) > 0 {
+			tags.set(i, &pb.Ref{Name: r.name, Id: updates[i].Old, Peeled: slices.Clone(r.peeled)})
+		}
+	})
+	return tags, err
+}
+
+// reindex replaces some tags by others in the index.
+func (c *TablesChange) reindex(old, added []*pb.Ref) error {
+	var items []*pb.Ref
+	for _, ref := range old {
+		if tag := tagOf(ref); tag != nil {
+			items = append(items, &pb.Ref{Name: tag.Name})
+		}
+	}
+	for _, ref := range added {
+		if tag := tagOf(ref); tag != nil {
+			items = append(items, tag)
+		}
+	}
+	return c.tags.Set(items...)
+}
+
+// SetRewinds sets branches' rewinds, which are encoded in place of the ids, and deletes those that are empty.
+func (c *TablesChange) SetRewinds(branches []*pb.Ref) error { return c.rewinds.Set(branches...) }
 
 // Replace replaces all the references, and empties the rewinds.
 func (c *TablesChange) Replace(all []*pb.Ref) error {

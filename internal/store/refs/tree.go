@@ -2,9 +2,12 @@ package refs
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 	"sort"
 	"unsafe"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/protocol/pb"
 )
@@ -23,12 +26,27 @@ type tree struct {
 }
 
 // leaf is the records of one or more references. A record is a name, an id and a peeled id, each after its length.
-// Bytes that a leaf has never change, so references point into them. Only one tree may have its spare capacity.
+// Bytes that a leaf has never change, so references point into them.
 type leaf []byte
 
 type record struct {
 	name       string
 	id, peeled []byte
+}
+
+// size is the length of the record in a leaf.
+func (r record) size() int {
+	return protowire.SizeBytes(len(r.name)) + protowire.SizeBytes(len(r.id)) + protowire.SizeBytes(len(r.peeled))
+}
+
+// records is a list in order of name, with no name twice. Each is made when it is asked for, as there may be very many.
+type records struct {
+	count int
+	at    func(i int) record
+}
+
+func recordsOf(sorted []*pb.Ref) records {
+	return records{len(sorted), func(i int) record { return record{sorted[i].Name, sorted[i].Id, sorted[i].Peeled} }}
 }
 
 // cut returns the first field, or nil if that is empty, and the rest.
@@ -48,6 +66,11 @@ func (l leaf) first() (r record, rest leaf) {
 	r.id, rest = rest.cut()
 	r.peeled, rest = rest.cut()
 	return r, rest
+}
+
+func (l leaf) firstName() string {
+	name, _ := l.cut()
+	return unsafe.String(unsafe.SliceData(name), len(name))
 }
 
 func (l leaf) append(r record) leaf {
@@ -70,34 +93,19 @@ func (l leaf) find(name string) (from, to int) {
 	return from, from
 }
 
-// middle returns where the record nearest the middle begins. That is zero only if there is just one.
-func (l leaf) middle() (at int) {
-	for _, rest := l.first(); len(rest) > 0 && at < len(l)/2; _, rest = rest.first() {
-		at = len(l) - len(rest)
-	}
-	return at
-}
-
-// clone returns a tree that can be changed while t is read. The two share the leaves that stay the same.
-func (t tree) clone() tree {
-	t.leaves = slices.Clone(t.leaves)
-	for i, l := range t.leaves {
-		t.leaves[i] = slices.Clip(l)
-	}
-	return t
+// leafFor returns the leaf in which a name belongs. There must be some.
+func leafFor(leaves []leaf, name string) int {
+	return sort.Search(len(leaves)-1, func(i int) bool { return leaves[i+1].firstName() > name })
 }
 
 // find is leaf.find in the leaf where a name belongs. The tree must not be empty.
 func (t tree) find(name string) (i, from, to int) {
-	i = sort.Search(len(t.leaves)-1, func(i int) bool {
-		next, _ := t.leaves[i+1].cut()
-		return string(next) > name
-	})
+	i = leafFor(t.leaves, name)
 	from, to = t.leaves[i].find(name)
 	return i, from, to
 }
 
-// add is put for a record that sorts after all the others.
+// add takes a record that sorts after all the others. It is for a tree that is being loaded, which no other shares.
 func (t *tree) add(r record) {
 	added, last := make(leaf, 0, 128).append(r), len(t.leaves)-1
 	if last < 0 {
@@ -109,39 +117,57 @@ func (t *tree) add(r record) {
 	t.count, t.bytes = t.count+1, t.bytes+len(added)
 }
 
-func (t *tree) put(ref *pb.Ref) {
-	r := record{ref.Name, ref.Id, ref.Peeled}
-	if t.count == 0 {
-		t.add(r)
-	} else if i, from, to := t.find(r.name); i == len(t.leaves)-1 && from == len(t.leaves[i]) {
-		t.add(r)
-	} else {
-		t.splice(i, from, to, make(leaf, 0, 128).append(r))
+// with returns the tree with some records put in, and shares the leaves that stay the same.
+// If deletes is set, a record without an id takes out the one of its name.
+func (t tree) with(changes records, deletes bool) tree {
+	next := tree{make([]leaf, 0, len(t.leaves)+1), t.count, t.bytes}
+	rest := t.leaves
+	for from := 0; from < changes.count; {
+		var old leaf
+		if len(rest) > 0 {
+			i := leafFor(rest, changes.at(from).name)
+			next.leaves, old, rest = append(next.leaves, rest[:i]...), rest[i], rest[i+1:]
+		}
+		to, size := from, len(old)
+		for ; to < changes.count; to++ {
+			r := changes.at(to)
+			if len(rest) > 0 && r.name >= rest[0].firstName() {
+				break
+			}
+			size += r.size()
+		}
+		merged := make(leaf, 0, size)
+		next.bytes -= len(old)
+		for ; from < to; from++ {
+			r := changes.at(from)
+			start, end := old.find(r.name)
+			merged, old, next.count = append(merged, old[:start]...), old[end:], next.count-min(end-start, 1)
+			if len(r.id) > 0 || !deletes {
+				merged, next.count = merged.append(r), next.count+1
+			}
+		}
+		next.addLeaves(append(merged, old...))
 	}
+	next.leaves = append(next.leaves, rest...)
+	return next
 }
 
-func (t *tree) delete(name string) {
-	if t.count == 0 {
-		return
-	}
-	if i, from, to := t.find(name); from < to {
-		t.splice(i, from, to, nil)
-	}
-}
-
-// splice puts one record, or none, in place of one or none.
-func (t *tree) splice(i, from, to int, added leaf) {
-	t.count += min(len(added), 1) - min(to-from, 1)
-	t.bytes += len(added) - (to - from)
-	l := slices.Concat(t.leaves[i][:from], added, t.leaves[i][to:])
-	switch {
-	case len(l) == 0:
-		t.leaves = slices.Delete(t.leaves, i, i+1)
-	case len(l) > maxLeafBytes && l.middle() > 0:
-		at := l.middle()
-		t.leaves = slices.Replace(t.leaves, i, i+1, slices.Clone(l[:at]), slices.Clone(l[at:]))
-	default:
-		t.leaves[i] = l
+// addLeaves appends records, and leaves room to grow in each leaf if they are too many for one.
+func (t *tree) addLeaves(all leaf) {
+	t.bytes += len(all)
+	for split := false; len(all) > 0; {
+		l := all
+		if len(all) > maxLeafBytes {
+			rest := all
+			for len(all)-len(rest) < maxLeafBytes/2 {
+				_, rest = rest.first()
+			}
+			l, split = all[:len(all)-len(rest)], true
+		}
+		if all = all[len(l):]; split { // No leaf keeps the others' memory alive.
+			l = slices.Clone(l)
+		}
+		t.leaves = append(t.leaves, l)
 	}
 }
 
@@ -166,23 +192,33 @@ func (t tree) get(name string) *pb.Ref {
 	return nil
 }
 
+// from yields the records that do not sort before a name.
+func (t tree) from(name string) iter.Seq[record] {
+	return func(yield func(record) bool) {
+		if t.count == 0 {
+			return
+		}
+		for i, at, _ := t.find(name); i < len(t.leaves); i, at = i+1, 0 {
+			for rest := t.leaves[i][at:]; len(rest) > 0; {
+				var r record
+				if r, rest = rest.first(); !yield(r) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // ascend calls each, until it returns false, for the references that do not sort before from.
 func (t tree) ascend(from string, each func(*pb.Ref) bool) {
-	if t.count == 0 {
-		return
-	}
 	var batch []pb.Ref
-	for i, at, _ := t.find(from); i < len(t.leaves); i, at = i+1, 0 {
-		for rest := t.leaves[i][at:]; len(rest) > 0; {
-			if len(batch) == cap(batch) {
-				batch = make([]pb.Ref, 0, min(2*len(batch)+1, maxBatch))
-			}
-			var r record
-			r, rest = rest.first()
-			batch = append(batch, pb.Ref{Name: r.name, Id: r.id, Peeled: r.peeled})
-			if !each(&batch[len(batch)-1]) {
-				return
-			}
+	for r := range t.from(from) {
+		if len(batch) == cap(batch) {
+			batch = make([]pb.Ref, 0, min(2*len(batch)+1, maxBatch))
+		}
+		batch = append(batch, pb.Ref{Name: r.name, Id: r.id, Peeled: r.peeled})
+		if !each(&batch[len(batch)-1]) {
+			return
 		}
 	}
 }

@@ -23,21 +23,27 @@ func TestTreesThatShareLeavesKeepTheirOwnReferences(t *testing.T) {
 		return bytes.Repeat([]byte{byte(random.Int())}, []int{0, 20, 20, 32, 32, 1500}[random.IntN(6)])
 	}
 	for step := range 20_000 {
-		m, name := all[random.IntN(len(all))], fmt.Sprint(random.IntN(200))
-		switch kind := random.IntN(500); {
-		case kind == 0:
-			all = append(all, &modelled{m.tree.clone(), maps.Clone(m.model)})
-		case kind < 200:
-			m.tree.delete(name)
-			delete(m.model, name)
-		case kind < 250:
-			name = fmt.Sprintf("last%05d", step)
-			fallthrough
-		default:
-			m.model[name] = &pb.Ref{Name: name, Id: field(), Peeled: field()}
-			m.tree.put(m.model[name])
+		m := all[random.IntN(len(all))]
+		if random.IntN(500) == 0 {
+			all = append(all, &modelled{m.tree, maps.Clone(m.model)})
 		}
-		require.True(t, m.tree.get(name).EqualVT(m.model[name]))
+		changed, deletes := map[string]*pb.Ref{}, random.IntN(2) == 0
+		for range []int{1, 1, 1, 2, 30}[random.IntN(5)] {
+			name := fmt.Sprint(random.IntN(200))
+			if random.IntN(50) == 0 {
+				name = fmt.Sprintf("last%05d", step)
+			}
+			ref := &pb.Ref{Name: name, Id: field(), Peeled: field()}
+			changed[name], m.model[name] = ref, ref
+			if deletes && (len(ref.Id) == 0 || random.IntN(4) > 0) {
+				ref.Id = nil
+				delete(m.model, name)
+			}
+		}
+		m.tree = m.tree.with(recordsOf(inOrder(slices.Collect(maps.Values(changed)), (*pb.Ref).GetName, nil)), deletes)
+		for name := range changed {
+			require.True(t, m.tree.get(name).EqualVT(m.model[name]))
+		}
 	}
 	for _, m := range all {
 		require.Len(t, m.model, m.tree.len())

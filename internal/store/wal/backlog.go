@@ -60,21 +60,21 @@ func (b *batches) add(s span, after Point) {
 	}
 }
 
-// noteSynced adds s to the backlog, and returns the size of that.
-func (l *Log) noteSynced(s span) (heldBytes int, first bool) {
+// noteSynced adds s to the backlog, and returns the size of that before and after.
+func (l *Log) noteSynced(s span) (earlierBytes, heldBytes int, first bool) {
 	b := &l.backlog
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	first = b.waiting.to == Point{}
+	earlierBytes, first = b.waiting.heldBytes, b.waiting.to == Point{}
 	b.waiting.add(s, l.Durable())
 	l.durable.Store(new(b.waiting.to))
-	return b.waiting.heldBytes, first
+	return earlierBytes, b.waiting.heldBytes, first
 }
 
 // applyLater is the committer's noteSynced. It waits for the database only if that has fallen far behind.
 func (l *Log) applyLater(flight span, quiet bool) {
-	switch heldBytes, first := l.noteSynced(flight); {
-	case heldBytes >= min(l.maxQueueBytes, maxSpareBytes):
+	switch earlierBytes, heldBytes, first := l.noteSynced(flight); {
+	case earlierBytes >= l.maxQueueBytes:
 		_ = l.CatchUp() // The database has reported its damage, and whoever needs it meets the error again.
 	case heldBytes >= dueBytes || quiet:
 		l.backlog.timer.Reset(0)

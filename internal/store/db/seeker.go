@@ -1,0 +1,54 @@
+package db
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"quorate/internal/store/wal"
+)
+
+// Seeker looks up keys in rising order, for a tenth of what DB.Value takes if they are close together. It must be closed.
+type Seeker struct {
+	db *DB
+	// it is nil until the first lookup.
+	it  *pebble.Iterator
+	err error
+}
+
+// NewSeeker returns a seeker, which costs nothing unless it is used.
+func (d *DB) NewSeeker() Seeker { return Seeker{db: d} }
+
+// Value returns a key's value, which is valid until the next call. It is nil if there is none, or after an error.
+func (s *Seeker) Value(key []byte) (value []byte) {
+	if s.it == nil && s.err == nil {
+		s.open()
+	}
+	if s.err != nil {
+		return nil
+	}
+	if s.it.SeekGE(key) && bytes.Equal(s.it.Key(), key) {
+		value, s.err = s.it.ValueAndErr()
+	} else {
+		s.err = s.it.Error()
+	}
+	return value
+}
+
+func (s *Seeker) open() {
+	if !s.db.inUse.TryRLock() {
+		s.err = wal.ErrClosed
+	} else if s.it, s.err = s.db.reader.NewIter(nil); s.err != nil {
+		s.db.inUse.RUnlock()
+	}
+}
+
+// Close returns the first error of the lookups.
+func (s *Seeker) Close() error {
+	if s.it == nil {
+		return s.err
+	}
+	defer s.db.inUse.RUnlock()
+	return s.db.check(cmp.Or(s.err, s.it.Close()))
+}
