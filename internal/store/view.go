@@ -20,9 +20,9 @@ type View struct {
 	r     *repo
 	state *repoState
 	// held is its hold on the repository's folder.
-	held   uint64
-	ahead  *intake.Ahead
-	closed bool
+	held             uint64
+	ahead            *intake.Ahead
+	closed, mayDefer bool
 	// lookedUp, unless nil, is set by the lookups of checks.
 	lookedUp *atomic.Bool
 	// lastEntry and newRows keep what each of an entry's many pushes would otherwise read again.
@@ -104,7 +104,7 @@ func (s *Store) intake(repo string, source *pack.Source) intake.Repo {
 // intake returns a checker against the published objects.
 func (v *View) intake() intake.Repo {
 	repo := v.s.intake(v.r.name, v.source())
-	repo.Index = (*landingIndex)(v.r)
+	repo.Index, repo.MayDefer = (*landingIndex)(v.r), v.mayDefer
 	return repo
 }
 
@@ -126,6 +126,9 @@ type checked struct {
 
 // Signal implements replica.View.
 func (v *View) Signal(lookedUp *atomic.Bool) { v.lookedUp = lookedUp }
+
+// AllowDeferring implements replica.View.
+func (v *View) AllowDeferring() { v.mayDefer = true }
 
 // Expect implements replica.View.
 func (v *View) Expect(pushes []*pb.Push, packs [][]byte) {

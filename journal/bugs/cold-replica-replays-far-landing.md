@@ -1,13 +1,14 @@
-# A restarted replica is out for the whole walk of a far landing
+# A restarted replica was out for the whole walk of a far landing
 
-State: open. Found by the independent test of the fixes. It is what is left of [the slow replay](slow-replay-keeps-replica-stale.md).
+State: fixed. Found by the independent test of the fixes. It was what was left of [the slow replay](slow-replay-keeps-replica-stale.md).
 
-**How it shows.** A landing from 2,000 merges behind commits at once on two nodes with warm caches. The third has restarted, and walks for long. If one of the two dies meanwhile, a push gets `no quorum`. Nothing is lost.
+**How it showed.** A landing from 2,000 merges behind committed at once on two nodes with warm caches. The third had restarted, and walked for long. If one of the two died meanwhile, a push got `no quorum`.
 
-**Cause.** A replica judges the pace of its replays only after one has ended.
+**Cause.** A replica decided a committed landing again, from the history, and what it had worked out before was only in memory.
 
-**Left to try.** Take a snapshot once a single committed entry has run for some seconds. That was not tried.
+**Fix.** [The index](../landing-index.md) outlives a restart. A replica that lacks it abstains at once, and then redoes the committed landing from its outcome, which needs no history.
+A landing under a merge commit is still decided again.
 
-**Cost.** None, as nothing was changed.
+**Cost.** A replica that missed the vote no longer checks which commits the majority left out. It checks that it makes the same tip.
 
-**Test.** `TestAReplicaThatIsSlowAtOneLandingStillMakesAQuorum`, expected to fail.
+**Test.** `TestAReplicaThatIsSlowAtOneLandingStillMakesAQuorum`. It used to model the cold replica as one piece of any work that takes a minute. Now that minute passes if the replica reads the history.

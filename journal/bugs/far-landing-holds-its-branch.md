@@ -1,28 +1,25 @@
-# A landing from far behind holds up its branch
+# A landing from far behind held up its branch
 
-State: open.
+State: fixed.
 
 **Found by** [the measurements of landing](../landing.md#a-base-that-is-thousands-of-merges-behind).
 
-**How it shows.** The first landing from thousands of merges behind runs for seconds, and other pushes to the branch are [told `busy`](push-waits-out-a-long-run.md).
-If every merged topic began before the base, the work grows with the square of their number: 8,000 took nearly three minutes on a very busy machine. Nothing is lost.
+**How it showed.** The first landing from 40,000 commits behind ran for 16 s, and other pushes to the branch were [told `busy`](push-waits-out-a-long-run.md).
+If every merged topic began before the base, the work grew with the square of their number: 8,000 took nearly three minutes on a very busy machine.
 
-**Cause.** The replicas read all that the branch has gained while the landing has the branch's turn.
+**Cause.** The replicas read all that the branch had gained while the landing had the branch's turn.
 
-**Considered.** A lower limit would refuse landings that work today. A replica cannot give up when its cache is cold, as votes must not depend on caches.
-A fix needs a new step in the protocol: a replica says that it must prepare, the coordinator takes the landing out of the queue, and it joins again once a majority is ready.
-The walk would also need a copy of the branch's line, whose lock every landing takes.
+**Fix.** Each replica [stores that work ahead](../landing-index.md). A replica whose index is not ready says so, and the landing then waits outside the branch's queue.
 
-Warming the caches does not do without that step. Replicas first hear of a small push when it has the turn, and a gateway has no commits by which to tell that a base is far.
-To read ahead unasked would cost that walk for every branch that takes landings, after each start. And a line keeps at most 65,536 commits, with those that merges brought, so it would not always stay warm.
-
-**Tried, and undone.** `5eef2a8` and `575a9ef` built that step. A landing that had run for half a second gave up its turn, was run only to warm the caches, and joined again.
-Beside three landings from 4,000 merges behind, 0 of 506 near ones were told `busy`, where 49 of 52 had been. But the independent test of the fixes found two regressions that need no fault:
+**An earlier attempt.** In `5eef2a8` and `575a9ef`, a landing that had run for half a second gave up its turn, was run only to warm the caches, and joined again. It was undone for two regressions:
 - Of twelve large landings at once, six were told `busy` after 130 s. All had landed in 13 s. A chain gave way to its own members, and its abandoned runs went on.
 - With budgets of 128 MiB, the kept results of such runs filled the memory for votes, and pushes to other repositories were told `busy`.
 
-It also missed a far landing that is proposed in one round. Another attempt must tell a cold cache from a large landing, and keep no result of a warm-up.
+This fix counts the commits that the index lacks, and not time, so a large landing never gives way. Its warm-up is no run, and keeps no result.
 
-**Cost.** None, as nothing was kept.
+**What is left.** To find its base with no index, a landing still reads the commits' headers once in its turn, which took 0.47 s for 40,000. A push that contains merges walks them a few times, index or not.
 
-**Test.** `TestALandingFromFarBehindHoldsUpNoOther`, which is expected to fail.
+**Cost.** About 40 bytes a commit in each replica's database, and a comparison of each commit's trees in the background.
+
+**Tests.** `TestALandingFromFarBehindHoldsUpNoOther`, `TestALandingThatAMajorityHasNotIndexedLetsItsChainGoAhead` and `TestWithTheIndexALandingDoesNotReadTheCommitsSinceItsBase`.
+The first used to script replicas that ran on without saying why. It now runs whole simulated nodes whose index is not ready.

@@ -23,4 +23,6 @@ The case was run again on four cores of a busy machine, once with each build:
 
 **Tests.** `TestAReplicaThatIsSlowToReplayLandingsTakesASnapshot` and `TestLandingsFromFurtherThanALineKeepsReadItOnceAMinute`.
 
+**Since.** A replica now [redoes a landing without the history](../landing-index.md), so the timing and its test are gone.
+
 **Cost.** A replica takes more snapshots, and does not run the landings in them itself. One entry is still replayed to its end, however long that takes.

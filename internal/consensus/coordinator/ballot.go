@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// Bounds on one chain of landings, which the replicas replay one after another.
-	maxChainPushes = 256
-	maxChainBytes  = 4 << 20
 	// minBallot is the least time that the replicas get, however long a push has waited for its turn.
 	minBallot = time.Second
 	// lateVotesFor is how long a decided ballot still listens for a dissenter.
@@ -29,12 +26,13 @@ type ballot struct {
 	poll   poll
 	pushes []*push
 	// before is the number of the last submission that arrived before the ballot was sent.
-	before uint64
-	cast   []castVote
+	before   uint64
+	openedAt time.Time
+	cast     []castVote
 	// objectSource is a node that has objects which others found missing.
 	objectSource string
-	// packless lists the replicas that could not get a staged pack.
-	packless []protocol.Peer
+	// packless lists the replicas that could not get a staged pack, and unindexed those that are not ready for a landing.
+	packless, unindexed []protocol.Peer
 	// obstacle is the last reason that a replica gave for abstaining. The pusher is told it if the ballot expires.
 	obstacle string
 	// crowded is set once a replica has had no memory for the run.
@@ -55,15 +53,16 @@ type castVote struct {
 // hold has the replicas run a push whose turn has come.
 func (r *repo) hold(first *push) {
 	protocol.Assert(first.stage == queued && first.blocked == 0, "a push is voted on in its turn, and in one ballot")
-	if !r.env.Now().Before(first.deadline) {
+	now := r.env.Now()
+	if !now.Before(first.deadline) {
 		r.finish(first, overdue())
 		return
 	}
-	b := &ballot{repo: r, pushes: r.chain(first), before: r.coordinator.arrivals}
+	b := &ballot{repo: r, pushes: r.chain(first), before: r.coordinator.arrivals, openedAt: now}
 	for _, p := range b.pushes {
 		p.stage = voting
 	}
-	b.poll = poll{repo: r.name, question: b.question, heard: b.heard, expired: b.expired, deadline: later(first.deadline, r.env.Now().Add(minBallot))}
+	b.poll = poll{repo: r.name, question: b.question, heard: b.heard, expired: b.expired, deadline: later(first.deadline, now.Add(minBallot))}
 	if r.phase == presumed || r.isQuiet(first) {
 		b.askOwnFirst()
 	} else {
@@ -77,30 +76,12 @@ func (b *ballot) question(string) protocol.Body {
 		run    pb.Run
 		pushes [1]*pb.Push
 		packs  [1][]byte
-	}{run: pb.Run{Position: b.repo.state.Position, Id: b.repo.state.Id, ObjectSource: b.objectSource}}
+	}{run: pb.Run{Position: b.repo.state.Position, Id: b.repo.state.Id, ObjectSource: b.objectSource, MayDefer: b.mayDefer()}}
 	all.body.Run, all.run.Pushes, all.run.Packs = &all.run, all.pushes[:0], all.packs[:0]
 	for _, p := range b.pushes {
 		all.run.Pushes, all.run.Packs = append(all.run.Pushes, p.Push), append(all.run.Packs, p.pack)
 	}
 	return &all.body
-}
-
-// chain returns first and, if it is a landing, the landings that wait only for it.
-func (r *repo) chain(first *push) []*push {
-	chain, size := []*push{first}, first.bytes
-	if first.Op != pb.Op_OP_LAND || len(first.Updates) != 1 {
-		return chain
-	}
-	ref := first.Updates[0].Ref
-	for p := range r.turns.behind(ref) {
-		size += p.bytes
-		if p.Op != pb.Op_OP_LAND || len(p.Updates) != 1 || p.Updates[0].Ref != ref || p.blocked > 1 ||
-			len(chain) == maxChainPushes || size > maxChainBytes {
-			break
-		}
-		chain = append(chain, p)
-	}
-	return chain
 }
 
 func (b *ballot) heard(from protocol.Peer, m *pb.Message) bool {
@@ -117,6 +98,9 @@ func (b *ballot) heard(from protocol.Peer, m *pb.Message) bool {
 	if m.GetRefusal().GetWhy() == pb.Why_NEED_PACKS {
 		b.lacksPack(from)
 	}
+	if ids := m.GetRefusal().GetUnindexed(); ids != nil && b.lacksIndex(from, ids) {
+		return true
+	}
 	b.crowded = b.crowded || m.GetRefusal().GetWhy() == pb.Why_BUSY
 	if reason := m.GetRefusal().GetDetail(); reason != "" {
 		b.obstacle = from.Node + ": " + reason
@@ -124,6 +108,7 @@ func (b *ballot) heard(from protocol.Peer, m *pb.Message) bool {
 	if vote.Vote == nil || len(vote.Votes) != len(b.pushes) {
 		return false
 	}
+	b.timeChain()
 	if from.Node == b.repo.coordinator.Self && len(b.cast) == 0 && b.ownVoteCameFirst(vote.Vote) {
 		return true
 	}

@@ -1,24 +1,46 @@
 package coordinator
 
 import (
-	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/protocol/pb"
-	"quorate/internal/tools/knownissue"
 )
 
-// behindALongLanding has a landing wait for five seconds behind one whose run goes on.
-func behindALongLanding() bench {
-	b := newBench()
-	for _, id := range []string{"far", "near"} {
+func (b bench) land(ids ...string) {
+	for _, id := range ids {
 		push := pushTo(id, "main")
 		push.Op = pb.Op_OP_LAND
 		b.submit(push)
 	}
+}
+
+// running returns the ids in the last run.
+func (b bench) running() (ids []string) {
+	for _, push := range b.latest(isRun).GetRun().Pushes {
+		ids = append(ids, string(push.Id))
+	}
+	return ids
+}
+
+// acceptRun commits the last run.
+func (b bench) acceptRun() {
+	b.vote(slices.Repeat([]pb.Verdict{pb.Verdict_ACCEPTED}, len(b.running()))...)
+	b.record()
+}
+
+func (b bench) lackIndex(id string, nodes ...string) {
+	b.answer(b.latest(isRun), &pb.Message_Refusal{Refusal: &pb.Refusal{Why: pb.Why_ABSTAIN, Unindexed: [][]byte{[]byte(id)}}}, nodes...)
+}
+
+// behindALongLanding has a landing wait for five seconds behind one whose run goes on.
+func behindALongLanding() bench {
+	b := newBench()
+	b.land("far", "near")
 	b.pass(5*time.Second, "a", "b", "c")
 	return b
 }
@@ -31,13 +53,38 @@ func TestAPushBehindALongRunIsToldBusyAtItsDeadline(t *testing.T) {
 	require.Equal(t, []pb.Verdict{pb.Verdict_ACCEPTED}, b.verdicts())
 }
 
-func TestALandingFromFarBehindHoldsUpNoOther(t *testing.T) {
-	var broken error
-	if behindALongLanding().latest(func(m *pb.Message) bool {
-		pushes := m.GetRun().GetPushes()
-		return len(pushes) > 0 && string(pushes[0].Id) == "near"
-	}) == nil {
-		broken = errors.New("the second landing was never run")
+func TestALandingThatAMajorityHasNotIndexedLetsItsChainGoAhead(t *testing.T) {
+	for _, chain := range [][]string{{"far", "x", "y"}, {"x", "far", "y"}} {
+		b := newBench()
+		b.land("first")
+		b.land(chain...)
+		b.acceptRun()
+		b.lackIndex("far", "c")
+		require.Equal(t, chain, b.running(), "the other two may vote")
+		b.lackIndex("far", "b")
+		require.Equal(t, []string{"x", "y"}, b.running())
+		b.acceptRun()
+
+		for b.pass(deferGap); b.latest(isRun).GetRun().MayDefer; b.pass(deferGap) {
+			require.Equal(t, []string{"far"}, b.running())
+			require.Less(t, b.now.Sub(time.Unix(0, 0)), 2*maxDeferral, "in the end it does without the index")
+			b.lackIndex("far", "b", "c")
+		}
+		b.acceptRun()
+		require.Nil(t, b.latest(isRefusal))
+		require.Len(t, b.verdicts(), 4)
+		require.Zero(t, b.term.coordinator.heldBytes)
 	}
-	knownissue.Expect(t, "far-landing-holds-its-branch", "never run", broken)
+}
+
+func TestAChainIsAsLongAsTheReplicasAreQuick(t *testing.T) {
+	for took, want := range map[time.Duration]int{0: 1000, time.Second: minChain} {
+		b := newBench()
+		for i := range 1001 {
+			b.land(fmt.Sprint(i))
+		}
+		b.pass(took)
+		b.acceptRun()
+		require.Len(t, b.running(), want)
+	}
 }

@@ -32,6 +32,8 @@ type push struct {
 	bytes    int
 	// seenAt, if not nil, is the position at which its gateway has just seen a sound majority.
 	seenAt *uint64
+	// deferredAt is when it first gave up its turn to wait for an index, if it has.
+	deferredAt time.Time
 
 	// tickets are its places in the queues, and blocked counts those not yet granted.
 	tickets []ticket

@@ -34,6 +34,8 @@ type repo struct {
 	turns    turns
 	throttle throttle
 	usage    *usage
+	// chainLength is how many landings the next chain may have.
+	chainLength int
 	// pending holds the unanswered pushes by id.
 	pending      map[string]*push
 	pendingBytes int

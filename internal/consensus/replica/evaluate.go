@@ -31,6 +31,12 @@ type lackingPack struct{ push *pb.Push }
 func (*lackingPack) Error() string { return ErrNoPack.Error() }
 func (*lackingPack) Unwrap() error { return ErrNoPack }
 
+// unindexed has the ids of the landings that the replica cannot decide until its index is ready.
+type unindexed [][]byte
+
+func (unindexed) Error() string { return git.ErrUnindexed.Error() }
+func (unindexed) Unwrap() error { return git.ErrUnindexed }
+
 // evaluator decides pushes one after another. What it decides depends only on
 // them and on the repository's logical content, so sound replicas agree.
 type evaluator struct {
@@ -55,6 +61,7 @@ func evaluate(view View, repo string, pushes []*pb.Push, packs [][]byte, won []*
 	if len(pushes) > 1 {
 		view.Expect(pushes, packs)
 	}
+	var deferred unindexed
 	for i, push := range pushes {
 		v := &verdicts[i]
 		v.meta = e.meta
@@ -62,6 +69,10 @@ func evaluate(view View, repo string, pushes []*pb.Push, packs [][]byte, won []*
 			e.won = won[i]
 		}
 		outcome, err := e.decide(push, packs[i], v)
+		if errors.Is(err, git.ErrUnindexed) {
+			deferred = append(deferred, push.Id)
+			continue
+		}
 		if rejection, ok := errors.AsType[*git.Rejection](err); ok {
 			outcome = &pb.Outcome{Verdict: rejection.Verdict, Reason: rejection.Reason}
 		} else if missing, ok := errors.AsType[*git.Missing](err); ok {
@@ -84,6 +95,9 @@ func evaluate(view View, repo string, pushes []*pb.Push, packs [][]byte, won []*
 			}
 		}
 		v.Push, v.Outcome, v.Vote = push, outcome, protocol.VoteOn(repo, e.meta.GetGeneration(), push, outcome)
+	}
+	if deferred != nil {
+		return nil, deferred
 	}
 	return verdicts, nil
 }

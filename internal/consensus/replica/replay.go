@@ -115,6 +115,7 @@ func (s *share) start() {
 	}
 	s.trial = p.trial(pushes)
 	s.trial.evenDiverged = p.takesWhileDiverged(r.offer)
+	s.trial.mayDefer = r.unvoted
 	if !r.unvoted { // Otherwise this run is the replica's vote, which owes nothing to another's.
 		s.trial.objectSources, s.trial.won, s.sound = p.others(), sized(&s.room.won, len(pushes)), p.doubt.soundFor == r.entry.Position
 		for i, place := range s.places {
@@ -185,7 +186,7 @@ func (r *replay) end(err error) {
 		o.checked = make([]Checked, len(r.packs))
 	case errors.Is(err, ErrNoPack) && !o.committed && o.asker.Message != nil:
 		p.replica.refuse(o.takeAsker(), pb.Why_NEED_PACKS)
-	case unvoted && (errors.Is(err, errOutvoted) || errors.Is(err, errLacking)):
+	case unvoted && (errors.Is(err, errOutvoted) || errors.Is(err, errLacking) || errors.Is(err, git.ErrUnindexed)):
 		// One vote against one blames nobody. If a majority has agreed meanwhile, the entry is run again.
 		if o.unvoted() {
 			p.acknowledge(o.takeAsker(), false)

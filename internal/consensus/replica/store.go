@@ -111,6 +111,8 @@ type View interface {
 	Foreign(Checked) ([][]byte, error)
 	// Signal has the checks that follow set a flag whenever they look up an object.
 	Signal(lookedUp *atomic.Bool)
+	// AllowDeferring has the landings that follow fail with git.ErrUnindexed, rather than read a long history. The store then indexes that.
+	AllowDeferring()
 	// Expect says which pushes Check may be given next, in order, so that the view can start on their packs.
 	Expect(pushes []*pb.Push, packs [][]byte)
 	// Fetch answers a round of a fetch from published objects, or returns git.ErrLarge if even its negotiation is too long.

@@ -22,6 +22,8 @@ type trial struct {
 	others, objectSources []string
 	// won has the outcome of each push, if a majority has accepted them.
 	won []*pb.Outcome
+	// mayDefer lets it fail with unindexed.
+	mayDefer bool
 	// evenDiverged says that the replica need not be sound.
 	evenDiverged bool
 	// lookedUp is the repository's sign of progress.
@@ -69,6 +71,9 @@ func (t *trial) once(prepare func(View) ([][]byte, error)) (verdicts []verdict, 
 		return nil, 0, errMarkedDiverged
 	}
 	view.Signal(t.lookedUp)
+	if t.mayDefer {
+		view.AllowDeferring()
+	}
 	packs, err := prepare(view)
 	if err != nil {
 		return nil, 0, err
@@ -93,6 +98,7 @@ func (p *repo) trialFailed(err error) {
 	switch {
 	case errors.Is(err, git.ErrDamaged):
 		p.markDiverged(err.Error())
+	case errors.Is(err, git.ErrUnindexed):
 	case err != nil && !errors.Is(err, errTouched) && !errors.Is(err, errMarkedDiverged) && !errors.Is(err, ErrNoPack):
 		p.replica.failed("run", p.name, err)
 	}

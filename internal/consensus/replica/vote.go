@@ -83,6 +83,7 @@ func (p *repo) vote(req request, asked *pb.Run) {
 func (p *repo) start(n *run) {
 	n.started = true
 	n.trial = p.trial(n.Pushes)
+	n.trial.mayDefer = n.MayDefer
 	if n.ObjectSource != "" && n.ObjectSource != p.replica.Self {
 		n.trial.objectSources = []string{n.ObjectSource}
 	}
@@ -104,7 +105,9 @@ func (n *run) done(err error) {
 	}
 	p.dropRun(n)
 	p.trialFailed(err)
-	switch {
+	switch deferred, isDeferred := errors.AsType[unindexed](err); {
+	case isDeferred:
+		p.replica.answer(n.asker, &pb.Message_Refusal{Refusal: &pb.Refusal{Why: pb.Why_ABSTAIN, Unindexed: deferred}})
 	case errors.Is(err, ErrNoPack):
 		p.replica.refuse(n.asker, pb.Why_NEED_PACKS)
 	case !p.replica.Store.Writable():

@@ -98,6 +98,8 @@ type disk struct {
 
 	fsync        time.Duration
 	stalledUntil time.Duration
+	// unindexedUntil is when a landing from behind stops taking long.
+	unindexedUntil time.Duration
 	// syncing holds when each write in progress began.
 	syncing []time.Duration
 	full    int

@@ -1,14 +1,13 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/router"
 	"quorate/internal/protocol/pb"
-	"quorate/internal/tools/knownissue"
 )
 
 // Deciding a landing again would cost what it did live, and a snapshot more, so in a storm the replica would never gain.
@@ -22,7 +21,7 @@ func TestAReturningReplicaOnlyRedoesTheLandingsThatItMissed(t *testing.T) {
 	s.wait(time.Second)
 	for range landings {
 		tip = s.objects.add(tip, 2)
-		s.accepted(s.push(s.g1, &pb.Push{Op: pb.Op_OP_LAND, Updates: []*pb.Update{update(refMain, nil, tip)}}, tip))
+		s.accepted(s.land(tip))
 	}
 	decided := s.counts["landings decided"]
 	require.GreaterOrEqual(t, decided, 2*landings)
@@ -33,25 +32,53 @@ func TestAReturningReplicaOnlyRedoesTheLandingsThatItMissed(t *testing.T) {
 	require.Zero(t, s.counts["snapshots"])
 }
 
-func TestAReplicaThatIsSlowAtOneLandingStillMakesAQuorum(t *testing.T) {
-	s := newScene(t)
+func (s *scene) land(head *commit) *router.Answer {
+	return s.push(s.g1, &pb.Push{Op: pb.Op_OP_LAND, Updates: []*pb.Update{update(refMain, nil, head)}}, head)
+}
+
+// unindexedScene returns main's tip, and a commit whose base that has left. The cold nodes need a minute to land it.
+func unindexedScene(t *testing.T, cold string) (s *scene, tip, far *commit) {
+	s = newScene(t)
 	s.create(s.a)
-	tip := s.objects.add(nil, 1)
-	s.accepted(s.push(s.g1, pushOf(update(refMain, nil, tip)), tip))
+	base := s.objects.add(nil, 1)
+	tip = s.objects.add(base, 1)
+	s.accepted(s.push(s.g1, pushOf(update(refMain, nil, tip)), base, tip))
 	s.wait(time.Second)
-	s.c.process.sluggish, tip = time.Minute, s.objects.add(tip, 2)
-	s.accepted(s.push(s.g1, &pb.Push{Op: pb.Op_OP_LAND, Updates: []*pb.Update{update(refMain, nil, tip)}}, tip))
-	s.wait(100 * time.Millisecond)
-	s.c.process.sluggish = 0
+	for _, name := range cold {
+		map[rune]*machine{'a': s.a, 'b': s.b, 'c': s.c}[name].disk.unindexedUntil = s.now + time.Minute
+	}
+	return s, tip, s.objects.add(base, 2)
+}
+
+func TestAReplicaThatIsSlowAtOneLandingStillMakesAQuorum(t *testing.T) {
+	s, _, far := unindexedScene(t, "c")
+	s.accepted(s.land(far))
 	s.wait(10 * time.Second)
 	s.b.process.kill()
 	answer := s.pushX(s.g1, nil)
 	s.wait(15 * time.Second)
-	var broken error
-	if answer.Outcome.GetVerdict() != pb.Verdict_ACCEPTED {
-		broken = errors.New("the push waits for the slow landing")
+	require.Less(t, s.now, s.c.disk.unindexedUntil)
+	require.Equal(t, pb.Verdict_ACCEPTED, answer.Outcome.GetVerdict())
+}
+
+func TestALandingFromFarBehindHoldsUpNoOther(t *testing.T) {
+	for _, cold := range []string{"abc", "ab", "bc", "c"} {
+		s, tip, far := unindexedScene(t, cold)
+		if cold == "c" {
+			s.b.process.kill()
+		}
+		waiting := s.land(far)
+		for range 10 {
+			s.wait(time.Second)
+			tip = s.objects.add(tip, 1)
+			near := s.land(tip)
+			s.wait(100 * time.Millisecond)
+			require.Equal(t, pb.Verdict_ACCEPTED, near.Outcome.GetVerdict(), cold)
+		}
+		require.Nil(t, waiting.Outcome, cold)
+		s.wait(time.Minute)
+		s.accepted(waiting)
 	}
-	knownissue.Expect(t, "cold-replica-replays-far-landing", "waits for the slow landing", broken)
 }
 
 func TestAnEmptyReplicaTakesASnapshotUnlessOnePageOfEntriesIsAll(t *testing.T) {

@@ -15,7 +15,9 @@ import (
 
 func (d *disk) Row(name string) (*pb.Row, error) { return d.copyOf(name).row, nil }
 
-func (d *disk) View(name string) (replica.View, error) { return view{d.world, d.copyOf(name)}, nil }
+func (d *disk) View(name string) (replica.View, error) {
+	return view{d.world, d.copyOf(name), &indexing{until: d.unindexedUntil}}, nil
+}
 
 func (d *disk) List(group uint32) (list []*pb.Summary, _ error) {
 	for _, r := range d.repos {
@@ -61,7 +63,16 @@ func (d *disk) Unfinished() (names []string) {
 type view struct {
 	w *world
 	*stored
+	index *indexing
 }
+
+// indexing says when a view's index for landings is ready, and whether they may wait for that outside their turn.
+type indexing struct {
+	until    time.Duration
+	mayDefer bool
+}
+
+func (v view) AllowDeferring() { v.index.mayDefer = true }
 
 func (v view) Row() *pb.Row { return v.row }
 func (view) Close()         {}
@@ -170,8 +181,9 @@ func (v view) Ancestors(branch string) ([][]byte, bool, error) {
 
 // checked is a replica.Checked.
 type checked struct {
-	w    *world
-	pack []byte
+	w     *world
+	index *indexing
+	pack  []byte
 	// pushed is the first new value.
 	pushed *commit
 	// brought holds the pack's objects and those that a landing made.
@@ -197,7 +209,7 @@ func (v view) Check(push *pb.Push, pack []byte, earlier replica.Checked) (_ repl
 	if string(pack) == badPack {
 		return nil, &git.Rejection{Verdict: pb.Verdict_INVALID, Reason: "a bad pack"}
 	}
-	c := &checked{w: v.w, pack: pack, pushed: v.w.objects.find(push.Updates[0].New), brought: v.w.objects.unpack(pack), below: v.objects()}
+	c := &checked{w: v.w, index: v.index, pack: pack, pushed: v.w.objects.find(push.Updates[0].New), brought: v.w.objects.unpack(pack), below: v.objects()}
 	if before, ok := earlier.(*checked); ok {
 		c.below = before.below.plus(before.brought)
 	}
@@ -229,6 +241,12 @@ func (c *checked) Reaches(tip, ancestor []byte) (bool, error) {
 }
 
 func (c *checked) Land(id []byte, _ *pb.Settings, _ *pb.Rewinds, _ protocol.FindConsumed) (*pb.Outcome, error) {
+	if behind := !c.pushed.history.has(c.w.objects.find(id)); behind && c.w.now < c.index.until {
+		if c.index.mayDefer {
+			return nil, git.ErrUnindexed
+		}
+		c.w.sleep(c.index.until - c.w.now)
+	}
 	c.w.counts["landings decided"]++
 	return c.land(id)
 }
