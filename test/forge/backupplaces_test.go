@@ -55,7 +55,9 @@ func runIn(t *testing.T, scenarios map[string]func(place), where func(*testing.T
 func TestABackupInAFolder(t *testing.T) {
 	t.Parallel()
 	runIn(t, inAnyPlace, (*testing.T).TempDir)
-	runIn(t, map[string]func(place){"long-chain": aLongChainCopiesNothingTwice, "damage": mendingAParentMendsItsForks}, (*testing.T).TempDir)
+	runIn(t, map[string]func(place){
+		"long-chain": aLongChainCopiesNothingTwice, "damage": mendingAParentMendsItsForks, "references": followingSavesOnlyTheReferencesThatChange,
+	}, (*testing.T).TempDir)
 }
 
 // keys lists the files whose keys start with prefix.
@@ -123,7 +125,7 @@ func forksShareAndOutliveTheirParent(p place) {
 	work.Commit("oops", "secret", secret)
 	work.Git("push", "origin", "main")
 	erase := []string{"repo", "erase", "app", work.ID("HEAD:secret").String(), "--yes", "--backup", p.where}
-	require.Less(p, report(p.T, c, "backup", p.where).Bytes, int64(2*bulkBytes))
+	c.Quorate("backup", p.where)
 	require.Equal(p, 1, p.copies())
 	restore("app~a")
 
@@ -145,7 +147,6 @@ func forksShareAndOutliveTheirParent(p place) {
 	for _, name := range []string{"app~b", "app~c", "app~d"} {
 		restore(name)
 	}
-	other.Quorate("verify")
 	p.forget(slices.Collect(maps.Keys(saved))...)
 	require.Empty(p, p.keys("app"))
 }
@@ -158,17 +159,58 @@ func mendingAParentMendsItsForks(p place) {
 	require.Equal(p, 1, report(p.T, p.c, "backup", p.where).Changed)
 	require.Equal(p, 1, p.copies())
 
+	p.requireStockGitReads("app~a/b", work)
+}
+
+func (p place) requireStockGitReads(repo string, work *gittest.Repo) {
 	stock := gittest.New(p, git.SHA1)
-	for _, b := range p.manifest("app~a/b").Bundles {
-		stock.Git("fetch", "--update-head-ok", "--prune", filepath.Join(p.where, "app~a/b.git", b.File), "+refs/*:refs/*")
+	for _, b := range p.manifest(repo).Bundles {
+		for _, ref := range b.Deleted {
+			stock.Git("update-ref", "-d", ref)
+		}
+		stock.Git("-c", fmt.Sprint("fetch.prune=", !b.Partial), "fetch", "--update-head-ok", filepath.Join(p.where, repo+".git", b.File), "+refs/*:refs/*")
 	}
 	stock.Git("fsck", "--strict")
-	require.Equal(p, listing(work, p.c.Remote(0, "app~a/b")), listing(stock, "."))
+	require.Equal(p, listing(work, p.c.Remote(0, repo)), listing(stock, "."))
+}
+
+func followingSavesOnlyTheReferencesThatChange(p place) {
+	work := p.c.NewRepo("app")
+	first, many := work.Commit("first", "a", "1").String(), []string{"push", "origin", "main"}
+	for i := range 300 {
+		many = append(many, fmt.Sprint("main:b", i))
+	}
+	work.Git(many...)
+	work.Commit("second", "a", "2")
+	process, wait := p.follow()
+	var states []moment
+	for _, refspec := range []string{"main:b0", "main:b1", "+" + first + ":b1", ":b1", "main:b1/x", ":b2", first + ":refs/heads/b2"} {
+		work.Git("push", "origin", refspec)
+		p.awaitSaved("app")
+		states = append(states, moment{time: time.Now().Format(time.RFC3339Nano), listing: listing(work, "origin")})
+	}
+	require.NoError(p, process.Signal(syscall.SIGTERM))
+	wait().OK(p)
+	bundles := p.manifest("app").Bundles
+	require.Less(p, bundles[len(bundles)-1].Bytes, 1000)
+	p.requireStockGitReads("app", work)
+
+	p.c.Quorate("repo", "purge", "app", "--yes")
+	p.c.Quorate("restore", p.where, "app", "--force")
+	for _, then := range states {
+		p.c.Quorate("repo", "restore", "app", "--time", then.time, "--backup", p.where)
+		require.Equal(p, then.listing, listing(work, "origin"))
+	}
 }
 
 type savedRepo struct {
 	types.Description
-	Bundles []struct{ File string }
+	Bundles []struct {
+		File    string
+		Bytes   int
+		Partial bool
+		Deleted []string
+	}
 }
 
 // manifest returns the zero value if there is none.

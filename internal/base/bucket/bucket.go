@@ -18,8 +18,8 @@ import (
 var (
 	// ErrLocked says that another process has the lock, or has taken it over.
 	ErrLocked = errors.New("another process is writing there")
-	// ErrUnreachable says that the lock could not be renewed, so nothing may be changed for now.
-	ErrUnreachable = errors.New("the lock cannot be renewed")
+	// ErrUnreachable says that the server takes no connection or does not renew the lock, so other calls would fail too.
+	ErrUnreachable = errors.New("the bucket is out of reach")
 	// ErrOvertaken says that another writer has come since a claim began. A new claim may succeed.
 	ErrOvertaken = errors.New("another writer has come between")
 )

@@ -148,7 +148,7 @@ func (l *lease) renewAfter(ctx context.Context, age time.Duration) error {
 	if err == nil {
 		return nil
 	}
-	l.failure, l.failed = fmt.Errorf("%w: %w", ErrUnreachable, err), time.Now()
+	l.failure, l.failed = fmt.Errorf("%w, as its lock cannot be renewed: %w", ErrUnreachable, err), time.Now()
 	return l.failure
 }
 

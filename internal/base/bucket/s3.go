@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"path"
 	"strings"
@@ -63,9 +64,12 @@ func (s *s3) request(key string, do func(object string) error) error {
 	if fs.ValidPath(path.Clean(key)) {
 		err = do(path.Join("/", s.path, key)[1:])
 	}
+	network, _ := errors.AsType[*net.OpError](err)
 	switch answer := minio.ToErrorResponse(err); {
 	case err == nil:
 		return nil
+	case network != nil && network.Op == "dial":
+		err = fmt.Errorf("%w: %w", ErrUnreachable, network)
 	case answer.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
 	case answer.StatusCode == http.StatusPreconditionFailed, answer.Code == "ConditionalRequestConflict":

@@ -42,6 +42,7 @@ type saver struct {
 	Options
 	folder    folder
 	retention time.Duration
+	follows   bool
 	// claims keeps this run's own jobs out of each other's folders.
 	claims locks
 	sharing
@@ -66,7 +67,7 @@ func (t *Transfer) newSaver(ctx context.Context, location string, options Option
 	if err != nil {
 		return nil, err
 	}
-	s := &saver{Transfer: t, Options: options, folder: folder{Bucket: b, ctx: ctx, checked: &sync.Map{}}}
+	s := &saver{Transfer: t, Options: options, folder: newFolder(ctx, b)}
 	if err = b.Lock(ctx); errors.Is(err, bucket.ErrLocked) {
 		err = fmt.Errorf("another backup is using %s", location)
 	} else if err == nil {

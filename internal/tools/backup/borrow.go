@@ -158,21 +158,25 @@ func (s *saver) offerTo(ctx context.Context, fork types.Description) (offer loan
 
 // lend offers the bundles of m. If m has borrowed some itself, it passes on only those.
 func (f folder) lend(m manifest, to string, mode Mode) (loan, error) {
-	lent, described := m.Bundles, m.lastBundle()
-	if len(m.borrowed()) > 0 {
-		lent, described = m.borrowed(), m.own()[0]
+	lent := m.borrowed()
+	if len(lent) == 0 {
+		lent = m.Bundles
 	}
 	if err := doAll(lent, func(b bundle) error { return f.checkBase(m.Name, b.stored, mode) }); err != nil {
 		return loan{}, err
 	}
-	h, err := f.readHeader(m.Name, described)
-	if err != nil || len(m.borrowed()) > 0 {
+	if len(lent) < len(m.Bundles) {
+		h, err := f.readHeader(m.Name, m.own()[0])
 		return loan{bundles: asBase(lent, m.Name, to), commits: h.needs}, err
+	}
+	all, err := f.refs(m)
+	if err != nil {
+		return loan{}, err
 	}
 	if _, err = f.readFile(fileOf(m.Name, lentName)); errors.Is(err, fs.ErrNotExist) {
 		err = putJSON(f, lentName, &header{})
 	}
-	return loan{asBase(lent, m.Name, to), h.refs.ids(""), h.refs.ids(branches)}, err
+	return loan{asBase(lent, m.Name, to), all.ids(""), all.ids(branches)}, err
 }
 
 func (f folder) lends(repo string) (bool, error) {

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bufio"
-	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -116,15 +115,6 @@ func (f folder) readHeader(repo string, b bundle) (bundleHeader, error) {
 	return parseBundle(fileOf(repo, b.File), file, b, false)
 }
 
-// refs returns the references of a manifest.
-func (f folder) refs(m manifest) (refs, error) {
-	if len(m.Bundles) == 0 {
-		return nil, nil
-	}
-	h, err := f.readHeader(m.Name, m.lastBundle())
-	return h.refs, err
-}
-
 // check returns why one of a manifest's files could not be restored, or nil.
 func (f folder) check(m manifest, mode Mode) error { return f.checker(m.Name, mode)(m) }
 
@@ -212,24 +202,10 @@ func (f folder) describeBundle(repo, name string) (bundle, error) {
 	sum := sha256.New()
 	size, err := io.Copy(sum, file)
 	b := bundle{stored: stored{name, size, hex.EncodeToString(sum.Sum(nil))}, stamp: stamp{Saved: info.Modified}}
+	b.Partial = strings.Contains(name, partialMark)
+	b.Base = b.Partial // Only its manifest knew what its state deleted.
 	if start := strings.TrimSuffix(name[strings.LastIndex(name, "-")+1:], bundleSuffix); !strings.HasPrefix(b.SHA256, start) {
 		b.SHA256 = start
 	}
 	return b, err
-}
-
-// withUnbundled calls use with a temporary repository that has the objects of m's bundles.
-func (f folder) withUnbundled(ctx context.Context, m manifest, format git.Format, use func(local) error) error {
-	return withScratch(format, branches+"main", func(scratch local) error {
-		for _, b := range m.Bundles {
-			if err := f.unbundle(ctx, m.Name, b, scratch); err != nil {
-				return err
-			}
-		}
-		return use(scratch)
-	})
-}
-
-func (f folder) unbundle(ctx context.Context, repo string, b bundle, into local) error {
-	return f.readPack(repo, b, func(pack *io.SectionReader) error { return into.takeIn(ctx, pack) })
 }

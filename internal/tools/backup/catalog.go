@@ -4,6 +4,7 @@ package backup
 // whether a folder was lost, a copy was cut short, or the run that was to save it never finished.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -148,8 +149,11 @@ func (f folder) selected(s Selection) (names, deleted []string, _ error) {
 	all, err := f.catalog()
 	listed := all.names(s.Prefix)
 	type verdict struct{ leftOut, marked bool }
-	verdicts, _ := readAll(listed, func(name string) (verdict, error) {
+	verdicts, readErr := readAll(listed, func(name string) (verdict, error) {
 		m, err := f.latest(name)
+		if errors.Is(err, bucket.ErrUnreachable) {
+			return verdict{}, err
+		}
 		leftOut := err == nil && m.Deleted.IsZero() == s.Deleted || errors.Is(err, errNoFolder) && all[name].Deleted != s.Deleted
 		return verdict{leftOut, !m.Deleted.IsZero()}, nil
 	})
@@ -163,5 +167,5 @@ func (f folder) selected(s Selection) (names, deleted []string, _ error) {
 	if err == nil && len(names)+len(deleted) == 0 {
 		err = errNotSaved
 	}
-	return names, deleted, err
+	return names, deleted, cmp.Or(readErr, err)
 }

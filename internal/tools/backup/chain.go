@@ -16,9 +16,13 @@ const (
 	minAge             = 24 * time.Hour
 )
 
+func (m manifest) base() []bundle {
+	return m.Bundles[:max(slices.IndexFunc(m.Bundles, func(b bundle) bool { return !b.Base }), 0)]
+}
+
 func (m manifest) overgrown() bool {
-	first := slices.IndexFunc(m.Bundles, func(b bundle) bool { return !b.Base })
-	states := m.Bundles[max(first, 0):]
+	first := len(m.base())
+	states := m.Bundles[first:]
 	return len(states) >= maxChain ||
 		len(states) >= minChain && time.Since(states[0].Saved) >= minAge && weight(states[1:]) > weight(m.Bundles[:first+1])
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// uncheckedLayout is that of the releases which wrote no checksum.
 	uncheckedLayout, layout = 1, 2
-	// baseLayout is that of a manifest with a base, whose bundles earlier releases would take for states.
+	// baseLayout is that of a manifest with a base or a partial bundle, which earlier releases would take for a whole state.
 	baseLayout    = 3
 	checksumStart = "{\n  \"checksum\": \""
 )

@@ -1,6 +1,6 @@
 package backup
 
-// Each bundle lists every reference, so each is one state of its repository, given the bundles before it.
+// Each bundle is one state of its repository, given the bundles before it.
 // When a chain starts afresh, the old one stays under another manifest until its states have expired.
 
 import (

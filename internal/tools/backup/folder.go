@@ -27,7 +27,8 @@ type folder struct {
 	bucket.Bucket
 	ctx context.Context
 	// checked has the outcome of checkBase for each file.
-	checked *sync.Map
+	checked  *sync.Map
+	lastBase *baseCache
 	// claimed is set while this run may write in one folder of it.
 	claimed *claimed
 }
@@ -44,12 +45,24 @@ type claimed struct {
 // openFolder is for reading, which needs no lock: a reader checks all that it reads.
 func openFolder(ctx context.Context, location string) (folder, error) {
 	b, err := bucket.Open(location)
-	return folder{Bucket: b, ctx: ctx, checked: &sync.Map{}}, err
+	return newFolder(ctx, b), err
+}
+
+func newFolder(ctx context.Context, b bucket.Bucket) folder {
+	return folder{Bucket: b, ctx: ctx, checked: &sync.Map{}, lastBase: &baseCache{}}
+}
+
+func (f folder) Close() {
+	f.lastBase.set("", "")
+	f.Bucket.Close()
 }
 
 // claim calls do with a folder that may change the files in dir.
 func (f folder) claim(dir string, do func(folder) error) error {
-	return f.Claim(f.ctx, dir, func(view bucket.Bucket) error { return do(folder{view, f.ctx, f.checked, &claimed{dir: dir}}) })
+	return f.Claim(f.ctx, dir, func(view bucket.Bucket) error {
+		f.Bucket, f.claimed = view, &claimed{dir: dir}
+		return do(f)
+	})
 }
 
 func fileOf(repo, name string) string { return path.Join(repo+repoSuffix, name) }

@@ -72,6 +72,7 @@ func (t *Transfer) Follow(ctx context.Context, location string, options Options)
 		return Report{}, err
 	}
 	defer s.folder.Close()
+	s.follows = true
 	all, err := s.folder.catalog()
 	if err != nil {
 		return Report{}, err

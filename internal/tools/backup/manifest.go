@@ -18,7 +18,7 @@ const manifestName = "manifest.json"
 type manifest struct {
 	header
 	types.Description
-	// Bundles each build on those before. The last lists every reference; with none, there is no reference.
+	// Bundles each build on those before. With none, there is no reference.
 	Bundles []bundle `json:"bundles"`
 	// Rewinds are those of the last state or later. Earlier releases saved none, which leaves this nil.
 	Rewinds []types.RewindsPage `json:"rewinds,omitzero"`
@@ -75,6 +75,9 @@ type bundle struct {
 	HeaderSHA256 string `json:"header_sha256,omitempty"`
 	// Base says that it only supplies objects to the later ones, and is no state of this chain. See chain.go.
 	Base bool `json:"base,omitempty"`
+	// Partial says that it lists only the references that have changed since the last bundle that lists all. Deleted are those that its state drops.
+	Partial bool     `json:"partial,omitempty"`
+	Deleted []string `json:"deleted,omitempty"`
 	stamp
 }
 
@@ -118,7 +121,7 @@ func (f folder) readManifest(repo, name string) (m manifest, _ error) {
 }
 
 func (f folder) putManifest(m manifest, name string) error {
-	if m.Layout = layout; len(m.Bundles) > 0 && m.Bundles[0].Base {
+	if m.Layout = layout; slices.ContainsFunc(m.Bundles, func(b bundle) bool { return b.Base || b.Partial }) {
 		m.Layout = baseLayout
 	}
 	return putJSON(f, name, &m)

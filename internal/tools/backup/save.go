@@ -149,7 +149,8 @@ func (s *saver) addBundle(ctx context.Context, f folder, m *manifest) error {
 	if m.Landings, err = r.saveLandings(ctx, f, m.Landings); err != nil {
 		return err
 	}
-	before, err := f.refs(*m)
+	next := plannedBundle{bundle: bundle{stamp: listed}}
+	before, changed, err := f.refsAndChanges(*m)
 	switch {
 	case err == nil && maps.Equal(all, before) && !m.stamp().Saved.IsZero():
 		return nil
@@ -162,10 +163,27 @@ func (s *saver) addBundle(ctx context.Context, f folder, m *manifest) error {
 		m.Bundles, m.Empty = nil, stamp{}
 	case m.overgrown():
 		m.Bundles, m.Empty = m.nextBase(), stamp{}
-		if before, err = f.refs(*m); err != nil {
+		if before, err = f.refs(*m); isLoss(err) {
+			m.Bundles = nil
+		} else if err != nil {
 			return err
 		}
+	case s.follows && s.mayShare(ctx):
+		if h, deleted, worthwhile := partialHeader(before, changed, all); worthwhile {
+			next.header, next.Partial, next.Deleted = h, true, deleted
+		}
 	}
+	return s.fetchBundle(ctx, f, r, m, before, all, next)
+}
+
+// plannedBundle has a header only if it is partial.
+type plannedBundle struct {
+	bundle
+	header bundleHeader
+}
+
+// fetchBundle adds the bundle that takes m from one set of references to another.
+func (s *saver) fetchBundle(ctx context.Context, f folder, r remote, m *manifest, before, all refs, next plannedBundle) error {
 	// A bundle may require only commits, which only branches are sure to name.
 	held, haves := before.ids(""), before.ids(branches)
 	if len(m.Bundles) == 0 {
@@ -180,11 +198,16 @@ func (s *saver) addBundle(ctx context.Context, f folder, m *manifest) error {
 		return found
 	})
 	label := fmt.Sprintf("%s-%03d", m.series(), len(m.Bundles)+1)
-	b, err := f.putBundle(label, types.UnescapeRef(m.Head), r.format, all, haves, func(w io.Writer) error {
+	if next.Partial {
+		label += partialMark
+	} else {
+		next.header = bundleHeader{refs: all, needs: haves}
+	}
+	b, err := f.putBundle(label, types.UnescapeRef(m.Head), r.format, next.header.refs, next.header.needs, func(w io.Writer) error {
 		return r.fetchAll(ctx, wants, haves, all.ids(branches), w)
 	})
-	b.stamp = listed
-	m.Bundles = append(m.Bundles, b)
+	next.stored, next.HeaderSHA256 = b.stored, b.HeaderSHA256
+	m.Bundles = append(m.Bundles, next.bundle)
 	return err
 }
 

@@ -113,10 +113,12 @@ func (f folder) search(ctx context.Context, repo string, e Erasure) (map[string]
 		case !held:
 		case name != manifestName && !expires(name):
 			found[name] = "its bundles have the objects: delete them and the manifest"
+		case repo != e.Repo && len(m.borrowed()) > 0:
+			found[name] = "its own or its borrowed bundles have the objects: run quorate backup and, if this stays, erase them in " + repo + " too"
 		case repo != e.Repo:
-			found[name] = "its bundles have the objects: erase them in " + repo + " and run quorate backup, or delete the folder if the repository is gone"
+			found[name] = "its bundles have the objects: erase them in " + repo + " and run quorate backup, and then delete the folder if the repository is gone"
 		default:
-			found[name] = "its bundles have the objects: run quorate backup, which replaces them, or delete the folder if the repository is gone"
+			found[name] = "its bundles have the objects: run quorate backup, which replaces them, and then delete the folder if the repository is gone"
 		}
 	}
 	named := namedBy(manifests)
