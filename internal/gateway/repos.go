@@ -85,6 +85,9 @@ func locateAndRead(s *Session, cluster refs.Cluster, read *pb.Read) (router.Plac
 	if err != nil || place.Position == 0 {
 		return place, nil, err
 	}
+	if place.Answers(read) { // That spares it the gate and the router.
+		return place, place.Early.Reading, nil
+	}
 	reading, err := cluster.Read(s.Ctx, place, read)
 	return place, reading, err
 }

@@ -51,6 +51,8 @@ type Options struct {
 // Coordinator coordinates some of a node's groups. Call it only from its Env's events.
 type Coordinator struct {
 	Options
+	Undecided Undecided
+
 	calls *call.Table
 	terms map[uint32]*term
 	// restarts counts those that it has been told of.

@@ -67,6 +67,9 @@ func (e *proposal) record() {
 	r := e.repo
 	protocol.Assert(r.proposal == nil, "a repository has one entry in flight")
 	r.proposal, e.sentAt = e, r.env.Now()
+	if r.phase == settled {
+		r.coordinator.Undecided.add(r, e.next.Position)
+	}
 	timeout := timeoutOf(e.packed.Entry)
 	e.poll = poll{repo: r.name, question: e.question, heard: e.heard, expired: e.expired, deadline: e.sentAt.Add(timeout)}
 	r.term.open(&e.poll)
@@ -134,6 +137,7 @@ func (e *proposal) commit() {
 	protocol.Assert(r.proposal == e && !r.term.ended, "only the entry in flight commits, and within its term")
 	protocol.Assert(e.origin != unvoted, "a majority has voted for what commits")
 	protocol.Assert(r.phase == settling || e.next.Position == r.state.GetPosition()+1, "positions are committed in order")
+	r.coordinator.Undecided.remove(r)
 	e.poll.close()
 	r.proposal, r.phase, r.state = nil, settled, e.next
 	r.fenced = r.fenced || e.origin != adopted

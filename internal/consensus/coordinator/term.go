@@ -213,6 +213,7 @@ func (t *term) end(why pb.Why) {
 		t.coordinator.answer(req, t.successor, protocol.Refuse(why, ""))
 	}
 	for _, name := range slices.Sorted(maps.Keys(t.repos)) {
+		t.coordinator.Undecided.remove(t.repos[name])
 		t.repos[name].abandon(why)
 	}
 	t.leaveMove()

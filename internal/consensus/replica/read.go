@@ -31,7 +31,7 @@ func (p *repo) probe(req request, probe *pb.Probe) {
 	switch {
 	case probe.Min > 0:
 		(&query{repo: p, req: req, read: probe.Piggyback}).serveAt(probe.Min)
-	case probe.Piggyback == nil || p.published() == 0 || p.row.Recorded != nil || p.stale():
+	case probe.Piggyback == nil || p.published() == 0 || p.row.Recorded != nil && p.undecided(req) == 0 || p.stale():
 		p.answerProbe(req, nil)
 	case p.hasNoChanges(probe.Piggyback): // The position says that.
 		p.answerProbe(req, nil)
@@ -55,11 +55,19 @@ func (p *repo) answerProbe(req request, reading *pb.Reading) {
 		}{reply: pb.ProbeReply{
 			Position: p.published(), Id: protocol.ShortID(p.row.State.GetId()), Recorded: p.row.Recorded != nil,
 			MayHaveHeld: p.mayHaveHeld().GetPosition(), Stale: p.stale(), Unwritable: !p.replica.Store.Writable(), Reading: reading,
-			Reopening: p.row.State.GetReopening(),
+			Reopening: p.row.State.GetReopening(), Undecided: p.undecided(req),
 		}}
 		all.body.ProbeReply = &all.reply
 		p.replica.answer(req, &all.body)
 	}
+}
+
+// undecided returns the position that the node's coordinator has in flight, in the epoch that the answer to req will name, or zero.
+func (p *repo) undecided(req request) uint64 {
+	if len(p.offers) == 0 {
+		return 0
+	}
+	return p.replica.Undecided(p.name, p.replica.group(req.Group).promised)
 }
 
 func (p *repo) read(req request, read *pb.Read) {

@@ -63,6 +63,8 @@ type Options struct {
 	BackgroundGap func() time.Duration
 	// Advance asks the group's coordinator to commit up to a position. It must not block.
 	Advance func(repo string, position uint64)
+	// Undecided is coordinator.Undecided.Position.
+	Undecided func(repo string, epoch *pb.Epoch) uint64
 	// Damaged says that the disk as a whole cannot be trusted. It must not block.
 	Damaged func(error)
 }

@@ -85,6 +85,7 @@ func Start(o Options) *Set {
 		s.Replica = replica.New(replica.Options{
 			Env: o.ReplicaLoop, Self: o.Self, Map: o.Map, Log: o.Log, Store: o.Disk, Peers: o.Peers, NotePush: o.NotePush, RepairSlots: o.RepairSlots,
 			Promises: o.Disk.Promises(), UnfinishedAtStart: o.Disk.Unfinished(), Damaged: o.Damaged, Recovery: s.Recovery, BackgroundGap: o.BackgroundGap,
+			Undecided: s.Coordinator.Undecided.Position,
 			Advance: func(repo string, position uint64) {
 				o.ClientLoop.Do(func() { s.Client.Advance(repo, position, func() {}) })
 			},

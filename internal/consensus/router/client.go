@@ -109,7 +109,12 @@ func (c *Client) isNear(config *pb.Config, node string) bool {
 
 // nearFirst moves the first near node to the front, and keeps the order of the rest.
 func (c *Client) nearFirst(config *pb.Config, nodes []string) {
-	for i := slices.IndexFunc(nodes, func(node string) bool { return c.isNear(config, node) }); i > 0; i-- {
+	moveToFront(nodes, slices.IndexFunc(nodes, func(node string) bool { return c.isNear(config, node) }))
+}
+
+// moveToFront does nothing for an index below zero.
+func moveToFront(nodes []string, index int) {
+	for i := index; i > 0; i-- {
 		nodes[i-1], nodes[i] = nodes[i], nodes[i-1]
 	}
 }

@@ -127,19 +127,17 @@ func TestAQuietRepositoryIsReadWithTwoQuestions(t *testing.T) {
 	require.Len(t, s.sent, 2)
 }
 
-func TestAllReplicasAreAskedOnlyAfterAnEntryWasMetInFlight(t *testing.T) {
+func TestEachProbeAsksABareMajorityThatHasTheCoordinator(t *testing.T) {
 	s := newStage(1)
-	for i := range 2 { // As the requests of one fetch follow each other.
-		s.read(t, "r")
+	s.group(0).note(&pb.Epoch{Version: 1, Round: 1, Node: "c"})
+	s.read(t, "r")
+	for i := range 3 {
+		s.read(t, "r") // It waits for the next probe.
 		require.Len(t, s.sent, 2*i+2)
-		s.stand(2*i, 7)
-		s.stand(2*i+1, 7)
+		require.Equal(t, "c", s.sent[2*i].to)
+		s.stand(2*i, uint64(8+i))
+		s.stand(2*i+1, uint64(7+i))
 	}
-	s.read(t, "r")
-	s.stand(4, 8)
-	s.stand(5, 7)
-	s.read(t, "r")
-	require.Len(t, s.sent, 6+3)
 }
 
 func TestANodeThatHasJustReturnedIsAskedLast(t *testing.T) {

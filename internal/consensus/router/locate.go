@@ -15,6 +15,7 @@ import (
 // Invariants:
 //   - An acknowledged push is recorded or published on a majority, so it is no later than the
 //     furthest that any majority reaches. A probe ends when some replica has published that far.
+//   - A recorded entry is left out of that only if nobody had been told of it when the probe was sent.
 //   - A caller waits for a probe that was sent after its call, as an earlier one may miss a push.
 
 const (
@@ -41,6 +42,8 @@ type probe struct {
 	sentAt time.Time
 	config *pb.Config
 	began  time.Time
+	// healths is as of the last time that the probe was opened or late, which it is whenever one of its nodes fails.
+	healths healths
 	// waiting is in order of arrival.
 	waiting []locator
 	// strands is the probe's part of Client.stranded.
@@ -76,30 +79,29 @@ type locator struct {
 
 type standing struct {
 	protocol.Peer
-	// reach is the last position that it had recorded or published when it first answered.
-	reach uint64
+	// When it first answered, it had published as far as least or may once have come that far. Recorded, unless it is zero, may have committed too.
+	least, recorded uint64
+	// promised and undecided are from its last answer.
+	promised  *pb.Epoch
+	undecided uint64
 	// published is how far it has published, and id the start of that entry's id.
 	published, id     uint64
 	stale, unwritable bool
 }
 
+func (s *standing) reach() uint64 { return max(s.least, s.recorded) }
+
 // Locate finds a position that includes every push acknowledged before the call.
 // Next, if not nil, is the read that the caller expects to make there.
 func (c *Client) Locate(repo string, next *pb.Read, done func(Place, error)) {
-	now := c.env.Now()
 	caller := locator{done, patience{deadline: c.now().Add(readTimeout)}, next}
 	if queued, busy := c.locating[repo]; busy {
 		c.locating[repo] = append(queued, caller)
 		return
 	}
-	// A probe that meets an entry in flight needs every replica, and one that just did is likely to again.
 	p := c.newProbe(repo, nil)
 	p.room.waiting[0], p.waiting = caller, p.room.waiting[:]
-	if last, _ := c.located.get(now, repo); last.inFlux && !listsRefs(next) {
-		p.start()
-	} else {
-		p.startLean(next)
-	}
+	p.startLean()
 }
 
 func (c *Client) newProbe(repo string, waiting []locator) *probe {
@@ -112,6 +114,7 @@ func (c *Client) newProbe(repo string, waiting []locator) *probe {
 func (p *probe) open(wait time.Duration) {
 	p.client.calls.Close(&p.call)
 	p.config, p.call.Among = p.client.cluster.ConfigAndNodes(p.group)
+	p.healths.measure(p.client.env, p.call.Among)
 	p.replies, p.awaited, p.early = p.room.replies[:0], 0, Early{}
 	p.split, p.outvoted, p.sentAt = false, nil, p.client.env.Now()
 	p.client.calls.Open(&p.call, wait)
@@ -119,37 +122,56 @@ func (p *probe) open(wait time.Duration) {
 
 func (p *probe) start() {
 	p.open(p.client.slowAfter(probeGap))
-	// What changed is cheap to tell, and of use to every caller. All are asked, as any two may end the probe.
-	if i := slices.IndexFunc(p.waiting, func(l locator) bool { return asksChanges(l.next) }); i >= 0 {
-		p.early.Read = p.waiting[i].next
-	}
+	p.early.Read = p.changesAsked() // All are asked, as any two may end the probe.
 	p.ask(0, p.early.Read)
+}
+
+// changesAsked returns a caller's read of what has changed, or nil. That is cheap to tell, and of use to every caller.
+func (p *probe) changesAsked() *pb.Read {
+	if i := slices.IndexFunc(p.waiting, func(l locator) bool { return asksChanges(l.next) }); i >= 0 {
+		return p.waiting[i].next
+	}
+	return nil
 }
 
 func asksChanges(read *pb.Read) bool { return read.GetRefs().GetHave() > 0 }
 
-func listsRefs(read *pb.Read) bool { return read.GetRefs() != nil && !asksChanges(read) }
-
 // startLean asks a bare majority, the healthiest, and has the first of them serve a piggybacked read as it
-// answers. A quiet repository's read then takes one round trip and four messages.
-func (p *probe) startLean(piggyback *pb.Read) {
+// answers. A read then takes one round trip and four messages.
+func (p *probe) startLean() {
 	p.open(widenAfter + min(4*p.client.roundTrip, time.Second))
 	need, turn := len(p.call.Among)/2+1, int(p.client.env.Random()>>33)%max(len(p.call.Among), 1)
 	nodes := append(append(p.room.nodes[:0], p.call.Among[turn:]...), p.call.Among[:turn]...)
-	protocol.SortByHealth(nodes, p.config, p.client.env)
-	if len(nodes) == 0 || p.client.env.Health(nodes[need-1]) < protocol.Recovering || protocol.IsMoving(p.config) {
+	// The coordinator's replica is the first to publish, and alone knows that an entry is undecided.
+	moveToFront(nodes, slices.Index(nodes, p.client.group(p.group).epoch.GetNode()))
+	protocol.SortByHealth(nodes, p.config, &p.healths)
+	if len(nodes) == 0 || p.healths.Health(nodes[need-1]) < protocol.Recovering || protocol.IsMoving(p.config) {
 		p.start()
 		return
 	}
-	p.client.nearFirst(p.config, nodes)
-	chosen := nodes[:need]
+	if p.early.Read = p.changesAsked(); p.early.Read == nil {
+		p.early.Read = p.waiting[0].next
+		moveToFront(nodes, p.server(nodes, need))
+	} else {
+		p.client.nearFirst(p.config, nodes[1:])
+	}
 	p.spared = nodes[need:]
-	p.early.Read = piggyback
-	p.client.env.Send(chosen[0], p.question(0, piggyback))
+	p.client.env.Send(nodes[0], p.question(0, p.early.Read))
 	plain := p.question(0, nil)
-	for _, node := range chosen[1:] {
+	for _, node := range nodes[1:need] {
 		p.client.env.Send(node, plain)
 	}
+}
+
+// server returns which of nodes is to serve a read that may be large: a near one, or else any of the first few that is well.
+func (p *probe) server(nodes []string, few int) int {
+	if near := slices.IndexFunc(nodes, func(node string) bool { return p.client.isNear(p.config, node) }); near >= 0 {
+		return near
+	}
+	if i := int(p.client.env.Random()>>33) % few; p.healths.Health(nodes[i]) == protocol.Steady {
+		return i
+	}
+	return 0
 }
 
 // widen asks those that were spared.
@@ -205,24 +227,25 @@ func (p *probe) heard(from protocol.Peer, m *pb.Message) {
 	p.early.Reading = later(p.early.Reading, answer.Reading)
 	i := slices.IndexFunc(p.replies, func(s standing) bool { return s.Peer == from })
 	if i < 0 {
-		i, p.replies = len(p.replies), append(p.replies, standing{Peer: from, reach: answer.Position})
+		i, p.replies = len(p.replies), append(p.replies, standing{Peer: from, least: max(answer.Position, answer.MayHaveHeld)})
 		if answer.Recorded {
-			p.replies[i].reach++
+			p.replies[i].recorded = answer.Position + 1
 		}
-		p.replies[i].reach = max(p.replies[i].reach, answer.MayHaveHeld)
 	}
 	s := &p.replies[i]
 	s.published, s.id, s.stale, s.unwritable = answer.Position, answer.Id, answer.Stale, answer.Unwritable
+	s.promised, s.undecided = m.Epoch, answer.Undecided
 	if protocol.OwesReset(p.config, answer.Position, answer.Reopening) { // Clients may have seen later positions (rule 17).
-		s.published, s.id, s.reach = 0, 0, max(s.reach, answer.Position+1)
+		s.published, s.id, s.least = 0, 0, max(s.least, answer.Position+1)
 	}
 	if p.isSplit() {
 		return
 	}
+	p.passUndecided()
 
 	var published, reach uint64
 	for _, s := range p.replies {
-		published, reach = max(published, s.published), max(reach, s.reach)
+		published, reach = max(published, s.published), max(reach, s.reach())
 	}
 	if !p.quorate && p.covered(reach) {
 		p.client.observe(p.client.env.Now().Sub(p.sentAt))
@@ -249,7 +272,7 @@ func (p *probe) heard(from protocol.Peer, m *pb.Message) {
 // covered reports whether some majority reached no further than position.
 func (p *probe) covered(position uint64) bool {
 	return protocol.HasMajority(p.config, func(m *pb.Member) bool {
-		return slices.ContainsFunc(p.replies, func(s standing) bool { return s.Is(m) && s.reach <= position })
+		return slices.ContainsFunc(p.replies, func(s standing) bool { return s.Is(m) && s.reach() <= position })
 	})
 }
 
@@ -264,6 +287,7 @@ func (p *probe) advance() {
 }
 
 func (p *probe) late() {
+	p.healths.measure(p.client.env, p.call.Among)
 	p.group = p.client.cluster.Group(p.repo) // The groups may have been doubled.
 	p.client.noteQueue(p.group)
 	// A newer configuration may have a majority.
@@ -321,7 +345,7 @@ func (p *probe) makeWay() {
 	switch {
 	case p.quorate:
 	case len(p.client.locating[p.repo]) > 0:
-		p.client.newProbe(p.repo, p.client.locating[p.repo]).start()
+		p.client.newProbe(p.repo, p.client.locating[p.repo]).startLean()
 	default:
 		delete(p.client.locating, p.repo)
 	}
@@ -345,9 +369,9 @@ func (p *probe) found(position uint64) {
 			first++
 		}
 	}
-	protocol.SortByHealth(place.Nodes[:first], p.config, p.client.env)
-	if first < len(place.Nodes) && p.client.env.Health(place.Nodes[0]).IsSlow() { // Another that is a moment behind will be quicker.
-		protocol.SortByHealth(place.Nodes, p.config, p.client.env)
+	protocol.SortByHealth(place.Nodes[:first], p.config, &p.healths)
+	if first < len(place.Nodes) && p.healths.Health(place.Nodes[0]).IsSlow() { // Another that is a moment behind will be quicker.
+		protocol.SortByHealth(place.Nodes, p.config, &p.healths)
 	}
 	p.client.nearFirst(p.config, place.Nodes[:first])
 	if place.Lineage > 0 { // Streams go by name, and a node that has not answered may be on a disk from before the reopening.
@@ -355,7 +379,7 @@ func (p *probe) found(position uint64) {
 	}
 	for _, node := range place.Nodes {
 		isStale := slices.ContainsFunc(p.replies, func(s standing) bool { return s.Node == node && s.stale })
-		if isStale || protocol.HealthIn(p.config, p.client.env, node) != protocol.Steady {
+		if isStale || protocol.HealthIn(p.config, &p.healths, node) != protocol.Steady {
 			place.Avoid = append(place.Avoid, node)
 		} else if p.client.isNear(p.config, node) {
 			place.Near = append(place.Near, node)
@@ -364,11 +388,10 @@ func (p *probe) found(position uint64) {
 	p.client.group(p.group).lost = false
 	sound := protocol.HasMajority(p.config, func(m *pb.Member) bool {
 		return slices.ContainsFunc(p.replies, func(s standing) bool {
-			return s.Is(m) && !s.stale && !s.unwritable && max(s.reach, s.published) >= position
+			return s.Is(m) && !s.stale && !s.unwritable && max(s.reach(), s.published) >= position
 		})
 	})
-	inFlux := slices.ContainsFunc(p.replies, func(s standing) bool { return s.reach != position || s.published != position })
-	p.client.located.put(p.client.env.Now(), p.repo, knownPosition{position: position, lineage: place.Lineage, sound: sound, inFlux: inFlux || p.awaited > 0})
+	p.client.located.put(p.client.env.Now(), p.repo, knownPosition{position: position, lineage: place.Lineage, sound: sound})
 	p.end(place)
 }
 

@@ -34,7 +34,7 @@ type reading struct {
 
 // Read has a replica at the place's position or later serve read.
 func (c *Client) Read(place Place, read *pb.Read, done func(*pb.Reading, error)) {
-	if place.answers(read) {
+	if place.Answers(read) {
 		done(place.Early.Reading, nil)
 		return
 	}

@@ -11,8 +11,6 @@ type knownPosition struct {
 	// sound is set if a majority had reached the position, and could record. Without one, a push
 	// that took one round would end as unknown, where two rounds refuse it.
 	sound bool
-	// inFlux is set if the replicas were not all at rest there.
-	inFlux bool
 }
 
 // recentPositions remembers located positions for between one and two times freshFor.

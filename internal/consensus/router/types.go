@@ -89,8 +89,8 @@ type Early struct {
 	Reading *pb.Reading
 }
 
-// answers reports whether the early reading will do for read at place.
-func (place Place) answers(read *pb.Read) bool {
+// Answers reports whether the early reading will do for read at place.
+func (place Place) Answers(read *pb.Read) bool {
 	early := place.Early
 	return early.Reading != nil && early.Reading.State.GetPosition() >= place.Position && early.Read.EqualVT(read)
 }

@@ -6,7 +6,7 @@ package sim
 var restartMutants = []mutant{
 	{"rule 20 acknowledges while it waits", "consensus/replica/recovery.go", " && !r.Recovery.MustWait(req.Group)", ""},
 	{"rule 20 gives its position while it waits", "consensus/replica/read.go", "p.replica.Recovery.MustWait(p.group.id)", "false"},
-	{"rule 20 reads past what it may have held", "consensus/router/locate.go", "max(p.replies[i].reach, answer.MayHaveHeld)", "max(p.replies[i].reach, 0)"},
+	{"rule 20 reads past what it may have held", "consensus/router/locate.go", "max(answer.Position, answer.MayHaveHeld)", "answer.Position"},
 	{"rule 20 settles past what it may have held", "consensus/coordinator/settle.go", " && reaches(published, orphan, answers[i].MayHaveHeld)", ""},
 	{"rule 20 confirms past what it may have held", "consensus/replica/stream.go", " || p.mayHaveHeld() != nil", ""},
 	{"rule 20 presumes past what it may have held", "consensus/coordinator/oneround.go", "m.GetSettled().MayHaveHeld != nil || ", ""},

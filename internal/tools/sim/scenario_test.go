@@ -100,6 +100,11 @@ func TestScenarios(t *testing.T) {
 		{"a push that is submitted again takes two rounds", (*scene).submittedAgain},
 		{"a group that is moving takes two rounds", (*scene).quietPushDuringAMove},
 		{"a read is not refused while its first probe is on its way", (*scene).quorumReturns},
+		{"a read does not wait for an undecided entry", (*scene).readBesideAnUndecidedEntry},
+		{"it waits for one that has been acknowledged", (*scene).readBeforeThePublish},
+		{"and for one that a new coordinator has yet to adopt", (*scene).readDuringAnAdoption},
+		{"and for one that another has committed behind its coordinator's back", func(s *scene) { s.readBesideADeposedCoordinator(false) }},
+		{"even if that one's own replica knows better", func(s *scene) { s.readBesideADeposedCoordinator(true) }},
 		{"a quiet push takes one round, even the first after a restart", (*scene).quietPush},
 	})
 }
