@@ -364,6 +364,7 @@ func (s *scene) restartBesideAHungDisk() {
 	s.c.disk.stalledUntil = s.now + 30*time.Second
 	s.during(30*time.Second, nil, &s.c.troubles)
 	s.jam(traffic{from: s.c, kind: kind[*pb.Message_Holdings]()})
+	s.jam(traffic{to: s.c, kind: publishes}) // An entry that is known to be committed needs no sync, and the disk would not show its hang.
 	s.takesPush()
 	s.b.process.ping(s.c) // The transport's own traffic would bring the first word of the stall.
 	s.withControl(8 * time.Second)
