@@ -12,6 +12,7 @@ import (
 	"quorate/internal/git/pack"
 	pb "quorate/internal/protocol/pb"
 	"quorate/internal/store/db"
+	"quorate/internal/store/objects"
 	"quorate/internal/store/visible"
 )
 
@@ -56,9 +57,20 @@ func (v seen) EntriesSince(timeMs int64, each func(*pb.Entry)) error {
 	return cmp.Or(failure, err)
 }
 
-// WriteRest is fetch.Write on the view.
+// WriteRest is fetch.Write on the view. It walks more commits than the budget has, if WriteHuge would cost as much.
 func (v *View) WriteRest(ctx context.Context, out io.Writer, rest *pb.Fetch, budget fetch.Budget) error {
+	budget.Commits = min(budget.Commits+v.state.hugeFetchCost(), budget.Objects/objectsPerCommit)
 	return fetch.Write(out, v.sourceFor(ctx), rest, v, budget)
+}
+
+// A commit adds about objectsPerCommit objects. Reading its trees takes as long as passing indexedPerCommit in a reachability index.
+const objectsPerCommit, indexedPerCommit = 10, 200
+
+// hugeFetchCost is what WriteHuge costs at least, in commits read. In a storm many packs have no reachability index yet.
+func (st *repoState) hugeFetchCost() int {
+	all := st.published()
+	unindexed := all.Where(func(p objects.Pack) bool { return !p.Reach })
+	return int(unindexed.Size().Objects/objectsPerCommit + all.Size().Objects/indexedPerCommit)
 }
 
 // WriteHuge is fetch.WriteHuge on the view. It writes nothing to the disk, and waits for no maintenance.
