@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"quorate/internal/base/loop"
 	"quorate/internal/git"
@@ -42,31 +43,54 @@ func (v *View) unapplied(each func(*pb.Consumed)) (applied uint64) {
 	return applied
 }
 
-// newRows is the rows that the database may lack, in a form that is quick to search.
-type newRows struct {
-	rows []*pb.Consumed
-	// hashes has a hash of each row's commit.
-	hashes []uint32
-	// applied counts the rows before them.
+// rowFinder is what a view keeps so that each landing of a chain finds its rows quickly.
+type rowFinder struct {
+	// rows are those that the database may lack, each with a hash of its commit. Applied counts the rows before them.
+	rows    []*pb.Consumed
+	hashes  []uint32
 	applied uint64
+	// unmarked has a flag for each of the expected commits' keys, which is set once the database is known to lack it.
+	unmarked map[string]*atomic.Bool
 }
 
-// unappliedOf is unapplied for one commit, and for a few others by chance.
-func (v *View) unappliedOf(commit []byte, each func(*pb.Consumed)) (applied uint64) {
-	if v.newRows == nil {
-		n := &newRows{}
-		n.applied = v.unapplied(func(row *pb.Consumed) {
-			n.rows, n.hashes = append(n.rows, row), append(n.hashes, pack.Sum(row.Commit))
+func (v *View) rowFinder() *rowFinder {
+	if v.finder == nil {
+		f := &rowFinder{}
+		f.applied = v.unapplied(func(row *pb.Consumed) {
+			f.rows, f.hashes = append(f.rows, row), append(f.hashes, pack.Sum(row.Commit))
 		})
-		v.newRows = n
+		v.finder = f
 	}
-	wanted := pack.Sum(commit)
-	for i, hash := range v.newRows.hashes {
-		if hash == wanted {
-			each(v.newRows.rows[i])
+	return v.finder
+}
+
+// isMarked reports whether a commit may have rows. Nearly every one is new, and the database's filters tell that of a key but not of a prefix.
+func (s *Store) isMarked(mark []byte) (bool, error) {
+	return s.db.Value(mark, func([]byte) error { return nil })
+}
+
+// expectLandings looks up the heads of a chain on another processor.
+func (v *View) expectLandings(pushes []*pb.Push) {
+	var marks []string
+	for _, push := range pushes {
+		if push.Op == pb.Op_OP_LAND && len(push.Updates) == 1 {
+			marks = append(marks, string(v.consumedKeys().Commit(push.Updates[0].Ref, push.Updates[0].New)))
 		}
 	}
-	return v.newRows.applied
+	if len(marks) == 0 {
+		return
+	}
+	s, unmarked := v.s, make(map[string]*atomic.Bool, len(marks))
+	for _, mark := range marks {
+		unmarked[mark] = new(atomic.Bool)
+	}
+	v.rowFinder().unmarked = unmarked // The finder comes first, so that it has any row that these lookups miss.
+	go func() {
+		for _, mark := range marks {
+			marked, err := s.isMarked([]byte(mark))
+			unmarked[mark].Store(!marked && err == nil)
+		}
+	}()
 }
 
 // Consumed implements replica.View.
@@ -76,16 +100,20 @@ func (v *View) Consumed(branch string, commit []byte) (rows []*pb.Consumed, _ er
 			rows = append(rows, row)
 		}
 	}
-	applied := v.unappliedOf(commit, match)
-	if applied == 0 {
+	f, wanted := v.rowFinder(), pack.Sum(commit)
+	for i, hash := range f.hashes {
+		if hash == wanted {
+			match(f.rows[i])
+		}
+	}
+	mark := v.consumedKeys().Commit(branch, commit)
+	if unmarked := f.unmarked[string(mark)]; f.applied == 0 || unmarked != nil && unmarked.Load() {
 		return rows, nil
 	}
-	// Nearly every commit is new, and the database's filters tell that of a key but not of a prefix.
-	mark := v.consumedKeys().Commit(branch, commit)
-	if marked, err := v.s.db.Value(mark, func([]byte) error { return nil }); !marked {
+	if marked, err := v.s.isMarked(mark); !marked {
 		return rows, err
 	}
-	err := v.indexed(mark, applied, func(_ []byte, row *pb.Consumed) bool {
+	err := v.indexed(mark, f.applied, func(_ []byte, row *pb.Consumed) bool {
 		match(row)
 		return true
 	})

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,6 +44,25 @@ func (n *node) requireRows(v *View, want []*pb.Consumed) {
 	}
 	for _, limit := range []int{2, len(want)} {
 		require.True(n.t, equal(leftOut[:min(limit, len(leftOut))], must(v.LeftOut(main, limit))))
+	}
+}
+
+func TestAChainFindsItsRowsThoughTheyAreLookedUpAhead(t *testing.T) {
+	n, _ := started(t, Options{})
+	rows := rowsFrom(0, 300)
+	n.consume(rows[:100]).commit()
+	n.restart()
+	n.consume(rows[100:200]).commit()
+	var chain []*pb.Push
+	for _, row := range rows {
+		chain = append(chain, &pb.Push{Op: pb.Op_OP_LAND, Updates: []*pb.Update{{Ref: main, New: row.Commit}}})
+	}
+	v := n.view(demo)
+	v.Expect(chain, make([][]byte, len(chain)))
+	last := v.finder.unmarked[string(v.consumedKeys().Commit(main, rows[299].Commit))]
+	require.Eventually(t, last.Load, time.Minute, time.Millisecond)
+	for i, row := range rows {
+		require.Equal(t, i < 200, len(must(v.Consumed(main, row.Commit))) == 1, i)
 	}
 }
 

@@ -23,6 +23,9 @@ import (
 // landingIndexGap spaces the runs for a busy branch. It also lets the database get one run's writes before the next.
 const landingIndexGap = time.Second
 
+// indexedAheadObjects is the size from which a repository has the index before landing is turned on. A smaller one gets it in a few seconds.
+const indexedAheadObjects = 400_000
+
 // landedBranches is the branches on which landings have been run since they were last indexed.
 type landedBranches struct {
 	mu    sync.Mutex
@@ -50,11 +53,11 @@ func (b *landedBranches) take() []string {
 
 func (st *repoState) takesLandings() bool { return st.meta().GetSettings().GetLanding() }
 
-// planLandingIndex has the index follow each fold and each new pack. A large repository has one before landing is turned on.
+// planLandingIndex has the index follow each fold and each new pack.
 func (c *change) planLandingIndex() {
 	newObjects := c.objectChange.ChangesPacks() || c.storageID() != c.was.storageID()
 	if newObjects || c.takesLandings() != c.was.takesLandings() || c.indexDrops != c.was.indexDrops {
-		c.planned[landingsTask] = c.takesLandings() || c.unlinked().Size().Objects >= largeObjects
+		c.planned[landingsTask] = c.takesLandings() || c.unlinked().Size().Objects >= indexedAheadObjects
 	}
 }
 

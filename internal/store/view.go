@@ -25,9 +25,9 @@ type View struct {
 	closed, mayDefer bool
 	// lookedUp, unless nil, is set by the lookups of checks.
 	lookedUp *atomic.Bool
-	// lastEntry and newRows keep what each of an entry's many pushes would otherwise read again.
+	// lastEntry and finder keep what each of an entry's many pushes would otherwise read again.
 	lastEntry *db.StoredEntry
-	newRows   *newRows
+	finder    *rowFinder
 }
 
 // View implements replica.Store.
@@ -134,6 +134,7 @@ func (v *View) AllowDeferring() { v.mayDefer = true }
 func (v *View) Expect(pushes []*pb.Push, packs [][]byte) {
 	if v.ahead == nil && intake.WorthCheckingAhead(packs) {
 		v.ahead = v.intake().CheckAhead(pushes, packs)
+		v.expectLandings(pushes)
 	}
 }
 

@@ -15,8 +15,8 @@ const (
 	MaxLineCommits = 1 << 16
 	// maxGapCommits is how far a tip may have moved before its line starts afresh.
 	maxGapCommits = 1 << 13
-	// commitBytes is what a commit takes in a line, with its place in the index.
-	commitBytes = 160
+	// commitBytes is what a commit takes in a line, with its places in the maps.
+	commitBytes = 220
 )
 
 // Cache remembers the first-parent history of busy branches, for all
@@ -58,6 +58,10 @@ type Line struct {
 	floorTime int64
 	// merged counts the commits in the stops' summaries.
 	merged int
+	// No commit above the height unsettled lacks its summary, or merges too many to list.
+	unsettled int
+	// lastSeen has, for each of the summaries' hashes, a height above which none has it.
+	lastSeen map[uint32]int
 
 	// source, index and tip, the height in question, are set during Cache.With.
 	source git.Source
@@ -71,31 +75,6 @@ type Stop struct {
 	// merges rises by one at each merge.
 	merges int32
 	Summary
-}
-
-// Summary is what landings have worked out about a commit, kept for the next one.
-type Summary struct {
-	// Paths and Origin are short hashes by which to pass over most commits. Paths is zero until the summary is known.
-	Paths, Origin uint32
-	// Patch is a hash of the commit's change, or zero until one is needed.
-	Patch uint32
-	// Merge is nil unless the commit is a merge on the line.
-	Merge *Merge
-}
-
-// Merge is the commits that a merge brought to a line.
-type Merge struct {
-	Brought []Stop
-	// TooLarge says that they are too many to list.
-	TooLarge bool
-}
-
-// Brought returns the commits that the commit has merged, if any.
-func (s *Summary) Brought() []Stop {
-	if s.Merge == nil {
-		return nil
-	}
-	return s.Merge.Brought
 }
 
 // Branch returns the name under which a cache keeps a repository's reference.
@@ -138,6 +117,12 @@ func (c *Cache) release(branch string, l *Line) {
 		l.below, l.floorTime = Stop{ID: l.stops[0].ID, merges: l.stops[0].merges}, math.MaxInt64
 		l.stops, l.floor = l.stops[1:], l.floor+1
 	}
+	if len(l.lastSeen) > 3*(len(l.stops)+l.merged) { // Each has two hashes, so many are of commits that have left.
+		l.lastSeen = map[uint32]int{}
+		for i := range l.stops {
+			l.note(l.floor+i, &l.stops[i].Summary)
+		}
+	}
 	c.lines.Add(branch, cached{l, len(l.stops) + l.merged})
 }
 
@@ -165,7 +150,7 @@ func (l *Line) follow(tip git.ID) error {
 		merges = l.at(height).merges
 		l.cutAbove(height)
 	} else {
-		l.merged = 0
+		l.merged, l.unsettled, l.lastSeen = 0, l.floor, map[uint32]int{}
 		l.stops, l.heights, l.below, l.floorTime = nil, map[git.ID]int{}, Stop{ID: next}, header.Time()
 	}
 	for _, s := range slices.Backward(gap) {
@@ -174,12 +159,13 @@ func (l *Line) follow(tip git.ID) error {
 		l.heights[s.ID] = l.tip
 		l.stops = append(l.stops, Stop{ID: s.ID, merges: merges})
 	}
+	l.unsettled = l.tip
 	return nil
 }
 
 func (l *Line) cutAbove(height int) {
 	l.forget(l.stops[height-l.floor+1:])
-	l.stops = l.stops[:height-l.floor+1]
+	l.stops, l.unsettled = l.stops[:height-l.floor+1], min(l.unsettled, height)
 }
 
 func oneIf(isMerge bool) int32 {
@@ -210,9 +196,10 @@ func (l *Line) Deepen(count int, since int64) error {
 	}()
 	add := func(summary Summary, isMerge bool, parent git.ID) {
 		stop := l.below
-		l.Summarize(&stop, summary)
 		l.floor--
-		l.heights[stop.ID], older = l.floor, append(older, stop)
+		l.heights[stop.ID] = l.floor
+		l.summarize(&stop, summary)
+		older = append(older, stop)
 		l.below = Stop{ID: parent, merges: stop.merges - oneIf(isMerge)}
 	}
 	for linked := false; !l.below.ID.IsZero() && l.tip-l.floor+1 < MaxLineCommits; {
@@ -259,10 +246,5 @@ func (l *Line) Extend(id git.ID, summary Summary) {
 	l.stops = append(l.stops, Stop{ID: id, merges: l.at(l.tip).merges, Summary: summary})
 	l.tip++
 	l.heights[id] = l.tip
-}
-
-// Summarize gives its summary to a commit of the line that has none.
-func (l *Line) Summarize(stop *Stop, summary Summary) {
-	stop.Summary = summary
-	l.merged += len(summary.Brought())
+	l.note(l.tip, &summary)
 }

@@ -13,8 +13,6 @@ const (
 	meanSegmentCommits = 64
 	// maxSegmentCommits ends a segment that meets no boundary, or whose merges bring many commits.
 	maxSegmentCommits = 2048
-	// mergeCost is how many commits a merge counts for, as it takes a walk to learn what it brought.
-	mergeCost = 8
 )
 
 // Segment is a stretch of first parents with their summaries, in the form in which a node stores them.
@@ -95,34 +93,6 @@ func (c *Cache) known(branch string, id git.ID) (summary Summary, parent git.ID)
 		summary.Merge = &Merge{Brought: slices.Clone(summary.Merge.Brought), TooLarge: summary.Merge.TooLarge}
 	}
 	return summary, l.at(height - 1).ID
-}
-
-// Recall fills in the summaries that the index has of stops, which come from After. It returns the cost,
-// in commits, of those that the index lacks. The commits above the newest boundary do not count, as it never has them.
-func (l *Line) Recall(stops []Stop) (lacking int, _ error) {
-	lowest := slices.IndexFunc(stops, func(s Stop) bool { return s.Paths == 0 })
-	linked, expected := false, false
-	for i := len(stops) - 1; lowest >= 0 && i >= lowest; {
-		segment, err := l.index.at(stops[i].ID, linked)
-		if err != nil {
-			return 0, err
-		}
-		linked, expected = segment != nil, expected || IsBoundary(stops[i].ID)
-		if segment == nil {
-			if expected && stops[i].Paths == 0 {
-				lacking += 1 + (mergeCost-1)*int(stops[i].merges-stops[max(i-1, 0)].merges)
-			}
-			i--
-			continue
-		}
-		for _, stored := range slices.Backward(segment.Stops) {
-			if i >= 0 && stops[i].Paths == 0 {
-				l.Summarize(&stops[i], stored.Summary)
-			}
-			i--
-		}
-	}
-	return lacking, nil
 }
 
 // An encoded segment is its time, the length and the bytes of Below, and its stops. A stop is an id and four words: Paths, Origin, Patch

@@ -180,7 +180,7 @@ func (l *Landing) land(line *graph.Line, head, tip git.ID) (Result, error) {
 		return Result{Tip: head}, err
 	}
 	branch.firsts = commits
-	branch.since, err = l.sinceFork(line, chain, head)
+	branch.fork, err = findFork(line, chain, head)
 	if err != nil {
 		return Result{}, err
 	}
@@ -280,9 +280,9 @@ func isLinear(commits []commit) bool {
 	return len(commits) <= MaxCommits && !slices.ContainsFunc(commits, commit.IsMerge)
 }
 
-// sinceFork returns the line from where head's first parents meet it, or
-// nil if that is over MaxBehind or MaxCommits away, or nowhere.
-func (l *Landing) sinceFork(line *graph.Line, chain []commit, head git.ID) ([]graph.Stop, error) {
+// findFork returns where head's first parents meet the line, or
+// the zero ID if that is over MaxBehind or MaxCommits away, or nowhere.
+func findFork(line *graph.Line, chain []commit, head git.ID) (git.ID, error) {
 	fork := func() (git.ID, bool) {
 		id := head
 		if off := offLine(line, chain); len(off) > 0 {
@@ -294,14 +294,14 @@ func (l *Landing) sinceFork(line *graph.Line, chain []commit, head git.ID) ([]gr
 	id, found := fork()
 	if !found { // The dates may have misled descend.
 		if err := line.Deepen(MaxBehind, math.MaxInt64); err != nil {
-			return nil, err
+			return git.ID{}, err
 		}
 		id, found = fork()
 	}
 	if !found || len(line.After(id)) > MaxBehind {
-		return nil, nil
+		return git.ID{}, nil
 	}
-	return line.After(id), nil
+	return id, nil
 }
 
 func conflict(format string, args ...any) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"slices"
 
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
@@ -20,13 +21,10 @@ type upstream struct {
 	head, tip git.ID
 	// firsts are head and its first parents, as far as tip does not reach them.
 	firsts []commit
-	// since is the line after the fork, or nil if that is out of reach.
-	since []graph.Stop
+	// fork is where head's first parents meet the line, or zero if that is out of reach.
+	fork git.ID
 	// direct says that the push is one line of commits that starts at the fork.
 	direct bool
-	// summarized says that all of since have their summaries, and tooLarge is then the first that merged too many commits, if any.
-	summarized bool
-	tooLarge   git.ID
 }
 
 // pushed is a commit of the push, with what the branch has of it.
@@ -41,23 +39,28 @@ type pushed struct {
 
 // lookFor compares commits with all that the branch has gained, in one pass.
 func (u *upstream) lookFor(commits []commit) ([]pushed, error) {
-	if u.since == nil {
+	if u.fork.IsZero() {
 		return nil, conflict("the base of %s is too old to tell what has landed since (over %d commits): git pull --rebase, and land again", u.head, MaxBehind)
 	}
 	all := make([]pushed, len(commits))
-	var wanted [1 << 12]bool
 	for i, c := range commits {
 		summary, err := u.landing.summaryOf(c, u.head)
 		if err != nil {
 			return nil, err
 		}
 		all[i] = pushed{commit: c, Summary: summary}
-		wanted[summary.Paths%uint32(len(wanted))], wanted[summary.Origin%uint32(len(wanted))] = true, true
 	}
 	if err := u.needAll(); err != nil {
 		return nil, err
 	}
-	for stop := range withBrought(u.since) {
+	if !slices.ContainsFunc(all, func(p pushed) bool { return u.line.MayHave(u.fork, p.Paths) || u.line.MayHave(u.fork, p.Origin) }) {
+		return all, nil
+	}
+	var wanted [1 << 12]bool
+	for _, p := range all {
+		wanted[p.Paths%uint32(len(wanted))], wanted[p.Origin%uint32(len(wanted))] = true, true
+	}
+	for stop := range withBrought(u.since()) {
 		if !wanted[stop.Paths%uint32(len(wanted))] && !wanted[stop.Origin%uint32(len(wanted))] {
 			continue
 		}
@@ -110,42 +113,37 @@ func withBrought(stops []graph.Stop) iter.Seq[*graph.Stop] {
 	}
 }
 
-// summarize gives each commit since the fork its summary, from the index if that has it.
-func (u *upstream) summarize() error {
-	if u.summarized {
+// since returns the line after the fork, or nothing if that is out of reach.
+func (u *upstream) since() []graph.Stop {
+	if u.fork.IsZero() {
 		return nil
 	}
-	lacking, err := u.line.Recall(u.since)
+	return u.line.After(u.fork)
+}
+
+// summarize gives each commit since the fork its summary, from the index if that has it. It stops at a merge that is too large.
+func (u *upstream) summarize() (tooLarge git.ID, _ error) {
+	lacking, err := u.line.Recall(u.fork)
 	if err != nil {
-		return err
+		return git.ID{}, err
 	}
-	if u.landing.IndexLags = lacking > maxUnindexed; u.landing.IndexLags && u.landing.MayDefer {
-		return git.ErrUnindexed
+	if lacking > maxUnindexed {
+		u.landing.IndexLags = true
+		if u.landing.MayDefer {
+			return git.ID{}, git.ErrUnindexed
+		}
 	}
 	s := newSummarizer(u.landing.Objects)
-	for i := range u.since {
-		stop := &u.since[i]
-		if stop.Paths == 0 {
-			summary, err := s.summarize(stop.ID)
-			if err != nil {
-				return err
-			}
-			u.line.Summarize(stop, summary)
-		}
-		if stop.Merge != nil && stop.Merge.TooLarge && u.tooLarge.IsZero() {
-			u.tooLarge = stop.ID
-		}
-	}
-	u.summarized = true
-	return nil
+	return u.line.Summarize(u.fork, s.summarize)
 }
 
 // needAll is summarize, but refuses the landing unless the summaries list all that the branch has gained.
 func (u *upstream) needAll() error {
-	if err := u.summarize(); err != nil || u.tooLarge.IsZero() {
+	tooLarge, err := u.summarize()
+	if tooLarge.IsZero() {
 		return err
 	}
-	return conflict("%s merged too many commits since your base to tell what has landed: git pull --rebase, and land again", u.tooLarge)
+	return conflict("%s merged too many commits since your base to tell what has landed: git pull --rebase, and land again", tooLarge)
 }
 
 // gained reports whether a commit has come to the branch since the fork. It need not be stored.
@@ -153,7 +151,7 @@ func (u *upstream) gained(id git.ID) (bool, error) {
 	if err := u.needAll(); err != nil {
 		return false, err
 	}
-	for stop := range withBrought(u.since) {
+	for stop := range withBrought(u.since()) {
 		if stop.ID == id {
 			return true, nil
 		}
@@ -169,11 +167,10 @@ func (u *upstream) reaches(chain []commit, id git.ID) (bool, error) {
 	}
 	fork := chain[len(chain)-1].FirstParent()
 	if found, _ := u.line.Find(fork); found && isLinear(chain) && len(u.line.After(fork)) <= MaxBehind {
-		u.since = u.line.After(fork)
-		if err := u.summarize(); err != nil {
+		u.fork = fork
+		if tooLarge, err := u.summarize(); err != nil {
 			return false, err
-		}
-		if u.tooLarge.IsZero() {
+		} else if tooLarge.IsZero() {
 			return u.gained(id)
 		}
 	}
@@ -225,11 +222,11 @@ func (u *upstream) reachedBefore() (Result, error) {
 	}
 	landedAs := head
 	if onLine, _ := u.line.Find(u.head); !onLine {
-		for i := 0; i < len(u.since) && landedAs.id == u.head; i++ {
-			if stop := &u.since[i]; stop.Paths != 0 && stop.Origin != shortID(u.head) {
+		for i, since := 0, u.since(); i < len(since) && landedAs.id == u.head; i++ {
+			if stop := &since[i]; stop.Paths != 0 && stop.Origin != shortID(u.head) {
 				continue
 			}
-			c, err := u.landing.readCommit(u.since[i].ID)
+			c, err := u.landing.readCommit(since[i].ID)
 			if err != nil {
 				return Result{}, err
 			}
