@@ -15,7 +15,7 @@ const (
 	// chaseWindow is how long the replica watches before it estimates when it will have caught up.
 	chaseWindow = 2 * time.Second
 	// maxChase is the longest estimate that it accepts.
-	maxChase = 6 * time.Second
+	maxChase = 30 * time.Second
 	// laggingGap is how often it asks, once it has begun to.
 	laggingGap = 250 * time.Millisecond
 	// maxPause is how long it goes on asking with no entry published. It may be waiting for a large pack.
