@@ -68,10 +68,10 @@ func (p *poll) isDurable() bool {
 	return p.isDurableOn(config.Members) && (!protocol.IsJoint(config) || p.isDurableOn(config.Next))
 }
 
-// awaitBetterAcks has those asked again whose acknowledgements were restricted.
+// awaitBetterAcks has those asked again whose acknowledgements exclude another that has come.
 func (p *poll) awaitBetterAcks() {
 	for _, a := range p.acks {
-		if len(a.excluded) > 0 {
+		if slices.ContainsFunc(p.acks, func(b ack) bool { return slices.Contains(a.excluded, b.Node) }) {
 			p.await(a.Node)
 		}
 	}
