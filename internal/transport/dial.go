@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"net"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
 	"quorate/internal/auth"
+	"quorate/internal/base/wake"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/health"
 )
@@ -80,7 +80,10 @@ func (p *peer) willCall() bool { return p.t.opts.Watermark != nil && p.dialer.re
 func (p *peer) redialGap() time.Duration {
 	absent := time.Duration(p.t.absent.Load())
 	if absent <= fewPeers {
-		return max(redialAfter, absent*redialGapPerPeer)
+		if p.t.count.Load() > fewPeers { // A whole fleet is dialling a lost machine, and so tries less often the longer that lasts.
+			absent += time.Duration(p.dialer.failures)
+		}
+		return min(max(redialAfter, absent*redialGapPerPeer), slowRedialGap)
 	}
 	return slowRedialGap + time.Duration(p.session%uint64(redialSpread))
 }
@@ -165,8 +168,14 @@ func (p *peer) dial(timeout time.Duration) (*conn, error) {
 // awaitTurn waits until a handshake may begin, and fails if none is needed any more. The caller ends the turn either way.
 func (p *peer) awaitTurn() (end func(), _ error) {
 	p.t.handshakes <- struct{}{} // Each turn ends soon.
-	end = sync.OnceFunc(func() { <-p.t.handshakes })
-	time.AfterFunc(longestTurn, end)
+	turn, end := context.WithCancel(p.t.ctx)
+	go func() {
+		// Each tick comes late in a process that is short of time. It then begins no more, and more of its peers call first.
+		for range longestTurn / health.SlowTick {
+			_ = wake.After(turn, health.SlowTick) // It returns at once when the turn has ended.
+		}
+		<-p.t.handshakes
+	}()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.conns) > 0 {

@@ -20,7 +20,8 @@ const (
 	absentAfter = 200 * time.Millisecond
 	// That grows by a round trip for every peersPerRoundTrip peers.
 	peersPerRoundTrip = 12
-	// connectsWithin lets a node that has just started reach the members that are up. With many of them it takes connectsEach for each.
+	// connectsWithin lets a node that has just started reach the members that are up.
+	// It waits on for as long as it keeps reaching more, within connectsEach for each that it has.
 	connectsWithin, connectsEach = time.Second, 250 * time.Millisecond
 	// longWrite is how long a peer's write may take before the peer is watched for a hang.
 	longWrite = 50 * time.Millisecond
@@ -34,6 +35,8 @@ const (
 type absences struct {
 	down   map[protocol.Peer]*outage
 	absent map[protocol.Peer]*absence
+	// connectedAt is when the node last reached another member in the wake of its start.
+	connectedAt time.Time
 	// keeperChanges counts the changes to what the keepers are taken to have, other than their answers.
 	keeperChanges uint64
 	// stopped, once set, is called when no declaration is on its way.
@@ -164,20 +167,24 @@ func (r *Recovery) reviewAbsences() (unfinished bool) {
 		unfinished = r.reviewKeepers(member, r.absent[member]) || unfinished
 	}
 	r.updateExcluded()
-	for _, member := range inOrder(shared) {
+	connecting := now.Sub(r.startedAt) < connectsWithin || now.Sub(r.connectedAt) < time.Duration(len(shared))*connectsEach
+	for _, member := range r.membersInOrder() {
 		// No event says when a write has taken too long, or has ended.
 		if _, syncDelay := r.Cluster.DiskOf(member.Node); syncDelay >= longWrite && r.Env.UpFor(member.Node) > 0 {
 			r.Env.Ping(member.Node)
 			unfinished = true
 		}
 		if r.isUp(member) {
+			if !r.peer(member).seen && connecting {
+				r.connectedAt = now
+			}
 			r.peer(member).seen = true
 		} else if r.down[member] == nil {
 			r.down[member] = &outage{since: now}
 			r.keeperChanges++
 		}
 	}
-	declaring, connecting := false, now.Sub(r.startedAt) < max(connectsWithin, time.Duration(len(shared))*connectsEach)
+	declaring := false
 	for _, member := range inOrder(r.down) {
 		tooSoon := now.Sub(r.down[member].since) < r.shortSilence() || !r.peer(member).seen && connecting
 		declaring = tooSoon && r.stopped == nil || r.declare(member, r.down[member]) || declaring

@@ -52,7 +52,7 @@ func (r *Recovery) untold() *pb.Untold {
 
 // coordinators returns the nodes that may coordinate a group in which this one votes.
 func (r *Recovery) coordinators() []string {
-	return append(slices.Compact(protocol.NamesOf(inOrder(r.sharedWith()))), r.Self)
+	return append(slices.Compact(protocol.NamesOf(r.membersInOrder())), r.Self)
 }
 
 // sayRestarted marks a question as that of a node that has restarted.

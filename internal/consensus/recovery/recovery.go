@@ -122,8 +122,9 @@ type Recovery struct {
 	peers         map[protocol.Peer]*peer
 	// lacking holds, for each peer, what it had and this node may have lost.
 	lacking map[protocol.Peer]*holdings
-	// shared has the groups in which each peer votes too, after so many changes of the node's groups.
+	// shared has the groups in which each peer votes too, after so many changes of the node's groups. Members lists those peers in order.
 	shared   map[protocol.Peer][]uint32
+	members  []protocol.Peer
 	sharedAt uint64
 	// reviewing is set while a review is due, and reviewingNow while one is due at once.
 	reviewing, reviewingNow bool
@@ -144,6 +145,7 @@ func New(o Options) *Recovery {
 	}
 	r.down, r.absent = map[protocol.Peer]*outage{}, map[protocol.Peer]*absence{}
 	r.notes, r.taking = map[pair]*note{}, map[pair]*pb.Declare{}
+	r.connectedAt = r.startedAt
 	r.wakeGroups()
 	if !o.NewDisk {
 		for _, saved := range o.Notes {
@@ -286,8 +288,15 @@ func (r *Recovery) sharedWith() map[protocol.Peer][]uint32 {
 				}
 			}
 		}
+		r.members = inOrder(r.shared)
 	}
 	return r.shared
+}
+
+// membersInOrder returns the keys of sharedWith.
+func (r *Recovery) membersInOrder() []protocol.Peer {
+	r.sharedWith()
+	return r.members
 }
 
 func peerOf(m *pb.Member) protocol.Peer { return protocol.Peer{Node: m.GetNode(), Disk: m.GetDisk()} }

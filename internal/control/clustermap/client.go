@@ -179,7 +179,7 @@ func newClient(options Options) (*Client, error) {
 	c.run, c.concerned = cryptorand.Text(), make(chan struct{}, 1)
 	c.current, c.outdate = context.WithCancelCause(context.Background())
 	c.granted.Store(new(time.Now()))
-	if c.isNode() {
+	if c.isNode() || options.Process.Role == string(auth.Control) { // A planner that gave up sooner would begin a new term, which every node must answer.
 		link.rush = func() time.Duration { return c.View().Rush() }
 	}
 	return c, nil
@@ -319,8 +319,8 @@ func (c *Client) publish(rows ...*Row) (before, after *View) {
 // publishView is publish for all the rows of a view. A client that has none takes the view itself.
 func (c *Client) publishView(theirs *View) (before, after *View) {
 	return c.replaceView(func(v *View) (*View, []*Row) {
-		if v.rows.len()+v.groups.len() == 0 {
-			return theirs, theirs.all()
+		if v.len() == 0 {
+			return theirs, theirs.others() // The groups' rows are installed together with the cluster's.
 		}
 		return v.With(theirs.all())
 	})

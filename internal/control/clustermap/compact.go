@@ -1,6 +1,8 @@
 package clustermap
 
 import (
+	"slices"
+
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -46,6 +48,7 @@ func (s *Snapshot) configOf(group uint32, settled *SettledGroup) *pb.Config {
 // appendRows appends the rows of a snapshot in either format.
 func (s *Snapshot) appendRows(rows []*Row) ([]*Row, error) {
 	var next uint32
+	rows = slices.Grow(rows, len(s.Settled)+len(s.Rows))
 	for _, settled := range s.Settled {
 		c := s.configOf(next+settled.Skipped, settled)
 		if c == nil {

@@ -33,8 +33,15 @@ func frameOf(s *Snapshot) []byte {
 	return protowire.AppendBytes(nil, compressor.EncodeAll([]byte(encode(s)), nil))
 }
 
-// Snapshot returns every row, in the form that Restore reads.
+// Snapshot returns every row, in the form that Restore reads. The caller must not change it.
 func (v *View) Snapshot() []byte {
+	if v.snapshot == nil {
+		return v.encode()
+	}
+	return v.snapshot()
+}
+
+func (v *View) encode() []byte {
 	if v.Cluster().GetLevel() >= protocol.CompactMapsLevel {
 		return frameOf(compact(v.all()))
 	}

@@ -58,7 +58,7 @@ type Link struct {
 	left chan struct{}
 	// timeouts counts the tries that ran out of time since one was quick.
 	timeouts atomic.Int64
-	// rush is View.Rush in a node, and otherwise zero.
+	// rush is View.Rush in a node or a control, and otherwise zero.
 	rush func() time.Duration
 
 	mu     sync.Mutex

@@ -87,8 +87,10 @@ func TestARequestOutlastsAStallOfALoneMember(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestOnlyNodesAreMorePatientInALargerFleet(t *testing.T) {
-	for process, patience := range map[types.Process]time.Duration{{}: 12 * time.Second, {Name: "gateway1"}: AttemptTimeout} {
+func TestOnlyGatewaysAreNoMorePatientInALargerFleet(t *testing.T) {
+	for process, patience := range map[types.Process]time.Duration{
+		{}: 12 * time.Second, {Name: "control1", Role: "control"}: 12 * time.Second, {Name: "gateway1"}: AttemptTimeout,
+	} {
 		c, err := newClient(Options{Endpoints: []string{"unused"}, Process: process})
 		require.NoError(t, err)
 		c.install(placed(10_000, 1), nil)

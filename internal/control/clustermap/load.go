@@ -41,15 +41,21 @@ func (l *Link) tryToLoad(ctx context.Context) (Loaded, error) {
 	term, _ := First(found[0])
 	at := Loaded{new(View), header.Revision, string(term), headOf(found[2]), header.RaftTerm}
 	var rows []*Row
-	if checkpoint, written := First(found[1]); written == 0 {
+	checkpoint, written := First(found[1])
+	if written == 0 {
 		rows, err = l.rowsAt(ctx, at, etcd.OpGet(RowKeys, etcd.WithPrefix(), etcd.WithRev(at.revision)))
-	} else if at.View, err = parseSnapshot(checkpoint); err == nil && written < at.head.revision {
+	} else if written < at.head.revision {
 		rows, err = l.rowsSince(ctx, at, written)
+	}
+	if err == nil && written > 0 {
+		at.View, err = parseSnapshot(checkpoint)
 	}
 	if err != nil {
 		return Loaded{}, err
 	}
-	at.View, _ = at.View.With(rows)
+	if at.View, _ = at.View.With(rows); written > 0 && len(rows) == 0 {
+		at.View.snapshot = func() []byte { return checkpoint }
+	}
 	return at, checkFormat(at.View.Cluster().GetFormat())
 }
 

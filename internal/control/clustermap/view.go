@@ -57,6 +57,8 @@ type View struct {
 	// These are worked out when they are first asked for, and later views share them until they no longer hold.
 	configs     func() []*pb.Config
 	sortedNodes func() []*Node
+	// snapshot is the view's own, since a node saves each in two files. It is nil in the empty view.
+	snapshot func() []byte
 	// records keeps each node's witness.Record for GivesUp. It is nil in the empty view.
 	records *sync.Map
 }
@@ -147,11 +149,18 @@ func (v *View) Under(prefix string) iter.Seq2[string, *Row] {
 	}
 }
 
-func (v *View) all() []*Row {
-	rows := make([]*Row, 0, v.rows.len()+v.groups.len())
+func (v *View) len() int { return v.rows.len() + v.groups.len() }
+
+// others returns the rows that are not groups'.
+func (v *View) others() (rows []*Row) {
 	for _, row := range v.rows.from(rowKey{}) {
 		rows = append(rows, row)
 	}
+	return rows
+}
+
+func (v *View) all() []*Row {
+	rows := slices.Grow(v.others(), v.groups.len())
 	for _, c := range v.groups.from(0) {
 		rows = append(rows, GroupRow(c))
 	}
@@ -179,7 +188,8 @@ func (v *View) With(rows []*Row) (*View, []*Row) {
 	next := new(*v)
 	next.groups, next.rows = v.groups.copy(), v.rows.copy()
 	next.records, next.configs = new(sync.Map), sync.OnceValue(next.listConfigs)
-	var taken []*Row
+	next.snapshot = sync.OnceValue(next.encode)
+	taken := make([]*Row, 0, len(rows))
 	for _, row := range rows {
 		old := next.Like(row)
 		if old.GetVersion() > row.Version || old.EqualVT(row) {

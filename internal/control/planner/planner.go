@@ -102,7 +102,7 @@ func campaign(ctx context.Context, c *clustermap.Client, cfg *config.Control) {
 			seen, seenAt = revision, time.Now()
 		}
 		var last heartbeat
-		if json.Unmarshal(value, &last) == nil && last.Planner != cfg.Name && !last.Resigned && time.Since(seenAt) < takeoverAfter {
+		if json.Unmarshal(value, &last) == nil && last.Planner != cfg.Name && !last.Resigned && time.Since(seenAt) < takeoverAfter+2*c.View().Rush() {
 			wait = beatEvery
 			continue
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,31 +24,36 @@ const (
 func (a *Admin) survey(ctx context.Context, nodes []*clustermap.Node) map[string]router.Survey {
 	var digests map[string]router.Survey
 	if len(nodes) > fewNodes {
-		digests = a.ask(ctx, nodes, surveyTimeout/3, func(string) *pb.Survey { return &pb.Survey{OnlyDigests: true} })
+		digests = a.ask(ctx, nodes, func(string) *pb.Survey { return &pb.Survey{OnlyDigests: true} })
+		// The others count as down. If they are only short of time, comparing each with all its peers would keep them so.
+		nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *clustermap.Node) bool {
+			_, answered := digests[n.Info.Name]
+			return !answered
+		})
 	}
-	return a.ask(ctx, nodes, surveyTimeout, func(node string) *pb.Survey { return &pb.Survey{Equal: equalPeers(node, digests)} })
+	return a.ask(ctx, nodes, func(node string) *pb.Survey { return &pb.Survey{Equal: equalPeers(node, digests)} })
 }
 
-// equalPeers returns the peers that gave the same digest as a node did of the groups that they share.
+// equalPeers returns the peers that gave the same digest as a node did of the groups that they share, or gave none.
 func equalPeers(node string, digests map[string]router.Survey) (equal []string) {
 	own := digests[node]
 	for i, peer := range own.Peers {
-		theirs := digests[peer]
-		if j, found := slices.BinarySearch(theirs.Peers, node); found && theirs.SharedDigests[j] == own.SharedDigests[i] {
+		theirs, answered := digests[peer]
+		if j, found := slices.BinarySearch(theirs.Peers, node); !answered || found && theirs.SharedDigests[j] == own.SharedDigests[i] {
 			equal = append(equal, peer)
 		}
 	}
 	return equal
 }
 
-func (a *Admin) ask(ctx context.Context, nodes []*clustermap.Node, timeout time.Duration, question func(node string) *pb.Survey) map[string]router.Survey {
+func (a *Admin) ask(ctx context.Context, nodes []*clustermap.Node, question func(node string) *pb.Survey) map[string]router.Survey {
 	surveys := map[string]router.Survey{}
 	var mu sync.Mutex
 	var asking errgroup.Group
 	asking.SetLimit(parallelSurveys)
 	for _, node := range nodes {
 		asking.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, timeout)
+			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 			defer cancel()
 			if survey, err := a.Survey(ctx, node.Info.Name, question(node.Info.Name)); err == nil {
 				mu.Lock()

@@ -114,13 +114,13 @@ func TestANodeThatKeepsGroupsIsNeitherDrainedNorRemoved(t *testing.T) {
 	require.NoError(t, a.Remove(ctx, names))
 }
 
-func TestPeersAreEqualOnlyIfBothGaveTheSameDigest(t *testing.T) {
+func TestPeersAreComparedIfBothAnsweredAndTheirDigestsDiffer(t *testing.T) {
 	digests := map[string]router.Survey{
 		"a":      {Peers: []string{"b", "behind", "left", "silent"}, SharedDigests: []uint64{1, 2, 0, 0}},
 		"b":      {Peers: []string{"a"}, SharedDigests: []uint64{1}},
 		"behind": {Peers: []string{"a", "b"}, SharedDigests: []uint64{3, 2}},
 		"left":   {Peers: []string{"b"}, SharedDigests: []uint64{0}},
 	}
-	require.Equal(t, []string{"b"}, equalPeers("a", digests))
+	require.Equal(t, []string{"b", "silent"}, equalPeers("a", digests))
 	require.Empty(t, equalPeers("silent", digests))
 }
