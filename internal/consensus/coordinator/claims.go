@@ -23,6 +23,8 @@ const (
 type claimQueue struct {
 	moving, idle []uint32
 	running      int
+	// held has, for a moving group, the epoch to which its members were last loyal.
+	held map[uint32]*pb.Epoch
 	// due is set while the idle groups are about to be listed again.
 	due bool
 }
@@ -65,10 +67,18 @@ func (c *Coordinator) claimAhead(config *pb.Config) {
 	if !c.isFirstCandidate(config) {
 		return
 	}
+	if held := c.claims.held[config.Group]; held.GetVersion() == config.Version && c.Env.Health(held.Node) >= protocol.Recovering {
+		c.Env.Send(held.Node, leadRequest(config, held, false)) // A pre-vote would only come to this again.
+		return
+	}
+	delete(c.claims.held, config.Group)
 	c.claims.running++
 	c.calls.Ask(c.Self, leadRequest(config, nil, false), claimTimeout, func(answer *pb.Message) {
 		if answer.GetRefusal().GetWhy() == pb.Why_LOYAL { // The node that they are loyal to may have restarted.
 			c.Env.Send(answer.Epoch.GetNode(), leadRequest(config, answer.Epoch, false))
+			if protocol.IsMoving(config) {
+				c.claims.held[config.Group] = answer.Epoch
+			}
 		}
 		c.claims.running--
 		c.claimQueued()

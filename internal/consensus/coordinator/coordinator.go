@@ -77,7 +77,7 @@ type Coordinator struct {
 // New returns a coordinator that leads nothing until it is asked to.
 func New(o Options) *Coordinator {
 	return &Coordinator{
-		Options: o, calls: call.NewTable(o.Env), terms: map[uint32]*term{},
+		Options: o, calls: call.NewTable(o.Env), terms: map[uint32]*term{}, claims: claimQueue{held: map[uint32]*pb.Epoch{}},
 		moves: moves{groups: map[uint32]bool{}, pacer: protocol.NewPacer(o.Env, o.BackgroundGap)}, pace: pace{late: map[string]bool{}},
 	}
 }

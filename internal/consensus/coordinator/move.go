@@ -64,6 +64,7 @@ type move struct {
 func (c *Coordinator) MapChanged(groups []uint32) {
 	for _, group := range groups {
 		config := c.Map.Config(group)
+		delete(c.claims.held, group)
 		c.current(group, nil) // A term in an older configuration ends.
 		if protocol.IsMoving(config) && slices.Contains(protocol.NodesOf(config), c.Self) {
 			c.moves.groups[group] = true
@@ -247,7 +248,7 @@ func (c *copying) secure(r *repo) {
 		c.more()
 	}
 	p := &poll{
-		repo: r.name, deadline: began.Add(secureTimeout),
+		repo: r.name, deadline: began.Add(secureTimeout), resend: stuckAfter,
 		question: always(&pb.Message_Secure{Secure: &pb.Secure{Position: r.state.Position, Id: r.state.Id}}),
 		expired: func() {
 			c.failed = true

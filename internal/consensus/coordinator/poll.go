@@ -44,8 +44,9 @@ type poll struct {
 	awaited  []string
 	inFlight []string // The awaited nodes that have not abstained since they were asked.
 	resendAt time.Time
-	resend   time.Duration
-	retry    time.Duration
+	// resend is the wait before a silent member is asked again. It may be set before the poll opens.
+	resend time.Duration
+	retry  time.Duration
 	// runningSince is when a member first said that it is still running the pushes, and ownRunningAt when the own replica last did.
 	runningSince, ownRunningAt time.Time
 
@@ -66,7 +67,7 @@ func (t *term) open(p *poll) { t.openTo(p, t.nodes...) }
 func (t *term) openTo(p *poll, nodes ...string) {
 	p.term, p.Among, p.awaited = t, t.nodes, append(p.room.awaited[:0], nodes...)
 	p.inFlight, p.acks = append(p.room.inFlight[:0], p.inFlight...), append(p.room.acks[:0], p.acks...)
-	p.resend, p.retry, p.restarts = firstResend, firstRetry, t.coordinator.restarts
+	p.resend, p.retry, p.restarts = max(p.resend, firstResend), firstRetry, t.coordinator.restarts
 	p.resendAt = t.env.Now().Add(p.resend)
 	p.Answer, p.Late = p.receive, p.late
 	t.coordinator.calls.Open(&p.Call, p.resend)

@@ -12,6 +12,10 @@ import (
 // However many or few repositories a group holds, a node helps to move this many groups at a time.
 const fewestMoves, mostMoves = 2, 2048
 
+// A group's move has claims, notes and rows of its own. Among few nodes those share their messages and writes with other groups'.
+// Each further node makes them count as one more repository, up to groupCost.
+const groupCost = 64
+
 // schedule is a plan that is being carried out. Making it walks the whole fleet, but each move that ends costs only what is left of it.
 type schedule struct {
 	fleet *fleet
@@ -36,6 +40,7 @@ func (f *fleet) schedule() *schedule {
 			replicas += uint64(f.held[i])
 		}
 	}
+	repositories += replicas * uint64(min(max(len(f.nodes)-fewNodes, 0), groupCost))
 	s.room = int(min(max(uint64(f.view.Cluster().MovesPerNode)*replicas/max(1, repositories), fewestMoves), mostMoves))
 	return s
 }
