@@ -1,6 +1,6 @@
 # Backups in buckets, shared between forks, and continuous
 
-A backup had to be a local folder, was as old as its last run, and held each fork whole. Together the three changes added about 2,200 lines outside tests, and deleted about 750.
+A backup had to be a local folder, was as old as its last run, and held each fork whole. Together the three changes added about 3,100 lines of Go outside tests, and deleted about 800.
 
 All figures are single runs on a shared machine with a load average above 50, against SeaweedFS 4.18 on loopback. The sizes are exact, and the times are upper bounds. Nothing was run against Amazon.
 
