@@ -121,3 +121,11 @@ func (o Options) withDefaults() Options {
 	}
 	return o
 }
+
+// zeroedBytes is wal.Options.ZeroedBytes. Another file system than the default is a test's, which counts the writes.
+func (o Options) zeroedBytes() int64 {
+	if o.fs != vfs.Default {
+		return 0
+	}
+	return 1 << 20
+}

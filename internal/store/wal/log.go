@@ -49,6 +49,8 @@ type Options struct {
 	Dir  string
 	// ZoneBytes is the size of a zone: the segments that start in one stretch of addresses.
 	ZoneBytes uint64
+	// ZeroedBytes is how many zeros are written ahead of the log's end at a time, to shorten its syncs.
+	ZeroedBytes int64
 	// Apply makes batches part of the database, atomically with the point after them.
 	Apply func(batches [][]byte, to Point) error
 	// Synced is told how long each write and fsync took, and how it ended.

@@ -31,7 +31,7 @@ func openIn(system vfs.FS, dir string, plain func(error)) (*opened, error) {
 	o := &opened{}
 	var err error
 	o.Log, err = Open(Options{
-		Disk: disk.New(system), Dir: dir, ZoneBytes: 16 << 10, Plain: plain, Synced: func(int, time.Duration, error) {},
+		Disk: disk.New(system), Dir: dir, ZoneBytes: 16 << 10, ZeroedBytes: 4 << 10, Plain: plain, Synced: func(int, time.Duration, error) {},
 		Apply: func(batches [][]byte, _ Point) error {
 			o.mu.Lock()
 			defer o.mu.Unlock()
@@ -141,4 +141,28 @@ func TestEraseTouchesOnlyItsOwnersEarlierBytes(t *testing.T) {
 		require.NoError(t, l.ReadAt(got, places[i]))
 		require.Equal(t, want, string(got))
 	}
+}
+
+func TestZerosThatARestartLeavesBehindAreNoDamage(t *testing.T) {
+	mem := vfs.NewMem()
+	var ends []uint64
+	for _, owner := range []string{"one", "two", "three", "next zone"} {
+		l, err := open(mem)
+		require.NoError(t, err)
+		_, err = l.Put(owner, make([]byte, 6<<10))
+		require.NoError(t, err)
+		ends = append(ends, l.commit(t, owner))
+		require.NoError(t, l.Close())
+	}
+	first, err := mem.Stat(segmentPath(mem, "/", 0))
+	require.NoError(t, err)
+	require.Greater(t, uint64(first.Size()), ends[0], "it ends in zeros")
+
+	l, err := open(mem)
+	require.NoError(t, err)
+	defer l.Close()
+	require.Equal(t, []string{"one", "two", "three", "next zone"}, l.batches)
+	owners, err := l.Owners(l.Zones(time.Now().Add(time.Hour))[0])
+	require.NoError(t, err)
+	require.Equal(t, map[string]bool{"one": true, "two": true, "three": true}, owners)
 }

@@ -36,11 +36,15 @@ func (l *Log) Zones(before time.Time) (zones []Zone) {
 	return zones
 }
 
-// Owners returns those who have Put bytes in a zone. If damage or a torn write may hide some, it returns ErrDamaged.
+// Owners returns those who have Put bytes in a zone. If damage may hide some, it returns ErrDamaged.
 func (l *Log) Owners(zone Zone) (map[string]bool, error) {
 	owners, end := map[string]bool{}, uint64(0)
-	for _, s := range zone.segments {
-		err := s.eachHeader(l.Disk.FS, func(f frame) {
+	for i, s := range zone.segments {
+		next := zone.To
+		if i+1 < len(zone.segments) {
+			next = zone.segments[i+1].start
+		}
+		err := s.eachHeader(l.Disk.FS, next, func(f frame) {
 			end = f.address + uint64(f.size())
 			if f.kind() == blob && !owners[string(f.owner())] {
 				owners[string(f.owner())] = true

@@ -111,9 +111,9 @@ func (s *segment) readByBlock(file vfs.File, all span) (unreadable []span, _ err
 	return unreadable, nil
 }
 
-// eachHeader is span.frames for a caller that needs no bodies. It holds little of the
+// eachHeader is span.frames, up to an address, for a caller that needs no bodies. It holds little of the
 // file in memory, and returns ErrDamaged at the first byte that begins no frame.
-func (s *segment) eachHeader(system vfs.FS, each func(frame)) error {
+func (s *segment) eachHeader(system vfs.FS, end uint64, each func(frame)) error {
 	file, err := system.Open(s.path)
 	if err != nil {
 		return err
@@ -121,7 +121,7 @@ func (s *segment) eachHeader(system vfs.FS, each func(frame)) error {
 	defer file.Close()
 	const longestHeader = headerBytes + math.MaxUint16
 	in := bufio.NewReaderSize(file, 4*longestHeader)
-	for address := s.start; ; {
+	for address := s.start; address < end; {
 		raw, err := in.Peek(longestHeader)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
@@ -140,6 +140,7 @@ func (s *segment) eachHeader(system vfs.FS, each func(frame)) error {
 			return err
 		}
 	}
+	return nil
 }
 
 // replay applies what the database has not flushed. The last segment may end

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,6 +16,7 @@ type tail struct {
 	file   vfs.File
 	start  uint64
 	writer *disk.Writer
+	zeros  zeros
 }
 
 // write makes a flight durable.
@@ -35,6 +37,7 @@ func (l *Log) write(flight span) error {
 		t.file, t.start = file, flight.start
 	}
 	offset := int64(flight.start - t.start)
+	t.zeros.awaitBefore(offset + int64(len(flight.data)))
 	err := t.writer.WriteDurably(t.file, flight.data, offset)
 	if err == nil && fresh {
 		err = l.Disk.Sync(l.Dir)
@@ -49,11 +52,14 @@ func (l *Log) write(flight span) error {
 	if fresh {
 		l.addSegment(flight.start)
 	}
+	l.zeroAhead(flight)
 	return nil
 }
 
 func (t *tail) close() {
 	if t.file != nil {
+		t.zeros.awaitBefore(math.MaxInt64)
+		t.zeros.to = 0
 		loop.Detach()
 		_ = t.file.Close() // All that counts in it is synced.
 		t.file = nil
