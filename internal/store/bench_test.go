@@ -69,7 +69,7 @@ func commitEntry(s *Store, repo string, pushes []madePush) error {
 			return err
 		}
 		checks = append(checks, check)
-		votes = append(votes, &pb.Voted{Push: made.push, Vote: made.push.Pack.Hash, Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED}})
+		votes = append(votes, &pb.Voted{Push: made.push, Vote: made.push.Pack.GetHash(), Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED}})
 	}
 	entry, state := protocol.NextEntry(state, votes, time.Now().UnixMilli())
 	if err := s.Record(repo, &pb.Recorded{Epoch: epoch, Entry: entry}, checks); err != nil {
@@ -126,6 +126,27 @@ func BenchmarkPush(b *testing.B) {
 			writers.Wait()
 			b.ReportMetric(float64((cpuTime()-began).Microseconds())/float64(b.N), "cpu-µs/op")
 		})
+	}
+}
+
+// BenchmarkManyRefs creates and deletes 100,000 tags. Other pushes to the repository wait for each of those two entries.
+func BenchmarkManyRefs(b *testing.B) {
+	n, made := newNode(b, Options{}), makePush(rand.NewChaCha8([32]byte{}), main, git.ID{})
+	n.create(demo, git.SHA1)
+	require.NoError(b, commitEntry(n.Store, demo, []madePush{made}))
+	creation, deletion, id := &pb.Push{Rules: made.push.Rules}, &pb.Push{Rules: made.push.Rules}, made.push.Updates[0].New
+	for i := range 100_000 {
+		name := fmt.Sprintf("refs/tags/%06d", i)
+		creation.Updates, deletion.Updates = append(creation.Updates, &pb.Update{Ref: name, New: id}), append(deletion.Updates, &pb.Update{Ref: name, Old: id})
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		for _, push := range []*pb.Push{creation, deletion} {
+			require.NoError(b, commitEntry(n.Store, demo, []madePush{{push: push}}))
+			b.StopTimer()
+			require.NoError(b, n.Sync())
+			b.StartTimer()
+		}
 	}
 }
 

@@ -25,6 +25,11 @@ type write struct {
 
 func (m *merger) merge(batches [][]byte, into Batch) error {
 	defer m.flush(into)
+	size := 0
+	for _, changes := range batches {
+		size += len(changes)
+	}
+	into.Grow(size)
 	for _, changes := range batches {
 		if len(changes) < batchrepr.HeaderLen {
 			return pebble.ErrInvalidBatch

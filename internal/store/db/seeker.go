@@ -28,12 +28,18 @@ func (s *Seeker) Value(key []byte) (value []byte) {
 	if s.err != nil {
 		return nil
 	}
-	if s.it.SeekGE(key) && bytes.Equal(s.it.Key(), key) {
+	if s.moveTo(key) && bytes.Equal(s.it.Key(), key) {
 		value, s.err = s.it.ValueAndErr()
 	} else {
 		s.err = s.it.Error()
 	}
 	return value
+}
+
+// moveTo is SeekGE. One step is far cheaper, and often enough.
+func (s *Seeker) moveTo(key []byte) bool {
+	reached := func() bool { return bytes.Compare(s.it.Key(), key) >= 0 }
+	return s.it.Valid() && (reached() || s.it.Next() && reached()) || s.it.Error() == nil && s.it.SeekGE(key)
 }
 
 func (s *Seeker) open() {
