@@ -25,8 +25,8 @@ const (
 	inLog
 )
 
-// The database takes largeWriteBytes in a few milliseconds.
-const largeWriteBytes = 256 << 10
+// The database takes largeWriteBytes in about ten milliseconds.
+const largeWriteBytes = 1 << 20
 
 // change is one write to one repository: the state that it leads to, and the
 // batch that makes the database agree. Nothing shows until it is committed.
