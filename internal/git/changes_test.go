@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
+	"quorate/internal/git/gittest"
 )
 
 // everyChange is Changes without its ways to skip entries.
@@ -65,5 +67,27 @@ func TestChangesSkipsOnlySharedEntries(t *testing.T) {
 			changes = append(changes, [2]string{string(was.Raw), string(now.Raw)})
 		}
 		require.Equal(t, everyChange(before, after), changes)
+	}
+}
+
+func TestSeekFindsEveryPlaceInAWideTree(t *testing.T) {
+	const names = 600
+	entry := func(n int) []byte {
+		name := fmt.Sprintf("%s %04d%s", []string{"100644", "40000"}[n%3%2], n, strings.Repeat("x", n%100/99*2000+n%100/98*1000))
+		return gittest.Entry(name, git.IDOf(make([]byte, 20))) // Its id is all NULs, like the end of a name.
+	}
+	var tree []byte
+	offsets := map[int]int{}
+	for n := range names {
+		if offsets[n] = len(tree); n%2 == 0 {
+			tree = append(tree, entry(n)...)
+		}
+	}
+	for _, step := range []int{1, 7, 99, 333} {
+		c := git.SHA1.Entries(tree)
+		for n := step; n < names; n += step {
+			require.Equal(t, n%2 == 0, c.Seek(git.SHA1.Entries(entry(n)).Entry).Exists(), n)
+			require.Len(t, c.Rest, len(tree)-offsets[n], n)
+		}
 	}
 }

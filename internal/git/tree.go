@@ -130,8 +130,17 @@ func (c *Cursor) Next() {
 	}
 }
 
-// Seek moves to the first entry that does not sort before key, and returns it if it sorts as key does.
+// Seek moves to the first entry that does not sort before key, and returns it if it sorts as key does. The tree must be in order.
 func (c *Cursor) Seek(key Entry) Entry {
+	// Finding the ends of entries costs less than parsing them, so a wide folder is passed in strides.
+	const strideBytes = 1 << 10
+	for len(c.Rest) > 2*strideBytes && c.Exists() && c.Compare(key) < 0 {
+		ahead := Cursor{Rest: c.Rest[max(len(c.Raw), entriesWithin(c.Rest[:strideBytes], c.idSize)):], idSize: c.idSize}
+		if ahead.Next(); !ahead.Exists() || ahead.Compare(key) > 0 {
+			break
+		}
+		*c = ahead
+	}
 	for ; c.Exists(); c.Next() {
 		if order := c.Compare(key); order == 0 {
 			return c.Entry
@@ -148,12 +157,12 @@ func (c *Cursor) Seek(key Entry) Entry {
 func (f Format) Changes(before, after []byte) iter.Seq2[Entry, Entry] {
 	return func(yield func(Entry, Entry) bool) {
 		same, tail := Common(before, after)
-		start := f.entriesWithin(before[:same])
+		start := entriesWithin(before[:same], f.Size())
 		a, b := f.Entries(before[start:]), f.Entries(after[start:])
 		for (a.Exists() || b.Exists()) && (len(a.Rest) != len(b.Rest) || len(a.Rest) > tail) {
 			from, to := a.Entry, b.Entry
 			if bytes.Equal(from.Raw, to.Raw) { // Finding the ends of entries costs less than parsing them.
-				shared := f.entriesWithin(a.Rest[:CommonPrefix(a.Rest, b.Rest)])
+				shared := entriesWithin(a.Rest[:CommonPrefix(a.Rest, b.Rest)], f.Size())
 				a, b = f.Entries(a.Rest[shared:]), f.Entries(b.Rest[shared:])
 				continue
 			}
@@ -178,10 +187,10 @@ func (f Format) Changes(before, after []byte) iter.Seq2[Entry, Entry] {
 }
 
 // entriesWithin returns the length of the whole entries at the start of a tree's prefix.
-func (f Format) entriesWithin(prefix []byte) (length int) {
+func entriesWithin(prefix []byte, idSize int) (length int) {
 	for {
 		end := bytes.IndexByte(prefix[length:], 0)
-		next := length + end + 1 + f.Size()
+		next := length + end + 1 + idSize
 		if end < 0 || next > len(prefix) {
 			return length
 		}
