@@ -64,7 +64,7 @@ func (v *View) WriteRest(ctx context.Context, out io.Writer, rest *pb.Fetch, bud
 }
 
 // A commit adds about objectsPerCommit objects. Reading its trees takes as long as passing indexedPerCommit in a reachability index.
-const objectsPerCommit, indexedPerCommit = 10, 200
+const objectsPerCommit, indexedPerCommit = 10, 500
 
 // hugeFetchCost is what WriteHuge costs at least, in commits read. In a storm many packs have no reachability index yet.
 func (st *repoState) hugeFetchCost() int {

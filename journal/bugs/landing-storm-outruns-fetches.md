@@ -1,6 +1,6 @@
 # A long storm of landings outruns the fetches, and slows to under half
 
-State: open. What put the clones behind is fixed. A client that gives up every fetch too soon still never catches up, as with stock Git's server.
+State: a limit, in [the guarantees](../../docs/guarantees.md#limits). What put the clones behind, and what kept them there, is fixed. A client that gives up every fetch too soon still never catches up, as with stock Git's server.
 
 **Found by** the benchmark, and suspected again by the independent test of the core, on a machine too busy to judge.
 
@@ -49,8 +49,20 @@ In the trial a fetch still took up to 8.5 s, and no run lasted 12 minutes. In th
 
 Three fetches that were given up after 1, 4 and 9 s cost at most 0.02 s more. No push was running. By reading, the folder for stock Git is finished even if its asker has left.
 
+**A second cause.** In `c4598b86` a fetch of over 5,000 commits paid for the whole repository, and for every pack that was not indexed yet. In a storm that took 4 to 6 s, in which the clone fell as far behind again.
+The limit now [follows that cost](../landing-index.md#landings-a-second). After 180,000 landings on the monorepo at scale 1, one cold node of a busy machine sent:
+
+| Commits behind | 1,000 | 4,000 | 10,000 | 20,000 | 30,000 | 100,000 |
+|---|---|---|---|---|---|---|
+| Seconds, with the limit at 5,000 | 0.3 | 1.1 | 4.1 | | 4.9 | 5.8 |
+| With the limit at 25,000 | 0.4 | 0.9 | 2.6 | 4.7 to 5.9 | | |
+
+So a client that waits for 10 s now catches up from over 100,000 commits behind, where it could not from 37,000.
+
 **What is left.** A fetch that is given up leaves nothing for the next, as Git takes a pack whole or not at all, and the next wants a newer tip. Faster fetches would only move that limit.
-`git fetch` has no time limit of its own, and so gets its pack. `TestACloneThatMissedAFetchCatchesUpWithABusyBranch` shows that by counting steps, and is expected to fail.
+No server can remove it. The pack must hold all that the want reaches, so its bytes grow with the distance, whatever is cached. The protocol cannot resume one.
+The server could only list an older tip than it has, and promise 4 forbids that.
+`git fetch` has no time limit of its own, and so gets its pack. `TestACloneThatMissedAFetchCatchesUpWithABusyBranch` shows both by counting steps.
 On four cores of a busy machine, a clone was 29,990 commits behind an idle branch. One run each:
 
 | Server | Commits gained by five fetches that were ended after 0.5 s | The next fetch, left to finish |

@@ -15,7 +15,6 @@ import (
 	"quorate/internal/git/fetch"
 	"quorate/internal/git/gittest"
 	"quorate/internal/protocol/pb"
-	"quorate/internal/tools/knownissue"
 )
 
 // Time is counted in the steps of reading. A client waits for one period, in which a node can send half as much again as the branch gains.
@@ -58,8 +57,8 @@ func TestACloneThatMissedAFetchCatchesUpWithABusyBranch(t *testing.T) {
 	require.NoError(t, err)
 	require.InEpsilon(t, periods*one, all, 0.1, "a commit costs the same from any distance")
 
-	follow := func(firstPeriod int) error {
-		have, patience := 0, one*3/2
+	follow := func(firstPeriod, patience int) error {
+		have := 0
 		for period := firstPeriod; period <= periods; period++ {
 			steps, err := try(have, period, patience)
 			if errors.Is(err, context.Canceled) {
@@ -74,6 +73,7 @@ func TestACloneThatMissedAFetchCatchesUpWithABusyBranch(t *testing.T) {
 		}
 		return nil
 	}
-	require.NoError(t, follow(1), "a clone that misses no fetch keeps up")
-	knownissue.Expect(t, "landing-storm-outruns-fetches", "commits behind", follow(2))
+	require.NoError(t, follow(1, one*3/2), "a clone that misses no fetch keeps up")
+	require.NoError(t, follow(2, one*5/2), "one that has missed a fetch catches up if it waits for both periods' commits")
+	require.ErrorContains(t, follow(2, one*3/2), "commits behind", "Git keeps nothing of a fetch that it gives up")
 }
