@@ -74,11 +74,9 @@ func (st *repoState) hugeFetchCost() int {
 }
 
 // WriteHuge is fetch.WriteHuge on the view. It writes nothing to the disk, and waits for no maintenance.
+// It checks what it reads as it goes, so it needs no pass over the packs first.
 func (v *View) WriteHuge(ctx context.Context, out io.Writer, rest *pb.Fetch) error {
 	v.requestPacking()
-	if err := v.VerifyPacks(); err != nil {
-		return err
-	}
 	walk, err := v.walk(ctx)
 	if err != nil {
 		return err

@@ -14,8 +14,14 @@ import (
 
 // This file reads the entries of a MultiIndex's files in the order of their packs, without inflating them.
 
-// stretchReadBytes of a pack are read at a time.
-const stretchReadBytes = 256 << 10
+const (
+	// stretchReadBytes of a pack are read at a time.
+	stretchReadBytes = 256 << 10
+	// A bucket has the entries that begin within one stretch of the pack, which is long enough for about entriesPerBucket.
+	entriesPerBucket = 8
+	// gatheredCRCs are looked up in one loop, in which their cache misses overlap.
+	gatheredCRCs = 256
+)
 
 // entries is the order of a file's entries.
 type entries struct {
@@ -23,6 +29,31 @@ type entries struct {
 	order     []uint64
 	placeBits int
 	end       int
+	// buckets has where in order each bucket begins, and where the last ends. An offset without its low bucketBits names its bucket.
+	buckets    []uint32
+	bucketBits int
+}
+
+func (x *entries) bucket(number int) []uint64 { return x.order[x.buckets[number]:x.buckets[number+1]] }
+
+// sort fills in the order from each place's offset. It deals the entries to their buckets, and then sorts each of those.
+func (x *entries) sort(offsets []uint64) {
+	x.bucketBits = bits.Len(uint(x.end / (1 + len(offsets)/entriesPerBucket)))
+	x.order, x.buckets = make([]uint64, len(offsets)), make([]uint32, x.end>>x.bucketBits+2)
+	for _, offset := range offsets {
+		x.buckets[offset>>x.bucketBits]++
+	}
+	for i := 1; i < len(x.buckets); i++ {
+		x.buckets[i] += x.buckets[i-1]
+	}
+	for place, offset := range offsets {
+		free := &x.buckets[offset>>x.bucketBits]
+		*free--
+		x.order[*free] = offset<<x.placeBits | uint64(place)
+	}
+	for i := range len(x.buckets) - 1 {
+		slices.Sort(x.bucket(i))
+	}
 }
 
 func (x *entries) place(i int) Number { return Number(x.order[i] & (1<<x.placeBits - 1)) }
@@ -47,38 +78,39 @@ func (f *numberedFile) loadEntries() error {
 	if x.placeBits+bits.Len(uint(end)) > 64 {
 		return git.ErrLarge
 	}
-	if x.order, err = f.table.offsets(); err != nil {
+	offsets, err := f.table.offsets()
+	if err != nil {
 		return err
 	}
-	for place, offset := range x.order {
+	for _, offset := range offsets {
 		if offset < HeaderBytes || offset >= uint64(end) {
 			return f.mismatch(int(offset))
 		}
-		x.order[place] = offset<<x.placeBits | uint64(place)
 	}
-	slices.Sort(x.order)
+	x.sort(offsets)
 	f.entries = x
 	return nil
 }
 
 // baseOf returns the object to which an entry of a file is a delta.
-func (m *MultiIndex) baseOf(f *numberedFile, id git.ID, offset int) (Number, error) {
+func (f *numberedFile) baseOf(id git.ID, offset int) (Number, error) {
 	if offset == 0 {
 		at, found, err := f.find(id)
 		if !found {
 			return 0, cmp.Or(err, f.damaged(fmt.Errorf("delta base %s is missing", id)))
 		}
-		return m.firstCopy[int(f.first)+at.number], nil
+		return f.numbers.At(Number(at.number)), nil
 	}
 	if err := f.loadEntries(); err != nil {
 		return 0, err
 	}
 	x := f.entries
-	i, _ := slices.BinarySearch(x.order, uint64(offset)<<x.placeBits)
-	if i == len(x.order) || x.offset(i) != offset {
+	bucket := min(offset, x.end) >> x.bucketBits
+	i, _ := slices.BinarySearch(x.bucket(bucket), uint64(offset)<<x.placeBits)
+	if i += int(x.buckets[bucket]); i == len(x.order) || x.offset(i) != offset {
 		return 0, f.mismatch(offset)
 	}
-	return m.firstCopy[f.first+x.place(i)], nil
+	return f.numbers.At(x.place(i)), nil
 }
 
 // storedBase returns the object to which an object's first copy is a delta, if it is one.
@@ -98,7 +130,7 @@ func (m *MultiIndex) storedBase(n Number) (base Number, isDelta bool, err error)
 	if f == nil {
 		base, err = m.Number(l.Base)
 	} else {
-		base, err = m.baseOf(f, l.Base, l.baseOffset)
+		base, err = f.baseOf(l.Base, l.baseOffset)
 	}
 	return base, err == nil, err
 }
@@ -129,14 +161,18 @@ func (m *MultiIndex) eachEntry(f *numberedFile, wanted Marks, visit func(*rawEnt
 	}
 	x := f.entries
 	e := &rawEntry{file: f, source: m.Source, data: make([]byte, 0, min(x.end, stretchReadBytes))}
+	var gathered [gatheredCRCs]uint32
 	for i := range x.order {
+		for k := 0; i%gatheredCRCs == 0 && k < min(gatheredCRCs, len(x.order)-i); k++ {
+			gathered[k] = binary.BigEndian.Uint32(crcs[4*int(x.place(i+k)):])
+		}
 		if e.number = f.first + x.place(i); wanted != nil && !wanted.Has(e.number) {
 			continue
 		}
-		e.offset, e.end, e.crc = x.offset(i), x.offset(i+1), binary.BigEndian.Uint32(crcs[4*int(x.place(i)):])
+		e.offset, e.end, e.crc = x.offset(i), x.offset(i+1), gathered[i%gatheredCRCs]
 		err := e.readHeader()
 		if err == nil && e.Kind == git.None {
-			e.base, err = m.baseOf(f, e.BaseID, e.BaseOffset)
+			e.base, err = f.baseOf(e.BaseID, e.BaseOffset)
 		}
 		if err == nil {
 			err = visit(e)

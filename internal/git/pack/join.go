@@ -3,6 +3,7 @@ package pack
 import (
 	"bufio"
 	"cmp"
+	"hash/crc32"
 	"io"
 	"runtime/debug"
 	"slices"
@@ -43,7 +44,10 @@ func (m *MultiIndex) Store(objects Marks, out, index io.Writer) error {
 type joiner struct {
 	*MultiIndex
 	Contents
-	out *Writer
+	out entryWriter
+	// left counts the objects that are still to come.
+	left     int
+	checksum []byte
 	// at has where each object has been written, or zero. Crcs and depths are nil unless the pack is to be stored.
 	at     []uint64
 	crcs   []uint32
@@ -54,23 +58,44 @@ type joiner struct {
 	standIns map[Number]Number
 }
 
+// entryWriter gathers entries, so that the pack's checksum is made of long pieces.
+type entryWriter struct {
+	buffer *bufio.Writer
+	offset uint64
+	// crc is kept only for an index.
+	crc     uint32
+	indexed bool
+}
+
+func (w *entryWriter) Write(p []byte) (int, error) {
+	if w.offset += uint64(len(p)); w.indexed {
+		w.crc = crc32.Update(w.crc, crc32.IEEETable, p)
+	}
+	return w.buffer.Write(p)
+}
+
 func (j *joiner) stores() bool { return j.depths != nil }
 
 func (j *joiner) run(out io.Writer) (err error) {
 	defer Guard(debug.SetPanicOnFault(true), &err) // A large object is mapped.
-	buffered := bufio.NewWriterSize(out, 64<<10)
-	j.out = newWriter(buffered, j.Source.ObjectFormat, j.Objects.Len())
-	j.out.deflaters = tightDeflaters
+	sum := j.Source.ObjectFormat.Checksum()
+	j.out, j.left = entryWriter{buffer: bufio.NewWriterSize(io.MultiWriter(out, sum), 64<<10), indexed: j.stores()}, j.Objects.Len()
+	_, _ = j.out.Write(AppendHeader(nil, j.left)) // The next write returns the error.
 	j.at, j.standIns = make([]uint64, len(j.firstCopy)+len(j.singles)), map[Number]Number{}
 	for _, step := range []func() error{j.findEmpty, j.copyFiles, j.copySingles, j.Verify} {
 		if err := step(); err != nil {
 			return j.Source.Explain(err)
 		}
 	}
-	if _, err := j.out.Close(); err != nil {
+	if j.left != 0 {
+		return errCount
+	}
+	if err := j.out.buffer.Flush(); err != nil {
 		return err
 	}
-	return buffered.Flush()
+	j.checksum = sum.Sum(nil)
+	_, err = out.Write(j.checksum)
+	return err
 }
 
 func (j *joiner) findEmpty() error {
@@ -148,10 +173,9 @@ func (j *joiner) usable(base Number) bool {
 
 // write adds an entry. One without a kind is a delta to base.
 func (j *joiner) write(n Number, e Entry, base Number, stream func(io.Writer) error) (err error) {
-	w := j.out
-	header := w.header[:0]
+	header := j.out.buffer.AvailableBuffer()
 	if e.Kind == git.None && j.Offsets && j.at[base] != 0 {
-		header = appendOffsetEntry(header, w.out.offset-j.at[base], e.Size)
+		header = appendOffsetEntry(header, j.out.offset-j.at[base], e.Size)
 	} else {
 		if e.Kind == git.None && e.BaseID.IsZero() {
 			if e.BaseID, err = j.ID(base); err != nil {
@@ -160,12 +184,12 @@ func (j *joiner) write(n Number, e Entry, base Number, stream func(io.Writer) er
 		}
 		header = AppendEntry(header, e.Kind, e.BaseID, e.Size)
 	}
-	j.at[n], w.out.crc = w.out.offset, 0
-	_, _ = w.out.Write(header) // The next write returns the error.
-	err = stream(&w.out)
-	w.left--
+	j.at[n], j.out.crc = j.out.offset, 0
+	_, _ = j.out.Write(header) // The next write returns the error.
+	err = stream(&j.out)
+	j.left--
 	if j.stores() {
-		j.crcs[n] = w.out.crc
+		j.crcs[n] = j.out.crc
 		if e.Kind == git.None {
 			j.depths[n] = j.depths[base] + 1
 		}
@@ -189,7 +213,7 @@ func (j *joiner) encode(n, base Number) error {
 			kind, data = git.None, delta
 		}
 	}
-	return j.write(n, Entry{Kind: kind, Size: uint64(len(data))}, base, func(out io.Writer) error { return deflateWith(j.out.deflaters, out, data) })
+	return j.write(n, Entry{Kind: kind, Size: uint64(len(data))}, base, func(out io.Writer) error { return deflateWith(tightDeflaters, out, data) })
 }
 
 // newDelta goes down the chain from an object's stored base, to one that can be used or has a stand-in.
@@ -257,6 +281,6 @@ func (j *joiner) writeIndex(out io.Writer) error {
 		if more {
 			slices.Values(left)(yield)
 		}
-	}, j.out.checksum)
+	}, j.checksum)
 	return cmp.Or(failure, err)
 }

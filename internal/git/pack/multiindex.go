@@ -28,8 +28,9 @@ type MultiIndex struct {
 
 type numberedFile struct {
 	*File
-	table *index
-	first Number
+	table   *index
+	first   Number
+	numbers Numbers
 	// entries is read on first need.
 	entries *entries
 }
@@ -62,13 +63,20 @@ func NewMultiIndex(source *Source, lead *File) (*MultiIndex, error) {
 	m.firstCopy = make([]Number, total)
 	var last git.ID
 	var first Number
+	firstRepeat := Number(total) // A pack may hold an object twice.
 	err := m.eachCopy(func(id git.ID, n Number) bool {
 		if id != last {
 			last, first = id, n
+		} else {
+			firstRepeat = min(firstRepeat, n)
 		}
 		m.firstCopy[n] = first
 		return true
 	})
+	for _, f := range m.files {
+		end := f.first + Number(f.table.count)
+		f.numbers = Numbers{at: m.firstCopy[f.first:end], leads: f.first == 0 && end <= firstRepeat}
+	}
 	return m, source.Explain(err)
 }
 
@@ -136,16 +144,33 @@ func (m *MultiIndex) Number(id git.ID) (Number, error) {
 	return n, nil
 }
 
-// NumbersIn returns the number of the object at each place in a file's index.
-func (m *MultiIndex) NumbersIn(file *File) []Number {
-	f := m.files[slices.IndexFunc(m.files, func(f *numberedFile) bool { return f.File == file })]
-	return m.firstCopy[f.first:][:f.table.count]
+// Numbers has the number of the object at each place in a file's index.
+type Numbers struct {
+	at []Number
+	// leads says that each number is its place, as in the first file. That saves a cache miss for most of a repository's objects.
+	leads bool
+}
+
+// Len counts the places.
+func (n Numbers) Len() int { return len(n.at) }
+
+// At returns the number of the object at a place.
+func (n Numbers) At(place Number) Number {
+	if n.leads {
+		return place
+	}
+	return n.at[place]
+}
+
+// NumbersIn returns the numbers of one of the source's files.
+func (m *MultiIndex) NumbersIn(file *File) Numbers {
+	return m.files[slices.IndexFunc(m.files, func(f *numberedFile) bool { return f.File == file })].numbers
 }
 
 // Within returns the objects that some of the source's files have.
 func (m *MultiIndex) Within(files []*File) (all Marks) {
 	for _, file := range files {
-		for _, n := range m.NumbersIn(file) {
+		for _, n := range m.NumbersIn(file).at {
 			all.Add(n)
 		}
 	}

@@ -24,6 +24,8 @@ type Writer struct {
 	header   [64]byte
 }
 
+var errCount = errors.New("pack does not hold the declared number of objects")
+
 // tally passes bytes on, and keeps the sums that a pack and its index need.
 type tally struct {
 	out    io.Writer
@@ -111,7 +113,7 @@ func (w *Writer) add(id git.ID, p git.Packed, data []byte) {
 // Close ends the pack and returns its checksum.
 func (w *Writer) Close() ([]byte, error) {
 	if w.out.err == nil && w.left != 0 {
-		return nil, errors.New("pack does not hold the declared number of objects")
+		return nil, errCount
 	}
 	w.checksum = w.out.sum.Sum(nil)
 	_, err := w.out.Write(w.checksum)

@@ -7,10 +7,8 @@ package reach
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
@@ -37,28 +35,25 @@ func NoIndexes(*pack.File) ([]byte, error) { return nil, nil }
 
 // index is one file's.
 type index struct {
-	data []byte
-	// numbers has the object at each place in the pack's index.
-	numbers []pack.Number
+	data    []byte
+	numbers pack.Numbers
 }
 
 // records finds a commit's record in any of the indexes.
 type records struct {
-	objects *pack.MultiIndex
-	indexes []index
-	// sorted is in the order of the commits.
-	sorted []record
+	objects  *pack.MultiIndex
+	indexes  []index
+	byCommit map[pack.Number]record
 }
 
 type record struct {
-	commit pack.Number
-	index  uint32
+	index uint32
 	// at is where the length of its members is.
 	at int
 }
 
 func loadRecords(objects *pack.MultiIndex, indexes Indexes) (*records, error) {
-	r := &records{objects: objects}
+	r := &records{objects: objects, byCommit: map[pack.Number]record{}}
 	for _, file := range objects.Source.Files {
 		data, err := indexes(file)
 		if data != nil {
@@ -68,7 +63,6 @@ func loadRecords(objects *pack.MultiIndex, indexes Indexes) (*records, error) {
 			return nil, objects.Source.Explain(err)
 		}
 	}
-	slices.SortFunc(r.sorted, func(a, b record) int { return cmp.Compare(a.commit, b.commit) })
 	return r, nil
 }
 
@@ -86,10 +80,10 @@ func (r *records) add(file *pack.File, data []byte) error {
 		place, placeBytes := binary.Uvarint(x.data[at:])
 		at += max(placeBytes, 0)
 		length, lengthBytes := binary.Uvarint(x.data[at:])
-		if min(placeBytes, lengthBytes) <= 0 || place >= uint64(len(x.numbers)) || length > uint64(len(x.data)-at-lengthBytes) {
+		if min(placeBytes, lengthBytes) <= 0 || place >= uint64(x.numbers.Len()) || length > uint64(len(x.data)-at-lengthBytes) {
 			return errMalformed
 		}
-		r.sorted = append(r.sorted, record{x.numbers[place], uint32(len(r.indexes)), at})
+		r.byCommit[x.numbers.At(pack.Number(place))] = record{uint32(len(r.indexes)), at}
 		at += lengthBytes + int(length)
 	}
 	r.indexes = append(r.indexes, x)
@@ -97,11 +91,8 @@ func (r *records) add(file *pack.File, data []byte) error {
 }
 
 func (r *records) find(commit pack.Number) (record, bool) {
-	i, found := slices.BinarySearchFunc(r.sorted, commit, func(r record, n pack.Number) int { return cmp.Compare(r.commit, n) })
-	if !found {
-		return record{}, false
-	}
-	return r.sorted[i], true
+	one, found := r.byCommit[commit]
+	return one, found
 }
 
 // member is an object that a record names: by its id or, if that is zero, by its number.
@@ -119,12 +110,12 @@ func (r *records) each(of record, first, last git.Kind, visit func(member) error
 		word, width := binary.Uvarint(rest)
 		m, place := member{kind: git.Kind(word % (1 << kindBits))}, word>>kindBits
 		switch {
-		case width <= 0 || place > uint64(len(x.numbers)) || place == 0 && len(rest) < width+idSize:
+		case width <= 0 || place > uint64(x.numbers.Len()) || place == 0 && len(rest) < width+idSize:
 			return errMalformed
 		case place == 0:
 			m.id, rest = git.IDOf(rest[width:width+idSize]), rest[width+idSize:]
 		default:
-			m.number, rest = x.numbers[place-1], rest[width:]
+			m.number, rest = x.numbers.At(pack.Number(place-1)), rest[width:]
 		}
 		if m.kind >= first && m.kind <= last {
 			if err := visit(m); err != nil {

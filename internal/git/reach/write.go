@@ -35,7 +35,7 @@ func WriteIndex(out io.Writer, file *pack.File, madeOf []*pack.File, source *pac
 	}
 	checksum, _ := file.Checksum() // Its index has been read.
 	sum := source.Format().Checksum()
-	w := indexWriter{out: bufio.NewWriter(io.MultiWriter(out, sum)), source: source, file: file, earlier: earlier, count: len(objects.NumbersIn(file)), credit: creditAtFirst}
+	w := indexWriter{out: bufio.NewWriter(io.MultiWriter(out, sum)), source: source, file: file, earlier: earlier, count: objects.NumbersIn(file).Len(), credit: creditAtFirst}
 	_, _ = w.out.Write(append([]byte(signature), checksum...)) // Flush returns the first error.
 	if err := cmp.Or(objects.EachCommit(w.add), objects.Verify(), w.out.Flush()); err != nil {
 		return source.Explain(err)
