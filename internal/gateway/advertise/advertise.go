@@ -63,12 +63,23 @@ func (svc *Service) Advertise(s *gateway.Session, service string) error {
 	return s.Answer(offers[format.Size()].commands)
 }
 
-func (svc *Service) advertisePush(s *gateway.Session) error {
+// askedToPush returns the references that a pusher has asked for, and may write.
+func askedToPush(s *gateway.Session) refs.Selection {
 	asked := refs.Select(s.Prefixes)
 	if s.Writable != nil {
 		names, prefixes := s.Writable.Split()
 		asked = asked.Within(refs.Select(prefixes).Union(refs.Names(names...)))
 	}
+	return asked
+}
+
+// toldToPusher returns the references of a push's advertisement.
+func toldToPusher(view *refs.View, asked refs.Selection) refs.Selection {
+	return Narrowed(view, asked).Without(protocol.HiddenFromPushers(view.State.Meta.Settings))
+}
+
+func (svc *Service) advertisePush(s *gateway.Session) error {
+	asked := askedToPush(s)
 	view, err := svc.repos.Open(s, asked)
 	if err != nil {
 		return err
@@ -77,7 +88,7 @@ func (svc *Service) advertisePush(s *gateway.Session) error {
 	listing := begin(s, gateway.ReceivePack)
 	defer listing.Release()
 	listing.Offer(offers[view.IDBytes()].push)
-	listing.AddRefs(view, Narrowed(view, asked).Without(protocol.HiddenFromPushers(view.State.Meta.Settings)), nil)
+	listing.AddRefs(view, toldToPusher(view, asked), refs.Unpeeled)
 	if shown(view, s.Transfer).Has(view.Head().Name) {
 		listing.Add(view.Haves())
 	}
@@ -103,9 +114,7 @@ func (svc *Service) advertiseFetch(s *gateway.Session) error {
 	if head.ID != "" && visible.Has(head.Name) {
 		listing.Add(string(wire.Append(nil, head.ID, " HEAD\n")))
 	}
-	listing.AddRefs(view, visible, func(dst []byte, tag refs.Ref) []byte {
-		return wire.Append(wire.Append(dst, tag.ID, " ", tag.Name, "\n"), tag.Peeled, " ", tag.Name, "^{}\n")
-	})
+	listing.AddRefs(view, visible, refs.PeeledPacket)
 	return end(s, listing, view)
 }
 
@@ -182,11 +191,9 @@ func (svc *Service) ListRefs(s *gateway.Session, q *wire.Request) error {
 	if head := view.Head(); selection.Has("HEAD") && visible.Has(head.Name) && (head.ID != "" || (q.Unborn && q.Symrefs)) {
 		listing.Add(string(q.AppendHead(make([]byte, 0, 128), head.ID, head.Name)))
 	}
-	var peel func([]byte, refs.Ref) []byte
+	peel := refs.Unpeeled
 	if q.Peel {
-		peel = func(dst []byte, tag refs.Ref) []byte {
-			return wire.Append(dst, tag.ID, " ", tag.Name, " peeled:", tag.Peeled, "\n")
-		}
+		peel = refs.PeeledAttribute
 	}
 	listing.AddRefs(view, selection.Within(visible), peel)
 	listing.Add(wire.FlushPacket)

@@ -3,6 +3,7 @@ package push
 import (
 	"quorate/internal/api/types"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/advertise"
 	"quorate/internal/gateway/offloop"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
@@ -94,6 +95,9 @@ func (svc *Service) apply(s *gateway.Session, p *wire.Push, w *write) error {
 	}
 	if w.view != nil && w.view.State.GetMeta().GetSettings().GetLanding() {
 		w.message = joinLines(w.message, landingHint(p.Updates, answer.Outcome))
+	}
+	if p.SideBand && !p.Quiet && answer.Outcome.GetVerdict() == pb.Verdict_ACCEPTED { // Git is quiet unless a person is watching.
+		w.message = joinLines(w.message, advertise.SlowPushHint(s, w.view))
 	}
 	return report(s, p, answer, w.message)
 }

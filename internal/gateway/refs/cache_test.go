@@ -175,7 +175,7 @@ func TestListingsMatchANaiveTwin(t *testing.T) {
 		return name[:rapid.IntRange(14, len(name)).Draw(t, "length")]
 	}), 0, 3)
 	tag := func(dst []byte, ref Ref) []byte {
-		return wire.Append(dst, ref.ID, " ", ref.Name, " ", ref.Peeled, "\n")
+		return wire.Append(dst, ref.ID, " ", ref.Name, " peeled:", ref.Peeled, "\n")
 	}
 
 	rapid.Check(t, func(t *rapid.T) {
@@ -213,7 +213,7 @@ func TestListingsMatchANaiveTwin(t *testing.T) {
 				}
 			}
 			var listing Listing
-			listing.AddRefs(view, selection, tag)
+			listing.AddRefs(view, selection, PeeledAttribute)
 			require.Equal(t, string(want), text(&listing))
 			require.Equal(t, string(want), gunzip(t, text(listing.Gzip())))
 			name := names.Draw(t, "looked up")
@@ -415,18 +415,18 @@ func BenchmarkUpdate(b *testing.B) {
 
 func BenchmarkNarrowListing(b *testing.B) {
 	benchmarkSizes(b, func(_ *testing.B, view *View) {
-		new(Listing).AddRefs(view, Select([]string{"refs/heads/team29/topic-999", "refs/heads/main"}), nil)
+		new(Listing).AddRefs(view, Select([]string{"refs/heads/team29/topic-999", "refs/heads/main"}), Unpeeled)
 	})
 }
 
 func BenchmarkListing(b *testing.B) {
-	benchmarkSizes(b, func(_ *testing.B, view *View) { new(Listing).AddRefs(view, Everything, nil) })
+	benchmarkSizes(b, func(_ *testing.B, view *View) { new(Listing).AddRefs(view, Everything, Unpeeled) })
 }
 
 func BenchmarkGzipListing(b *testing.B) {
 	benchmarkSizes(b, func(b *testing.B, view *View) {
 		var listing Listing
-		listing.AddRefs(view, Everything, nil)
+		listing.AddRefs(view, Everything, Unpeeled)
 		b.ReportMetric(float64(listing.Gzip().Size())/float64(listing.Size()), "ratio")
 	})
 }

@@ -61,15 +61,27 @@ func (l *Listing) add(p piece) {
 	l.pieces = append(l.pieces, p)
 }
 
-// AddRefs appends a packet for each selected reference of v. If tag is not
-// nil, it makes the packets of annotated tags.
-func (l *Listing) AddRefs(v *View, selection Selection, tag func(dst []byte, ref Ref) []byte) {
+// Peeling is a way to list what an annotated tag finally points to.
+type Peeling int
+
+// The ways are not to, a second packet as in protocol 0, and an attribute as in ls-refs.
+const (
+	Unpeeled Peeling = iota
+	PeeledPacket
+	PeeledAttribute
+)
+
+// AddRefs appends a packet for each selected reference of v.
+func (l *Listing) AddRefs(v *View, selection Selection, tags Peeling) {
 	for _, s := range selection {
 		v.root.chunks(s.start, pastAll, func(chunk *node, limit string) bool {
-			switch {
-			case tag != nil && chunk.peeled != "":
-				l.Add(chunk.render(s, tag))
-			case s.start <= chunk.first && limit <= s.end:
+			switch peels, whole := tags != Unpeeled && chunk.peeled != "", s.start <= chunk.first && limit <= s.end; {
+			case peels && whole:
+				form := chunk.form(tags)
+				l.add(piece{form.lines, form})
+			case peels:
+				l.Add(chunk.render(s, tags))
+			case whole:
 				l.add(piece{chunk.lines, chunk})
 			default:
 				l.Add(chunk.lines[chunk.seek(s.start):chunk.seek(s.end)])
@@ -79,13 +91,24 @@ func (l *Listing) AddRefs(v *View, selection Selection, tag func(dst []byte, ref
 	}
 }
 
-func (n *node) render(s span, tag func([]byte, Ref) []byte) string {
+// form returns the chunk with its tags peeled, which is kept. Every fetch lists the tags.
+func (n *node) form(tags Peeling) *node {
+	kept := &n.forms[tags-PeeledPacket]
+	if kept.Load() == nil {
+		kept.CompareAndSwap(nil, &node{lines: n.render(span{end: pastAll}, tags)})
+	}
+	return kept.Load()
+}
+
+func (n *node) render(s span, tags Peeling) string {
 	var out []byte
 	for ref, line := range n.refs(0) {
 		switch {
 		case ref.Name < s.start || ref.Name >= s.end:
+		case ref.Peeled != "" && tags == PeeledPacket:
+			out = wire.Append(append(out, line...), ref.Peeled, " ", ref.Name, "^{}\n")
 		case ref.Peeled != "":
-			out = tag(out, ref)
+			out = wire.Append(out, ref.ID, " ", ref.Name, " peeled:", ref.Peeled, "\n")
 		default:
 			out = append(out, line...)
 		}

@@ -40,13 +40,15 @@ func (r Ref) Raw() *pb.Ref {
 type node struct {
 	// first is the least name below.
 	first string
-	// size is the length of all lines below.
+	// size is the length of all lines below, with room for their peeled forms.
 	size     int
 	children []*node
 
 	lines string
 	// peeled is empty, or has a line for each of those: the id that a tag peels to, or nothing.
 	peeled string
+	// forms has its lines for each Peeling that has been asked for.
+	forms [PeeledAttribute]atomic.Pointer[node]
 
 	compress sync.Once
 	deflated segment
@@ -243,6 +245,7 @@ func (b *builder) emit(count int) {
 	chunk.first = first.Name
 	if slices.ContainsFunc(b.peeled[:count], func(id string) bool { return id != "" }) {
 		chunk.peeled = strings.Join(b.peeled[:count], "\n") + "\n"
+		chunk.size += len(chunk.forms) * (size + len(chunk.peeled))
 	}
 	b.chunks = append(b.chunks, chunk)
 	b.lines, b.ends, b.peeled = slices.Delete(b.lines, 0, size), slices.Delete(b.ends, 0, count), slices.Delete(b.peeled, 0, count)
