@@ -40,10 +40,10 @@ type Monorepo struct {
 	Git        bool          `help:"Each bot runs the git command, in a clone of its own."`
 
 	repo *repository
-	// advertised takes the listings of all the references that a pusher is told of.
-	advertised      *history.View
-	bots, engineers []identity
-	gitBots         []*gitBot
+	// advertised takes the listings of all the references that a pusher is told of, and listed those of the engineers' reads.
+	advertised, listed *history.View
+	bots, engineers    []identity
+	gitBots            []*gitBot
 }
 
 const (
@@ -109,7 +109,7 @@ func (m *Monorepo) openNew(ctx context.Context, r *run) (err error) {
 	if err != nil {
 		return err
 	}
-	m.advertised = m.repo.all
+	m.advertised, m.listed = m.repo.all, m.repo.all
 	return r.addRefs(ctx, m.repo, m.Refs)
 }
 
@@ -247,7 +247,7 @@ func (m *Monorepo) engineer(ctx context.Context, engineers *crowd, number int, o
 		if kind >= 2*sharedPercent {
 			outcome := own.push(self.operation(r, due, m.repo, m.advertised), rng)
 			for i := 0; i < r.Reads && outcome == smart.Acknowledged; i++ {
-				self.operation(r, r.now(), m.repo, m.advertised).read(rng)
+				self.operation(r, r.now(), m.repo, m.listed).read(rng)
 			}
 			continue
 		}

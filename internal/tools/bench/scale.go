@@ -38,7 +38,8 @@ func (m *Monorepo) openAtScale(ctx context.Context, r *run) error {
 		return err
 	}
 	m.repo = r.open(name, tip.First(r.label()))
-	m.advertised = m.repo.fetched // That leaves out the pull requests.
+	// Both leave out the pull requests. They show annotated tags differently, so in one view each listing would be slow to compare with the last.
+	m.advertised, m.listed = m.repo.history.View(m.repo.fetched.Prefixes...), m.repo.fetched
 	err = r.persist(ctx, func(s *smart.Session) error {
 		if !r.baseline {
 			settings := fmt.Sprintf(`{"landing": %t, "hidden": ["refs/pull/"]}`, m.Land)
