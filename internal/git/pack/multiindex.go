@@ -207,12 +207,13 @@ func (m *MultiIndex) Verify() error {
 
 // EachCommit calls each for the commits of the first file, in the order of the pack.
 func (m *MultiIndex) EachCommit(each func(Number) error) error {
-	var commits Marks
+	var met, commits Marks
 	return m.Source.Explain(m.eachEntry(m.files[0], nil, func(e *rawEntry) (err error) {
 		kind := e.Kind
-		if !e.BaseID.IsZero() { // Its base may be further on.
+		if !e.BaseID.IsZero() && !met.Has(e.base) { // Its base is further on.
 			kind, err = m.Source.Kind(e.BaseID)
 		}
+		met.Add(e.number)
 		if err != nil || kind != git.Commit && (kind != git.None || !commits.Has(e.base)) {
 			return err
 		}
