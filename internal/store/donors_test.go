@@ -1,14 +1,13 @@
 package store
 
 import (
-	"errors"
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/protocol/pb"
 	"quorate/internal/store/objects"
-	"quorate/internal/tools/knownissue"
 )
 
 // A node that returns after a parent's purge is given the forks that it missed while the others still have their links.
@@ -57,11 +56,28 @@ func TestAParentsRepairNeedsNoRoomForThePacksThatItsForkKeeps(t *testing.T) {
 	n.stageHead(demo, client).commit()
 	n.setAsideForLastPack(demo)
 	n.requireSound(demoFork)
-	_, _, err := n.Link(demo, n.row(demo).State.Meta, true)
-	require.NoError(t, err)
-	var broken error
-	if !n.has(shared) {
-		broken = errors.New("the parent must copy what its fork holds")
+	require.True(t, n.has(shared))
+	require.NoError(t, n.view(demo).verifyObjects(t.Context(), [][]byte{shared.Bytes()}))
+	require.Contains(t, must(n.CommitsOfForks(demo)), shared.Bytes())
+}
+
+func TestAParentTakesBackNoPackFromBeforeItsLastRepack(t *testing.T) {
+	n, _ := withBulk(t)
+	n.proposeFork().commit()
+	shared := n.ref(demo, main)
+	require.NoError(t, n.repack(demo, nil))
+	n.setAsideForLastPack(demo)
+	require.False(t, n.has(shared), "the fork's packs may have what the repack destroyed")
+}
+
+func TestAPackThatComesTwiceIsKeptOnce(t *testing.T) {
+	n, client := withBulk(t)
+	client.Commit("more", "later", noise(1<<20))
+	data, meta := client.Pipe([]byte("HEAD\n^HEAD~\n"), "pack-objects", "--revs", "--stdout"), n.row(demo).State.Meta
+	before := len(n.view(demo).state.objects.Packs)
+	for range 2 {
+		require.NoError(t, n.Import(t.Context(), demo, meta.StorageId, meta.Format, bytes.NewReader(data)))
+		require.Len(t, n.view(demo).state.objects.Packs, before+1)
+		require.True(t, n.has(client.ID("HEAD")))
 	}
-	knownissue.Expect(t, "sound-fork-keeps-room-from-repair", "must copy", broken)
 }

@@ -32,6 +32,9 @@ func (s *Store) Adopt(repo string, meta *pb.Meta, generation uint64) error {
 	return UnlessOvertaken(func() error { return s.forks.Adopt(repo, meta, generation) })
 }
 
+// CommitsOfForks is forks.Forks.CommitsOfForks.
+func (s *Store) CommitsOfForks(repo string) ([][]byte, error) { return s.forks.CommitsOfForks(repo) }
+
 // unlinked returns the published objects that are not in linked packs.
 func (st *repoState) unlinked() objects.Set {
 	return st.published().Where(func(p objects.Pack) bool { return !p.Linked() })

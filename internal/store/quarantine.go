@@ -80,6 +80,9 @@ func (s *Store) QuarantineDamaged(ctx context.Context, repo string) error {
 	if err != nil {
 		return err
 	}
+	if err := s.forks.TakeBack(relative{v}); err != nil {
+		s.options.Log.Warn("could not take back the packs that a fork shares", "repo", repo, "error", err)
+	}
 	// The staged packs of recent pushes are links to the same files, and would keep their room.
 	return s.staged.Purge(repo, time.Now().UnixMilli(), s.guardStaged)
 }

@@ -10,7 +10,7 @@ State: fixed.
 The staged packs of recent pushes were links to the same files too. And the pause between two searches for copies to delete was 50 times the last search, a peer's full check included.
 
 **Fix.** Every relative that lists a damaged pack is marked as diverged, so its copy is set aside and gives way too. Its staged packs go, unless a recorded entry needs them. A check that lets a copy go adds nothing to the pause.
-A fork that shares only sound packs [still keeps their room](sound-fork-keeps-room-from-repair.md).
+From a fork that shares only sound packs, the parent [takes them back](sound-fork-keeps-room-from-repair.md).
 
 **Cost.** Such forks leave the votes on that node at once, and wait for their parent's repair. On a tight disk a peer checks each of them once. A peer that is behind must get those staged packs elsewhere.
 

@@ -1,12 +1,14 @@
-# A node that lags during a family's restore keeps its objects twice
+# A node that lagged during a family's restore kept its objects twice
 
-State: open. `TestARestoredForkIsAForkAgainEvenWithoutItsParent` showed it once in three full runs.
+State: fixed.
 
-**How it shows.** A fork is restored, and then its parent. On one node the parent ends with two files of the same objects, and its forks link to both. Nothing is lost, and the parent's next whole repack ends it.
-With eight runs at once on six cores, some node had two copies in 14 runs of 16.
+**Found by** `TestARestoredForkIsAForkAgainEvenWithoutItsParent`, once in three full runs. With eight runs at once on six cores, some node had two copies in 14 runs of 16.
 
-**Cause.** It is not proved. We suspect that the node gets one copy by repair, and another with the stage. Routine merges no longer repack everything, so both may stay for long. We did not try earlier builds.
+**Cause.** A node got the same pack both with a push and by repair, and listed both. The two files had the same size and different inodes. Routine merges leave large packs alone, so both stayed.
 
-**Cost.** None, as the system was not changed.
+**Fix.** A new pack takes the place of a listed one with the same checksum. To skip the new one would be wrong, as a prune that is under way drops the old.
+Packs that have the same objects in other bytes still wait for a merge.
 
-**Test.** There is none for this bug. That test now repacks the parent before its forks, and passed 16 runs of 16 under the same load. So it no longer sees the second copy.
+**Cost.** A pack that is replaced gets its indexes again.
+
+**Tests.** `TestAPackThatComesTwiceIsKeptOnce`. The test that found it no longer repacks the parent first.

@@ -344,8 +344,6 @@ func TestARestoredForkIsAForkAgainEvenWithoutItsParent(t *testing.T) {
 	other.Quorate("restore", backups, "app~b")
 	other.Quorate("restore", backups, "app", "app~a")
 	other.Converge("app") // A fork's repack can share only what its node has of the parent.
-	// A node that lagged may have got the parent's objects twice, and keeps both until the parent's repack.
-	other.Quorate("repo", "erase", "app", strings.Repeat("1", 40), "--yes")
 	for _, name := range []string{"app~a", "app~b"} {
 		require.Equal(t, "app", other.Show(name).ForkOf)
 		require.Equal(t, listing(work, c.Remote(0, name)), listing(work, other.Remote(0, name)))

@@ -124,6 +124,9 @@ func (p *peers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) 
 		ownHistory := mine.GetDiverged() && mine.GetState().GetMeta().GetStorageId() != 0 && !purging // A purge ends what earlier entries keep.
 		fresh := mine.GetDiverged() || mine.GetState().GetMeta().GetStorageId() != c.storageID
 		if !protocol.IsFork(meta) || !fresh || len(snapshot.Refs) == 0 {
+			if mine.GetDiverged() {
+				c.linked, _ = p.store.CommitsOfForks(repo) // They only save bytes, and a fork's fault must not hold up this repair.
+			}
 			return c.copySnapshot(ctx, snapshot, ownHistory)
 		}
 		return p.afterLinking(repo, meta, mine.GetDiverged(), func(known [][]byte) error {

@@ -32,7 +32,7 @@ type Core interface {
 	// AddLinks durably lists what link makes on a storage id of a fork, unless that is published and has objects.
 	// If inherited is set, the same write does what InheritPurge does.
 	AddLinks(name string, storageID uint64, inherited bool, link Linker) error
-	// AddAdopted is AddLinks for the packs of a repository's stage, which it lists beside any objects.
+	// AddAdopted is AddLinks for packs that become a repository's own, as its stage's do. It lists them beside any objects.
 	AddAdopted(name string, storageID uint64, inherited bool, link Linker) error
 	// InheritPurge has a repack replace a fork's links, and then the old ones deleted.
 	InheritPurge(name string) error

@@ -1,6 +1,7 @@
 package objects
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -84,8 +85,25 @@ func (c *Change) ReplacePacks(doomed func(Pack) bool, made ...Pack) {
 	c.list(append(kept, made...))
 }
 
-// AddPack lists a pack from NewPack.
-func (c *Change) AddPack(p Pack) { c.ReplacePacks(Among(nil), p) }
+// AddPack lists a pack from NewPack, in place of any copy of it. A replica that lags may get one both by repair and with its entry.
+// The new one stays, as a prune that is under way drops the old.
+func (c *Change) AddPack(p Pack) {
+	copies := c.set.Where(p.isCopyOf).Packs
+	for _, old := range copies {
+		p.BorrowedMs = max(p.BorrowedMs, old.BorrowedMs)
+	}
+	c.ReplacePacks(Among(copies), p)
+}
+
+// isCopyOf reports whether two of a repository's own packs are known to have the same bytes.
+func (p Pack) isCopyOf(other Pack) bool {
+	if p.Objects != other.Objects || p.StorageId != other.StorageId || p.Thin() || other.Thin() || p.Linked() || other.Linked() {
+		return false
+	}
+	ours, err := p.file.Checksum()
+	theirs, _ := other.file.Checksum()
+	return err == nil && bytes.Equal(ours, theirs)
+}
 
 func (c *Change) list(packs []Pack) {
 	c.set.Packs, c.listed = slices.Clip(packs), true
