@@ -8,10 +8,12 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git/gittest"
+	"quorate/internal/store/disk"
 	"quorate/test/harness"
 )
 
@@ -99,6 +101,20 @@ func TestEveryEraseEndsThoughGitHangsOrFailsInOneRepository(t *testing.T) {
 			c.Quorate("status", "--wait=90s")
 		})
 	}
+}
+
+func TestStatusNamesARepackThatKeepsFailing(t *testing.T) {
+	t.Parallel()
+	c, _ := startTroubled(t)
+	_, l := leakIn(c, "app")
+	// Its objects are all in the log, so it has no folder for packs yet.
+	obstacle := filepath.Join(c.Process("node1").Data, disk.PacksDir, disk.NameOf("app"))
+	require.NoError(t, os.WriteFile(obstacle, nil, 0o600))
+	c.Quorate("repo", "prune", "app", "--yes")
+	require.Eventually(t, func() bool { return strings.Contains(c.Try("status").Stdout, "prune of app on node1") }, harness.Timeout, time.Second)
+	require.NoError(t, os.Remove(obstacle))
+	l.erase(t, c, "app")
+	c.Quorate("status", "--wait=90s")
 }
 
 func TestAnEraseEndsWhileAPusherLandsOnTopOfItsOwnCommits(t *testing.T) {

@@ -99,3 +99,29 @@ func TestACloneStartsNoProcess(t *testing.T) {
 	c.Git.Git("clone", "--bare", byGit, c.Remote(0, "app"), filepath.Join(t.TempDir(), "whole"))
 	require.FileExists(t, ran)
 }
+
+// The pack is the node's own. Half of it reaches the gateway before the fault.
+func TestACloneOutlivesTheNodeThatPacksItInProcess(t *testing.T) {
+	for name, fault := range map[string]func(*trial.Trial, ...string){"killed": (*trial.Trial).Kill, "paused": (*trial.Trial).Pause} {
+		t.Run(name, func(t *testing.T) {
+			c := trial.New(t)
+			pushNoise(c, "app")
+			stopped := c.Interpose().StopFirstLongAnswer(2 << 20)
+			cloned := make(chan error, 1)
+			go func() {
+				_, err := c.Git.Try(nil, "-c", "transfer.fsckObjects", "clone", "--bare", c.Remote(0, "app"), filepath.Join(t.TempDir(), "clone"))
+				cloned <- err
+			}()
+			select {
+			case serving := <-stopped:
+				fault(c, serving)
+				require.NoError(t, <-cloned)
+				if name == "paused" {
+					c.Resume(serving)
+				}
+			case err := <-cloned:
+				t.Fatal("the clone ended before its pack was cut off:", err)
+			}
+		})
+	}
+}

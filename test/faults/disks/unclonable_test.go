@@ -68,7 +68,9 @@ func TestGitStaysWithinItsNodesBudget(t *testing.T) {
 	pushNoise(c, "app")
 	setLeastBudget(c)
 	// It holds more than the budget, and would never end by itself.
-	beforePacking(c, `held=$(head -c 150000000 /dev/zero | tr '\0' x); sleep 3600`)
+	began := filepath.Join(t.TempDir(), "began")
+	beforePacking(c, fmt.Sprintf(`touch '%s'; held=$(head -c 150000000 /dev/zero | tr '\0' x); sleep 3600`, began))
 	require.NoError(t, tryClone(c, "app"))
+	require.FileExists(t, began)
 	c.AwaitHealth()
 }

@@ -27,6 +27,9 @@ type Network struct {
 	changed *sync.Cond
 	cut     map[link]bool
 	slow    map[link]Slowness
+	// stopped, unless nil, is told who has sent stopAfter bytes on one connection.
+	stopped   chan<- string
+	stopAfter int
 }
 
 // Slowness is what is wrong with a link that still carries everything.
@@ -121,9 +124,18 @@ func (n *Network) carry(l link, from, to net.Conn) {
 	defer to.Close()
 	inFlight := make(chan piece, 1024)
 	go n.takeIn(l, from, inFlight)
+	carried := 0
 	for p := range inFlight {
 		time.Sleep(time.Until(p.due))
 		n.mu.Lock()
+		if carried += len(p.data); n.stopped != nil && carried > n.stopAfter {
+			n.stopped <- l.from
+			n.stopped = nil
+			n.mu.Unlock()
+			for range inFlight { // The rest is dropped.
+			}
+			return
+		}
 		for n.cut[l] {
 			n.changed.Wait()
 		}
@@ -173,6 +185,15 @@ func (n *Network) SlowDown(a, b []string, slow Slowness) {
 			n.slow[link{from, to}], n.slow[link{to, from}] = slow, slow
 		}
 	}
+}
+
+// StopFirstLongAnswer has the first connection that carries so many bytes one way carry no more, apart from its closing. It tells who was sending.
+func (n *Network) StopFirstLongAnswer(bytes int) (sender <-chan string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	stopped := make(chan string, 1)
+	n.stopped, n.stopAfter = stopped, bytes
+	return stopped
 }
 
 // Block stops what the first processes send to the second.
