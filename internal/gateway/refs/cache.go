@@ -47,6 +47,8 @@ var (
 	fulls, mismatches = refreshes.WithLabelValues("full"), refreshes.WithLabelValues("mismatch")
 )
 
+var allTags = Select([]string{"refs/tags/"})
+
 // Cluster is the part of a router.Cluster that references are read from.
 type Cluster interface {
 	Locate(ctx context.Context, repo string, next *pb.Read) (router.Place, error)
@@ -204,6 +206,11 @@ func (r *request) open(old *View) (*View, error) {
 		return nil, r.locate(readRefs(old.have()))
 	case r.wantsAll(old):
 		return nil, r.locate(readRefs(0))
+	case !r.isWide(old):
+	case r.entry.listings.isIdle() && r.entry.readingWide.CompareAndSwap(false, true):
+		defer r.entry.readingWide.Store(false)
+	default:
+		return nil, r.locate(nil)
 	}
 	defer r.entry.awaitSpans()()
 	var located loop.Signal
@@ -227,6 +234,13 @@ func (r *request) open(old *View) (*View, error) {
 // repositories have few that are not branches, and one replica can prove such a listing.
 func (r *request) wantsAll(old *View) bool {
 	return len(r.want) > maxAskedSpans || r.want.covers(Everything) || old.have() == 0 && r.want.covers(allBranches)
+}
+
+// isWide reports whether a request wants all branches or all tags, and a view lacks them. That may cost each replica a scan
+// of thousands of references, and every client asks it, so a crowd shares its reads.
+func (r *request) isWide(view *View) bool {
+	lacks := func(all Selection) bool { return r.want.covers(all) && !view.covered.covers(all) }
+	return lacks(allBranches) || lacks(allTags)
 }
 
 // locate finds the place, and takes in whatever reading came with it, which may be another caller's.
@@ -264,10 +278,22 @@ func (r *request) next() (*View, error) {
 		return view, nil
 	case view.Covers(r.want) && view.have() > 0 && view.at.IndexIn(r.place.Lineage) > 0:
 		return nil, r.entry.changes.share(r.ctx, r.lasting().readChanges)
-	case !r.triedSpans && (many || !r.wantsAll(view)):
-		return r.readSpans()
+	case r.triedSpans || !many && r.wantsAll(view):
+		return nil, r.entry.listings.share(r.ctx, r.lasting().readAll)
+	case r.isWide(view):
+		return nil, r.entry.listings.share(r.ctx, r.lasting().readSpansOrAll)
 	}
-	return nil, r.entry.listings.share(r.ctx, r.lasting().readAll)
+	return r.readSpans()
+}
+
+func (r *request) readSpansOrAll(ctx context.Context) error {
+	if r.ctx = ctx; r.suffices(r.entry.view.Load()) {
+		return nil
+	}
+	if _, err := r.readSpans(); err != nil {
+		return err
+	}
+	return r.readAll(ctx)
 }
 
 func (r *request) readChanges(ctx context.Context) error {

@@ -14,7 +14,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -325,6 +327,33 @@ func TestConcurrentCallersShareOneRead(t *testing.T) {
 		close(r.hold)
 		callers.Wait()
 		require.EqualValues(t, 1, r.reads.Load())
+	})
+}
+
+// crowded is a replica whose spans are all too long for a message, which it takes a while to find.
+type crowded struct {
+	*replica
+	scans atomic.Int32
+}
+
+func (c *crowded) ReadSpans(context.Context, string, *pb.ReadRefs) (router.Confirmed, error) {
+	c.scans.Add(1)
+	time.Sleep(time.Second)
+	return router.Confirmed{Reading: &pb.Reading{State: c.state(), Large: true}}, nil
+}
+
+func TestACrowdThatWantsAllBranchesSharesItsReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &crowded{replica: newReplica().fill(100)}
+		r.large = true
+		c := New(r, r, 1<<30)
+		var crowd sync.WaitGroup
+		for range 50 {
+			crowd.Go(func() { assert.Len(t, slices.Collect(r.view(t, c, "refs/heads/").From("")), 100) })
+		}
+		crowd.Wait()
+		require.EqualValues(t, 1, r.scans.Load())
+		require.EqualValues(t, 1, r.streamed.Load())
 	})
 }
 

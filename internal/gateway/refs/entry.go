@@ -32,6 +32,8 @@ type entry struct {
 	name string
 	// Concurrent callers share a read of the changes, or of all references.
 	changes, listings flight
+	// readingWide is set while a wide request reads spans in its first round trip.
+	readingWide atomic.Bool
 	// onWin is Cache.OnWin.
 	onWin func(repo, pusher string)
 	// view is replaced under mu.

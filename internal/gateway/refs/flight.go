@@ -38,6 +38,12 @@ func (f *flight) share(ctx context.Context, read func(context.Context) error) er
 	return ctx.Err()
 }
 
+func (f *flight) isIdle() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.waiters) == 0
+}
+
 func (f *flight) end(result error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -70,6 +70,9 @@ func fill(answer *pb.Fetched, source *pack.Source, request *pb.Fetch, refs Refs,
 	if rest == nil {
 		return err
 	}
+	if request.Done && len(rest.Haves) == 0 && len(rest.Wants) > budget.Objects {
+		return leaveAll(answer, source, rest)
+	}
 	s := newSelector(withoutParents(pack.Reached{Source: source}, rest.Shallows), budget, rest)
 	defer s.free()
 	s.budget.Objects = math.MaxInt // Negotiation goes on however much is wanted.
@@ -97,6 +100,20 @@ func fill(answer *pb.Fetched, source *pack.Source, request *pb.Fetch, refs Refs,
 	}
 	answer.Pack = out.data
 	return err
+}
+
+// leaveAll answers a clone that is plainly over the budget. There is nothing to negotiate, so it reads no commit.
+func leaveAll(answer *pb.Fetched, source *pack.Source, rest *pb.Fetch) error {
+	var work pack.Work
+	for _, want := range rest.Wants {
+		work.Add(0)
+		if kind, err := kindOf(source, git.IDOf(want)); kind == git.None {
+			answer.Unknown = want
+			return err
+		}
+	}
+	answer.Rest = rest
+	return nil
 }
 
 // due reports whether negotiation is over. It may always say no before the reader is done, at the price of another round.
