@@ -12,6 +12,7 @@ import (
 	"quorate/internal/config"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/advertise"
+	"quorate/internal/gateway/flight"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git/signing"
 	"quorate/internal/protocol"
@@ -55,6 +56,8 @@ type Service struct {
 	Options
 	limits   *config.Limits
 	webhooks *webhook.Client
+	// runs is the reads of history in progress.
+	runs flight.Group[run, []*pb.Entry]
 }
 
 // New returns a Service.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
@@ -17,7 +18,7 @@ import (
 // The copy of a push that applied loses, so before a loser is told that nothing applied, the history is searched for it.
 
 const (
-	// firstSearch is how many of the newest entries are read first. Nearly always the winner is among them.
+	// firstSearch is about how many of the newest entries are read first. Nearly always the winner is among them.
 	firstSearch = 8
 	// maxSearchReads bounds the search.
 	maxSearchReads = 16
@@ -27,6 +28,8 @@ const (
 var errSearchCut = errors.New("the history is too long to search")
 
 // searchBack shows a repository's entries to visit, in runs from the newest, until one run has an entry of which it says true.
+//
+// Hundreds may lose at once, and an entry may be of megabytes. So runs begin at round positions, and equal reads are shared.
 func (svc *Service) searchBack(ctx context.Context, repo string, visit func(*pb.Entry) (enough bool)) error {
 	// The push has been admitted, and a refusal now would only leave the question open.
 	cluster := svc.Repos.Cluster.Cluster
@@ -34,14 +37,15 @@ func (svc *Service) searchBack(ctx context.Context, repo string, visit func(*pb.
 	if err != nil {
 		return err
 	}
+	place.Repo = strings.Clone(repo) // A shared read may outlive the request.
 	enough, reads := false, 0
 	for end, count := place.Position, uint64(firstSearch); end > 0 && !enough; count *= 4 {
-		start := end - min(end, count)
+		start := (end - min(end, firstSearch/2)) / count * count
 		for after := start; after < end; reads++ {
 			if reads == maxSearchReads {
 				return errSearchCut
 			}
-			entries, err := router.StoredEntries(ctx, cluster, place, after, end-after)
+			entries, err := svc.readRun(ctx, place, run{place.Repo, place.Lineage, after, end})
 			if errors.Is(err, router.ErrTrimmed) {
 				after, err = router.LastTrimmed(ctx, cluster, place, after)
 				start = 0 // Nothing earlier is kept.
@@ -57,6 +61,18 @@ func (svc *Service) searchBack(ctx context.Context, repo string, visit func(*pb.
 		end = start
 	}
 	return nil
+}
+
+// run names the entries after one position, up to another.
+type run struct {
+	repo                string
+	lineage, after, end uint64
+}
+
+func (svc *Service) readRun(ctx context.Context, place router.Place, r run) ([]*pb.Entry, error) {
+	return svc.runs.Share(ctx, r, func(ctx context.Context) ([]*pb.Entry, error) {
+		return router.StoredEntries(ctx, svc.Repos.Cluster.Cluster, place, r.after, r.end-r.after)
+	})
 }
 
 // mayHaveApplied reports whether an earlier send of a push that has lost may have applied. In doubt it says yes.

@@ -22,6 +22,7 @@ import (
 	"quorate/internal/base/cache"
 	"quorate/internal/base/loop"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/flight"
 	"quorate/internal/gateway/offloop"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -207,7 +208,7 @@ func (r *request) open(old *View) (*View, error) {
 	case r.wantsAll(old):
 		return nil, r.locate(readRefs(0))
 	case !r.isWide(old):
-	case r.entry.listings.isIdle() && r.entry.readingWide.CompareAndSwap(false, true):
+	case !r.entry.reads.IsReading(ofListing) && r.entry.readingWide.CompareAndSwap(false, true):
 		defer r.entry.readingWide.Store(false)
 	default:
 		return nil, r.locate(nil)
@@ -215,7 +216,7 @@ func (r *request) open(old *View) (*View, error) {
 	defer r.entry.awaitSpans()()
 	var located loop.Signal
 	var err error
-	beside(func() {
+	flight.Beside(func() {
 		defer located.Set()
 		if old.have() == 0 {
 			err = r.locate(nil)
@@ -277,11 +278,11 @@ func (r *request) next() (*View, error) {
 	case r.suffices(view):
 		return view, nil
 	case view.Covers(r.want) && view.have() > 0 && view.at.IndexIn(r.place.Lineage) > 0:
-		return nil, r.entry.changes.share(r.ctx, r.lasting().readChanges)
+		return nil, r.entry.share(r.ctx, ofChanges, r.lasting().readChanges)
 	case r.triedSpans || !many && r.wantsAll(view):
-		return nil, r.entry.listings.share(r.ctx, r.lasting().readAll)
+		return nil, r.entry.share(r.ctx, ofListing, r.lasting().readAll)
 	case r.isWide(view):
-		return nil, r.entry.listings.share(r.ctx, r.lasting().readSpansOrAll)
+		return nil, r.entry.share(r.ctx, ofListing, r.lasting().readSpansOrAll)
 	}
 	return r.readSpans()
 }

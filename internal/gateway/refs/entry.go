@@ -1,6 +1,7 @@
 package refs
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"quorate/internal/base/loop"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/flight"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -29,9 +31,8 @@ var (
 
 // entry is one repository's newest view. Its methods are safe for concurrent use.
 type entry struct {
-	name string
-	// Concurrent callers share a read of the changes, or of all references.
-	changes, listings flight
+	name  string
+	reads flight.Group[sharedRead, struct{}]
 	// readingWide is set while a wide request reads spans in its first round trip.
 	readingWide atomic.Bool
 	// onWin is Cache.OnWin.
@@ -50,6 +51,19 @@ type entry struct {
 	awaited     int
 	recent      []*pb.RefChange
 	recentAfter protocol.Position
+}
+
+// sharedRead is a kind of read that concurrent callers share.
+type sharedRead int
+
+const (
+	ofChanges sharedRead = iota
+	ofListing
+)
+
+func (e *entry) share(ctx context.Context, kind sharedRead, read func(context.Context) error) error {
+	_, err := e.reads.Share(ctx, kind, func(ctx context.Context) (struct{}, error) { return struct{}{}, read(ctx) })
+	return err
 }
 
 // confirmation says that place includes every push that was acknowledged before asked.
