@@ -218,7 +218,7 @@ func (g *parts) listenSSH() (stop func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	return gitssh.Serve(connlimit.Listen(listener, g.Config.Limits.MaxConnections), gitssh.Options{
+	return gitssh.Serve(connlimit.Listen(gitssh.AcknowledgePromptly(listener), g.Config.Limits.MaxConnections), gitssh.Options{
 		Services: g.services, Access: g.Access, HostKeys: hostKeys,
 		Memory: g.memory, IdleTime: g.Config.Limits.IdleTime.Duration, GreetingTime: g.Config.Limits.GreetingTime.Duration,
 		Requests: g.requests, Drain: &g.drain, Log: g.Log,
