@@ -33,7 +33,7 @@ const (
 
 // choosePace spends only time that nothing else would use. The process's own processors may be fewer than the machine's, under a quota.
 func choosePace(usedCores float64, processors int, idleShare func() float64) pace {
-	if usedCores >= minEagerCores && usedCores+roomPlus < float64(processors)/2 && idleShare() > minIdleShare {
+	if usedCores >= minEagerCores && usedCores+roomPlus < float64(processors) && idleShare() > minIdleShare {
 		return eager
 	}
 	return thrifty

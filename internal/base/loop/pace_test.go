@@ -13,6 +13,7 @@ func TestAProcessIsEagerOnlyWithWorkThatQueuesAndProcessorsToSpare(t *testing.T)
 		expected    pace
 	}{
 		"half of the machine is idle": {2, 0.5, 16, eager},
+		"it shares a machine":         {2, 0.5, 7, eager},
 		"others use the machine":      {2, 0.1, 16, thrifty},
 		"it has little to do":         {0.1, 0.9, 16, thrifty},
 		"its quota is small":          {2, 0.9, 4, thrifty},
