@@ -60,8 +60,9 @@ func (l *Link) tryToLoad(ctx context.Context) (Loaded, error) {
 }
 
 // rowsSince returns the rows of at that were written after a revision. It asks for their keys first, which etcd finds in memory.
+// Those of later writes do no harm, so all clients ask the same question, and control answers them together.
 func (l *Link) rowsSince(ctx context.Context, at Loaded, after int64) ([]*Row, error) {
-	changed, err := l.readAt(ctx, at, etcd.OpGet(RowKeys, etcd.WithPrefix(), etcd.WithRev(at.revision), etcd.WithKeysOnly(), etcd.WithMinModRev(after+1)))
+	changed, err := l.readAt(ctx, at, etcd.OpGet(RowKeys, etcd.WithPrefix(), etcd.WithKeysOnly(), etcd.WithMinModRev(after+1)))
 	if err != nil {
 		return nil, err
 	}

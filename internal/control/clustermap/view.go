@@ -57,6 +57,7 @@ type View struct {
 	// These are worked out when they are first asked for, and later views share them until they no longer hold.
 	configs     func() []*pb.Config
 	sortedNodes func() []*Node
+	nodesByName func() map[string]*Node
 	// snapshot is the view's own, since a node saves each in two files. It is nil in the empty view.
 	snapshot func() []byte
 	// records keeps each node's witness.Record for GivesUp. It is nil in the empty view.
@@ -119,6 +120,14 @@ func (v *View) sortNodes() (nodes []*Node) {
 		nodes = append(nodes, row.Node)
 	}
 	slices.SortFunc(nodes, func(a, b *Node) int { return CompareNames(a.Info.Name, b.Info.Name) })
+	return nodes
+}
+
+func (v *View) indexNodes() map[string]*Node {
+	nodes := make(map[string]*Node, v.nodes)
+	for name, row := range v.Under(NodeRows) {
+		nodes[name] = row.Node
+	}
 	return nodes
 }
 
@@ -245,6 +254,7 @@ func (v *View) setRow(old, row *Row) {
 	}
 	v.nodesVersion += row.Version - old.GetVersion()
 	v.sortedNodes = sync.OnceValue(v.sortNodes)
+	v.nodesByName = sync.OnceValue(v.indexNodes)
 }
 
 func (v *View) setConfig(old, c *pb.Config) {
@@ -287,9 +297,12 @@ func encode(m interface{ MarshalVT() ([]byte, error) }) string {
 	return string(data)
 }
 
-// Sound reports whether a member's disk can still come back.
+// Sound reports whether a member's disk can still come back. It is for walks over all groups, and its first call walks all nodes.
 func (v *View) Sound(m *pb.Member) bool {
-	n := v.Node(m.Node)
+	if v.nodes == 0 {
+		return false
+	}
+	n := v.nodesByName()[m.Node]
 	return n.GetDisk() == m.Disk && n.GetState() != State_REMOVED
 }
 

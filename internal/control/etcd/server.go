@@ -33,6 +33,9 @@ var ErrStartAgain = errors.New("this control had to start again")
 // maxLearners is high, so that a control that was added and never ran keeps no other out.
 const maxLearners = 64
 
+// maxRequestBytes has room for the checkpoint of the largest map.
+const maxRequestBytes = 10 << 20
+
 // Work is what a control does beside its member of etcd. Probe returns nil once that member has applied a write of its own.
 type Work func(ctx context.Context, cfg *config.Control, probe func(context.Context) error) error
 
@@ -167,7 +170,8 @@ func configure(cfg *config.Control, dir string, hook onPanic, interceptor grpc.U
 	}
 	e.PeerTLSInfo = e.ClientTLSInfo
 	e.PeerTLSInfo.AllowedHostnames = []string{auth.Control.ServerName()}
-	e.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(interceptor)}
+	e.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(interceptor, new(scans).intercept)}
+	e.MaxRequestBytes = maxRequestBytes
 	e.TlsMinVersion, e.EnableGRPCGateway = "TLS1.3", false
 
 	// Most of an idle member's time goes to waking up. Its log makes writes durable, so the database may commit them rarely.

@@ -98,7 +98,7 @@ func (f *founder) try(ctx context.Context) error {
 		GraceSeconds: uint32(defaultGrace.Seconds()), MovesPerNode: defaultMovesPerNode, TrustDisks: f.config.TrustDisks,
 	}
 	view, _ := at.View.With([]*clustermap.Row{row})
-	writes := append(checkpoint(view), clustermap.Put(row), clustermap.TouchHead())
+	writes := append(checkpoint(f.config, view), clustermap.Put(row), clustermap.TouchHead())
 	if reply, err := f.link.Txn(ctx, append(at.Current(), mapless...), writes...); err != nil || !reply.Succeeded {
 		return cmp.Or(err, errOvertaken)
 	}

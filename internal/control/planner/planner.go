@@ -3,6 +3,7 @@
 package planner
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -32,6 +33,8 @@ const (
 	takeoverAfter = 4 * time.Second
 	// checkpointBeats is how often a checkpoint is tried while the rows keep changing.
 	checkpointBeats = 10
+	// largeCheckpointsLevel is the first at which every control takes requests of 10 MiB.
+	largeCheckpointsLevel = 8
 )
 
 // heartbeat is the value of planKey.
@@ -225,9 +228,9 @@ func (p *planner) keepCheckpoint(ctx context.Context) error {
 		if _, written := clustermap.First(found[1]); written < head && due && p.View().Cluster() != nil {
 			at, err := p.Link().Load(ctx)
 			if err == nil {
-				_, err = p.Link().Txn(ctx, at.Current(), checkpoint(at.View)...)
+				_, err = p.Link().Txn(ctx, at.Current(), checkpoint(p.config, at.View)...)
 			}
-			if err != nil {
+			if err = cmp.Or(err, wake.After(ctx, p.View().Rush())); err != nil { // A larger map is written less often.
 				return err
 			}
 		}
@@ -237,9 +240,13 @@ func (p *planner) keepCheckpoint(ctx context.Context) error {
 }
 
 // checkpoint returns the writes of a view's digest and, unless etcd would refuse its size, of the view.
-func checkpoint(view *clustermap.View) []etcd.Op {
+func checkpoint(cfg *config.Control, view *clustermap.View) []etcd.Op {
+	most := 1 << 20
+	if cfg.Etcd == nil && view.Cluster().GetLevel() >= largeCheckpointsLevel {
+		most = 9 << 20
+	}
 	ops := []etcd.Op{etcd.OpPut(clustermap.DigestKey, view.Digest())}
-	if data := view.Snapshot(); len(data) < 1<<20 {
+	if data := view.Snapshot(); len(data) < most {
 		ops = append(ops, etcd.OpPut(clustermap.CheckpointKey, string(data)))
 	}
 	return ops

@@ -50,6 +50,9 @@ const (
 	slowPingGap = time.Second
 	// lateFor covers several of those pings.
 	lateFor = 3 * slowPingGap
+	// Finding the medians walks all nodes, so that is done the less often the more there are.
+	// Among more than fewNodes, one node's change is no reason to do it sooner.
+	mediansGapPerNode, fewNodes = 100 * time.Microsecond, 32
 )
 
 // Report is what a node says of itself with everything that it sends.
@@ -188,11 +191,11 @@ func (m *Monitor) Observe(now time.Duration, name string, took time.Duration, re
 	n.series[peerRoundTrip].add(now, report.PeerRoundTrip)
 	n.series[syncDelay].add(now, report.SyncDelay)
 	n.backlog.add(now, report.Backlog)
-	due := now-m.mediansAt >= window
+	due := now-m.mediansAt >= max(window, time.Duration(len(m.nodes))*mediansGapPerNode)
 	if due {
 		m.findMedians(now)
 	}
-	if due || isNew || wasCalm && n.overload() > 0 {
+	if due || len(m.nodes) <= fewNodes && (isNew || wasCalm && n.overload() > 0) {
 		m.findOverloads(now)
 	}
 
