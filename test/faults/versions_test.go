@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -66,7 +67,8 @@ func (g *nextGateway) ask(node string, m *pb.Message) *pb.Message {
 }
 
 func TestTwoVersionsRunSideBySide(t *testing.T) {
-	c := trial.New(t)
+	const groups = 256
+	c := trial.New(t, "--groups="+strconv.Itoa(groups))
 	work := c.NewRepo("mixed")
 	work.Commit("first")
 	work.Git("push", "origin", "main")
@@ -77,7 +79,7 @@ func TestTwoVersionsRunSideBySide(t *testing.T) {
 	newRead := &pb.Read{}
 	require.NoError(t, newRead.UnmarshalVT(newKind))
 	toReplica := func(body protocol.Body) *pb.Message {
-		return &pb.Message{To: pb.Role_REPLICA, Repo: "mixed", Body: body}
+		return &pb.Message{To: pb.Role_REPLICA, Group: protocol.GroupOf("mixed", groups), Repo: "mixed", Body: body}
 	}
 	for _, node := range trial.Nodes {
 		for _, role := range []pb.Role{pb.Role_REPLICA, pb.Role_COORDINATOR, pb.Role_REPAIR, pb.Role_WITNESS} {
