@@ -24,8 +24,8 @@ const (
 	slotBytes, summedBytes = 32, 24
 	// What has been written reaches the disk within syncGap. Nothing waits for that.
 	syncGap = 250 * time.Millisecond
-	// Writes are at least gapPerDisk apart for each disk in the file, so that their cost does not grow with the fleet.
-	gapPerDisk = 50 * time.Microsecond
+	// Writes are gapPerDisk apart for each disk in the file, up to a second, so that their cost does not grow with the fleet.
+	gapPerDisk = time.Millisecond
 )
 
 // watermarkFile keeps what the witness has heard through a restart. It is in the state folder,
@@ -100,7 +100,7 @@ func (f *watermarkFile) keep(ctx context.Context, saveGap time.Duration, log *sl
 	syncing.Go(func() { whenWoken(ctx, f.written, syncGap, func() { check(f.file.Sync()) }) })
 	whenWoken(ctx, f.rose, saveGap, func() {
 		write()
-		_ = wake.After(ctx, time.Duration(size/slotBytes)*gapPerDisk-saveGap) // The loop checks ctx.
+		_ = wake.After(ctx, min(time.Duration(size/slotBytes)*gapPerDisk, time.Second)-saveGap) // The loop checks ctx.
 	})
 	syncing.Wait()
 	write()
