@@ -17,6 +17,8 @@ const (
 	claimAheadAfter = 250 * time.Millisecond
 	// maxClaims bounds the background claims in progress. A push's messages queue behind theirs, so those that no move waits for are fewer.
 	maxClaims, maxIdleClaims = 32, 8
+	// Those are spread as if all of a node's groups had to be claimed in claimAllIn. When a zone fails, every node has many.
+	claimAllIn = 10 * time.Second
 )
 
 // claimQueue holds the groups that may lack a coordinator.
@@ -27,6 +29,9 @@ type claimQueue struct {
 	held map[uint32]*pb.Epoch
 	// due is set while the idle groups are about to be listed again.
 	due bool
+	// pacer spaces the claims of idle groups, and pacing is set while one waits for it.
+	pacer  *protocol.Pacer
+	pacing bool
 }
 
 func (c *Coordinator) claimAheadLater() {
@@ -51,9 +56,22 @@ func (c *Coordinator) claimQueued() {
 	for ; len(q.moving) > 0 && q.running < maxClaims; q.moving = q.moving[1:] {
 		c.claimAhead(c.Map.Config(q.moving[0]))
 	}
-	for ; len(q.idle) > 0 && q.running < maxIdleClaims; q.idle = q.idle[1:] {
-		c.claimAhead(c.Map.Config(q.idle[0]))
+	for len(q.idle) > 0 && q.running < maxIdleClaims && !q.pacing {
+		group := q.idle[0]
+		if q.idle = q.idle[1:]; c.terms[group] != nil || !c.isFirstCandidate(c.Map.Config(group)) {
+			continue
+		}
+		q.pacing = true
+		q.pacer.Do(func() {
+			q.pacing = false
+			c.claimAhead(c.Map.Config(group))
+			c.claimQueued()
+		})
 	}
+}
+
+func (o Options) idleClaimGap() time.Duration {
+	return min(claimAllIn/time.Duration(max(len(o.Map.GroupsOf(o.Self)), 1)), claimAheadAfter)
 }
 
 func (c *Coordinator) claimAhead(config *pb.Config) {

@@ -77,8 +77,9 @@ type Coordinator struct {
 // New returns a coordinator that leads nothing until it is asked to.
 func New(o Options) *Coordinator {
 	return &Coordinator{
-		Options: o, calls: call.NewTable(o.Env), terms: map[uint32]*term{}, claims: claimQueue{held: map[uint32]*pb.Epoch{}},
-		moves: moves{groups: map[uint32]bool{}, pacer: protocol.NewPacer(o.Env, o.BackgroundGap)}, pace: pace{late: map[string]bool{}},
+		Options: o, calls: call.NewTable(o.Env), terms: map[uint32]*term{},
+		claims: claimQueue{held: map[uint32]*pb.Epoch{}, pacer: protocol.NewPacer(o.Env, o.idleClaimGap)},
+		moves:  moves{groups: map[uint32]bool{}, pacer: protocol.NewPacer(o.Env, o.BackgroundGap)}, pace: pace{late: map[string]bool{}},
 	}
 }
 

@@ -20,6 +20,8 @@ const (
 	absentAfter = 200 * time.Millisecond
 	// That grows by a round trip for every peersPerRoundTrip peers.
 	peersPerRoundTrip = 12
+	// declareGap spaces the declarations of members that fail together. A zone's would take the processors that its failovers need.
+	declareGap = 150 * time.Millisecond
 	// connectsWithin lets a node that has just started reach the members that are up.
 	// It waits on for as long as it keeps reaching more, within connectsEach for each that it has.
 	connectsWithin, connectsEach = time.Second, 250 * time.Millisecond
@@ -37,6 +39,8 @@ type absences struct {
 	absent map[protocol.Peer]*absence
 	// connectedAt is when the node last reached another member in the wake of its start.
 	connectedAt time.Time
+	// nextTurnAt is declareGap after the turn of the last outage.
+	nextTurnAt time.Time
 	// keeperChanges counts the changes to what the keepers are taken to have, other than their answers.
 	keeperChanges uint64
 	// stopped, once set, is called when no declaration is on its way.
@@ -46,7 +50,8 @@ type absences struct {
 
 // outage is a member's being down. A walk over thousands of shared groups holds up pushes, so none is repeated in vain.
 type outage struct {
-	since time.Time
+	// turnAt is when it began, or later if it must wait for others to be declared.
+	turnAt time.Time
 	// The walk goes round the shared groups, a page at a time from next. It ends once it has passed left more without finding a note due.
 	next, left int
 	// due has the members that lacked a note in the last page, which was walked in those circumstances.
@@ -180,13 +185,14 @@ func (r *Recovery) reviewAbsences() (unfinished bool) {
 			}
 			r.peer(member).seen = true
 		} else if r.down[member] == nil {
-			r.down[member] = &outage{since: now}
+			turnAt := now.Add(min(max(r.nextTurnAt.Sub(now), 0), time.Duration(len(r.down))*declareGap))
+			r.down[member], r.nextTurnAt = &outage{turnAt: turnAt}, turnAt.Add(declareGap)
 			r.keeperChanges++
 		}
 	}
 	declaring := false
 	for _, member := range inOrder(r.down) {
-		tooSoon := now.Sub(r.down[member].since) < r.shortSilence() || !r.peer(member).seen && connecting
+		tooSoon := now.Sub(r.down[member].turnAt) < r.shortSilence() || !r.peer(member).seen && connecting
 		declaring = tooSoon && r.stopped == nil || r.declare(member, r.down[member]) || declaring
 	}
 	if r.stopped != nil && !declaring {

@@ -19,17 +19,20 @@ const (
 	alertAfter = 100 * time.Millisecond
 	// alertGap is the least time between two alerts about one node.
 	alertGap = 10 * time.Second
-	// At most maxAlerts are sent in a second, which is enough for a machine. Every node notices a zone's loss by itself.
+	// At most maxAlerts are sent in a second, which is enough for a machine.
 	maxAlerts = 512
+	// None is sent while more than maxFailed nodes have failed in a second. Every node notices a zone's loss by itself, and
+	// the claims that pushes wait for must go first.
+	maxFailed = 64
 )
 
 // alerts is what a client has told, and is about to tell, of nodes that are down or slow.
 type alerts struct {
 	due    []string
 	lastAt map[string]time.Time
-	// sent counts the alerts since countedFrom.
-	sent        int
-	countedFrom time.Time
+	// sent counts the alerts since countedFrom, and failed the nodes that were due for one.
+	sent, failed int
+	countedFrom  time.Time
 }
 
 func (c *Client) alertLater(node string) {
@@ -49,7 +52,10 @@ func (c *Client) alert() {
 	unwell := slices.DeleteFunc(a.due, func(node string) bool { return c.env.Health(node) >= protocol.Recovering })
 	a.due = nil
 	if now.Sub(a.countedFrom) >= time.Second {
-		a.sent, a.countedFrom = 0, now
+		a.sent, a.failed, a.countedFrom = 0, 0, now
+	}
+	if a.failed += len(unwell); a.failed > maxFailed {
+		return
 	}
 	told := map[string]bool{}
 	for id := uint32(0); id < c.cluster.Groups() && len(unwell) > 0 && a.sent < maxAlerts; id++ {
