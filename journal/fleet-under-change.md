@@ -8,3 +8,32 @@ One machine of 32 cores can start 1,100 nodes, but cannot also give them 5,000 p
 2. at what rate the fleet gives out, and what gives out first.
 
 The earlier figures are of about 570 cores, and the ceiling's target names that size, so a smaller fleet would not answer the second.
+
+## The first run
+
+`972618fa`, on 564 cores: 1,092 nodes on 39 machines, 33 gateways, three controls and 24 generators. It held 1.8 million repositories, 100,000 of them aged.
+These are single runs. The hosts stole a tenth of the nodes' processors, and up to half on single machines. Waits are in ms, and a failure counts as the timeout. The checker found no broken promise in 1.8 million pushes.
+
+| At 5,000 pushes a second | Push p50; p99 | Calm p99 in that run | Failed pushes |
+|---|---|---|---|
+| Calm, 40 s | 19; 108 | | 0 |
+| A machine dies, and is drained in 43 s: its repositories; the others | 31; 420, and 28; 424 | Spoilt, see below. 155 to 233 afterwards | 2,377 in two minutes, all `busy` at three gateways |
+| The 10 s after a zone dies | 30; 1,147 | 140 | 0 |
+| The 10 s after it returns | 186; 5,865 | 140 | 139 |
+
+| Pushes a second | Push p50; p99 | Failed |
+|---|---|---|
+| 7,500 | 43; the timeout | 9%, nearly all unsent by a generator |
+| 10,000 | 49; 2,619 | 0.9%, `busy` at gateways |
+| 12,000 | 121; the timeout | 18%, the same |
+
+**The rig's faults.** Two gateways lost half of their processors to the host, refused much of their share, and were left out from the zone's run on.
+The busiest repository's generator took minutes over its check, so its tenth of the load is missing from all rows but the first of each table.
+
+**A zone's death.** For the first 0.4 s the p90 was 260 ms. It rose to 1,100 just as declarations of absence, claims of idle groups and the gateways' alerts began, and the machines went from 35 to 80% busy.
+So the failovers themselves were not the trouble. All three are now spread out or left out when many nodes fail together. A single machine's death still gets them at once.
+
+**Its return.** Every machine was 85 to 99% busy for seven seconds, the survivors too. A returning node used 1.1 s of processor time, and each survivor 0.9 s more than usual, where a node has 0.28 core.
+No function had over 13%. We had expected a hot spot, and there was none: the work has to be spread over time.
+
+**Calm.** Saving watermarks every 5 ms took 7% of the nodes' time. The gap now follows the number of peers.
