@@ -126,9 +126,10 @@ type Permit struct {
 	since time.Duration
 	place minheap.Place
 
-	// line is nil unless it waits. Number is its place among all arrivals.
+	// line is nil unless it waits. Number is its place among all arrivals, and used its usage as it came.
 	line          *line
 	number        int64
+	used          float64
 	rank          int
 	byAge, byRank minheap.Place
 	refusal       error
@@ -292,7 +293,7 @@ func (g *Gate) look(now time.Duration) {
 func (g *Gate) shed(now time.Duration, cut bool) {
 	for _, p := range slices.Collect(g.waiting.All) {
 		waited := now - p.since + p.call.Waited
-		if waited >= 2*g.MaxWait || !p.call.Begun && (waited >= g.MaxWait || cut && g.isInExcess(p.call, p.backlog)) {
+		if waited >= 2*g.MaxWait || !p.call.Begun && (waited >= g.MaxWait || cut && g.isInExcess(p.call, p.used, p.backlog)) {
 			g.countRefusal()
 			g.dismiss(p, ErrOverloaded)
 		}
@@ -300,7 +301,7 @@ func (g *Gate) shed(now time.Duration, cut bool) {
 }
 
 func (g *Gate) refuses(c Call, backlog time.Duration) bool {
-	refused := g.detector.overloaded && g.isInExcess(c, backlog)
+	refused := g.detector.overloaded && g.isInExcess(c, g.usage.of(c), backlog)
 	if refused {
 		g.countRefusal()
 	}
@@ -308,8 +309,7 @@ func (g *Gate) refuses(c Call, backlog time.Duration) bool {
 }
 
 // isInExcess reports whether more calls would go before c than an overload allows it.
-func (g *Gate) isInExcess(c Call, backlog time.Duration) bool {
-	used := g.usage.of(c)
+func (g *Gate) isInExcess(c Call, used float64, backlog time.Duration) bool {
 	rank, ahead := rankOf(c, used), 0
 	if r := g.repos[maphash.String(seed, c.Repo)]; r != nil {
 		ahead = r.line.ahead(rank)
@@ -385,7 +385,8 @@ func (g *Gate) repo(name string) *repoCalls {
 
 func (g *Gate) wait(p *Permit, in *line) {
 	g.arrivals++
-	p.number, p.rank, p.since = g.arrivals, rankOf(p.call, g.usage.of(p.call)), g.usedAt
+	p.used = g.usage.of(p.call)
+	p.number, p.rank, p.since = g.arrivals, rankOf(p.call, p.used), g.usedAt
 	in.add(p)
 	g.waiting.Set(&p.place, p, p.since)
 	if g.waiting.Len() >= g.MaxWaiting {
