@@ -17,11 +17,11 @@ import (
 )
 
 const (
-	// A gateway may have calmCalls in progress, which is enough for the largest batches. In an overload a command
-	// begins only below overloadCalls, which shortens the waits (journal/refusing-at-the-door.md).
-	// Below a backlog of fullBacklog, both grow as that shrinks.
-	// But the backlog is known late, so they stop at maxCalls.
+	// A gateway may have calmCalls in progress, which is enough for the largest batches. In an overload a command begins
+	// only below overloadCalls, which shortens the waits, and goes on below begunCalls (journal/serving-an-overload.md).
+	// Below a backlog of fullBacklog, all grow as that shrinks. But the backlog is known late, so they stop at maxCalls.
 	calmCalls, overloadCalls, maxCalls = 512, 32, 1024
+	begunCalls                         = 256
 	fullBacklog                        = 10 * time.Millisecond
 	// The first in line asks for its backlog again after backlogLasts.
 	backlogLasts = time.Millisecond
@@ -301,8 +301,13 @@ func (g *Gate) shed(now time.Duration, cut bool) {
 }
 
 func (g *Gate) refuses(c Call, backlog time.Duration) bool {
-	refused := g.detector.overloaded && g.isInExcess(c, g.usage.of(c), backlog)
+	if !g.detector.overloaded {
+		return false
+	}
+	used := g.usage.of(c)
+	refused := g.isInExcess(c, used, backlog)
 	if refused {
+		g.usage.chargeRefused(c, used)
 		g.countRefusal()
 	}
 	return refused
@@ -328,7 +333,9 @@ func (g *Gate) countRefusal() {
 // hasRoom goes by the repository's own backlog, so that calls to idle nodes pass those that wait for busy ones.
 func (g *Gate) hasRoom(c Call, backlog time.Duration) bool {
 	calls, most := time.Duration(g.working.Len()), time.Duration(calmCalls)
-	if g.detector.overloaded && !c.Begun {
+	if g.detector.overloaded && c.Begun {
+		most = begunCalls
+	} else if g.detector.overloaded {
 		most = overloadCalls
 	}
 	return calls < most || calls < maxCalls && calls*backlog < most*fullBacklog

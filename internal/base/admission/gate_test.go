@@ -72,6 +72,15 @@ func TestWhoeverAsksForLittlePassesAnOverload(t *testing.T) {
 	}
 }
 
+func TestQuietRepositoriesPassAnOverloadOfThousands(t *testing.T) {
+	quiet := &crowd{Call: Call{Repo: "quiet"}, repos: 5000, rate: capacity / 20}
+	m := newModel(&crowd{repos: 5000, uneven: true, rate: 10 * capacity, connections: 8000}, quiet)
+	m.run(2 * time.Second)
+	m.run(2 * halfLife)
+	require.Zero(t, quiet.failed())
+	require.Less(t, quiet.slowest, 30*time.Millisecond)
+}
+
 func TestAHiccupInAnOverloadRefusesNobodyWhoIsQuiet(t *testing.T) {
 	quiet := &crowd{Call: Call{Repo: "quiet"}, repos: 5000, rate: capacity / 5}
 	m := newModel(&crowd{repos: 100, rate: 3 * capacity, connections: 4096}, quiet)
@@ -151,6 +160,18 @@ func TestWhatPilesUpInAStallIsServedWhole(t *testing.T) {
 			require.Less(t, load.open+len(load.unsent), 10)
 		}
 	}
+}
+
+func TestAFloodIsNotExcusedByTheStallsThatItCauses(t *testing.T) {
+	load := &crowd{repos: 1000, rate: 4 * capacity, connections: 8000}
+	m := newModel(load)
+	m.run(idleTick)
+	m.paused = true
+	m.run(time.Second)
+	m.paused = false
+	m.run(time.Second)
+	require.True(t, m.Overloaded())
+	require.Less(t, m.waiting.Len(), largestCrowd)
 }
 
 func TestCallsThatWaitForNoProcessorTakeNobodysPlace(t *testing.T) {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -35,6 +36,8 @@ type crowd struct {
 	Call
 	// repos, unless zero, spreads the commands over that many repositories.
 	repos int
+	// uneven has their shares follow Zipf's law.
+	uneven bool
 	// rate is in commands a second. A closed crowd instead begins one whenever one ends.
 	rate   float64
 	closed bool
@@ -98,7 +101,9 @@ func (m *model) work() {
 	for _, c := range m.crowds {
 		for ; len(c.unsent) > 0 && (c.connections == 0 || c.open < c.connections); c.unsent = c.unsent[1:] {
 			call := c.Call
-			if c.repos > 0 {
+			if c.uneven {
+				call.Repo += strconv.Itoa(int(math.Pow(float64(c.repos), m.rng.Float64())))
+			} else if c.repos > 0 {
 				call.Repo += strconv.Itoa(m.rng.IntN(c.repos))
 			}
 			c.open++

@@ -20,6 +20,8 @@ const (
 	// What piles up in a stall may wait in the clients, so that the line does not shrink at first.
 	// At four fifths of the capacity, working it off takes gracePerStall times as long as the stall.
 	gracePerStall, maxGrace = 4, 30 * time.Second
+	// No stall excuses a line of largestPile calls. The start of a flood stalls a gateway too.
+	largestPile = 4 * largestCrowd
 	// A process is starved if a tick was over lookGap late before each of the last starvedLooks.
 	starvedLooks = 8
 )
@@ -72,7 +74,8 @@ func (d *detector) look(now time.Duration, s sight) {
 	if s.full && d.ended == 0 {
 		d.noteStall(now, now-d.lookedAt)
 	}
-	d.standing = streak(d.standing, s.long && s.waiting >= d.waiting-d.ended/shrinkPer && now >= d.graceUntil)
+	excused := now < d.graceUntil && s.waiting < largestPile
+	d.standing = streak(d.standing, s.long && s.waiting >= d.waiting-d.ended/shrinkPer && !excused)
 	d.starving = streak(d.starving, d.late)
 	d.easing = streak(d.easing, d.overloaded && d.refused*refusedOf <= d.admitted+d.refused)
 	d.overloaded = d.standing >= standingLooks || d.overloaded && d.easing < easingLooks

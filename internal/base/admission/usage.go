@@ -9,10 +9,13 @@ import (
 const (
 	// A call's rank rises by four each time that its usage doubles. A begun command's is lower by begunLead.
 	ranks, begunLead = 80, 4
-	// pushCost is what a push's call counts for, beside a read's 1, as it takes five times as long.
-	pushCost = 5
+	// pushCost is what a push's call counts for, beside a read's 1. It takes five times as long,
+	// so where both are in excess, pushes get most of the time.
+	pushCost = 3
 	// All usage is halved each halfLife. With a shorter memory, chance would hide who is quiet.
 	halfLife = 4 * time.Second
+	// A refused command counts as leastCalls while its usage is below quietUsage, and there are under maxRefusedKeys.
+	leastCalls, quietUsage, maxRefusedKeys = 2, 40, 1 << 18
 )
 
 var seed = maphash.MakeSeed()
@@ -22,10 +25,10 @@ var seed = maphash.MakeSeed()
 type usage struct {
 	// counts is by hashes, so the collector has nothing to scan.
 	counts map[uint64]float64
-	// The usual usage is the mean of what new commands had as they were let in, over the last two looks or so.
+	// The usual usage is the geometric mean of what new commands had as they were let in, over the last two looks or so.
 	// It must not follow a hiccup, in which only the quiet are let in.
-	usedSum, commands float64
-	halvedAt          time.Duration
+	doublings, commands float64
+	halvedAt            time.Duration
 }
 
 func usageKeys(c Call) (repo, subject uint64) {
@@ -53,30 +56,41 @@ func rankOf(c Call, used float64) int {
 // longestLine returns how many calls may go before a new command with that usage in an overload.
 // So the busiest askers keep the line short by themselves, and a quiet one is let in even while a hiccup has made it long.
 func (u *usage) longestLine(used float64) float64 {
-	quietness := (1 + u.usedSum) / (1 + u.commands) / used
-	return shortLine * quietness * quietness
+	quietness := math.Exp2(u.doublings/(1+u.commands)) / used
+	return shortLine * max(quietness*quietness, 0.25)
 }
 
 func (u *usage) charge(c Call) {
 	if !c.Begun {
-		u.usedSum, u.commands = u.usedSum+u.of(c), u.commands+1
+		u.doublings, u.commands = u.doublings+math.Log2(u.of(c)), u.commands+1
 	}
-	cost := 1.0
+	u.add(c, 1)
+}
+
+// chargeRefused counts a refused command, up to a small usage. Among thousands of repositories a fair share is a few commands,
+// so what was let in cannot tell a quiet one from one that asks for far more.
+func (u *usage) chargeRefused(c Call, used float64) {
+	if used < quietUsage && len(u.counts) < maxRefusedKeys {
+		u.add(c, leastCalls)
+	}
+}
+
+func (u *usage) add(c Call, calls float64) {
 	if c.Push {
-		cost = pushCost
+		calls *= pushCost
 	}
 	repo, subject := usageKeys(c)
-	u.counts[repo] += cost
-	u.counts[subject] += cost
+	u.counts[repo] += calls
+	u.counts[subject] += calls
 }
 
 // fade is called at each look.
 func (u *usage) fade(now time.Duration) {
-	u.usedSum, u.commands = u.usedSum/2, u.commands/2
+	u.doublings, u.commands = u.doublings/2, u.commands/2
 	if now-u.halvedAt < halfLife {
 		return
 	}
-	u.usedSum, u.halvedAt = u.usedSum/2, now
+	u.doublings, u.halvedAt = max(u.doublings-u.commands, 0), now
 	for key, count := range u.counts {
 		if count < 1 {
 			delete(u.counts, key)
