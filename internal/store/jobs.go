@@ -23,6 +23,9 @@ func cacheBytesFor(size objects.Size) int64 {
 	return max(privateCacheBytes, min(int64(2*size.Bytes), memory.Budget()/16))
 }
 
+// ObjectCount counts the stored objects, each copy of one apart.
+func (v *View) ObjectCount() uint64 { return v.state.published().Size().Objects }
+
 // CopyBytes is about the most memory that it takes to send the view's whole history.
 func (v *View) CopyBytes(byGit bool) int64 {
 	if byGit {

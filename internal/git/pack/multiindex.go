@@ -144,6 +144,37 @@ func (m *MultiIndex) Number(id git.ID) (Number, error) {
 	return n, nil
 }
 
+// EachNumber calls each with the numbers of stored objects, in any order. It reorders ids.
+func (m *MultiIndex) EachNumber(ids []git.ID, each func(Number)) error {
+	const scannedPerLookup = 64 // To read all ids in order costs as much as to look up one in so many.
+	if len(ids) > len(m.firstCopy)/scannedPerLookup {
+		slices.SortFunc(ids, git.ID.Compare)
+		ahead := slices.Compact(ids)
+		ids = ids[:0]
+		err := m.eachCopy(func(id git.ID, n Number) bool {
+			for ; len(ahead) > 0 && ahead[0].Compare(id) <= 0; ahead = ahead[1:] {
+				if ahead[0] == id {
+					each(n) // The first copy comes first.
+				} else {
+					ids = append(ids, ahead[0])
+				}
+			}
+			return len(ahead) > 0
+		})
+		if ids = append(ids, ahead...); err != nil {
+			return m.Source.Explain(err)
+		}
+	}
+	for _, id := range ids {
+		n, err := m.Number(id)
+		if err != nil {
+			return err
+		}
+		each(n)
+	}
+	return nil
+}
+
 // Numbers has the number of the object at each place in a file's index.
 type Numbers struct {
 	at []Number

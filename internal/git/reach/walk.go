@@ -64,7 +64,7 @@ func (w *Walk) addPeeled(root git.ID, kind git.Kind) error {
 	case kind == git.Commit:
 		return w.addCommit(n)
 	case kind == git.Tree:
-		return eachAdded(w.Objects.Source, change{tree: root}, w.meet)
+		return w.addTree(change{tree: root})
 	}
 	w.Marks.Add(n)
 	return nil
@@ -78,9 +78,6 @@ func (w *Walk) mark(n pack.Number, kind git.Kind) (isNew bool) {
 }
 
 func (w *Walk) meet(id git.ID, kind git.Kind) (isNew bool, _ error) {
-	if kind == git.Blob && w.Deepest != git.Blob {
-		return false, nil
-	}
 	n, err := w.Objects.Number(id)
 	return err == nil && w.mark(n, kind), err
 }
@@ -154,7 +151,34 @@ func (w *Walk) addContents(commit pack.Number) error {
 	if err != nil {
 		return err
 	}
-	return eachAdded(w.Objects.Source, root, w.meet)
+	return w.addTree(root)
+}
+
+// addTree marks what a tree adds to its former versions. It looks up the blobs together, as a shallow commit may add a million.
+func (w *Walk) addTree(root change) error {
+	const maxGathered = 1 << 18
+	var blobs []git.ID
+	markBlobs := func() error {
+		gathered := blobs
+		blobs = blobs[:0]
+		return w.Objects.EachNumber(gathered, func(n pack.Number) { w.mark(n, git.Blob) })
+	}
+	err := eachAdded(w.Objects.Source, root, func(id git.ID, kind git.Kind) (isNew bool, _ error) {
+		if kind != git.Blob {
+			return w.meet(id, kind)
+		}
+		if w.Deepest == git.Blob {
+			blobs = append(blobs, id)
+		}
+		if len(blobs) < maxGathered {
+			return false, nil
+		}
+		return false, markBlobs()
+	})
+	if err != nil {
+		return err
+	}
+	return markBlobs()
 }
 
 func (w *Walk) eachMember(of record, first, last git.Kind, each func(member)) error {

@@ -189,11 +189,21 @@ func (w *begunWriter) Write(p []byte) (int, error) {
 
 func isWholeHistory(rest *pb.Fetch) bool { return len(rest.GetHaves())+len(rest.GetShallows()) == 0 }
 
+// budgetFor has a shallow clone give up looking for its objects one by one once that has cost about as much as a look at them all.
+func budgetFor(view *store.View, rest *pb.Fetch) fetch.Budget {
+	const numberedPerLookup, leastObjects = 64, 20_000
+	budget := moderate
+	if len(rest.Haves) == 0 && len(rest.Shallows) > 0 {
+		budget.Objects = min(budget.Objects, max(leastObjects, int(view.ObjectCount()/numberedPerLookup)))
+	}
+	return budget
+}
+
 // writeInProcess returns git.ErrLarge, and has written nothing, if the pack needs a filter that only stock Git knows.
 func writeInProcess(ctx context.Context, w io.Writer, view *store.View, rest *pb.Fetch) error {
 	if !isWholeHistory(rest) || rest.Filter != "" { // With a filter it may be a few files.
 		buffered := bufio.NewWriterSize(w, streams.ChunkBytes)
-		if err := view.WriteRest(ctx, buffered, rest, moderate); err == nil {
+		if err := view.WriteRest(ctx, buffered, rest, budgetFor(view, rest)); err == nil {
 			return buffered.Flush()
 		} else if !errors.Is(err, git.ErrLarge) || !fetch.KnowsFilter(rest.Filter) {
 			return err
