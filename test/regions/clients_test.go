@@ -64,6 +64,10 @@ func TestClientsNeedOnlyTheFollower(t *testing.T) {
 	heal := link.Hold()
 	defer heal()
 	work.Git("push", a.Remote(0, "team/stale"), "main")
+	passing := work.Commit("passing", "file", "passing")
+	work.Git("push", a.Remote(0, "team/app"), "main:passing")
+	work.Git("push", a.Remote(0, "team/app"), ":passing")
+	work.Git("reset", "--quiet", "--hard", "main~")
 	const stale = "http.extraHeader=Quorate-Stale-Reads: any"
 	require.Contains(t, work.Git("-c", stale, "ls-remote", b.Remote(0, "team/stale")), work.ID("main~").String())
 	gitFails(t, work, "cannot reach its primary", "ls-remote", b.Remote(1, "team/stale"))
@@ -71,6 +75,8 @@ func TestClientsNeedOnlyTheFollower(t *testing.T) {
 	gitFails(t, work, "cannot reach its primary", "push", b.Remote(0, "team/stale"), "main:other")
 	heal()
 	awaitSameList(t, a, b, "team/")
+	reader := strings.TrimSpace(b.Quorate("token", "create", "--repo=team/*", "--scope=read"))
+	gittest.New(t, git.SHA1).Git("fetch", b.RemoteAs(reader, 0, "team/app"), passing.String())
 
 	status, err := b.API.GetStatus(t.Context())
 	require.NoError(t, err)

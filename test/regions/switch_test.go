@@ -135,10 +135,10 @@ func TestAForcedSwitchKeepsAndNamesEveryPushThatNeverCrossed(t *testing.T) {
 	require.Greater(t, b.Show("busy").Position, shown)
 
 	a.Up("--follow", b.Dir)
-	push(a, "busy")
-	push(third, "busy")
 	awaitSameList(t, a, b, "")
 	awaitSameList(t, third, b, "")
+	push(a, "busy")
+	push(third, "busy")
 	require.Contains(t, a.Quorate("status", "--wait", harness.Timeout.String()), "regions unsent")
 
 	promote(t, a)

@@ -294,7 +294,8 @@ func (c *copying) commitWithObjects(push *pb.Push) error {
 	if wants, _ := wantsAndHaves(push.Updates, nil); len(wants) == 0 {
 		return c.commit(push, nil)
 	}
-	have, err := c.contents()
+	defer c.claim(c.ctx, protocol.FamilyOf(c.repo))()
+	have, err := c.contents() // It fails if another gateway has brought them meanwhile.
 	if err != nil {
 		return err
 	}
@@ -306,7 +307,6 @@ func (c *copying) commitWithObjects(push *pb.Push) error {
 	if q.Wants, q.Haves = wantsAndHaves(push.Updates, have.values(most, nil)); len(q.Wants) == 0 {
 		return c.commit(push, nil)
 	}
-	defer c.copying.add(protocol.FamilyOf(c.repo))()
 	c.largePacks <- struct{}{}
 	defer func() { <-c.largePacks }()
 	response, err := primary{Region: c.Region, standing: c.standing, key: c.repo, repeats: true, long: true}.RoundTrip(newCall(c.ctx, c.standing, "pack", q))

@@ -57,7 +57,7 @@ func (r *Region) catchUp(ctx context.Context, s *standing, repo string) error {
 		if copied := summarize(repo, state); err != nil || isSame(copied, source) || hasCrossed(copied, s.Term, source.Shown) && source.Generation != 0 {
 			return err
 		}
-		if c := r.crew.Load(); c == nil || time.Since(began) > ownersTurn && !c.copying[protocol.FamilyOf(repo)] {
+		if c := r.crew.Load(); c == nil || time.Since(began) > ownersTurn && !c.isCopying(protocol.FamilyOf(repo)) {
 			return r.sync(ctx, repo)
 		}
 		done := r.wanted.add(repo)

@@ -29,10 +29,9 @@ const (
 
 // Promote makes this region the primary. If it cannot do so without loss, it does so only if that is accepted.
 func (r *Region) Promote(ctx context.Context, acceptLoss bool) (types.Promotion, error) {
-	s, err := r.hold(ctx, func(s *standing) bool { return s == nil || !s.leads() || r.hasLooked(s) })
+	r.AwaitLook(ctx)
+	s := r.standing.Load()
 	switch {
-	case err != nil:
-		return types.Promotion{}, err
 	case s == nil:
 		return types.Promotion{}, conflict("this cluster follows no other")
 	case s.leads():
@@ -45,7 +44,8 @@ func (r *Region) Promote(ctx context.Context, acceptLoss bool) (types.Promotion,
 		patience = lossTimeout
 	}
 	done := types.Promotion{Former: s.Primary}
-	if err = r.switchOver(ctx, s, patience); err == nil || ctx.Err() != nil {
+	err := r.switchOver(ctx, s, patience)
+	if err == nil || ctx.Err() != nil {
 		return done, err
 	} else if !acceptLoss {
 		return done, conflict("%v. To promote this follower all the same, and lose what it has not copied, give --accept-loss", err)

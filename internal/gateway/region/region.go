@@ -13,7 +13,7 @@
 // The files:
 //
 //	standing.go   who is the primary; members.go and rights.go are the tables that regions share
-//	link.go       calls another region; watch.go greets each, and serve.go and source.go answer
+//	link.go       calls another region; watch.go greets each, and serve.go, source.go and delta.go answer
 //	shards.go     shares the feed among a follower's gateways; sweep.go compares everything
 //	copy.go       copies one repository; fork.go starts one from a relative, and unsent.go keeps what never crossed
 //	current.go    makes a read current; clients.go passes the rest on
@@ -90,7 +90,8 @@ type Region struct {
 	crew      atomic.Pointer[crew]
 	// wanted has the repositories that readers await, and copying the families whose large packs are on their way.
 	wanted, copying tally
-	largePacks      chan struct{}
+	// claimed has the next post made early.
+	claimed, largePacks chan struct{}
 
 	peeks  flights[*regionpb.Summary]
 	copies flights[struct{}]
@@ -100,7 +101,7 @@ type Region struct {
 // New returns the region of a gateway. It must be closed.
 func New(cfg *config.Gateway, control *clustermap.Client) (_ *Region, err error) {
 	r := &Region{
-		config: cfg, control: control, largePacks: make(chan struct{}, maxLargePacks),
+		config: cfg, control: control, claimed: make(chan struct{}, 1), largePacks: make(chan struct{}, maxLargePacks),
 		records: clustermap.NewTable[record](control, recordTable), members: clustermap.NewTable[types.Member](control, memberTable),
 	}
 	r.rights = sync.OnceValue(func() *rights { return newRights(control) })
@@ -149,5 +150,6 @@ func (r *Region) Run() {
 			_, _ = r.await(term, func(now *standing) bool { return now.Term != s.Term }) // Either way the term is over.
 		}()
 		r.follow(term, s)
+		end()
 	}
 }

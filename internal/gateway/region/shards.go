@@ -24,7 +24,8 @@ const (
 	board                  = "follow"
 	gatewayKeys, shardKeys = "gateway/", "shard/"
 	postEvery              = 250 * time.Millisecond
-	absentAfter            = 3 * time.Second
+	// A gateway that has stopped posting loses its shards after absentAfter, and its claims on large packs after claimLasts.
+	absentAfter, claimLasts = 3 * time.Second, 15 * time.Second
 	// maxShards bounds what a follower costs its primary's feed.
 	maxShards = 8
 	// parallelCopies lets a shard keep up with 2,000 changes a second, 100 ms from the primary.
@@ -41,6 +42,8 @@ type gatewayPost struct {
 // shardPost is how far a shard has come.
 type shardPost struct {
 	Term uint64 `json:"term"`
+	// Reopenings changes when this region goes on without some of its own entries. All must then be compared again.
+	Reopenings uint64 `json:"reopenings,omitempty"`
 	changes.Progress
 	// Drained says that it has all that a primary which has yielded ever acknowledged.
 	Drained bool `json:"drained,omitempty"`
@@ -56,6 +59,8 @@ type crew struct {
 	shards []shardPost
 	// copying has the families whose large packs are on their way to other gateways.
 	copying map[string]bool
+	// posted is when this gateway made the post that went with this reading.
+	posted time.Time
 }
 
 func (c *crew) ownerOf(repo string) string {
@@ -70,8 +75,9 @@ func shardKey(index, count int) string { return fmt.Sprint(shardKeys, index, "/"
 // following is this gateway's part in copying one term's primary.
 type following struct {
 	*Region
-	standing *standing
-	since    time.Time
+	standing   *standing
+	since      time.Time
+	reopenings uint64
 	// seen has each gateway's last post, and when this one first saw it.
 	seen   map[string]sighting
 	shards map[string]*shard
@@ -82,13 +88,15 @@ type sighting struct {
 	at       time.Time
 }
 
-// follow copies until ctx ends. While control is down, the gateway goes on with the shards that it has.
+// follow copies until ctx ends, or one of this region's groups is reopened.
+// While control is down, the gateway goes on with the shards that it has.
 func (r *Region) follow(ctx context.Context, s *standing) {
 	f := &following{Region: r, standing: s, since: time.Now(), seen: map[string]sighting{}, shards: map[string]*shard{}}
+	defer r.changed.Fire()
 	defer r.crew.Store(nil)
 	var posted map[string]clustermap.Post
-	for err := ctx.Err(); err == nil; err = wake.After(ctx, postEvery) {
-		posts := f.posts()
+	for f.reopenings = r.control.View().ReopeningRanks(); ctx.Err() == nil && f.reopenings == r.control.View().ReopeningRanks(); f.rest(ctx) {
+		began, posts := time.Now(), f.posts()
 		if now, err := r.control.Board(ctx, board, posts); err == nil {
 			posted = now
 		} else if posted == nil {
@@ -98,6 +106,7 @@ func (r *Region) follow(ctx context.Context, s *standing) {
 			posted[key] = clustermap.Post{Value: value, Revision: time.Now().UnixNano()}
 		}
 		c := f.read(ctx, posted)
+		c.posted = began
 		f.takeShards(ctx, c)
 		r.crew.Store(c)
 		r.changed.Fire()
@@ -106,6 +115,39 @@ func (r *Region) follow(ctx context.Context, s *standing) {
 		}
 	}
 }
+
+func (f *following) rest(ctx context.Context) {
+	select {
+	case <-time.After(postEvery):
+	case <-f.claimed:
+		_ = wake.After(ctx, postEvery/10) // The loop sees that ctx has ended.
+	case <-ctx.Done():
+	}
+}
+
+// claim returns once this is the only gateway that brings large packs for a family. While control is down, it cannot tell, and goes on.
+func (r *Region) claim(ctx context.Context, family string) (release func()) {
+	for {
+		release, began := r.copying.add(family), time.Now()
+		wake.Signal(r.claimed)
+		if !r.awaitCrew(ctx, func(c *crew) bool { return c.posted.After(began) }).isCopying(family) || ctx.Err() != nil {
+			return release
+		}
+		release()
+		r.awaitCrew(ctx, func(c *crew) bool { return !c.isCopying(family) })
+	}
+}
+
+// awaitCrew returns nil at once if this gateway has no part in copying.
+func (r *Region) awaitCrew(ctx context.Context, until func(*crew) bool) (c *crew) {
+	_, _ = r.await(ctx, func(*standing) bool { // The caller's next step sees that ctx has ended.
+		c = r.crew.Load()
+		return c == nil || until(c)
+	})
+	return c
+}
+
+func (c *crew) isCopying(family string) bool { return c != nil && c.copying[family] }
 
 func (c *crew) isDrained() bool {
 	return !slices.ContainsFunc(c.shards, func(p shardPost) bool { return !p.Drained })
@@ -123,7 +165,7 @@ func (f *following) posts() map[string][]byte {
 		if progress.Checkpoint.Cursor == "" { // It may not have begun to run.
 			progress = sh.from
 		}
-		posts[key], _ = json.Marshal(shardPost{f.standing.Term, progress, drains && progress.CaughtUp(sh.drainsSince)})
+		posts[key], _ = json.Marshal(shardPost{f.standing.Term, f.reopenings, progress, drains && progress.CaughtUp(sh.drainsSince)})
 	}
 	return posts
 }
@@ -131,21 +173,24 @@ func (f *following) posts() map[string][]byte {
 // read works out the crew from the board, and copies what readers at other gateways await of this one.
 func (f *following) read(ctx context.Context, posted map[string]clustermap.Post) *crew {
 	c := &crew{term: f.standing.Term, since: f.since, copying: map[string]bool{}}
-	var present, wanted []string
+	present, wanted := []string{f.config.Name}, []string(nil)
 	for _, key := range slices.Sorted(maps.Keys(posted)) {
 		name, isGateway := strings.CutPrefix(key, gatewayKeys)
 		if isGateway && f.seen[name].revision != posted[key].Revision {
 			f.seen[name] = sighting{posted[key].Revision, time.Now()}
 		}
 		var post gatewayPost
-		if !isGateway || time.Since(f.seen[name].at) > absentAfter || json.Unmarshal(posted[key].Value, &post) != nil {
+		if !isGateway || time.Since(f.seen[name].at) > claimLasts || json.Unmarshal(posted[key].Value, &post) != nil {
 			continue
 		}
-		present, wanted = append(present, name), append(wanted, post.Wanted...)
+		if time.Since(f.seen[name].at) <= absentAfter {
+			present, wanted = append(present, name), append(wanted, post.Wanted...)
+		}
 		for _, family := range post.Copying {
 			c.copying[family] = c.copying[family] || name != f.config.Name
 		}
 	}
+	present = slices.Compact(slices.Sorted(slices.Values(present)))
 	count := 1
 	for count < maxShards && (count < len(present) || hasShardsOver(posted, count)) {
 		count *= 2
@@ -176,7 +221,7 @@ func hasShardsOver(posted map[string]clustermap.Post, count int) bool {
 func (f *following) postOf(posted map[string]clustermap.Post, index, count int) shardPost {
 	for ; count > 0; count /= 2 {
 		var post shardPost
-		if json.Unmarshal(posted[shardKey(index%count, count)].Value, &post) == nil && post.Term == f.standing.Term {
+		if json.Unmarshal(posted[shardKey(index%count, count)].Value, &post) == nil && post.Term == f.standing.Term && post.Reopenings == f.reopenings {
 			return post
 		}
 	}

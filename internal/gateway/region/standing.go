@@ -195,6 +195,11 @@ func (r *Region) settled(ctx context.Context) (*standing, error) {
 	return r.hold(ctx, func(s *standing) bool { return s == nil || s.Phase == "" && (!s.leads() || r.hasLooked(s)) })
 }
 
+// AwaitLook returns once a primary has asked whether it still is one. A gateway that starts says that it is ready only then.
+func (r *Region) AwaitLook(ctx context.Context) {
+	_, _ = r.hold(ctx, func(s *standing) bool { return s == nil || !s.leads() || r.hasLooked(s) }) // Each request checks again.
+}
+
 // confirmed returns a standing that includes every change which was in force before the call.
 func (r *Region) confirmed() (*standing, error) {
 	if r.Access.AwaitChanges(); r.Access.InDoubt() {

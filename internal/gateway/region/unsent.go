@@ -23,14 +23,16 @@ const unsentKey = "unsent"
 const maxNamedEntries = 1000
 
 // hasUnsent reports whether the repository has references that the primary has never had. That is so for
-// the last pushes of a former primary, and for the copy of a repository that the primary has lost whole.
+// the last pushes of a former primary, also at a follower that had more of them than its successor, and for the copy of a repository that the primary has lost whole.
 func (c *copying) hasUnsent() bool {
 	local, source := c.local, c.source.Summary
 	switch {
 	case local.GetMeta().GetStorageId() == 0 || protocol.SameDigest(local.Digest, nil):
 		return false
-	case protocol.Follows(local):
-		return source.Generation == 0
+	case protocol.Follows(local) && source.Generation != 0:
+		if o := local.Meta.Origin; !hasCrossed(source, o.Term, 0) || hasCrossed(source, o.Term, o.Shown) {
+			return false
+		}
 	}
 	return !protocol.SameDigest(local.Digest, source.Digest) && !protocol.SameDigest(local.Digest, source.Origin.GetDigest())
 }

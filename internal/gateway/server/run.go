@@ -125,6 +125,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	})
 	g.join(own, cluster, hooks.Feed, rest)
 	go own.Run()
+	own.AwaitLook(ctx)
 	closeSSH, err := g.listenSSH()
 	if err != nil {
 		return err

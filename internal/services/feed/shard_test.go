@@ -69,6 +69,25 @@ func TestAQuietShardsCursorOutlivesTheOtherShardsChanges(t *testing.T) {
 	})
 }
 
+func TestAQuietShardReachesTheEndAtOnce(t *testing.T) {
+	withGroup(t, 0, func(c *client) {
+		if c.shard = (&feedpb.Shard{Count: 2}); InShard(c.shard, "other") {
+			c.shard.Index++
+		}
+		c.read(1)
+		c.push("other")
+		pass(time.Second)
+		reader, began := c.reader(), time.Now()
+		reader.Shard = c.shard
+		for more := true; more; {
+			page, err := reader.ReadTowardEnd(c.Context(), c.cursor)
+			require.NoError(c, err)
+			c.cursor, more = page.Cursor, page.More
+		}
+		require.Less(c, time.Since(began), passGap/10, "on the simulated clock")
+	})
+}
+
 func TestAShardIsAnIndexAndACount(t *testing.T) {
 	for _, bad := range []string{"1", "4/4", "0/0", "-1/4", "0/65", "0/4x", "a/b", "0/4/8"} {
 		_, err := ParseShard(bad)
