@@ -58,8 +58,8 @@ func follow(t testing.TB, primary *harness.Cluster, link *relay.Link, flags ...s
 	return c
 }
 
-// awaitSameList waits until two clusters list the same repositories, at the same positions. A listing asks no other region.
-func awaitSameList(t testing.TB, a, b *harness.Cluster, prefix string) {
+// awaitSameList waits until a follower lists its primary's repositories, at their present positions. A listing asks no other region.
+func awaitSameList(t testing.TB, primary, follower *harness.Cluster, prefix string) {
 	t.Helper()
 	list := func(c *harness.Cluster) ([]types.Summary, error) {
 		live, err := client.Collect(c.API.Repos(t.Context(), prefix, false))
@@ -68,10 +68,15 @@ func awaitSameList(t testing.TB, a, b *harness.Cluster, prefix string) {
 		return slices.DeleteFunc(append(live, deleted...), neverCrossed), errors.Join(err, deletedErr)
 	}
 	harness.Eventually(t, func() error {
-		ours, err := list(a)
-		theirs, theirErr := list(b)
+		ours, err := list(primary)
+		for i := 0; i < len(ours) && err == nil && ours[i].Deleted.IsZero(); i++ { // A listing may lack the last push.
+			var page types.RefPage
+			page, err = primary.API.ListRefs(t.Context(), ours[i].Name, types.ListRefsParams{Limit: 1})
+			ours[i].Position = page.Position
+		}
+		theirs, theirErr := list(follower)
 		if err = errors.Join(err, theirErr); err == nil && !reflect.DeepEqual(ours, theirs) {
-			err = fmt.Errorf("one region lists\n%+v\nand the other\n%+v\n%s", ours, theirs, a.Try("regions", "list").Stdout+b.Try("regions", "list").Stdout)
+			err = fmt.Errorf("one region lists\n%+v\nand the other\n%+v\n%s", ours, theirs, follower.Try("regions", "list").Stdout)
 		}
 		return err
 	})

@@ -135,8 +135,8 @@ func TestAForcedSwitchKeepsAndNamesEveryPushThatNeverCrossed(t *testing.T) {
 	require.Greater(t, b.Show("busy").Position, shown)
 
 	a.Up("--follow", b.Dir)
-	awaitSameList(t, a, b, "")
-	awaitSameList(t, third, b, "")
+	awaitSameList(t, b, a, "")
+	awaitSameList(t, b, third, "")
 	push(a, "busy")
 	push(third, "busy")
 	require.Contains(t, a.Quorate("status", "--wait", harness.Timeout.String()), "regions unsent")

@@ -526,7 +526,7 @@ type Page struct {
 	More      bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	// A group has been reopened since the cursor. The page is empty, and its cursor goes on from the same place.
 	Reopened bool `protobuf:"varint,4,opt,name=reopened,proto3" json:"reopened,omitempty"`
-	// In the first page of a read to the end, the repositories that may have an acknowledged write which no disk has logged yet.
+	// In each page of a read to the end, the repositories that may have an acknowledged write which no disk has logged yet.
 	Unsettled     []string `protobuf:"bytes,5,rep,name=unsettled,proto3" json:"unsettled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -38,12 +38,12 @@ func (s *Service) Read(ctx context.Context, request *feedpb.ReadRequest) (*feedp
 			return nil, err
 		}
 	}
-	var unsettled []string
 	if request.ToEnd && session.ends == nil {
 		session.ends = s.ends(ctx, true)
-		for _, end := range session.ends {
-			unsettled = append(unsettled, end.Unsettled...)
-		}
+	}
+	var unsettled []string
+	for _, end := range session.ends {
+		unsettled = append(unsettled, end.Unsettled...)
 	}
 	page, err := session.read(ctx, limit, deadline)
 	if err == nil && request.ToEnd && !page.Reopened {
