@@ -41,6 +41,7 @@ type Options struct {
 	Window    report.Window `placeholder:"10s-12s" help:"Report this period, and the calm before it, apart."`
 	Nodes     []string      `placeholder:"NAME" help:"Report the repositories that have a replica on these nodes apart."`
 	StartAt   int64         `placeholder:"UNIX-TIME" help:"Begin the warm-up at this second, to keep in step with other generators."`
+	Balance   bool          `help:"Pass over a gateway while its /readyz fails, as a load balancer would."`
 	SetUpOnly bool          `help:"Make the repositories, and stop."`
 	Record    string        `type:"path" placeholder:"FILE" help:"Save the history, for 'bench check'."`
 	Waits     string        `type:"path" placeholder:"FILE" help:"Save every wait, for 'bench split'."`
@@ -127,6 +128,11 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 		return nil, err
 	}
 	defer client.Close()
+	if options.Balance {
+		balancing, stop := context.WithCancel(ctx)
+		defer stop()
+		go client.Balance(balancing)
+	}
 	progress := target.Progress
 	if progress == nil {
 		progress = func(string) {}
@@ -163,6 +169,9 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 	cores := (cpuTime() - cpuBefore).Seconds() / time.Since(began).Seconds()
 	idle, stolen := readMachine().since(machineBefore)
 
+	if err := r.saveWaits(); err != nil {
+		return nil, err
+	}
 	progress("checking")
 	record := &history.Record{Baseline: r.baseline}
 	for _, repo := range r.repos {
@@ -185,7 +194,7 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 	if result.Rows[0].Pushes.WaitMs.Count == 0 {
 		err = errors.New("no push was due after the warm-up, so the figures mean nothing: raise --duration")
 	}
-	return result, errors.Join(err, save(record, options.Record), r.saveWaits())
+	return result, errors.Join(err, save(record, options.Record))
 }
 
 func (r *run) saveWaits() error {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -110,6 +111,7 @@ type value struct {
 func (b *bundle) reads() (ops []operation, initial []content.ID, listed map[value]Span) {
 	initial, listed = make([]content.ID, len(b.refs)), map[value]Span{}
 	firstSeen := slices.Repeat([]Span{{Return: never}}, len(b.refs))
+	lulls := b.lulls()
 	for _, view := range b.repo.Views {
 		var terms []term
 		var ahead [][]Value
@@ -121,11 +123,12 @@ func (b *bundle) reads() (ops []operation, initial []content.ID, listed map[valu
 		if terms == nil {
 			continue
 		}
-		ops = slices.Grow(ops, len(view.Listings))
+		// Nothing changes during a lull, so one of its equal listings stands for all. A busy repository has thousands of bundles.
+		var shown Span
 		for n, span := range view.Listings {
 			for i, values := range ahead {
 				if len(values) > 0 && values[0].Listing == n {
-					terms = slices.Clone(terms)
+					terms, shown = slices.Clone(terms), Span{}
 					terms[i].old, ahead[i] = values[0].ID, values[1:]
 					listed[value{terms[i].ref, values[0].ID}] = span
 				}
@@ -133,14 +136,40 @@ func (b *bundle) reads() (ops []operation, initial []content.ID, listed map[valu
 					firstSeen[t.ref], initial[t.ref] = span, t.old
 				}
 			}
-			ops = append(ops, operation{span, read, terms})
 			if n+1 == view.Final {
-				ops[len(ops)-1].action = finalRead
+				ops = append(ops, operation{span, finalRead, terms})
+			} else if !shown.surrounds(span) {
+				ops, shown = append(ops, operation{span, read, terms}), lullAround(lulls, span)
 			}
 		}
 	}
 	return ops, initial, listed
 }
+
+// lulls returns, in order, the times in which none of the bundle's pushes can take effect.
+func (b *bundle) lulls() (lulls []Span) {
+	from := -never
+	for _, p := range slices.SortedFunc(slices.Values(b.pushes), func(a, b *Push) int { return cmp.Compare(a.Call, b.Call) }) {
+		if from < p.Call {
+			lulls = append(lulls, Span{from, p.Call})
+		}
+		if from = max(from, p.Return); p.Outcome == smart.Unknown {
+			return lulls
+		}
+	}
+	return append(lulls, Span{from, never})
+}
+
+// lullAround returns the lull that surrounds a span, or an empty one.
+func lullAround(lulls []Span, span Span) Span {
+	i, _ := slices.BinarySearchFunc(lulls, span, func(lull, span Span) int { return cmp.Compare(lull.Return, span.Return) })
+	if i < len(lulls) && lulls[i].surrounds(span) {
+		return lulls[i]
+	}
+	return Span{}
+}
+
+func (s Span) surrounds(inner Span) bool { return s.Call < inner.Call && inner.Return < s.Return }
 
 // terms returns the updates of a push that fall in the bundle.
 func (b *bundle) terms(p *Push) (terms []term) {
