@@ -27,7 +27,7 @@ func (n *node) repairSlots() int {
 
 // Moves, and repairs that can wait, each begin with leastRate repositories a second for each of the node's cores.
 // That rises by up to spareFactor while pushes need not wait.
-const leastRate, spareFactor = 50, 100
+const leastRate, spareFactor = 25, 200
 
 // backgroundGap returns a function for the time between those. The machine's nodes share its cores.
 func (n *node) backgroundGap() func() time.Duration {

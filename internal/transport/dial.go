@@ -85,6 +85,14 @@ func (p *peer) redialGap() time.Duration {
 		}
 		return min(max(redialAfter, absent*redialGapPerPeer), slowRedialGap)
 	}
+	return p.longRedialGap()
+}
+
+// longRedialGap is for a peer that is not expected soon.
+func (p *peer) longRedialGap() time.Duration {
+	if p.t.count.Load() <= fewPeers {
+		return slowRedialGap
+	}
 	return slowRedialGap + time.Duration(p.session%uint64(redialSpread))
 }
 

@@ -191,7 +191,7 @@ func (p *peer) use(now time.Duration) {
 	switch {
 	case len(p.conns) > 0 || p == p.t.self:
 	case p.willCall():
-		p.dialAfter(slowRedialGap) // A firewall refuses too.
+		p.dialAfter(p.longRedialGap()) // A firewall refuses too.
 	default:
 		p.dialAfter(p.redialGap())
 		p.watch()
