@@ -69,6 +69,10 @@ func (p Permission) allows(repo string, scope Scope) bool {
 	if target, isStage := protocol.CutStage(repo); isStage && p.Repo != repo {
 		repo, scope = target, Admin
 	}
+	// So is a fork of unsent pushes, which no later block or hiding of its parent reaches.
+	if parent, isUnsent := protocol.CutUnsent(repo); isUnsent {
+		repo, scope = parent, Admin
+	}
 	return p.Scope.includes(scope) && protocol.Glob(p.Repo, repo)
 }
 

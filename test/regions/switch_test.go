@@ -2,6 +2,7 @@ package regions_test
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -145,9 +146,12 @@ func TestAForcedSwitchKeepsAndNamesEveryPushThatNeverCrossed(t *testing.T) {
 	push(b, "busy", "quiet", "idle")
 	list, err := a.API.ListUnsent(t.Context())
 	require.NoError(t, err)
+	reader := strings.TrimSpace(a.Quorate("token", "create", "--repo=*", "--scope=write"))
+	require.NotContains(t, a.REST(reader, 0).Call("GET repos", "").Is(200).Body, "unsent")
 	var named []string
 	for _, unsent := range list.Unsent {
 		kept := gittest.New(t, git.SHA1)
+		gitFails(t, kept, "may not read", "ls-remote", a.RemoteAs(reader, 0, unsent.KeptIn))
 		for _, e := range unsent.Events {
 			for _, u := range e.Updates {
 				kept.Git("fetch", a.Remote(0, unsent.KeptIn), u.Ref)

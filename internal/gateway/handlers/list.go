@@ -51,7 +51,9 @@ func (s *Server) listRepos(c *call) error {
 	}
 	page, listing := types.RepoPage{Repos: []types.Summary{}}, inspect.Listing{Prefix: prefix, After: c.query("after"), Limit: limit, Deleted: deleted}
 	page.Next, err = s.listPage(c.Context(), listing, partial, func(name string, state *pb.State) {
-		page.Repos = append(page.Repos, summarize(name, state, state.Meta.GetHead(), c.token.Allows(name, auth.Admin)))
+		if c.token.Allows(name, auth.Read) { // A fork of unsent pushes is for admins.
+			page.Repos = append(page.Repos, summarize(name, state, state.Meta.GetHead(), c.token.Allows(name, auth.Admin)))
+		}
 	})
 	if err != nil {
 		return err

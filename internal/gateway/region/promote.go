@@ -73,8 +73,11 @@ func (r *Region) switchOver(ctx context.Context, s *standing, patience time.Dura
 		return fmt.Errorf("nothing has changed, as this follower is not ready: it is %s", r.progress(s))
 	}
 	if now := r.standing.Load(); now.Term == s.Term && now.Phase == "" {
-		if err := r.takeOver(ctx); err != nil && !errors.Is(err, errSwitching) {
-			return fmt.Errorf("the primary did not yield: %w", err)
+		err := r.takeOver(ctx)
+		if _, refused := errors.AsType[*types.Error](err); refused {
+			return fmt.Errorf("the switch cannot go on: %w", err)
+		} else if err != nil && !errors.Is(err, errSwitching) {
+			return fmt.Errorf("%w. The primary may have yielded, and the switch then ends by itself once the link works: run promote again to see", err)
 		}
 	}
 	if !within(func(now *standing) bool { return now.Term != s.Term }) {
