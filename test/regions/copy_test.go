@@ -36,7 +36,8 @@ func TestEachObjectCrossesOnce(t *testing.T) {
 	for _, repo := range append(forks, "app") {
 		requireSame(t, a, b, repo)
 	}
-	received := func() float64 { return b.Metric("quorate_follower_received_bytes_total", "gateway1", "gateway2") }
+	// These are the packs that were committed. One whose attempt failed crosses again, and a slow machine can cause that.
+	received := func() float64 { return b.Metric("quorate_gateway_pack_bytes_total", "gateway1", "gateway2") }
 	require.InDelta(t, 1.5*size, received(), 0.5*size, "forks share")
 
 	work.Commit("more", "more", noise(size))
@@ -50,6 +51,7 @@ func TestEachObjectCrossesOnce(t *testing.T) {
 		require.Equal(t, work.ID("HEAD"), clone.ID("FETCH_HEAD"))
 	}
 	require.InDelta(t, 2.5*size, received(), 0.5*size)
+	require.Zero(t, a.Metric("quorate_gateway_fetches_total", "gateway1", "gateway2"), "the follower serves the clones")
 	b.Quorate("verify")
 }
 

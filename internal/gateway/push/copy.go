@@ -8,6 +8,7 @@ import (
 	"quorate/internal/base/admission"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/request"
 	"quorate/internal/git"
 	"quorate/internal/git/intake"
 	"quorate/internal/protocol"
@@ -34,7 +35,11 @@ func (svc *Service) Copy(ctx context.Context, repo string, position uint64, push
 			return failed(err)
 		}
 	}
-	return svc.Repos.Cluster.Push(repo, push, p.inline)
+	answer := svc.Repos.Cluster.Push(repo, push, p.inline)
+	if outcomeOf(answer) == request.OK {
+		packBytes.Add(float64(p.about.GetSize()))
+	}
+	return answer
 }
 
 // packConn is a connection that is only read.

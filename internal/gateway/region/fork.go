@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"quorate/internal/api/types"
+	"quorate/internal/base/wake"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/refs"
@@ -68,7 +69,12 @@ func (c *copying) createFrom(relative string) error {
 	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: c.unfinished()}
 	push.Meta.ForkOf, push.Meta.ForkPosition = relative, state.Position
 	push.Updates, _ = gateway.OneEntryOf(&c.config.Limits, holding(c.source.Refs, found.Common))
-	return c.commit(push, nil)
+	// A replica whose relative lags lacks the objects for a moment. Giving up would bring them all over the link.
+	for pause := firstLook; ; pause *= 4 {
+		if err := c.commit(push.CloneVT(), nil); !errors.Is(err, errLacksObjects) || pause > claimLasts || wake.After(c.ctx, pause) != nil {
+			return err
+		}
+	}
 }
 
 // syncOlder brings a relative up to date if it is the family's root or the older of the two. So two forks never wait for each other.

@@ -73,7 +73,7 @@ func (r *Region) switchOver(ctx context.Context, s *standing, patience time.Dura
 		return fmt.Errorf("nothing has changed, as this follower is not ready: it is %s", r.progress(s))
 	}
 	if now := r.standing.Load(); now.Term == s.Term && now.Phase == "" {
-		err := r.takeOver(ctx)
+		err := r.takeOver(ctx, now, 0)
 		if _, refused := errors.AsType[*types.Error](err); refused {
 			return fmt.Errorf("the switch cannot go on: %w", err)
 		} else if err != nil && !errors.Is(err, errSwitching) {
@@ -88,13 +88,23 @@ func (r *Region) switchOver(ctx context.Context, s *standing, patience time.Dura
 	return nil
 }
 
-// takeOver has the primary yield, and begins to drain it.
-func (r *Region) takeOver(ctx context.Context) error {
-	s, yielded := r.standing.Load(), new(regionpb.Hello)
-	if s.leads() {
-		return nil
+// hearOfYield takes in a region's word that it gave up one term for this region to begin the next. The answer that said so may have been lost.
+func (r *Region) hearOfYield(from string, yielded, next uint64) {
+	r.hear(claim{yielded, r.standing.Load().members[from]})
+	switch s := r.standing.Load(); {
+	case s.Term == yielded && s.Primary == from && s.Phase == "":
+		r.start("taking over", func(ctx context.Context) error { return r.takeOver(ctx, s, next) })
+	case s.leads() && yielded < s.Term && s.Term < next: // It was forced meanwhile, by a clock that is behind.
+		r.start("raising the term", func(ctx context.Context) error {
+			return r.change(ctx, during(s.Term, func(own *record) { own.Term = next }))
+		})
 	}
-	if err := r.ask(ctx, s, "yield", "", new(regionpb.Hello), yielded); err != nil {
+}
+
+// takeOver has the primary yield, and begins to drain it. Unless next is zero, it only goes on with a switch to that term.
+func (r *Region) takeOver(ctx context.Context, s *standing, next uint64) error {
+	yielded := new(regionpb.Yield)
+	if err := r.ask(ctx, s, "yield", "", &regionpb.Yield{Term: next}, yielded); err != nil {
 		return err
 	}
 	if err := r.copyRights(ctx); err != nil {
@@ -104,16 +114,16 @@ func (r *Region) takeOver(ctx context.Context) error {
 }
 
 // yield is the primary's side of that. It may be repeated.
-func (r *Region) yield(ctx context.Context, to string, term uint64) (*regionpb.Hello, error) {
+func (r *Region) yield(ctx context.Context, to string, term uint64, begins bool) (*regionpb.Yield, error) {
 	if !mayLead(r.standing.Load().members[to]) {
 		return nil, conflict("%s cannot be the primary", to)
 	}
 	if err := r.hearEveryGateway(ctx); err != nil { // Writes must not stop for a switch that cannot go on.
 		return nil, err
 	}
-	yielded := new(regionpb.Hello)
+	yielded := new(regionpb.Yield)
 	err := r.change(ctx, func(own *record) error {
-		if own.Primary == own.Self && own.Term == term {
+		if begins && own.Primary == own.Self && own.Term == term {
 			slog.Warn("this region yields to another, which it then follows", "primary", to)
 			own.Primary, own.Term, own.Yielded = to, nextTerm(term), term
 		}
@@ -140,14 +150,7 @@ func (r *Region) hearEveryGateway(ctx context.Context) error {
 
 // open ends this region's time as a follower in a term.
 func (r *Region) open(ctx context.Context, term uint64) error {
-	r.mu.Lock()
-	heard := r.later.term
-	r.mu.Unlock()
-	err := r.change(ctx, during(term, func(own *record) {
-		if own.Phase = opening; own.Next < max(heard, term+1) {
-			own.Next = nextTerm(max(heard, term))
-		}
-	}))
+	err := r.change(ctx, during(term, func(own *record) { own.Phase, own.Next = opening, cmp.Or(own.Next, nextTerm(term)) }))
 	if err == nil {
 		err = r.changeSoon(ctx, term, func(own *record) {
 			*own = record{Self: own.Self, Secret: own.Secret, Term: own.Next, Primary: own.Self}

@@ -62,6 +62,8 @@ func TestOnlyAnotherRegionsLaterTermChangesThePrimary(t *testing.T) {
 	west := record{Self: "west", Term: 5, Primary: "east", Phase: draining, Next: 6}
 	require.Equal(t, west, west.after(claimBy("north", 5)))
 	require.Equal(t, west, west.after(claimBy("west", 6)), "it has yet to copy the last writes")
+	returned := record{Self: "west", Term: 4, Primary: "west"}
+	require.Equal(t, returned, returned.after(claimBy("west", 6)), "it has missed a term")
 	require.Equal(t, record{Self: "west", Term: 7, Primary: "north"}, west.after(claimBy("north", 7)))
 }
 

@@ -69,7 +69,9 @@ func (r *Region) serve(w http.ResponseWriter, call *http.Request) error {
 	}
 	switch verb {
 	case "yield":
-		return reply(w, call, func(ctx context.Context, _ *regionpb.Hello) (*regionpb.Hello, error) { return r.yield(ctx, from, term) })
+		return reply(w, call, func(ctx context.Context, q *regionpb.Yield) (*regionpb.Yield, error) {
+			return r.yield(ctx, from, term, q.Term == 0)
+		})
 	case "rights":
 		return reply(w, call, r.answerRights)
 	case "feed":

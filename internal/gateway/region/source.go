@@ -58,6 +58,12 @@ func (r *Region) answerChanges(ctx context.Context, q *regionpb.ChangesRequest) 
 	if err != nil || q.Peek || isSame(have, answer.Summary) {
 		return answer, err
 	}
+	if protocol.Follows(state) && have.Shown > answer.Summary.Shown && !protocol.SameDigest(have.Digest, state.Digest) && r.Leads() {
+		// Pushes have been lost. The reset tells the webhooks now, as the repository may never have another write.
+		if err := r.Adopt(ctx, repo); err != nil {
+			return nil, err
+		}
+	}
 	now, err := r.contentsOf(ctx, place, state)
 	if err != nil {
 		return nil, err

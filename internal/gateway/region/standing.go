@@ -49,7 +49,7 @@ type record struct {
 	Next  uint64 `json:"next,omitempty"`
 }
 
-// claim is another region's word that a term has begun.
+// claim is the word that another region has begun a term.
 type claim struct {
 	term    uint64
 	primary types.Member
@@ -99,32 +99,27 @@ func (r *Region) restate() {
 	r.changed.Fire()
 }
 
-// after returns the record of a region that has heard a claim. One that names a follower itself does not make it lead: see takeOver.
+// after returns the record of a region that has heard a claim. No claim makes it lead.
 func (own record) after(c claim) record {
-	if c.term <= own.Term || c.primary.Name == own.Self && own.Primary != own.Self {
+	if c.term <= own.Term || c.primary.Name == own.Self {
 		return own
 	}
 	return record{Self: own.Self, Secret: own.Secret, Term: c.term, Primary: c.primary.Name}
 }
 
-// hear takes in another region's word.
+// hear takes in the word that another region is the primary.
 func (r *Region) hear(c claim) {
-	r.mu.Lock()
-	news := c.term > r.later.term
-	if news {
-		r.later = c
-	}
-	r.mu.Unlock()
-	if news {
-		if before := r.standing.Load(); before.after(c).Primary != before.Primary {
-			slog.Warn("another region has been promoted, and this one follows it", "primary", c.primary.Name)
+	s := r.standing.Load()
+	if s.after(c) != s.record {
+		slog.Warn("another region has been promoted, and this one follows it", "primary", c.primary.Name)
+		r.mu.Lock()
+		if c.term > r.later.term {
+			r.later = c
 		}
+		r.mu.Unlock()
 		r.restate()
 	}
-	stored, _ := r.records.Get(recordRow)
-	if s := r.standing.Load(); c.term > s.Term && s.Phase == "" {
-		r.start("taking over", r.takeOver)
-	} else if s.Term > max(stored.Term, r.enrolled.Term) {
+	if stored, _ := r.records.Get(recordRow); r.standing.Load().Term > max(stored.Term, r.enrolled.Term) {
 		r.start("storing the primary", func(ctx context.Context) error { return r.change(ctx, func(*record) error { return nil }) })
 	}
 }

@@ -163,13 +163,16 @@ func (r *Region) greet(ctx context.Context, a *address) error {
 func (r *Region) hello(s *standing) *regionpb.Hello {
 	primary, _ := json.Marshal(s.members[s.Primary]) // Strings and numbers always encode.
 	progress, _ := json.Marshal(r.progress(s))
-	return &regionpb.Hello{Term: s.Term, Primary: primary, Progress: progress, Rights: r.rights().present().sum}
+	return &regionpb.Hello{Term: s.Term, Yielded: s.Yielded, Primary: primary, Progress: progress, Rights: r.rights().present().sum}
 }
 
 func (r *Region) takeHello(from string, theirs *regionpb.Hello) {
 	said, c := lastWord{at: time.Now()}, claim{term: theirs.Term}
 	if json.Unmarshal(theirs.Primary, &c.primary) == nil && c.primary.Name != "" {
 		r.hear(c)
+	}
+	if c.primary.Name == r.standing.Load().Self && theirs.Yielded != 0 {
+		r.hearOfYield(from, theirs.Yielded, theirs.Term)
 	}
 	_ = json.Unmarshal(theirs.Progress, &said.progress) // Without it, the status shows none.
 	r.addresses.mu.Lock()

@@ -31,8 +31,10 @@ type Hello struct {
 	// The primary of that term, as a row of the table of members.
 	Primary []byte `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
 	// How far the sender has copied, as the API shows it.
-	Progress      []byte `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
-	Rights        uint64 `protobuf:"fixed64,4,opt,name=rights,proto3" json:"rights,omitempty"`
+	Progress []byte `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	Rights   uint64 `protobuf:"fixed64,4,opt,name=rights,proto3" json:"rights,omitempty"`
+	// The term that the sender gave up to that primary, if it did.
+	Yielded       uint64 `protobuf:"varint,5,opt,name=yielded,proto3" json:"yielded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,6 +97,58 @@ func (x *Hello) GetRights() uint64 {
 	return 0
 }
 
+func (x *Hello) GetYielded() uint64 {
+	if x != nil {
+		return x.Yielded
+	}
+	return 0
+}
+
+// Yield has the term that the successor is to begin. In a question, zero asks the primary to give up its term, and any other only whether it has.
+type Yield struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Yield) Reset() {
+	*x = Yield{}
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Yield) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Yield) ProtoMessage() {}
+
+func (x *Yield) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Yield.ProtoReflect.Descriptor instead.
+func (*Yield) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Yield) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // Rights is some rows of the tables that regions share, by the table's name, a slash and the row's key.
 type Rights struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -107,7 +161,7 @@ type Rights struct {
 
 func (x *Rights) Reset() {
 	*x = Rights{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[1]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -119,7 +173,7 @@ func (x *Rights) String() string {
 func (*Rights) ProtoMessage() {}
 
 func (x *Rights) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[1]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -132,7 +186,7 @@ func (x *Rights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rights.ProtoReflect.Descriptor instead.
 func (*Rights) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{1}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Rights) GetRows() []*Row {
@@ -159,7 +213,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[2]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -171,7 +225,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[2]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -184,7 +238,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{2}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Row) GetKey() string {
@@ -220,7 +274,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[3]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +286,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[3]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +299,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{3}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Summary) GetRepo() string {
@@ -322,7 +376,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[4]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +388,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[4]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +401,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{4}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChangesRequest) GetHave() *Summary {
@@ -390,7 +444,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[5]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +456,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[5]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +469,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{5}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Changes) GetSummary() *Summary {
@@ -507,7 +561,7 @@ type PackRequest struct {
 
 func (x *PackRequest) Reset() {
 	*x = PackRequest{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[6]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +573,7 @@ func (x *PackRequest) String() string {
 func (*PackRequest) ProtoMessage() {}
 
 func (x *PackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[6]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +586,7 @@ func (x *PackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackRequest.ProtoReflect.Descriptor instead.
 func (*PackRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{6}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PackRequest) GetRepo() string {
@@ -575,7 +629,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[7]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +641,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[7]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +654,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{7}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Rows) GetRepo() string {
@@ -636,7 +690,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[8]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +702,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[8]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +715,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{8}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Scope) GetShard() uint32 {
@@ -697,7 +751,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[9]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +763,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[9]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +776,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{9}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FeedRequest) GetScope() *Scope {
@@ -766,7 +820,7 @@ type FeedPage struct {
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[10]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +832,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[10]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +845,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{10}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FeedPage) GetRepos() []string {
@@ -834,7 +888,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[11]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +900,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[11]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +913,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{11}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListRequest) GetScope() *Scope {
@@ -893,7 +947,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[12]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +959,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[12]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +972,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{12}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListPage) GetRepos() []*Summary {
@@ -939,12 +993,15 @@ var File_internal_gateway_region_regionpb_link_proto protoreflect.FileDescriptor
 
 const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\n" +
-	"+internal/gateway/region/regionpb/link.proto\x12\x0equorate.region\x1a internal/protocol/pb/state.proto\"i\n" +
+	"+internal/gateway/region/regionpb/link.proto\x12\x0equorate.region\x1a internal/protocol/pb/state.proto\"\x83\x01\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1a\n" +
 	"\bprogress\x18\x03 \x01(\fR\bprogress\x12\x16\n" +
-	"\x06rights\x18\x04 \x01(\x06R\x06rights\"E\n" +
+	"\x06rights\x18\x04 \x01(\x06R\x06rights\x12\x18\n" +
+	"\ayielded\x18\x05 \x01(\x04R\ayielded\"\x1b\n" +
+	"\x05Yield\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"E\n" +
 	"\x06Rights\x12'\n" +
 	"\x04rows\x18\x01 \x03(\v2\x13.quorate.region.RowR\x04rows\x12\x12\n" +
 	"\x04sums\x18\x02 \x03(\x06R\x04sums\"-\n" +
@@ -1025,43 +1082,44 @@ func file_internal_gateway_region_regionpb_link_proto_rawDescGZIP() []byte {
 	return file_internal_gateway_region_regionpb_link_proto_rawDescData
 }
 
-var file_internal_gateway_region_regionpb_link_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_gateway_region_regionpb_link_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_gateway_region_regionpb_link_proto_goTypes = []any{
 	(*Hello)(nil),          // 0: quorate.region.Hello
-	(*Rights)(nil),         // 1: quorate.region.Rights
-	(*Row)(nil),            // 2: quorate.region.Row
-	(*Summary)(nil),        // 3: quorate.region.Summary
-	(*ChangesRequest)(nil), // 4: quorate.region.ChangesRequest
-	(*Changes)(nil),        // 5: quorate.region.Changes
-	(*PackRequest)(nil),    // 6: quorate.region.PackRequest
-	(*Rows)(nil),           // 7: quorate.region.Rows
-	(*Scope)(nil),          // 8: quorate.region.Scope
-	(*FeedRequest)(nil),    // 9: quorate.region.FeedRequest
-	(*FeedPage)(nil),       // 10: quorate.region.FeedPage
-	(*ListRequest)(nil),    // 11: quorate.region.ListRequest
-	(*ListPage)(nil),       // 12: quorate.region.ListPage
-	(*pb.Origin)(nil),      // 13: quorate.protocol.Origin
-	(*pb.State)(nil),       // 14: quorate.protocol.State
-	(*pb.Update)(nil),      // 15: quorate.protocol.Update
-	(*pb.Consumed)(nil),    // 16: quorate.protocol.Consumed
-	(*pb.Ref)(nil),         // 17: quorate.protocol.Ref
-	(*pb.Rewinds)(nil),     // 18: quorate.protocol.Rewinds
+	(*Yield)(nil),          // 1: quorate.region.Yield
+	(*Rights)(nil),         // 2: quorate.region.Rights
+	(*Row)(nil),            // 3: quorate.region.Row
+	(*Summary)(nil),        // 4: quorate.region.Summary
+	(*ChangesRequest)(nil), // 5: quorate.region.ChangesRequest
+	(*Changes)(nil),        // 6: quorate.region.Changes
+	(*PackRequest)(nil),    // 7: quorate.region.PackRequest
+	(*Rows)(nil),           // 8: quorate.region.Rows
+	(*Scope)(nil),          // 9: quorate.region.Scope
+	(*FeedRequest)(nil),    // 10: quorate.region.FeedRequest
+	(*FeedPage)(nil),       // 11: quorate.region.FeedPage
+	(*ListRequest)(nil),    // 12: quorate.region.ListRequest
+	(*ListPage)(nil),       // 13: quorate.region.ListPage
+	(*pb.Origin)(nil),      // 14: quorate.protocol.Origin
+	(*pb.State)(nil),       // 15: quorate.protocol.State
+	(*pb.Update)(nil),      // 16: quorate.protocol.Update
+	(*pb.Consumed)(nil),    // 17: quorate.protocol.Consumed
+	(*pb.Ref)(nil),         // 18: quorate.protocol.Ref
+	(*pb.Rewinds)(nil),     // 19: quorate.protocol.Rewinds
 }
 var file_internal_gateway_region_regionpb_link_proto_depIdxs = []int32{
-	2,  // 0: quorate.region.Rights.rows:type_name -> quorate.region.Row
-	13, // 1: quorate.region.Summary.origin:type_name -> quorate.protocol.Origin
-	3,  // 2: quorate.region.ChangesRequest.have:type_name -> quorate.region.Summary
-	3,  // 3: quorate.region.Changes.summary:type_name -> quorate.region.Summary
-	14, // 4: quorate.region.Changes.state:type_name -> quorate.protocol.State
-	15, // 5: quorate.region.Changes.updates:type_name -> quorate.protocol.Update
-	16, // 6: quorate.region.Changes.rows:type_name -> quorate.protocol.Consumed
-	17, // 7: quorate.region.Changes.refs:type_name -> quorate.protocol.Ref
-	18, // 8: quorate.region.Changes.rewinds:type_name -> quorate.protocol.Rewinds
-	5,  // 9: quorate.region.Changes.earlier:type_name -> quorate.region.Changes
-	16, // 10: quorate.region.Rows.rows:type_name -> quorate.protocol.Consumed
-	8,  // 11: quorate.region.FeedRequest.scope:type_name -> quorate.region.Scope
-	8,  // 12: quorate.region.ListRequest.scope:type_name -> quorate.region.Scope
-	3,  // 13: quorate.region.ListPage.repos:type_name -> quorate.region.Summary
+	3,  // 0: quorate.region.Rights.rows:type_name -> quorate.region.Row
+	14, // 1: quorate.region.Summary.origin:type_name -> quorate.protocol.Origin
+	4,  // 2: quorate.region.ChangesRequest.have:type_name -> quorate.region.Summary
+	4,  // 3: quorate.region.Changes.summary:type_name -> quorate.region.Summary
+	15, // 4: quorate.region.Changes.state:type_name -> quorate.protocol.State
+	16, // 5: quorate.region.Changes.updates:type_name -> quorate.protocol.Update
+	17, // 6: quorate.region.Changes.rows:type_name -> quorate.protocol.Consumed
+	18, // 7: quorate.region.Changes.refs:type_name -> quorate.protocol.Ref
+	19, // 8: quorate.region.Changes.rewinds:type_name -> quorate.protocol.Rewinds
+	6,  // 9: quorate.region.Changes.earlier:type_name -> quorate.region.Changes
+	17, // 10: quorate.region.Rows.rows:type_name -> quorate.protocol.Consumed
+	9,  // 11: quorate.region.FeedRequest.scope:type_name -> quorate.region.Scope
+	9,  // 12: quorate.region.ListRequest.scope:type_name -> quorate.region.Scope
+	4,  // 13: quorate.region.ListPage.repos:type_name -> quorate.region.Summary
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
@@ -1080,7 +1138,7 @@ func file_internal_gateway_region_regionpb_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_region_regionpb_link_proto_rawDesc), len(file_internal_gateway_region_regionpb_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,6 +24,25 @@ func (m *Hello) ReadFields(r *protoread.Reader) {
 			m.Progress = r.Bytes()
 		case 4:
 			m.Rights = r.Fixed64()
+		case 5:
+			m.Yielded = r.Varint()
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Yield) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Yield) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Term = r.Varint()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -26,6 +26,7 @@ func (m *Hello) CloneVT() *Hello {
 	r := new(Hello)
 	r.Term = m.Term
 	r.Rights = m.Rights
+	r.Yielded = m.Yielded
 	if rhs := m.Primary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -44,6 +45,23 @@ func (m *Hello) CloneVT() *Hello {
 }
 
 func (m *Hello) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Yield) CloneVT() *Yield {
+	if m == nil {
+		return (*Yield)(nil)
+	}
+	r := new(Yield)
+	r.Term = m.Term
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Yield) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -446,11 +464,33 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if this.Rights != that.Rights {
 		return false
 	}
+	if this.Yielded != that.Yielded {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Hello) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Hello)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Yield) EqualVT(that *Yield) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Term != that.Term {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Yield) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Yield)
 	if !ok {
 		return false
 	}
@@ -1007,6 +1047,11 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Yielded != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Yielded))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Rights != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Rights))
@@ -1026,6 +1071,44 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Primary)))
 		i--
 		dAtA[i] = 0x12
+	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Yield) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Yield) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Yield) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Term != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
@@ -1957,6 +2040,22 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.Rights != 0 {
 		n += 9
+	}
+	if m.Yielded != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Yielded))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Yield) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Term != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
 	n += len(m.unknownFields)
 	return n
