@@ -144,10 +144,6 @@ func (s *Store) synced(bytes int, took time.Duration, err error) {
 	syncSeconds.Observe(took.Seconds())
 }
 
-func (s *Store) syncsPlainly(why error) {
-	s.options.Log.Info("the system refuses asynchronous syncs, so each push takes more processor time", "error", why)
-}
-
 // Usage says how full the disk is.
 type Usage struct {
 	Repositories          uint64

@@ -181,7 +181,7 @@ func (s *Store) open() (err error) {
 	}
 	s.log, err = wal.Open(wal.Options{
 		Disk: s.disk, Dir: s.path(disk.LogDir), ZoneBytes: s.options.zoneBytes, Apply: s.db.Apply, Synced: s.synced,
-		ZeroedBytes: s.options.zeroedBytes(), Plain: s.syncsPlainly, Refusal: s.space.Refusal,
+		ZeroedBytes: s.options.zeroedBytes(), Refusal: s.space.Refusal,
 	}, from)
 	if err != nil {
 		return err

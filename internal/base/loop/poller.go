@@ -208,9 +208,3 @@ func syscallError(name string, errno syscall.Errno) error {
 	}
 	return os.NewSyscallError(name, errno)
 }
-
-// Watch sets a signal whenever a file that never blocks, such as an eventfd, becomes readable. Call stop before closing the file.
-func Watch(fd int, readable *Signal) (stop func(), _ error) {
-	start()
-	return func() { shared.poller.unwatch(fd) }, shared.poller.watch(fd, unix.EPOLLIN, func(uint32) { readable.Set() })
-}

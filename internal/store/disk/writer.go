@@ -2,9 +2,13 @@ package disk
 
 import (
 	"io"
+	"os"
 	"sync/atomic"
+	"syscall"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"quorate/internal/base/loop"
 )
@@ -15,65 +19,58 @@ const MaxLoopBytes = 256 << 10
 // writing counts the process's calls of WriteDurably that are in progress. While a disk is stalled, it soon stays above zero.
 var writing atomic.Int32
 
-// Writer makes one durable write at a time, while its caller's thread goes on with other tasks of the event loop.
-// A worker of the kernel writes and syncs, by io_uring. Where the system refuses that, the caller detaches and does both itself.
-//
-// Linux's older AIO is allowed in more containers, but it keeps a killed process's sockets open for tens of milliseconds,
-// which delays a failover. journal/log.md has the measurements.
-type Writer struct {
-	refused func(error)
-	// ring is nil if writes are plain.
-	ring *ring
-}
-
-// NewWriter returns a writer for the disk's files. Refused is told, at most once, why their syncs are plain from then on.
-func (d *Disk) NewWriter(refused func(error)) *Writer {
-	w := &Writer{refused: refused}
-	if d.FS == vfs.Default { // Any other is a test's, which must see every sync.
-		var err error
-		if w.ring, err = newRing(); err != nil {
-			refused(err)
-		}
-	}
-	return w
-}
-
-// WriteDurably writes data at an offset, and syncs it.
-func (w *Writer) WriteDurably(file vfs.File, data []byte, offset int64) error {
+// WriteDurably writes data at an offset, and syncs it, on the caller's own thread.
+// By io_uring a push waited twice as long for the log, and Linux's AIO delays a failover. journal/log.md has the measurements.
+func (d *Disk) WriteDurably(file vfs.File, data []byte, offset int64) error {
+	loop.Detach()
 	writing.Add(1)
 	defer writing.Add(-1)
+	if d.FS != vfs.Default { // It is a test's, which must see every sync.
+		return writeAndSync(file, data, offset)
+	}
 	for len(data) > 0 {
-		if w.ring == nil {
-			return writeAndSync(file, data, offset)
-		}
-		if err := w.ring.beginWrite(file.Fd(), data, offset); err != nil {
-			w.Close()
-			w.refused(err)
-			continue
-		}
-		n, err := w.ring.awaitWrite()
-		if err != nil {
-			return err
-		} else if n == 0 {
+		rest := unix.Iovec{Base: &data[0]}
+		rest.SetLen(len(data))
+		switch n, errno := writeAndSyncAside(file.Fd(), &rest, uint64(offset)); {
+		case errno == unix.EINTR:
+		case errno != 0:
+			return os.NewSyscallError("write and sync", errno)
+		case n == 0:
 			return io.ErrShortWrite
+		default:
+			data, offset = data[n:], offset+int64(n)
 		}
-		data, offset = data[n:], offset+int64(n)
 	}
 	return nil
 }
 
 func writeAndSync(file vfs.File, data []byte, offset int64) error {
-	loop.Detach()
 	if _, err := file.WriteAt(data, offset); err != nil {
 		return err
 	}
 	return file.SyncData()
 }
 
-// Close gives the kernel its resources back. Later syncs are plain.
-func (w *Writer) Close() {
-	if w.ring != nil {
-		w.ring.close()
-		w.ring = nil
+// writeAndSyncAside returns how many bytes it has made durable. It gives its processor back to Go's scheduler first.
+// After an ordinary system call has blocked, the runtime's monitor takes the processor away, and then polls fifty times in a row.
+// The stack must not grow meanwhile.
+//
+//go:nosplit
+//go:norace
+func writeAndSyncAside(fd uintptr, data *unix.Iovec, offset uint64) (n uintptr, errno unix.Errno) {
+	enterBlockingCall()
+	n, _, errno = syscall.RawSyscall6(unix.SYS_PWRITEV, fd, uintptr(unsafe.Pointer(data)), 1, uintptr(offset), uintptr(offset>>32), 0)
+	if errno == 0 {
+		_, _, errno = syscall.RawSyscall6(unix.SYS_FDATASYNC, fd, 0, 0, 0, 0, 0)
 	}
+	leaveBlockingCall()
+	return n, errno
 }
+
+// Go keeps these two for outside callers: see go.dev/issue/67401.
+
+//go:linkname enterBlockingCall runtime.entersyscallblock
+func enterBlockingCall()
+
+//go:linkname leaveBlockingCall runtime.exitsyscall
+func leaveBlockingCall()

@@ -36,7 +36,7 @@ func TestAStalledDatabaseHoldsUpNoDurableWrite(t *testing.T) {
 		require.Equal(t, Point{end, uint64(i + 1)}, l.Durable())
 	}
 	require.Zero(t, l.Applied())
-	restarted, err := openIn(system, "log", nil)
+	restarted, err := openIn(system, "log")
 	require.NoError(t, err)
 	require.Equal(t, written, restarted.batches)
 	require.Equal(t, l.Durable(), restarted.Applied())

@@ -6,7 +6,7 @@
 //   - An address counts bytes from the log's beginning, and never changes.
 //   - One committer writes and syncs. Batches reach the database only after that, and
 //     in order. So the database never shows what a crash could take away.
-//   - The committer is a task of the event loop. No thread waits for its sync, unless the system leaves no choice.
+//   - The committer is a task of the event loop, which it leaves for each write.
 //   - A segment is named after its first address, and ends where the next one
 //     starts. After a failed write or fsync the committer trusts nothing past
 //     the last sync: it writes that again, in a new segment.
@@ -55,8 +55,6 @@ type Options struct {
 	Apply func(batches [][]byte, to Point) error
 	// Synced is told how long each write and fsync took, and how it ended.
 	Synced func(bytes int, took time.Duration, err error)
-	// Plain is told, at most once, why each sync blocks a thread from then on.
-	Plain func(why error)
 	// Refusal, if set, makes the log read-only, and is the answer to every write.
 	Refusal error
 }
@@ -117,7 +115,6 @@ func Open(options Options, from Point) (*Log, error) {
 		return nil, err
 	}
 	l.queue.start = l.Applied().Address
-	l.tail.writer = l.Disk.NewWriter(l.Plain)
 	loop.Go(l.commitLoop)
 	return l, nil
 }
@@ -256,7 +253,6 @@ func (l *Log) Close() error {
 	loop.Detach()
 	<-l.done
 	l.tail.close()
-	l.tail.writer.Close()
 	l.backlog.timer.Stop()
 	if err := l.CatchUp(); err != nil {
 		return err

@@ -25,13 +25,13 @@ type opened struct {
 	batches []string
 }
 
-func open(system vfs.FS) (*opened, error) { return openIn(system, "/", nil) }
+func open(system vfs.FS) (*opened, error) { return openIn(system, "/") }
 
-func openIn(system vfs.FS, dir string, plain func(error)) (*opened, error) {
+func openIn(system vfs.FS, dir string) (*opened, error) {
 	o := &opened{}
 	var err error
 	o.Log, err = Open(Options{
-		Disk: disk.New(system), Dir: dir, ZoneBytes: 16 << 10, ZeroedBytes: 4 << 10, Plain: plain, Synced: func(int, time.Duration, error) {},
+		Disk: disk.New(system), Dir: dir, ZoneBytes: 16 << 10, ZeroedBytes: 4 << 10, Synced: func(int, time.Duration, error) {},
 		Apply: func(batches [][]byte, _ Point) error {
 			o.mu.Lock()
 			defer o.mu.Unlock()

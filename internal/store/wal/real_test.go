@@ -16,12 +16,12 @@ import (
 	"quorate/internal/base/loop"
 )
 
-// bothWays runs a test on real files, with each kind of sync. Only the default file system gets asynchronous ones.
+// bothWays runs a test on real files, with each kind of sync. On the default file system the log makes its own system calls.
 func bothWays(t *testing.T, test func(t *testing.T, openAt func(dir string) *opened)) {
-	for name, system := range map[string]vfs.FS{"asynchronous": vfs.Default, "plain": struct{ vfs.FS }{vfs.Default}} {
+	for name, system := range map[string]vfs.FS{"direct": vfs.Default, "plain": struct{ vfs.FS }{vfs.Default}} {
 		t.Run(name, func(t *testing.T) {
 			test(t, func(dir string) *opened {
-				l, err := openIn(system, dir, func(why error) { t.Log("this system refuses asynchronous syncs, so these are plain too:", why) })
+				l, err := openIn(system, dir)
 				require.NoError(t, err)
 				return l
 			})

@@ -133,7 +133,7 @@ func detachments(t *testing.T) float64 {
 
 func TestAReadOfWhatWasJustWrittenStaysOnTheLoop(t *testing.T) {
 	d := newDevice(t)
-	l, err := openIn(vfs.Default, d.dir, nil)
+	l, err := openIn(vfs.Default, d.dir)
 	require.NoError(t, err)
 	defer l.Close()
 	address, err := l.Put("owner", []byte("text"))

@@ -7,16 +7,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/base/loop"
-	"quorate/internal/store/disk"
 )
 
 // tail is the committer's open segment.
 type tail struct {
 	// file is nil if the next write begins a segment.
-	file   vfs.File
-	start  uint64
-	writer *disk.Writer
-	zeros  zeros
+	file  vfs.File
+	start uint64
+	zeros zeros
 }
 
 // write makes a flight durable.
@@ -38,7 +36,7 @@ func (l *Log) write(flight span) error {
 	}
 	offset := int64(flight.start - t.start)
 	t.zeros.awaitBefore(offset + int64(len(flight.data)))
-	err := t.writer.WriteDurably(t.file, flight.data, offset)
+	err := l.Disk.WriteDurably(t.file, flight.data, offset)
 	if err == nil && fresh {
 		err = l.Disk.Sync(l.Dir)
 	}
