@@ -31,6 +31,9 @@ None of the alternatives was built.
 - **That the feed's end has every acknowledged push.** A coordinator can die between its answer and the publication. Each node now also names the repositories with an entry that is only recorded.
 - **That owning a shard is enough for a pack to cross once.** A shard changes hands while a pack is on its way, as when the second gateway starts. Large packs are now claimed on the board.
 - **That a fork of unsent pushes could take its parent's readers.** An independent check blocked the parent at the new primary, and then read the fork with a reader's token.
+- **That any word of a later term was a cue to go on with a switch.** The same check saw a returning primary take its role back unasked, with no drain, so its successor's pushes went into unsent forks. Two greetings at once made it ask for a yield, and its stored record still said that it led.
+  Now no word makes a region lead, only the region that yielded can restart a switch, and only `promote` can ask for a yield.
+- **That `copy` events could serve `repo restore`.** They have the times and numbers of their crossing, so it restored a wrong state. History now begins at the last of them.
 
 ## Figures
 

@@ -138,6 +138,8 @@ func TestAForcedSwitchKeepsAndNamesEveryPushThatNeverCrossed(t *testing.T) {
 	a.Up("--follow", b.Dir)
 	awaitSameList(t, b, a, "")
 	awaitSameList(t, b, third, "")
+	require.Greater(t, b.Show("quiet").Position, shown, "its loss is told, though it has had no write")
+	b.Try("repo", "restore", "later", "--position=2").Fails(t, "does not reach back")
 	push(a, "busy")
 	push(third, "busy")
 	require.Contains(t, a.Quorate("status", "--wait", harness.Timeout.String()), "regions unsent")

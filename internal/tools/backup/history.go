@@ -39,7 +39,7 @@ func (r remote) refsAt(ctx context.Context, there types.Summary, listed refs, po
 			return nil, err
 		}
 		for _, event := range page.Events {
-			if startsGeneration(event) {
+			if startsHistory(event) {
 				return nil, errNotKept
 			}
 			for _, u := range event.Updates {
@@ -57,8 +57,9 @@ func (r remote) refsAt(ctx context.Context, there types.Summary, listed refs, po
 	return goal, nil
 }
 
-// startsGeneration reports whether the events before one are of an earlier generation, to which only a backup goes back.
-func startsGeneration(e types.Event) bool { return e.Op == "undelete" }
+// startsHistory reports whether the events before one are of an earlier generation, or stand for another region's
+// without their times and positions. Only a backup goes back past it.
+func startsHistory(e types.Event) bool { return e.Op == "undelete" || e.Op == types.Copy }
 
 // requireObjects fails if a prune has destroyed any of ids. The cluster has all that a stored object reaches.
 func (r remote) requireObjects(ctx context.Context, ids []string) error {
@@ -90,9 +91,9 @@ func (r remote) positionAt(ctx context.Context, there types.Description, at time
 		later = cmp.Or(later, firstAfter(page.Events, at))
 		for i, e := range page.Events {
 			switch {
-			case startsGeneration(e) && e.Time.After(at):
+			case startsHistory(e) && e.Time.After(at):
 				return 0, errNotKept
-			case startsGeneration(e): // Events of the earlier generation may have later times.
+			case startsHistory(e): // Events of the earlier generation may have later times.
 				restore.after = 0
 				position, since, later, nextPush = e.Position, e.Time, firstAfter(page.Events[i:], at), math.MaxUint64
 			case later == nil || e.Position < later.Position: // The events of one position apply together.

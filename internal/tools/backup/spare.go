@@ -90,7 +90,7 @@ func (w *writes) add(event types.Event) {
 	// A restore brings back anyone's writes without their events. So does an undelete, at which an earlier release's feed starts afresh.
 	// An import that only hides references may have been refused, so that vouches for nothing.
 	vouches := imported && (len(event.Updates) > 0 || event.Head != "")
-	w.forgotten = restored || startsGeneration(event) || w.forgotten && !vouches
+	w.forgotten = restored || startsHistory(event) || w.forgotten && !vouches
 	if event.Head != "" {
 		w.movedHead, w.restoring = !imported, restored && event.Head == protocol.RestoringHead
 	}
