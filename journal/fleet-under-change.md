@@ -35,5 +35,6 @@ So the failovers themselves were not the trouble. All three are now spread out o
 
 **Its return.** Every machine was 85 to 99% busy for seven seconds, the survivors too. A returning node used 1.1 s of processor time, and each survivor 0.9 s more than usual, where a node has 0.28 core.
 No function had over 13%. We had expected a hot spot, and there was none: the work has to be spread over time.
+By reading, there was also a livelock. Each word of a restart voided the acknowledgements of all of a coordinator's groups, and a survivor heard about a hundred in three seconds. It now voids only those of the teller's groups.
 
 **Calm.** Saving watermarks every 5 ms took 7% of the nodes' time. The gap now follows the number of peers.

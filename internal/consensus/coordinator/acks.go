@@ -17,23 +17,27 @@ type ack struct {
 	excluded []string
 }
 
-// restarted voids every acknowledgement so far, even one that is still on its way. Some disk may no longer have those writes.
+// restarted voids every acknowledgement so far in the teller's groups, even one that is still on its way. Some disk may no longer have those writes.
+// Other groups are told by their own members. To void theirs too would let no push through while a zone returns.
 func (c *Coordinator) restarted(req request) {
-	c.restarts++
+	for _, t := range c.terms {
+		if slices.Contains(t.nodes, req.from.Node) {
+			t.restarts++
+		}
+	}
 	c.answer(req, nil, protocol.Yes)
 }
 
 // startAfresh asks again for the acknowledgements that a restart has voided, and reports whether there was one.
 func (p *poll) startAfresh() bool {
-	c := p.term.coordinator
-	if p.restarts == c.restarts {
+	if p.restarts == p.term.restarts {
 		return false
 	}
 	for _, a := range p.acks {
 		p.await(a.Node)
 	}
-	p.restarts, p.acks = c.restarts, nil
-	c.calls.Renew(&p.Call)
+	p.restarts, p.acks = p.term.restarts, nil
+	p.term.coordinator.calls.Renew(&p.Call)
 	for _, node := range p.awaited {
 		p.ask(node)
 	}

@@ -55,8 +55,6 @@ type Coordinator struct {
 
 	calls *call.Table
 	terms map[uint32]*term
-	// restarts counts those that it has been told of.
-	restarts uint64
 	// arrivals counts submissions, so that a round knows which came before it.
 	arrivals uint64
 	// heldBytes is the size of all unanswered submissions.

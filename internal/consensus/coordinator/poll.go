@@ -67,7 +67,7 @@ func (t *term) open(p *poll) { t.openTo(p, t.nodes...) }
 func (t *term) openTo(p *poll, nodes ...string) {
 	p.term, p.Among, p.awaited = t, t.nodes, append(p.room.awaited[:0], nodes...)
 	p.inFlight, p.acks = append(p.room.inFlight[:0], p.inFlight...), append(p.room.acks[:0], p.acks...)
-	p.resend, p.retry, p.restarts = max(p.resend, firstResend), firstRetry, t.coordinator.restarts
+	p.resend, p.retry, p.restarts = max(p.resend, firstResend), firstRetry, t.restarts
 	p.resendAt = t.env.Now().Add(p.resend)
 	p.Answer, p.Late = p.receive, p.late
 	t.coordinator.calls.Open(&p.Call, p.resend)

@@ -33,6 +33,8 @@ type term struct {
 	repos     map[string]*repo
 	// banned holds the pushes that were resolved before they arrived.
 	banned map[string]bool
+	// restarts counts those that its members have told of.
+	restarts uint64
 	// pushes counts the unanswered submissions.
 	pushes int
 	// The group is not offered to its home before handoverAt. That has been steady since homeSteadyAt, unless this is zero.

@@ -32,7 +32,7 @@ var restartMutants = []mutant{
 	{"rule 20 believes a member that waits", "consensus/recovery/wait.go", " && !said.waits", ""},
 	{"rule 20 has the sides of a move wait for each other", "consensus/recovery/holdings.go", "r.mayLackPromises(group)", "r.Waits(group)"},
 	{"rule 20 takes an answer about another configuration", "consensus/recovery/wait.go", "].version == config.Version", "].version != 0"},
-	{"rule 20 counts an earlier run's acknowledgement", "consensus/coordinator/acks.go", "c.restarts++", ""},
+	{"rule 20 counts an earlier run's acknowledgement", "consensus/coordinator/acks.go", "t.restarts++", ""},
 	{"rule 20 fences off no coordinator", "consensus/recovery/notes.go", "r.fenceOff(question.Restarted.Nodes)", ""},
 	{"rule 20 lets an absent pair commit", "consensus/coordinator/acks.go", "j >= 0 {", "j >= len(acks) {"},
 	{"rule 20 counts again before a withdrawal", "consensus/recovery/withdraw.go", "if answers && !k.failing {", "if k.waived = true; k.waived {"},
