@@ -37,7 +37,7 @@ func (m *Monorepo) openAtScale(ctx context.Context, r *run) error {
 	if err != nil {
 		return err
 	}
-	m.repo = r.open(name, tip.First(r.label()))
+	m.repo = r.open(name, tip.Today().First(r.label())) // Once main has been forced back, an old commit does not land.
 	// Both leave out the pull requests. They show annotated tags differently, so in one view each listing would be slow to compare with the last.
 	m.advertised, m.listed = m.repo.history.View(m.repo.fetched.Prefixes...), m.repo.fetched
 	err = r.persist(ctx, func(s *smart.Session) error {

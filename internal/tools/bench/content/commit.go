@@ -77,6 +77,11 @@ func (c *Commit) Haves() []ID {
 	return append(append(make([]ID, 0, firstHaves), c.ID), c.ancestors[:min(len(c.ancestors), firstHaves-1)]...)
 }
 
+// Today returns c with its children dated from now on.
+func (c *Commit) Today() *Commit {
+	return &Commit{ID: c.ID, root: c.root, data: c.data, unixTime: time.Now().Unix()}
+}
+
 // First returns a change on c that follows from the label alone.
 func (c *Commit) First(label string) *Change {
 	return c.Edit(rand.New(rand.NewPCG(xxhash.Sum64String(label), 0)), 0, 1000, label+" begins")
