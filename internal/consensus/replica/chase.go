@@ -12,8 +12,8 @@ import (
 // It asks only while it is running entries. A copy takes as long whatever the pushes do.
 
 const (
-	// chaseWindow is how long the replica watches before it estimates when it will have caught up.
-	chaseWindow = 2 * time.Second
+	// chaseWindow is how long the replica watches before it estimates when it will have caught up. Its first seconds are slow, as its caches are cold.
+	chaseWindow = 10 * time.Second
 	// maxChase is the longest estimate that it accepts.
 	maxChase = 30 * time.Second
 	// laggingGap is how often it asks, once it has begun to.
