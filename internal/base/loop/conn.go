@@ -42,6 +42,8 @@ type direction struct {
 	timer   *Timer
 	timerAt time.Duration
 	waiting atomic.Bool
+	// impatient, which belongs to the user, ends a wait before it begins.
+	impatient bool
 }
 
 // Adopt moves a connection to the loop, and closes it in package net. Nobody may be using it.
@@ -165,7 +167,9 @@ func (c *Conn) Read(b []byte) (int, error) {
 	Lock(&c.in.user)
 	defer c.in.user.Unlock()
 	for {
-		if err := c.in.await(); err != nil {
+		if err := c.in.await(); err == ErrNotReady { //nolint:errorlint // It is never wrapped.
+			return 0, err
+		} else if err != nil {
 			return 0, c.failure("read", err)
 		}
 		n, err := c.transfer(unix.SYS_RECVFROM, b, 0)
@@ -182,6 +186,16 @@ func (c *Conn) Read(b []byte) (int, error) {
 		return n, c.failure("read", err)
 	}
 }
+
+// ErrNotReady ends a Read that may not wait. It is a temporary net.Error, so TLS goes on after it.
+var ErrNotReady error = unix.EAGAIN
+
+// SetImpatient says whether a Read returns ErrNotReady instead of waiting. Only the reader may call it.
+func (c *Conn) SetImpatient(impatient bool) { c.in.impatient = impatient }
+
+// WhenReadable follows ErrNotReady. It runs fn as a task once a Read may have more to say, as at its deadline, which must not change meanwhile.
+// Unlike a waiting task, this holds no stack.
+func (c *Conn) WhenReadable(fn func()) { c.in.changed.then(fn) }
 
 // Write implements net.Conn.
 func (c *Conn) Write(b []byte) (written int, _ error) {
@@ -222,6 +236,9 @@ func (d *direction) await() error {
 		if deadline != 0 && (d.timerAt <= at || deadline < d.timerAt) {
 			d.timerAt = deadline
 			d.timer.resetAt(deadline)
+		}
+		if d.impatient {
+			return ErrNotReady
 		}
 		d.changed.Wait()
 	}

@@ -45,9 +45,9 @@ type scheduler struct {
 
 	mu    sync.Mutex
 	queue queue
-	// idle holds the tasks whose coroutines can be used again.
-	idle   []*task
-	timers minheap.Heap[*Timer]
+	// idle holds the tasks whose coroutines can be used again, and blank those that have none.
+	idle, blank []*task
+	timers      minheap.Heap[*Timer]
 	// running has the runners whose tasks have not detached.
 	running []*runner
 	// starting is set from when a runner is started until it first runs.
@@ -230,7 +230,7 @@ func (s *scheduler) run() {
 
 // runNext runs the first task of the queue until it ends or waits. It releases mu meanwhile.
 func (s *scheduler) runNext(r *runner, at time.Duration) {
-	t := s.queue.pop(at)
+	t := s.withCoroutine(s.queue.pop(at))
 	t.state, t.runner, r.task = running, r, t
 	t.workingSince, t.worked, t.detached = at, 0, false
 	t.moves.Add(1)

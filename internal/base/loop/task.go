@@ -14,7 +14,7 @@ import (
 )
 
 // maxIdleTasks bounds the coroutines that are kept for their grown stacks.
-const maxIdleTasks = 256
+const maxIdleTasks = 1024
 
 type taskState int
 
@@ -80,14 +80,34 @@ func LockOSThread() (unlock func()) {
 	}
 }
 
-func (s *scheduler) newTask(account string, fn func()) (t *task) {
-	if last := len(s.idle) - 1; last >= 0 {
-		t, s.idle[last], s.idle = s.idle[last], nil, s.idle[:last]
-	} else {
+// newTask returns a task that has no coroutine yet.
+func (s *scheduler) newTask(account string, fn func()) *task {
+	t := takeLast(&s.blank)
+	if t == nil {
 		t = &task{}
 	}
-	t.fn, t.account, t.nextAccount = fn, account, account
-	t.leavesForGood, t.left = false, false
+	t.fn, t.account, t.nextAccount, t.leavesForGood = fn, account, account, false
+	return t
+}
+
+// withCoroutine moves a task that is about to start onto the coroutine that ended last, whose stack is likely to be in this processor's cache.
+func (s *scheduler) withCoroutine(t *task) *task {
+	if t.next != nil || len(s.idle) == 0 {
+		return t
+	}
+	used := takeLast(&s.idle)
+	used.fn, used.account, used.nextAccount, used.readyAt = t.fn, t.account, t.account, t.readyAt
+	used.leavesForGood, used.left = t.leavesForGood, false
+	if t.fn = nil; len(s.blank) < maxIdleTasks {
+		s.blank = append(s.blank, t)
+	}
+	return used
+}
+
+func takeLast(tasks *[]*task) (t *task) {
+	if last := len(*tasks) - 1; last >= 0 {
+		t, (*tasks)[last], *tasks = (*tasks)[last], nil, (*tasks)[:last]
+	}
 	return t
 }
 
@@ -144,6 +164,8 @@ type Signal struct {
 	mu   sync.Mutex
 	set  bool
 	task *task
+	// next is a task that Set is to start, in place of a waiter.
+	next func()
 	// parked is for a waiter that is not a task.
 	parked sync.Cond
 }
@@ -151,13 +173,29 @@ type Signal struct {
 // Set ends the Wait in progress, or else the next one. It does not block.
 func (s *Signal) Set() {
 	s.mu.Lock()
-	t := s.task
-	s.set, s.task = true, nil
+	t, next := s.task, s.next
+	s.set, s.task, s.next = next == nil, nil, nil
 	s.mu.Unlock()
-	if t != nil {
+	switch {
+	case t != nil:
 		t.wake()
-	} else {
+	case next != nil:
+		Go(next)
+	default:
 		s.parked.Signal()
+	}
+}
+
+// then runs next as a task when Wait would return.
+func (s *Signal) then(next func()) {
+	s.mu.Lock()
+	wasSet := s.set
+	if s.set = false; !wasSet {
+		s.next = next
+	}
+	s.mu.Unlock()
+	if wasSet {
+		Go(next)
 	}
 }
 

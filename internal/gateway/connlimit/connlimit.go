@@ -185,6 +185,12 @@ func (c *conn) OnHangUp(fn func()) {
 // ResetOnClose is that of the *loop.Conn inside.
 func (c *conn) ResetOnClose() { c.Conn.(*loop.Conn).ResetOnClose() }
 
+// SetImpatient is that of the *loop.Conn inside.
+func (c *conn) SetImpatient(impatient bool) { c.Conn.(*loop.Conn).SetImpatient(impatient) }
+
+// WhenReadable is that of the *loop.Conn inside.
+func (c *conn) WhenReadable(fn func()) { c.Conn.(*loop.Conn).WhenReadable(fn) }
+
 // CloseWrite is that of the *loop.Conn inside.
 func (c *conn) CloseWrite() error { return c.Conn.(*loop.Conn).CloseWrite() }
 

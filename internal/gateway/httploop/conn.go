@@ -23,17 +23,24 @@ const lingerTime = 500 * time.Millisecond
 
 var readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
 
-// conn is one client's connection. Between requests it holds only the buffer that the next is read into.
+// conn is one client's connection. Between requests it holds no task and no buffer,
+// so a request finds those in the processor's cache, and the collector has no stack to scan for an idle client.
 type conn struct {
 	server *Server
 	socket Socket
 	// stream is the socket, or TLS over it.
 	stream net.Conn
 	remote string
-	// base has the values that the server gives the connection.
+	// task is serve, bound once.
+	task func()
+	// base has the values that the server gives the connection. It is nil until HTTP/1 has begun.
 	base   context.Context
 	source source
 	in     *bufio.Reader
+	// handedOver says that net/http has the connection, for HTTP/2.
+	handedOver bool
+	// used is set once a request has begun.
+	used bool
 	// afterPost says that the last request was a POST, which old clients follow with an empty line.
 	afterPost bool
 	// proxied says that the last request came from a proxy.
@@ -64,34 +71,56 @@ func (s *source) Read(p []byte) (int, error) {
 }
 
 func newConn(s *Server, socket Socket) *conn {
-	return &conn{server: s, socket: socket, stream: socket, remote: socket.RemoteAddr().String()}
+	c := &conn{server: s, socket: socket, stream: socket, remote: socket.RemoteAddr().String()}
+	c.task = c.serve
+	return c
 }
 
+// serve answers the requests that have come. It then either ends the connection, or has itself run again for the next.
 func (c *conn) serve() {
-	defer c.server.remove(c)
+	idle := false
 	defer func() {
-		if cause := recover(); cause != nil {
-			c.socket.Close()
-			if cause != http.ErrAbortHandler { //nolint:errorlint // It is never wrapped.
-				slog.Warn("a request ended in a panic", "remote", c.remote, "panic", cause, "stack", string(debug.Stack()))
-			}
+		if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // It is never wrapped.
+			slog.Warn("a request ended in a panic", "remote", c.remote, "panic", cause, "stack", string(debug.Stack()))
+		}
+		if idle {
+			c.socket.WhenReadable(c.task)
+		} else {
+			c.end()
 		}
 	}()
-	if c.server.tls == nil {
-		c.serveHTTP1()
-		return
+	idle = (c.base != nil || c.open()) && c.answerAll()
+}
+
+// open reports whether the connection is to speak HTTP/1.
+func (c *conn) open() bool {
+	if c.server.tls != nil {
+		secure := tls.Server(c.socket, c.server.tls)
+		c.stream = secure
+		if err := c.handshake(secure); err != nil {
+			slog.Warn("a TLS handshake failed", "remote", c.remote, "error", err)
+			return false
+		}
+		if c.handedOver = secure.ConnectionState().NegotiatedProtocol == "h2"; c.handedOver {
+			c.server.http2.give(secure)
+			return false
+		}
 	}
-	secure := tls.Server(c.socket, c.server.tls)
-	c.stream = secure
-	switch err := c.handshake(secure); {
-	case err != nil:
+	loop.Charge("")
+	c.base, c.source.from = c.server.settings.ConnContext(context.Background(), c.stream), c.stream
+	c.socket.OnHangUp(c.hangUp)
+	c.readWithin(c.server.settings.ReadHeaderTimeout)
+	return true
+}
+
+func (c *conn) end() {
+	if c.base != nil {
+		c.close()
+		c.server.settings.ConnState(c.stream, http.StateClosed)
+	} else if !c.handedOver {
 		c.socket.Close()
-		slog.Warn("a TLS handshake failed", "remote", c.remote, "error", err)
-	case secure.ConnectionState().NegotiatedProtocol == "h2":
-		c.server.http2.give(secure)
-	default:
-		c.serveHTTP1()
 	}
+	c.server.remove(c)
 }
 
 func (c *conn) handshake(secure *tls.Conn) error {
@@ -113,23 +142,27 @@ func looksLikeHTTP(start [5]byte) bool {
 	return false
 }
 
-func (c *conn) serveHTTP1() {
-	settings := c.server.settings
-	loop.Charge("")
-	c.base = settings.ConnContext(context.Background(), c.stream)
-	defer settings.ConnState(c.stream, http.StateClosed)
-	defer c.close()
-	c.source.from, c.in = c.stream, readers.Get().(*bufio.Reader)
+// answerAll reports whether it has stopped only because no further request has begun.
+func (c *conn) answerAll() (idle bool) {
+	c.in = readers.Get().(*bufio.Reader)
 	c.in.Reset(&c.source)
-	c.socket.OnHangUp(c.hangUp)
-	c.readWithin(settings.ReadHeaderTimeout)
-	for first := true; c.awaitRequest() && c.exchange(first); first = false {
+	for idle = c.isIdle(); !idle && c.awaitRequest() && c.exchange(); idle = c.isIdle() {
 		if c.in.Buffered() > 0 {
 			loop.Detach() // A client that sends requests ahead of their answers would never let the task wait.
 		}
 	}
 	c.in.Reset(nil)
 	readers.Put(c.in)
+	c.in = nil
+	return idle
+}
+
+// isIdle reads, and does not ask the socket, as TLS may hold a request that the socket no longer has.
+func (c *conn) isIdle() bool {
+	c.socket.SetImpatient(true)
+	_, err := c.in.Peek(1)
+	c.socket.SetImpatient(false)
+	return errors.Is(err, loop.ErrNotReady)
 }
 
 func (c *conn) readWithin(limit time.Duration) { _ = c.socket.SetReadDeadline(time.Now().Add(limit)) }
@@ -150,12 +183,13 @@ func (c *conn) awaitRequest() bool {
 }
 
 // exchange reads a request and answers it. It reports whether another may follow.
-func (c *conn) exchange(first bool) (reusable bool) {
+func (c *conn) exchange() (reusable bool) {
 	w := responses.Get().(*response)
 	began := time.Now()
-	if !first { // The first head's time runs from the connection's start.
+	if c.used { // The first head's time runs from the connection's start.
 		_ = c.socket.SetReadDeadline(began.Add(c.server.settings.ReadHeaderTimeout))
 	}
+	c.used = true
 	r, err := c.readRequest(w)
 	// In this order, so that Shutdown either waits for the answer or prevents it.
 	c.answering.Store(true)

@@ -1,4 +1,4 @@
-// Package httploop serves HTTP from the event loop, with one task for each connection.
+// Package httploop serves HTTP from the event loop, with one task for each request.
 //
 // It runs the handlers of net/http in place of that package's server, which wakes three goroutines and
 // allocates a kilobyte for each request. It makes the same checks, and its tests compare the two.
@@ -43,6 +43,8 @@ type Socket interface {
 	OnHangUp(fn func())
 	CloseWrite() error
 	ResetOnClose()
+	SetImpatient(bool)
+	WhenReadable(fn func())
 }
 
 // Server is safe for concurrent use.
@@ -97,11 +99,11 @@ func (s *Server) add(c *conn) {
 	}
 	s.open[c] = struct{}{}
 	if s.tls == nil {
-		loop.Go(c.serve)
+		loop.Go(c.task)
 		return
 	}
 	address, _, _ := net.SplitHostPort(c.remote) // A socket's address always has a port.
-	loop.GoFor(loop.Handshake(address), c.serve)
+	loop.GoFor(loop.Handshake(address), c.task)
 }
 
 func (s *Server) remove(c *conn) {
