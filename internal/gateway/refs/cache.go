@@ -19,7 +19,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"quorate/internal/base/cache"
 	"quorate/internal/base/loop"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/flight"
@@ -74,7 +73,7 @@ type Cache struct {
 
 	cluster      Cluster
 	lister       Lister
-	entries      *cache.Cache[string, *entry]
+	entries      entries
 	longListings chan struct{}
 	// reported is its part of the metric cachedBytes.
 	reported atomic.Int64
@@ -85,7 +84,7 @@ func New(cluster Cluster, lister Lister, maxBytes int64) *Cache {
 	return &Cache{
 		Admit:   func(_ context.Context, _ string, first func() error) error { return first() },
 		cluster: cluster, lister: lister, longListings: make(chan struct{}, maxLongListings),
-		entries: cache.New(cache.Options[string, *entry]{Bytes: maxBytes, Size: func(_ string, e *entry) int64 { return e.view.Load().bytes() }}),
+		entries: newEntries(maxBytes),
 	}
 }
 
@@ -142,12 +141,7 @@ func (c *Cache) Current(ctx context.Context, repo string, want Selection) (route
 
 // keep charges for a repository's entry, which is e unless it has one already.
 func (c *Cache) keep(e *entry) *entry {
-	kept := c.entries.Update(e.name, func(other *entry, found bool) *entry {
-		if found {
-			return other
-		}
-		return e
-	})
+	kept := c.entries.keep(e)
 	now := c.entries.Bytes()
 	cachedBytes.Add(float64(now - c.reported.Swap(now)))
 	return kept

@@ -413,6 +413,20 @@ func TestTheLeastRecentlyUsedRepositoriesMakeRoom(t *testing.T) {
 	require.LessOrEqual(t, c.entries.Bytes(), int64(1<<20))
 }
 
+func TestManySmallRepositoriesNeitherFillTheCacheNorPushOutALargeOne(t *testing.T) {
+	large, small := newReplica().fill(1000), newReplica().fill(3)
+	c := New(large, large, 1<<20)
+	kept := large.view(t, c)
+	c.cluster = small
+	for i := range 1000 {
+		_, _, err := c.Current(t.Context(), fmt.Sprint("small", i), Everything)
+		require.NoError(t, err)
+	}
+	require.Same(t, kept, c.Peek("r"))
+	require.NotNil(t, c.Peek("small999"))
+	require.LessOrEqual(t, c.entries.Bytes()-kept.bytes(), int64(1<<20/8))
+}
+
 func TestHeadFallsBackUntilTheDefaultBranchExists(t *testing.T) {
 	r := newReplica()
 	c := New(r, r, 1<<30)
