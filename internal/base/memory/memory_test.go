@@ -39,7 +39,7 @@ func TestOnlyALargeBusyHeapGetsMoreRoom(t *testing.T) {
 		return liveMib * int64(percent) / 100
 	}
 	assert.EqualValues(t, 128, roomMib(400, 10))
-	assert.EqualValues(t, 400, roomMib(400, 200))
+	assert.EqualValues(t, 400, roomMib(400, 40))
 	assert.EqualValues(t, 800, roomMib(400, 5000))
 	assert.EqualValues(t, 128, roomMib(20, 5000), "a stream through a small heap is cheap to collect")
 }
