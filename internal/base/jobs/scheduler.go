@@ -108,6 +108,9 @@ func (s *Scheduler) NotePush() {
 func (s *Scheduler) Spare() float64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.pushed.Load() && !s.alwaysYields && time.Since(s.pushedAt) > remembered { // There is nothing to measure, and ticks would cost an idle node more than its work.
+		return 1
+	}
 	s.askedAt = time.Now()
 	s.startTicking(s.askedAt)
 	return s.limit / float64(s.options.Cores)
