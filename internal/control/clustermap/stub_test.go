@@ -23,6 +23,7 @@ import (
 	"quorate/internal/config"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/protocol"
+	"quorate/internal/protocol/health"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/inspect"
 	"quorate/internal/services/inspect/inspectpb"
@@ -109,8 +110,10 @@ func (s *stub) start(control *clustermap.Client, keys *tls.Config) {
 	s.control, s.ControlTables = control, func(digest uint64, offered []byte) []byte {
 		return control.Tables(clustermap.Voter{Peer: protocol.Peer{Node: name, Disk: s.node.Disk}}, digest, offered)
 	}
+	patience := health.Defaults()
+	patience.DownAfter = 15 * time.Second // It then keeps a silent connection for as long as a node with many peers does.
 	s.network = transport.New(transport.Options{
-		Name: name, TLS: keys, Address: func(string) string { return "" }, Receive: s.receive, Log: slog.New(slog.DiscardHandler),
+		Name: name, TLS: keys, Address: func(string) string { return "" }, Receive: s.receive, Health: patience, Log: slog.New(slog.DiscardHandler),
 		Watermark: func() *pb.Watermark { return &pb.Watermark{Disk: s.node.Disk, Starts: 1} },
 	})
 	port := s.network.Listen(must(net.Listen("tcp", s.node.Info.Address)))

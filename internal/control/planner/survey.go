@@ -50,7 +50,7 @@ func (a *Admin) ask(ctx context.Context, nodes []*clustermap.Node, question func
 	surveys := map[string]router.Survey{}
 	var mu sync.Mutex
 	var asking errgroup.Group
-	asking.SetLimit(parallelSurveys)
+	asking.SetLimit(max(parallelSurveys, len(nodes)/2)) // The nodes of a silent zone then wait side by side.
 	for _, node := range nodes {
 		asking.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)

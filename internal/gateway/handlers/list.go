@@ -22,7 +22,10 @@ import (
 )
 
 const (
-	listTimeout = 10 * time.Second
+	// A first page has the gateway connect to every node, and a larger fleet has more groups.
+	listTimeout, listTimeoutPerGroup = 10 * time.Second, 100 * time.Microsecond
+	// It asks listedAtOnce nodes at a time, or their handshakes would use up each other's time. A silent one has its turn for listTurn.
+	listedAtOnce, listTurn = 128, 250 * time.Millisecond
 	// listGrace is how long the other nodes are waited for, once every group has a majority.
 	listGrace = 50 * time.Millisecond
 	// A listing that finds the gateway's map outdated looks every mapGap for a newer one, for mapWait at most.
@@ -80,11 +83,12 @@ func (s *Server) EachRepo(ctx context.Context, each func(string, protocol.Positi
 // listPage calls each for the repositories of one page. It returns the name that the next page follows, if there is one.
 // A partial page leaves out those that have no quorum.
 func (s *Server) listPage(ctx context.Context, listing inspect.Listing, partial bool, each func(string, *pb.State)) (next string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	timeout := listTimeout + time.Duration(s.Map.Groups())*listTimeoutPerGroup
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	gathering := ctx
 	if partial { // A silent node must leave time for the reads.
-		gathering, cancel = context.WithTimeout(ctx, listTimeout/2)
+		gathering, cancel = context.WithTimeout(ctx, timeout/2)
 		defer cancel()
 	}
 	answers, horizon, short := s.gather(gathering, listing)
@@ -209,8 +213,13 @@ func (s *Server) gather(ctx context.Context, listing inspect.Listing) (answers l
 		err  error
 	}
 	arrivals := make(chan answer, len(nodes))
+	turns := make(chan struct{}, listedAtOnce)
 	for node := range nodes {
 		go func() {
+			turns <- struct{}{}
+			turn, end := context.WithTimeout(ctx, listTurn)
+			defer end()
+			context.AfterFunc(turn, func() { <-turns })
 			page, err := s.Inspect.ListRepos(ctx, node, listing)
 			arrivals <- answer{node, page, err}
 		}()
