@@ -12,6 +12,7 @@
 //	pace.go      how soon another runner starts
 //	task.go      tasks, and the Signal that they wait for
 //	poller.go    waiting for sockets and timers
+//	blocking.go  system calls that are sure to wait
 //	timer.go     timers
 //	watchdog.go  tasks that block without saying so
 //	conn.go      connections
@@ -129,16 +130,23 @@ func Detach() {
 }
 
 func (t *task) detach() {
+	if t.leave() {
+		detached.Inc()
+	}
+}
+
+// leave reports whether the task was on the loop.
+func (t *task) leave() (wasOn bool) {
 	t.stopWork()
 	t.left = t.leavesForGood
 	t.moves.Add(1)
 	s := &shared
 	s.mu.Lock()
-	if t.detached = true; s.release(t.runner) {
-		detached.Inc()
+	defer s.unlock()
+	if t.detached, wasOn = true, s.release(t.runner); wasOn {
 		s.ensureRunner()
 	}
-	s.unlock()
+	return wasOn
 }
 
 // The methods below need mu.

@@ -143,7 +143,13 @@ func (p *poller) wait(at, wakeAt time.Duration, processors int) []unix.EpollEven
 }
 
 func (p *poller) poll(timeoutMs int) {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), maxEvents, uintptr(timeoutMs), 0, 0)
+	var n uintptr
+	var errno syscall.Errno
+	if timeoutMs > 0 && blocked.Load() > 0 {
+		n, errno = BlockingCall(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), maxEvents, uintptr(timeoutMs), 0, 0)
+	} else {
+		n, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), maxEvents, uintptr(timeoutMs), 0, 0)
+	}
 	p.found = int(n)
 	if errno != 0 { // Go's signal for preemption has interrupted it.
 		p.found = 0

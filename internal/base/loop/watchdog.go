@@ -26,7 +26,7 @@ var (
 		Name: "quorate_loop_stalls_total", Help: "Times that a task held up the event loop for 5 ms, as when the process had no processor.",
 	})
 	detached = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "quorate_loop_detached_total", Help: "Times that a task left the event loop, to wait for a disk or to work for long.",
+		Name: "quorate_loop_detached_total", Help: "Times that a task left the event loop, to wait for a disk or to work for long. The log's syncs do not count.",
 	})
 	runners = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "quorate_loop_runners_started_total", Help: "Times that the event loop took another thread.",

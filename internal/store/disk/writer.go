@@ -4,7 +4,6 @@ import (
 	"io"
 	"os"
 	"sync/atomic"
-	"syscall"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,7 +21,6 @@ var writing atomic.Int32
 // WriteDurably writes data at an offset, and syncs it, on the caller's own thread.
 // By io_uring a push waited twice as long for the log, and Linux's AIO delays a failover. journal/log.md has the measurements.
 func (d *Disk) WriteDurably(file vfs.File, data []byte, offset int64) error {
-	loop.Detach()
 	writing.Add(1)
 	defer writing.Add(-1)
 	if d.FS != vfs.Default { // It is a test's, which must see every sync.
@@ -31,7 +29,12 @@ func (d *Disk) WriteDurably(file vfs.File, data []byte, offset int64) error {
 	for len(data) > 0 {
 		rest := unix.Iovec{Base: &data[0]}
 		rest.SetLen(len(data))
-		switch n, errno := writeAndSyncAside(file.Fd(), &rest, uint64(offset)); {
+		var n uintptr
+		var errno unix.Errno
+		loop.Block(func() { // RWF_DSYNC syncs only this range, and all before it is synced already.
+			n, errno = loop.BlockingCall(unix.SYS_PWRITEV2, file.Fd(), uintptr(unsafe.Pointer(&rest)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_DSYNC)
+		})
+		switch {
 		case errno == unix.EINTR:
 		case errno != 0:
 			return os.NewSyscallError("write and sync", errno)
@@ -45,32 +48,9 @@ func (d *Disk) WriteDurably(file vfs.File, data []byte, offset int64) error {
 }
 
 func writeAndSync(file vfs.File, data []byte, offset int64) error {
+	loop.Detach()
 	if _, err := file.WriteAt(data, offset); err != nil {
 		return err
 	}
 	return file.SyncData()
 }
-
-// writeAndSyncAside returns how many bytes it has made durable. It gives its processor back to Go's scheduler first.
-// After an ordinary system call has blocked, the runtime's monitor takes the processor away, and then polls fifty times in a row.
-// The stack must not grow meanwhile.
-//
-//go:nosplit
-//go:norace
-func writeAndSyncAside(fd uintptr, data *unix.Iovec, offset uint64) (n uintptr, errno unix.Errno) {
-	enterBlockingCall()
-	n, _, errno = syscall.RawSyscall6(unix.SYS_PWRITEV, fd, uintptr(unsafe.Pointer(data)), 1, uintptr(offset), uintptr(offset>>32), 0)
-	if errno == 0 {
-		_, _, errno = syscall.RawSyscall6(unix.SYS_FDATASYNC, fd, 0, 0, 0, 0, 0)
-	}
-	leaveBlockingCall()
-	return n, errno
-}
-
-// Go keeps these two for outside callers: see go.dev/issue/67401.
-
-//go:linkname enterBlockingCall runtime.entersyscallblock
-func enterBlockingCall()
-
-//go:linkname leaveBlockingCall runtime.exitsyscall
-func leaveBlockingCall()
