@@ -46,8 +46,9 @@ type idleMeter struct {
 }
 
 type idleShare struct {
-	share float64
-	at    time.Duration
+	// seconds is meanIdleSeconds at the end of the time that share is of.
+	share, seconds float64
+	at             time.Duration
 }
 
 // share never waits. It returns zero if there is no recent measurement.
@@ -63,10 +64,13 @@ func (m *idleMeter) share() float64 {
 
 func (m *idleMeter) measure() {
 	defer m.measuring.Store(false)
-	began, before := now(), meanIdleSeconds()
+	before := m.last.Load() // A reading takes most of a millisecond, so each serves twice.
+	if before == nil || now()-before.at > window {
+		before = &idleShare{seconds: meanIdleSeconds(), at: now()}
+	}
 	time.Sleep(window)
-	idle, at := meanIdleSeconds()-before, now()
-	m.last.Store(&idleShare{idle / (at - began).Seconds(), at})
+	seconds, at := meanIdleSeconds(), now()
+	m.last.Store(&idleShare{(seconds - before.seconds) / (at - before.at).Seconds(), seconds, at})
 }
 
 // meanIdleSeconds is since the machine's start. It is zero if the system does not tell, so the process is then thrifty.
