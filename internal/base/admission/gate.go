@@ -20,7 +20,7 @@ const (
 	// A gateway may have calmCalls in progress, which is enough for the largest batches. In an overload a command begins
 	// only below overloadCalls, which shortens the waits, and goes on below begunCalls (journal/serving-an-overload.md).
 	// Below a backlog of fullBacklog, all grow as that shrinks. But the backlog is known late, so they stop at maxCalls.
-	calmCalls, overloadCalls, maxCalls = 512, 32, 1024
+	calmCalls, overloadCalls, maxCalls = 512, 128, 1024
 	begunCalls                         = 256
 	fullBacklog                        = 10 * time.Millisecond
 	// The first in line asks for its backlog again after backlogLasts.

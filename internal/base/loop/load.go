@@ -35,6 +35,8 @@ type load struct {
 	delay, takenAt time.Duration
 	// backlog is as of backlogAt.
 	backlog, backlogAt atomic.Int64
+	// emptyAt is when a task last found the queue empty.
+	emptyAt atomic.Int64
 	// measuredAt is when the queue was last looked at.
 	measuredAt time.Duration
 
@@ -62,6 +64,13 @@ func Delay() time.Duration {
 
 // Backlog returns how long the tasks of the busiest accounts have lately waited for a thread.
 func Backlog() time.Duration { return shared.load.backlogAsOf(now()) }
+
+// StandingBacklog is Backlog, but for no longer than the queue has stood. Once that has run dry there is time to spare, whatever came before.
+func StandingBacklog() time.Duration { return shared.load.standingAsOf(now()) }
+
+func (l *load) standingAsOf(at time.Duration) time.Duration {
+	return min(l.backlogAsOf(at), max(at-time.Duration(l.emptyAt.Load()), 0))
+}
 
 // backlogAsOf lets the last peak fade over a window, so that those who hold back work do not all let go at once.
 func (l *load) backlogAsOf(at time.Duration) time.Duration {

@@ -169,6 +169,9 @@ func (s *scheduler) unlock() {
 
 func (s *scheduler) enqueue(t *task, at time.Duration) {
 	t.state, t.readyAt = ready, at
+	if s.queue.len() == 0 {
+		s.load.emptyAt.Store(int64(at))
+	}
 	s.queue.push(t)
 }
 

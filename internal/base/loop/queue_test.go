@@ -101,3 +101,16 @@ func TestHandshakesGetAThirdOfTheTimeByAddressAndMakeNoBacklog(t *testing.T) {
 	require.Equal(t, 280, q.run(840, costs)[crowd])
 	require.Equal(t, map[string]int{crowd: 100}, q.run(100, costs), "spare time is not left unused")
 }
+
+func TestAQueueThatHasRunDryHasNoStandingBacklog(t *testing.T) {
+	var s scheduler
+	s.enqueue(&task{}, time.Second)
+	s.enqueue(&task{}, 2*time.Second)
+	s.load.noteBacklog(2*time.Second, time.Second)
+	require.InEpsilon(t, time.Second, s.load.standingAsOf(2*time.Second), 0.01)
+	for range 2 {
+		s.queue.pop(2 * time.Second)
+	}
+	s.enqueue(&task{}, 2*time.Second)
+	require.Equal(t, time.Millisecond, s.load.standingAsOf(2*time.Second+time.Millisecond))
+}

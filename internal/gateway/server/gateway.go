@@ -74,7 +74,7 @@ func (o *options) reachable(group uint32) bool {
 
 func (o *options) backlog(repo string) time.Duration {
 	_, nodes := o.Map.ConfigAndNodes(o.Map.Group(repo))
-	return max(loop.Backlog(), o.Backlog(nodes))
+	return max(loop.StandingBacklog(), o.Backlog(nodes))
 }
 
 // parts is a gateway that listens nowhere yet.
