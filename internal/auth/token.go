@@ -132,6 +132,9 @@ func (a *Access) verifyHeader(authorization string) (*Token, error) {
 		secret := credentialOf(authorization).Secret
 		var err error
 		t.Token, err = a.parse(secret)
+		if errors.Is(err, errKey) && holdsToken(secret) && a.Refresh != nil && a.Refresh() { // The primary may just have added the key.
+			t.Token, err = a.parse(secret)
+		}
 		switch {
 		case errors.Is(err, errRetired):
 			return nil, fmt.Errorf("%w: %w", ErrUnauthenticated, err)

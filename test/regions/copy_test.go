@@ -1,6 +1,7 @@
 package regions_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -131,4 +132,36 @@ func TestAFollowerHasAllThatAPromotionNeeds(t *testing.T) {
 	gitFails(t, work, "read-only", "push", b.Remote(0, "pruned"), "HEAD:refs/heads/more")
 	gitFails(t, work, "not found", "ls-remote", b.Remote(0, "purged"))
 	b.Quorate("verify")
+}
+
+func TestAFollowerKeepsAPushThatItsPrimaryLoses(t *testing.T) {
+	t.Parallel()
+	a := start(t, "--gateways=1", "--groups=16")
+	b := follow(t, a, new(relay.Link), small...)
+	work := a.NewRepo("app")
+	survives := work.Commit("survives", "file", "one")
+	work.Git("push", a.Remote(0, "app"), "main")
+	a.Converge("app")
+	a.Quorate("status", "--wait", harness.Timeout.String())
+	a.Stop("node3")
+	lost := work.Commit("lost", "file", "two")
+	harness.Eventually(t, func() error {
+		_, err := work.Try(nil, "push", a.Remote(0, "app"), "main")
+		return err
+	})
+	awaitSameList(t, a, b, "")
+
+	a.Kill("node1", "node2")
+	a.Start("node3")
+	harness.Eventually(t, func() error {
+		said := a.Try("control", "reopen", "node1", "node2", "--accept-loss")
+		if listed, err := work.Try(nil, "ls-remote", b.Remote(0, "app")); !strings.Contains(string(listed), survives.String()) {
+			return errors.Join(err, fmt.Errorf("the follower lists %q after %+v", listed, said))
+		}
+		return nil
+	})
+	list, err := b.API.ListUnsent(t.Context())
+	require.NoError(t, err)
+	require.Len(t, list.Unsent, 1)
+	require.Contains(t, work.Git("ls-remote", b.Remote(0, list.Unsent[0].KeptIn)), lost.String())
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"quorate/internal/control/clustermap"
+	"quorate/internal/gateway/offloop"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/git/signing"
 )
@@ -163,5 +164,5 @@ func (r *Region) exchangeRights(ctx context.Context) error {
 // Refresh is auth.Access.Refresh.
 func (r *Region) Refresh() bool {
 	s := r.standing.Load()
-	return !s.leads() && r.addresses.choose(s.Primary, "") != nil && r.copyRights(r.life) == nil
+	return !s.leads() && r.addresses.choose(s.Primary, "") != nil && offloop.Do(func() error { return r.copyRights(r.life) }) == nil
 }

@@ -22,19 +22,27 @@ const unsentKey = "unsent"
 // maxNamedEntries is how many of a fork's last entries the list has.
 const maxNamedEntries = 1000
 
-// hasUnsent reports whether the repository has references that the primary has never had. That is so for
-// the last pushes of a former primary, also at a follower that had more of them than its successor, and for the copy of a repository that the primary has lost whole.
+// hasUnsent reports whether the repository has references that the primary has never had, or has lost.
 func (c *copying) hasUnsent() bool {
 	local, source := c.local, c.source.Summary
 	switch {
 	case local.GetMeta().GetStorageId() == 0 || protocol.SameDigest(local.Digest, nil):
 		return false
-	case protocol.Follows(local) && source.Generation != 0:
-		if o := local.Meta.Origin; !hasCrossed(source, o.Term, 0) || hasCrossed(source, o.Term, o.Shown) {
-			return false
-		}
+	case protocol.Follows(local) && source.Generation != 0 && !c.isAhead(local.Meta.Origin):
+		return false
 	}
 	return !protocol.SameDigest(local.Digest, source.Digest) && !protocol.SameDigest(local.Digest, source.Origin.GetDigest())
+}
+
+// isAhead reports whether a copy had more from the last primary than this one did, or has a state that a reopening has taken from this one.
+func (c *copying) isAhead(copied *pb.Origin) bool {
+	source := c.source.Summary
+	if copied.Term != c.standing.Term {
+		return hasCrossed(source, copied.Term, 0) && !hasCrossed(source, copied.Term, copied.Shown)
+	}
+	timelines, shown := protocol.TimelinesOf(c.source.State), protocol.Position(copied.Shown)
+	_, inHistory := timelines.IndexOf(shown)
+	return !c.source.Delta && !inHistory && timelines.After(shown).GetReopened()
 }
 
 // keepUnsent makes a read-only fork with the references that are about to be overwritten. Only this region has it.
