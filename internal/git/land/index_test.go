@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
+	"quorate/internal/git/gittest"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/intake"
 	"quorate/internal/git/land"
@@ -57,7 +58,11 @@ func TestTheIndexChangesNoVerdict(t *testing.T) {
 		tips, topics, skips, refusals := []git.ID{b.tip}, []git.ID{b.tip}, 0, 0
 		pick := func(ids []git.ID) git.ID { return ids[random.IntN(len(ids))] }
 		change := func(parent git.ID) git.ID {
-			return b.commit(parent, files{fmt.Sprint("f", random.IntN(6)): fmt.Sprintln(random.IntN(8))})
+			id := b.commit(parent, files{fmt.Sprint("f", random.IntN(6)): fmt.Sprintln(random.IntN(8))})
+			if format == git.SHA256 { // Its dates are wrong too.
+				return b.add(gittest.Commit(b.header(id).Tree, random.IntN(20_000), id.String(), parent))
+			}
+			return id
 		}
 		for round := range 600 {
 			switch random.IntN(6) {
@@ -123,4 +128,16 @@ func TestALandingThatAMajorityHasAcceptedIsRedoneWithoutTheHistory(t *testing.T)
 	require.False(t, b.redo(mine, b.header(tip).FirstParent(), won), "a replica that has another tip must find out")
 	won.Landed.New = b.header(tip).FirstParent().Append(nil)
 	require.False(t, b.redo(mine, tip, won), "and so must one that makes another commit")
+}
+
+func TestAWrongDateDoesNotMakeACommitFromBeforeTheBaseATwin(t *testing.T) {
+	for version, want := range map[uint32]string{7: "0\n", 8: "1\n"} {
+		b := newBranch(t, git.SHA1, files{"a": "0\n"})
+		b.version = version
+		tree, reverted := b.header(b.tip).Tree, b.commit(b.tip, files{"a": "1\n"})
+		base := b.add(gittest.Commit(tree, 1, "a revert that is dated before its parent", reverted))
+		b.tip = b.commitTree(tree, base, b.commit(reverted, files{"b": "1\n"}))
+		b.land(b.commit(base, files{"a": "1\n"}))
+		require.Equal(t, want, b.files(b.tip)["a"])
+	}
 }

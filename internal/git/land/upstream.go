@@ -208,7 +208,8 @@ func (u *upstream) samePatch(p pushed) (git.ID, error) {
 
 // buildsOn reports whether head reaches a commit that the branch has gained since the fork.
 func (u *upstream) buildsOn(id git.ID) (bool, error) {
-	if onLine, _ := u.line.Find(id); onLine && u.direct {
+	// Where dates are wrong, a merge may seem to bring commits from before the fork. Earlier rules passed those that the line happened to hold.
+	if onLine, _ := u.line.Find(id); onLine && u.direct && (u.landing.Version < 8 || len(u.line.After(id)) < len(u.since())) {
 		return false, nil
 	}
 	return graph.Reaches(u.landing.Objects, u.head, id)
