@@ -44,3 +44,18 @@ After a snapshot of under 15 s it runs the rest, where it would have taken anoth
 | `rejoin-land`, 300 bots | 8.2 s | 13.2 s |
 | 400 bots | | 14.8, 11.7 s |
 | 700 bots | 9.6 s | 25.8, 16.4 s, and twice only as the storm ended, at 36.7 and 31.5 s |
+
+## Without the quadratic pull
+
+A profile of the source showed what all the above had missed: it decoded a whole entry for each of its packs. With that mended, and landings [only redone](landing-index.md#redoing-a-landing), a replica needs no snapshot.
+It still judged its pace by its first two seconds, and so asked for the throttle. It now watches for ten, and asks only if it would need over 30 more.
+
+| `rejoin-land`, current after | `29f95cc` | `c4598b86` | Now |
+|---|---|---|---|
+| Servers and load on three cores of a busy machine | 19.0 s | 21.3 s, as the storm ended | 8.0, 9.0, 12.2, 13.6 s with the early throttle, and 9.4 s with none |
+| Five cores of a quiet machine | 12.0 s | | 8.9 s with the early throttle |
+| Only the servers on those three cores | 9.6 s | 16 to 37 s | 12.0 s with the early throttle. With the late one 12.5 s unthrottled, and 18.7 and 18.9 s |
+| A core for each node, with stalls of the disk | 12.6 s, throttled | 8.0 s, throttled | 6.5, 8.4, 15.9 s, all unthrottled |
+
+`rejoin` took 6.4 and 9.7 s, unthrottled. Where the nodes share cores, the returning one got only half a core of three, and two thirds of its replay is the check of the packs.
+To be much quicker it would have to take the objects unchecked from a peer, as a refill does.

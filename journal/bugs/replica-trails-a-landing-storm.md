@@ -9,7 +9,9 @@ State: fixed. Found by the row `rejoin-land`, after [the throttle was removed](.
 **Fix.** A view keeps the entry that it last decoded. A replica [redoes a landing from its outcome](../landing-index.md#redoing-a-landing), and counts it like any push when it chooses a snapshot.
 It asks for the throttle only if it would need over 30 s. [The journal](../rejoining-a-storm.md#without-the-quadratic-pull) has the runs.
 
-**Wrong guess.** That a replay was slow only for the replica. It was idle in half of the samples, as it waited for its source.
+**What is left.** Where all the servers share three saturated cores it still takes 12 to 19 s, and may be throttled after ten.
+
+**Wrong guess.** That a replay was slow only for the replica. It was idle in half of the samples, probably as it waited for its source.
 
 **Cost.** None. The rules that timed replays are gone.
 
