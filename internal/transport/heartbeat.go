@@ -30,6 +30,8 @@ const (
 	// Pings are further apart by idleGapPerPeer, so that an idle process's work does not grow with the fleet.
 	idleGap        = 8 * time.Second
 	idleGapPerPeer = 250 * time.Millisecond
+	// A node pings for a sample no more often than sampleGap, however many peers seem slow. In a busy fleet the pings would slow more of them.
+	sampleGap = 200 * time.Millisecond
 )
 
 var errSilent = errors.New("no answer to heartbeats")
@@ -70,6 +72,8 @@ type heartbeat struct {
 	doubtedAllAt time.Duration
 	// active says that some pair has been used, or has needed a look, since the last sweep.
 	active atomic.Bool
+	// sampled counts the peers that a node's monitor wanted samples of at the last sweep.
+	sampled atomic.Int64
 
 	mu      sync.Mutex
 	watched []*peer
@@ -122,9 +126,13 @@ func (t *Transport) sweep() {
 	h := &t.heartbeat
 	h.sweeper.Reset(idleSweepGap)
 	h.active.Store(false)
+	var sampled int64
 	for p := range t.others {
-		p.sweep()
+		if p.sweep() && t.opts.Watermark != nil && t.count.Load() > fewPeers {
+			sampled++
+		}
 	}
+	h.sampled.Store(sampled)
 	roundTrip.Set(t.RoundTrip().Seconds())
 }
 
@@ -148,8 +156,8 @@ func (p *peer) watch() {
 	}
 }
 
-// sweep finds what no message has brought to notice.
-func (p *peer) sweep() {
+// sweep finds what no message has brought to notice. It reports whether the monitor wants samples.
+func (p *peer) sweep() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := p.t.now()
@@ -165,6 +173,7 @@ func (p *peer) sweep() {
 	if p.pings.awaitedAt != 0 || p.verdict.PingGap > 0 || p.midBatch() {
 		p.t.sweepSoon()
 	}
+	return p.verdict.PingGap > 0 && len(p.conns) > 0
 }
 
 // tick reports whether the pair is still watched.
@@ -206,7 +215,7 @@ func (p *peer) unansweredFor(now time.Duration) time.Duration {
 }
 
 func (p *peer) wantsSample(now time.Duration) bool {
-	return p.verdict.PingGap > 0 && now-p.pings.answeredAt >= p.verdict.PingGap
+	return p.verdict.PingGap > 0 && now-p.pings.answeredAt >= max(p.verdict.PingGap, time.Duration(p.t.heartbeat.sampled.Load())*sampleGap)
 }
 
 // doubt pings the peer, and counts the silence until it answers.
