@@ -107,6 +107,7 @@ func (n *run) done(err error) {
 	p.trialFailed(err)
 	switch deferred, isDeferred := errors.AsType[unindexed](err); {
 	case isDeferred:
+		p.group.longRunAt = p.env.Now() // Past its deadline, a push outlives only one change of coordinator.
 		p.replica.answer(n.asker, &pb.Message_Refusal{Refusal: &pb.Refusal{Why: pb.Why_ABSTAIN, Unindexed: deferred}})
 	case errors.Is(err, ErrNoPack):
 		p.replica.refuse(n.asker, pb.Why_NEED_PACKS)
