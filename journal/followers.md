@@ -56,6 +56,7 @@ A feed that streams would save up to 80 ms, but would stall behind a proxy that 
 
 - A first copy is one pack, which cannot be resumed.
 - Objects that are pushed to two relatives after the fork cross for each. So can a branch's, in a repository of over 256 references, when another branch is first built on it.
+- A former primary that misses over four promotions may keep pushes that did cross.
 - Events and idempotency keys do not cross.
 - Each shard's sweep lists all repositories, so eight shards list them eight times.
 - A primary that is paused for under 4.5 s does not ask again before it serves.

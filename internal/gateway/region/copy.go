@@ -100,7 +100,7 @@ func (c *copying) meta(whole bool) *pb.Meta {
 	if meta.ForkOf == local.GetForkOf() {
 		meta.ForkPosition = local.GetForkPosition()
 	}
-	meta.Origin = &pb.Origin{Follows: true, Term: c.standing.Term}
+	meta.Origin = &pb.Origin{Follows: true, Term: c.standing.Term, Earlier: handedDown(meta.Origin)}
 	if whole {
 		meta.Origin.Id, meta.Origin.Position, meta.Origin.Shown, meta.Origin.Digest = from.Id, from.Position, from.Shown, from.Digest
 	}

@@ -28,10 +28,22 @@ func (c *copying) hasUnsent() bool {
 	switch {
 	case local.GetMeta().GetStorageId() == 0 || protocol.SameDigest(local.Digest, nil):
 		return false
+	case slices.Contains(source.Origin.GetEarlier(), protocol.ShortID(local.Digest)): // This region has missed a whole term.
+		return false
 	case protocol.Follows(local) && source.Generation != 0 && !c.isAhead(local.Meta.Origin):
 		return false
 	}
 	return !protocol.SameDigest(local.Digest, source.Digest) && !protocol.SameDigest(local.Digest, source.Origin.GetDigest())
+}
+
+// handedDown returns the Origin.Earlier of a copy whose source has an origin.
+func handedDown(source *pb.Origin) []uint64 {
+	const most = 4
+	earlier := source.GetEarlier()
+	if !source.GetFollows() && len(source.GetDigest()) > 0 {
+		earlier = append([]uint64{protocol.ShortID(source.Digest)}, earlier...)
+	}
+	return earlier[:min(len(earlier), most)]
 }
 
 // isAhead reports whether a copy had more from the last primary than this one did, or has a state that a reopening has taken from this one.

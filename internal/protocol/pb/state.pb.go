@@ -1173,8 +1173,10 @@ type Origin struct {
 	Shown    uint64 `protobuf:"varint,5,opt,name=shown,proto3" json:"shown,omitempty"`
 	Digest   []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Once it no longer follows: the term in which the state crossed, and the number of an entry here that still had it.
-	CrossedIn     uint64 `protobuf:"varint,7,opt,name=crossed_in,json=crossedIn,proto3" json:"crossed_in,omitempty"`
-	HeldAt        uint64 `protobuf:"varint,8,opt,name=held_at,json=heldAt,proto3" json:"held_at,omitempty"`
+	CrossedIn uint64 `protobuf:"varint,7,opt,name=crossed_in,json=crossedIn,proto3" json:"crossed_in,omitempty"`
+	HeldAt    uint64 `protobuf:"varint,8,opt,name=held_at,json=heldAt,proto3" json:"held_at,omitempty"`
+	// The first eight bytes of the digests that crossed at the last few promotions before, the latest first.
+	Earlier       []uint64 `protobuf:"fixed64,9,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1263,6 +1265,13 @@ func (x *Origin) GetHeldAt() uint64 {
 		return x.HeldAt
 	}
 	return 0
+}
+
+func (x *Origin) GetEarlier() []uint64 {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 // EarlierOffset is the position offset of the entries up to a number.
@@ -3298,7 +3307,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\afork_of\x18P \x01(\tR\x06forkOf\x12#\n" +
 	"\rfork_position\x18Q \x01(\x04R\fforkPosition\x12\x15\n" +
 	"\x05stage\x18\x8c\x01 \x01(\tR\x05stage\x121\n" +
-	"\x06origin\x18\x96\x01 \x01(\v2\x18.quorate.protocol.OriginR\x06origin\"\xc8\x01\n" +
+	"\x06origin\x18\x96\x01 \x01(\v2\x18.quorate.protocol.OriginR\x06origin\"\xe2\x01\n" +
 	"\x06Origin\x12\x18\n" +
 	"\afollows\x18\x01 \x01(\bR\afollows\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x0e\n" +
@@ -3308,7 +3317,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x06digest\x18\x06 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
 	"crossed_in\x18\a \x01(\x04R\tcrossedIn\x12\x17\n" +
-	"\aheld_at\x18\b \x01(\x04R\x06heldAt\"A\n" +
+	"\aheld_at\x18\b \x01(\x04R\x06heldAt\x12\x18\n" +
+	"\aearlier\x18\t \x03(\x06R\aearlier\"A\n" +
 	"\rEarlierOffset\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xd3\x02\n" +

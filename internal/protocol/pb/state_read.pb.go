@@ -355,6 +355,12 @@ func (m *Origin) ReadFields(r *protoread.Reader) {
 			m.CrossedIn = r.Varint()
 		case 8:
 			m.HeldAt = r.Varint()
+		case 9:
+			outer := r.EnterList(1)
+			for r.More() {
+				m.Earlier = append(m.Earlier, r.Fixed64())
+			}
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

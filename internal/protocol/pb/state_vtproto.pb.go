@@ -312,6 +312,11 @@ func (m *Origin) CloneVT() *Origin {
 		copy(tmpBytes, rhs)
 		r.Digest = tmpBytes
 	}
+	if rhs := m.Earlier; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Earlier = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1523,6 +1528,15 @@ func (this *Origin) EqualVT(that *Origin) bool {
 	}
 	if this.HeldAt != that.HeldAt {
 		return false
+	}
+	if len(this.Earlier) != len(that.Earlier) {
+		return false
+	}
+	for i, vx := range this.Earlier {
+		vy := that.Earlier[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3383,6 +3397,15 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Earlier) > 0 {
+		for iNdEx := len(m.Earlier) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Earlier[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Earlier)*8))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.HeldAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldAt))
@@ -5653,6 +5676,9 @@ func (m *Origin) SizeVT() (n int) {
 	}
 	if m.HeldAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldAt))
+	}
+	if len(m.Earlier) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Earlier)*8)) + len(m.Earlier)*8
 	}
 	n += len(m.unknownFields)
 	return n
