@@ -1,6 +1,6 @@
 # Refusing at the door
 
-A stalled machine is no longer told `busy`, and an overload's refusals take milliseconds. But on 16 cores an overloaded cluster serves only half of its pushes and a third of its reads, where the aim was 0.9.
+A stalled machine is no longer told `busy`, and an overload's refusals take milliseconds. But on 16 cores an overloaded cluster serves only half of its pushes and a third of its reads, where the aim was 0.9. [A later record](serving-an-overload.md) changes several of these rules.
 
 ## The problem
 

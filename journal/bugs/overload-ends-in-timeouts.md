@@ -1,6 +1,9 @@
 # Past capacity, requests timed out and were not told `busy`
 
-State: fixed for clients with over 1,500 connections to a gateway, by [a new gate](../refusing-at-the-door.md). One with fewer looks like a crowd that must be served. The rest of this record is about the earlier gate.
+State: fixed for clients with over 1,500 connections to a gateway, or whose connections make a line of 2.5 s. `TestAClientWithFewConnectionsIsToldBusyBeforeItsRequestsTimeOut` has the second case.
+
+**A client with fewer still times out in its own queue, and no gate can mend that.** It sends a request whenever one is answered, exactly as a crowd does whose members wait for their answers.
+The two differ only once refusals have emptied the client's queue, and by then the crowd would have been refused for nothing. The rest of this record is about the gate before [this one](../serving-an-overload.md).
 
 **Found by** the benchmark: at 5,000 pushes a second with reads on 16 cores, 2,900 were served and the rest timed out.
 It shows on two cores too, with `bench fleet --repos 200 --rate 900` for 25 s, which is three times their capacity.

@@ -12,4 +12,5 @@ If the members that are up, answer and can write are no majority, or were none f
 
 **Cost.** A probe that meets a full disk asks the third replica too.
 
-**Test.** `TestTwoFullDisksAreNamedWhereverAPushRunsOutOfTime`.
+**Test.** `TestTwoFullDisksAreNamedWhereverAPushRunsOutOfTime`. With its processes stopped at random for up to 1.2 s, the fault test passed 17 runs of 19.
+Both failures ran while 1,100 other nodes were starting on the same machine and disk. Pushes were told `busy` after 6 to 8 s, a minute before the crash. We take it that the disks were not full yet, and have not shown that.
