@@ -4,17 +4,17 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"quorate/internal/base/wake"
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	pb "quorate/internal/protocol/pb"
 )
 
 const (
-	// parallelSurveys keeps the handshakes of a large fleet from using up each other's time.
-	parallelSurveys = 512
+	// parallelSurveys keeps the handshakes of a large fleet from using up each other's time. A silent node counts for surveyTurn.
+	parallelSurveys, surveyTurn = 512, 500 * time.Millisecond
 	// Among more than fewNodes, a message for each pair of peers would be a burst that holds up pushes.
 	fewNodes = 16
 )
@@ -49,10 +49,12 @@ func equalPeers(node string, digests map[string]router.Survey) (equal []string) 
 func (a *Admin) ask(ctx context.Context, nodes []*clustermap.Node, question func(node string) *pb.Survey) map[string]router.Survey {
 	surveys := map[string]router.Survey{}
 	var mu sync.Mutex
-	var asking errgroup.Group
-	asking.SetLimit(max(parallelSurveys, len(nodes)/2)) // The nodes of a silent zone then wait side by side.
+	var asking sync.WaitGroup
+	turns := make(wake.Turns, parallelSurveys)
 	for _, node := range nodes {
-		asking.Go(func() error {
+		endTurn := turns.Take(surveyTurn)
+		asking.Go(func() {
+			defer endTurn()
 			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 			defer cancel()
 			if survey, err := a.Survey(ctx, node.Info.Name, question(node.Info.Name)); err == nil {
@@ -60,9 +62,8 @@ func (a *Admin) ask(ctx context.Context, nodes []*clustermap.Node, question func
 				defer mu.Unlock()
 				surveys[node.Info.Name] = survey
 			}
-			return nil
 		})
 	}
-	_ = asking.Wait() // A node that fails counts as down.
+	asking.Wait()
 	return surveys
 }

@@ -213,13 +213,10 @@ func (s *Server) gather(ctx context.Context, listing inspect.Listing) (answers l
 		err  error
 	}
 	arrivals := make(chan answer, len(nodes))
-	turns := make(chan struct{}, listedAtOnce)
+	turns := make(wake.Turns, listedAtOnce)
 	for node := range nodes {
 		go func() {
-			turns <- struct{}{}
-			turn, end := context.WithTimeout(ctx, listTurn)
-			defer end()
-			context.AfterFunc(turn, func() { <-turns })
+			defer turns.Take(listTurn)()
 			page, err := s.Inspect.ListRepos(ctx, node, listing)
 			arrivals <- answer{node, page, err}
 		}()
