@@ -1,6 +1,6 @@
 # Serving an overload
 
-This follows [the first gate](refusing-at-the-door.md). Its line is now short, reads get the same share as pushes, and far fewer quiet commands fail.
+This follows [the first gate](refusing-at-the-door.md). Its line is now short, reads get nearly the share of pushes at 1.5 times the capacity, and far fewer quiet commands fail.
 The aim of 0.9 of the capacity is not shown at 1.5 and 3 times that load, and by calculation it cannot be met at 10 times.
 
 ## Where the time goes
@@ -55,7 +55,7 @@ Its capacity read a quarter lower than that of the next run, so these shares are
 
 ## What did not work
 
-- **32 calls in an overload.** It halves the quiet median, and on three cores it seemed free. On eight, the nodes' time for a push rose from 1.3 to 2.0 ms. It was in the fleet's build above.
+- **32 calls in an overload.** It halves the quiet median, and on three cores it seemed free. In one run on eight, the nodes' time for a push rose from 1.3 to 2.0 ms. It was in the fleet's build above.
   Even so the quiet p99 missed three times calm: a push passes a dozen queues, and a saturated machine keeps them all full. So we chose the capacity.
 - **A usual usage that follows the last 256 commands.** In a hiccup only the quiet are let in, and they would become the usual. An arithmetic mean failed too, as the busiest repository kept it high and the line long.
 - **Sending refusals together every 4 ms,** to spare wake-ups. Sending was 19 and 24% of a gateway with it, and 24 and 23% without.
