@@ -128,7 +128,7 @@ var mutants = []mutant{
 	{"rule 18 blames a replica on one vote", "consensus/replica/replay.go", "case unvoted && (", "case false && ("},
 	{"rule 18 takes one round again", "consensus/router/push.go", "p.last == nil && p.seenSound", "p.seenSound"},
 	{"rule 19 lets a push name a relative's objects", "consensus/replica/forks.go", "len(foreign) > 0", "len(foreign) < 0"},
-	{"rule 19 confines a push that has won", "consensus/replica/forks.go", " || e.won", ""},
+	{"rule 19 confines a push that has won", "consensus/replica/forks.go", " || e.won != nil", ""},
 	{"rule 19 does not wait for the parent", "consensus/replica/forks.go", "case protocol.MakesFork(push):", "case false:"},
 	{"rule 21 replaces any state", "consensus/policy/replace.go", "!bytes.Equal(replace.At, protocol.ContentsID(state))", "bytes.Equal(nil, []byte{0})"},
 	{"rule 21 lets a copy take a push", "consensus/policy/copy.go", "if protocol.Follows(state) &&", "if false &&"},
