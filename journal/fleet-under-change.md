@@ -38,3 +38,8 @@ No function had over 13%. We had expected a hot spot, and there was none: the wo
 By reading, there was also a livelock. Each word of a restart voided the acknowledgements of all of a coordinator's groups, and a survivor heard about a hundred in three seconds. It now voids only those of the teller's groups.
 
 **Calm.** Saving watermarks every 5 ms took 7% of the nodes' time. The gap now follows the number of peers.
+
+## The second run
+
+The question is whether those changes, and the turns that starting nodes now take, bring a zone's death and return within three times calm, and whether the gateways' new bound raises the ceiling.
+One machine cannot say: the cost was in the messages of 1,092 nodes, at a load that it cannot carry.
