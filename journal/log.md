@@ -1,7 +1,7 @@
 # How the log writes
 
-Stands: a worker of io_uring writes to the page cache and syncs. It [replaced Linux's AIO](#a-sync-must-not-delay-a-death), which the sections before that one chose.
-Direct writes, segments of zeros and a helper process were built and not taken.
+Superseded: the log now [syncs on a thread, into zeros](where-a-push-waits.md). The sections here chose Linux's AIO and then io_uring, by their processor time and not by a push's wait.
+Direct writes and a helper process were built and not taken.
 
 ## The problem
 

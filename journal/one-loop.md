@@ -61,6 +61,7 @@ The cause was [a role's lock](lean-requests.md), and is mended.
 - **A watchdog that costs no wake-up.** It is a timerfd that is put off while tasks keep being taken. A missing `Detach` therefore costs 5 ms, and never a hang.
 - **`Detach` finds its task by the goroutine's id**, so that code deep in the store can call it without a parameter through every layer.
 - **`Detach` ends at the next wait on the loop.** That suits a task with one slow step. Code that waits many times, such as the API, runs on a goroutine instead (`gateway/offloop`).
+- **A replica's work leaves the loop for good.** A copy detached, waited for the log, and so came back before its next wait for a peer. Each such place needed another `Detach`, and a test found a missing one only by chance. Tasks that `loop.Work` starts now wait as goroutines do once they have detached.
 
 ## Not built yet
 

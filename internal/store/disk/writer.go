@@ -19,7 +19,7 @@ const MaxLoopBytes = 256 << 10
 var writing atomic.Int32
 
 // WriteDurably writes data at an offset, and syncs it, on the caller's own thread.
-// By io_uring a push waited twice as long for the log, and Linux's AIO delays a failover. journal/log.md has the measurements.
+// By io_uring a push waited twice as long for the log, and Linux's AIO delays a failover. journal/where-a-push-waits.md has the measurements.
 func (d *Disk) WriteDurably(file vfs.File, data []byte, offset int64) error {
 	writing.Add(1)
 	defer writing.Add(-1)
