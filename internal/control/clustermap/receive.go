@@ -22,6 +22,8 @@ const (
 	// A node that is in less than one of bystanderParts groups ends its watch for watchPause after such rows.
 	// Control then sends it one message for all the moves of that time, and not one for each.
 	bystanderParts, watchPause = 16, time.Second
+	// longestPause is added at most, so that the node still answers a new planner in time.
+	longestPause = 5 * time.Second
 )
 
 var errPause = errors.New("pause")
@@ -45,10 +47,18 @@ func (c *Client) watchRows(ctx context.Context, at *Loaded) error {
 		if !errors.Is(err, errPause) {
 			return err
 		}
-		if !staysConnected(ctx, conn, watchPause) { // Control may have gone back in time.
+		if !staysConnected(ctx, conn, c.pause()) { // Control may have gone back in time.
 			return errReload
 		}
 	}
+}
+
+// pause grows with the fleet, or control would begin a watch for every node each second. No move of the node's own waits for that.
+func (c *Client) pause() time.Duration {
+	if c.helpsToMove(*c.reporter.Load()) {
+		return watchPause
+	}
+	return watchPause + min(c.View().Rush()/2, longestPause)
 }
 
 func (c *Client) receive(batch Entries, at *Loaded) error {
