@@ -49,7 +49,7 @@ These are single runs, and we did not measure the changes of the second row apar
 
 After 80 s of the last run, nodes spent a third of their time loading the map row by row, and control half of its time on their transactions.
 Our guess is that voids keep the checkpoint out of date, and that loads which time out are made again. It has not been tested.
-The small model did not show this, as its control had far fewer nodes to serve.
+The small model did not show this, as its control had far fewer nodes to serve. [fleet-start.md](fleet-start.md) has what we found.
 
 ## Control's load
 
@@ -60,6 +60,6 @@ So writes are no news. As a dead node is then missed later, rests are a quarter 
 
 - Gateways keep idle connections for messages, though they close those for streams after a minute. A gateway must greet a node that restarts (rule 16),
   and a closed connection would cost a push a handshake, or a timeout if the node had died. By arithmetic, no pair is idle for long at the planned load.
-- Moves are paced by their number, and only their copies by what pushes feel. With 90 nodes on a busy machine, draining ten of them still failed 13 pushes.
+- Moves are paced by their number, and only their copies by what pushes feel. With 90 nodes on a busy machine, draining ten of them still failed 13 pushes. [They are now paced](giving-way.md).
 - The planner looks at every node each second, and plans the whole fleet when a node changes. A gateway's `status` does too.
 - A node scans one counter for each group at a report and a survey, and loads the whole map at its start.

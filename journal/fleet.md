@@ -1,6 +1,6 @@
 # What gave at fleet size
 
-The figures are in [docs/fleet.md](../docs/fleet.md). This is what had to change to get them. [fleet-first-figures.md](fleet-first-figures.md) has the earlier ones, and [slow-nodes.md](slow-nodes.md) the later changes.
+The figures are in [fleet-second-figures.md](fleet-second-figures.md). This is what had to change to get them. [fleet-first-figures.md](fleet-first-figures.md) has the earlier ones, and [slow-nodes.md](slow-nodes.md) the later changes.
 
 ## Heartbeats cost more than the work
 
@@ -90,4 +90,4 @@ would be two million requests on the fleet. A page may now hold 20,000, and the 
 
 A node's own work does not grow: it has about 90 peers and 5,000 repositories at either size.
 
-The figures in docs/fleet.md are of `132812a`, and its comparison of processor time is of `6df6f7f` and `aab623d`.
+Those figures are of `132812a`, and their comparison of processor time is of `6df6f7f` and `aab623d`.
