@@ -62,6 +62,20 @@ They were timed only together. A chain is now bounded by 4 MiB and half a second
 The faster storm leaves the bots' clones further behind. Their fetches' p99 was 4.5 to 7.6 s, against 2.0 to 4.5 s, and so only 5 to 6% of the landings merged lines, against 6 to 9%.
 A cold fetch takes about 230 µs for each commit, mostly in reads of pack indexes, so one clone cannot follow much over 4,000 landings a second. That is the next limit.
 
+## On the large monorepo
+
+Each is one run, at scale 1.
+
+| Run | Result |
+|---|---|
+| `bench contend --scale 1 --reads 0` for 6 s, with three nodes on 16 cores of a quiet machine | 8,111 pushes a second, p99 135 ms, none failed |
+| 2,200 landings a second for 75 s, on that cluster | No figure. Its set-up was longer than we had allowed for, and our time limit ended it |
+| 1,000 a second for 180 s, on a single node of a busy machine | 997 a second. 862 failed in the first 40 s, while control stalled too, probably on the shared disk |
+| 2,000 a second for 600 s, on that node | 1,908, 2,075 and 2,060 in the first three minutes, with a median wait of 2.5 s and 10 failed. Then other work filled the machine's disk, and all failed, the checker's final read included |
+
+So ten minutes are not shown. In the last run the node took 1.21, 1.10 and 1.32 ms for a landing, but its packs piled up: 33, of which 8 had a reachability index.
+A merge first indexes every pack on one thread, at about 150 µs for each landing, and gives way to pushes. That is the first suspect if the rate decays.
+
 ## Wrong guesses
 
 - The scan of summaries looked like 10 µs, and was left alone until the quiet machine showed 55 to 160. On the busy one the storm is too slow for any base to fall far behind.
