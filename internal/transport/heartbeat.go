@@ -23,8 +23,11 @@ const (
 	closeFactor = 2
 	// With over fewPeers, one that the peer's kernel still serves is kept for keepFor. The peer is only
 	// paused or short of time, and a fleet's handshakes would starve more peers into silence.
-	keepFor  = 30 * time.Second
-	fewPeers = 16
+	// Any other is kept for keepAtLeast, as a machine that is short of time can be late with its packets too.
+	keepFor, keepAtLeast = 30 * time.Second, 5 * time.Second
+	fewPeers             = 16
+	// All peers are pinged once one in manyDown has gone down.
+	manyDown = 8
 
 	// idleGap is the time between dials, or pings, for a pair that is not in use.
 	// Pings are further apart by idleGapPerPeer, so that an idle process's work does not grow with the fleet.
@@ -59,17 +62,17 @@ type pings struct {
 type round struct {
 	// next is how soon some pair needs another.
 	now, next time.Duration
-	// absent counts the peers being redialled, and silenced says that one has just gone down.
-	absent   int64
-	silenced bool
+	// absent counts the peers being redialled, and silenced those that have just gone down.
+	absent, silenced int64
 }
 
 // heartbeat ticks for the pairs that are in doubt, and otherwise wakes only to sweep.
 type heartbeat struct {
 	ticker, sweeper *loop.Timer
-	// ticking is held during a tick, and guards doubtedAllAt.
-	ticking      sync.Mutex
-	doubtedAllAt time.Duration
+	// ticking is held during a tick, and guards the next fields. Silenced counts the peers that have gone down since silencedFrom.
+	ticking                    sync.Mutex
+	doubtedAllAt, silencedFrom time.Duration
+	silenced                   int64
 	// active says that some pair has been used, or has needed a look, since the last sweep.
 	active atomic.Bool
 	// sampled counts the peers that a node's monitor wanted samples of at the last sweep.
@@ -100,12 +103,8 @@ func (t *Transport) tick() {
 	h.mu.Unlock()
 	watched = slices.DeleteFunc(watched, func(p *peer) bool { return !p.tick(&r) })
 	t.absent.Store(r.absent)
-	// Machines and zones fail whole. Finding out about the rest now spares each of their groups the wait.
-	if r.silenced && r.now-h.doubtedAllAt > idleGap {
-		h.doubtedAllAt = r.now
-		for p := range t.others {
-			t.Ping(p.name)
-		}
+	if r.silenced > 0 {
+		t.doubtAllIfManyAreDown(&r)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -115,6 +114,22 @@ func (t *Transport) tick() {
 		h.ticker.Reset(health.Tick)
 	} else if len(h.watched) > 0 {
 		h.ticker.Reset(r.next)
+	}
+}
+
+// doubtAllIfManyAreDown finds the rest of a zone, which spares each of its groups the wait.
+// Nearly every node of a fleet has a peer on any one machine, so that machine's death must not have them all ping each other.
+func (t *Transport) doubtAllIfManyAreDown(r *round) {
+	h := &t.heartbeat
+	if r.now-h.silencedFrom > idleGap {
+		h.silenced, h.silencedFrom = 0, r.now
+	}
+	if h.silenced += r.silenced; h.silenced*manyDown < t.count.Load() || r.now-h.doubtedAllAt <= idleGap {
+		return
+	}
+	h.doubtedAllAt = r.now
+	for p := range t.others {
+		t.Ping(p.name)
 	}
 }
 
@@ -267,7 +282,9 @@ func (p *peer) beat(r *round) bool {
 	}
 	s.liveness = min(s.liveness, s.silence.Count(r.now, &p.verdict))
 	silence := s.silence.Length
-	r.silenced = r.silenced || silence > p.verdict.DownAfter && p.liveness != health.Down
+	if silence > p.verdict.DownAfter && p.liveness != health.Down {
+		r.silenced++
+	}
 	// Further pings only help TCP to notice a loss, and a peer that is short of time must answer each.
 	if silence > s.nextPing {
 		s.nextPing = 2 * silence
@@ -284,7 +301,8 @@ func (p *peer) beat(r *round) bool {
 }
 
 func (p *peer) worthKeeping() bool {
-	return p.pings.silence.Length < keepFor && p.t.count.Load() > fewPeers && p.conns[0].socket.acknowledged()
+	silence := p.pings.silence.Length
+	return p.t.count.Load() > fewPeers && (silence < keepAtLeast || silence < keepFor && p.conns[0].socket.acknowledged())
 }
 
 // behind reports whether this process has yet to write its ping or to read what has come.
