@@ -43,3 +43,49 @@ By reading, there was also a livelock. Each word of a restart voided the acknowl
 
 The question is whether those changes, and the turns that starting nodes now take, bring a zone's death and return within three times calm, and whether the gateways' new bound raises the ceiling.
 One machine cannot say: the cost was in the messages of 1,092 nodes, at a load that it cannot carry.
+
+It ran `77fbc9ff` on a fleet of the same shape. [The manual](../docs/fleet.md) has the figures. A replacement and a zone's death came near their targets, and two things did not.
+
+**The zone's return failed more pushes than before,** though the machines were only a third busy. Every failed request was of a group with a member on one surviving machine, which lost 50 to 65% of its processors to its host in those seconds.
+Those groups had one sound member. Taking turns makes that state last 25 s longer, which is its cost.
+
+**One machine's silence slowed everybody.** When 28 nodes were paused, the other machines went from 27 to 62% busy, and the p99 of repositories that had no copy there rose to 690 ms.
+A fifth of the nodes' extra time was in the heartbeat's ticks, and a sixth in dials and handshakes. Each process pinged all its peers when any one went down, and nearly every process has a peer on any machine.
+A machine that was short of processors also lost 14,559 connections in two minutes.
+
+## The third run
+
+The question is whether a machine's death stops slowing the others if all peers are pinged only when an eighth are down, and a silent connection is kept for five seconds.
+The cost grows with the number of pairs and was in the network, so it needs the fleet. Fewer repositories will do.
+
+Both builds ran once on the same 300,000 repositories, the old one first, with narrow listings. The same three machines were paused for 10 s each. The hosts were noisy: a bare round trip's p99 was 77 ms in the first run and 56 in the second.
+
+| | `c522531c` | With both changes |
+|---|---|---|
+| Storage machines busy: calm; the peak after each pause | 28%; 49, 45, 38 | 27%; 29, 30, 29 |
+| Calm p99 | 644 | 327 |
+| p99 on the paused machine's repositories | 2,168; 859; 544 | 293; 912; 400 |
+| On the others | 843; 555; 327 | 276; 376; 285 |
+| Connections ended | 1,730 | 116 |
+
+The processors show the gain, and the waits are too noisy to. The two changes were not run apart.
+
+A zone's death and return followed, by when the hosts stole 17%, and 78 pushes failed before any fault. So it is still not known what a return costs on sound machines.
+
+## The ceiling in the second run
+
+Runs of 20 s, in this order. All refusals were a gateway's `busy`, and in each run the worst gateway lost 32 to 60% of its processors.
+
+| Pushes a second | Listings | Push p50; p99 | Refused |
+|---|---|---|---|
+| 7,500 | Full | 28; 2,646 | 1.0% |
+| 7,500 | Narrow | 28; 483 | 0.3% |
+| 10,000 | Narrow | 39; 607 | 0.4% |
+| 12,000 | Narrow | 39; 302 | 0.3% |
+
+## What is left
+
+- The busiest repository's generator did not end in time in most runs, even with a quicker check. So its waits are missing, its history is unchecked, and in later runs it may have sent nothing. We did not find out why.
+- A starved gateway refuses requests that another could serve, before generators leave it.
+- A returning node waits for its turn though one of its groups has a slow member.
+- Nodes call each other slow 400 times a second in a calm fleet.
