@@ -12,14 +12,6 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 
 - [A cursor of the cluster's feed can get 410 before it is older than history](bugs/feed-cursor-expires-early.md)
 - [A handover can give one position to two pushes](bugs/handover-repeats-a-position.md)
-- [A landing from far behind holds up its branch](bugs/far-landing-holds-its-branch.md)
-- [A long storm of landings outruns the fetches, and slows to under half](bugs/landing-storm-outruns-fetches.md)
-- [A node that crashes just after its move has ended waits for a long-dead member](bugs/restart-after-move-beside-dead-node.md)
-- [A node that lags during a family's restore keeps its objects twice](bugs/lagging-node-keeps-two-copies.md)
-- [A restarted replica is out for the whole walk of a far landing](bugs/cold-replica-replays-far-landing.md)
-- [A returning replica trails a storm of landings that fills the cores](bugs/replica-trails-a-landing-storm.md)
-- [A sound fork keeps the room that its parent's repair needs](bugs/sound-fork-keeps-room-from-repair.md)
-- [Hiding some tags keeps the others from a clone of one branch](bugs/hidden-tags-hide-others.md)
 
 ### Fixed
 
@@ -83,6 +75,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A keyed landing that lacked its commit got 400 when it was sent again](bugs/keyed-landing-forgets-refusal.md)
 - [A landing brought back a forced-off secret after a restore, in a fork, or once landing was turned on](bugs/user-restore-forgets-forced-off.md)
 - [A landing from before the upgrade was refused for the quota when it was sent again](bugs/earlier-landing-over-quota.md)
+- [A landing from far behind held up its branch](bugs/far-landing-holds-its-branch.md)
 - [A landing over the quota was told that the webhook did not answer](bugs/over-quota-landing-asks-webhook-blind.md)
 - [A landing that had been skipped, and was sent again, undid a revert](bugs/clients-skipped-landing-returns.md)
 - [A landing that was left out got a later landing's answer when it was sent again](bugs/skip-answer-overwritten.md)
@@ -102,6 +95,8 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A move to a disk that was too small was retried without end](bugs/move-retries-small-disk.md)
 - [A node coordinated a group in which its disk did not vote](bugs/node-leads-from-another-disk.md)
 - [A node never left a group whose members answered slowly](bugs/slow-members-stall-a-leave.md)
+- [A node that crashes just after its move has ended waits for a long-dead member](bugs/restart-after-move-beside-dead-node.md)
+- [A node that lagged during a family's restore kept its objects twice](bugs/lagging-node-keeps-two-copies.md)
 - [A node with a few inodes left died as it started](bugs/no-inodes-start-dies.md)
 - [A node wrote in a folder of a newer format before it refused it](bugs/repair3-map-copy-in-newer-folder.md)
 - [A panic in a router's event could leave other requests waiting for ever](bugs/panic-in-an-event.md)
@@ -119,6 +114,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A reader could learn of deleted commits through its haves](bugs/haves-of-deleted-commits.md)
 - [A reader of the cluster's feed kept undone pushes until the repository's next event](bugs/feed-silent-about-reopening.md)
 - [A recovery that control has forgotten never ends](bugs/forgotten-recovery-never-ends.md)
+- [A refusal named whatever step had run out of time](bugs/refusals-named-a-chance-cause.md)
 - [A refusal took longer for a deleted object than for an unknown one](bugs/refusal-is-slower-for-stored.md)
 - [A relative's purge destroyed a fork's only copy of an overruled push](bugs/purge-destroys-overruled-fork.md)
 - [A removed node came back after a restore](bugs/repair3-removed-node-returns.md)
@@ -136,6 +132,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A restarted node stays out of a group for long after a slow network has recovered](bugs/lost-question-waits-for-round-trips.md)
 - [A restarted node waited for a disk that `status` did not name](bugs/wait-that-status-does-not-name.md)
 - [A restarted node waited for ever for a peer whose disk hung](bugs/hung-disk-blocks-restart.md)
+- [A restarted replica was out for the whole walk of a far landing](bugs/cold-replica-replays-far-landing.md)
 - [A restore brings back a key that was removed here, if another cluster removed it too](bugs/removed-key-returns-by-other-removal.md)
 - [A restore changes a default branch whose short name starts with `refs/heads/`](bugs/restore-changes-default-branch.md)
 - [A restore could give a webhook its old secret back](bugs/restore-undoes-webhook-secret.md)
@@ -162,6 +159,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A restored repository's positions fell](bugs/positions-fall-after-restore.md)
 - [A resumed restore leaves the slices' prefix in `hidden_from_fetch`](bugs/slices-prefix-stays-hidden.md)
 - [A returning replica stayed stale for long while it replayed landings from far behind](bugs/slow-replay-keeps-replica-stale.md)
+- [A returning replica trailed a storm of landings that filled the cores](bugs/replica-trails-a-landing-storm.md)
 - [A revocation did not wait for a gateway that control does not know](bugs/roll-call-misses-gateway.md)
 - [A revocation that most nodes missed was lost along with control and the gateways' state](bugs/revocation-on-too-few-nodes.md)
 - [A revoked admin token could end a recovery of control](bugs/revoked-token-ends-recovery.md)
@@ -172,6 +170,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A shallow clone's fetch from a fork had the node list every object](bugs/shallow-fetch-lists-all-objects.md)
 - [A signed commit on one that had landed put that one on the branch twice](bugs/signed-lands-twice.md)
 - [A slow replica made a fetch fail with `not our ref`](bugs/slow-replica-makes-want-unknown.md)
+- [A sound fork kept the room that its parent's repair needed](bugs/sound-fork-keeps-room-from-repair.md)
 - [A stalled disk froze a node that was checking a large push](bugs/storage-k30-stall-freezes-node.md)
 - [A stalled log stopped a gateway](bugs/review-stalled-log.md)
 - [A step in the manual made the next backup delete the live bundles](bugs/operator-old-generation-destroys-states.md)
@@ -259,6 +258,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Fetches from a damaged pack of over 256 MB failed unnoticed](bugs/storage-k9-large-pack-fetch.md)
 - [Going from five replicas to three could keep a dead member](bugs/shrink-keeps-dead-member.md)
 - [HAProxy and Caddy served no stale read in an outage](bugs/clients2-proxy-blocks-stale-reads.md)
+- [Hiding some tags kept the others from a clone of one branch](bugs/hidden-tags-hide-others.md)
 - [In an overload, one paused node of three gave `no quorum`](bugs/stress-k40-pause-in-overload.md)
 - [JGit's forbidden push was told `outcome unknown`, which showed that a hidden reference exists](bugs/forbidden-push-is-unknown.md)
 - [JGit's push outside its prefixes was told `outcome unknown`](bugs/jgit-narrow-push-is-unknown.md)
@@ -343,6 +343,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [With read-only settings, volumes that were all late founded a new cluster](bugs/all-volumes-late-with-read-only-settings.md)
 - [With two full disks of three, a refusal takes seconds](bugs/refusals-with-full-disks-are-slow.md)
 - [With two full disks, a push could get no answer for as long as they stayed full](bugs/push-hangs-beside-two-full-disks.md)
+- [With wrong dates, a landing's outcome depended on what a replica had cached](bugs/wrong-dates-split-a-landings-vote.md)
 - [`control restore` and `nodes trust` undo a reopening's jump](bugs/trust-forgets-reopening.md)
 - [`control restore` made a revoked token work again](bugs/restore-revives-revoked-token.md)
 - [`drain` and `remove` retired a node that kept the only copy of a push](bugs/drain-remove-ignore-leftovers.md)
@@ -363,6 +364,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states them.
 
 - [A fork's writer can confirm a guess at a hidden file](bugs/fork-confirms-a-guess.md)
+- [A long storm of landings outruns the fetches, and slows to under half](bugs/landing-storm-outruns-fetches.md)
 - [A restore into a new cluster brings back SSH keys that were removed after the backup](bugs/restore-brings-back-removed-key.md)
 - [An export of a replica that is behind exits 0 if no other replica can be asked](bugs/export-behind.md)
 - [Deleted data stays readable for a while](bugs/deleted-data-stays-readable.md)
@@ -389,9 +391,14 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [A change of the map costs its own size](fleet-cost.md)
 - [A failover takes a few round trips](quick-failover.md)
 - [A fair queue on the loop, in place of admission](fair-queue.md)
+- [A fleet that is short of processors must not make more work](fleet-start.md)
+- [A follower copies states, and a promotion changes one row](followers.md)
+- [A landing costs what it changes](landing-index.md)
 - [A leaf's purge searches nothing](fork-purges.md)
 - [A lean path for a small push's objects](lean-objects.md)
+- [A plain push to the monorepo](plain-pushes.md)
 - [A purge behind an entry that cannot be run](purge-past-an-entry.md)
+- [A read passes an entry that is in flight](reads-pass-an-entry.md)
 - [A refill copies files](copying-files.md)
 - [A restore is built aside, and takes effect in one entry](replace-entry.md)
 - [A suspected replica, and a forked one](suspected-replicas.md)
@@ -403,12 +410,14 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [An idle process](idle.md)
 - [An index for each pack, in place of Git's bitmaps](reachability-indexes.md)
 - [Attributes, names and memory in the contents API](gits-answers.md)
+- [Backups in buckets, shared between forks, and continuous](backups-in-buckets.md)
 - [Bulk streams](bulk-streams.md)
 - [Carrying messages between processes](transport.md)
 - [Changes of rights](changes-of-rights.md)
 - [Checking the objects of a push](object-checks.md)
 - [Content that stock Git cannot read, or cannot afford](stored-content.md)
 - [Control's data proves itself](control-proves-itself.md)
+- [Doubling the groups](doubling-groups.md)
 - [Every request has a deadline](deadlines.md)
 - [Failed fsyncs, damaged packs and full disks](damage-and-space.md)
 - [Fault runs](fault-runs.md)
@@ -421,6 +430,8 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Knowing which processes run](local-processes.md)
 - [Landing](landing.md)
 - [Learners in a move, and the operator's choice at a reopening](moves-and-reopening.md)
+- [Many references in one push](many-references.md)
+- [Moves and returns give way to pushes](giving-way.md)
 - [One account of what is unavailable](one-account-of-availability.md)
 - [One entry in flight, or a pipeline](entries-in-flight.md)
 - [One feed for the whole cluster](cluster-feed.md)
@@ -444,6 +455,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Rights only grow](rights-only-grow.md)
 - [Rounds on the main job](speed.md)
 - [Scheduling long work](long-work.md)
+- [Serving an overload](serving-an-overload.md)
 - [Sharing a gateway and a node](admission.md)
 - [Slow nodes](slow-nodes.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
@@ -453,8 +465,12 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [The feed at a fleet's scale](feed-at-scale.md)
 - [The first version's published figures](first-figures.md)
 - [The fleet as first measured](fleet-first-figures.md)
+- [The fleet at `7eb7592`](fleet-second-figures.md)
+- [The fleet under change](fleet-under-change.md)
 - [The gateway on the loop](gateway-on-the-loop.md)
+- [The monorepo under load](monorepo-workload.md)
 - [The node's calm path](node-calm-path.md)
+- [The peak on one machine](the-peak.md)
 - [The server signs its commits](signing.md)
 - [The simulator](simulator.md)
 - [The speed of an import](import-speed.md)
@@ -471,5 +487,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [What gave at fleet size](fleet.md)
 - [What the fixes cost a push](cost-of-the-fixes.md)
 - [What the store does for a small push, around its check](lean-store.md)
+- [Where a push waits, and what limits a saturated node](where-a-push-waits.md)
 - [Where recent objects live](recent-objects.md)
 - [Which disk is believed](which-disk-is-believed.md)
+- [Whose time a clone takes](clone-speed.md)
