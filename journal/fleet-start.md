@@ -32,6 +32,15 @@ The two large runs are not alike. Before the second we touched 64 GB of memory, 
 The second run did not reach its end in the 340 s that it had. Making 50,000 repositories took 200 s. Killing ten nodes just afterwards, at 500 pushes a second, failed 2,332 pushes.
 Most were refused by gateways to which the script had given a thousandth of the machine's memory, but the median wait was 4.7 s. The nodes' return failed none. The bound on samples came after this run.
 
+A third run had that bound, and 10,000 repositories. It was healthy after 36.7 s, and a machine's death and return failed nothing. A silent zone then failed 2,454 pushes in ten seconds.
+Requests were still failing when the zone returned 70 s later, and the run was stopped after 290 s. We have no profile of that.
+
+## Stub nodes
+
+[docs/fleet.md](../docs/fleet.md#with-stub-nodes) has the run on a quiet machine. It was stopped before 9,900 nodes were healthy again after a restart of all controls, which they had been given under a minute for.
+On a busy machine an idle node took 0.0043 core against 0.0033, and control made 151 and 141 writes a second. There one start was not healthy after ten minutes, and a drain cost control its leader.
+Both came before the last changes, to `status` and to a bystander's pause. A bystander still costs 2.4 times as much at the larger size. We did not profile it; its map is eight times as large.
+
 ## Wrong guesses
 
 - We took the loads of the map for the whole cause. With only those mended, the fleet needed five minutes.

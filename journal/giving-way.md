@@ -48,3 +48,9 @@ The price is that a second failure may find a node waiting. So the node sees eve
 Our first version also ended the wait after one missed heartbeat of the planner. But a zone brings a member of control back with it, and so an election.
 
 Reading the code showed a second cause. Word of any restart voided the acknowledgements of all of a coordinator's groups, about a hundred times in three seconds. It now voids only those of the teller's groups.
+
+## The result
+
+[fleet-under-change.md](fleet-under-change.md) has the runs. A drain took 51 s, with a p99 of 157 ms on its repositories and 152 on the others, against 132, and none failed.
+In a zone's return one surviving machine was about half busy, where it had been 83%. But 1,122 pushes failed, all in groups with a member on one machine that its host was starving.
+Such a member still listens, so the returning nodes went on waiting. **The turns probably prolonged that outage.** A node should learn from the gateways that a group is failing.
