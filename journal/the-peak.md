@@ -70,3 +70,18 @@ Each row is one run of a build with the second to fourth changes. The same build
 - **One round that confirms many repositories.** A gateway sends only four or five batches for a push, and the reads of changes would need a second round trip.
 - **Messages read in place.** Decoding, apart from copying packs, is about 2% of a gateway.
 - **Closing a gateway's idle connections to nodes.** A node without a connection counts as down, so that needs a third state. And at 25,000 pushes a second, each of 50 gateways would use each of 10,000 nodes every few seconds. Handshakes were bounded already.
+
+## Against 29f95cc
+
+Three alternate runs of 6 s, by `scripts/targets` and one generator. The host was noisy, and mostly during the old build's runs, so the last four rows prove no gain.
+
+| | `29f95cc` | `e55a0337` |
+|---|---|---|
+| p50 at 2,000 a second, ms | 1,531; 8.9; 9.4 | 4.4; 3.6; 5.2 |
+| p99 | The timeout; 19; 20 | 15; 12; 19 |
+| Processor ms a push | 6.8; 3.3; 3.5 | 5.0; 4.9; 4.9 |
+| Stolen in those runs | 57%; 0.1%; 0.5% | 5%; 0.3%; 10% |
+| Saturated pushes a second | 1,856; 8,950; 7,365 | 11,114; 11,729; 9,062 |
+| Processor ms for each | 2.6; 1.5; 1.6 | 1.3; 1.2; 1.4 |
+| Served of 5,000 | 2,047; 2,948; 1,423 | 4,155; 4,169; 3,861 |
+| Stolen in those runs | 52%; 25%; 43% | 0.6%; 0.2%; 13% |
