@@ -169,6 +169,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A set-aside disk was deleted although it was ahead of the cluster](bugs/expired-disk-was-ahead.md)
 - [A shallow clone's fetch from a fork had the node list every object](bugs/shallow-fetch-lists-all-objects.md)
 - [A signed commit on one that had landed put that one on the branch twice](bugs/signed-lands-twice.md)
+- [A slow control could found an etcd of its own](bugs/founder-starts-on-an-old-token.md)
 - [A slow replica made a fetch fail with `not our ref`](bugs/slow-replica-makes-want-unknown.md)
 - [A sound fork kept the room that its parent's repair needed](bugs/sound-fork-keeps-room-from-repair.md)
 - [A stalled disk froze a node that was checking a large push](bugs/storage-k30-stall-freezes-node.md)

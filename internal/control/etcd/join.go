@@ -114,6 +114,9 @@ func (j joiner) try(ctx context.Context) (a admission, obstacle error) {
 			obstacle = cmp.Or(err, fmt.Errorf("%s has not agreed on a founding", name))
 		}
 	}
+	if now, _ := j.founding.hear(""); now != a.token { // Those that have begun may have done so on that one.
+		return a, errors.New("another control has proposed a founding meanwhile")
+	}
 	return a, obstacle
 }
 
