@@ -85,3 +85,6 @@ Three alternate runs of 6 s, by `scripts/targets` and one generator. The host wa
 | Processor ms for each | 2.6; 1.5; 1.6 | 1.3; 1.2; 1.4 |
 | Served of 5,000 | 2,047; 2,948; 1,423 | 4,155; 4,169; 3,861 |
 | Stolen in those runs | 52%; 25%; 43% | 0.6%; 0.2%; 13% |
+
+One run each of `566b38e2` kept the older targets. The p99 was 0.99 times calm beside a stalled disk, and 0.95 beside a slow node. A returning node was current in 2.7 s, at 1.05 times calm.
+A push took 3.16 round trips, and the first after a restart 1.35 times the second. 700 bots made 38 commits a second, and an engineer's p99 beside them was 43 ms.
