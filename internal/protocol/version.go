@@ -16,10 +16,12 @@ const (
 	CompactMapsLevel = 7
 	// RegionsLevel has followers, and the doubling of groups.
 	RegionsLevel = 8
+	// ProofsLevel has landings and regions skip or overwrite a change only with proof that it is kept.
+	ProofsLevel = 9
 
 	// OldestLevel and NewestLevel bound the levels at which this build works with other processes.
-	OldestLevel = CompactMapsLevel
-	NewestLevel = RegionsLevel
+	OldestLevel = RegionsLevel
+	NewestLevel = ProofsLevel
 )
 
 // Versions is the range of levels whose messages a process speaks. Two processes talk if their ranges overlap.
