@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"errors"
 	"time"
 
 	"quorate/internal/protocol/pb"
@@ -79,6 +80,9 @@ func MayRide(m *pb.Message) bool { return m.GetPublish() != nil }
 func Refuse(why pb.Why, detail string) Body {
 	return &pb.Message_Refusal{Refusal: &pb.Refusal{Why: why, Detail: detail}}
 }
+
+// ErrFull is wrapped by a write that was refused for lack of space.
+var ErrFull = errors.New("the disk is full")
 
 // Yes is the body of a plain yes.
 var Yes Body = &pb.Message_Done{Done: &pb.Done{}}

@@ -17,10 +17,11 @@ import (
 
 	"quorate/internal/base/loop"
 	"quorate/internal/base/wake"
+	"quorate/internal/protocol"
 )
 
 // ErrFull is wrapped by a write that was refused for lack of space.
-var ErrFull = errors.New("the disk is full")
+var ErrFull = protocol.ErrFull
 
 // Floor is a kind of write, by how much free space it must leave.
 type Floor uint8
