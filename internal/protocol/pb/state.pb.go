@@ -179,7 +179,7 @@ const (
 	Verdict_ANSWERED Verdict = 40
 	// The push does not fit its allowance.
 	Verdict_OVER_QUOTA Verdict = 41
-	// The repository is a copy: see Origin.follows.
+	// The repository is a copy, or has had no write since its cluster took over: see policy.CheckCopy.
 	Verdict_FOLLOWS Verdict = 42
 )
 
@@ -1167,7 +1167,7 @@ type Origin struct {
 	// The term of the primary under which the last verbatim write was made. It never falls.
 	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// The state's id, the number of its entry, the position that clients saw, and the Digest of its references.
-	// They are empty while a copy that takes several entries is unfinished.
+	// A copy that takes several entries has no digest until it has those references, and no id until its last entry.
 	Id       []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	Position uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
 	Shown    uint64 `protobuf:"varint,5,opt,name=shown,proto3" json:"shown,omitempty"`
@@ -1176,7 +1176,13 @@ type Origin struct {
 	CrossedIn uint64 `protobuf:"varint,7,opt,name=crossed_in,json=crossedIn,proto3" json:"crossed_in,omitempty"`
 	HeldAt    uint64 `protobuf:"varint,8,opt,name=held_at,json=heldAt,proto3" json:"held_at,omitempty"`
 	// The first eight bytes of the digests that crossed at the last few promotions before, the latest first.
-	Earlier       []uint64 `protobuf:"fixed64,9,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier []uint64 `protobuf:"fixed64,9,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`
+	// The last timelines that led to the state, in any cluster, oldest first.
+	Past []*Ancestor `protobuf:"bytes,10,rep,name=past,proto3" json:"past,omitempty"`
+	// The state's purged_ms. This cluster's own is later if it has had a prune that never crossed.
+	PurgedMs int64 `protobuf:"varint,11,opt,name=purged_ms,json=purgedMs,proto3" json:"purged_ms,omitempty"`
+	// If not zero, the first position that the repository's post-receive webhook had yet to take.
+	OwedFrom      uint64 `protobuf:"varint,12,opt,name=owed_from,json=owedFrom,proto3" json:"owed_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1274,6 +1280,89 @@ func (x *Origin) GetEarlier() []uint64 {
 	return nil
 }
 
+func (x *Origin) GetPast() []*Ancestor {
+	if x != nil {
+		return x.Past
+	}
+	return nil
+}
+
+func (x *Origin) GetPurgedMs() int64 {
+	if x != nil {
+		return x.PurgedMs
+	}
+	return 0
+}
+
+func (x *Origin) GetOwedFrom() uint64 {
+	if x != nil {
+		return x.OwedFrom
+	}
+	return 0
+}
+
+// Ancestor is the last position of a timeline that a history includes.
+type Ancestor struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Timeline uint64                 `protobuf:"fixed64,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Position uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// Every cluster has a timeline zero, so for that one this names the region. It is empty for the cluster that stores it.
+	Region        string `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ancestor) Reset() {
+	*x = Ancestor{}
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ancestor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ancestor) ProtoMessage() {}
+
+func (x *Ancestor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
+func (*Ancestor) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Ancestor) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Ancestor) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Ancestor) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
 // EarlierOffset is the position offset of the entries up to a number.
 type EarlierOffset struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1285,7 +1374,7 @@ type EarlierOffset struct {
 
 func (x *EarlierOffset) Reset() {
 	*x = EarlierOffset{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1386,7 @@ func (x *EarlierOffset) String() string {
 func (*EarlierOffset) ProtoMessage() {}
 
 func (x *EarlierOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1399,7 @@ func (x *EarlierOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOffset.ProtoReflect.Descriptor instead.
 func (*EarlierOffset) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EarlierOffset) GetThrough() uint64 {
@@ -1354,7 +1443,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1455,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1468,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -1469,7 +1558,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1570,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1583,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Timeline) GetId() uint64 {
@@ -1535,14 +1624,16 @@ type Reset struct {
 	TimeMs     int64  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The timelines of a repository that has stored none, as an earlier release worked them out from the map.
-	Inherited     []*Timeline `protobuf:"bytes,6,rep,name=inherited,proto3" json:"inherited,omitempty"`
+	Inherited []*Timeline `protobuf:"bytes,6,rep,name=inherited,proto3" json:"inherited,omitempty"`
+	// Set by a gateway, in a create: it is for a change of the primary region, and no restore.
+	Promotion     bool `protobuf:"varint,7,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reset) Reset() {
 	*x = Reset{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1645,7 @@ func (x *Reset) String() string {
 func (*Reset) ProtoMessage() {}
 
 func (x *Reset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1658,7 @@ func (x *Reset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reset.ProtoReflect.Descriptor instead.
 func (*Reset) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reset) GetId() uint64 {
@@ -1605,6 +1696,13 @@ func (x *Reset) GetInherited() []*Timeline {
 	return nil
 }
 
+func (x *Reset) GetPromotion() bool {
+	if x != nil {
+		return x.Promotion
+	}
+	return false
+}
+
 type Ref struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1617,7 +1715,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1727,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1740,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ref) GetName() string {
@@ -1687,7 +1785,7 @@ type Rewinds struct {
 
 func (x *Rewinds) Reset() {
 	*x = Rewinds{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1797,7 @@ func (x *Rewinds) String() string {
 func (*Rewinds) ProtoMessage() {}
 
 func (x *Rewinds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1810,7 @@ func (x *Rewinds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewinds.ProtoReflect.Descriptor instead.
 func (*Rewinds) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Rewinds) GetRef() string {
@@ -1771,7 +1869,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1881,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1894,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Skip) GetCommit() uint64 {
@@ -1840,7 +1938,7 @@ type Consumed struct {
 
 func (x *Consumed) Reset() {
 	*x = Consumed{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1950,7 @@ func (x *Consumed) String() string {
 func (*Consumed) ProtoMessage() {}
 
 func (x *Consumed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1963,7 @@ func (x *Consumed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumed.ProtoReflect.Descriptor instead.
 func (*Consumed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Consumed) GetRef() string {
@@ -1922,7 +2020,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2032,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2045,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Tally) GetCount() uint64 {
@@ -1976,7 +2074,7 @@ type Rewound struct {
 
 func (x *Rewound) Reset() {
 	*x = Rewound{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2086,7 @@ func (x *Rewound) String() string {
 func (*Rewound) ProtoMessage() {}
 
 func (x *Rewound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2099,7 @@ func (x *Rewound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewound.ProtoReflect.Descriptor instead.
 func (*Rewound) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Rewound) GetOld() []byte {
@@ -2019,17 +2117,19 @@ func (x *Rewound) GetNew() *Rewinds {
 }
 
 type Update struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ref           string                 `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
-	Old           []byte                 `protobuf:"bytes,2,opt,name=old,proto3" json:"old,omitempty"`
-	New           []byte                 `protobuf:"bytes,3,opt,name=new,proto3" json:"new,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ref   string                 `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
+	Old   []byte                 `protobuf:"bytes,2,opt,name=old,proto3" json:"old,omitempty"`
+	New   []byte                 `protobuf:"bytes,3,opt,name=new,proto3" json:"new,omitempty"`
+	// In a verbatim write, when the primary replaced the old value. Zero stands for the entry's time.
+	ReplacedMs    int64 `protobuf:"varint,4,opt,name=replaced_ms,json=replacedMs,proto3" json:"replaced_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2141,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2154,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Update) GetRef() string {
@@ -2078,6 +2178,13 @@ func (x *Update) GetNew() []byte {
 	return nil
 }
 
+func (x *Update) GetReplacedMs() int64 {
+	if x != nil {
+		return x.ReplacedMs
+	}
+	return 0
+}
+
 // Pack describes a push's pack. Its bytes travel beside the push, or were staged.
 type Pack struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2091,7 +2198,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2210,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2223,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Pack) GetHash() []byte {
@@ -2158,7 +2265,7 @@ type Rules struct {
 
 func (x *Rules) Reset() {
 	*x = Rules{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2277,7 @@ func (x *Rules) String() string {
 func (*Rules) ProtoMessage() {}
 
 func (x *Rules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2290,7 @@ func (x *Rules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rules.ProtoReflect.Descriptor instead.
 func (*Rules) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Rules) GetVersion() uint32 {
@@ -2284,14 +2391,16 @@ type Push struct {
 	// Set if the objects of the updates are in the repository's stage.
 	Staging *Staging `protobuf:"bytes,150,opt,name=staging,proto3" json:"staging,omitempty"`
 	// Makes OP_CREATE, OP_UNDELETE or OP_CONFIGURE a replacement, which also makes the updates and merges meta's settings (rule 21).
-	Replace       *Replace `protobuf:"bytes,151,opt,name=replace,proto3" json:"replace,omitempty"`
+	Replace *Replace `protobuf:"bytes,151,opt,name=replace,proto3" json:"replace,omitempty"`
+	// From version 9 of the rules: the term in which the cluster took over from another, if it has. See policy.CheckCopy.
+	Term          uint64 `protobuf:"varint,170,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2412,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2425,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Push) GetId() []byte {
@@ -2508,6 +2617,13 @@ func (x *Push) GetReplace() *Replace {
 	return nil
 }
 
+func (x *Push) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // Staging names a stage that has been filled.
 type Staging struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2519,7 +2635,7 @@ type Staging struct {
 
 func (x *Staging) Reset() {
 	*x = Staging{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2647,7 @@ func (x *Staging) String() string {
 func (*Staging) ProtoMessage() {}
 
 func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2660,7 @@ func (x *Staging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staging.ProtoReflect.Descriptor instead.
 func (*Staging) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Staging) GetGeneration() uint64 {
@@ -2573,14 +2689,16 @@ type Replace struct {
 	// An unfinished one with no updates may do without at, to stop the pushes that keep overtaking it.
 	AtAnyState bool `protobuf:"varint,4,opt,name=at_any_state,json=atAnyState,proto3" json:"at_any_state,omitempty"`
 	// From version 8 of the rules: the repository takes the push's meta and rewinds exactly. The push may have a pack.
-	Verbatim      bool `protobuf:"varint,5,opt,name=verbatim,proto3" json:"verbatim,omitempty"`
+	Verbatim bool `protobuf:"varint,5,opt,name=verbatim,proto3" json:"verbatim,omitempty"`
+	// From version 9: other clusters' entries, with only what their keys and their events need.
+	Carried       []*Entry `protobuf:"bytes,6,rep,name=carried,proto3" json:"carried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replace) Reset() {
 	*x = Replace{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2710,7 @@ func (x *Replace) String() string {
 func (*Replace) ProtoMessage() {}
 
 func (x *Replace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2723,7 @@ func (x *Replace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replace.ProtoReflect.Descriptor instead.
 func (*Replace) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Replace) GetAt() []byte {
@@ -2643,6 +2761,13 @@ func (x *Replace) GetVerbatim() bool {
 	return false
 }
 
+func (x *Replace) GetCarried() []*Entry {
+	if x != nil {
+		return x.Carried
+	}
+	return nil
+}
+
 // Allowance is the room that a gateway has found under a repository's quota. The coordinator holds pushes to it.
 type Allowance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2657,7 +2782,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2794,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2807,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Allowance) GetBytes() uint64 {
@@ -2728,14 +2853,16 @@ type Outcome struct {
 	LandedBefore *Update    `protobuf:"bytes,20,opt,name=landed_before,json=landedBefore,proto3" json:"landed_before,omitempty"`
 	Rewound      []*Rewound `protobuf:"bytes,21,rep,name=rewound,proto3" json:"rewound,omitempty"`
 	// The rows that the push adds.
-	Consumed      []*Consumed `protobuf:"bytes,25,rep,name=consumed,proto3" json:"consumed,omitempty"`
+	Consumed []*Consumed `protobuf:"bytes,25,rep,name=consumed,proto3" json:"consumed,omitempty"`
+	// The position that clients saw for first, if another cluster decided it.
+	FirstShown    uint64 `protobuf:"varint,40,opt,name=first_shown,json=firstShown,proto3" json:"first_shown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2874,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2887,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Outcome) GetVerdict() Verdict {
@@ -2847,20 +2974,29 @@ func (x *Outcome) GetConsumed() []*Consumed {
 	return nil
 }
 
+func (x *Outcome) GetFirstShown() uint64 {
+	if x != nil {
+		return x.FirstShown
+	}
+	return 0
+}
+
 type Voted struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Push    *Push                  `protobuf:"bytes,1,opt,name=push,proto3" json:"push,omitempty"`
 	Outcome *Outcome               `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	Vote    []byte                 `protobuf:"bytes,3,opt,name=vote,proto3" json:"vote,omitempty"`
 	// One for each of protocol.Changes, if ReadEntries.forced asked for them. They are never stored or voted on.
-	Forced        []Forced `protobuf:"varint,4,rep,packed,name=forced,proto3,enum=quorate.protocol.Forced" json:"forced,omitempty"`
+	Forced []Forced `protobuf:"varint,4,rep,packed,name=forced,proto3,enum=quorate.protocol.Forced" json:"forced,omitempty"`
+	// Where another cluster committed it. Only protocol.KeyedIn sets it.
+	CarriedFrom   *Ancestor `protobuf:"bytes,5,opt,name=carried_from,json=carriedFrom,proto3" json:"carried_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Voted) Reset() {
 	*x = Voted{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +3008,7 @@ func (x *Voted) String() string {
 func (*Voted) ProtoMessage() {}
 
 func (x *Voted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +3021,7 @@ func (x *Voted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voted.ProtoReflect.Descriptor instead.
 func (*Voted) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Voted) GetPush() *Push {
@@ -2916,6 +3052,13 @@ func (x *Voted) GetForced() []Forced {
 	return nil
 }
 
+func (x *Voted) GetCarriedFrom() *Ancestor {
+	if x != nil {
+		return x.CarriedFrom
+	}
+	return nil
+}
+
 // Entry takes a repository from one position to the next.
 type Entry struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2928,14 +3071,16 @@ type Entry struct {
 	// Set in a repository's first entry after a reopening or a handover. It applies before the pushes.
 	NewTimeline *Reset `protobuf:"bytes,30,opt,name=new_timeline,json=newTimeline,proto3" json:"new_timeline,omitempty"`
 	// The offset of its timeline.
-	Offset        uint64 `protobuf:"varint,31,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset uint64 `protobuf:"varint,31,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The id of its timeline, only in Replace.carried.
+	Timeline      uint64 `protobuf:"fixed64,32,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3092,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3105,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -3019,6 +3164,13 @@ func (x *Entry) GetOffset() uint64 {
 	return 0
 }
 
+func (x *Entry) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
 // Recorded is an entry that a replica holds durably but has not published.
 type Recorded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3030,7 +3182,7 @@ type Recorded struct {
 
 func (x *Recorded) Reset() {
 	*x = Recorded{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3194,7 @@ func (x *Recorded) String() string {
 func (*Recorded) ProtoMessage() {}
 
 func (x *Recorded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3207,7 @@ func (x *Recorded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recorded.ProtoReflect.Descriptor instead.
 func (*Recorded) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Recorded) GetEpoch() *Epoch {
@@ -3086,7 +3238,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3250,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3263,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Row) GetState() *State {
@@ -3154,7 +3306,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[32]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3318,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[32]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3331,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Snapshot) GetState() *State {
@@ -3307,7 +3459,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\afork_of\x18P \x01(\tR\x06forkOf\x12#\n" +
 	"\rfork_position\x18Q \x01(\x04R\fforkPosition\x12\x15\n" +
 	"\x05stage\x18\x8c\x01 \x01(\tR\x05stage\x121\n" +
-	"\x06origin\x18\x96\x01 \x01(\v2\x18.quorate.protocol.OriginR\x06origin\"\xe2\x01\n" +
+	"\x06origin\x18\x96\x01 \x01(\v2\x18.quorate.protocol.OriginR\x06origin\"\xcc\x02\n" +
 	"\x06Origin\x12\x18\n" +
 	"\afollows\x18\x01 \x01(\bR\afollows\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x0e\n" +
@@ -3318,7 +3470,15 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"crossed_in\x18\a \x01(\x04R\tcrossedIn\x12\x17\n" +
 	"\aheld_at\x18\b \x01(\x04R\x06heldAt\x12\x18\n" +
-	"\aearlier\x18\t \x03(\x06R\aearlier\"A\n" +
+	"\aearlier\x18\t \x03(\x06R\aearlier\x12.\n" +
+	"\x04past\x18\n" +
+	" \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\x12\x1b\n" +
+	"\tpurged_ms\x18\v \x01(\x03R\bpurgedMs\x12\x1b\n" +
+	"\towed_from\x18\f \x01(\x04R\bowedFrom\"Z\n" +
+	"\bAncestor\x12\x1a\n" +
+	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06region\x18\x03 \x01(\tR\x06region\"A\n" +
 	"\rEarlierOffset\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xd3\x02\n" +
@@ -3337,7 +3497,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x1a\n" +
-	"\breopened\x18\x04 \x01(\bR\breopened\"\xa6\x01\n" +
+	"\breopened\x18\x04 \x01(\bR\breopened\"\xc4\x01\n" +
 	"\x05Reset\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x17\n" +
@@ -3345,7 +3505,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
 	"generation\x128\n" +
-	"\tinherited\x18\x06 \x03(\v2\x1a.quorate.protocol.TimelineR\tinherited\"A\n" +
+	"\tinherited\x18\x06 \x03(\v2\x1a.quorate.protocol.TimelineR\tinherited\x12\x1c\n" +
+	"\tpromotion\x18\a \x01(\bR\tpromotion\"A\n" +
 	"\x03Ref\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
@@ -3374,11 +3535,13 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"H\n" +
 	"\aRewound\x12\x10\n" +
 	"\x03old\x18\x01 \x01(\fR\x03old\x12+\n" +
-	"\x03new\x18\x02 \x01(\v2\x19.quorate.protocol.RewindsR\x03new\">\n" +
+	"\x03new\x18\x02 \x01(\v2\x19.quorate.protocol.RewindsR\x03new\"_\n" +
 	"\x06Update\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x10\n" +
 	"\x03old\x18\x02 \x01(\fR\x03old\x12\x10\n" +
-	"\x03new\x18\x03 \x01(\fR\x03new\"F\n" +
+	"\x03new\x18\x03 \x01(\fR\x03new\x12\x1f\n" +
+	"\vreplaced_ms\x18\x04 \x01(\x03R\n" +
+	"replacedMs\"F\n" +
 	"\x04Pack\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
@@ -3391,7 +3554,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x0fmax_delta_depth\x18\x04 \x01(\rR\rmaxDeltaDepth\x12,\n" +
 	"\x12max_expanded_bytes\x18\x05 \x01(\x04R\x10maxExpandedBytes\x12$\n" +
 	"\x0emax_tree_depth\x18\x06 \x01(\rR\fmaxTreeDepth\x12\x18\n" +
-	"\alenient\x18\a \x01(\bR\alenient\"\xb4\b\n" +
+	"\alenient\x18\a \x01(\bR\alenient\"\xc9\b\n" +
 	"\x04Push\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x14.quorate.protocol.OpR\x02op\x12\x16\n" +
@@ -3425,12 +3588,13 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\vsigning_key\x18\x87\x01 \x01(\fR\n" +
 	"signingKey\x124\n" +
 	"\astaging\x18\x96\x01 \x01(\v2\x19.quorate.protocol.StagingR\astaging\x124\n" +
-	"\areplace\x18\x97\x01 \x01(\v2\x19.quorate.protocol.ReplaceR\areplace\"E\n" +
+	"\areplace\x18\x97\x01 \x01(\v2\x19.quorate.protocol.ReplaceR\areplace\x12\x13\n" +
+	"\x04term\x18\xaa\x01 \x01(\x04R\x04term\"E\n" +
 	"\aStaging\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x8f\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xc2\x01\n" +
 	"\aReplace\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\fR\x02at\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1e\n" +
@@ -3439,12 +3603,13 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"unfinished\x12 \n" +
 	"\fat_any_state\x18\x04 \x01(\bR\n" +
 	"atAnyState\x12\x1a\n" +
-	"\bverbatim\x18\x05 \x01(\bR\bverbatim\"^\n" +
+	"\bverbatim\x18\x05 \x01(\bR\bverbatim\x121\n" +
+	"\acarried\x18\x06 \x03(\v2\x17.quorate.protocol.EntryR\acarried\"^\n" +
 	"\tAllowance\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1f\n" +
 	"\vmust_shrink\x18\x03 \x01(\bR\n" +
-	"mustShrink\"\xa0\x04\n" +
+	"mustShrink\"\xc1\x04\n" +
 	"\aOutcome\x123\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x19.quorate.protocol.VerdictR\averdict\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x10\n" +
@@ -3457,12 +3622,15 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x0efirst_position\x18\t \x01(\x04R\rfirstPosition\x12=\n" +
 	"\rlanded_before\x18\x14 \x01(\v2\x18.quorate.protocol.UpdateR\flandedBefore\x123\n" +
 	"\arewound\x18\x15 \x03(\v2\x19.quorate.protocol.RewoundR\arewound\x126\n" +
-	"\bconsumed\x18\x19 \x03(\v2\x1a.quorate.protocol.ConsumedR\bconsumed\"\xae\x01\n" +
+	"\bconsumed\x18\x19 \x03(\v2\x1a.quorate.protocol.ConsumedR\bconsumed\x12\x1f\n" +
+	"\vfirst_shown\x18( \x01(\x04R\n" +
+	"firstShown\"\xed\x01\n" +
 	"\x05Voted\x12*\n" +
 	"\x04push\x18\x01 \x01(\v2\x16.quorate.protocol.PushR\x04push\x123\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x19.quorate.protocol.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04vote\x18\x03 \x01(\fR\x04vote\x120\n" +
-	"\x06forced\x18\x04 \x03(\x0e2\x18.quorate.protocol.ForcedR\x06forced\"\x81\x02\n" +
+	"\x06forced\x18\x04 \x03(\x0e2\x18.quorate.protocol.ForcedR\x06forced\x12=\n" +
+	"\fcarried_from\x18\x05 \x01(\v2\x1a.quorate.protocol.AncestorR\vcarriedFrom\"\x9d\x02\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12\x0e\n" +
@@ -3471,7 +3639,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12/\n" +
 	"\x06pushes\x18\x06 \x03(\v2\x17.quorate.protocol.VotedR\x06pushes\x12:\n" +
 	"\fnew_timeline\x18\x1e \x01(\v2\x17.quorate.protocol.ResetR\vnewTimeline\x12\x16\n" +
-	"\x06offset\x18\x1f \x01(\x04R\x06offset\"h\n" +
+	"\x06offset\x18\x1f \x01(\x04R\x06offset\x12\x1a\n" +
+	"\btimeline\x18  \x01(\x06R\btimeline\"h\n" +
 	"\bRecorded\x12-\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x17.quorate.protocol.EpochR\x05epoch\x12-\n" +
 	"\x05entry\x18\x02 \x01(\v2\x17.quorate.protocol.EntryR\x05entry\"\x88\x01\n" +
@@ -3546,7 +3715,7 @@ func file_internal_protocol_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_protocol_pb_state_proto_goTypes = []any{
 	(ObjectFormat)(0),     // 0: quorate.protocol.ObjectFormat
 	(Op)(0),               // 1: quorate.protocol.Op
@@ -3562,93 +3731,97 @@ var file_internal_protocol_pb_state_proto_goTypes = []any{
 	(*Settings)(nil),      // 11: quorate.protocol.Settings
 	(*Meta)(nil),          // 12: quorate.protocol.Meta
 	(*Origin)(nil),        // 13: quorate.protocol.Origin
-	(*EarlierOffset)(nil), // 14: quorate.protocol.EarlierOffset
-	(*State)(nil),         // 15: quorate.protocol.State
-	(*Timeline)(nil),      // 16: quorate.protocol.Timeline
-	(*Reset)(nil),         // 17: quorate.protocol.Reset
-	(*Ref)(nil),           // 18: quorate.protocol.Ref
-	(*Rewinds)(nil),       // 19: quorate.protocol.Rewinds
-	(*Skip)(nil),          // 20: quorate.protocol.Skip
-	(*Consumed)(nil),      // 21: quorate.protocol.Consumed
-	(*Tally)(nil),         // 22: quorate.protocol.Tally
-	(*Rewound)(nil),       // 23: quorate.protocol.Rewound
-	(*Update)(nil),        // 24: quorate.protocol.Update
-	(*Pack)(nil),          // 25: quorate.protocol.Pack
-	(*Rules)(nil),         // 26: quorate.protocol.Rules
-	(*Push)(nil),          // 27: quorate.protocol.Push
-	(*Staging)(nil),       // 28: quorate.protocol.Staging
-	(*Replace)(nil),       // 29: quorate.protocol.Replace
-	(*Allowance)(nil),     // 30: quorate.protocol.Allowance
-	(*Outcome)(nil),       // 31: quorate.protocol.Outcome
-	(*Voted)(nil),         // 32: quorate.protocol.Voted
-	(*Entry)(nil),         // 33: quorate.protocol.Entry
-	(*Recorded)(nil),      // 34: quorate.protocol.Recorded
-	(*Row)(nil),           // 35: quorate.protocol.Row
-	(*Snapshot)(nil),      // 36: quorate.protocol.Snapshot
-	nil,                   // 37: quorate.protocol.Snapshot.ConsumedEntry
+	(*Ancestor)(nil),      // 14: quorate.protocol.Ancestor
+	(*EarlierOffset)(nil), // 15: quorate.protocol.EarlierOffset
+	(*State)(nil),         // 16: quorate.protocol.State
+	(*Timeline)(nil),      // 17: quorate.protocol.Timeline
+	(*Reset)(nil),         // 18: quorate.protocol.Reset
+	(*Ref)(nil),           // 19: quorate.protocol.Ref
+	(*Rewinds)(nil),       // 20: quorate.protocol.Rewinds
+	(*Skip)(nil),          // 21: quorate.protocol.Skip
+	(*Consumed)(nil),      // 22: quorate.protocol.Consumed
+	(*Tally)(nil),         // 23: quorate.protocol.Tally
+	(*Rewound)(nil),       // 24: quorate.protocol.Rewound
+	(*Update)(nil),        // 25: quorate.protocol.Update
+	(*Pack)(nil),          // 26: quorate.protocol.Pack
+	(*Rules)(nil),         // 27: quorate.protocol.Rules
+	(*Push)(nil),          // 28: quorate.protocol.Push
+	(*Staging)(nil),       // 29: quorate.protocol.Staging
+	(*Replace)(nil),       // 30: quorate.protocol.Replace
+	(*Allowance)(nil),     // 31: quorate.protocol.Allowance
+	(*Outcome)(nil),       // 32: quorate.protocol.Outcome
+	(*Voted)(nil),         // 33: quorate.protocol.Voted
+	(*Entry)(nil),         // 34: quorate.protocol.Entry
+	(*Recorded)(nil),      // 35: quorate.protocol.Recorded
+	(*Row)(nil),           // 36: quorate.protocol.Row
+	(*Snapshot)(nil),      // 37: quorate.protocol.Snapshot
+	nil,                   // 38: quorate.protocol.Snapshot.ConsumedEntry
 }
 var file_internal_protocol_pb_state_proto_depIdxs = []int32{
 	4,  // 0: quorate.protocol.Config.members:type_name -> quorate.protocol.Member
 	4,  // 1: quorate.protocol.Config.next:type_name -> quorate.protocol.Member
 	4,  // 2: quorate.protocol.Config.planned:type_name -> quorate.protocol.Member
 	6,  // 3: quorate.protocol.Config.reopening:type_name -> quorate.protocol.Reopening
-	17, // 4: quorate.protocol.Reopening.resets:type_name -> quorate.protocol.Reset
+	18, // 4: quorate.protocol.Reopening.resets:type_name -> quorate.protocol.Reset
 	9,  // 5: quorate.protocol.Settings.protections:type_name -> quorate.protocol.Protection
 	10, // 6: quorate.protocol.Settings.pre_receive:type_name -> quorate.protocol.Webhook
 	10, // 7: quorate.protocol.Settings.post_receive:type_name -> quorate.protocol.Webhook
 	11, // 8: quorate.protocol.Settings.suspended:type_name -> quorate.protocol.Settings
 	0,  // 9: quorate.protocol.Meta.format:type_name -> quorate.protocol.ObjectFormat
 	11, // 10: quorate.protocol.Meta.settings:type_name -> quorate.protocol.Settings
-	14, // 11: quorate.protocol.Meta.earlier_offsets:type_name -> quorate.protocol.EarlierOffset
+	15, // 11: quorate.protocol.Meta.earlier_offsets:type_name -> quorate.protocol.EarlierOffset
 	13, // 12: quorate.protocol.Meta.origin:type_name -> quorate.protocol.Origin
-	12, // 13: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
-	22, // 14: quorate.protocol.State.consumed:type_name -> quorate.protocol.Tally
-	16, // 15: quorate.protocol.State.timelines:type_name -> quorate.protocol.Timeline
-	16, // 16: quorate.protocol.Reset.inherited:type_name -> quorate.protocol.Timeline
-	20, // 17: quorate.protocol.Rewinds.skips:type_name -> quorate.protocol.Skip
-	19, // 18: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
-	1,  // 19: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
-	24, // 20: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
-	25, // 21: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
-	26, // 22: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
-	12, // 23: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
-	11, // 24: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
-	31, // 25: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
-	30, // 26: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
-	19, // 27: quorate.protocol.Push.rewinds:type_name -> quorate.protocol.Rewinds
-	21, // 28: quorate.protocol.Push.consumed:type_name -> quorate.protocol.Consumed
-	17, // 29: quorate.protocol.Push.new_timeline:type_name -> quorate.protocol.Reset
-	28, // 30: quorate.protocol.Push.staging:type_name -> quorate.protocol.Staging
-	29, // 31: quorate.protocol.Push.replace:type_name -> quorate.protocol.Replace
-	2,  // 32: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
-	18, // 33: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
-	18, // 34: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
-	24, // 35: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
-	12, // 36: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
-	31, // 37: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
-	24, // 38: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
-	23, // 39: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
-	21, // 40: quorate.protocol.Outcome.consumed:type_name -> quorate.protocol.Consumed
-	27, // 41: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
-	31, // 42: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
-	3,  // 43: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
-	32, // 44: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
-	17, // 45: quorate.protocol.Entry.new_timeline:type_name -> quorate.protocol.Reset
-	7,  // 46: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
-	33, // 47: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
-	15, // 48: quorate.protocol.Row.state:type_name -> quorate.protocol.State
-	34, // 49: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
-	15, // 50: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
-	18, // 51: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
-	33, // 52: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
-	19, // 53: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
-	37, // 54: quorate.protocol.Snapshot.consumed:type_name -> quorate.protocol.Snapshot.ConsumedEntry
-	21, // 55: quorate.protocol.Snapshot.ConsumedEntry.value:type_name -> quorate.protocol.Consumed
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	14, // 13: quorate.protocol.Origin.past:type_name -> quorate.protocol.Ancestor
+	12, // 14: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
+	23, // 15: quorate.protocol.State.consumed:type_name -> quorate.protocol.Tally
+	17, // 16: quorate.protocol.State.timelines:type_name -> quorate.protocol.Timeline
+	17, // 17: quorate.protocol.Reset.inherited:type_name -> quorate.protocol.Timeline
+	21, // 18: quorate.protocol.Rewinds.skips:type_name -> quorate.protocol.Skip
+	20, // 19: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
+	1,  // 20: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
+	25, // 21: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
+	26, // 22: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
+	27, // 23: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
+	12, // 24: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
+	11, // 25: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
+	32, // 26: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
+	31, // 27: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
+	20, // 28: quorate.protocol.Push.rewinds:type_name -> quorate.protocol.Rewinds
+	22, // 29: quorate.protocol.Push.consumed:type_name -> quorate.protocol.Consumed
+	18, // 30: quorate.protocol.Push.new_timeline:type_name -> quorate.protocol.Reset
+	29, // 31: quorate.protocol.Push.staging:type_name -> quorate.protocol.Staging
+	30, // 32: quorate.protocol.Push.replace:type_name -> quorate.protocol.Replace
+	34, // 33: quorate.protocol.Replace.carried:type_name -> quorate.protocol.Entry
+	2,  // 34: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
+	19, // 35: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
+	19, // 36: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
+	25, // 37: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
+	12, // 38: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
+	32, // 39: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
+	25, // 40: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
+	24, // 41: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
+	22, // 42: quorate.protocol.Outcome.consumed:type_name -> quorate.protocol.Consumed
+	28, // 43: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
+	32, // 44: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
+	3,  // 45: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
+	14, // 46: quorate.protocol.Voted.carried_from:type_name -> quorate.protocol.Ancestor
+	33, // 47: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
+	18, // 48: quorate.protocol.Entry.new_timeline:type_name -> quorate.protocol.Reset
+	7,  // 49: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
+	34, // 50: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
+	16, // 51: quorate.protocol.Row.state:type_name -> quorate.protocol.State
+	35, // 52: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
+	16, // 53: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
+	19, // 54: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
+	34, // 55: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
+	20, // 56: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
+	38, // 57: quorate.protocol.Snapshot.consumed:type_name -> quorate.protocol.Snapshot.ConsumedEntry
+	22, // 58: quorate.protocol.Snapshot.ConsumedEntry.value:type_name -> quorate.protocol.Consumed
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_state_proto_init() }
@@ -3662,7 +3835,7 @@ func file_internal_protocol_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_state_proto_rawDesc), len(file_internal_protocol_pb_state_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -337,6 +337,7 @@ func (m *Origin) UnmarshalVT(data []byte) error {
 }
 
 func (m *Origin) ReadFields(r *protoread.Reader) {
+	var blockPast []Ancestor
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -361,6 +362,37 @@ func (m *Origin) ReadFields(r *protoread.Reader) {
 				m.Earlier = append(m.Earlier, r.Fixed64())
 			}
 			r.Leave(outer)
+		case 10:
+			item := protoread.Take(r, &blockPast)
+			m.Past = append(protoread.Room(r, m.Past), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
+		case 11:
+			m.PurgedMs = int64(r.Varint())
+		case 12:
+			m.OwedFrom = r.Varint()
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Ancestor) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Ancestor) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Timeline = r.Fixed64()
+		case 2:
+			m.Position = r.Varint()
+		case 3:
+			m.Region = r.Text()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -483,6 +515,8 @@ func (m *Reset) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			item.ReadFields(r)
 			r.Leave(outer)
+		case 7:
+			m.Promotion = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -656,6 +690,8 @@ func (m *Update) ReadFields(r *protoread.Reader) {
 			m.Old = r.Bytes()
 		case 3:
 			m.New = r.Bytes()
+		case 4:
+			m.ReplacedMs = int64(r.Varint())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -834,6 +870,8 @@ func (m *Push) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			m.Replace.ReadFields(r)
 			r.Leave(outer)
+		case 170:
+			m.Term = r.Varint()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -878,6 +916,12 @@ func (m *Replace) ReadFields(r *protoread.Reader) {
 			m.AtAnyState = r.Varint() != 0
 		case 5:
 			m.Verbatim = r.Varint() != 0
+		case 6:
+			item := new(Entry)
+			m.Carried = append(protoread.Room(r, m.Carried), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -977,6 +1021,8 @@ func (m *Outcome) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			item.ReadFields(r)
 			r.Leave(outer)
+		case 40:
+			m.FirstShown = r.Varint()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -1013,6 +1059,13 @@ func (m *Voted) ReadFields(r *protoread.Reader) {
 			for r.More() {
 				m.Forced = append(m.Forced, Forced(r.Varint()))
 			}
+			r.Leave(outer)
+		case 5:
+			if m.CarriedFrom == nil {
+				m.CarriedFrom = new(Ancestor)
+			}
+			outer := r.Enter()
+			m.CarriedFrom.ReadFields(r)
 			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
@@ -1054,6 +1107,8 @@ func (m *Entry) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 31:
 			m.Offset = r.Varint()
+		case 32:
+			m.Timeline = r.Fixed64()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -302,6 +302,8 @@ func (m *Origin) CloneVT() *Origin {
 	r.Shown = m.Shown
 	r.CrossedIn = m.CrossedIn
 	r.HeldAt = m.HeldAt
+	r.PurgedMs = m.PurgedMs
+	r.OwedFrom = m.OwedFrom
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -317,6 +319,13 @@ func (m *Origin) CloneVT() *Origin {
 		copy(tmpContainer, rhs)
 		r.Earlier = tmpContainer
 	}
+	if rhs := m.Past; rhs != nil {
+		tmpContainer := make([]*Ancestor, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Past = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -325,6 +334,25 @@ func (m *Origin) CloneVT() *Origin {
 }
 
 func (m *Origin) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Ancestor) CloneVT() *Ancestor {
+	if m == nil {
+		return (*Ancestor)(nil)
+	}
+	r := new(Ancestor)
+	r.Timeline = m.Timeline
+	r.Position = m.Position
+	r.Region = m.Region
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Ancestor) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -423,6 +451,7 @@ func (m *Reset) CloneVT() *Reset {
 	r.Position = m.Position
 	r.TimeMs = m.TimeMs
 	r.Generation = m.Generation
+	r.Promotion = m.Promotion
 	if rhs := m.Inherited; rhs != nil {
 		tmpContainer := make([]*Timeline, len(rhs))
 		for k, v := range rhs {
@@ -619,6 +648,7 @@ func (m *Update) CloneVT() *Update {
 	}
 	r := new(Update)
 	r.Ref = m.Ref
+	r.ReplacedMs = m.ReplacedMs
 	if rhs := m.Old; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -709,6 +739,7 @@ func (m *Push) CloneVT() *Push {
 	r.NewTimeline = m.NewTimeline.CloneVT()
 	r.Staging = m.Staging.CloneVT()
 	r.Replace = m.Replace.CloneVT()
+	r.Term = m.Term
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -807,6 +838,13 @@ func (m *Replace) CloneVT() *Replace {
 		copy(tmpBytes, rhs)
 		r.Digest = tmpBytes
 	}
+	if rhs := m.Carried; rhs != nil {
+		tmpContainer := make([]*Entry, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Carried = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -850,6 +888,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.First = m.First.CloneVT()
 	r.FirstPosition = m.FirstPosition
 	r.LandedBefore = m.LandedBefore.CloneVT()
+	r.FirstShown = m.FirstShown
 	if rhs := m.Seen; rhs != nil {
 		tmpContainer := make([]*Ref, len(rhs))
 		for k, v := range rhs {
@@ -896,6 +935,7 @@ func (m *Voted) CloneVT() *Voted {
 	r := new(Voted)
 	r.Push = m.Push.CloneVT()
 	r.Outcome = m.Outcome.CloneVT()
+	r.CarriedFrom = m.CarriedFrom.CloneVT()
 	if rhs := m.Vote; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -926,6 +966,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.TimeMs = m.TimeMs
 	r.NewTimeline = m.NewTimeline.CloneVT()
 	r.Offset = m.Offset
+	r.Timeline = m.Timeline
 	if rhs := m.Parent; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1538,11 +1579,59 @@ func (this *Origin) EqualVT(that *Origin) bool {
 			return false
 		}
 	}
+	if len(this.Past) != len(that.Past) {
+		return false
+	}
+	for i, vx := range this.Past {
+		vy := that.Past[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Ancestor{}
+			}
+			if q == nil {
+				q = &Ancestor{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.PurgedMs != that.PurgedMs {
+		return false
+	}
+	if this.OwedFrom != that.OwedFrom {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Origin) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Origin)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Ancestor) EqualVT(that *Ancestor) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Timeline != that.Timeline {
+		return false
+	}
+	if this.Position != that.Position {
+		return false
+	}
+	if this.Region != that.Region {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Ancestor) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Ancestor)
 	if !ok {
 		return false
 	}
@@ -1692,6 +1781,9 @@ func (this *Reset) EqualVT(that *Reset) bool {
 				return false
 			}
 		}
+	}
+	if this.Promotion != that.Promotion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1904,6 +1996,9 @@ func (this *Update) EqualVT(that *Update) bool {
 		return false
 	}
 	if string(this.New) != string(that.New) {
+		return false
+	}
+	if this.ReplacedMs != that.ReplacedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2119,6 +2214,9 @@ func (this *Push) EqualVT(that *Push) bool {
 	if !this.Replace.EqualVT(that.Replace) {
 		return false
 	}
+	if this.Term != that.Term {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2171,6 +2269,23 @@ func (this *Replace) EqualVT(that *Replace) bool {
 	}
 	if this.Verbatim != that.Verbatim {
 		return false
+	}
+	if len(this.Carried) != len(that.Carried) {
+		return false
+	}
+	for i, vx := range this.Carried {
+		vy := that.Carried[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Entry{}
+			}
+			if q == nil {
+				q = &Entry{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2305,6 +2420,9 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 			}
 		}
 	}
+	if this.FirstShown != that.FirstShown {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2338,6 +2456,9 @@ func (this *Voted) EqualVT(that *Voted) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if !this.CarriedFrom.EqualVT(that.CarriedFrom) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2391,6 +2512,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 		return false
 	}
 	if this.Offset != that.Offset {
+		return false
+	}
+	if this.Timeline != that.Timeline {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3398,6 +3522,28 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OwedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwedFrom))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.PurgedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgedMs))
+		i--
+		dAtA[i] = 0x58
+	}
+	if len(m.Past) > 0 {
+		for iNdEx := len(m.Past) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Past[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if len(m.Earlier) > 0 {
 		for iNdEx := len(m.Earlier) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -3455,6 +3601,57 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Ancestor) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Ancestor) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Ancestor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Region) > 0 {
+		i -= len(m.Region)
+		copy(dAtA[i:], m.Region)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Region)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.Position != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Position))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Timeline != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timeline))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -3707,6 +3904,16 @@ func (m *Reset) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Promotion {
+		i--
+		if m.Promotion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Inherited) > 0 {
 		for iNdEx := len(m.Inherited) - 1; iNdEx >= 0; iNdEx-- {
@@ -4150,6 +4357,11 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplacedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.New) > 0 {
 		i -= len(m.New)
 		copy(dAtA[i:], m.New)
@@ -4331,6 +4543,13 @@ func (m *Push) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Replace != nil {
 		size, err := m.Replace.MarshalToSizedBufferVT(dAtA[:i])
@@ -4661,6 +4880,18 @@ func (m *Replace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Carried) > 0 {
+		for iNdEx := len(m.Carried) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Carried[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.Verbatim {
 		i--
 		if m.Verbatim {
@@ -4790,6 +5021,13 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstShown != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstShown))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Consumed) > 0 {
 		for iNdEx := len(m.Consumed) - 1; iNdEx >= 0; iNdEx-- {
@@ -4942,6 +5180,16 @@ func (m *Voted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CarriedFrom != nil {
+		size, err := m.CarriedFrom.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.Forced) > 0 {
 		var pksize2 int
 		for _, num := range m.Forced {
@@ -5022,6 +5270,14 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Timeline != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timeline))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.Offset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offset))
@@ -5680,6 +5936,38 @@ func (m *Origin) SizeVT() (n int) {
 	if len(m.Earlier) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Earlier)*8)) + len(m.Earlier)*8
 	}
+	if len(m.Past) > 0 {
+		for _, e := range m.Past {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.PurgedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PurgedMs))
+	}
+	if m.OwedFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OwedFrom))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Ancestor) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Timeline != 0 {
+		n += 9
+	}
+	if m.Position != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Position))
+	}
+	l = len(m.Region)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5794,6 +6082,9 @@ func (m *Reset) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Promotion {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5963,6 +6254,9 @@ func (m *Update) SizeVT() (n int) {
 	l = len(m.New)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReplacedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6137,6 +6431,9 @@ func (m *Push) SizeVT() (n int) {
 		l = m.Replace.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Term != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6179,6 +6476,12 @@ func (m *Replace) SizeVT() (n int) {
 	}
 	if m.Verbatim {
 		n += 2
+	}
+	if len(m.Carried) > 0 {
+		for _, e := range m.Carried {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6263,6 +6566,9 @@ func (m *Outcome) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.FirstShown != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstShown))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6291,6 +6597,10 @@ func (m *Voted) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.CarriedFrom != nil {
+		l = m.CarriedFrom.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6332,6 +6642,9 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.Offset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Offset))
+	}
+	if m.Timeline != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
