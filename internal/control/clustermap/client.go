@@ -105,6 +105,9 @@ type Client struct {
 	complete atomic.Bool
 	// relay, if it is set, takes a change of the tables to the nodes.
 	relay atomic.Pointer[Relay]
+	// fence and borrowed are set only in a cluster that is one of several regions. Changing borrowed needs publishing.
+	fence    atomic.Pointer[Fence]
+	borrowed atomic.Pointer[map[string]borrowedRow]
 	// checkedByReport is when a node's report last found that the watch can be trusted.
 	checkedByReport confirmation
 	// syncing is held while this client's rows are compared with control's.

@@ -20,6 +20,7 @@ const maxValueBytes = 16 << 10
 // A change returns once it and all earlier ones are in force at every gateway, or else auth.ErrNotEverywhere.
 type Table[T any] struct {
 	client *Client
+	name   string
 	prefix string
 	cached atomic.Pointer[decoded[T]]
 }
@@ -33,11 +34,15 @@ type decoded[T any] struct {
 
 // NewTable returns the table with a name, which has no slash.
 func NewTable[T any](c *Client, name string) *Table[T] {
-	t := &Table[T]{client: c, prefix: valueRows + name + "/"}
+	t := &Table[T]{client: c, name: name, prefix: valueRows + name + "/"}
 	t.cached.Store(&decoded[T]{})
 	c.OnChange(func(change Change) {
 		if change.Other {
-			t.decode(maps.Collect(c.View().Under(t.prefix)))
+			rows := maps.Collect(c.View().Under(t.prefix))
+			for key, b := range c.borrowedIn(c.View(), t.prefix) {
+				rows[key[len(t.prefix):]] = b.row
+			}
+			t.decode(rows)
 		}
 	})
 	return t
@@ -158,25 +163,37 @@ func (t *Table[T]) Update(ctx context.Context, key string, change func(value T, 
 	})
 }
 
-// Copy stores another cluster's values: those whose keys are new or, with overwrites, all. It does not wait for the other gateways.
-func (t *Table[T]) Copy(ctx context.Context, values map[string]T, overwrites bool) error {
-	return t.store(ctx, func(view *View) (rows []*Row, _ []etcd.Cmp, err error) {
-		for key, value := range values {
-			if old := view.Row(t.prefix + key); err == nil && (old == nil || overwrites) {
-				rows = append(rows, Revise(t.prefix+key, old))
-				rows[len(rows)-1].Value, err = encodeValue(key, value)
-			}
-		}
+// Copy stores those of another cluster's values whose keys are new. It does not wait for the other gateways.
+func (t *Table[T]) Copy(ctx context.Context, values map[string]T) error {
+	return t.store(ctx, func(view *View) ([]*Row, []etcd.Cmp, error) {
+		rows, err := t.newRows(view, values)
 		return rows, nil, err
 	})
 }
 
-// write is store, and returns once the rows are in force at every gateway.
+// write is store behind the client's fence, and returns once the rows are in force at every gateway.
 func (t *Table[T]) write(ctx context.Context, propose func(*View) ([]*Row, []etcd.Cmp, error)) error {
-	if err := t.store(ctx, propose); err != nil {
-		return err
+	write := func(condition Condition) error {
+		err := t.store(ctx, func(view *View) ([]*Row, []etcd.Cmp, error) {
+			if condition == nil {
+				return propose(view)
+			}
+			holds, err := condition(view)
+			if err != nil {
+				return nil, nil, err
+			}
+			rows, conditions, err := propose(view)
+			return rows, append(conditions, holds), err
+		})
+		if err != nil {
+			return err
+		}
+		return t.client.announce(ctx)
 	}
-	return t.client.announce(ctx)
+	if fence := t.client.fence.Load(); fence != nil {
+		return (*fence)(ctx, t.name, write)
+	}
+	return write(nil)
 }
 
 // store stores the rows that propose makes of a view, if its conditions hold and control has what the view has in their places.

@@ -41,6 +41,8 @@ func (s *Server) inRegion(c *call, chosen route) (answered bool, err error) {
 	how := handlingOf(chosen)
 	if c.token.InspectsPush { // The primary holds that push.
 		how = region.Pass
+	} else if strings.HasPrefix(chosen.path, "regions/") && s.Region.IsCutOff() {
+		how = region.Own
 	}
 	if !s.Region.Leads() && how != region.Own {
 		if answered, err = s.Region.Intercept(c.w, c.Request, c.repo, how); answered || err != nil {

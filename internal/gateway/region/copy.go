@@ -34,7 +34,7 @@ const (
 // mayCopy returns the standing under which to copy. Whatever this gateway read before the call has no write of a later term.
 func (r *Region) mayCopy() (*standing, error) {
 	s, err := r.confirmed()
-	if err == nil && (s.leads() || s.Phase == opening) {
+	if err == nil && (s.leads() || s.Phase == opening || s.Fencing) {
 		err = errSwitching
 	}
 	return s, err

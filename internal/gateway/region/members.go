@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net/http"
 	"net/url"
@@ -65,7 +66,7 @@ func checkMember(m types.Member) error {
 	return types.Errorf(http.StatusBadRequest, "%s", fault)
 }
 
-// Enrol adds a follower. It takes the place of any member with the same URLs.
+// Enrol adds a follower.
 func (r *Region) Enrol(ctx context.Context, request types.EnrolRequest) (e types.Enrolment, _ error) {
 	follower := types.Member{Name: request.Follower.Name, URLs: request.Follower.URLs, CA: request.Follower.CA, Prefixes: request.Follower.Prefixes}
 	self := types.Member{Name: request.Primary.Name, URLs: request.Primary.URLs, CA: request.Primary.CA}
@@ -91,14 +92,9 @@ func (r *Region) Enrol(ctx context.Context, request types.EnrolRequest) (e types
 	if _, taken := r.members.Get(follower.Name); taken || follower.Name == own.Self {
 		return e, conflict("there is a region named %s already", follower.Name)
 	}
-	for name, m := range r.members.All() {
-		if name != own.Self && !m.Removed && slices.Equal(m.URLs, follower.URLs) {
-			err = cmp.Or(err, r.Remove(ctx, name))
-		}
-	}
 	e = types.Enrolment{Self: follower.Name, Secret: rand.Text(), Term: own.Term, Primary: own.Self}
 	self.Name, self.SecretHash, follower.SecretHash = own.Self, hashOf(own.Secret), hashOf(e.Secret)
-	err = cmp.Or(err, r.members.Add(ctx, map[string]types.Member{self.Name: self, follower.Name: follower}))
+	err = r.members.Add(ctx, map[string]types.Member{self.Name: self, follower.Name: follower})
 	if request.Readdress && err == nil {
 		err = r.Readdress(ctx, self)
 	}
@@ -110,6 +106,8 @@ func (r *Region) Enrol(ctx context.Context, request types.EnrolRequest) (e types
 func (r *Region) Remove(ctx context.Context, name string) error {
 	if s := r.standing.Load(); s != nil && name == s.Primary {
 		return conflict("%s is the primary: promote another region first", name)
+	} else if !s.leads() {
+		return errCutOff
 	}
 	return r.editMember(ctx, name, func(m *types.Member) { m.Removed = true })
 }
@@ -119,7 +117,44 @@ func (r *Region) Readdress(ctx context.Context, to types.Member) error {
 	if err := checkMember(to); err != nil {
 		return err
 	}
-	return r.editMember(ctx, to.Name, func(m *types.Member) { m.URLs, m.CA = to.URLs, cmp.Or(to.CA, m.CA) })
+	edit := func(m *types.Member) { m.URLs, m.CA = to.URLs, cmp.Or(to.CA, m.CA) }
+	switch s := r.standing.Load(); {
+	case s.leads():
+		return r.editMember(ctx, to.Name, edit)
+	case to.Name != s.Primary:
+		return errCutOff
+	default:
+		moved := s.members[s.Primary]
+		edit(&moved)
+		return r.findPrimary(ctx, moved)
+	}
+}
+
+// findPrimary has a follower that is cut off look for its primary at other URLs. The primary's own row then has the last word.
+func (r *Region) findPrimary(ctx context.Context, moved types.Member) error {
+	r.borrowMember(moved)
+	r.keepGreeters(false)
+	if err := r.copyRights(ctx); err != nil {
+		return types.Errorf(http.StatusGatewayTimeout, "this follower now calls those URLs, but: %v", err)
+	}
+	if theirs := r.standing.Load().members[moved.Name].URLs; !slices.Equal(theirs, moved.URLs) {
+		return conflict("the primary gives its URLs as %s: run this command there first", strings.Join(theirs, " "))
+	}
+	return r.rights().storeBorrowed(ctx)
+}
+
+// borrowMember takes in a primary's row that cannot come by an exchange of rights, as that needs the row.
+func (r *Region) borrowMember(m types.Member) {
+	if err := r.members.Borrow(r.control.View(), map[string]types.Member{m.Name: m}); err != nil {
+		slog.Warn("cannot take in the primary's addresses", "primary", m.Name, "error", err)
+	}
+}
+
+// IsCutOff reports whether this region is a follower that cannot reach its primary, or a primary that another region refuses.
+// The commands that end either state are then its own to answer.
+func (r *Region) IsCutOff() bool {
+	s := r.standing.Load()
+	return r.refusal(s) != nil || !s.leads() && r.addresses.failure(s.Primary, started) != nil
 }
 
 func (r *Region) editMember(ctx context.Context, name string, edit func(*types.Member)) error {

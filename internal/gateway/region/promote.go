@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/base/report"
+	"quorate/internal/base/wake"
 	"quorate/internal/gateway/region/regionpb"
 )
 
@@ -19,7 +20,8 @@ import (
 //  3. The successor opens: its gateways stop copying.
 //  4. It records that it is the primary.
 //
-// Once the first is done, the successor's gateways take the others by themselves, through any restart. A forced switch takes only the last two.
+// Once the first is done, the successor's gateways take the others by themselves, through any restart. A forced switch takes only the last two,
+// and between them outlasts the primary's looks.
 const (
 	// closeEnough is the lag at which a switch may begin. Writes wait while the rest is copied.
 	closeEnough = 5 * time.Second
@@ -35,9 +37,11 @@ func (r *Region) Promote(ctx context.Context, acceptLoss bool) (types.Promotion,
 	case s == nil:
 		return types.Promotion{}, conflict("this cluster follows no other")
 	case s.leads():
-		return types.Promotion{}, nil
-	case !mayLead(s.members[s.Self]):
+		return types.Promotion{}, r.refusal(s)
+	case !mayLead(s.members[s.Self]) || r.isRemoved(s):
 		return types.Promotion{}, conflict("this follower holds only some prefixes, or has been removed, so it cannot be the primary")
+	case s.Yielded != 0 && r.awaitsSuccessor(s) && r.callOff(ctx, s) == nil && r.standing.Load().leads():
+		return types.Promotion{Former: s.Primary}, nil
 	}
 	patience := switchTimeout
 	if acceptLoss {
@@ -73,6 +77,9 @@ func (r *Region) switchOver(ctx context.Context, s *standing, patience time.Dura
 		return fmt.Errorf("nothing has changed, as this follower is not ready: it is %s", r.progress(s))
 	}
 	if now := r.standing.Load(); now.Term == s.Term && now.Phase == "" {
+		if err := r.checkCanLead(ctx); err != nil {
+			return fmt.Errorf("nothing has changed, as this follower could not end the switch: %w", err)
+		}
 		err := r.takeOver(ctx, now, 0)
 		if _, refused := errors.AsType[*types.Error](err); refused {
 			return fmt.Errorf("the switch cannot go on: %w", err)
@@ -82,10 +89,33 @@ func (r *Region) switchOver(ctx context.Context, s *standing, patience time.Dura
 	}
 	if !within(func(now *standing) bool { return now.Term != s.Term }) {
 		return fmt.Errorf("no region takes writes until this one has the primary's last changes, and it is %s", r.progress(s))
-	} else if now := r.standing.Load(); !now.leads() {
+	} else if now := r.standing.Load(); now.Declined != 0 {
+		return fmt.Errorf("the switch did not end and was called off, so %s is still the primary", now.Primary)
+	} else if !now.leads() {
 		return fmt.Errorf("%s has become the primary meanwhile", now.Primary)
 	}
 	return nil
+}
+
+// checkCanLead tries what the successor's steps need, before the primary stops for them.
+func (r *Region) checkCanLead(ctx context.Context) error {
+	if err := r.checkGroups("its"); err != nil {
+		return err
+	}
+	return r.change(ctx, func(*record) error { return nil })
+}
+
+// checkGroups fails unless every group has a majority, as draining needs in both regions.
+func (r *Region) checkGroups(whose string) error {
+	if down, groups := r.Outage(); down > 0 {
+		return conflict("%d of %s %d groups have too few nodes answering", down, whose, groups)
+	}
+	return nil
+}
+
+// isRemoved reports whether the primary no longer counts this follower as a member.
+func (r *Region) isRemoved(s *standing) bool {
+	return s.members[s.Self].Removed || r.addresses.lastWordOf(s.Primary).hello.GetRefuses()
 }
 
 // hearOfYield takes in a region's word that it gave up one term for this region to begin the next. The answer that said so may have been lost.
@@ -95,10 +125,14 @@ func (r *Region) hearOfYield(from string, yielded, next uint64) {
 	case s.Term == yielded && s.Primary == from && s.Phase == "":
 		r.start("taking over", func(ctx context.Context) error { return r.takeOver(ctx, s, next) })
 	case s.leads() && yielded < s.Term && s.Term < next: // It was forced meanwhile, by a clock that is behind.
-		r.start("raising the term", func(ctx context.Context) error {
-			return r.change(ctx, during(s.Term, func(own *record) { own.Term = next }))
-		})
+		r.raiseTerm(s.Term, next)
 	}
+}
+
+func (r *Region) raiseTerm(from, to uint64) {
+	r.start("raising the term", func(ctx context.Context) error {
+		return r.change(ctx, during(from, func(own *record) { own.Term = to }))
+	})
 }
 
 // takeOver has the primary yield, and begins to drain it. Unless next is zero, it only goes on with a switch to that term.
@@ -107,7 +141,7 @@ func (r *Region) takeOver(ctx context.Context, s *standing, next uint64) error {
 	if err := r.ask(ctx, s, "yield", "", &regionpb.Yield{Term: next}, yielded); err != nil {
 		return err
 	}
-	if err := r.copyRights(ctx); err != nil {
+	if err := r.inheritRights(ctx); err != nil {
 		return err
 	}
 	return r.changeSoon(ctx, s.Term, func(own *record) { own.Phase, own.Next = cmp.Or(own.Phase, draining), max(own.Next, yielded.Term) })
@@ -121,11 +155,15 @@ func (r *Region) yield(ctx context.Context, to string, term uint64, begins bool)
 	if err := r.hearEveryGateway(ctx); err != nil { // Writes must not stop for a switch that cannot go on.
 		return nil, err
 	}
+	if err := r.checkGroups("the primary's"); err != nil {
+		return nil, err
+	}
 	yielded := new(regionpb.Yield)
 	err := r.change(ctx, func(own *record) error {
 		if begins && own.Primary == own.Self && own.Term == term {
 			slog.Warn("this region yields to another, which it then follows", "primary", to)
-			own.Primary, own.Term, own.Yielded = to, nextTerm(term), term
+			*own = own.under(to, nextTerm(term))
+			own.Yielded = term
 		}
 		if yielded.Term = own.Term; own.Primary != to || own.Yielded != term {
 			return errSwitching
@@ -150,11 +188,16 @@ func (r *Region) hearEveryGateway(ctx context.Context) error {
 
 // open ends this region's time as a follower in a term.
 func (r *Region) open(ctx context.Context, term uint64) error {
-	err := r.change(ctx, during(term, func(own *record) { own.Phase, own.Next = opening, cmp.Or(own.Next, nextTerm(term)) }))
+	var yielded bool
+	err := r.change(ctx, during(term, func(own *record) {
+		yielded = own.Phase == draining
+		own.Phase, own.Next = opening, cmp.Or(own.Next, nextTerm(term))
+	}))
+	if err == nil && !yielded {
+		err = wake.After(ctx, trustLasts+helloEvery) // The margin is for clocks that run at different rates.
+	}
 	if err == nil {
-		err = r.changeSoon(ctx, term, func(own *record) {
-			*own = record{Self: own.Self, Secret: own.Secret, Term: own.Next, Primary: own.Self}
-		})
+		err = r.changeSoon(ctx, term, func(own *record) { *own = own.under(own.Self, own.Next) })
 	}
 	if !r.standing.Load().leads() {
 		return cmp.Or(err, errSwitching)

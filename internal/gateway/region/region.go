@@ -7,17 +7,17 @@
 // Invariants:
 //   - A copy moves only to a state that the primary showed after the copy was read, by a write that is conditional on what was read.
 //   - A gateway acknowledges a write only if its region is still the primary after the commit, or the next primary has the write.
-//   - A region takes writes only once none of its gateways can begin to copy.
+//   - A region takes writes only once none of its gateways can begin to copy, and copies only once none can acknowledge a write.
 //   - References that a region accepted, and that never crossed, are kept in a fork before they are overwritten.
 //
 // The files:
 //
-//	standing.go   who is the primary; members.go and rights.go are the tables that regions share
-//	link.go       calls another region; watch.go greets each, and serve.go, source.go and delta.go answer
+//	standing.go   who is the primary, and look.go whether it still is; members.go and rights.go are the tables that regions share
+//	link.go       calls another region; watch.go and hello.go greet each, and serve.go, source.go and delta.go answer
 //	shards.go     shares the feed among a follower's gateways; sweep.go compares everything
 //	copy.go       copies one repository; fork.go starts one from a relative, and unsent.go keeps what never crossed
 //	current.go    makes a read current; clients.go passes the rest on
-//	writes.go     fences writes; promote.go changes the primary
+//	writes.go     fences writes; promote.go changes the primary, and calloff.go gives up on that
 package region
 
 import (
@@ -62,6 +62,8 @@ type Parts struct {
 	Memory    *admission.Budget
 	Feed      *feed.Reader
 	Catalog   Catalog
+	// Outage returns how many groups have too few nodes answering, and how many there are.
+	Outage func() (down, groups uint32)
 }
 
 // Region is one gateway's part in its region. It is safe for concurrent use.
@@ -87,6 +89,7 @@ type Region struct {
 
 	rights    func() *rights
 	addresses addresses
+	counted   atomic.Pointer[outage]
 	crew      atomic.Pointer[crew]
 	// wanted has the repositories that readers await, and copying the families whose large packs are on their way.
 	wanted, copying tally
@@ -109,6 +112,7 @@ func New(cfg *config.Gateway, control *clustermap.Client) (_ *Region, err error)
 		return nil, err
 	}
 	r.life, r.Close = context.WithCancel(context.Background())
+	control.FenceTables(r.fenceTables)
 	control.OnChange(func(change clustermap.Change) {
 		if change.Other {
 			r.restate()
@@ -139,8 +143,9 @@ func (r *Region) Run() {
 	}
 	running.Store(r)
 	go r.watch()
+	go r.maintain()
 	for {
-		s, err := r.await(r.life, func(s *standing) bool { return !s.leads() })
+		s, err := r.await(r.life, func(s *standing) bool { return !s.leads() && !s.Fencing })
 		if err != nil || r.life.Err() != nil {
 			return
 		}

@@ -1,8 +1,6 @@
 package region
 
 import (
-	"context"
-	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -38,23 +36,6 @@ func TestACallerSharesOnlyARunThatBeganAfterItsCall(t *testing.T) {
 		callers.Wait()
 		require.EqualValues(t, 4, runs.Load())
 	})
-}
-
-func TestAPrimaryThatWasStoppedAsksBeforeItServes(t *testing.T) {
-	r, a := new(Region), &address{transport: new(http.Transport), hurry: make(chan struct{}, 1)}
-	r.standing.Store(&standing{record: record{Self: "east", Primary: "east"}, rivals: true})
-	require.False(t, r.Leads(), "before it knows whom to ask")
-	r.addresses.all = []*address{a}
-	r.addresses.noteLook()
-	require.False(t, r.Leads(), "before the first greeting")
-
-	r.addresses.note(a, time.Now().Add(-time.Hour), context.DeadlineExceeded)
-	require.False(t, r.Leads(), "a greeting that timed out because this process was stopped")
-	require.Len(t, a.hurry, 1)
-	require.Eventually(t, func() bool {
-		r.addresses.note(a, time.Now(), context.DeadlineExceeded)
-		return r.Leads()
-	}, time.Minute, time.Millisecond, "a follower that is down stops no push")
 }
 
 func TestOnlyAnotherRegionsLaterTermChangesThePrimary(t *testing.T) {

@@ -26,9 +26,11 @@ var sharedTables = []string{"revoked", "keys", "ssh", signing.TableName, "webhoo
 // buckets is how many parts of the rows are compared, so that a change moves few of them.
 const buckets = 256
 
+type sharedTable = clustermap.Table[json.RawMessage]
+
 // rights is this region's copy of the shared tables.
 type rights struct {
-	tables map[string]*clustermap.Table[json.RawMessage]
+	tables map[string]*sharedTable
 	// outdated says that last may lack a change.
 	outdated atomic.Bool
 	mu       sync.Mutex
@@ -45,7 +47,7 @@ type rowSet struct {
 }
 
 func newRights(control *clustermap.Client) *rights {
-	r := &rights{tables: map[string]*clustermap.Table[json.RawMessage]{}}
+	r := &rights{tables: map[string]*sharedTable{}}
 	for _, name := range sharedTables {
 		r.tables[name] = clustermap.NewTable[json.RawMessage](control, name)
 	}
@@ -93,20 +95,19 @@ func (set *rowSet) differing(sums []uint64) (rows []*regionpb.Row) {
 	return rows
 }
 
-// store adds the rows that are new and, if overwrites is set, changes those that differ. It returns once this gateway has them.
-// The others need not be waited for, as each compares its own rows with the primary's before it serves a read.
-func (r *rights) store(ctx context.Context, rows []*regionpb.Row, overwrites bool) error {
+// eachChanged calls take with each table's rows that are new or differ.
+func (r *rights) eachChanged(rows []*regionpb.Row, take func(*sharedTable, map[string]json.RawMessage) error) error {
 	for _, name := range sharedTables {
 		values := map[string]json.RawMessage{}
 		for _, row := range rows {
 			if key, ofTable := strings.CutPrefix(row.Key, name+"/"); ofTable {
-				if had, found := r.tables[name].Get(key); !found || overwrites && !bytes.Equal(orNull(had), row.Value) {
+				if had, found := r.tables[name].Get(key); !found || !bytes.Equal(orNull(had), row.Value) {
 					values[key] = row.Value
 				}
 			}
 		}
 		if len(values) > 0 {
-			if err := r.tables[name].Copy(ctx, values, overwrites); err != nil {
+			if err := take(r.tables[name], values); err != nil {
 				return err
 			}
 		}
@@ -114,9 +115,20 @@ func (r *rights) store(ctx context.Context, rows []*regionpb.Row, overwrites boo
 	return nil
 }
 
+// storeBorrowed writes to control the primary's rows that this gateway has only in memory.
+// The other gateways need not be waited for, as each compares its own rows with the primary's before it serves a read.
+func (r *rights) storeBorrowed(ctx context.Context) error {
+	for _, name := range sharedTables {
+		if err := r.tables[name].StoreBorrowed(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // answerRights is the primary's side of an exchange.
 func (r *Region) answerRights(ctx context.Context, theirs *regionpb.Rights) (*regionpb.Rights, error) {
-	err := r.rights().store(ctx, theirs.Rows, false)
+	err := r.rights().eachChanged(theirs.Rows, func(t *sharedTable, values map[string]json.RawMessage) error { return t.Copy(ctx, values) })
 	ours := r.rights().present()
 	return &regionpb.Rights{Rows: ours.differing(theirs.Sums), Sums: ours.sums[:]}, err
 }
@@ -137,6 +149,7 @@ func (r *Region) copyRights(ctx context.Context) error {
 }
 
 func (r *Region) exchangeRights(ctx context.Context) error {
+	before := r.control.View()
 	s, err := r.mayCopy()
 	if err != nil {
 		return err
@@ -145,7 +158,8 @@ func (r *Region) exchangeRights(ctx context.Context) error {
 	if err := r.ask(ctx, s, "rights", "", &regionpb.Rights{Sums: r.rights().present().sums[:]}, theirs); err != nil {
 		return err
 	}
-	if err := r.rights().store(ctx, theirs.Rows, true); err != nil {
+	borrow := func(t *sharedTable, values map[string]json.RawMessage) error { return t.Borrow(before, values) }
+	if err := r.rights().eachChanged(theirs.Rows, borrow); err != nil {
 		return err
 	}
 	ours, sum := r.rights().present(), uint64(0)
@@ -159,6 +173,20 @@ func (r *Region) exchangeRights(ctx context.Context) error {
 		})
 	}
 	return nil
+}
+
+// inheritRights returns once control has the rows of a primary that has yielded.
+// It goes on until nothing changes, as another gateway may have stored an older answer first.
+func (r *Region) inheritRights(ctx context.Context) error {
+	for {
+		before := r.rights().present().sum
+		if err := r.copyRights(ctx); err != nil {
+			return err
+		}
+		if err := r.rights().storeBorrowed(ctx); err != nil || r.rights().present().sum == before {
+			return err
+		}
+	}
 }
 
 // Refresh is auth.Access.Refresh.

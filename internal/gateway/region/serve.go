@@ -3,7 +3,6 @@ package region
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -50,18 +49,28 @@ func (r *Region) ServeHTTP(w http.ResponseWriter, call *http.Request) {
 }
 
 func (r *Region) serve(w http.ResponseWriter, call *http.Request) error {
-	from := r.memberWith(strings.TrimPrefix(call.Header.Get("Authorization"), "Bearer "))
-	if from == "" {
-		return fmt.Errorf("%w: the caller is no region of this cluster's, or has been removed", auth.ErrUnauthenticated)
+	secret := strings.TrimPrefix(call.Header.Get("Authorization"), "Bearer ")
+	from := r.memberWith(secret)
+	if from != "" {
+		request.From(call.Context()).Subject = "region " + from
+		connlimit.Identify(call.Context(), "region "+from)
 	}
-	request.From(call.Context()).Subject = "region " + from
-	connlimit.Identify(call.Context(), "region "+from)
 	s, term, verb := r.standing.Load(), termOf(call), strings.TrimPrefix(call.URL.Path, LinkPath)
 	switch {
-	case verb == "hello":
-		return reply(w, call, func(_ context.Context, theirs *regionpb.Hello) (*regionpb.Hello, error) {
-			r.takeHello(from, theirs)
-			return r.hello(r.standing.Load()), nil
+	case verb == "hello" && s != nil:
+		call.Body = http.MaxBytesReader(nil, call.Body, maxHelloBytes)
+		err := reply(w, call, func(_ context.Context, theirs *regionpb.Hello) (*regionpb.Hello, error) {
+			return r.answerHello(secret, theirs)
+		})
+		if err != nil && from == "" {
+			return errNoMember
+		}
+		return err
+	case from == "":
+		return errNoMember
+	case verb == "decline":
+		return reply(w, call, func(ctx context.Context, q *regionpb.Yield) (*regionpb.Yield, error) {
+			return r.decline(ctx, from, q.Term, term)
 		})
 	case s.leads() && term == s.Term, s.Primary == from && term == s.Yielded:
 	default:

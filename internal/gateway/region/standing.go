@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/base/admission"
+	"quorate/internal/base/wake"
 	"quorate/internal/gateway"
 )
 
@@ -47,6 +48,16 @@ type record struct {
 	// Phase and Next, the term that it is to begin, are set while this region takes over.
 	Phase phase  `json:"phase,omitempty"`
 	Next  uint64 `json:"next,omitempty"`
+	// Declined is the term that this region was to begin, in a switch that Primary has called off.
+	Declined uint64 `json:"declined,omitempty"`
+	// Fencing says that this region was the primary, and that some gateway of its may still acknowledge writes. It copies nothing meanwhile.
+	Fencing bool `json:"fencing,omitempty"`
+}
+
+// under returns the record for a new term, whose primary may be the region itself.
+func (own record) under(primary string, term uint64) record {
+	fencing := primary != own.Self && (own.Fencing || own.Primary == own.Self)
+	return record{Self: own.Self, Secret: own.Secret, Term: term, Primary: primary, Fencing: fencing}
 }
 
 // claim is the word that another region has begun a term.
@@ -87,8 +98,8 @@ func (r *Region) restate() {
 		own = record{Self: e.Self, Secret: e.Secret, Term: e.Term, Primary: e.Primary}
 	}
 	s := &standing{record: own.after(r.later), members: r.members.All()}
-	for _, m := range append(slices.Clip(e.Members), r.later.primary) {
-		if _, known := s.members[m.Name]; !known && m.Name != "" {
+	for _, m := range e.Members {
+		if _, known := s.members[m.Name]; !known {
 			s.members[m.Name] = m
 		}
 	}
@@ -101,15 +112,20 @@ func (r *Region) restate() {
 
 // after returns the record of a region that has heard a claim. No claim makes it lead.
 func (own record) after(c claim) record {
-	if c.term <= own.Term || c.primary.Name == own.Self {
+	if c.term <= own.Term || c.primary.Name == own.Self || own.Phase == opening && c.term <= own.Next {
 		return own
 	}
-	return record{Self: own.Self, Secret: own.Secret, Term: c.term, Primary: c.primary.Name}
+	return own.under(c.primary.Name, c.term)
 }
 
-// hear takes in the word that another region is the primary.
+// hear takes in the word that another region is the primary. Nobody follows a region that it has removed.
 func (r *Region) hear(c claim) {
 	s := r.standing.Load()
+	if m, known := s.members[c.primary.Name]; m.Removed || c.term < s.Term {
+		return
+	} else if !known {
+		r.borrowMember(c.primary)
+	}
 	if s.after(c) != s.record {
 		slog.Warn("another region has been promoted, and this one follows it", "primary", c.primary.Name)
 		r.mu.Lock()
@@ -119,9 +135,33 @@ func (r *Region) hear(c claim) {
 		r.mu.Unlock()
 		r.restate()
 	}
-	if stored, _ := r.records.Get(recordRow); r.standing.Load().Term > max(stored.Term, r.enrolled.Term) {
-		r.start("storing the primary", func(ctx context.Context) error { return r.change(ctx, func(*record) error { return nil }) })
+}
+
+// maintain starts the work that the standing calls for, until the gateway's life ends.
+func (r *Region) maintain() {
+	for unfinishedSince := time.Now(); wake.After(r.life, helloEvery/5) == nil; {
+		s := r.standing.Load()
+		if stored, _ := r.records.Get(recordRow); s.Fencing || s.Term > max(stored.Term, r.enrolled.Term) {
+			r.start("storing the primary", r.storePrimary)
+		}
+		if r.control.HasBorrowed() {
+			r.start("storing the primary's rights", r.rights().storeBorrowed)
+		}
+		if s.Yielded == 0 || !r.awaitsSuccessor(s) {
+			unfinishedSince = time.Now()
+		} else if time.Since(unfinishedSince) > callOffAfter {
+			r.start("calling off the switch", func(ctx context.Context) error { return r.callOff(ctx, s) })
+		}
 	}
+}
+
+// storePrimary puts what this gateway has heard in force at all of them. Only then does the fencing end.
+func (r *Region) storePrimary(ctx context.Context) error {
+	var inForce record
+	if err := r.change(ctx, func(own *record) error { inForce = *own; return nil }); err != nil || !inForce.Fencing {
+		return err
+	}
+	return r.changeSoon(ctx, inForce.Term, func(own *record) { own.Fencing = false })
 }
 
 // start does some work in the background, unless that is under way. Whatever called for it does so again if it fails.
@@ -130,6 +170,7 @@ func (r *Region) start(what string, work func(context.Context) error) {
 		err := work(r.life)
 		if err != nil && !errors.Is(err, errSwitching) && r.life.Err() == nil {
 			slog.Warn("failed in "+what, "error", err)
+			_ = wake.After(r.life, helloEvery) // It only paces the next attempt.
 		}
 		return struct{}{}, err
 	})
@@ -176,24 +217,8 @@ func (r *Region) hold(ctx context.Context, until func(*standing) bool) (*standin
 	return s, nil
 }
 
-// Leads reports whether the gateway may serve a request as if there were no other region. It never blocks.
-func (r *Region) Leads() bool {
-	s := r.standing.Load()
-	return s == nil || s.leads() && r.hasLooked(s)
-}
-
 // HasOthers reports whether the cluster has ever had another region. A nil Region has not.
 func (r *Region) HasOthers() bool { return r != nil && r.standing.Load() != nil }
-
-// settled waits until the region is the primary or a follower. A primary that has just started or resumed first asks whether it still is one.
-func (r *Region) settled(ctx context.Context) (*standing, error) {
-	return r.hold(ctx, func(s *standing) bool { return s == nil || s.Phase == "" && (!s.leads() || r.hasLooked(s)) })
-}
-
-// AwaitLook returns once a primary has asked whether it still is one. A gateway that starts says that it is ready only then.
-func (r *Region) AwaitLook(ctx context.Context) {
-	_, _ = r.hold(ctx, func(s *standing) bool { return s == nil || !s.leads() || r.hasLooked(s) }) // Each request checks again.
-}
 
 // confirmed returns a standing that includes every change which was in force before the call.
 func (r *Region) confirmed() (*standing, error) {

@@ -31,6 +31,23 @@ var (
 	running atomic.Pointer[Region]
 )
 
+// outage is one result of Parts.Outage.
+type outage struct {
+	at           time.Time
+	down, groups uint32
+}
+
+// recentOutage spares most greetings a walk over all groups.
+func (r *Region) recentOutage() *outage {
+	o := r.counted.Load()
+	if o == nil || time.Since(o.at) > time.Second {
+		o = &outage{at: time.Now()}
+		o.down, o.groups = r.Outage()
+		r.counted.Store(o)
+	}
+	return o
+}
+
 // progress returns how far this region has copied, or nil for the primary.
 func (r *Region) progress(s *standing) *types.CopyProgress {
 	if s.leads() {

@@ -4,10 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/json"
 	"errors"
 	"maps"
-	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -19,13 +17,13 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/base/wake"
-	"quorate/internal/gateway/region/regionpb"
 )
 
 // Every gateway greets every address of each region that could be the primary. That spreads the news of a promotion, and shows which addresses work.
+// The primary also greets those that have been removed, as one of them may take itself for the primary.
 const (
 	helloEvery, helloTimeout = 500 * time.Millisecond, 3 * time.Second
-	// A primary whose last greetings ended longer ago than lookLasts has been stopped, and may have been replaced meanwhile.
+	// lookLasts is the longest time between the ends of two greetings, unless the process is stopped.
 	lookLasts = helloEvery + helloTimeout + time.Second
 	// longPatience is how long an address may fail before the packs and the clients' requests on their way there are given up.
 	longPatience = 15 * time.Second
@@ -37,20 +35,15 @@ type addresses struct {
 	all []*address
 	// reports has what each region last said of itself.
 	reports map[string]lastWord
-	// lookedUntil is when, as a time since started, some greeting will have ended too long ago.
-	lookedUntil atomic.Int64
+	looks   atomic.Pointer[looks]
 }
 
 var started = time.Now()
 
-type lastWord struct {
-	at       time.Time
-	progress *types.CopyProgress
-}
-
 // address is one URL of a region. The fields from err on need addresses.mu.
 type address struct {
 	region, url, ca string
+	removed         bool
 	transport       *http.Transport
 	stop            context.CancelFunc
 	// hurry has the next greeting sent at once.
@@ -59,6 +52,9 @@ type address struct {
 	err error
 	// began and ended are the times of the last greeting, and worked that of the last one that succeeded.
 	began, ended, worked time.Time
+	// looked is when the last look began, and failingSince the first of the greetings that have since found nobody.
+	looked, failingSince time.Time
+	refuses              bool
 	// brief ends when a greeting fails, and long when they have failed for longPatience.
 	brief, long patience
 }
@@ -78,31 +74,38 @@ func (p *patience) renew() {
 // watch keeps a greeter running for each address.
 func (r *Region) watch() {
 	for s, first := r.standing.Load(), true; r.life.Err() == nil; first = false {
-		r.addresses.mu.Lock()
-		old := r.addresses.all
-		r.addresses.all = nil
-		for _, name := range slices.Sorted(maps.Keys(s.members)) {
-			m := s.members[name]
-			if name == s.Self || !mayLead(m) {
-				continue
-			}
-			for _, url := range m.URLs {
-				if i := slices.IndexFunc(old, func(a *address) bool { return a.region == name && a.url == url && a.ca == m.CA }); i >= 0 {
-					r.addresses.all = append(r.addresses.all, old[i])
-					old = slices.Delete(old, i, i+1)
-				} else {
-					r.addresses.all = append(r.addresses.all, r.newAddress(m, url, first))
-				}
-			}
-		}
-		for _, a := range old {
-			a.stop()
-		}
-		r.addresses.noteLook()
-		r.addresses.mu.Unlock()
+		r.keepGreeters(first)
 		r.changed.Fire()
 		s, _ = r.await(r.life, func(now *standing) bool { return now != s }) // The loop sees that life has ended.
 	}
+}
+
+func (r *Region) keepGreeters(awaited bool) {
+	r.addresses.mu.Lock()
+	defer r.addresses.mu.Unlock()
+	s, old := r.standing.Load(), r.addresses.all
+	r.addresses.all = nil
+	for _, name := range slices.Sorted(maps.Keys(s.members)) {
+		m := s.members[name]
+		if name == s.Self || len(m.Prefixes) > 0 || m.Removed && !s.leads() {
+			continue
+		}
+		for _, url := range m.URLs {
+			same := func(a *address) bool {
+				return a.region == name && a.url == url && a.ca == m.CA && a.removed == m.Removed
+			}
+			if i := slices.IndexFunc(old, same); i >= 0 {
+				r.addresses.all = append(r.addresses.all, old[i])
+				old = slices.Delete(old, i, i+1)
+			} else {
+				r.addresses.all = append(r.addresses.all, r.newAddress(m, url, awaited))
+			}
+		}
+	}
+	for _, a := range old {
+		a.stop()
+	}
+	r.addresses.sumLooks()
 }
 
 // newAddress starts a greeter. Clients wait for its first greeting only if the gateway has just started.
@@ -112,13 +115,13 @@ func (r *Region) newAddress(m types.Member, url string, awaited bool) *address {
 		roots = x509.NewCertPool()
 	}
 	roots.AppendCertsFromPEM([]byte(m.CA))
-	a := &address{region: m.Name, url: url, ca: m.CA, hurry: make(chan struct{}, 1), err: errors.New("it has not been asked yet")}
+	a := &address{region: m.Name, url: url, ca: m.CA, removed: m.Removed, hurry: make(chan struct{}, 1), err: errors.New("it has not been asked yet")}
 	a.transport = &http.Transport{
 		DialContext: (&net.Dialer{Timeout: helloTimeout}).DialContext, TLSClientConfig: &tls.Config{RootCAs: roots},
 		MaxIdleConnsPerHost: 2 * parallelCopies, IdleConnTimeout: 30 * time.Second,
 	}
 	if !awaited {
-		a.ended = time.Now()
+		a.looked = time.Now()
 	}
 	a.brief.renew()
 	a.long.renew()
@@ -142,56 +145,16 @@ func (r *Region) newAddress(m types.Member, url string, awaited bool) *address {
 	return a
 }
 
-func (r *Region) greet(ctx context.Context, a *address) error {
-	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
-	defer cancel()
-	s, theirs := r.standing.Load(), new(regionpb.Hello)
-	response, err := a.send(newCall(ctx, s, "hello", r.hello(s)))
-	if err == nil {
-		err = readAnswer(response, theirs)
-	}
-	if err != nil {
-		return err
-	}
-	r.takeHello(a.region, theirs)
-	if a.region == s.Primary && theirs.Rights != r.rights().present().sum {
-		r.start("copying the primary's rights", r.copyRights)
-	}
-	return nil
-}
-
-func (r *Region) hello(s *standing) *regionpb.Hello {
-	primary, _ := json.Marshal(s.members[s.Primary]) // Strings and numbers always encode.
-	progress, _ := json.Marshal(r.progress(s))
-	return &regionpb.Hello{Term: s.Term, Yielded: s.Yielded, Primary: primary, Progress: progress, Rights: r.rights().present().sum}
-}
-
-func (r *Region) takeHello(from string, theirs *regionpb.Hello) {
-	said, c := lastWord{at: time.Now()}, claim{term: theirs.Term}
-	if json.Unmarshal(theirs.Primary, &c.primary) == nil && c.primary.Name != "" {
-		r.hear(c)
-	}
-	if c.primary.Name == r.standing.Load().Self && theirs.Yielded != 0 {
-		r.hearOfYield(from, theirs.Yielded, theirs.Term)
-	}
-	_ = json.Unmarshal(theirs.Progress, &said.progress) // Without it, the status shows none.
-	r.addresses.mu.Lock()
-	defer r.addresses.mu.Unlock()
-	if r.addresses.reports == nil {
-		r.addresses.reports = map[string]lastWord{}
-	}
-	r.addresses.reports[from] = said
-}
-
 // note takes in how a greeting ended. One during which this process was stopped shows nothing.
 func (as *addresses) note(a *address, began time.Time, err error) {
 	as.mu.Lock()
 	defer as.mu.Unlock()
 	now := time.Now()
-	if now.Sub(began) > lookLasts-helloEvery {
+	if age(began) > lookLasts-helloEvery {
 		wake.Signal(a.hurry)
 		return
 	}
+	a.noteLook(began, err)
 	if a.began, a.ended, a.err = began, now, err; err == nil {
 		a.worked = now
 	} else {
@@ -201,21 +164,7 @@ func (as *addresses) note(a *address, began time.Time, err error) {
 	if _, answered := errors.AsType[*types.Error](err); !answered && now.Sub(a.worked) > longPatience { // One that is stopping finishes its work.
 		a.long.renew()
 	}
-	as.noteLook()
-}
-
-// noteLook needs mu.
-func (as *addresses) noteLook() {
-	until := time.Duration(math.MaxInt64)
-	for _, a := range as.all {
-		until = min(until, a.ended.Add(lookLasts).Sub(started))
-	}
-	as.lookedUntil.Store(int64(until))
-}
-
-// hasLooked reports whether this gateway has lately tried to ask every region that could have been promoted.
-func (r *Region) hasLooked(s *standing) bool {
-	return !s.rivals || int64(time.Since(started)) < r.addresses.lookedUntil.Load()
+	as.sumLooks()
 }
 
 // choose returns an address of a region that works, or nil. A key keeps to one, whose caches then serve it.

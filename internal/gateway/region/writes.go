@@ -4,11 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
+	"quorate/internal/auth"
+	"quorate/internal/base/wake"
 	"quorate/internal/consensus/router"
+	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway/offloop"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -29,19 +34,66 @@ func (f *fenced) Push(repo string, push *pb.Push, pack []byte) router.Answer {
 	before := r.standing.Load()
 	if before != nil && isOwnBusiness(repo, push) {
 		return cluster.Push(repo, push, pack)
-	} else if !before.leads() {
+	} else if !r.Leads() && before.leads() {
+		var err error
+		offloop.Run(func() { before, err = r.settled(r.life) })
+		if err != nil {
+			return router.Answer{Status: router.Refused, Err: err}
+		}
+	}
+	if !before.leads() {
 		return router.Answer{Status: router.Refused, Err: errSwitching}
 	}
 	answer := cluster.Push(repo, push, pack)
 	if answer.Outcome.GetVerdict() == pb.Verdict_FOLLOWS {
 		answer = r.pushToCopy(cluster, repo, push, pack)
 	}
-	if after := r.standing.Load(); after != nil && after.rivals && answer.Outcome.GetVerdict() == pb.Verdict_ACCEPTED {
+	if after := r.standing.Load(); after == nil || !after.rivals {
+		return answer
+	}
+	if answer.Outcome.GetVerdict() == pb.Verdict_ACCEPTED {
 		if err := r.confirm(before, repo, uint64(answer.Shown)); err != nil {
-			return router.Answer{Status: router.Unknown, ID: answer.ID, Err: err}
+			answer = router.Answer{Status: router.Unknown, ID: answer.ID, Err: err}
 		}
 	}
+	if answer.Status == router.Unknown && !protocol.IsStage(repo) {
+		repo := strings.Clone(repo) // The work outlasts its request.
+		r.chores.join("comparing "+repo, func() (struct{}, error) { return struct{}{}, r.compareAgain(r.life, repo) }, true)
+	}
 	return answer
+}
+
+// compareAgain is for a write that may have been committed after this region became a follower and compared its repository.
+// Nothing else would find it before a failback made it current.
+func (r *Region) compareAgain(ctx context.Context, repo string) error {
+	for wake.After(ctx, helloEvery) == nil {
+		if s, err := r.confirmed(); err == nil && (s.leads() || r.sync(ctx, repo) == nil) {
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+// fenceTables is a clustermap.Fence. A write to a shared table applies only while the record, in the same control, says that this region
+// is the primary. So it comes before any yield, and the successor copies it.
+func (r *Region) fenceTables(ctx context.Context, table string, write func(clustermap.Condition) error) error {
+	if !slices.Contains(sharedTables, table) {
+		return write(nil)
+	}
+	var term uint64
+	err := write(r.records.While(recordRow, func(own record) error {
+		if term = own.Term; own.Primary != own.Self || !r.standing.Load().leads() {
+			return errSwitching
+		}
+		return nil
+	}))
+	if err != nil || term == 0 {
+		return err
+	}
+	if s, err := r.hold(ctx, func(s *standing) bool { return !r.isLooking(s) }); err != nil || !s.leads() && s.Yielded != term {
+		return fmt.Errorf("%w: %w", auth.ErrNotEverywhere, errNotCrossed)
+	}
+	return nil
 }
 
 // isOwnBusiness reports whether a write changes nothing that another region must hear of.
@@ -85,13 +137,15 @@ func (r *Region) Adopt(ctx context.Context, repo string) (err error) {
 // confirm returns nil if a write that has been committed at a position may be acknowledged.
 // The next primary copies to the feed's end only once every gateway knows of it. So if this one does not, the write will cross.
 func (r *Region) confirm(before *standing, repo string, shown uint64) error {
-	now, err := r.confirmed()
-	if err != nil || now.leads() && (before == nil || now.Term == before.Term) {
+	goesOn := func(now *standing) bool { return now.leads() && (before == nil || now.Term == before.Term) }
+	if now, err := r.confirmed(); err != nil || goesOn(now) && r.hasLooked(now) {
 		return err
 	}
 	return offloop.Do(func() error {
 		return r.acrossSwitch(r.life, func(s *standing) error {
-			if s.leads() || before == nil {
+			if goesOn(s) {
+				return nil
+			} else if s.leads() || before == nil {
 				return errNotCrossed
 			}
 			theirs, err := r.peek(r.life, strings.Clone(repo))

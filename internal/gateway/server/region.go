@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"net/http"
 
 	"quorate/internal/consensus/router"
@@ -14,6 +15,7 @@ import (
 func (g *parts) join(r *region.Region, cluster router.Cluster, reader *feed.Reader, catalog region.Catalog) {
 	r.Parts = region.Parts{
 		Access: g.Access, Cluster: cluster, Transfers: g.Transfers, Lister: g.Reads, Pushes: g.pushes, Memory: g.memory, Feed: reader, Catalog: catalog,
+		Outage: func() (uint32, uint32) { return g.outage(math.MaxUint32) },
 	}
 	g.Access.IsRegion, g.Access.Refresh = r.Vouches, r.Refresh
 	g.services = r.Services(g.services)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -155,6 +156,17 @@ func (rs *routes) serveRecorded(w http.ResponseWriter, r *http.Request, operatio
 
 const sampledGroups = 512
 
+// outage looks at no more than most groups, and counts those that have too few nodes answering.
+func (g *parts) outage(most uint32) (down, groups uint32) {
+	groups = min(g.Map.Groups(), most)
+	for group := range groups {
+		if !g.reachable(group) {
+			down++
+		}
+	}
+	return down, groups
+}
+
 // serveReady says whether a push would succeed: to any repository if all is set, or else to most.
 // A load balancer should ask the latter, or one group's outage would take every gateway out of use.
 func (rs *routes) serveReady(w http.ResponseWriter, h *endpoints, all bool) {
@@ -169,15 +181,12 @@ func (rs *routes) serveReady(w http.ResponseWriter, h *endpoints, all bool) {
 		http.Error(w, "starved: this gateway keeps losing its processors", http.StatusServiceUnavailable)
 		return
 	}
-	groups, cutOff := h.parts.Map.Groups(), uint32(0)
-	if !all { // Groups are placed at random, so the first few stand for a fleet of any size.
-		groups = min(groups, sampledGroups)
+	h.region.AwaitLook(rs.closed)
+	most := uint32(sampledGroups) // Groups are placed at random, so the first few stand for a fleet of any size.
+	if all {
+		most = math.MaxUint32
 	}
-	for group := range groups {
-		if !h.parts.reachable(group) {
-			cutOff++
-		}
-	}
+	cutOff, groups := h.parts.outage(most)
 	if 2*cutOff >= groups || (all && cutOff > 0) {
 		http.Error(w, fmt.Sprintf("%v: %d of %d groups have too few nodes answering", router.ErrNoQuorum, cutOff, groups), http.StatusServiceUnavailable)
 		return

@@ -125,7 +125,6 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	})
 	g.join(own, cluster, hooks.Feed, rest)
 	go own.Run()
-	own.AwaitLook(ctx)
 	closeSSH, err := g.listenSSH()
 	if err != nil {
 		return err
@@ -134,6 +133,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	var calling sync.WaitGroup
 	defer calling.Wait()
 	calling.Go(func() {
+		own.AwaitLook(ctx)
 		hooks.Run(ctx, cfg.Name, cluster, webhook.New(cfg.Webhooks.Allow, cfg.Webhooks.Timeout.Duration), rest.EachRepo)
 	})
 	routes.open(&endpoints{

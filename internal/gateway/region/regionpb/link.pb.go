@@ -34,7 +34,17 @@ type Hello struct {
 	Progress []byte `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
 	Rights   uint64 `protobuf:"fixed64,4,opt,name=rights,proto3" json:"rights,omitempty"`
 	// The term that the sender gave up to that primary, if it did.
-	Yielded       uint64 `protobuf:"varint,5,opt,name=yielded,proto3" json:"yielded,omitempty"`
+	Yielded uint64 `protobuf:"varint,5,opt,name=yielded,proto3" json:"yielded,omitempty"`
+	// In a question, the region that it is meant for, and the MACs of term and primary for one that does not know the sender's secret.
+	To   string   `protobuf:"bytes,6,opt,name=to,proto3" json:"to,omitempty"`
+	Macs [][]byte `protobuf:"bytes,7,rep,name=macs,proto3" json:"macs,omitempty"`
+	// In an answer, that the caller is not a member there.
+	Refuses bool `protobuf:"varint,8,opt,name=refuses,proto3" json:"refuses,omitempty"`
+	// The sender's gateway may have missed a promotion of its own region.
+	InDoubt bool `protobuf:"varint,9,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// How many groups the sender has, and how many of them have too few nodes answering.
+	Groups        uint32 `protobuf:"varint,10,opt,name=groups,proto3" json:"groups,omitempty"`
+	GroupsDown    uint32 `protobuf:"varint,11,opt,name=groups_down,json=groupsDown,proto3" json:"groups_down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,7 +114,50 @@ func (x *Hello) GetYielded() uint64 {
 	return 0
 }
 
+func (x *Hello) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Hello) GetMacs() [][]byte {
+	if x != nil {
+		return x.Macs
+	}
+	return nil
+}
+
+func (x *Hello) GetRefuses() bool {
+	if x != nil {
+		return x.Refuses
+	}
+	return false
+}
+
+func (x *Hello) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
+func (x *Hello) GetGroups() uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return 0
+}
+
+func (x *Hello) GetGroupsDown() uint32 {
+	if x != nil {
+		return x.GroupsDown
+	}
+	return 0
+}
+
 // Yield has the term that the successor is to begin. In a question, zero asks the primary to give up its term, and any other only whether it has.
+// To call a switch off, the question has the term that was given up, and the answer the one in which its primary goes on.
 type Yield struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -993,13 +1046,21 @@ var File_internal_gateway_region_regionpb_link_proto protoreflect.FileDescriptor
 
 const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\n" +
-	"+internal/gateway/region/regionpb/link.proto\x12\x0equorate.region\x1a internal/protocol/pb/state.proto\"\x83\x01\n" +
+	"+internal/gateway/region/regionpb/link.proto\x12\x0equorate.region\x1a internal/protocol/pb/state.proto\"\x95\x02\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1a\n" +
 	"\bprogress\x18\x03 \x01(\fR\bprogress\x12\x16\n" +
 	"\x06rights\x18\x04 \x01(\x06R\x06rights\x12\x18\n" +
-	"\ayielded\x18\x05 \x01(\x04R\ayielded\"\x1b\n" +
+	"\ayielded\x18\x05 \x01(\x04R\ayielded\x12\x0e\n" +
+	"\x02to\x18\x06 \x01(\tR\x02to\x12\x12\n" +
+	"\x04macs\x18\a \x03(\fR\x04macs\x12\x18\n" +
+	"\arefuses\x18\b \x01(\bR\arefuses\x12\x19\n" +
+	"\bin_doubt\x18\t \x01(\bR\ainDoubt\x12\x16\n" +
+	"\x06groups\x18\n" +
+	" \x01(\rR\x06groups\x12\x1f\n" +
+	"\vgroups_down\x18\v \x01(\rR\n" +
+	"groupsDown\"\x1b\n" +
 	"\x05Yield\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"E\n" +
 	"\x06Rights\x12'\n" +

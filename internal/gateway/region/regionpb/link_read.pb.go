@@ -26,6 +26,18 @@ func (m *Hello) ReadFields(r *protoread.Reader) {
 			m.Rights = r.Fixed64()
 		case 5:
 			m.Yielded = r.Varint()
+		case 6:
+			m.To = r.Text()
+		case 7:
+			m.Macs = append(protoread.Room(r, m.Macs), r.Bytes())
+		case 8:
+			m.Refuses = r.Varint() != 0
+		case 9:
+			m.InDoubt = r.Varint() != 0
+		case 10:
+			m.Groups = uint32(r.Varint())
+		case 11:
+			m.GroupsDown = uint32(r.Varint())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -27,6 +27,11 @@ func (m *Hello) CloneVT() *Hello {
 	r.Term = m.Term
 	r.Rights = m.Rights
 	r.Yielded = m.Yielded
+	r.To = m.To
+	r.Refuses = m.Refuses
+	r.InDoubt = m.InDoubt
+	r.Groups = m.Groups
+	r.GroupsDown = m.GroupsDown
 	if rhs := m.Primary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -36,6 +41,15 @@ func (m *Hello) CloneVT() *Hello {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Progress = tmpBytes
+	}
+	if rhs := m.Macs; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Macs = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -465,6 +479,30 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.Yielded != that.Yielded {
+		return false
+	}
+	if this.To != that.To {
+		return false
+	}
+	if len(this.Macs) != len(that.Macs) {
+		return false
+	}
+	for i, vx := range this.Macs {
+		vy := that.Macs[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if this.Refuses != that.Refuses {
+		return false
+	}
+	if this.InDoubt != that.InDoubt {
+		return false
+	}
+	if this.Groups != that.Groups {
+		return false
+	}
+	if this.GroupsDown != that.GroupsDown {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1046,6 +1084,52 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GroupsDown != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupsDown))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.Groups != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Groups))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.InDoubt {
+		i--
+		if m.InDoubt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.Refuses {
+		i--
+		if m.Refuses {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if len(m.Macs) > 0 {
+		for iNdEx := len(m.Macs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Macs[iNdEx])
+			copy(dAtA[i:], m.Macs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Macs[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
+	if len(m.To) > 0 {
+		i -= len(m.To)
+		copy(dAtA[i:], m.To)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.To)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.Yielded != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Yielded))
@@ -2043,6 +2127,28 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.Yielded != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Yielded))
+	}
+	l = len(m.To)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Macs) > 0 {
+		for _, b := range m.Macs {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Refuses {
+		n += 2
+	}
+	if m.InDoubt {
+		n += 2
+	}
+	if m.Groups != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Groups))
+	}
+	if m.GroupsDown != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupsDown))
 	}
 	n += len(m.unknownFields)
 	return n

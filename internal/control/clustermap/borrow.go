@@ -1,0 +1,71 @@
+package clustermap
+
+import (
+	"context"
+	"strings"
+
+	etcd "go.etcd.io/etcd/client/v3"
+)
+
+// A follower's gateway takes its primary's rows into memory first, so that an outage of its own control stops no read.
+// A borrowed row counts only while the row that it stands in for is unchanged, so it never undoes a later write.
+
+// borrowedRow is shown by the tables in place of over, which is nil for a new key.
+type borrowedRow struct{ row, over *Row }
+
+// borrowedIn returns the borrowed rows that count in a view, of those whose keys start with prefix.
+func (c *Client) borrowedIn(view *View, prefix string) map[string]borrowedRow {
+	counting := map[string]borrowedRow{}
+	if all := c.borrowed.Load(); all != nil {
+		for key, b := range *all {
+			if strings.HasPrefix(key, prefix) && view.Row(key).EqualVT(b.over) {
+				counting[key] = b
+			}
+		}
+	}
+	return counting
+}
+
+// Borrow has this process use another cluster's values at once, but for keys whose rows have changed since a view. It needs no control.
+func (t *Table[T]) Borrow(since *View, values map[string]T) error {
+	c := t.client
+	c.publishing.Lock()
+	defer c.publishing.Unlock()
+	all := c.borrowedIn(c.View(), "")
+	for key, value := range values {
+		data, err := encodeValue(key, value)
+		if err != nil {
+			return err
+		}
+		all[t.prefix+key] = borrowedRow{&Row{Key: t.prefix + key, Value: data}, since.Row(t.prefix + key)}
+	}
+	c.borrowed.Store(&all)
+	for _, fn := range c.subscribers {
+		fn(Change{Other: true})
+	}
+	return nil
+}
+
+// HasBorrowed reports whether some table may have values for StoreBorrowed.
+func (c *Client) HasBorrowed() bool {
+	all := c.borrowed.Load()
+	return all != nil && len(*all) > 0
+}
+
+// StoreBorrowed writes the borrowed values to control. It does not wait for the other gateways.
+func (t *Table[T]) StoreBorrowed(ctx context.Context) (err error) {
+	c := t.client
+	if len(c.borrowedIn(c.View(), t.prefix)) > 0 {
+		err = t.store(ctx, func(view *View) (rows []*Row, _ []etcd.Cmp, _ error) {
+			for key, b := range c.borrowedIn(view, t.prefix) {
+				row := Revise(key, b.over)
+				row.Value, rows = b.row.Value, append(rows, row)
+			}
+			return rows, nil, nil
+		})
+	}
+	c.publishing.Lock()
+	defer c.publishing.Unlock()
+	c.borrowed.Store(new(c.borrowedIn(c.View(), "")))
+	return err
+}

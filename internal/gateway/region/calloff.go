@@ -1,0 +1,48 @@
+package region
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"quorate/internal/gateway/region/regionpb"
+)
+
+// A planned switch that cannot end is called off by the region that yielded:
+//  1. The successor declines: unless it is opening, it records that it follows that region again, in a term after the one that it was to begin.
+//  2. That region records that it is the primary of this term. It has copied nothing, as the successor never led.
+
+// callOffAfter is how long a switch may take. It is under holdTime, so that the requests that wait are still served.
+const callOffAfter = 20 * time.Second
+
+// awaitsSuccessor reports whether the region that this one follows has, by its own last word, not begun the term.
+func (r *Region) awaitsSuccessor(s *standing) bool {
+	said := r.addresses.lastWordOf(s.Primary).hello
+	return !s.leads() && said != nil && !said.Refuses && said.Term != s.Term
+}
+
+// callOff makes a region that has yielded the primary again.
+func (r *Region) callOff(ctx context.Context, s *standing) error {
+	declined := new(regionpb.Yield)
+	if err := r.ask(ctx, s, "decline", "", &regionpb.Yield{Term: s.Yielded}, declined); err != nil {
+		return err
+	}
+	slog.Warn("the switch is called off, and this region is the primary again", "successor", s.Primary)
+	defer r.addresses.hurry()
+	return r.changeSoon(ctx, s.Term, func(own *record) { *own = own.under(own.Self, declined.Term) })
+}
+
+// decline is the successor's side of that. It may be repeated.
+func (r *Region) decline(ctx context.Context, from string, yielded, next uint64) (*regionpb.Yield, error) {
+	declined := new(regionpb.Yield)
+	return declined, r.change(ctx, func(own *record) error {
+		if own.Primary == from && own.Term == yielded && own.Phase != opening {
+			*own = own.under(from, nextTerm(next))
+			own.Declined = next
+		}
+		if declined.Term = own.Term; own.Primary != from || own.Declined != next {
+			return errSwitching
+		}
+		return nil
+	})
+}
