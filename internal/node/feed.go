@@ -12,7 +12,7 @@ import (
 
 // newFeed returns the node's part in the cluster's feed, and a function that ends it once its calls have ended.
 func (n *node) newFeed() (_ *feed.Service, stop func()) {
-	nodes := streams.NewClient(streams.ClientOptions{TLS: n.tls, Address: n.control.Address, MaxRedial: feed.MaxRedial})
+	nodes := streams.NewClient(streams.ClientOptions{TLS: n.tls, Address: n.control.Address, MaxRedial: feed.MaxRedial, KeepAlive: true})
 	service := feed.NewService(feed.Options{
 		Self: protocol.Peer{Node: n.cfg.Name, Disk: n.store.Watermark().Disk}, Log: n.store.ChangeLog(),
 		Cluster: router.Block(n.clientLoop, n.roles.Load().Client), Map: n.control.Map(), Nodes: feed.Remote(nodes),

@@ -7,12 +7,14 @@
 //   - For every event before a checkpoint's cursor, a Sync that began after it has succeeded, or the checkpoint names its repository.
 //   - What happened before the first cursor, or was skipped as a cursor expired, is found by a sweep that began afterwards.
 //   - A repository that keeps failing holds up no other.
+//   - Progress moves on in time only with a page that has every group's word, and no further than when that page was asked for.
 package changes
 
 import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +30,8 @@ const (
 	// The pause after a failure doubles from firstRetry to lastRetry.
 	firstRetry, lastRetry = 50 * time.Millisecond, 5 * time.Second
 )
+
+var errIncomplete = errors.New("a majority of some group is not answering, so its repositories may have changes that are not copied")
 
 // Follower reads one shard. Set its fields, and call Run once.
 type Follower struct {
@@ -120,12 +124,17 @@ func (f *Follower) readPage(ctx context.Context, cursor string) (next string, _ 
 		f.changed.Fire()
 	}
 	for _, e := range page.Events {
-		if f.heard = e.Time; f.Wants(e.Repository) {
+		if f.Wants(e.Repository) {
 			f.owe(e.Repository, e.Time)
 		}
 	}
-	if f.cursor = page.Cursor; !page.More {
-		f.heard, f.asked = time.Now(), asked
+	switch f.cursor = page.Cursor; {
+	case page.Incomplete:
+		f.readErr = errIncomplete
+	case !page.More:
+		f.heard, f.asked = asked, asked
+	case len(page.Events) > 0: // The feed gives its oldest changes first.
+		f.heard = slices.MinFunc(page.Events, func(a, b types.FeedEvent) int { return a.Time.Compare(b.Time) }).Time
 	}
 	f.awaitRoom(ctx, maxQueued)
 	return page.Cursor, nil

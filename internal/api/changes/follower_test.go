@@ -24,6 +24,7 @@ type world struct {
 	source, copied map[string]int
 	log            []types.FeedEvent
 	trimmed        int
+	incomplete     bool
 }
 
 func (w *world) read(ctx context.Context, cursor string, wait time.Duration) (types.FeedPage, error) {
@@ -38,7 +39,7 @@ func (w *world) read(ctx context.Context, cursor string, wait time.Duration) (ty
 		return types.FeedPage{}, types.Errorf(http.StatusGone, "expired")
 	}
 	to := min(from+5, len(w.log))
-	return types.FeedPage{Events: w.log[from:to], Cursor: fmt.Sprint(to), More: to < len(w.log)}, nil
+	return types.FeedPage{Events: w.log[from:to], Cursor: fmt.Sprint(to), More: to < len(w.log), Incomplete: w.incomplete}, nil
 }
 
 func (w *world) sync(ctx context.Context, repo string) error {
@@ -112,4 +113,40 @@ func TestNoChangeIsMissedThroughFailuresRestartsAndExpiredCursors(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestLagGrowsWhilePagesAreIncomplete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{random: rand.New(rand.NewPCG(0, 0)), source: map[string]int{}, copied: map[string]int{}}
+		stop := w.follow(Checkpoint{})
+		time.Sleep(time.Minute)
+		from, outage := stop().Checkpoint, time.Now()
+		w.incomplete = true
+		stop = w.follow(from)
+		time.Sleep(time.Minute)
+		w.change("elsewhere")
+		time.Sleep(time.Minute)
+		p := stop()
+		if p.AsOf.After(outage) || p.Checkpoint.AsOf.After(outage) || p.CaughtUp(outage) || p.Error == "" || w.copied["elsewhere"] != 1 {
+			t.Fatalf("beside an outage, the progress is %+v and the copy has %v", p, w.copied)
+		}
+		w.incomplete = false
+		stop = w.follow(p.Checkpoint)
+		time.Sleep(time.Minute)
+		if p = stop(); p.Lag(time.Now()) > time.Second || !p.CaughtUp(outage) || p.Error != "" {
+			t.Fatalf("after the outage, the progress is %+v", p)
+		}
+	})
+}
+
+func TestAPageIsAsOldAsItsRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &Follower{Read: func(context.Context, string, time.Duration) (types.FeedPage, error) {
+			time.Sleep(time.Minute) // The process is paused, with the answer in its socket.
+			return types.FeedPage{Cursor: "1"}, nil
+		}}
+		if _, err := f.readPage(t.Context(), "1"); err != nil || f.Progress().Lag(time.Now()) != time.Minute {
+			t.Fatalf("the lag is %v, with the error %v", f.Progress().Lag(time.Now()), err)
+		}
+	})
 }

@@ -24,7 +24,7 @@ type Checkpoint struct {
 // Progress is how far a Follower has come.
 type Progress struct {
 	Checkpoint Checkpoint `json:"checkpoint"`
-	// AsOf is the time before which all of the feed's events have been copied. It is zero until the feed has answered once.
+	// AsOf is the time before which all of the feed's events have been copied. It is zero until every group has been heard once.
 	AsOf time.Time `json:"as_of,omitzero"`
 	// Asked is when the last read began that reached the feed's end, by this machine's clock.
 	Asked time.Time `json:"asked,omitzero"`
@@ -63,7 +63,7 @@ func (f *Follower) Progress() Progress {
 	return p
 }
 
-// Lag returns how far the copies are behind at a time. While nothing changes, that is under a second. AsOf must not be zero.
+// Lag returns how far the copies are behind at a time. While nothing changes, that is up to about a second. AsOf must not be zero.
 func (p Progress) Lag(now time.Time) time.Duration { return max(now.Sub(p.AsOf), 0) }
 
 // CaughtUp reports whether the copies have all that the feed had at a time, by this machine's clock.

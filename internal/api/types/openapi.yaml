@@ -1236,6 +1236,7 @@ components:
         events: {type: array, items: {$ref: "#/components/schemas/FeedEvent"}}
         cursor: {type: string, description: Where the next page starts. Save it once the events are dealt with.}
         more: {type: boolean, description: The next page is ready. This one may be empty even so.}
+        incomplete: {type: boolean, description: "A majority of some group is not answering. Its events, even old ones, may come in later pages."}
     Webhooks:
       type: object
       additionalProperties: false

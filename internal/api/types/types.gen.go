@@ -401,6 +401,9 @@ type FeedPage struct {
 	Cursor string      `json:"cursor"`
 	Events []FeedEvent `json:"events"`
 
+	// Incomplete A majority of some group is not answering. Its events, even old ones, may come in later pages.
+	Incomplete bool `json:"incomplete,omitempty"`
+
 	// More The next page is ready. This one may be empty even so.
 	More bool `json:"more"`
 }

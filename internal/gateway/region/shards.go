@@ -266,7 +266,7 @@ func (f *following) startShard(ctx context.Context, scope *regionpb.Scope, from 
 	sh.Read = func(ctx context.Context, cursor string, wait time.Duration) (types.FeedPage, error) {
 		q, answer := &regionpb.FeedRequest{Scope: scope, Cursor: cursor, WaitMs: uint32(wait.Milliseconds()), ToEnd: sh.toEnd.Load()}, new(regionpb.FeedPage)
 		err := f.ask(ctx, f.standing, "feed", fmt.Sprint(scope.Shard), q, answer)
-		page := types.FeedPage{Cursor: answer.Cursor, More: answer.More}
+		page := types.FeedPage{Cursor: answer.Cursor, More: answer.More, Incomplete: answer.Incomplete}
 		for i := range min(len(answer.Repos), len(answer.TimesMs)) {
 			page.Events = append(page.Events, types.FeedEvent{Repository: answer.Repos[i], Event: types.Event{Time: time.UnixMilli(answer.TimesMs[i])}})
 		}

@@ -527,7 +527,9 @@ type Page struct {
 	// A group has been reopened since the cursor. The page is empty, and its cursor goes on from the same place.
 	Reopened bool `protobuf:"varint,4,opt,name=reopened,proto3" json:"reopened,omitempty"`
 	// In each page of a read to the end, the repositories that may have an acknowledged write which no disk has logged yet.
-	Unsettled     []string `protobuf:"bytes,5,rep,name=unsettled,proto3" json:"unsettled,omitempty"`
+	Unsettled []string `protobuf:"bytes,5,rep,name=unsettled,proto3" json:"unsettled,omitempty"`
+	// A majority of some group has not been heard, so it may have events that the reader has not had.
+	Incomplete    bool `protobuf:"varint,6,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +597,13 @@ func (x *Page) GetUnsettled() []string {
 		return x.Unsettled
 	}
 	return nil
+}
+
+func (x *Page) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 // FollowRequest is an Open, and after that an Ack.
@@ -1246,13 +1255,16 @@ const file_internal_protocol_feedpb_feed_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x15\n" +
 	"\x06to_end\x18\x04 \x01(\bR\x05toEnd\x12)\n" +
-	"\x05shard\x18\x05 \x01(\v2\x13.quorate.feed.ShardR\x05shard\"\xa1\x01\n" +
+	"\x05shard\x18\x05 \x01(\v2\x13.quorate.feed.ShardR\x05shard\"\xc1\x01\n" +
 	"\x04Page\x123\n" +
 	"\thistories\x18\x01 \x03(\v2\x15.quorate.feed.HistoryR\thistories\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x1a\n" +
 	"\breopened\x18\x04 \x01(\bR\breopened\x12\x1c\n" +
-	"\tunsettled\x18\x05 \x03(\tR\tunsettled\"t\n" +
+	"\tunsettled\x18\x05 \x03(\tR\tunsettled\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x06 \x01(\bR\n" +
+	"incomplete\"t\n" +
 	"\rFollowRequest\x12&\n" +
 	"\x04open\x18\x01 \x01(\v2\x12.quorate.feed.OpenR\x04open\x12#\n" +
 	"\x03ack\x18\x02 \x01(\v2\x11.quorate.feed.AckR\x03ack\x12\x16\n" +

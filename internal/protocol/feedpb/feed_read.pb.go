@@ -206,6 +206,8 @@ func (m *Page) ReadFields(r *protoread.Reader) {
 			m.Reopened = r.Varint() != 0
 		case 5:
 			m.Unsettled = append(protoread.Room(r, m.Unsettled), r.Text())
+		case 6:
+			m.Incomplete = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

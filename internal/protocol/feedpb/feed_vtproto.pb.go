@@ -180,6 +180,7 @@ func (m *Page) CloneVT() *Page {
 	r.Cursor = m.Cursor
 	r.More = m.More
 	r.Reopened = m.Reopened
+	r.Incomplete = m.Incomplete
 	if rhs := m.Histories; rhs != nil {
 		tmpContainer := make([]*History, len(rhs))
 		for k, v := range rhs {
@@ -693,6 +694,9 @@ func (this *Page) EqualVT(that *Page) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Incomplete != that.Incomplete {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1478,6 +1482,16 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Incomplete {
+		i--
+		if m.Incomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Unsettled) > 0 {
 		for iNdEx := len(m.Unsettled) - 1; iNdEx >= 0; iNdEx-- {
@@ -2318,6 +2332,9 @@ func (m *Page) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Incomplete {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

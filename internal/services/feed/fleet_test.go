@@ -72,6 +72,8 @@ type stubDisk struct {
 	// linger is how long a change takes to become durable.
 	linger time.Duration
 	run    atomic.Pointer[stubRun]
+	// stalled keeps changes from ever becoming durable.
+	stalled atomic.Bool
 }
 
 // stubRun is one run of a node.
@@ -203,13 +205,20 @@ func (f *fleet) commit(repo string) {
 
 func (d *stubDisk) last() uint64 { return uint64(max(2*len(d.log)-1, 0)) }
 
-func (d *stubDisk) Last(context.Context) (uint64, error) {
+func (d *stubDisk) Last(ctx context.Context) (uint64, error) {
+	if d.stalled.Load() {
+		<-ctx.Done()
+		return 0, ctx.Err()
+	}
 	d.RLock()
 	defer d.RUnlock()
 	return d.last(), nil
 }
 
 func (d *stubDisk) Settled(ctx context.Context) (uint64, error) {
+	if d.stalled.Load() {
+		return 0, wake.After(ctx, time.Second)
+	}
 	last, _ := d.Last(ctx)
 	return last, wake.After(ctx, d.linger)
 }

@@ -62,6 +62,11 @@ func (f *follower) run(ctx context.Context, first *feedpb.Batch) (err error) {
 		if after, err = f.fill(ctx, batch, after); err != nil {
 			return err
 		}
+		if len(batch.Changes) == 0 {
+			if err := f.checkDisk(ctx); err != nil {
+				return err
+			}
+		}
 		if awaited || len(batch.Changes) > 0 {
 			if err := f.send(batch); err != nil {
 				return err
@@ -76,6 +81,14 @@ func (f *follower) run(ctx context.Context, first *feedpb.Batch) (err error) {
 			return err
 		}
 	}
+}
+
+// checkDisk fails if changes do not become durable. The stream must then end, as a session takes its silence to mean that there are none.
+func (f *follower) checkDisk(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	_, err := f.log.Last(ctx)
+	return err
 }
 
 // fill adds the changes that follow a number, and returns the number that they reach.

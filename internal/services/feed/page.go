@@ -32,6 +32,8 @@ type page struct {
 	steps         map[*source]*step
 	// cut says that the page has left changes for the next, only because it is full.
 	cut bool
+	// heard has the disks that hide no change from this page, unless it says that more follow.
+	heard map[protocol.Peer]bool
 }
 
 // logged is a change in one disk's log. Its time never goes back within that log, whatever the disk's clock did.
@@ -74,6 +76,10 @@ func newPage(s *session, limit int) *page {
 	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	p.heard = make(map[protocol.Peer]bool, len(s.sources))
+	for peer, src := range s.sources {
+		p.heard[peer] = !now.Before(src.restUntil) && (!src.full || len(src.changes) > 0)
+	}
 	for src := range s.ready {
 		if now.Before(src.restUntil) {
 			continue
@@ -279,7 +285,7 @@ func (p *page) deliver(change logged) {
 	// Partial is about the log's very next change, so the place passes those of other shards.
 	step.stopped, step.at.Sequence, step.at.Partial = true, change.Sequence-1, uint64(r.position())
 	if r.read.GetFailed() {
-		change.by.restUntil = time.Now().Add(stalledPause)
+		change.by.restUntil, p.heard[change.by.Peer] = time.Now().Add(stalledPause), false
 	} else {
 		p.cut = true
 	}

@@ -9,6 +9,8 @@
 // Each disk stores its own place at each page as a mark, and the cursor only names the session and the page.
 // A mark is true whenever it exists, and is lost only together with the changes after it, so a fault can cause repeats but no gap.
 //
+// Pages go on without the disks that do not answer. One that lacks the word of a majority of some group is marked as incomplete.
+//
 //	reader.go    a gateway's side: it passes a request to the cursor's node
 //	home.go      that node's sessions; session.go and page.go are one of them
 //	service.go   what every node answers to sessions; follower.go sends a shard's changes, and history.go reads the entries
@@ -141,7 +143,7 @@ func (r *Reader) askNodes(ctx context.Context, text string, limit int, deadline 
 			return err
 		})
 		if ended(ctx) && err != nil && text != Now {
-			page, err = &feedpb.Page{Cursor: text}, nil
+			page, err = &feedpb.Page{Cursor: text, Incomplete: true}, nil
 		}
 		if page.GetReopened() {
 			err = ErrReopened
@@ -154,11 +156,11 @@ func (r *Reader) askNodes(ctx context.Context, text string, limit int, deadline 
 			for _, repo := range page.GetUnsettled() {
 				events = append(events, types.FeedEvent{Repository: repo, Event: types.Event{Time: time.Now()}})
 			}
-			return types.FeedPage{Events: events, Cursor: page.GetCursor(), More: page.GetMore()}, false, err
+			return types.FeedPage{Events: events, Cursor: page.GetCursor(), More: page.GetMore(), Incomplete: page.GetIncomplete()}, false, err
 		}
 	}
 	if cutOff {
-		return types.FeedPage{Events: eventsOf(), Cursor: text}, true, nil
+		return types.FeedPage{Events: eventsOf(), Cursor: text, Incomplete: true}, true, nil
 	}
 	return types.FeedPage{}, false, fmt.Errorf("%w: %w", router.ErrNoQuorum, err)
 }

@@ -13,6 +13,7 @@ import (
 	"quorate/internal/base/wake"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/feedpb"
+	"quorate/internal/protocol/pb"
 	"quorate/internal/services/streams"
 )
 
@@ -134,7 +135,7 @@ func (s *session) read(ctx context.Context, limit int, deadline time.Time) (*fee
 			s.filledAt = time.Time{}
 		}
 		if p.events > 0 || ended(ctx) || !time.Now().Before(deadline) || time.Since(began) >= nodeTimeout && s.isCutOff() {
-			return &feedpb.Page{Histories: p.histories, Cursor: s.cursor(), More: more}, nil
+			return &feedpb.Page{Histories: p.histories, Cursor: s.cursor(), More: more, Incomplete: !s.coversEveryGroup(p.heard)}, nil
 		}
 		if !more {
 			s.awaitNews(ctx, min(time.Until(deadline), stalledPause))
@@ -160,22 +161,30 @@ func (s *session) cursor() string {
 func (s *session) isShortOfEnds() (bool, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var reached []protocol.Peer
+	reached := map[protocol.Peer]bool{}
 	for peer, src := range s.sources {
 		if end := s.ends[peer.Disk]; end != nil {
 			if src.at.Sequence < end.Sequence {
 				return true, nil
 			}
-			reached = append(reached, peer)
+			reached[peer] = true
 		}
 	}
-	s.ends = nil
-	for group := range s.Map.Groups() {
-		if !protocol.IsQuorum(s.Map.Config(group), reached) {
-			return false, errFewDisks
-		}
+	if s.ends = nil; !s.coversEveryGroup(reached) {
+		return false, errFewDisks
 	}
 	return false, nil
+}
+
+// coversEveryGroup reports whether some disks are a majority of each group, and so have every acknowledged write between them.
+func (s *session) coversEveryGroup(disks map[protocol.Peer]bool) bool {
+	among := func(m *pb.Member) bool { return disks[protocol.Peer{Node: m.Node, Disk: m.Disk}] }
+	for group := range s.Map.Groups() {
+		if !protocol.HasMajority(s.Map.Config(group), among) {
+			return false
+		}
+	}
+	return true
 }
 
 // isCutOff reports whether this node reaches no more than half of the disks. A stream that is not watched outlasts

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
 
 	"quorate/internal/base/wake"
 	"quorate/internal/services/streams/streamspb"
@@ -26,6 +27,8 @@ const (
 	missedPings = 2
 	// PingTimeout is how long a node has to answer each.
 	PingTimeout = 2 * time.Second
+	// keepAliveAfter is the least that gRPC allows.
+	keepAliveAfter = 10 * time.Second
 	// idleFor is how long an unused connection stays open.
 	idleFor = time.Minute
 	// maxRedial is the longest rest between attempts to connect. Calls fail at once meanwhile, so a node that returns must be noticed soon.
@@ -56,6 +59,9 @@ type ClientOptions struct {
 	Up func(node string) bool
 	// MaxRedial, unless zero, replaces maxRedial.
 	MaxRedial time.Duration
+	// KeepAlive ends even unwatched calls once their node has been silent for keepAliveAfter, and then misses a ping.
+	// A sound node is never silent for so long, as it pings an idle connection itself.
+	KeepAlive bool
 }
 
 // Client opens streams to nodes. It is safe for concurrent use.
@@ -201,7 +207,11 @@ func (c *Client) connect(to route) (*connection, error) {
 	if conn := c.conns[to]; conn != nil || c.ctx.Err() != nil {
 		return conn, c.ctx.Err()
 	}
-	conn, err := grpc.NewClient("passthrough:///"+to.node,
+	var keepAlive grpc.DialOption = grpc.EmptyDialOption{}
+	if c.opts.KeepAlive {
+		keepAlive = grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepAliveAfter, Timeout: missedPings * PingTimeout})
+	}
+	conn, err := grpc.NewClient("passthrough:///"+to.node, keepAlive,
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 			address := c.opts.Address(to.node)
 			if address == "" {

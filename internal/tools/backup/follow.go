@@ -224,6 +224,8 @@ func describeProgress(p changes.Progress, err error) string {
 	state := "The backup is up to date."
 	if lag := p.Lag(time.Now()); p.Comparing {
 		state = "Every repository is being compared with its backup."
+	} else if p.AsOf.IsZero() {
+		state = "It is not known how far behind the backup is."
 	} else if lag > usualLag {
 		state = fmt.Sprintf("The backup is over %v behind.", lag.Truncate(usualLag))
 	} else if p.Error != "" || err != nil {

@@ -863,10 +863,12 @@ func (x *FeedRequest) GetToEnd() bool {
 type FeedPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each repository once, with the time of its first change.
-	Repos         []string `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
-	TimesMs       []int64  `protobuf:"varint,2,rep,packed,name=times_ms,json=timesMs,proto3" json:"times_ms,omitempty"`
-	Cursor        string   `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	More          bool     `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
+	Repos   []string `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
+	TimesMs []int64  `protobuf:"varint,2,rep,packed,name=times_ms,json=timesMs,proto3" json:"times_ms,omitempty"`
+	Cursor  string   `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	More    bool     `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
+	// Some group has not been heard, so the page does not show that the reader is up to date.
+	Incomplete    bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -925,6 +927,13 @@ func (x *FeedPage) GetCursor() string {
 func (x *FeedPage) GetMore() bool {
 	if x != nil {
 		return x.More
+	}
+	return false
+}
+
+func (x *FeedPage) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
 	}
 	return false
 }
@@ -1117,12 +1126,15 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x05scope\x18\x01 \x01(\v2\x15.quorate.region.ScopeR\x05scope\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x15\n" +
-	"\x06to_end\x18\x04 \x01(\bR\x05toEnd\"g\n" +
+	"\x06to_end\x18\x04 \x01(\bR\x05toEnd\"\x87\x01\n" +
 	"\bFeedPage\x12\x14\n" +
 	"\x05repos\x18\x01 \x03(\tR\x05repos\x12\x19\n" +
 	"\btimes_ms\x18\x02 \x03(\x03R\atimesMs\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x12\n" +
-	"\x04more\x18\x04 \x01(\bR\x04more\"j\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x05 \x01(\bR\n" +
+	"incomplete\"j\n" +
 	"\vListRequest\x12+\n" +
 	"\x05scope\x18\x01 \x01(\v2\x15.quorate.region.ScopeR\x05scope\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x18\n" +

@@ -359,6 +359,8 @@ func (m *FeedPage) ReadFields(r *protoread.Reader) {
 			m.Cursor = r.Text()
 		case 4:
 			m.More = r.Varint() != 0
+		case 5:
+			m.Incomplete = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

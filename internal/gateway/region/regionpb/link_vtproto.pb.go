@@ -396,6 +396,7 @@ func (m *FeedPage) CloneVT() *FeedPage {
 	r := new(FeedPage)
 	r.Cursor = m.Cursor
 	r.More = m.More
+	r.Incomplete = m.Incomplete
 	if rhs := m.Repos; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -982,6 +983,9 @@ func (this *FeedPage) EqualVT(that *FeedPage) bool {
 		return false
 	}
 	if this.More != that.More {
+		return false
+	}
+	if this.Incomplete != that.Incomplete {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1943,6 +1947,16 @@ func (m *FeedPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Incomplete {
+		i--
+		if m.Incomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.More {
 		i--
 		if m.More {
@@ -2491,6 +2505,9 @@ func (m *FeedPage) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.More {
+		n += 2
+	}
+	if m.Incomplete {
 		n += 2
 	}
 	n += len(m.unknownFields)
