@@ -48,8 +48,8 @@ func (c *promoteCommand) Run(s *session) error {
 		case done.Former == "":
 			fmt.Fprintln(w, "This cluster is the primary already.")
 		case done.Forced:
-			fmt.Fprintf(w, "This cluster is the primary, without the pushes that it had not copied.\n"+
-				"Keep clients from %s until it can reach this cluster. It then follows, and keeps those pushes: see `quorate regions unsent`.\n", done.Former)
+			fmt.Fprintf(w, "This cluster is the primary, without the pushes that it had not copied. It was %s.\n"+
+				"Keep clients from %s until it can reach this cluster. It then follows, and keeps those pushes: see `quorate regions unsent`.\n", done.Progress, done.Former)
 		default:
 			fmt.Fprintf(w, "This cluster is the primary, and %s follows it. Nothing was lost.\n", done.Former)
 		}
@@ -59,7 +59,7 @@ func (c *promoteCommand) Run(s *session) error {
 type regionsCommand struct {
 	clusterFlags
 	List    regionsListCommand    `cmd:"" help:"Show the primary and its followers."`
-	Address regionsAddressCommand `cmd:"" help:"Change where the other regions reach one. Run it at the primary."`
+	Address regionsAddressCommand `cmd:"" help:"Change where the other regions reach one. Run it at the primary, and then at any follower that cannot reach that."`
 	Remove  regionsRemoveCommand  `cmd:"" help:"End a follower's access to the primary, for good."`
 	Unsent  regionsUnsentCommand  `cmd:"" help:"Show the pushes that this cluster took as the primary, and that never reached its successor."`
 }

@@ -147,8 +147,11 @@ func printRepositories(w io.Writer, s *types.Status, stale int) {
 	if stale > 0 {
 		short = "at least " + short
 	}
-	fmt.Fprintf(w, "Repositories\t%d; %d refusing pushes, %d refusing reads too, %s served with too few copies\n",
-		r.Total, r.RefusingPushes(), r.Unavailable, short)
+	refusing := fmt.Sprintf("%d refusing pushes, %d refusing reads too", r.RefusingPushes(), r.Unavailable)
+	if s.RegionRefuses() == types.RefusesSome {
+		refusing = "an unknown number refusing clients"
+	}
+	fmt.Fprintf(w, "Repositories\t%d; %s, %s served with too few copies\n", r.Total, refusing, short)
 	for _, busy := range s.Busiest[:min(len(s.Busiest), shownBusiest)] {
 		fmt.Fprintf(w, "  busy\t%s: %d requests in the last 1 to 2 minutes\n", busy.Repo, busy.Requests)
 	}

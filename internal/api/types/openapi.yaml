@@ -1679,7 +1679,8 @@ components:
       additionalProperties: false
       required: [lag_seconds, pending, comparing]
       properties:
-        lag_seconds: {type: number, format: double, description: "The follower has every write that is older than this, once it is no longer comparing."}
+        lag_seconds: {type: number, format: double, description: "The follower has every write that is older than this, unless lag_unknown is set."}
+        lag_unknown: {type: boolean, description: It may lack writes of any age.}
         pending: {type: integer, description: The repositories that it knows to be behind.}
         comparing: {type: boolean, description: "It has yet to finish comparing all repositories, as it is new, has a new primary or has missed a part of the feed."}
         error: {type: string}
@@ -1693,7 +1694,9 @@ components:
         prefixes: {type: array, items: {type: string}, description: "If there are any, it holds only the repositories whose names start so."}
         primary: {type: boolean}
         self: {type: boolean, description: It is the cluster that answers.}
-        switching: {type: boolean, description: It is taking over from the primary.}
+        switching: {type: boolean, description: "It is taking over, and no region serves until it has."}
+        removed: {type: boolean, description: "It is the cluster that answers, and the primary no longer counts it as a member."}
+        refuses: {type: string, enum: [some, all], x-go-type: string, description: "It is known to refuse clients, for some repositories or for all. With some, the status's counts of repositories leave those out."}
         progress: {allOf: [{$ref: "#/components/schemas/CopyProgress"}], x-go-type: CopyProgress, x-go-type-skip-optional-pointer: false}
     PromoteRequest:
       type: object

@@ -9,6 +9,9 @@ import (
 // String ends a sentence that begins "the follower is".
 func (p *CopyProgress) String() string {
 	text := fmt.Sprintf("%v behind", time.Duration(p.LagSeconds*float64(time.Second)).Round(100*time.Millisecond))
+	if p.LagUnknown {
+		text = "an unknown time behind"
+	}
 	if p.Pending > 0 {
 		text += fmt.Sprintf(", with %d repositories to copy", p.Pending)
 	}
@@ -25,18 +28,39 @@ func (p *CopyProgress) String() string {
 func (r RegionStatus) Role() string {
 	text := "a follower"
 	switch {
+	case r.Removed:
+		return "this cluster, which has been removed"
+	case r.Switching:
+		text = "taking over in an unfinished switch"
 	case r.Primary:
 		text = "the primary"
-	case r.Switching:
-		text = "taking over"
 	case len(r.Prefixes) > 0:
 		text += " of " + strings.Join(r.Prefixes, " ")
 	}
 	if r.Self {
 		text = "this cluster, " + text
 	}
+	if r.Refuses != "" {
+		text += ", refusing " + r.Refuses + " repositories"
+	}
 	if r.Progress != nil {
 		text += ", " + r.Progress.String()
 	}
 	return text
+}
+
+// The values of RegionStatus.Refuses.
+const (
+	RefusesSome = "some"
+	RefusesAll  = "all"
+)
+
+// RegionRefuses returns the Refuses of the cluster that answers.
+func (s *Status) RegionRefuses() string {
+	for _, r := range s.Regions {
+		if r.Self {
+			return r.Refuses
+		}
+	}
+	return ""
 }

@@ -225,8 +225,11 @@ type CopyProgress struct {
 	Comparing bool   `json:"comparing"`
 	Error     string `json:"error,omitempty"`
 
-	// LagSeconds The follower has every write that is older than this, once it is no longer comparing.
+	// LagSeconds The follower has every write that is older than this, unless lag_unknown is set.
 	LagSeconds float64 `json:"lag_seconds"`
+
+	// LagUnknown It may lack writes of any age.
+	LagUnknown bool `json:"lag_unknown,omitempty"`
 
 	// Pending The repositories that it knows to be behind.
 	Pending int `json:"pending"`
@@ -816,10 +819,16 @@ type RegionStatus struct {
 	Primary  bool          `json:"primary"`
 	Progress *CopyProgress `json:"progress,omitempty"`
 
+	// Refuses It is known to refuse clients, for some repositories or for all. With some, the status's counts of repositories leave those out.
+	Refuses string `json:"refuses,omitempty"`
+
+	// Removed It is the cluster that answers, and the primary no longer counts it as a member.
+	Removed bool `json:"removed,omitempty"`
+
 	// Self It is the cluster that answers.
 	Self bool `json:"self"`
 
-	// Switching It is taking over from the primary.
+	// Switching It is taking over, and no region serves until it has.
 	Switching bool `json:"switching,omitempty"`
 
 	// URLs Where the other regions reach it.

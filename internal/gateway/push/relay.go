@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/base/admission"
+	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
@@ -45,10 +48,13 @@ func (svc *Service) Relay(s *gateway.Session, send func(body io.Reader, size int
 	if err == nil {
 		answer, err = exchange(s, p, start.Bytes(), rest, size, send)
 	}
+	record := request.From(s.Ctx)
+	if answer != nil {
+		svc.recordRelayed(record, p, answer)
+	}
 	if err == nil && size >= 0 {
 		return s.Answer(answer)
 	}
-	record := request.From(s.Ctx)
 	if gateway.End(record, err); errors.Is(err, errNotAllSent) || err != nil && (size < 0 || !s.Stateful) {
 		s.Interrupt(nil)
 	}
@@ -59,6 +65,46 @@ func (svc *Service) Relay(s *gateway.Session, send func(body io.Reader, size int
 		return reportUnknown(s, p, "", gateway.ErrUnknown)
 	}
 	return report(s, p, failed(err), "")
+}
+
+// recordRelayed counts a push as the primary's answer says that it ended.
+func (svc *Service) recordRelayed(record *request.Request, p *wire.Push, answer []byte) {
+	ref := p.Updates[0].Ref
+	record.Pushed = &request.Pushed{Ref: strings.Clone(ref[:min(len(ref), svc.limits.MaxRefNameBytes)])}
+	outcome, reason := outcomeIn(p, answer)
+	if record.End(outcome, reason); outcome == request.OK {
+		record.Pushed.Verdict = verdictName(pb.Verdict_ACCEPTED)
+	}
+}
+
+// outcomeIn reads the report of a push, which is all or nothing. A client that asks for none is counted as served.
+func outcomeIn(p *wire.Push, answer []byte) (_ request.Outcome, reason string) {
+	if p.SideBand {
+		bands := wire.NewReader(bytes.NewReader(answer))
+		defer bands.Release()
+		answer = nil
+		for kind, data, err := bands.Next(); err == nil && kind == wire.Data; kind, data, err = bands.Next() {
+			if len(data) > 0 && wire.Band(data[0]) == wire.BandData {
+				answer = append(answer, data[1:]...)
+			}
+		}
+	}
+	lines := wire.NewReader(bytes.NewReader(answer))
+	defer lines.Release()
+	_, _, _ = lines.Line() // It is about the pack. Any failure shows in the next too.
+	_, status, _ := lines.Line()
+	if !p.Report || bytes.HasPrefix(status, []byte("ok ")) {
+		return request.OK, ""
+	}
+	switch reason = strings.TrimPrefix(string(status), "ng "+p.Updates[0].Ref+" "); {
+	case reason == "":
+		return request.Unknown, gateway.ErrUnknown.Error()
+	case strings.HasPrefix(reason, admission.ErrBusy.Error()):
+		return request.Busy, reason
+	case strings.HasPrefix(reason, router.ErrNoQuorum.Error()):
+		return request.NoQuorum, reason
+	}
+	return request.Rejected, reason
 }
 
 var errNotAllSent = wire.Error("the primary answered before it had all of the push")

@@ -2,9 +2,11 @@ package region
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
+	"quorate/internal/auth"
 	"quorate/internal/gateway/region/regionpb"
 )
 
@@ -35,7 +37,7 @@ func (r *Region) callOff(ctx context.Context, s *standing) error {
 // decline is the successor's side of that. It may be repeated.
 func (r *Region) decline(ctx context.Context, from string, yielded, next uint64) (*regionpb.Yield, error) {
 	declined := new(regionpb.Yield)
-	return declined, r.change(ctx, func(own *record) error {
+	err := r.change(ctx, func(own *record) error {
 		if own.Primary == from && own.Term == yielded && own.Phase != opening {
 			*own = own.under(from, nextTerm(next))
 			own.Declined = next
@@ -45,4 +47,8 @@ func (r *Region) decline(ctx context.Context, from string, yielded, next uint64)
 		}
 		return nil
 	})
+	if errors.Is(err, auth.ErrNotEverywhere) { // Its nodes may be why it cannot go on. Control has the record, so no gateway can open.
+		err = nil
+	}
+	return declined, err
 }

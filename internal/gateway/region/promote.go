@@ -71,7 +71,7 @@ func (r *Region) switchOver(ctx context.Context, s *standing, patience time.Dura
 	}
 	ready := func(now *standing) bool {
 		p := r.progress(now)
-		return now.Term != s.Term || now.Phase != "" || !p.Comparing && p.Error == "" && p.LagSeconds < closeEnough.Seconds()
+		return now.Term != s.Term || now.Phase != "" || !p.LagUnknown && p.Error == "" && p.LagSeconds < closeEnough.Seconds()
 	}
 	if !within(ready) {
 		return fmt.Errorf("nothing has changed, as this follower is not ready: it is %s", r.progress(s))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +26,7 @@ var (
 		Buckets: []float64{.025, .05, .1, .15, .2, .25, .3, .4, .5, .75, 1, 1.5, 2, 5, 15, 60, 600},
 	})
 	_ = promauto.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "quorate_follower_lag_seconds", Help: "How far this follower is behind or, at the primary, the furthest of its followers.",
+		Name: "quorate_follower_lag_seconds", Help: "How far this follower is behind or, at the primary, the furthest of its followers. +Inf if that is unknown.",
 	}, worstLag)
 	// running is the process's region, once it has another.
 	running atomic.Pointer[Region]
@@ -55,10 +56,11 @@ func (r *Region) progress(s *standing) *types.CopyProgress {
 	}
 	c := r.crew.Load()
 	if c == nil || c.term != s.Term {
-		return &types.CopyProgress{Comparing: true}
+		return &types.CopyProgress{Comparing: true, LagUnknown: true}
 	}
 	p, now := new(types.CopyProgress), time.Now()
 	for _, shard := range c.shards {
+		p.LagUnknown = p.LagUnknown || shard.Comparing || shard.AsOf.IsZero()
 		if shard.AsOf.IsZero() {
 			shard.AsOf = c.since
 		}
@@ -71,24 +73,92 @@ func (r *Region) progress(s *standing) *types.CopyProgress {
 // regions describes the members. Of another follower, a follower knows nothing.
 func (r *Region) regions(s *standing) (all []types.RegionStatus) {
 	for _, m := range byName(s.members) {
-		status := types.RegionStatus{Name: m.Name, URLs: m.URLs, Prefixes: m.Prefixes, Primary: m.Name == s.Primary, Self: m.Name == s.Self}
-		r.addresses.mu.Lock()
-		said := r.addresses.reports[m.Name]
-		r.addresses.mu.Unlock()
-		switch silence := time.Since(cmp.Or(said.at, started)); {
+		status := types.RegionStatus{
+			Name: m.Name, URLs: m.URLs, Prefixes: m.Prefixes, Self: m.Name == s.Self,
+			Primary: m.Name == s.Primary && s.Phase == "", Switching: m.Name == r.successor(s),
+		}
+		switch {
+		case status.Self:
+			status.Progress, status.Removed = r.progress(s), r.isRemoved(s)
+			status.Refuses, _ = r.trouble(s)
 		case m.Removed:
 			continue
-		case status.Self:
-			status.Progress, status.Switching = r.progress(s), s.Phase != ""
 		case s.leads():
-			status.Progress = new(*cmp.Or(said.progress, &types.CopyProgress{Comparing: true}))
-			if said.at.IsZero() || silence > lookLasts {
-				status.Progress.LagSeconds, status.Progress.Error = status.Progress.LagSeconds+silence.Round(time.Second).Seconds(), "it has not been in touch"
-			}
+			said := r.addresses.lastWordOf(m.Name)
+			status.Progress, status.Refuses = said.progressIn(s.Term), said.refuses()
 		}
 		all = append(all, status)
 	}
 	return all
+}
+
+// successor names the region that is taking over, or else is empty. Only a region that does not lead tells of its progress.
+func (r *Region) successor(s *standing) string {
+	switch said := r.addresses.lastWordOf(s.Primary); {
+	case s.leads():
+	case s.Phase != "" || said.hello.GetYielded() == s.Term:
+		return s.Self
+	case said.progress != nil && (s.Yielded != 0 || age(said.at) < lookLasts):
+		return s.Primary
+	}
+	return ""
+}
+
+// progressIn returns what a follower's last word still proves to the primary of a term.
+func (said lastWord) progressIn(term uint64) *types.CopyProgress {
+	if said.progress == nil || said.hello.Term != term {
+		return &types.CopyProgress{LagUnknown: true, Error: outOfTouch}
+	}
+	p, silence := *said.progress, age(said.at)
+	p.LagSeconds, p.LagUnknown = p.LagSeconds+silence.Round(time.Millisecond).Seconds(), p.LagUnknown || p.Comparing
+	if silence > lookLasts {
+		p.Error = outOfTouch
+	}
+	return &p
+}
+
+const outOfTouch = "it has not been in touch"
+
+// refuses returns the RegionStatus.Refuses of the region that spoke.
+func (said lastWord) refuses() string {
+	switch h := said.hello; {
+	case h.GetGroupsDown() == 0:
+		return ""
+	case h.GroupsDown < h.Groups:
+		return types.RefusesSome
+	}
+	return types.RefusesAll
+}
+
+// trouble returns what this region refuses for another's sake, and its problem if it has one.
+func (r *Region) trouble(s *standing) (refuses string, _ *types.Problem) {
+	problem := func(do, format string, args ...any) *types.Problem {
+		return &types.Problem{What: fmt.Sprintf(format, args...), Do: do}
+	}
+	const checkPrimary = "Check the link and the primary's status. If the primary is lost, see `quorate promote --help`."
+	switch said, p, refusal := r.addresses.lastWordOf(s.Primary), r.progress(s), r.refusal(s); {
+	case refusal != nil:
+		return types.RefusesAll, problem("Stop whichever of the two is not to be the primary, and `quorate regions remove` it at the other.", "%v", refusal)
+	case s.leads():
+	case r.isRemoved(s):
+		return types.RefusesAll, problem("Stop it. To follow again, make a new cluster with `--follow`.",
+			"this cluster has been removed from the regions of %s, and refuses clients", s.Primary)
+	case r.successor(s) != "":
+		return types.RefusesAll, problem("It ends or is called off by itself, if the link and both regions' controls work. If not, see `quorate promote --help`.",
+			"the switch to %s is unfinished, and no region serves meanwhile", r.successor(s))
+	case r.addresses.choose(s.Primary, "") == nil:
+		return types.RefusesAll, problem(checkPrimary, "this follower refuses clients, as it cannot reach its primary, %s: %q",
+			s.Primary, cmp.Or(r.addresses.failure(s.Primary, started), errNotAsked))
+	case said.refuses() != "":
+		return said.refuses(), problem(checkPrimary, "this follower refuses clients, as %d of the %d groups of its primary, %s, have too few nodes answering",
+			said.hello.GroupsDown, said.hello.Groups, s.Primary)
+	case s.Fencing:
+		return types.RefusesSome, problem("That takes seconds, with control and a majority of the nodes.",
+			"this former primary refuses reads until all its gateways know that it follows %s", s.Primary)
+	case p.LagUnknown || p.LagSeconds > worryingLag.Seconds():
+		return "", problem("It should catch up by itself. "+checkPrimary, "this follower of %s is %s", s.Primary, p)
+	}
+	return "", nil
 }
 
 // AddStatus tells of the regions in a cluster's status. A follower's trouble does not make its primary unhealthy.
@@ -98,23 +168,26 @@ func (r *Region) AddStatus(ctx context.Context, status *types.Status) {
 		return
 	}
 	status.Regions = r.regions(s)
+	refuses, problem := r.trouble(s)
+	if problem != nil {
+		status.Healthy, status.Problems = false, append(status.Problems, *problem)
+	}
+	if refuses == types.RefusesAll && status.Repositories != nil {
+		status.Repositories = &types.Repositories{Total: status.Repositories.Total, Unavailable: status.Repositories.Total}
+	}
 	if status.ControlUp {
 		posted, _ := r.control.Board(ctx, board, nil) // Without it there is only a hint less.
 		status.KeepsUnsent = len(posted[unsentKey].Value) > 0
-	}
-	if p := r.progress(s); p != nil && (p.Comparing || p.LagSeconds > worryingLag.Seconds() || s.Phase != "") {
-		status.Healthy, status.Problems = false, append(status.Problems, types.Problem{
-			What: fmt.Sprintf("this follower of %s is %s", s.Primary, p),
-			Do:   "It catches up by itself. If it does not, check the link and the primary's status. If the primary is lost, see `quorate promote --help`.",
-		})
 	}
 }
 
 func worstLag() (seconds float64) {
 	if r := running.Load(); r != nil {
 		for _, status := range r.regions(r.standing.Load()) {
-			if status.Progress != nil {
-				seconds = max(seconds, status.Progress.LagSeconds)
+			if p := status.Progress; p != nil && p.LagUnknown {
+				return math.Inf(1)
+			} else if p != nil {
+				seconds = max(seconds, p.LagSeconds)
 			}
 		}
 	}

@@ -40,6 +40,8 @@ type addresses struct {
 
 var started = time.Now()
 
+var errNotAsked = errors.New("it has not been asked yet")
+
 // address is one URL of a region. The fields from err on need addresses.mu.
 type address struct {
 	region, url, ca string
@@ -115,7 +117,7 @@ func (r *Region) newAddress(m types.Member, url string, awaited bool) *address {
 		roots = x509.NewCertPool()
 	}
 	roots.AppendCertsFromPEM([]byte(m.CA))
-	a := &address{region: m.Name, url: url, ca: m.CA, removed: m.Removed, hurry: make(chan struct{}, 1), err: errors.New("it has not been asked yet")}
+	a := &address{region: m.Name, url: url, ca: m.CA, removed: m.Removed, hurry: make(chan struct{}, 1), err: errNotAsked}
 	a.transport = &http.Transport{
 		DialContext: (&net.Dialer{Timeout: helloTimeout}).DialContext, TLSClientConfig: &tls.Config{RootCAs: roots},
 		MaxIdleConnsPerHost: 2 * parallelCopies, IdleConnTimeout: 30 * time.Second,

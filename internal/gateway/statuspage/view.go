@@ -74,7 +74,7 @@ func newView(gateway string, s *survey, pushes *activity.Tally, now time.Time) *
 	}
 	if s.Healthy {
 		v.Level = "good"
-	} else if s.Groups.Closed+s.Groups.Unavailable+s.Groups.Unwritable > 0 {
+	} else if s.Groups.Closed+s.Groups.Unavailable+s.Groups.Unwritable > 0 || s.RegionRefuses() != "" {
 		v.Level = "bad"
 	}
 	for _, p := range s.Processes {
