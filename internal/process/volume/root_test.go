@@ -73,6 +73,7 @@ func TestWhenAProcessWaitsForItsVolume(t *testing.T) {
 		"a container is given the folder beneath it": {
 			[]string{"mount one srv/data", start, "umount srv/data", "mount --bind other srv/data"}, true,
 		},
+		"linked into the volume":      {[]string{"mount one other", "mkdir other/a", "rmdir srv/data", "ln -s ../other/a srv/data", start, "umount other"}, true},
 		"emptied":                     {[]string{"mount one srv/data", start, "find srv/data -mindepth 1 -delete"}, false},
 		"deleted from the volume":     {[]string{"mount one srv", start, "rm -r srv/data"}, false},
 		"replaced by a new volume":    {[]string{"mount one srv/data", start, "umount srv/data", "mount two srv/data"}, false},

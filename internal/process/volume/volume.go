@@ -139,17 +139,33 @@ func (v *Volume) writeNote() error {
 // find looks where the data folder is, or would be if it were made, and what it holds.
 func (v *Volume) find() error {
 	path, err := filepath.Abs(v.data)
-	for unmade := ""; err == nil; path, unmade = filepath.Dir(path), filepath.Join(filepath.Base(path), unmade) {
-		var resolved string
-		if resolved, err = filepath.EvalSymlinks(path); err == nil {
-			v.path = filepath.Join(resolved, unmade)
-			v.Mount, err = mountOf(resolved)
-			break
-		} else if errors.Is(err, fs.ErrNotExist) {
-			err = nil
-		}
+	var existing string
+	if err == nil {
+		existing, v.path, err = resolve(path)
+	}
+	if err == nil {
+		v.Mount, err = mountOf(existing)
 	}
 	text, _ := os.ReadFile(filepath.Join(v.data, startsFile)) // A count that cannot be read is none.
 	v.found, _ = strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
 	return err
+}
+
+// resolve returns an absolute path without symbolic links, and the longest part of that which exists.
+// It follows a link whose target is missing too, as that may be on a volume.
+func resolve(path string) (existing, whole string, err error) {
+	existing, err = filepath.EvalSymlinks(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return existing, existing, err
+	}
+	existing, parent, err := resolve(filepath.Dir(path))
+	whole = filepath.Join(parent, filepath.Base(path))
+	target, noLink := os.Readlink(whole)
+	switch {
+	case err != nil || noLink != nil:
+		return existing, whole, err
+	case filepath.IsAbs(target):
+		return resolve(filepath.Clean(target))
+	}
+	return resolve(filepath.Join(parent, target))
 }
