@@ -47,13 +47,12 @@ func (p *process) join(ctx context.Context) error {
 		p.log.Warn("waiting for a map; only if the cluster is new, and no volume is late, run `quorate control found`")
 	})
 	defer hint.Stop()
-	for disk := newDiskID(); p.control.Map() == nil; {
+	for p.control.Map() == nil {
 		attempt, cancel := context.WithTimeout(ctx, joinGap)
 		_, err := p.control.Recorded(attempt, p.cfg.Name)
 		if err == nil && p.control.View().Cluster() == nil {
 			if err = p.control.AwaitFounding(attempt); err == nil {
-				p.firstDisk = disk // Control may store a report whose answer never comes.
-				err = p.control.Report(attempt, p.info(), &pb.Watermark{Disk: disk}, &clustermap.Usage{})
+				err = p.reportFirstDisk(attempt)
 			}
 		}
 		if err == nil {
@@ -72,6 +71,16 @@ func (p *process) join(ctx context.Context) error {
 		}
 	}
 	return p.control.Ready(ctx)
+}
+
+// reportFirstDisk saves the id first, as the map may name it though the node has stopped by then.
+func (p *process) reportFirstDisk(ctx context.Context) error {
+	// Control has no map, so no disk has counted under an id that an earlier start saved.
+	p.firstDisk = cmp.Or(p.notes.read().FirstDisk, newDiskID())
+	if err := p.notes.change(func(saved *pb.Notes) { saved.FirstDisk = p.firstDisk }); err != nil {
+		return err
+	}
+	return p.control.Report(ctx, p.info(), &pb.Watermark{Disk: p.firstDisk}, &clustermap.Usage{})
 }
 
 // forControl bounds a wait for control.
@@ -99,6 +108,9 @@ func (n *node) examine(ctx context.Context) (err error) {
 	if own.Disk == 0 && firstDisk != 0 {
 		n.newDisk = true
 		return n.store.Start(firstDisk)
+	}
+	if own.Disk == 0 { // The machine may have been put back to before the founding, so this id needs the usual proof.
+		own = &pb.Watermark{Disk: n.notes.read().FirstDisk}
 	}
 	n.unconfirmed, err = store.ReadUnconfirmed(n.cfg.Data)
 	for warned := false; err == nil; err, warned = wake.After(ctx, retryGap), true {

@@ -87,6 +87,7 @@ type node struct {
 	jobs      *jobs.Scheduler
 	network   *transport.Transport
 	heat      heatMeter
+	stall     stallWatch
 	clock     clustermap.NodeClock
 	declines  declines
 	meter     footprintMeter
@@ -247,7 +248,7 @@ func (n *node) connect(port net.Listener) (streamsPort net.Listener, disconnect 
 		Doublings: n.control.Map().Doublings(), Receive: n.receive, Health: n.cfg.Health.Settings(),
 		Report: func() health.Report {
 			set := n.roles.Load()
-			return health.Report{SyncDelay: n.store.SyncDelay(), Repairing: set != nil && set.Replica.Repairing()}
+			return health.Report{SyncDelay: max(n.store.SyncDelay(), n.stall.delay()), Repairing: set != nil && set.Replica.Repairing()}
 		},
 		Heard: func(node string, watermark *pb.Watermark, first bool) { n.witness.Heard(node, watermark, first) },
 		Flush: func() {
@@ -293,6 +294,7 @@ func (n *node) receive(from protocol.Peer, m *pb.Message) {
 		n.witness.Receive(from, m)
 	} else if set := n.roles.Load(); set != nil {
 		n.heat.count(m)
+		n.stall.note(m)
 		n.traced.received(from.Node, m)
 		set.Receive(from, m)
 	}

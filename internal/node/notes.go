@@ -1,22 +1,31 @@
 package node
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/google/renameio/v2"
 
+	"quorate/internal/consensus/recovery"
 	"quorate/internal/protocol/pb"
+	"quorate/internal/store/disk"
 )
 
 // maxDisks bounds the former disks for which a state folder answers.
 const maxDisks = 8
+
+// rewriteGap spaces the attempts to write notes that the state folder did not take.
+const rewriteGap = 200 * time.Millisecond
 
 // notesFile has the node's notes of its peers' absences (rule 20), after a checksum. It is in the state folder,
 // so that a note can be dropped while the data folder is full, hangs or is away.
@@ -25,6 +34,8 @@ type notesFile struct {
 	mu   sync.Mutex
 	// contents never changes in place.
 	contents *pb.Notes
+	// retry is set from a write that failed until one succeeds.
+	retry *time.Timer
 }
 
 // openNotes takes a file that is damaged or cannot be read for an empty one. That can only make a restart wait.
@@ -43,30 +54,51 @@ func (f *notesFile) read() *pb.Notes {
 	return f.contents
 }
 
-// startOn drops the notes of any other disk, as this one has not caught up with anybody.
+// startOn drops the notes of any other disk, as this one has not caught up with anybody. It needs no room.
 func (f *notesFile) startOn(disk uint64, dropNotes bool) error {
-	return f.change(func(saved *pb.Notes) {
+	err := f.change(func(saved *pb.Notes) {
+		saved.FirstDisk = 0
 		if last := len(saved.Disks) - 1; dropNotes || last < 0 || saved.Disks[last] != disk {
 			saved.Notes, saved.Disks = nil, append(slices.Clone(saved.Disks[max(last+2-maxDisks, 0):]), disk)
 		}
 	})
+	if errors.Is(err, recovery.ErrNotesRemoved) {
+		return nil
+	}
+	return err
 }
 
-// change removes the file if it cannot write it, as on a full disk. Only the return of a note that was dropped would be unsafe.
+// change goes on trying after a failure, since peers rely on the notes that the file had.
 func (f *notesFile) change(edit func(*pb.Notes)) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.contents = &pb.Notes{Notes: f.contents.Notes, Disks: f.contents.Disks, OldDisk: f.contents.OldDisk}
+	f.contents = &pb.Notes{Notes: f.contents.Notes, Disks: f.contents.Disks, OldDisk: f.contents.OldDisk, FirstDisk: f.contents.FirstDisk}
 	edit(f.contents)
-	data, err := f.contents.MarshalVT()
-	if err != nil || renameio.WriteFile(f.path, append(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(data)), data...), 0o600) != nil {
+	err := f.write()
+	switch {
+	case err != nil && f.retry != nil:
+		f.retry.Reset(rewriteGap)
+	case err != nil:
+		slog.Error("could not save the notes of its peers' absences, and will try again", "error", err)
+		f.retry = time.AfterFunc(rewriteGap, func() { _ = f.change(func(*pb.Notes) {}) }) // A failure sets the timer again.
+	case f.retry != nil:
+		f.retry.Stop()
+		f.retry = nil
+	}
+	return err
+}
+
+// write removes the file if it cannot replace it, as on a full disk. Only the return of a note that was dropped would be unsafe.
+func (f *notesFile) write() error {
+	data, failure := f.contents.MarshalVT()
+	if failure == nil {
+		failure = renameio.WriteFile(f.path, append(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(data)), data...), 0o600)
+	}
+	if failure != nil {
 		if err := os.Remove(f.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
+		failure = fmt.Errorf("%w: %w", recovery.ErrNotesRemoved, failure)
 	}
-	dir, err := os.Open(filepath.Dir(f.path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return cmp.Or(disk.SyncPath(filepath.Dir(f.path)), failure)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"quorate/internal/consensus/recovery"
 	"quorate/internal/consensus/roles"
 	"quorate/internal/services/reads/readspb"
 	"quorate/internal/services/streams"
@@ -36,6 +37,7 @@ func outlastingReads(ctx context.Context, server *streams.Server) context.Contex
 // handOver has the others take the node's groups, answers the pushes that it holds, and leaves nothing for its next start to wait for.
 func (n *node) handOver(ctx context.Context, set *roles.Set) {
 	n.network.SetServing(false)
+	n.withRecovery((*recovery.Recovery).PingMembers)
 	for began, idle := time.Now(), false; time.Since(began) < drainFor && !idle; {
 		time.Sleep(handoverFor)
 		n.coordinatorLoop.Do(func() { idle = set.Coordinator.Idle() })

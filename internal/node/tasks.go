@@ -46,6 +46,7 @@ func (n *node) doTasks(ctx context.Context, set *roles.Set, moved *batch[*pb.Con
 	tasks.Go(func() { n.control.CompleteTables(ctx, protocol.Peer{Node: n.cfg.Name, Disk: n.store.Watermark().Disk}) })
 	tasks.Go(func() { n.keepReporting(ctx) })
 	tasks.Go(func() { n.keepMeasuring(ctx) })
+	tasks.Go(func() { n.stall.watch(ctx, func() uint64 { return n.store.Watermark().Writes }, n.store.Touch) })
 	tasks.Go(func() { n.deliverer.Run(ctx, cluster) })
 	tasks.Go(func() {
 		for wake.After(ctx, expireGap) == nil {

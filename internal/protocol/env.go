@@ -65,7 +65,7 @@ func AwaitsAnswer(m *pb.Message) bool {
 	switch m.Body.(type) {
 	case *pb.Message_Refusal, *pb.Message_Done, *pb.Message_ProbeReply, *pb.Message_Result, *pb.Message_Vote, *pb.Message_Reading, *pb.Message_Fenced,
 		*pb.Message_Settled, *pb.Message_Listed, *pb.Message_Pulled, *pb.Message_Recalled, *pb.Message_Surveyed, *pb.Message_Publish, *pb.Message_Dissent,
-		*pb.Message_Lagging, *pb.Message_Attested, *pb.Message_Holdings, *pb.Message_PurgeWaits, *pb.Message_Noted, *pb.Message_Untold:
+		*pb.Message_Lagging, *pb.Message_Attested, *pb.Message_Holdings, *pb.Message_PurgeWaits, *pb.Message_Noted, *pb.Message_Untold, *pb.Message_Silent:
 		return false
 	default:
 		return true

@@ -153,7 +153,7 @@ func (c *conn) read() error {
 		} else if watermark == nil || watermark.Writes != h.writes || watermark.Starts != h.starts || watermark.Disk != h.disk {
 			first := watermark.GetDisk() != h.disk
 			from.Disk, watermark = h.disk, &pb.Watermark{Disk: h.disk, Starts: h.starts, Writes: h.writes}
-			if p.watermark.Store(watermark); opts.Heard != nil {
+			if p.hearOf(watermark); opts.Heard != nil {
 				opts.Heard(p.name, watermark, first)
 			}
 		}

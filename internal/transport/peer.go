@@ -55,7 +55,7 @@ type peer struct {
 	slowed atomic.Bool
 	// watched says that the heartbeat has the pair on its list.
 	watched atomic.Bool
-	// watermark is the one that the peer last sent.
+	// watermark is the latest that the peer has sent.
 	watermark atomic.Pointer[pb.Watermark]
 	// upSince is zero while the peer is down. Flips counts its changes, so is odd while it is up.
 	upSince atomic.Int64
@@ -298,4 +298,11 @@ func (p *peer) disconnect(why error) {
 	p.conns, p.dueAt, p.ping, p.pings, p.unsent = nil, 0, false, pings{}, nil
 	p.updateUp()
 	dropped.WithLabelValues("disconnected").Add(float64(len(p.take(nil))))
+}
+
+// hearOf may be called from several connections at once.
+func (p *peer) hearOf(watermark *pb.Watermark) {
+	for known := p.watermark.Load(); !p.watermark.CompareAndSwap(known, protocol.LaterWatermark(known, watermark)); {
+		known = p.watermark.Load()
+	}
 }

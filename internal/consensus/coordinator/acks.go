@@ -67,9 +67,10 @@ func hasMajority(acks []ack, members []*pb.Member) bool {
 }
 
 // isDurable is isDurableOn the group's members and, in a joint configuration, on the new ones too.
-func (p *poll) isDurable() bool {
-	config := p.term.config
-	return p.isDurableOn(config.Members) && (!protocol.IsJoint(config) || p.isDurableOn(config.Next))
+func (p *poll) isDurable() bool { return isQuorum(p.term.config, p.acks) }
+
+func isQuorum(config *pb.Config, acks []ack) bool {
+	return hasMajority(acks, config.Members) && (!protocol.IsJoint(config) || hasMajority(acks, config.Next))
 }
 
 // awaitBetterAcks has those asked again whose acknowledgements exclude another that has come.

@@ -33,8 +33,6 @@ type ballot struct {
 	objectSource string
 	// packless lists the replicas that could not get a staged pack, and unindexed those that are not ready for a landing.
 	packless, unindexed []protocol.Peer
-	// obstacle is the last reason that a replica gave for abstaining. The pusher is told it if the ballot expires.
-	obstacle string
 	// crowded is set once a replica has had no memory for the run.
 	crowded bool
 	// winner is set once a majority agrees, or the own replica's vote is proposed for another to confirm.
@@ -102,9 +100,6 @@ func (b *ballot) heard(from protocol.Peer, m *pb.Message) bool {
 		return true
 	}
 	b.crowded = b.crowded || m.GetRefusal().GetWhy() == pb.Why_BUSY
-	if reason := m.GetRefusal().GetDetail(); reason != "" {
-		b.obstacle = from.Node + ": " + reason
-	}
 	if vote.Vote == nil || len(vote.Votes) != len(b.pushes) {
 		return false
 	}
@@ -209,7 +204,7 @@ func (b *ballot) expired() {
 	if b.winner != nil {
 		return
 	}
-	refusal := protocol.Refuse(pb.Why_EXPIRED, b.obstacle)
+	refusal := protocol.Refuse(pb.Why_EXPIRED, b.poll.obstacle())
 	if b.poll.outlasted() {
 		refusal = protocol.Refuse(pb.Why_BUSY, "the replicas were still checking the push after "+maxRunning.String())
 	} else if b.crowded {

@@ -103,7 +103,7 @@ func (e *proposal) expired() {
 			e.repo.coordinator.packless = e.packed.Entry.Id
 		}
 	}
-	e.repo.term.end(pb.Why_NO_QUORUM)
+	e.poll.endTerm()
 }
 
 func (e *proposal) heard(from protocol.Peer, m *pb.Message) bool {

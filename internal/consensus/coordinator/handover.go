@@ -17,8 +17,6 @@ const (
 	slowClaimsAfter = 2 * time.Second
 	// handoverGap spaces the offers to a home that does not take the group.
 	handoverGap = 10 * time.Second
-	// stuckAfter is the gap between resends from which a coordinator looks for an heir.
-	stuckAfter = 500 * time.Millisecond
 )
 
 // isFirstCandidate reports whether a group that needs a coordinator should get this one.
@@ -86,20 +84,6 @@ func (c *Coordinator) abdicate(config *pb.Config, epoch *pb.Epoch, hasLed bool) 
 	heirs := without(c.candidates(config), c.Self)
 	if len(heirs) > 0 {
 		c.Env.Send(heirs[c.Env.Random()%uint64(len(heirs))], leadRequest(config, epoch, hasLed))
-	}
-}
-
-// stepAside offers the group to a member that has answered, if this node can
-// count neither on its own disk nor on its link to a third. The others would
-// stay loyal to it, though they may be a majority without it.
-func (p *poll) stepAside() {
-	t := p.term
-	down := func(node string) bool { return t.env.UpFor(node) == 0 }
-	heir := slices.IndexFunc(t.nodes, func(node string) bool {
-		return !down(node) && !slices.Contains(p.awaited, node) && protocol.MayCoordinate(t.config, node)
-	})
-	if heir >= 0 && slices.Contains(p.awaited, t.coordinator.Self) && slices.ContainsFunc(p.awaited, down) {
-		t.env.Send(t.nodes[heir], leadRequest(t.config, t.epoch, true))
 	}
 }
 

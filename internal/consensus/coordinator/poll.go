@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"quorate/internal/consensus/call"
@@ -47,9 +48,14 @@ type poll struct {
 	// resend is the wait before a silent member is asked again. It may be set before the poll opens.
 	resend time.Duration
 	retry  time.Duration
-	// runningSince is when a member first said that it is still running the pushes, and ownRunningAt when the own replica last did.
-	runningSince, ownRunningAt time.Time
+	// runningSince is when a member first said that it is still running the pushes, and runningAt when one last did.
+	runningSince, runningAt time.Time
+	// excluding lists the members whose last answer was that they have declared this node absent.
+	excluding []string
 
+	// reason is the last that a member gave for abstaining, and hindered lists those whose last answer gave one.
+	reason   string
+	hindered []string
 	// room holds the lists of a group of three.
 	room struct {
 		awaited, inFlight [3]string
@@ -116,12 +122,38 @@ func (p *poll) receive(from protocol.Peer, m *pb.Message) {
 	case m.GetDone() != nil && p.startAfresh():
 	case protocol.HasMember(t.config, from):
 		p.inFlight = without(p.inFlight, from.Node)
+		p.noteRefusal(from.Node, m.GetRefusal())
 		if p.heard(from, m) {
 			p.awaited = without(p.awaited, from.Node)
 		} else {
 			p.retrySoon()
 		}
 	}
+}
+
+// noteRefusal takes a member's refusal, or nil for any other answer, in place of its last.
+func (p *poll) noteRefusal(node string, refusal *pb.Refusal) {
+	p.hindered, p.excluding = without(p.hindered, node), without(p.excluding, node)
+	if refusal.GetDetail() != "" {
+		p.reason, p.hindered = refusal.Detail, append(p.hindered, node)
+	}
+	if refusal.GetExcludes() {
+		p.excluding = append(p.excluding, node)
+	}
+}
+
+// obstacle returns what has stopped some members, or "". Whoever waits for the poll is told that if it expires.
+func (p *poll) obstacle() string {
+	if len(p.hindered) == 0 {
+		return ""
+	}
+	return strings.Join(slices.Sorted(slices.Values(p.hindered)), ", ") + ": " + p.reason
+}
+
+// endTerm follows the expiry of a poll without which the term cannot go on.
+func (p *poll) endTerm() {
+	p.term.obstacle = p.obstacle()
+	p.term.end(pb.Why_NO_QUORUM)
 }
 
 // stillRunning gives more time to a member whose run is long, but is getting further.
@@ -133,9 +165,7 @@ func (p *poll) stillRunning(node string) {
 	if p.runningSince.IsZero() {
 		p.runningSince = now
 	}
-	if node == p.term.coordinator.Self {
-		p.ownRunningAt = now
-	}
+	p.runningAt = now
 	if !p.outlasted() {
 		p.deadline = later(p.deadline, now.Add(runningLasts))
 	}
@@ -179,8 +209,8 @@ func (p *poll) late() {
 			return
 		}
 	}
-	if p.resend > stuckAfter && now.Sub(p.ownRunningAt) > runningLasts {
-		p.stepAside()
+	if p.resend > stuckAfter && now.Sub(p.runningAt) > runningLasts {
+		p.giveWay()
 	}
 	p.awaitBetterAcks()
 	for _, node := range p.awaited {

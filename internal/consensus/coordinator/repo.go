@@ -121,16 +121,16 @@ func (r *repo) abandon(why pb.Why) {
 	if r.proposal != nil {
 		for _, b := range r.proposal.ballots {
 			for _, p := range b.pushes {
-				r.finish(p, protocol.Refuse(pb.Why_UNCERTAIN, ""))
+				r.finish(p, protocol.Refuse(pb.Why_UNCERTAIN, r.term.obstacle))
 			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.pending)) {
-		r.finish(r.pending[id], protocol.Refuse(why, ""))
+		r.finish(r.pending[id], protocol.Refuse(why, r.term.obstacle))
 	}
 	for _, w := range r.waiters {
 		if w.asker.Message != nil {
-			r.coordinator.answer(w.asker, r.term.successor, protocol.Refuse(why, ""))
+			r.coordinator.answer(w.asker, r.term.successor, protocol.Refuse(why, r.term.obstacle))
 		}
 	}
 	r.waiters = nil

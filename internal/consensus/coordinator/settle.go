@@ -32,6 +32,7 @@ const (
 func (r *repo) settle() {
 	r.phase, r.state = settling, nil
 	var members []protocol.Peer
+	var passed passedOver
 	var answers []*pb.Settled
 	p := r.term.termPoll(&pb.Message_Settle{Settle: &pb.Settle{}})
 	p.repo = r.name
@@ -40,7 +41,7 @@ func (r *repo) settle() {
 		if answer == nil || !protocol.IsSealed(answer.Row.State) {
 			return false
 		}
-		if r.passesOver(from, answer.Row.Recorded.GetEntry()) {
+		if r.passesOver(&passed, from, answer.Row.Recorded.GetEntry()) {
 			return true
 		}
 		if i := slices.Index(members, from); i >= 0 {
@@ -81,14 +82,26 @@ func reaches(published *pb.State, recorded *pb.Recorded, held *pb.Held) bool {
 		(bytes.Equal(recorded.Entry.Id, held.Id) || held.RecordedIn != nil && protocol.CompareEpochs(recorded.Epoch, held.RecordedIn) > 0)
 }
 
+// passedOver is the entry that one attempt to settle does without, and the members that have shown it.
+type passedOver struct {
+	id      []byte
+	holders []protocol.Peer
+}
+
 // passesOver reports whether to settle without a member, as its recorded entry could not be adopted last time.
 // Any majority will do. If every one has that entry, it may have committed, and the next attempt tries it again.
-func (r *repo) passesOver(member protocol.Peer, recorded *pb.Entry) bool {
-	if recorded == nil || !bytes.Equal(recorded.Id, r.coordinator.unadopted) {
+func (r *repo) passesOver(passed *passedOver, member protocol.Peer, recorded *pb.Entry) bool {
+	if recorded == nil {
 		return false
 	}
-	r.coordinator.unadopted = nil
-	return protocol.HasMajority(r.term.config, func(m *pb.Member) bool { return !member.Is(m) && r.env.UpFor(m.Node) > 0 })
+	if bytes.Equal(recorded.Id, r.coordinator.unadopted) {
+		passed.id, r.coordinator.unadopted = recorded.Id, nil
+	}
+	if !bytes.Equal(recorded.Id, passed.id) {
+		return false
+	}
+	passed.holders = append(passed.holders, member)
+	return protocol.HasMajority(r.term.config, func(m *pb.Member) bool { return !protocol.IsAmong(m, passed.holders) && r.env.UpFor(m.Node) > 0 })
 }
 
 func rowsOf(answers []*pb.Settled) []*pb.Row {

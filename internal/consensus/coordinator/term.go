@@ -12,6 +12,8 @@ import (
 const (
 	// claimTimeout covers an fsync on a struggling majority.
 	claimTimeout = 3 * time.Second
+	// preVoteTimeout lets a question that was lost be asked again.
+	preVoteTimeout = 3 * firstResend
 	// maxAskers bounds those who wait for a claim. They ask again.
 	maxAskers = 256
 )
@@ -29,8 +31,10 @@ type term struct {
 	ended   bool
 	// successor is the epoch that ended the term, if it is known.
 	successor *pb.Epoch
-	askers    []request
-	repos     map[string]*repo
+	// obstacle is what ended it, if the members said.
+	obstacle string
+	askers   []request
+	repos    map[string]*repo
 	// banned holds the pushes that were resolved before they arrived.
 	banned map[string]bool
 	// restarts counts those that its members have told of.
@@ -39,7 +43,9 @@ type term struct {
 	pushes int
 	// The group is not offered to its home before handoverAt. That has been steady since homeSteadyAt, unless this is zero.
 	handoverAt, homeSteadyAt time.Time
-	move                     move
+	// A stuck poll makes no offer before offerAt.
+	offerAt time.Time
+	move    move
 }
 
 // leading returns the term in which the node may serve req, or refuses it.
@@ -89,9 +95,12 @@ func (c *Coordinator) lead(req request) {
 		t = c.begin(config)
 		t.askers = []request{req}
 		t.handoverAt = c.Env.Now().Add(handoverGap) // The home may be the one that stepped aside, or that others find slow.
-		if req.GetCampaign().Handover {
+		switch campaign := req.GetCampaign(); {
+		case campaign.Stuck != nil:
+			t.considerOffer(campaign.Stuck)
+		case campaign.Handover:
 			t.claim(req.Epoch)
-		} else {
+		default:
 			t.preVote(req.Epoch)
 		}
 	case t.leading:
@@ -163,7 +172,7 @@ func (t *term) preVote(highest *pb.Epoch) {
 		t.successor = highest
 		t.end(pb.Why_LOYAL)
 	}
-	p.deadline = t.env.Now().Add(3 * firstResend)
+	p.deadline = t.env.Now().Add(preVoteTimeout)
 	t.open(p)
 }
 
@@ -188,10 +197,9 @@ func (t *term) claim(highest *pb.Epoch) {
 
 // termPoll returns a poll without which the term cannot go on.
 func (t *term) termPoll(body protocol.Body) *poll {
-	return &poll{
-		question: always(body), deadline: t.env.Now().Add(claimTimeout),
-		expired: func() { t.end(pb.Why_NO_QUORUM) },
-	}
+	p := &poll{question: always(body), deadline: t.env.Now().Add(claimTimeout)}
+	p.expired = p.endTerm
+	return p
 }
 
 // sound ends the term if it has lost its majority or its configuration, and
@@ -212,7 +220,7 @@ func (t *term) end(why pb.Why) {
 	t.ended = true
 	delete(t.coordinator.terms, t.config.Group)
 	for _, req := range t.askers {
-		t.coordinator.answer(req, t.successor, protocol.Refuse(why, ""))
+		t.coordinator.answer(req, t.successor, protocol.Refuse(why, t.obstacle))
 	}
 	for _, name := range slices.Sorted(maps.Keys(t.repos)) {
 		t.coordinator.Undecided.remove(t.repos[name])

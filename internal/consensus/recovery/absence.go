@@ -43,6 +43,8 @@ type absences struct {
 	nextTurnAt time.Time
 	// keeperChanges counts the changes to what the keepers are taken to have, other than their answers.
 	keeperChanges uint64
+	// serial is that of the last declaration or withdrawal.
+	serial *pb.Serial
 	// stopped, once set, is called when no declaration is on its way.
 	stopped  func()
 	excluded atomic.Pointer[exclusions]
@@ -190,7 +192,7 @@ func (r *Recovery) reviewAbsences() (unfinished bool) {
 			r.keeperChanges++
 		}
 	}
-	declaring := false
+	declaring := r.stopped != nil && slices.ContainsFunc(r.membersInOrder(), r.isOverdue)
 	for _, member := range inOrder(r.down) {
 		tooSoon := now.Sub(r.down[member].turnAt) < r.shortSilence() || !r.peer(member).seen && connecting
 		declaring = tooSoon && r.stopped == nil || r.declare(member, r.down[member]) || declaring
@@ -208,7 +210,7 @@ func (r *Recovery) shortSilence() time.Duration {
 	return min(absentAfter+time.Duration(len(r.sharedWith())/peersPerRoundTrip)*r.Env.RoundTrip(), askTimeout)
 }
 
-// Stop declares at once the members that are down, and calls done when the others keep the notes.
+// Stop declares at once the members that are down, and calls done when the others keep the notes. It waits to learn whether those that are overdue are.
 func (r *Recovery) Stop(done func()) {
 	r.stopped = done
 	r.Review()
@@ -309,11 +311,16 @@ func (r *Recovery) keepersFor(absent protocol.Peer, config *pb.Config) (members 
 
 func (r *Recovery) askToKeep(member protocol.Peer, k *keeper, n *pb.Note) {
 	noted := k.noted
-	r.askKeeper(member, k, &pb.Message_Declare{Declare: &pb.Declare{Note: n, Id: k.id}}, declareTimeout, func(m *pb.Message) {
+	r.askKeeper(member, k, &pb.Message_Declare{Declare: &pb.Declare{Note: n, Id: k.id, Serial: r.nextSerial()}}, declareTimeout, func(m *pb.Message) {
 		for _, g := range m.GetNoted().GetGroups() {
 			noted[g.Group] = g.Version
 		}
 	})
+}
+
+func (r *Recovery) nextSerial() *pb.Serial {
+	r.serial = &pb.Serial{Run: r.serial.Run, Number: r.serial.Number + 1}
+	return r.serial
 }
 
 // askKeeper sends one message at a time, and leaves a gap after each that fails.

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -13,6 +14,9 @@ import (
 // catchUpFor is how long a keeper goes on catching up. It then notes the groups in which it has, and is asked again about the rest.
 const catchUpFor = time.Second
 
+// ErrNotesRemoved is from a SaveNotes that could only remove all notes. That drops a note, and stores none.
+var ErrNotesRemoved = errors.New("the notes could not be written, and were removed")
+
 // pair is a member and the one that it has declared absent.
 type pair struct{ by, absent protocol.Peer }
 
@@ -23,6 +27,8 @@ type notebook struct {
 	notes map[pair]*note
 	// taking has the declarations for which the node is catching up.
 	taking map[pair]*pb.Declare
+	// declared has the serial of each pair's latest declaration.
+	declared map[pair]*pb.Serial
 	// saving is set while the notes are being written, and afterSave waits for the next write.
 	saving    bool
 	afterSave []func(error)
@@ -80,7 +86,11 @@ func (r *Recovery) notedPairs() []pair {
 // takeNote stores a note for those of the groups in which this node durably holds all that the declarer did.
 func (r *Recovery) takeNote(from protocol.Peer, declared *pb.Declare, answer func(protocol.Body)) {
 	p := pair{from, peerOf(declared.Note.GetAbsent())}
-	if r.taking[p].GetId() == declared.Id { // The first copy of the message will be answered.
+	if precedes(declared.Serial, r.declared[p]) {
+		answer(overtaken())
+		return
+	}
+	if r.declared[p] = declared.Serial; r.taking[p].GetId() == declared.Id { // The first copy of the message will be answered.
 		return
 	}
 	r.taking[p] = declared
@@ -127,7 +137,7 @@ func (r *Recovery) catchUp(member protocol.Peer, theirs *holdings, wait time.Dur
 func (r *Recovery) store(declared *pb.Declare, n *pb.Note, answer func(protocol.Body)) {
 	r.write(r.Disk.Sync, func(err error) {
 		if r.taking[pairOf(n)] != declared {
-			answer(protocol.Refuse(pb.Why_ABSTAIN, "the declaration has been overtaken"))
+			answer(overtaken())
 			return
 		}
 		if delete(r.taking, pairOf(n)); err != nil || len(n.Groups) == 0 {
@@ -139,9 +149,21 @@ func (r *Recovery) store(declared *pb.Declare, n *pb.Note, answer func(protocol.
 	})
 }
 
-// dropNote answers once no restart can bring a note back.
-func (r *Recovery) dropNote(p pair, keeper uint64, answer func(protocol.Body)) {
-	if keeper != r.self.Disk && !slices.Contains(r.FormerDisks, keeper) {
+func overtaken() protocol.Body {
+	return protocol.Refuse(pb.Why_ABSTAIN, "the message has been overtaken")
+}
+
+func precedes(a, b *pb.Serial) bool {
+	return a != nil && a.Run == b.GetRun() && a.Number < b.GetNumber()
+}
+
+// dropNote answers once no restart can bring a note back. Copies of a withdrawal may still come after the next declaration.
+func (r *Recovery) dropNote(p pair, withdrawal *pb.Withdraw, answer func(protocol.Body)) {
+	if precedes(withdrawal.Serial, r.declared[p]) {
+		answer(overtaken())
+		return
+	}
+	if keeper := withdrawal.Keeper; keeper != r.self.Disk && !slices.Contains(r.FormerDisks, keeper) {
 		answer(protocol.Refuse(pb.Why_ABSTAIN, "that disk's notes are in another state folder"))
 		return
 	}
@@ -162,8 +184,7 @@ func (r *Recovery) heardOfRestart(member protocol.Peer, question *pb.AskHoldings
 // save writes the notes, and then answers with body. Calls that come during a write share the next.
 func (r *Recovery) save(answer func(protocol.Body), body protocol.Body) {
 	r.afterSave = append(r.afterSave, func(err error) {
-		if err != nil {
-			r.Log.Error("could not save the notes of its peers' absences", "error", err)
+		if _, keeps := body.(*pb.Message_Noted); err != nil && (keeps || !errors.Is(err, ErrNotesRemoved)) {
 			body = protocol.Refuse(pb.Why_ABSTAIN, err.Error())
 		}
 		answer(body)

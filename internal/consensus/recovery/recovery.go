@@ -6,6 +6,7 @@
 //	wait.go      a group waits until its members have answered, or are excused
 //	holdings.go  the question, the answer, and what the node then knows that it lacks
 //	fence.go     no coordinator may still count an acknowledgement of the earlier run
+//	silence.go   a member that one finds silent is pinged by the others
 //	absence.go   a member that is down is declared absent, so that a later restart need not wait for it
 //	excluded.go  the node makes no majority with it meanwhile
 //	notes.go     the other members keep a note of that
@@ -99,7 +100,7 @@ type Options struct {
 	Cluster Cluster
 	// NewDisk says that the disk has just taken its id, and so has never counted.
 	NewDisk bool
-	// Notes is what SaveNotes last saved under this disk's id. SaveNotes blocks until no earlier list can return.
+	// Notes is what SaveNotes last saved under this disk's id. SaveNotes blocks until no earlier list can return, and logs its failures.
 	Notes     []*pb.Note
 	SaveNotes func([]*pb.Note) error
 	// FormerDisks lists the node's earlier disks whose notes were saved in the same place.
@@ -131,6 +132,8 @@ type Recovery struct {
 	// recovered is set once the end of the recovery has been logged.
 	recovered bool
 	fences    map[string]*fence
+	// silent has the nodes whose silence is about to be reported.
+	silent map[string]bool
 	absences
 	notebook
 }
@@ -141,10 +144,11 @@ func New(o Options) *Recovery {
 		Options: o, calls: call.NewTable(o.Env), self: protocol.Peer{Node: o.Self, Disk: o.Disk.Watermark().Disk}, startedAt: o.Env.Now(),
 		counts: slices.Repeat([]bool{o.NewDisk}, int(o.Map.Groups())), waiting: map[uint32]bool{}, mayHaveJoined: true,
 		peers: map[protocol.Peer]*peer{}, lacking: map[protocol.Peer]*holdings{},
-		fences: map[string]*fence{o.Self: {told: true, toldOfOwn: true}},
+		fences: map[string]*fence{o.Self: {told: true, toldOfOwn: true}}, silent: map[string]bool{},
 	}
 	r.down, r.absent = map[protocol.Peer]*outage{}, map[protocol.Peer]*absence{}
-	r.notes, r.taking = map[pair]*note{}, map[pair]*pb.Declare{}
+	r.notes, r.taking, r.declared = map[pair]*note{}, map[pair]*pb.Declare{}, map[pair]*pb.Serial{}
+	r.serial = &pb.Serial{Run: o.Env.Random()}
 	r.connectedAt = r.startedAt
 	r.wakeGroups()
 	if !o.NewDisk {
@@ -164,7 +168,9 @@ func (r *Recovery) Receive(from protocol.Peer, m *pb.Message) {
 	case *pb.Message_Declare:
 		r.takeNote(from, body.Declare, answer)
 	case *pb.Message_Withdraw:
-		r.dropNote(pair{from, peerOf(body.Withdraw.Absent)}, body.Withdraw.Keeper, answer)
+		r.dropNote(pair{from, peerOf(body.Withdraw.Absent)}, body.Withdraw, answer)
+	case *pb.Message_Silent:
+		r.Env.Ping(body.Silent.Node)
 	default:
 		r.calls.Deliver(from, m)
 	}
@@ -191,7 +197,10 @@ func (r *Recovery) MapChanged() {
 }
 
 // Slowed tells the recovery that a node turned slow or overdue. Its disk may be about to hang.
-func (r *Recovery) Slowed() { r.reviewAfter(reviewGap, &r.reviewing) }
+func (r *Recovery) Slowed(node string) {
+	r.reportSilenceLater(node)
+	r.reviewAfter(reviewGap, &r.reviewing)
+}
 
 // Review takes, in an event of its own, whatever steps have become possible.
 func (r *Recovery) Review() { r.reviewAfter(0, &r.reviewingNow) }

@@ -60,7 +60,8 @@ func (r *Recovery) reviewKeepers(absent protocol.Peer, a *absence) (unfinished b
 }
 
 func (r *Recovery) withdraw(absent, member protocol.Peer, k *keeper) {
-	r.askKeeper(member, k, &pb.Message_Withdraw{Withdraw: &pb.Withdraw{Absent: memberOf(absent), Keeper: member.Disk}}, askTimeout, func(m *pb.Message) {
+	withdrawal := &pb.Withdraw{Absent: memberOf(absent), Keeper: member.Disk, Serial: r.nextSerial()}
+	r.askKeeper(member, k, &pb.Message_Withdraw{Withdraw: withdrawal}, askTimeout, func(m *pb.Message) {
 		// The absent member may have restarted without telling anybody but the keeper.
 		if m.GetUntold() != nil && r.keeper(absent, member) == k {
 			r.fenceOff(m.GetUntold().Nodes)

@@ -43,8 +43,10 @@ func (g *group) obeys(req request) bool {
 	switch {
 	case protocol.CompareEpochs(req.Epoch, g.promised) < 0, req.Epoch.Version < g.replica.Map.Config(g.id).GetVersion():
 		g.replica.refuse(req, pb.Why_OUTDATED)
-	case g.leaving || !g.replica.mayAcknowledge(req):
+	case g.leaving:
 		g.replica.abstain(req)
+	case !g.replica.mayAcknowledge(req):
+		g.replica.withhold(req)
 	case protocol.CompareEpochs(req.Epoch, g.durable) == 0:
 		return true
 	default:
@@ -96,13 +98,11 @@ func (g *group) preVote(req request) {
 	case req.Epoch.Version < g.promised.GetVersion():
 		g.replica.refuse(req, pb.Why_OUTDATED)
 	case req.Epoch.Version == g.promised.GetVersion() && present != "" && present != req.from.Node &&
-		!g.givesUp(config, present) && g.replica.Recovery.IsOnItsDisk(config, present):
+		protocol.CompareEpochs(g.promised, req.GetPreVote().Offered) > 0 && !g.givesUp(config, present) && g.replica.Recovery.IsOnItsDisk(config, present):
 		g.env.Ping(present) // The asker may have noticed a silence first, and will ask again.
 		g.replica.refuse(req, pb.Why_LOYAL)
-	case !g.replica.mayAcknowledge(req):
-		g.replica.abstain(req)
 	default:
-		g.replica.answer(req, protocol.Yes)
+		g.replica.acknowledge(req)
 	}
 }
 

@@ -37,11 +37,20 @@ func (r *Replica) mayAcknowledge(req request) bool {
 	return ok
 }
 
-// acknowledge tells a coordinator that what it asked for is durable.
+// withhold abstains as the replica's word does not count for the sender. Unless the group waits, it would for another coordinator.
+func (r *Replica) withhold(req request) {
+	if r.Recovery.Waits(req.Group) || !r.Store.Writable() {
+		r.abstain(req)
+	} else {
+		r.answer(req, &pb.Message_Refusal{Refusal: &pb.Refusal{Why: pb.Why_ABSTAIN, Excludes: true}})
+	}
+}
+
+// acknowledge says yes to a coordinator, and with whom that makes no majority.
 func (r *Replica) acknowledge(req request) {
 	switch excluded, ok := r.excluded(req); {
 	case !ok:
-		r.abstain(req)
+		r.withhold(req)
 	case len(excluded) == 0:
 		r.answer(req, protocol.Yes)
 	default:

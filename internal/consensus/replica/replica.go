@@ -24,6 +24,7 @@ package replica
 
 import (
 	"container/list"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -257,4 +258,13 @@ func (r *Replica) refuse(req request, why pb.Why) {
 	r.answer(req, &pb.Message_Refusal{Refusal: refusal})
 }
 
-func (r *Replica) abstain(req request) { r.refuse(req, pb.Why_ABSTAIN) }
+func (r *Replica) abstain(req request) { r.abstainAfter(req, nil) }
+
+// abstainAfter says so if the disk is the cause. One that takes small writes may have had no room for the one that failed.
+func (r *Replica) abstainAfter(req request, failure error) {
+	if req.Id != 0 && (errors.Is(failure, protocol.ErrFull) || !r.Store.Writable()) {
+		r.answer(req, protocol.Refuse(pb.Why_ABSTAIN, "the disk is full or failing"))
+	} else {
+		r.refuse(req, pb.Why_ABSTAIN)
+	}
+}

@@ -66,14 +66,21 @@ func (p *repo) offer(req request, packed *pb.EntryWithPacks) {
 func (o *offer) unvoted() bool { return !o.committed && o.asker.GetRecord().GetUnvoted() }
 
 func (p *repo) acknowledge(req request, held bool) {
+	if held && req.Message != nil {
+		p.replica.acknowledge(req)
+	} else {
+		p.decline(req, nil)
+	}
+}
+
+// decline tells a coordinator, if one waits, that its entry is not recorded here.
+func (p *repo) decline(req request, failure error) {
 	switch {
 	case req.Message == nil:
-	case held:
-		p.replica.acknowledge(req)
 	case req.GetRecord().Unvoted:
 		p.replica.refuse(req, pb.Why_DISAGREES)
 	default:
-		p.replica.abstain(req)
+		p.replica.abstainAfter(req, failure)
 	}
 }
 
@@ -342,7 +349,7 @@ func (p *repo) entryFailed(step string, o *offer, err error) {
 		p.replica.failed(step, p.name, err)
 		p.pause(failurePause)
 	}
-	p.acknowledge(o.takeAsker(), false)
+	p.decline(o.takeAsker(), err)
 }
 
 func (p *repo) pause(d time.Duration) {

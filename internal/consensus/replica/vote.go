@@ -111,10 +111,8 @@ func (n *run) done(err error) {
 		p.replica.answer(n.asker, &pb.Message_Refusal{Refusal: &pb.Refusal{Why: pb.Why_ABSTAIN, Unindexed: deferred}})
 	case errors.Is(err, ErrNoPack):
 		p.replica.refuse(n.asker, pb.Why_NEED_PACKS)
-	case !p.replica.Store.Writable():
-		p.replica.answer(n.asker, protocol.Refuse(pb.Why_ABSTAIN, "the disk is full or failing"))
 	default:
-		p.replica.abstain(n.asker)
+		p.replica.abstainAfter(n.asker, err)
 	}
 }
 

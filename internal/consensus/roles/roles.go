@@ -220,7 +220,7 @@ func (s *Set) Changed(node string, up bool) {
 func (s *Set) Slowed(node string) {
 	s.CoordinatorLoop.Do(func() { s.Coordinator.Slowed(node) })
 	s.ClientLoop.Do(func() { s.Client.Slowed(node) })
-	s.ReplicaLoop.Post(s.Recovery.Slowed)
+	s.ReplicaLoop.Post(func() { s.Recovery.Slowed(node) })
 }
 
 // MapChanged tells the roles which groups have a new configuration. Call it for all groups at the start.

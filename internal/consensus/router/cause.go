@@ -33,6 +33,14 @@ func (c *Client) noteAbstention(group uint32, member protocol.Peer) {
 	}
 }
 
+// noteObstacle takes a coordinator's word on what ended its term. A disk may fill while a push waits, and that sends no probes.
+func (c *Client) noteObstacle(group uint32, refusal *pb.Refusal) {
+	if why := refusal.GetWhy(); refusal.GetDetail() != "" && (why == pb.Why_NO_QUORUM || why == pb.Why_UNCERTAIN) {
+		g := c.group(group)
+		g.outage, g.outageAt = notAgreed(refusal.Detail), c.now()
+	}
+}
+
 // outage returns why a group has had no majority that can serve, or nil. It is asked only for a call whose time is up.
 func (c *Client) outage(group uint32) error {
 	g, config := c.group(group), c.cluster.Config(group)

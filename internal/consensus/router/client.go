@@ -42,6 +42,8 @@ type Client struct {
 	located  recentPositions
 	// stranded counts the calls of Locate whose groups have no majority up.
 	stranded int
+	// strandedBytes is the size of the late pushes whose groups have no majority that is well.
+	strandedBytes int
 	// roundTrip is a running mean of the time that a majority takes to answer a probe.
 	roundTrip time.Duration
 	// slowProbesAt is when a probe was last answered while that mean was over longQueue.
@@ -72,6 +74,7 @@ func (c *Client) Receive(from protocol.Peer, m *pb.Message) {
 	if reply := m.GetProbeReply(); reply != nil {
 		c.noteStanding(from, m.Group, reply)
 	}
+	c.noteObstacle(m.Group, m.GetRefusal())
 	c.calls.Deliver(from, m)
 }
 

@@ -56,6 +56,8 @@ type pendingPush struct {
 	overran, reprieved bool
 	pause              time.Duration
 	last               *submission
+	// strandedBytes is its part of the client's.
+	strandedBytes int
 }
 
 // submission is a push under one id, valid in one epoch.
@@ -78,6 +80,10 @@ func (c *Client) Push(repo string, push *pb.Push, pack []byte, done func(Answer)
 	now := c.env.Now()
 	p := &pendingPush{client: c, group: c.group(c.cluster.Group(repo)), repo: repo, push: push, pack: pack, done: done, began: now, deadline: c.now().Add(protocol.TimeoutOf(push))}
 	p.limit, p.lineage = p.deadline.Add(maxOverrun), c.cluster.Config(p.group.id).GetLineage()
+	if err := c.strandedRefusal(p.group.id); err != nil && len(pack) > 0 {
+		p.refuse(err)
+		return
+	}
 	if push.Op == pb.Op_OP_PURGE {
 		p.clearWay()
 	}
@@ -86,6 +92,7 @@ func (c *Client) Push(repo string, push *pb.Push, pack []byte, done func(Answer)
 		p.attempt()
 		return
 	}
+	p.strand(!protocol.Reachable(c.cluster.Config(p.group.id), c.env))
 	c.Locate(repo, nil, func(place Place, err error) {
 		if err != nil {
 			p.refuse(err)
@@ -102,6 +109,11 @@ func (p *pendingPush) refuse(reason error) {
 	if p.last != nil {
 		answer.ID = p.last.id
 	}
+	p.finish(answer)
+}
+
+func (p *pendingPush) finish(answer Answer) {
+	p.strand(false)
 	p.done(answer)
 }
 
@@ -109,6 +121,7 @@ func (p *pendingPush) refuse(reason error) {
 func (p *pendingPush) later(fn func()) {
 	p.group = p.client.group(p.client.cluster.Group(p.repo)) // The groups may have been doubled.
 	p.client.noteQueue(p.group.id)
+	p.noteLate()
 	pause := p.pause
 	p.pause = min(2*pause+retryGap, maxRetryGap)
 	if pause == 0 {
@@ -211,10 +224,10 @@ func (s *submission) void() {
 
 func (s *submission) decided(r *pb.Result) {
 	s.close()
-	s.push.done(answerOf(r, s.id))
+	s.push.finish(answerOf(r, s.id))
 }
 
 func (s *submission) unknown(reason error) {
 	s.close()
-	s.push.done(Answer{Status: Unknown, ID: s.id, Err: reason})
+	s.push.finish(Answer{Status: Unknown, ID: s.id, Err: reason})
 }

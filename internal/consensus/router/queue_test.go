@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/base/admission"
+	"quorate/internal/base/memory"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -278,4 +279,32 @@ func TestAQueueThatOnlyProbesShowIsNotCalledNoQuorum(t *testing.T) {
 	probe(750 * time.Millisecond)
 	s.down = true
 	requireFailures(ErrNoQuorum, "no majority is up")
+}
+
+func TestPushesBesideStalledDisksLeaveRoomForOthers(t *testing.T) {
+	s := newStage(1)
+	s.group(0).note(&pb.Epoch{Version: 1, Node: "a"})
+	s.unwell = map[string]protocol.Health{"b": protocol.SlowDisk, "c": protocol.SlowDisk}
+	var answers []Answer
+	pack := make([]byte, memory.Requests.Bytes()/strandedShare/100+1)
+	push := func() {
+		s.located.put(s.now, "r", knownPosition{position: 1})
+		s.Push("r", &pb.Push{}, pack, func(a Answer) { answers = append(answers, a) })
+	}
+	for range 100 {
+		push()
+	}
+	s.pass(time.Second)
+	require.Empty(t, answers)
+	push()
+	require.Len(t, answers, 1)
+	require.Equal(t, Refused, answers[0].Status)
+	require.ErrorIs(t, answers[0].Err, ErrNoQuorum)
+
+	s.unwell["b"] = protocol.Overdue
+	push()
+	require.Len(t, answers, 1, "one late answer is no outage")
+	s.pass(3 * resolveTimeout)
+	require.Len(t, answers, 102)
+	require.Zero(t, s.strandedBytes)
 }

@@ -30,6 +30,7 @@ func (s *submission) resolve() {
 		s.unknown(noQuorum("the replicas are still at work on the push"))
 		return
 	}
+	s.push.noteLate()
 	excused := s.client.isQueued(s.push.group.id) || s.push.group.awaitsFailover()
 	if overdue := s.client.now().Sub(s.giveUpAt); overdue > queueGrace || overdue > 0 && !excused {
 		s.unknown(noQuorum("the replicas stopped answering while the push was in flight"))

@@ -264,8 +264,8 @@ func (m *Monitor) stalled(n *node) bool {
 	return n.report.SyncDelay > m.limit(syncDelay)+n.patience()
 }
 
-// findMedians takes the higher of two middle values, so that neither half of a cluster in two places is slow.
-// But of only two peers, one can be.
+// findMedians takes the higher of two middle round trips, so that neither half of a cluster in two places is slow.
+// But of only two peers, one can be. Of disks it takes the lower, as half of a node's peers may be a minority of each group.
 func (m *Monitor) findMedians(now time.Duration) {
 	m.mediansAt = now
 	estimates := make([]time.Duration, 0, len(m.nodes))
@@ -278,7 +278,11 @@ func (m *Monitor) findMedians(now time.Duration) {
 		}
 		if len(estimates) > 0 {
 			slices.Sort(estimates)
-			m.medians[kind] = estimates[max(min(len(estimates)/2, len(estimates)-2), 0)]
+			middle := max(min(len(estimates)/2, len(estimates)-2), 0)
+			if kind == syncDelay {
+				middle = (len(estimates) - 1) / 2
+			}
+			m.medians[kind] = estimates[middle]
 		}
 	}
 }

@@ -138,3 +138,16 @@ func TestTimeoutsFollowTheRoundTrip(t *testing.T) {
 	require.Equal(t, 7*ms, near.Observe(near.now, "a", 0, Report{}).OverdueAfter)
 	require.Equal(t, 1600*ms, far.Observe(far.now, "a", 0, Report{}).DownAfter)
 }
+
+func TestHalfOfThePeersMayHaveStalledDisks(t *testing.T) {
+	m, delays := New(Defaults()), map[string]time.Duration{"a": time.Second, "b": time.Second, "c": ms, "d": ms}
+	var now time.Duration
+	for ; now < 5*time.Second; now += 10 * ms {
+		for node, delay := range delays {
+			m.SetLiveness(now, node, Answering)
+			m.Observe(now, node, ms, Report{SyncDelay: delay})
+		}
+	}
+	require.Equal(t, protocol.SlowDisk, m.Health(now, "a"))
+	require.Equal(t, protocol.Steady, m.Health(now, "c"))
+}

@@ -236,6 +236,7 @@ type Message struct {
 	//	*Message_Noted
 	//	*Message_Withdraw
 	//	*Message_Untold
+	//	*Message_Silent
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -734,6 +735,15 @@ func (x *Message) GetUntold() *Untold {
 	return nil
 }
 
+func (x *Message) GetSilent() *Member {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Silent); ok {
+			return x.Silent
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -926,6 +936,11 @@ type Message_Untold struct {
 	Untold *Untold `protobuf:"bytes,108,opt,name=untold,proto3,oneof"`
 }
 
+type Message_Silent struct {
+	// The sender has had no answer from this member for a while. There is no answer to that.
+	Silent *Member `protobuf:"bytes,142,opt,name=silent,proto3,oneof"`
+}
+
 func (*Message_Refusal) isMessage_Body() {}
 
 func (*Message_Done) isMessage_Body() {}
@@ -1018,6 +1033,8 @@ func (*Message_Withdraw) isMessage_Body() {}
 
 func (*Message_Untold) isMessage_Body() {}
 
+func (*Message_Silent) isMessage_Body() {}
+
 type Refusal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Why    Why                    `protobuf:"varint,1,opt,name=why,proto3,enum=quorate.protocol.Why" json:"why,omitempty"`
@@ -1025,7 +1042,9 @@ type Refusal struct {
 	// With OUTDATED, the newest configuration that the sender knows.
 	Config *Config `protobuf:"bytes,3,opt,name=config,proto3" json:"config,omitempty"`
 	// With ABSTAIN, the ids of a run's landings for which the replica is still indexing the branch.
-	Unindexed     [][]byte `protobuf:"bytes,4,rep,name=unindexed,proto3" json:"unindexed,omitempty"`
+	Unindexed [][]byte `protobuf:"bytes,4,rep,name=unindexed,proto3" json:"unindexed,omitempty"`
+	// With ABSTAIN: the replica's word does not count for this coordinator, and may for another (rule 20).
+	Excludes      bool `protobuf:"varint,5,opt,name=excludes,proto3" json:"excludes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,6 +1105,13 @@ func (x *Refusal) GetUnindexed() [][]byte {
 		return x.Unindexed
 	}
 	return nil
+}
+
+func (x *Refusal) GetExcludes() bool {
+	if x != nil {
+		return x.Excludes
+	}
+	return false
 }
 
 // Done is a plain yes.
@@ -2951,8 +2977,10 @@ func (x *Reading) GetConsumed() []*Consumed {
 type Campaign struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The present coordinator itself asks.
-	Handover      bool    `protobuf:"varint,1,opt,name=handover,proto3" json:"handover,omitempty"`
-	Config        *Config `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
+	Handover bool    `protobuf:"varint,1,opt,name=handover,proto3" json:"handover,omitempty"`
+	Config   *Config `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
+	// If set, the handover is only for a member that can do better.
+	Stuck         *Stuck `protobuf:"bytes,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3001,6 +3029,67 @@ func (x *Campaign) GetConfig() *Config {
 	return nil
 }
 
+func (x *Campaign) GetStuck() *Stuck {
+	if x != nil {
+		return x.Stuck
+	}
+	return nil
+}
+
+// Stuck says that a coordinator finds no majority.
+type Stuck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch *Epoch                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The nodes that have had its question, and would not help another coordinator either.
+	Failed        []string `protobuf:"bytes,2,rep,name=failed,proto3" json:"failed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stuck) Reset() {
+	*x = Stuck{}
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stuck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stuck) ProtoMessage() {}
+
+func (x *Stuck) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stuck.ProtoReflect.Descriptor instead.
+func (*Stuck) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Stuck) GetEpoch() *Epoch {
+	if x != nil {
+		return x.Epoch
+	}
+	return nil
+}
+
+func (x *Stuck) GetFailed() []string {
+	if x != nil {
+		return x.Failed
+	}
+	return nil
+}
+
 // Resolve asks what became of a push, which was submitted in epoch.
 type Resolve struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3012,7 +3101,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3113,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3126,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Resolve) GetId() []byte {
@@ -3064,7 +3153,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3165,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3178,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Advance) GetPosition() uint64 {
@@ -3109,7 +3198,7 @@ type Fenced struct {
 
 func (x *Fenced) Reset() {
 	*x = Fenced{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3210,7 @@ func (x *Fenced) String() string {
 func (*Fenced) ProtoMessage() {}
 
 func (x *Fenced) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3223,7 @@ func (x *Fenced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fenced.ProtoReflect.Descriptor instead.
 func (*Fenced) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Fenced) GetPosition() uint64 {
@@ -3146,14 +3235,16 @@ func (x *Fenced) GetPosition() uint64 {
 
 // PreVote asks whether a claim would be welcome. It changes nothing.
 type PreVote struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An epoch whose coordinator has offered the group to the asker.
+	Offered       *Epoch `protobuf:"bytes,1,opt,name=offered,proto3" json:"offered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PreVote) Reset() {
 	*x = PreVote{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3256,7 @@ func (x *PreVote) String() string {
 func (*PreVote) ProtoMessage() {}
 
 func (x *PreVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3269,14 @@ func (x *PreVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreVote.ProtoReflect.Descriptor instead.
 func (*PreVote) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *PreVote) GetOffered() *Epoch {
+	if x != nil {
+		return x.Offered
+	}
+	return nil
 }
 
 type Claim struct {
@@ -3191,7 +3289,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3203,7 +3301,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3216,7 +3314,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Claim) GetConfig() *Config {
@@ -3234,7 +3332,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3344,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3357,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{31}
 }
 
 type Settled struct {
@@ -3274,7 +3372,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[31]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3384,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[31]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3397,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Settled) GetRow() *Row {
@@ -3334,7 +3432,7 @@ type SetAside struct {
 
 func (x *SetAside) Reset() {
 	*x = SetAside{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[32]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3346,7 +3444,7 @@ func (x *SetAside) String() string {
 func (*SetAside) ProtoMessage() {}
 
 func (x *SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[32]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3359,7 +3457,7 @@ func (x *SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
 func (*SetAside) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetAside) GetBeforeVersion() uint64 {
@@ -3382,7 +3480,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[33]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3394,7 +3492,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[33]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3407,7 +3505,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Dissent) GetOutvoted() bool {
@@ -3433,7 +3531,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[34]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3543,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[34]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3556,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{35}
 }
 
 type Summary struct {
@@ -3476,7 +3574,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[35]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3586,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[35]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3599,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{35}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Summary) GetRepo() string {
@@ -3559,7 +3657,7 @@ type Listed struct {
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[36]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3571,7 +3669,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[36]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3584,7 +3682,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{36}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Listed) GetRepos() []*Summary {
@@ -3619,7 +3717,7 @@ type Secure struct {
 
 func (x *Secure) Reset() {
 	*x = Secure{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[37]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +3729,7 @@ func (x *Secure) String() string {
 func (*Secure) ProtoMessage() {}
 
 func (x *Secure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[37]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3742,7 @@ func (x *Secure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Secure.ProtoReflect.Descriptor instead.
 func (*Secure) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{37}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Secure) GetPosition() uint64 {
@@ -3673,7 +3771,7 @@ type Leaving struct {
 
 func (x *Leaving) Reset() {
 	*x = Leaving{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[38]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3685,7 +3783,7 @@ func (x *Leaving) String() string {
 func (*Leaving) ProtoMessage() {}
 
 func (x *Leaving) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[38]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3698,7 +3796,7 @@ func (x *Leaving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaving.ProtoReflect.Descriptor instead.
 func (*Leaving) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{38}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Leaving) GetLineage() uint64 {
@@ -3725,7 +3823,7 @@ type Lacking struct {
 
 func (x *Lacking) Reset() {
 	*x = Lacking{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[39]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3737,7 +3835,7 @@ func (x *Lacking) String() string {
 func (*Lacking) ProtoMessage() {}
 
 func (x *Lacking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[39]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3750,7 +3848,7 @@ func (x *Lacking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacking.ProtoReflect.Descriptor instead.
 func (*Lacking) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{39}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Lacking) GetRepos() []string {
@@ -3777,7 +3875,7 @@ type Pull struct {
 
 func (x *Pull) Reset() {
 	*x = Pull{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[40]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3789,7 +3887,7 @@ func (x *Pull) String() string {
 func (*Pull) ProtoMessage() {}
 
 func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[40]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3802,7 +3900,7 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pull.ProtoReflect.Descriptor instead.
 func (*Pull) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{40}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Pull) GetAfter() uint64 {
@@ -3851,7 +3949,7 @@ type Pulled struct {
 
 func (x *Pulled) Reset() {
 	*x = Pulled{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[41]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3863,7 +3961,7 @@ func (x *Pulled) String() string {
 func (*Pulled) ProtoMessage() {}
 
 func (x *Pulled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[41]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3876,7 +3974,7 @@ func (x *Pulled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulled.ProtoReflect.Descriptor instead.
 func (*Pulled) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{41}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Pulled) GetEntries() []*EntryWithPacks {
@@ -3902,7 +4000,7 @@ type Lagging struct {
 
 func (x *Lagging) Reset() {
 	*x = Lagging{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[42]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3914,7 +4012,7 @@ func (x *Lagging) String() string {
 func (*Lagging) ProtoMessage() {}
 
 func (x *Lagging) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[42]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3927,7 +4025,7 @@ func (x *Lagging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lagging.ProtoReflect.Descriptor instead.
 func (*Lagging) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{42}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{43}
 }
 
 // Compare asks for the repositories of those groups whose digests differ.
@@ -3941,7 +4039,7 @@ type Compare struct {
 
 func (x *Compare) Reset() {
 	*x = Compare{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[43]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4051,7 @@ func (x *Compare) String() string {
 func (*Compare) ProtoMessage() {}
 
 func (x *Compare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[43]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4064,7 @@ func (x *Compare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compare.ProtoReflect.Descriptor instead.
 func (*Compare) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{43}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Compare) GetGroups() []uint32 {
@@ -3996,7 +4094,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[44]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4008,7 +4106,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[44]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4021,7 +4119,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{44}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Survey) GetOnlyDigests() bool {
@@ -4073,7 +4171,7 @@ type Surveyed struct {
 
 func (x *Surveyed) Reset() {
 	*x = Surveyed{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[45]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4085,7 +4183,7 @@ func (x *Surveyed) String() string {
 func (*Surveyed) ProtoMessage() {}
 
 func (x *Surveyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[45]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4098,7 +4196,7 @@ func (x *Surveyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Surveyed.ProtoReflect.Descriptor instead.
 func (*Surveyed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{45}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Surveyed) GetStale() uint64 {
@@ -4231,7 +4329,7 @@ type AsideCopy struct {
 
 func (x *AsideCopy) Reset() {
 	*x = AsideCopy{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[46]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4243,7 +4341,7 @@ func (x *AsideCopy) String() string {
 func (*AsideCopy) ProtoMessage() {}
 
 func (x *AsideCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[46]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4256,7 +4354,7 @@ func (x *AsideCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AsideCopy.ProtoReflect.Descriptor instead.
 func (*AsideCopy) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{46}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AsideCopy) GetRepo() string {
@@ -4283,7 +4381,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[47]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4295,7 +4393,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[47]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4308,7 +4406,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{47}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Recall) GetDisk() uint64 {
@@ -4330,7 +4428,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[48]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4342,7 +4440,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[48]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4355,7 +4453,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{48}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Recalled) GetWatermark() *Watermark {
@@ -4390,7 +4488,7 @@ type AskHoldings struct {
 
 func (x *AskHoldings) Reset() {
 	*x = AskHoldings{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[49]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4402,7 +4500,7 @@ func (x *AskHoldings) String() string {
 func (*AskHoldings) ProtoMessage() {}
 
 func (x *AskHoldings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[49]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4415,7 +4513,7 @@ func (x *AskHoldings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskHoldings.ProtoReflect.Descriptor instead.
 func (*AskHoldings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{49}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AskHoldings) GetConfigs() []*Config {
@@ -4467,7 +4565,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[50]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4479,7 +4577,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[50]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4492,7 +4590,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{50}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Held) GetRepo() string {
@@ -4533,7 +4631,7 @@ type GroupPromise struct {
 
 func (x *GroupPromise) Reset() {
 	*x = GroupPromise{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[51]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4545,7 +4643,7 @@ func (x *GroupPromise) String() string {
 func (*GroupPromise) ProtoMessage() {}
 
 func (x *GroupPromise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[51]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4558,7 +4656,7 @@ func (x *GroupPromise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPromise.ProtoReflect.Descriptor instead.
 func (*GroupPromise) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{51}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GroupPromise) GetGroup() uint32 {
@@ -4596,7 +4694,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[52]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4608,7 +4706,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[52]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4621,7 +4719,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{52}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Holdings) GetDisk() uint64 {
@@ -4693,7 +4791,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[53]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4705,7 +4803,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[53]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4718,7 +4816,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{53}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Relay) GetPeer() string {
@@ -4746,7 +4844,7 @@ var File_internal_protocol_pb_message_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/pb/message.proto\x12\x10quorate.protocol\x1a!internal/protocol/pb/browse.proto\x1a#internal/protocol/pb/recovery.proto\x1a internal/protocol/pb/state.proto\"\xef\x14\n" +
+	"\"internal/protocol/pb/message.proto\x12\x10quorate.protocol\x1a!internal/protocol/pb/browse.proto\x1a#internal/protocol/pb/recovery.proto\x1a internal/protocol/pb/state.proto\"\xa4\x15\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x16.quorate.protocol.RoleR\x02to\x12*\n" +
@@ -4802,13 +4900,15 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\adeclare\x18i \x01(\v2\x19.quorate.protocol.DeclareH\x00R\adeclare\x12.\n" +
 	"\x05noted\x18j \x01(\v2\x16.quorate.protocol.NoteH\x00R\x05noted\x128\n" +
 	"\bwithdraw\x18k \x01(\v2\x1a.quorate.protocol.WithdrawH\x00R\bwithdraw\x122\n" +
-	"\x06untold\x18l \x01(\v2\x18.quorate.protocol.UntoldH\x00R\x06untoldB\x06\n" +
-	"\x04body\"\x9a\x01\n" +
+	"\x06untold\x18l \x01(\v2\x18.quorate.protocol.UntoldH\x00R\x06untold\x123\n" +
+	"\x06silent\x18\x8e\x01 \x01(\v2\x18.quorate.protocol.MemberH\x00R\x06silentB\x06\n" +
+	"\x04body\"\xb6\x01\n" +
 	"\aRefusal\x12'\n" +
 	"\x03why\x18\x01 \x01(\x0e2\x15.quorate.protocol.WhyR\x03why\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x120\n" +
 	"\x06config\x18\x03 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\x12\x1c\n" +
-	"\tunindexed\x18\x04 \x03(\fR\tunindexed\"\"\n" +
+	"\tunindexed\x18\x04 \x03(\fR\tunindexed\x12\x1a\n" +
+	"\bexcludes\x18\x05 \x01(\bR\bexcludes\"\"\n" +
 	"\x04Done\x12\x1a\n" +
 	"\bexcluded\x18\x01 \x03(\tR\bexcluded\"p\n" +
 	"\x05Probe\x12\x1f\n" +
@@ -4953,18 +5053,23 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x182 \x01(\x04R\tsizeBytes\x123\n" +
 	"\arewinds\x18n \x03(\v2\x19.quorate.protocol.RewindsR\arewinds\x126\n" +
-	"\bconsumed\x18o \x03(\v2\x1a.quorate.protocol.ConsumedR\bconsumed\"X\n" +
+	"\bconsumed\x18o \x03(\v2\x1a.quorate.protocol.ConsumedR\bconsumed\"\x87\x01\n" +
 	"\bCampaign\x12\x1a\n" +
 	"\bhandover\x18\x01 \x01(\bR\bhandover\x120\n" +
-	"\x06config\x18\x02 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\"H\n" +
+	"\x06config\x18\x02 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\x12-\n" +
+	"\x05stuck\x18\x03 \x01(\v2\x17.quorate.protocol.StuckR\x05stuck\"N\n" +
+	"\x05Stuck\x12-\n" +
+	"\x05epoch\x18\x01 \x01(\v2\x17.quorate.protocol.EpochR\x05epoch\x12\x16\n" +
+	"\x06failed\x18\x02 \x03(\tR\x06failed\"H\n" +
 	"\aResolve\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12-\n" +
 	"\x05epoch\x18\x02 \x01(\v2\x17.quorate.protocol.EpochR\x05epoch\"%\n" +
 	"\aAdvance\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\"$\n" +
 	"\x06Fenced\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\t\n" +
-	"\aPreVote\"9\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"<\n" +
+	"\aPreVote\x121\n" +
+	"\aoffered\x18\x01 \x01(\v2\x17.quorate.protocol.EpochR\aoffered\"9\n" +
 	"\x05Claim\x120\n" +
 	"\x06config\x18\x01 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\"\b\n" +
 	"\x06Settle\"\x84\x01\n" +
@@ -5111,7 +5216,7 @@ func file_internal_protocol_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_internal_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_internal_protocol_pb_message_proto_goTypes = []any{
 	(Role)(0),              // 0: quorate.protocol.Role
 	(Why)(0),               // 1: quorate.protocol.Why
@@ -5140,59 +5245,61 @@ var file_internal_protocol_pb_message_proto_goTypes = []any{
 	(*Fetched)(nil),        // 24: quorate.protocol.Fetched
 	(*Reading)(nil),        // 25: quorate.protocol.Reading
 	(*Campaign)(nil),       // 26: quorate.protocol.Campaign
-	(*Resolve)(nil),        // 27: quorate.protocol.Resolve
-	(*Advance)(nil),        // 28: quorate.protocol.Advance
-	(*Fenced)(nil),         // 29: quorate.protocol.Fenced
-	(*PreVote)(nil),        // 30: quorate.protocol.PreVote
-	(*Claim)(nil),          // 31: quorate.protocol.Claim
-	(*Settle)(nil),         // 32: quorate.protocol.Settle
-	(*Settled)(nil),        // 33: quorate.protocol.Settled
-	(*SetAside)(nil),       // 34: quorate.protocol.SetAside
-	(*Dissent)(nil),        // 35: quorate.protocol.Dissent
-	(*List)(nil),           // 36: quorate.protocol.List
-	(*Summary)(nil),        // 37: quorate.protocol.Summary
-	(*Listed)(nil),         // 38: quorate.protocol.Listed
-	(*Secure)(nil),         // 39: quorate.protocol.Secure
-	(*Leaving)(nil),        // 40: quorate.protocol.Leaving
-	(*Lacking)(nil),        // 41: quorate.protocol.Lacking
-	(*Pull)(nil),           // 42: quorate.protocol.Pull
-	(*Pulled)(nil),         // 43: quorate.protocol.Pulled
-	(*Lagging)(nil),        // 44: quorate.protocol.Lagging
-	(*Compare)(nil),        // 45: quorate.protocol.Compare
-	(*Survey)(nil),         // 46: quorate.protocol.Survey
-	(*Surveyed)(nil),       // 47: quorate.protocol.Surveyed
-	(*AsideCopy)(nil),      // 48: quorate.protocol.AsideCopy
-	(*Recall)(nil),         // 49: quorate.protocol.Recall
-	(*Recalled)(nil),       // 50: quorate.protocol.Recalled
-	(*AskHoldings)(nil),    // 51: quorate.protocol.AskHoldings
-	(*Held)(nil),           // 52: quorate.protocol.Held
-	(*GroupPromise)(nil),   // 53: quorate.protocol.GroupPromise
-	(*Holdings)(nil),       // 54: quorate.protocol.Holdings
-	(*Relay)(nil),          // 55: quorate.protocol.Relay
-	(*Epoch)(nil),          // 56: quorate.protocol.Epoch
-	(*Push)(nil),           // 57: quorate.protocol.Push
-	(*Declare)(nil),        // 58: quorate.protocol.Declare
-	(*Note)(nil),           // 59: quorate.protocol.Note
-	(*Withdraw)(nil),       // 60: quorate.protocol.Withdraw
-	(*Untold)(nil),         // 61: quorate.protocol.Untold
-	(*Config)(nil),         // 62: quorate.protocol.Config
-	(*Outcome)(nil),        // 63: quorate.protocol.Outcome
-	(*Watermark)(nil),      // 64: quorate.protocol.Watermark
-	(*Voted)(nil),          // 65: quorate.protocol.Voted
-	(*Entry)(nil),          // 66: quorate.protocol.Entry
-	(*Browse)(nil),         // 67: quorate.protocol.Browse
-	(*Ref)(nil),            // 68: quorate.protocol.Ref
-	(*Update)(nil),         // 69: quorate.protocol.Update
-	(*Consumed)(nil),       // 70: quorate.protocol.Consumed
-	(*State)(nil),          // 71: quorate.protocol.State
-	(*Browsed)(nil),        // 72: quorate.protocol.Browsed
-	(*Rewinds)(nil),        // 73: quorate.protocol.Rewinds
-	(*Row)(nil),            // 74: quorate.protocol.Row
+	(*Stuck)(nil),          // 27: quorate.protocol.Stuck
+	(*Resolve)(nil),        // 28: quorate.protocol.Resolve
+	(*Advance)(nil),        // 29: quorate.protocol.Advance
+	(*Fenced)(nil),         // 30: quorate.protocol.Fenced
+	(*PreVote)(nil),        // 31: quorate.protocol.PreVote
+	(*Claim)(nil),          // 32: quorate.protocol.Claim
+	(*Settle)(nil),         // 33: quorate.protocol.Settle
+	(*Settled)(nil),        // 34: quorate.protocol.Settled
+	(*SetAside)(nil),       // 35: quorate.protocol.SetAside
+	(*Dissent)(nil),        // 36: quorate.protocol.Dissent
+	(*List)(nil),           // 37: quorate.protocol.List
+	(*Summary)(nil),        // 38: quorate.protocol.Summary
+	(*Listed)(nil),         // 39: quorate.protocol.Listed
+	(*Secure)(nil),         // 40: quorate.protocol.Secure
+	(*Leaving)(nil),        // 41: quorate.protocol.Leaving
+	(*Lacking)(nil),        // 42: quorate.protocol.Lacking
+	(*Pull)(nil),           // 43: quorate.protocol.Pull
+	(*Pulled)(nil),         // 44: quorate.protocol.Pulled
+	(*Lagging)(nil),        // 45: quorate.protocol.Lagging
+	(*Compare)(nil),        // 46: quorate.protocol.Compare
+	(*Survey)(nil),         // 47: quorate.protocol.Survey
+	(*Surveyed)(nil),       // 48: quorate.protocol.Surveyed
+	(*AsideCopy)(nil),      // 49: quorate.protocol.AsideCopy
+	(*Recall)(nil),         // 50: quorate.protocol.Recall
+	(*Recalled)(nil),       // 51: quorate.protocol.Recalled
+	(*AskHoldings)(nil),    // 52: quorate.protocol.AskHoldings
+	(*Held)(nil),           // 53: quorate.protocol.Held
+	(*GroupPromise)(nil),   // 54: quorate.protocol.GroupPromise
+	(*Holdings)(nil),       // 55: quorate.protocol.Holdings
+	(*Relay)(nil),          // 56: quorate.protocol.Relay
+	(*Epoch)(nil),          // 57: quorate.protocol.Epoch
+	(*Push)(nil),           // 58: quorate.protocol.Push
+	(*Declare)(nil),        // 59: quorate.protocol.Declare
+	(*Note)(nil),           // 60: quorate.protocol.Note
+	(*Withdraw)(nil),       // 61: quorate.protocol.Withdraw
+	(*Untold)(nil),         // 62: quorate.protocol.Untold
+	(*Member)(nil),         // 63: quorate.protocol.Member
+	(*Config)(nil),         // 64: quorate.protocol.Config
+	(*Outcome)(nil),        // 65: quorate.protocol.Outcome
+	(*Watermark)(nil),      // 66: quorate.protocol.Watermark
+	(*Voted)(nil),          // 67: quorate.protocol.Voted
+	(*Entry)(nil),          // 68: quorate.protocol.Entry
+	(*Browse)(nil),         // 69: quorate.protocol.Browse
+	(*Ref)(nil),            // 70: quorate.protocol.Ref
+	(*Update)(nil),         // 71: quorate.protocol.Update
+	(*Consumed)(nil),       // 72: quorate.protocol.Consumed
+	(*State)(nil),          // 73: quorate.protocol.State
+	(*Browsed)(nil),        // 74: quorate.protocol.Browsed
+	(*Rewinds)(nil),        // 75: quorate.protocol.Rewinds
+	(*Row)(nil),            // 76: quorate.protocol.Row
 }
 var file_internal_protocol_pb_message_proto_depIdxs = []int32{
 	0,   // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
 	0,   // 1: quorate.protocol.Message.from:type_name -> quorate.protocol.Role
-	56,  // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
+	57,  // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
 	3,   // 3: quorate.protocol.Message.refusal:type_name -> quorate.protocol.Refusal
 	4,   // 4: quorate.protocol.Message.done:type_name -> quorate.protocol.Done
 	5,   // 5: quorate.protocol.Message.probe:type_name -> quorate.protocol.Probe
@@ -5206,103 +5313,107 @@ var file_internal_protocol_pb_message_proto_depIdxs = []int32{
 	14,  // 13: quorate.protocol.Message.read:type_name -> quorate.protocol.Read
 	25,  // 14: quorate.protocol.Message.reading:type_name -> quorate.protocol.Reading
 	26,  // 15: quorate.protocol.Message.campaign:type_name -> quorate.protocol.Campaign
-	27,  // 16: quorate.protocol.Message.resolve:type_name -> quorate.protocol.Resolve
-	28,  // 17: quorate.protocol.Message.advance:type_name -> quorate.protocol.Advance
-	29,  // 18: quorate.protocol.Message.fenced:type_name -> quorate.protocol.Fenced
-	30,  // 19: quorate.protocol.Message.pre_vote:type_name -> quorate.protocol.PreVote
-	31,  // 20: quorate.protocol.Message.claim:type_name -> quorate.protocol.Claim
-	32,  // 21: quorate.protocol.Message.settle:type_name -> quorate.protocol.Settle
-	33,  // 22: quorate.protocol.Message.settled:type_name -> quorate.protocol.Settled
-	35,  // 23: quorate.protocol.Message.dissent:type_name -> quorate.protocol.Dissent
-	36,  // 24: quorate.protocol.Message.list:type_name -> quorate.protocol.List
-	38,  // 25: quorate.protocol.Message.listed:type_name -> quorate.protocol.Listed
-	39,  // 26: quorate.protocol.Message.secure:type_name -> quorate.protocol.Secure
-	42,  // 27: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
-	43,  // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
-	45,  // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
-	49,  // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
-	50,  // 31: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
-	55,  // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
-	46,  // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
-	47,  // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
-	44,  // 35: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
-	40,  // 36: quorate.protocol.Message.leaving:type_name -> quorate.protocol.Leaving
-	41,  // 37: quorate.protocol.Message.lacking:type_name -> quorate.protocol.Lacking
-	34,  // 38: quorate.protocol.Message.set_aside:type_name -> quorate.protocol.SetAside
-	57,  // 39: quorate.protocol.Message.purge_waits:type_name -> quorate.protocol.Push
+	28,  // 16: quorate.protocol.Message.resolve:type_name -> quorate.protocol.Resolve
+	29,  // 17: quorate.protocol.Message.advance:type_name -> quorate.protocol.Advance
+	30,  // 18: quorate.protocol.Message.fenced:type_name -> quorate.protocol.Fenced
+	31,  // 19: quorate.protocol.Message.pre_vote:type_name -> quorate.protocol.PreVote
+	32,  // 20: quorate.protocol.Message.claim:type_name -> quorate.protocol.Claim
+	33,  // 21: quorate.protocol.Message.settle:type_name -> quorate.protocol.Settle
+	34,  // 22: quorate.protocol.Message.settled:type_name -> quorate.protocol.Settled
+	36,  // 23: quorate.protocol.Message.dissent:type_name -> quorate.protocol.Dissent
+	37,  // 24: quorate.protocol.Message.list:type_name -> quorate.protocol.List
+	39,  // 25: quorate.protocol.Message.listed:type_name -> quorate.protocol.Listed
+	40,  // 26: quorate.protocol.Message.secure:type_name -> quorate.protocol.Secure
+	43,  // 27: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
+	44,  // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
+	46,  // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
+	50,  // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
+	51,  // 31: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
+	56,  // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
+	47,  // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
+	48,  // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
+	45,  // 35: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
+	41,  // 36: quorate.protocol.Message.leaving:type_name -> quorate.protocol.Leaving
+	42,  // 37: quorate.protocol.Message.lacking:type_name -> quorate.protocol.Lacking
+	35,  // 38: quorate.protocol.Message.set_aside:type_name -> quorate.protocol.SetAside
+	58,  // 39: quorate.protocol.Message.purge_waits:type_name -> quorate.protocol.Push
 	13,  // 40: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
 	13,  // 41: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
 	4,   // 42: quorate.protocol.Message.restarted:type_name -> quorate.protocol.Done
-	51,  // 43: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
-	54,  // 44: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
-	58,  // 45: quorate.protocol.Message.declare:type_name -> quorate.protocol.Declare
-	59,  // 46: quorate.protocol.Message.noted:type_name -> quorate.protocol.Note
-	60,  // 47: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Withdraw
-	61,  // 48: quorate.protocol.Message.untold:type_name -> quorate.protocol.Untold
-	1,   // 49: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	62,  // 50: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
-	14,  // 51: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
-	25,  // 52: quorate.protocol.ProbeReply.reading:type_name -> quorate.protocol.Reading
-	57,  // 53: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	63,  // 54: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	64,  // 55: quorate.protocol.Result.holders:type_name -> quorate.protocol.Watermark
-	57,  // 56: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	65,  // 57: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	66,  // 58: quorate.protocol.EntryWithPacks.entry:type_name -> quorate.protocol.Entry
-	11,  // 59: quorate.protocol.Record.entry_with_packs:type_name -> quorate.protocol.EntryWithPacks
-	15,  // 60: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
-	20,  // 61: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
-	21,  // 62: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
-	22,  // 63: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
-	4,   // 64: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	67,  // 65: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
-	4,   // 66: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
-	18,  // 67: quorate.protocol.Read.rewinds:type_name -> quorate.protocol.ReadRewinds
-	19,  // 68: quorate.protocol.Read.consumed:type_name -> quorate.protocol.ReadConsumed
-	57,  // 69: quorate.protocol.Read.key_of:type_name -> quorate.protocol.Push
-	16,  // 70: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
-	68,  // 71: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
-	69,  // 72: quorate.protocol.ReadConsumed.answer_to:type_name -> quorate.protocol.Update
-	70,  // 73: quorate.protocol.ReadConsumed.like:type_name -> quorate.protocol.Consumed
-	23,  // 74: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
-	22,  // 75: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
-	71,  // 76: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	68,  // 77: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
-	16,  // 78: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
-	17,  // 79: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
-	66,  // 80: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
-	8,   // 81: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
-	24,  // 82: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	72,  // 83: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
-	73,  // 84: quorate.protocol.Reading.rewinds:type_name -> quorate.protocol.Rewinds
-	70,  // 85: quorate.protocol.Reading.consumed:type_name -> quorate.protocol.Consumed
-	62,  // 86: quorate.protocol.Campaign.config:type_name -> quorate.protocol.Config
-	56,  // 87: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	62,  // 88: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	74,  // 89: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	52,  // 90: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
-	37,  // 91: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	37,  // 92: quorate.protocol.Leaving.repos:type_name -> quorate.protocol.Summary
-	13,  // 93: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
-	11,  // 94: quorate.protocol.Pulled.entries:type_name -> quorate.protocol.EntryWithPacks
-	13,  // 95: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	48,  // 96: quorate.protocol.Surveyed.overruled:type_name -> quorate.protocol.AsideCopy
-	64,  // 97: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
-	62,  // 98: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
-	61,  // 99: quorate.protocol.AskHoldings.restarted:type_name -> quorate.protocol.Untold
-	59,  // 100: quorate.protocol.AskHoldings.notes:type_name -> quorate.protocol.Note
-	56,  // 101: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
-	56,  // 102: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
-	52,  // 103: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
-	53,  // 104: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
-	62,  // 105: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
-	59,  // 106: quorate.protocol.Holdings.notes:type_name -> quorate.protocol.Note
-	2,   // 107: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	108, // [108:108] is the sub-list for method output_type
-	108, // [108:108] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	52,  // 43: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
+	55,  // 44: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
+	59,  // 45: quorate.protocol.Message.declare:type_name -> quorate.protocol.Declare
+	60,  // 46: quorate.protocol.Message.noted:type_name -> quorate.protocol.Note
+	61,  // 47: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Withdraw
+	62,  // 48: quorate.protocol.Message.untold:type_name -> quorate.protocol.Untold
+	63,  // 49: quorate.protocol.Message.silent:type_name -> quorate.protocol.Member
+	1,   // 50: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
+	64,  // 51: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	14,  // 52: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
+	25,  // 53: quorate.protocol.ProbeReply.reading:type_name -> quorate.protocol.Reading
+	58,  // 54: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	65,  // 55: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	66,  // 56: quorate.protocol.Result.holders:type_name -> quorate.protocol.Watermark
+	58,  // 57: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	67,  // 58: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	68,  // 59: quorate.protocol.EntryWithPacks.entry:type_name -> quorate.protocol.Entry
+	11,  // 60: quorate.protocol.Record.entry_with_packs:type_name -> quorate.protocol.EntryWithPacks
+	15,  // 61: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
+	20,  // 62: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
+	21,  // 63: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
+	22,  // 64: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
+	4,   // 65: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
+	69,  // 66: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
+	4,   // 67: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
+	18,  // 68: quorate.protocol.Read.rewinds:type_name -> quorate.protocol.ReadRewinds
+	19,  // 69: quorate.protocol.Read.consumed:type_name -> quorate.protocol.ReadConsumed
+	58,  // 70: quorate.protocol.Read.key_of:type_name -> quorate.protocol.Push
+	16,  // 71: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
+	70,  // 72: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
+	71,  // 73: quorate.protocol.ReadConsumed.answer_to:type_name -> quorate.protocol.Update
+	72,  // 74: quorate.protocol.ReadConsumed.like:type_name -> quorate.protocol.Consumed
+	23,  // 75: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
+	22,  // 76: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
+	73,  // 77: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	70,  // 78: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	16,  // 79: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
+	17,  // 80: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
+	68,  // 81: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	8,   // 82: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
+	24,  // 83: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
+	74,  // 84: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
+	75,  // 85: quorate.protocol.Reading.rewinds:type_name -> quorate.protocol.Rewinds
+	72,  // 86: quorate.protocol.Reading.consumed:type_name -> quorate.protocol.Consumed
+	64,  // 87: quorate.protocol.Campaign.config:type_name -> quorate.protocol.Config
+	27,  // 88: quorate.protocol.Campaign.stuck:type_name -> quorate.protocol.Stuck
+	57,  // 89: quorate.protocol.Stuck.epoch:type_name -> quorate.protocol.Epoch
+	57,  // 90: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	57,  // 91: quorate.protocol.PreVote.offered:type_name -> quorate.protocol.Epoch
+	64,  // 92: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	76,  // 93: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	53,  // 94: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
+	38,  // 95: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
+	38,  // 96: quorate.protocol.Leaving.repos:type_name -> quorate.protocol.Summary
+	13,  // 97: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11,  // 98: quorate.protocol.Pulled.entries:type_name -> quorate.protocol.EntryWithPacks
+	13,  // 99: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	49,  // 100: quorate.protocol.Surveyed.overruled:type_name -> quorate.protocol.AsideCopy
+	66,  // 101: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
+	64,  // 102: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
+	62,  // 103: quorate.protocol.AskHoldings.restarted:type_name -> quorate.protocol.Untold
+	60,  // 104: quorate.protocol.AskHoldings.notes:type_name -> quorate.protocol.Note
+	57,  // 105: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
+	57,  // 106: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
+	53,  // 107: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
+	54,  // 108: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
+	64,  // 109: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
+	60,  // 110: quorate.protocol.Holdings.notes:type_name -> quorate.protocol.Note
+	2,   // 111: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	112, // [112:112] is the sub-list for method output_type
+	112, // [112:112] is the sub-list for method input_type
+	112, // [112:112] is the sub-list for extension type_name
+	112, // [112:112] is the sub-list for extension extendee
+	0,   // [0:112] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_message_proto_init() }
@@ -5360,6 +5471,7 @@ func file_internal_protocol_pb_message_proto_init() {
 		(*Message_Noted)(nil),
 		(*Message_Withdraw)(nil),
 		(*Message_Untold)(nil),
+		(*Message_Silent)(nil),
 	}
 	file_internal_protocol_pb_message_proto_msgTypes[5].OneofWrappers = []any{}
 	file_internal_protocol_pb_message_proto_msgTypes[12].OneofWrappers = []any{
@@ -5385,7 +5497,7 @@ func file_internal_protocol_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_message_proto_rawDesc), len(file_internal_protocol_pb_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

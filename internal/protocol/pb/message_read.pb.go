@@ -630,6 +630,19 @@ func (m *Message) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			choice.Untold.ReadFields(r)
 			r.Leave(outer)
+		case 142:
+			choice, _ := m.Body.(*Message_Silent)
+			if choice == nil || choice.Silent == nil {
+				both := new(struct {
+					choice  Message_Silent
+					message Member
+				})
+				choice = &both.choice
+				m.Body, choice.Silent = choice, &both.message
+			}
+			outer := r.Enter()
+			choice.Silent.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -658,6 +671,8 @@ func (m *Refusal) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 4:
 			m.Unindexed = append(protoread.Room(r, m.Unindexed), r.Bytes())
+		case 5:
+			m.Excludes = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -1464,6 +1479,37 @@ func (m *Campaign) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			m.Config.ReadFields(r)
 			r.Leave(outer)
+		case 3:
+			if m.Stuck == nil {
+				m.Stuck = new(Stuck)
+			}
+			outer := r.Enter()
+			m.Stuck.ReadFields(r)
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Stuck) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Stuck) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			if m.Epoch == nil {
+				m.Epoch = new(Epoch)
+			}
+			outer := r.Enter()
+			m.Epoch.ReadFields(r)
+			r.Leave(outer)
+		case 2:
+			m.Failed = append(protoread.Room(r, m.Failed), r.Text())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -1537,6 +1583,13 @@ func (m *PreVote) UnmarshalVT(data []byte) error {
 func (m *PreVote) ReadFields(r *protoread.Reader) {
 	for r.More() {
 		switch r.Field() {
+		case 1:
+			if m.Offered == nil {
+				m.Offered = new(Epoch)
+			}
+			outer := r.Enter()
+			m.Offered.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

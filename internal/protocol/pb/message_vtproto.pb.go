@@ -457,6 +457,15 @@ func (m *Message_Untold) CloneVT() isMessage_Body {
 	return r
 }
 
+func (m *Message_Silent) CloneVT() isMessage_Body {
+	if m == nil {
+		return (*Message_Silent)(nil)
+	}
+	r := new(Message_Silent)
+	r.Silent = m.Silent.CloneVT()
+	return r
+}
+
 func (m *Refusal) CloneVT() *Refusal {
 	if m == nil {
 		return (*Refusal)(nil)
@@ -465,6 +474,7 @@ func (m *Refusal) CloneVT() *Refusal {
 	r.Why = m.Why
 	r.Detail = m.Detail
 	r.Config = m.Config.CloneVT()
+	r.Excludes = m.Excludes
 	if rhs := m.Unindexed; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1255,6 +1265,7 @@ func (m *Campaign) CloneVT() *Campaign {
 	r := new(Campaign)
 	r.Handover = m.Handover
 	r.Config = m.Config.CloneVT()
+	r.Stuck = m.Stuck.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1263,6 +1274,28 @@ func (m *Campaign) CloneVT() *Campaign {
 }
 
 func (m *Campaign) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Stuck) CloneVT() *Stuck {
+	if m == nil {
+		return (*Stuck)(nil)
+	}
+	r := new(Stuck)
+	r.Epoch = m.Epoch.CloneVT()
+	if rhs := m.Failed; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Failed = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Stuck) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1327,6 +1360,7 @@ func (m *PreVote) CloneVT() *PreVote {
 		return (*PreVote)(nil)
 	}
 	r := new(PreVote)
+	r.Offered = m.Offered.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3148,6 +3182,31 @@ func (this *Message_Lacking) EqualVT(thatIface isMessage_Body) bool {
 	return true
 }
 
+func (this *Message_Silent) EqualVT(thatIface isMessage_Body) bool {
+	that, ok := thatIface.(*Message_Silent)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Silent, that.Silent; p != q {
+		if p == nil {
+			p = &Member{}
+		}
+		if q == nil {
+			q = &Member{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Refusal) EqualVT(that *Refusal) bool {
 	if this == that {
 		return true
@@ -3171,6 +3230,9 @@ func (this *Refusal) EqualVT(that *Refusal) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.Excludes != that.Excludes {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4388,11 +4450,42 @@ func (this *Campaign) EqualVT(that *Campaign) bool {
 	if !this.Config.EqualVT(that.Config) {
 		return false
 	}
+	if !this.Stuck.EqualVT(that.Stuck) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Campaign) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Campaign)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Stuck) EqualVT(that *Stuck) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.Epoch.EqualVT(that.Epoch) {
+		return false
+	}
+	if len(this.Failed) != len(that.Failed) {
+		return false
+	}
+	for i, vx := range this.Failed {
+		vy := that.Failed[i]
+		if vx != vy {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Stuck) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Stuck)
 	if !ok {
 		return false
 	}
@@ -4462,6 +4555,9 @@ func (this *PreVote) EqualVT(that *PreVote) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.Offered.EqualVT(that.Offered) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6366,6 +6462,27 @@ func (m *Message_Lacking) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Message_Silent) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_Silent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Silent != nil {
+		size, err := m.Silent.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Refusal) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -6395,6 +6512,16 @@ func (m *Refusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Excludes {
+		i--
+		if m.Excludes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Unindexed) > 0 {
 		for iNdEx := len(m.Unindexed) - 1; iNdEx >= 0; iNdEx-- {
@@ -8273,6 +8400,16 @@ func (m *Campaign) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stuck != nil {
+		size, err := m.Stuck.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.Config != nil {
 		size, err := m.Config.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8292,6 +8429,58 @@ func (m *Campaign) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Stuck) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Stuck) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Stuck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Failed) > 0 {
+		for iNdEx := len(m.Failed) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Failed[iNdEx])
+			copy(dAtA[i:], m.Failed[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Failed[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if m.Epoch != nil {
+		size, err := m.Epoch.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -8451,6 +8640,16 @@ func (m *PreVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Offered != nil {
+		size, err := m.Offered.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -10579,6 +10778,18 @@ func (m *Message_Lacking) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Message_Silent) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Silent != nil {
+		l = m.Silent.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Refusal) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -10601,6 +10812,9 @@ func (m *Refusal) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Excludes {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11378,6 +11592,30 @@ func (m *Campaign) SizeVT() (n int) {
 		l = m.Config.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Stuck != nil {
+		l = m.Stuck.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Stuck) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Epoch != nil {
+		l = m.Epoch.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Failed) > 0 {
+		for _, s := range m.Failed {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11432,6 +11670,10 @@ func (m *PreVote) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Offered != nil {
+		l = m.Offered.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }

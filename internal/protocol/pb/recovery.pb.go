@@ -163,7 +163,9 @@ type Notes struct {
 	// The last few disks that the node has run on with this state folder, the present one last.
 	Disks []uint64 `protobuf:"fixed64,2,rep,packed,name=disks,proto3" json:"disks,omitempty"`
 	// A disk that some process has shown to be an old copy (rule 16).
-	OldDisk       uint64 `protobuf:"fixed64,3,opt,name=old_disk,json=oldDisk,proto3" json:"old_disk,omitempty"`
+	OldDisk uint64 `protobuf:"fixed64,3,opt,name=old_disk,json=oldDisk,proto3" json:"old_disk,omitempty"`
+	// The id that the node has reported for a cluster's first map, until its disk has taken one.
+	FirstDisk     uint64 `protobuf:"fixed64,4,opt,name=first_disk,json=firstDisk,proto3" json:"first_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,12 +221,20 @@ func (x *Notes) GetOldDisk() uint64 {
 	return 0
 }
 
+func (x *Notes) GetFirstDisk() uint64 {
+	if x != nil {
+		return x.FirstDisk
+	}
+	return 0
+}
+
 // Declare asks a member to catch up with the sender and to keep a note. The answer is the part of the note that it has stored.
 type Declare struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Note  *Note                  `protobuf:"bytes,1,opt,name=note,proto3" json:"note,omitempty"`
 	// The member quotes this when it asks for the sender's holdings.
-	Id            uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Id            uint64  `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Serial        *Serial `protobuf:"bytes,3,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,12 +283,20 @@ func (x *Declare) GetId() uint64 {
 	return 0
 }
 
+func (x *Declare) GetSerial() *Serial {
+	if x != nil {
+		return x.Serial
+	}
+	return nil
+}
+
 // Withdraw asks a member to drop its note of the sender's declaration. The answer is Untold.
 type Withdraw struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Absent *Member                `protobuf:"bytes,1,opt,name=absent,proto3" json:"absent,omitempty"`
 	// The disk that took the note. Only the state folder that it had can drop that.
-	Keeper        uint64 `protobuf:"fixed64,2,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	Keeper        uint64  `protobuf:"fixed64,2,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	Serial        *Serial `protobuf:"bytes,3,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +345,67 @@ func (x *Withdraw) GetKeeper() uint64 {
 	return 0
 }
 
+func (x *Withdraw) GetSerial() *Serial {
+	if x != nil {
+		return x.Serial
+	}
+	return nil
+}
+
+// Serial orders the declarations and withdrawals that a node has sent since a start.
+type Serial struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random for each start.
+	Run           uint64 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Serial) Reset() {
+	*x = Serial{}
+	mi := &file_internal_protocol_pb_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Serial) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Serial) ProtoMessage() {}
+
+func (x *Serial) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Serial.ProtoReflect.Descriptor instead.
+func (*Serial) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Serial) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Serial) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Untold lists the nodes whose coordinators may still hold an acknowledgement from before some member's restart.
 type Untold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -337,7 +416,7 @@ type Untold struct {
 
 func (x *Untold) Reset() {
 	*x = Untold{}
-	mi := &file_internal_protocol_pb_recovery_proto_msgTypes[5]
+	mi := &file_internal_protocol_pb_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +428,7 @@ func (x *Untold) String() string {
 func (*Untold) ProtoMessage() {}
 
 func (x *Untold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_recovery_proto_msgTypes[5]
+	mi := &file_internal_protocol_pb_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +441,7 @@ func (x *Untold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Untold.ProtoReflect.Descriptor instead.
 func (*Untold) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_pb_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Untold) GetNodes() []string {
@@ -383,7 +462,7 @@ type Void struct {
 
 func (x *Void) Reset() {
 	*x = Void{}
-	mi := &file_internal_protocol_pb_recovery_proto_msgTypes[6]
+	mi := &file_internal_protocol_pb_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +474,7 @@ func (x *Void) String() string {
 func (*Void) ProtoMessage() {}
 
 func (x *Void) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_recovery_proto_msgTypes[6]
+	mi := &file_internal_protocol_pb_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +487,7 @@ func (x *Void) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Void.ProtoReflect.Descriptor instead.
 func (*Void) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_recovery_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_pb_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Void) GetDisk() uint64 {
@@ -439,17 +518,24 @@ const file_internal_protocol_pb_recovery_proto_rawDesc = "" +
 	"NotedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05joint\x18\x03 \x01(\bR\x05joint\"f\n" +
+	"\x05joint\x18\x03 \x01(\bR\x05joint\"\x85\x01\n" +
 	"\x05Notes\x12,\n" +
 	"\x05notes\x18\x01 \x03(\v2\x16.quorate.protocol.NoteR\x05notes\x12\x14\n" +
 	"\x05disks\x18\x02 \x03(\x06R\x05disks\x12\x19\n" +
-	"\bold_disk\x18\x03 \x01(\x06R\aoldDisk\"E\n" +
+	"\bold_disk\x18\x03 \x01(\x06R\aoldDisk\x12\x1d\n" +
+	"\n" +
+	"first_disk\x18\x04 \x01(\x06R\tfirstDisk\"w\n" +
 	"\aDeclare\x12*\n" +
 	"\x04note\x18\x01 \x01(\v2\x16.quorate.protocol.NoteR\x04note\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"T\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x120\n" +
+	"\x06serial\x18\x03 \x01(\v2\x18.quorate.protocol.SerialR\x06serial\"\x86\x01\n" +
 	"\bWithdraw\x120\n" +
 	"\x06absent\x18\x01 \x01(\v2\x18.quorate.protocol.MemberR\x06absent\x12\x16\n" +
-	"\x06keeper\x18\x02 \x01(\x06R\x06keeper\"\x1e\n" +
+	"\x06keeper\x18\x02 \x01(\x06R\x06keeper\x120\n" +
+	"\x06serial\x18\x03 \x01(\v2\x18.quorate.protocol.SerialR\x06serial\"2\n" +
+	"\x06Serial\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\x1e\n" +
 	"\x06Untold\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"0\n" +
 	"\x04Void\x12\x12\n" +
@@ -468,29 +554,32 @@ func file_internal_protocol_pb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_pb_recovery_proto_rawDescData
 }
 
-var file_internal_protocol_pb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_protocol_pb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_protocol_pb_recovery_proto_goTypes = []any{
 	(*Note)(nil),       // 0: quorate.protocol.Note
 	(*NotedGroup)(nil), // 1: quorate.protocol.NotedGroup
 	(*Notes)(nil),      // 2: quorate.protocol.Notes
 	(*Declare)(nil),    // 3: quorate.protocol.Declare
 	(*Withdraw)(nil),   // 4: quorate.protocol.Withdraw
-	(*Untold)(nil),     // 5: quorate.protocol.Untold
-	(*Void)(nil),       // 6: quorate.protocol.Void
-	(*Member)(nil),     // 7: quorate.protocol.Member
+	(*Serial)(nil),     // 5: quorate.protocol.Serial
+	(*Untold)(nil),     // 6: quorate.protocol.Untold
+	(*Void)(nil),       // 7: quorate.protocol.Void
+	(*Member)(nil),     // 8: quorate.protocol.Member
 }
 var file_internal_protocol_pb_recovery_proto_depIdxs = []int32{
-	7, // 0: quorate.protocol.Note.by:type_name -> quorate.protocol.Member
-	7, // 1: quorate.protocol.Note.absent:type_name -> quorate.protocol.Member
+	8, // 0: quorate.protocol.Note.by:type_name -> quorate.protocol.Member
+	8, // 1: quorate.protocol.Note.absent:type_name -> quorate.protocol.Member
 	1, // 2: quorate.protocol.Note.groups:type_name -> quorate.protocol.NotedGroup
 	0, // 3: quorate.protocol.Notes.notes:type_name -> quorate.protocol.Note
 	0, // 4: quorate.protocol.Declare.note:type_name -> quorate.protocol.Note
-	7, // 5: quorate.protocol.Withdraw.absent:type_name -> quorate.protocol.Member
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 5: quorate.protocol.Declare.serial:type_name -> quorate.protocol.Serial
+	8, // 6: quorate.protocol.Withdraw.absent:type_name -> quorate.protocol.Member
+	5, // 7: quorate.protocol.Withdraw.serial:type_name -> quorate.protocol.Serial
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_recovery_proto_init() }
@@ -505,7 +594,7 @@ func file_internal_protocol_pb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_recovery_proto_rawDesc), len(file_internal_protocol_pb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -88,6 +88,8 @@ func (m *Notes) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 3:
 			m.OldDisk = r.Fixed64()
+		case 4:
+			m.FirstDisk = r.Fixed64()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -112,6 +114,13 @@ func (m *Declare) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 2:
 			m.Id = r.Fixed64()
+		case 3:
+			if m.Serial == nil {
+				m.Serial = new(Serial)
+			}
+			outer := r.Enter()
+			m.Serial.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -136,6 +145,32 @@ func (m *Withdraw) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 2:
 			m.Keeper = r.Fixed64()
+		case 3:
+			if m.Serial == nil {
+				m.Serial = new(Serial)
+			}
+			outer := r.Enter()
+			m.Serial.ReadFields(r)
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Serial) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Serial) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Run = r.Fixed64()
+		case 2:
+			m.Number = r.Varint()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -69,6 +69,7 @@ func (m *Notes) CloneVT() *Notes {
 	}
 	r := new(Notes)
 	r.OldDisk = m.OldDisk
+	r.FirstDisk = m.FirstDisk
 	if rhs := m.Notes; rhs != nil {
 		tmpContainer := make([]*Note, len(rhs))
 		for k, v := range rhs {
@@ -99,6 +100,7 @@ func (m *Declare) CloneVT() *Declare {
 	r := new(Declare)
 	r.Note = m.Note.CloneVT()
 	r.Id = m.Id
+	r.Serial = m.Serial.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -117,6 +119,7 @@ func (m *Withdraw) CloneVT() *Withdraw {
 	r := new(Withdraw)
 	r.Absent = m.Absent.CloneVT()
 	r.Keeper = m.Keeper
+	r.Serial = m.Serial.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -125,6 +128,24 @@ func (m *Withdraw) CloneVT() *Withdraw {
 }
 
 func (m *Withdraw) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Serial) CloneVT() *Serial {
+	if m == nil {
+		return (*Serial)(nil)
+	}
+	r := new(Serial)
+	r.Run = m.Run
+	r.Number = m.Number
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Serial) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -269,6 +290,9 @@ func (this *Notes) EqualVT(that *Notes) bool {
 	if this.OldDisk != that.OldDisk {
 		return false
 	}
+	if this.FirstDisk != that.FirstDisk {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -289,6 +313,9 @@ func (this *Declare) EqualVT(that *Declare) bool {
 		return false
 	}
 	if this.Id != that.Id {
+		return false
+	}
+	if !this.Serial.EqualVT(that.Serial) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -313,11 +340,36 @@ func (this *Withdraw) EqualVT(that *Withdraw) bool {
 	if this.Keeper != that.Keeper {
 		return false
 	}
+	if !this.Serial.EqualVT(that.Serial) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Withdraw) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Withdraw)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Serial) EqualVT(that *Serial) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Run != that.Run {
+		return false
+	}
+	if this.Number != that.Number {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Serial) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Serial)
 	if !ok {
 		return false
 	}
@@ -523,6 +575,12 @@ func (m *Notes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstDisk != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstDisk))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.OldDisk != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OldDisk))
@@ -583,6 +641,16 @@ func (m *Declare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Serial != nil {
+		size, err := m.Serial.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.Id != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Id))
@@ -632,6 +700,16 @@ func (m *Withdraw) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Serial != nil {
+		size, err := m.Serial.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.Keeper != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Keeper))
@@ -647,6 +725,50 @@ func (m *Withdraw) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Serial) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Serial) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Serial) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Number != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Run != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -801,6 +923,9 @@ func (m *Notes) SizeVT() (n int) {
 	if m.OldDisk != 0 {
 		n += 9
 	}
+	if m.FirstDisk != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -818,6 +943,10 @@ func (m *Declare) SizeVT() (n int) {
 	if m.Id != 0 {
 		n += 9
 	}
+	if m.Serial != nil {
+		l = m.Serial.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -834,6 +963,26 @@ func (m *Withdraw) SizeVT() (n int) {
 	}
 	if m.Keeper != 0 {
 		n += 9
+	}
+	if m.Serial != nil {
+		l = m.Serial.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Serial) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Run != 0 {
+		n += 9
+	}
+	if m.Number != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
 	}
 	n += len(m.unknownFields)
 	return n

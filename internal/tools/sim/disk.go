@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -11,8 +10,6 @@ import (
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
-
-var errFull = errors.New("the disk is full")
 
 // image is a disk's contents after some write. It is never changed, and nor is anything in it.
 type image struct {
@@ -211,7 +208,7 @@ func (d *disk) write(durable bool, edit func(*image) error) error {
 		d.awaitStall()
 	}
 	if d.full > 0 {
-		return errFull
+		return protocol.ErrFull
 	}
 	if err := d.change(edit); err != nil || !durable {
 		return err

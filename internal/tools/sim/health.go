@@ -114,7 +114,13 @@ func (p *process) ping(node *machine) {
 			p.measuring.monitor.SetLiveness(p.now, node.name, health.Overdue)
 			p.counts["nodes found overdue"]++
 			p.announceSlow(node)
-			p.after(health.Defaults().DownAfter, end)
+			p.after(health.Defaults().DownAfter, func() {
+				if p.unwatched[p.index][node.index] {
+					p.unwatched[p.index][node.index] = false
+					p.notice(node)
+				}
+				end()
+			})
 		} else {
 			end()
 		}

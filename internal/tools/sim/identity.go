@@ -149,7 +149,7 @@ func (p *process) hear(from protocol.Peer, watermark *pb.Watermark, m *pb.Messag
 			p.witness.Heard(holder)
 		}
 	})
-	p.heardOf[sender.index] = watermark
+	p.heardOf[sender.index] = protocol.LaterWatermark(p.heardOf[sender.index], watermark)
 	if m.To != pb.Role_WITNESS {
 		return
 	}

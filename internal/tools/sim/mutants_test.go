@@ -178,7 +178,7 @@ func (m mutant) apply(t *testing.T) (path, text string) {
 }
 
 func TestEveryMutantApplies(t *testing.T) {
-	for _, m := range slices.Concat(mutants, restartMutants) {
+	for _, m := range slices.Concat(mutants, restartMutants, progressMutants) {
 		t.Run(m.name, func(t *testing.T) { m.apply(t) })
 	}
 }
@@ -193,11 +193,13 @@ func TestMutants(t *testing.T) {
 	require.True(t, t.Run("and those of waiting", TestScenariosOfWaiting))
 	require.True(t, t.Run("and those of joining", TestScenariosOfJoining))
 	require.True(t, t.Run("and those of absences", TestScenariosOfAbsences))
+	require.True(t, t.Run("and those of progress", TestScenariosOfProgress))
+	require.True(t, t.Run("and those of a faulty minority", TestScenariosOfAFaultyMinority))
 	assertions, err := filepath.Abs("../../protocol/assert.go")
 	require.NoError(t, err)
 	noAssertions := filepath.Join(t.TempDir(), "assert.go")
 	require.NoError(t, os.WriteFile(noAssertions, []byte("package protocol\nfunc Assert(bool, string) {}\n"), 0o600))
-	for _, m := range slices.Concat(mutants, restartMutants) {
+	for _, m := range slices.Concat(mutants, restartMutants, progressMutants) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			original, source := m.apply(t)

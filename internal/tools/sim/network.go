@@ -19,10 +19,12 @@ type network struct {
 	// cuts counts the faults that lose all that one machine sends to another.
 	cuts [maxMachines][maxMachines]int
 	// lies makes one machine believe that another is up, if positive, or down.
-	lies   [maxMachines][maxMachines]int
-	lags   lags
-	storms []*storm
-	jams   []*jam
+	lies [maxMachines][maxMachines]int
+	// unwatched has one machine notice that another is gone only once it has pinged it.
+	unwatched [maxMachines][maxMachines]bool
+	lags      lags
+	storms    []*storm
+	jams      []*jam
 }
 
 // traffic matches messages. Each field matches anything if nil.
@@ -189,7 +191,7 @@ func (p *process) upFor(node string) time.Duration {
 // sees returns what p's belief about a node will come to.
 func (p *process) sees(node *machine) *process {
 	other, lie := node.process, p.lies[p.index][node.index]
-	if lie > 0 || lie == 0 && other.serving && !other.dead && (other == p || !other.paused() && p.linked(p.machine, node)) {
+	if lie > 0 || p.unwatched[p.index][node.index] || lie == 0 && other.serving && !other.dead && (other == p || !other.paused() && p.linked(p.machine, node)) {
 		return other
 	}
 	return nil

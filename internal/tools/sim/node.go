@@ -40,6 +40,8 @@ type machine struct {
 	oldDisk uint64
 	// stateHangs counts the faults that hold up a write of that file.
 	stateHangs int
+	// stateFull counts those that leave no room for it.
+	stateFull int
 	// process is the latest to run here, and earlier lists all before it.
 	process *process
 	earlier []*process
@@ -176,6 +178,7 @@ func (p *process) keepReporting() {
 // stop hands over, makes every write durable, and calls stopped.
 func (p *process) stop(stopped func()) {
 	p.setServing(false)
+	p.withRecovery((*recovery.Recovery).PingMembers)
 	began := p.now
 	end := func() {
 		p.disk.syncTo(len(p.disk.images) - 1)

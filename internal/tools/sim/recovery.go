@@ -70,6 +70,10 @@ func (p *process) saveNotes(all []*pb.Note) error {
 		p.sleep(100 * time.Millisecond)
 	}
 	p.earlierNotes, p.notes = append(p.earlierNotes, p.notes), all
+	if p.stateFull > 0 {
+		p.notes = nil
+		return recovery.ErrNotesRemoved
+	}
 	p.counts["notes saved"] += len(all)
 	return nil
 }

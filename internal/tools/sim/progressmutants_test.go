@@ -1,0 +1,13 @@
+//go:build mutants
+
+package sim
+
+var progressMutants = []mutant{
+	{"rule 2 passes over one holder of a lost pack", "consensus/coordinator/settle.go", "if !bytes.Equal(recorded.Id, passed.id) {", "if !bytes.Equal(recorded.Id, passed.id) || passed.holders != nil {"},
+	{"rule 16 passes on a watermark that was overtaken", "protocol/watermark.go", "return known", "return heard"},
+	{"rule 20 lets a late withdrawal drop a note", "consensus/recovery/notes.go", "precedes(withdrawal.Serial, r.declared[p])", "false"},
+	{"rule 20 calls a note stored that was removed", "consensus/recovery/notes.go", "(keeps || ", "(keeps && false || "},
+	{"rule 20 tells nobody of a silence", "consensus/recovery/recovery.go", "r.reportSilenceLater(node)", ""},
+	{"rule 20 stops without a ping", "consensus/recovery/silence.go", "r.Env.Ping(member.Node)", "_ = member"},
+	{"a term ends without its cause", "consensus/coordinator/poll.go", "p.term.obstacle = p.obstacle()", ""},
+}
