@@ -59,6 +59,5 @@ A feed that streams would save up to 80 ms, but would stall behind a proxy that 
 - A former primary that misses over four promotions may keep pushes that did cross.
 - Events and idempotency keys do not cross.
 - Each shard's sweep lists all repositories, so eight shards list them eight times.
-- A primary that is paused for under 4.5 s does not ask again before it serves.
 
 It added about 5,300 lines and deleted about 200, apart from tests and generated code.

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -97,6 +98,9 @@ func TestAPrimaryThatWasPausedAcrossAPromotionServesNothingOld(t *testing.T) {
 	t.Parallel()
 	a, b, work := pairWithApp(t, &relay.Link{Delay: 50 * time.Millisecond})
 	old := work.ID("main").String()
+	promote(t, b) // A new cluster's first change of its tables takes seconds.
+	promote(t, a)
+	awaitStatus(t, b, "Healthy.")
 	a.Quorate("regions", "address", nameOf(t, a), deadURL(a)) // The promotion must not be drawn out by timeouts.
 	harness.Eventually(t, func() error {
 		if _, err := work.Try(nil, "ls-remote", b.Remote(0, "app")); err == nil {
@@ -131,20 +135,27 @@ func TestEveryWriteOfAGatewayThatHearsLateIsInAnUnsentFork(t *testing.T) {
 		defer heal()
 	}
 	b.Quorate("promote", "--accept-loss")
-	// The second gateway hears only by way of the nodes. Its first write after that fails, as it cannot reach the new primary.
+	// The first gateway is told, and at once compares everything. The second hears with its next greeting, or from the nodes.
+	healAfresh := sync.OnceFunc(func() { toB.Break(); healToB() })
 	commit := `{"branch": "main", "old": "` + strings.Repeat("0", 40) + `", "message": "m", "changes": [{"path": "f", "content": "x"}]}`
 	var acknowledged []string
-	for second := a.REST(a.Token, 1); ; time.Sleep(20 * time.Millisecond) {
-		repo := fmt.Sprint("r", len(acknowledged))
-		if second.Call("PUT repos/"+repo, "{}").Status != 201 || second.Call("POST repos/"+repo+"/-/commits", commit).Status != 200 {
-			break
+	for i, second := 0, a.REST(a.Token, 1); ; i++ {
+		repo := fmt.Sprint("r", i)
+		if second.Call("PUT repos/"+repo, "{}").Status == 201 && second.Call("POST repos/"+repo+"/-/commits", commit).Status == 200 {
+			if b.REST(b.Token, 0).Call("GET repos/"+repo+"/-/refs", "").Status == 200 { // It was passed on.
+				break
+			}
+			acknowledged = append(acknowledged, repo)
+			healToA()
 		}
-		acknowledged = append(acknowledged, repo)
-		require.Less(t, len(acknowledged), 3000, "the second gateway never hears")
-		healToA()
+		log, err := os.ReadFile(a.Process("gateway1").Log)
+		require.NoError(t, err)
+		if strings.Contains(string(log), "has been promoted") {
+			healAfresh()
+		}
+		require.Less(t, i, 3000, "the second gateway never hears")
+		time.Sleep(20 * time.Millisecond)
 	}
-	require.NotEmpty(t, acknowledged)
-	healToB()
 	healControl()
 	harness.Eventually(t, func() error {
 		list, err := a.API.ListUnsent(t.Context())

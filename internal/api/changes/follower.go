@@ -62,6 +62,8 @@ type Follower struct {
 	// gaps counts the times that events were skipped, and swept is when the last sweep since then began.
 	gaps  int
 	swept time.Time
+	// gapFrom is when the events began that the owed sweep must make up for. It is zero if that is unknown.
+	gapFrom time.Time
 	// heard is a time before which every event has been read, and asked is when the last read began that reached the end.
 	heard, asked      time.Time
 	readErr, sweepErr error
@@ -69,18 +71,19 @@ type Follower struct {
 
 // debt is a repository that is queued, being copied, or waiting to be tried again.
 type debt struct {
-	// since is the time of the oldest change that is owed, and again that of the oldest that came during the present Sync.
-	since, again time.Time
-	running      bool
-	pause        time.Duration
-	err          error
+	// since is the time of the oldest change that is owed, and again that of the oldest that came during the present Sync, if it repeats.
+	// Either is zero if it is unknown.
+	since, again     time.Time
+	running, repeats bool
+	pause            time.Duration
+	err              error
 }
 
 // Run goes on from a checkpoint, which may be the zero one, until ctx ends.
 func (f *Follower) Run(ctx context.Context, from Checkpoint) {
 	f.mu.Lock()
 	f.hasWork.L, f.pending = &f.mu, map[string]*debt{}
-	f.saved, f.cursor, f.swept, f.heard = from, from.Cursor, from.Swept, from.AsOf
+	f.saved, f.cursor, f.swept, f.heard, f.gapFrom = from, from.Cursor, from.Swept, from.AsOf, from.AsOf
 	for _, repo := range from.Pending {
 		f.owe(repo, from.AsOf)
 	}
@@ -120,6 +123,9 @@ func (f *Follower) readPage(ctx context.Context, cursor string) (next string, _ 
 		return cursor, err
 	}
 	if skips {
+		if !f.swept.IsZero() {
+			f.gapFrom = f.heard
+		}
 		f.gaps, f.swept = f.gaps+1, time.Time{}
 		f.changed.Fire()
 	}
@@ -146,8 +152,11 @@ func (f *Follower) owe(repo string, at time.Time) {
 	case d == nil:
 		f.pending[repo] = &debt{since: at}
 		f.enqueue(repo)
-	case d.running && d.again.IsZero():
-		d.again = at
+	case d.running && (!d.repeats || at.Before(d.again)):
+		d.again, d.repeats = at, true
+	}
+	if d := f.pending[repo]; at.Before(d.since) {
+		d.since = at
 	}
 }
 
@@ -184,7 +193,7 @@ func (f *Follower) work(ctx context.Context) {
 		}
 		repo := f.queue[0]
 		d := f.pending[repo]
-		f.queue, d.running, d.again = f.queue[1:], true, time.Time{}
+		f.queue, d.running, d.repeats = f.queue[1:], true, false
 		f.changed.Fire()
 		f.mu.Unlock()
 		err := f.Sync(ctx, repo)
@@ -195,7 +204,7 @@ func (f *Follower) work(ctx context.Context) {
 
 // settle takes in how a Sync ended. It needs mu.
 func (f *Follower) settle(repo string, d *debt, err error) {
-	if err == nil && f.Copied != nil {
+	if err == nil && f.Copied != nil && !d.since.IsZero() {
 		f.Copied(d.since)
 	}
 	switch d.running, d.err = false, err; {
@@ -206,7 +215,7 @@ func (f *Follower) settle(repo string, d *debt, err error) {
 			defer f.mu.Unlock()
 			f.enqueue(repo)
 		})
-	case d.again.IsZero():
+	case !d.repeats:
 		delete(f.pending, repo)
 	default:
 		d.since, d.pause = d.again, 0
@@ -232,7 +241,11 @@ func (f *Follower) sweepWhenDue(ctx context.Context) {
 		err := f.Sweep(ctx, func(repo string) {
 			f.mu.Lock()
 			defer f.mu.Unlock()
-			f.owe(repo, time.Now())
+			since := f.heard // The feed has had no gap, so it is about to name the change.
+			if f.swept.IsZero() {
+				since = f.gapFrom
+			}
+			f.owe(repo, since)
 			f.awaitRoom(ctx, f.Parallel)
 		})
 		f.mu.Lock()

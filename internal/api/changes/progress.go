@@ -24,7 +24,7 @@ type Checkpoint struct {
 // Progress is how far a Follower has come.
 type Progress struct {
 	Checkpoint Checkpoint `json:"checkpoint"`
-	// AsOf is the time before which all of the feed's events have been copied. It is zero until every group has been heard once.
+	// AsOf is the time before which all of the feed's events have been copied. It is zero while that is unknown, as until a first copy is whole.
 	AsOf time.Time `json:"as_of,omitzero"`
 	// Asked is when the last read began that reached the feed's end, by this machine's clock.
 	Asked time.Time `json:"asked,omitzero"`
@@ -58,6 +58,9 @@ func (f *Follower) Progress() Progress {
 	}
 	if len(f.pending) <= maxSaved {
 		f.saved = Checkpoint{Cursor: f.cursor, Pending: slices.Sorted(maps.Keys(f.pending)), Swept: f.swept, AsOf: p.AsOf}
+		if p.Comparing && f.gapFrom.Before(p.AsOf) {
+			f.saved.AsOf = f.gapFrom
+		}
 	}
 	p.Checkpoint = f.saved
 	return p

@@ -1,0 +1,42 @@
+package region
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api/types"
+	"quorate/internal/auth"
+	"quorate/internal/auth/authtest"
+	"quorate/internal/gateway/region/regionpb"
+)
+
+func TestWhoseGreetingCounts(t *testing.T) {
+	ours, _ := authtest.NewAccess(t)
+	foreign, _ := authtest.NewAccess(t)
+	east, removed := types.Member{Name: "east", SecretHash: hashOf("east's")}, types.Member{Name: "west", SecretHash: hashOf("west's"), Removed: true}
+	r := &Region{Parts: Parts{Access: ours, Outage: func() (_, _ uint32) { return 0, 1 }}, rights: func() *rights { return &rights{last: new(rowSet)} }}
+	r.standing.Store(&standing{record: record{Self: "east", Term: 5, Primary: "east"}, members: map[string]types.Member{"east": east, "west": removed}})
+	greet := func(keys *auth.Access, to types.Member) (*regionpb.Hello, error) {
+		primary, err := json.Marshal(removed)
+		require.NoError(t, err)
+		h := &regionpb.Hello{Term: 6, Primary: primary, To: to.Name}
+		h.Macs = keys.MACs(claimFor(to, h))
+		return r.answerHello("west's", h)
+	}
+
+	answer, err := greet(ours, east)
+	require.NoError(t, err)
+	require.True(t, answer.Refuses)
+	require.Equal(t, claim{5, east}, claimIn(answer), "a removed region is told of the primary, and is not followed")
+
+	for keys, to := range map[*auth.Access]types.Member{foreign: east, ours: {Name: "east"}} {
+		answer, err = greet(keys, to)
+		require.NoError(t, err)
+		require.True(t, answer.EqualVT(&regionpb.Hello{Refuses: true}), "it takes both a key and the receiver's row to learn more")
+	}
+
+	_, err = greet(ours, types.Member{Name: "the region that had this address"})
+	require.ErrorIs(t, err, errNoMember, "that stops no primary")
+}
