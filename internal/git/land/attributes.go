@@ -35,16 +35,49 @@ func (m *merger) mergesAsText(contents [][]byte, path string) (bool, error) {
 	if m.version < 3 {
 		return mergesAsTextVersion2(contents, path), nil
 	}
+	states, err := m.attributes(contents, path)
+	return hasTextMerge(states), err
+}
+
+func hasTextMerge(states map[string]attr.State) bool {
+	merge := states["merge"]
+	return merge == attr.Unspecified || merge == attr.Set || merge.Value() == "text"
+}
+
+// attributesIn returns the attributes that the tree root gives to a file of the folder being read, unless they are too large to read.
+func (r *reader) attributesIn(root git.ID, name []byte) (states map[string]attr.State, readable bool, _ error) {
+	format, entries := r.objects.Format(), make([]git.Entry, len(r.path)+1)
+	for depth, folder := 0, root; !folder.IsZero(); depth++ {
+		trees, err := r.read(folder)
+		if err != nil {
+			return nil, false, err
+		}
+		entries[depth], folder = findAttributes(format, trees[0]), git.ID{}
+		for c := format.Entries(trees[0]); depth < len(r.path) && c.Exists() && folder.IsZero(); c.Next() {
+			if c.Kind() == git.Tree && bytes.Equal(c.Name(), r.path[depth]) {
+				folder = c.ID()
+			}
+		}
+	}
+	contents, err := r.readFiles(entries...)
+	if err != nil || contents == nil {
+		return nil, false, err
+	}
+	states, err = r.attributes(contents, r.pathTo(name))
+	return states, err == nil, err
+}
+
+// attributes returns those of a file, given the contents of the .gitattributes of each folder on the way to it.
+func (r *reader) attributes(contents [][]byte, path string) (map[string]attr.State, error) {
 	files := make([]attr.File, len(contents))
 	for depth, content := range contents {
 		files[depth] = attr.Parse(content)
 	}
-	steps := (maxReadBytes - m.readBytes) / matchCost
+	steps := (maxReadBytes - r.readBytes) / matchCost
 	matcher := attr.Matcher{Steps: steps}
 	states, err := matcher.Attributes(files, path)
-	merge := states["merge"]
 	// If the steps have run out, so has the budget, whose refusal is the one to give.
-	return merge == attr.Unspecified || merge == attr.Set || merge.Value() == "text", cmp.Or(m.spend(matchCost*(steps-matcher.Steps)), err)
+	return states, cmp.Or(r.spend(matchCost*(steps-matcher.Steps)), err)
 }
 
 func findAttributes(format git.Format, tree []byte) git.Entry {

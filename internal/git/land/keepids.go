@@ -44,14 +44,14 @@ func (l *Landing) landMerges(branch *upstream, firsts []commit) (Result, error) 
 	if err != nil {
 		return Result{}, err
 	}
-	if err := l.refuseKnown(branch, commits); err != nil {
+	onto, err := l.readCommit(branch.tip)
+	if err != nil {
+		return Result{}, err
+	}
+	if err := l.refuseKnown(branch, commits, onto.Tree); err != nil {
 		return Result{}, err
 	}
 	if err := l.refuseRepeated(branch.line, head.id, branch.tip); err != nil {
-		return Result{}, err
-	}
-	onto, err := l.readCommit(branch.tip)
-	if err != nil {
 		return Result{}, err
 	}
 	tree, err := l.newMerger().root(base.Tree, head.Tree, onto.Tree)
@@ -62,22 +62,24 @@ func (l *Landing) landMerges(branch *upstream, firsts []commit) (Result, error) 
 	return Result{Tip: tip}, err
 }
 
-// refuseKnown refuses commits that the branch has had, as a merge cannot leave one out.
-func (l *Landing) refuseKnown(branch *upstream, commits []commit) error {
+// refuseKnown refuses commits that the branch has had, as a merge cannot leave one out. Onto is its tree.
+func (l *Landing) refuseKnown(branch *upstream, commits []commit, onto git.ID) error {
 	all, err := branch.lookFor(commits)
 	if err != nil {
 		return err
 	}
 	for _, p := range all {
-		twin := p.landedAs.id
+		twin, trusted := p.landedAs.id, true
 		if twin.IsZero() {
-			twin, err = branch.samePatch(p)
+			twin, trusted, err = branch.twinOf(p, onto)
 		}
 		switch {
 		case err != nil:
 			return err
-		case !twin.IsZero():
+		case trusted:
 			return conflict("%s is on the branch already as %s, and %s", p.id, twin, dropIt)
+		case !twin.IsZero():
+			return looksAlike(p.id, twin)
 		}
 		if err := l.checkRewound(p.commit, branch.firsts); err != nil {
 			return err

@@ -87,6 +87,8 @@ type Landing struct {
 
 	// known has what the branch remembers of the push's commits.
 	known map[git.ID]past
+	// proofBytes is what isReplay has read, which has one budget for the landing.
+	proofBytes int
 }
 
 // Result is what a landing did.

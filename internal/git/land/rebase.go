@@ -51,8 +51,8 @@ func (l *Landing) rebase(branch *upstream, commits []commit) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	if !all[0].landedAs.id.IsZero() {
-		return branch.firstAnswer(all), nil
+	if result, found := branch.replayedBefore(all); found {
+		return result, nil
 	}
 	if result, found, err := branch.skippedBefore(); found || err != nil {
 		return result, err
@@ -155,7 +155,7 @@ func (l *Landing) replay(branch *upstream, all []pushed) (steps []step, skips []
 	return steps, skips, nil
 }
 
-// consumedAs returns the row for which a replay omits p, or nil. A commit of the branch that names p as its origin is as good as a row.
+// consumedAs returns the row for which a replay omits p, or nil. A replay of p on the branch is as good as a row.
 func (l *Landing) consumedAs(p pushed) *pb.Consumed {
 	if first := l.known[p.id].answer; first != nil || p.landedAs.id.IsZero() || l.Version < 6 {
 		return first
@@ -175,13 +175,13 @@ func (l *Landing) pick(branch *upstream, m *merger, p pushed, before, tree git.I
 	if before == p.Tree { // Git keeps a commit that was meant to be empty.
 		return tree, skip, nil
 	}
-	twin, err := branch.samePatch(p)
+	twin, trusted, err := branch.twinOf(p, tree)
 	switch {
 	case err != nil:
 		return git.ID{}, "", err
-	case !twin.IsZero() && landed:
+	case trusted && landed:
 		return tree, skip, nil
-	case !twin.IsZero():
+	case trusted:
 		return tree, twin.String() + " has made the same change", nil
 	}
 	next, err = m.root(before, p.Tree, tree)
@@ -192,6 +192,8 @@ func (l *Landing) pick(branch *upstream, m *merger, p pushed, before, tree git.I
 		return git.ID{}, "", conflict("%s has landed as %s, and its lines have changed since: git rebase --onto the branch from it, and land again", p.id, p.landedAs.id)
 	case (refused || err == nil && next != tree) && l.wasLeftOut(p.commit):
 		return git.ID{}, "", l.lostItsTwin(p.commit, branch.firsts)
+	case err == nil && next != tree && !twin.IsZero():
+		return git.ID{}, "", looksAlike(p.id, twin)
 	case err == nil && next == tree && !landed:
 		skip = "the branch has its changes already"
 	}

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
+	"quorate/internal/protocol"
 )
 
 // dropIt is the advice for a push with merges. Once the branch has been merged in, git pull --rebase no longer sees what that has had.
@@ -45,22 +46,33 @@ func (l *Landing) refuseRepeated(line *graph.Line, head, tip git.ID) error {
 	if err != nil {
 		return err
 	}
-	seen := map[git.ID]bool{}
+	seen, walked := map[git.ID]bool{}, 0
 	for _, base := range bases {
 		if seen[base.id] { // What has come since is seen too.
 			continue
 		}
-		gained, _, err := graph.Difference(headers, []git.ID{tip}, []git.ID{base.id}, math.MaxInt)
+		hidden := []git.ID{base.id}
+		// Wrong dates can make each base start a longer walk than the last. One walk of everything ends that.
+		if l.Version >= protocol.ProofsLevel && walked-len(seen) > MaxBehind {
+			hidden = nil
+		}
+		gained, _, err := graph.Difference(headers, []git.ID{tip}, hidden, math.MaxInt)
 		if err != nil {
 			return err
 		}
+		walked += len(gained)
 		for _, node := range gained {
 			if bytes.Equal(node.ID.Bytes(), l.Rewinds.GetSkipsWholeFrom()) {
 				return forgotten(head)
 			}
 			seen[node.ID] = true
 			origin := originOf(l.Objects.Format(), node.CommitHeader)
-			if _, pushed := why[origin]; pushed {
+			if _, pushed := why[origin]; !pushed {
+				continue
+			}
+			if replayed, err := l.isReplay(commit{node.ID, node.CommitHeader}, origin); err != nil {
+				return err
+			} else if replayed {
 				why[origin] = "is on the branch already as " + node.ID.String()
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
+	"quorate/internal/protocol"
 )
 
 // maxUnindexed is how many commits a landing that may be deferred summarizes in place of the index. In a monorepo they take a tenth of a second.
@@ -90,7 +91,11 @@ func (u *upstream) compare(p *pushed, stop *graph.Stop) error {
 		return nil
 	}
 	c, err := u.landing.readCommit(stop.ID)
-	if err == nil && originOf(u.landing.Objects.Format(), c.CommitHeader) == p.id {
+	if err != nil {
+		return err
+	}
+	replayed, err := u.landing.isReplay(c, p.id)
+	if replayed {
 		p.landedAs = c
 	}
 	return err
@@ -231,12 +236,32 @@ func (u *upstream) reachedBefore() (Result, error) {
 			if err != nil {
 				return Result{}, err
 			}
-			if originOf(u.landing.Objects.Format(), c.CommitHeader) == u.head {
+			merges := u.landing.Version < protocol.ProofsLevel || slices.Contains(slices.Collect(c.Parents()), u.head)
+			if merges && originOf(u.landing.Objects.Format(), c.CommitHeader) == u.head {
 				landedAs = c
 			}
 		}
 	}
 	return u.firstAnswer([]pushed{{commit: head, landedAs: landedAs}}), nil
+}
+
+// replayedBefore answers a push whose head the branch has a replay of, unless it may lack a commit below that.
+func (u *upstream) replayedBefore(all []pushed) (result Result, found bool) {
+	if all[0].landedAs.id.IsZero() {
+		return Result{}, false
+	}
+	result = u.firstAnswer(all)
+	if u.landing.Version < protocol.ProofsLevel {
+		return result, true
+	}
+	for _, p := range slices.Backward(all) {
+		row := u.landing.consumedAs(p)
+		if row == nil {
+			return Result{}, false
+		}
+		result.Skipped = append(result.Skipped, protocol.Skipped(row))
+	}
+	return result, true
 }
 
 // firstAnswer answers a push whose commits, newest first, start with one that has landed.
