@@ -9,8 +9,21 @@ import (
 	"quorate/internal/protocol/pb"
 )
 
-// MaxRewound is how many commits a branch's Rewinds name. The oldest are then known only by their date.
-const MaxRewound = 1024
+const (
+	// MaxRewound is how many commits with dates in the past a branch's Rewinds name. The oldest are then known only by their date.
+	MaxRewound = 1024
+	// maxRewoundInAll counts those from the future too. It lets a branch's Rewinds fit a page of the API.
+	maxRewoundInAll = 16 * MaxRewound
+)
+
+// Move is an update that may take commits off a branch on which commits may land.
+type Move struct {
+	*pb.Update
+	// Rewinds are the branch's before it, or nil.
+	Rewinds *pb.Rewinds
+	// Past and Future limit how many of those commits are named that are dated up to the push, and later.
+	Past, Future int
+}
 
 // MaxSkips is how many commits that were left out a branch remembers. Each such landing stores them all.
 const MaxSkips = 256
@@ -33,14 +46,41 @@ func JoinRewinds(before, more *pb.Rewinds) *pb.Rewinds {
 		}
 	}
 	joined.Commits = slices.SortedFunc(maps.Keys(dates), func(a, b uint64) int { return cmp.Or(cmp.Compare(dates[b], dates[a]), cmp.Compare(a, b)) })
-	if len(joined.Commits) > MaxRewound {
-		joined.WholeFrom = max(joined.WholeFrom, dates[joined.Commits[MaxRewound]]+1)
-		joined.Commits = joined.Commits[:MaxRewound]
-	}
 	for _, id := range joined.Commits {
 		joined.Dates = append(joined.Dates, dates[id])
 	}
 	return joined
+}
+
+// AddRewinds is JoinRewinds for what a push stores, which has a limit. Commits that are dated
+// after the push keep their names, as to doubt their dates would stop every landing until then.
+func AddRewinds(before, more *pb.Rewinds, push *pb.Push) *pb.Rewinds {
+	r, keep := JoinRewinds(before, more), MaxRewound
+	for _, date := range r.Dates {
+		if date > push.TimeMs/1000 && push.Rules.GetVersion() >= ProofsLevel {
+			keep = min(keep+1, maxRewoundInAll)
+		}
+	}
+	if len(r.Commits) > keep {
+		r.WholeFrom = max(r.WholeFrom, r.Dates[keep]+1)
+		r.Commits, r.Dates = r.Commits[:keep], r.Dates[:keep]
+	}
+	return r
+}
+
+// HasRewinds reports whether adding more to a branch's stored Rewinds would gain nothing. That is so once it has been added.
+func HasRewinds(stored, more *pb.Rewinds) bool {
+	joined := JoinRewinds(stored, more)
+	if joined.WholeFrom != stored.WholeFrom || !HasSkipsOf(stored, joined) {
+		return false
+	}
+	for i, id := range more.Commits {
+		forgotten := len(stored.Commits) >= MaxRewound && more.Dates[i] < stored.WholeFrom
+		if !forgotten && !slices.Contains(stored.Commits, id) {
+			return false
+		}
+	}
+	return true
 }
 
 // HasSkipsOf reports whether r stops every landing that other's skips do.

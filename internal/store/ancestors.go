@@ -9,6 +9,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
 	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
 	"quorate/internal/store/ancestry"
 	"quorate/internal/store/db"
 	"quorate/internal/store/maintenance"
@@ -52,6 +53,22 @@ func (c *change) setAncestors(list *db.StoredAncestors) {
 func (c *change) forgetAncestors() {
 	c.setAncestors(nil)
 	c.plan(ancestryTask)
+}
+
+// noteForced forgets ancestors that an entry may have forced off. The digest of the Rewinds does not show that if they have been forced off before.
+func (c *change) noteForced(entry *pb.Entry) {
+	for _, set := range protocol.RewindsSetBy(entry) {
+		if set.Ref == c.meta().GetHead() || protocol.IsUsualHead(set.Ref) {
+			c.headForcedAt = entry.Position
+			c.forgetLaggingAncestors()
+		}
+	}
+}
+
+func (c *change) forgetLaggingAncestors() {
+	if _, tip, err := c.headTip(); c.ancestors != nil && (err != nil || !bytes.Equal(tip, c.ancestors.Ids[0])) {
+		c.forgetAncestors()
+	}
 }
 
 // followsDefault reports whether the ancestors are those of the default branch. That cannot be deleted, so it is HEAD.
@@ -121,6 +138,9 @@ func (s *Store) traceAncestorsIn(ctx context.Context, name string) error {
 		c.setAncestors(list)
 		if !bytes.Equal(tipNow, tip) {
 			c.follow(branch, tipNow)
+		}
+		if c.headForcedAt > v.state.row.State.GetPosition() {
+			c.forgetLaggingAncestors()
 		}
 		return nil
 	})

@@ -32,6 +32,8 @@ type repoState struct {
 	objects objects.Set
 	// ancestors may be nil, or behind HEAD.
 	ancestors *db.StoredAncestors
+	// headForcedAt is the last position, since the state was loaded, at which commits were forced off a branch that may be HEAD.
+	headForcedAt uint64
 	// indexed says that the landings' index has been written to since the state was loaded, and indexDrops how often it has been deleted.
 	indexed    bool
 	indexDrops uint32

@@ -82,6 +82,7 @@ func (s *Store) Publish(repo string, state *pb.State, entry *pb.Entry, checks []
 		} else if !c.followsDefault() {
 			c.followHead()
 		}
+		c.noteForced(entry)
 		c.r.inFlightUntil.Store(0)
 		return nil
 	})

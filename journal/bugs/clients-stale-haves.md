@@ -12,6 +12,6 @@ digest of the rewinds is what it was when the list was made. Dropping every such
 
 **Cost.** While the list lags, up to ten of a repository's requests a second make one more read. Just after a long forced push the advertisement names no older commits.
 
-**What remains.** Forcing off exactly the same commits a second time leaves that digest as it was. The old list is then served until the task has run, and no longer.
+**What remained** was [forcing off the same commits a second time](forge-k28-same-commits-forced-off-twice.md).
 
 **Tests.** `TestAncestorsThatLagSaySoAndNameNothingThatWasForcedOff` and `TestAncestorsThatLagAreAskedForAgainAtTheSamePosition`.

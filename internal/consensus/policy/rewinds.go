@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// rewindCommits is how many commits a push reads of all that it takes off its branches.
-	rewindCommits = 4096
+	// rewindCommits is how many commits a push names of all that it takes off its branches, which bounds its outcome.
+	rewindCommits         = 1 << 16
+	rewindCommitsVersion8 = 4096
 	// deleteCommits is how many a deleted branch is remembered by. All its history goes, and most never come back.
 	deleteCommits = 32
 )
@@ -37,11 +38,24 @@ func bringsSoundRewinds(push *pb.Push) bool {
 	return last == "" || push.Op == pb.Op_OP_CREATE || push.Op == pb.Op_OP_CONFIGURE || push.Replace != nil
 }
 
-// RewindLimit returns how many commits of such an update are remembered by name. The rest are known by their date.
-func RewindLimit(push *pb.Push, u *pb.Update) int {
-	limit := max(1, rewindCommits/len(push.Updates))
-	if len(u.New) == 0 {
-		return min(limit, deleteCommits)
+// WatchedMoves returns the updates of a push that MayRewind, without their Rewinds.
+func WatchedMoves(meta *pb.Meta, push *pb.Push) (moves []protocol.Move) {
+	for _, u := range push.Updates {
+		if MayRewind(meta, push, u) {
+			moves = append(moves, protocol.Move{Update: u})
+		}
 	}
-	return limit
+	for i := range moves {
+		m, share := &moves[i], protocol.MaxRewound
+		if push.Rules.GetVersion() < protocol.ProofsLevel {
+			share = max(1, rewindCommitsVersion8/len(push.Updates))
+		} else if m.Ref != meta.Head && !protocol.IsUsualHead(m.Ref) {
+			share = min(share, max(1, rewindCommits/len(moves)))
+		}
+		m.Past, m.Future = share, share
+		if len(m.New) == 0 {
+			m.Past = min(share, deleteCommits)
+		}
+	}
+	return moves
 }

@@ -170,27 +170,6 @@ func (e *evaluator) administer(push *pb.Push, pack []byte, v *verdict) (outcome 
 	return outcome, err
 }
 
-// rewound returns what a push takes off the branches on which commits may land.
-func (e *evaluator) rewound(push *pb.Push, objects Checked) (changes []*pb.Rewound, err error) {
-	for _, u := range push.Updates {
-		if !policy.MayRewind(e.meta, push, u) {
-			continue
-		}
-		before, err := e.view.Rewinds(u.Ref)
-		if err != nil {
-			return nil, err
-		}
-		after, err := objects.Rewind(u, before, policy.RewindLimit(push, u))
-		if err != nil {
-			return nil, err
-		}
-		if after != nil {
-			changes = append(changes, &pb.Rewound{Old: protocol.HashRewinds(before), New: after})
-		}
-	}
-	return changes, nil
-}
-
 // repeated returns the first outcome of a push whose key has been used.
 func (e *evaluator) repeated(push *pb.Push) (*pb.Outcome, error) {
 	if push.Key == "" || !protocol.Exists(e.state) {

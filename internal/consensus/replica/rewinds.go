@@ -3,12 +3,33 @@ package replica
 import (
 	"slices"
 
+	"quorate/internal/consensus/policy"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
 // A page of Rewinds or of Consumed rows ends once it has this many, or this many bytes. It then fits one request of the API, and one push.
 const maxPageRows, maxPageRowBytes = 1000, 512 << 10
+
+// rewound returns what a push takes off the branches on which commits may land.
+func (e *evaluator) rewound(push *pb.Push, objects Checked) (changes []*pb.Rewound, err error) {
+	moves := policy.WatchedMoves(e.meta, push)
+	if len(moves) == 0 {
+		return nil, nil
+	}
+	for i := range moves {
+		if moves[i].Rewinds, err = e.view.Rewinds(moves[i].Ref); err != nil {
+			return nil, err
+		}
+	}
+	all, err := objects.Rewind(moves)
+	for i, after := range all {
+		if after != nil {
+			changes = append(changes, &pb.Rewound{Old: protocol.HashRewinds(moves[i].Rewinds), New: after})
+		}
+	}
+	return changes, err
+}
 
 // withAddedRewinds returns some changes, followed by those that the Rewinds in a push make.
 func (e *evaluator) withAddedRewinds(changes []*pb.Rewound, push *pb.Push) (_ []*pb.Rewound, err error) {
@@ -24,7 +45,7 @@ func (e *evaluator) withAddedRewinds(changes []*pb.Rewound, push *pb.Push) (_ []
 			}
 		}
 		if !protocol.IsVerbatim(push) {
-			more = protocol.JoinRewinds(before, more)
+			more = protocol.AddRewinds(before, more, push)
 		}
 		changes = append(changes, &pb.Rewound{Old: protocol.HashRewinds(before), New: more})
 	}

@@ -140,8 +140,8 @@ type Checked interface {
 	Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds, consumed protocol.FindConsumed) (*pb.Outcome, error)
 	// Redo is Land for a push that a majority has accepted. It reads no history, and reports whether it has made that outcome's objects.
 	Redo(tip []byte, settings *pb.Settings, won *pb.Outcome) (bool, error)
-	// Rewind returns a branch's rewinds with up to limit commits that u takes off it, or nil if it takes none.
-	Rewind(u *pb.Update, rewinds *pb.Rewinds, limit int) (*pb.Rewinds, error)
+	// Rewind returns for each move its branch's rewinds with the commits that it takes off, or nil if it takes none.
+	Rewind(moves []protocol.Move) ([]*pb.Rewinds, error)
 	// Shrinks reports whether the push takes far more out of its references' history than it puts in.
 	Shrinks() (bool, error)
 	// Bytes estimates the memory held.

@@ -193,7 +193,7 @@ func (s *Server) lackedRewinds(c *call, state *pb.State, change *pb.Meta, saved 
 			return nil, err
 		}
 		for _, had := range present {
-			if more := lacked[had.Ref]; more != nil && protocol.JoinRewinds(had, more).EqualVT(had) {
+			if more := lacked[had.Ref]; more != nil && protocol.HasRewinds(had, more) {
 				delete(lacked, had.Ref)
 			}
 		}

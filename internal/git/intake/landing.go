@@ -97,13 +97,9 @@ func (c *Checked) Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds, c
 	return outcome, nil
 }
 
-// Rewind returns a branch's rewinds with up to limit commits that u takes off it, or nil if it takes none.
-func (c *Checked) Rewind(u *pb.Update, rewinds *pb.Rewinds, limit int) (*pb.Rewinds, error) {
-	after, err := land.Rewind(&c.all, c.push, rewinds, git.IDOf(u.Old), git.IDOf(u.New), limit)
-	if after != nil {
-		after.Ref = u.Ref
-	}
-	return after, err
+// Rewind returns, for each move, its branch's rewinds with the commits that it takes off, or nil if it takes none.
+func (c *Checked) Rewind(moves []protocol.Move) ([]*pb.Rewinds, error) {
+	return land.Rewind(&c.all, c.push, moves)
 }
 
 // Shrinks reports whether the push takes far more out of its references' history than it puts in.

@@ -12,10 +12,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/policy"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/intake"
+	"quorate/internal/git/land"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -133,13 +135,22 @@ func (b *branch) consumed(commit []byte) ([]*pb.Consumed, error) {
 
 // push moves the branch by a plain push, forced or not. It returns the new tip.
 func (b *branch) push(to git.ID) git.ID {
-	checked, err := intake.Repo{Source: &b.store.Source}.Check(&pb.Push{TimeMs: b.now() * 1000, Rules: b.rules()}, nil, nil)
-	require.NoError(b.t, err)
-	rewinds, err := checked.Rewind(&pb.Update{Old: b.tip.Bytes(), New: to.Bytes()}, b.rewinds, 4096)
-	require.NoError(b.t, err)
-	if rewinds != nil {
-		b.rewinds = rewinds
+	return b.pushAt(b.now(), "refs/heads/main", to)
+}
+
+// pushAt is push at a time in seconds, under any name, and beside other updates. A zero to is a delete.
+func (b *branch) pushAt(now int64, name string, to git.ID, others ...*pb.Update) git.ID {
+	own := &pb.Update{Ref: name, Old: b.tip.Bytes(), New: to.Bytes()}
+	push := &pb.Push{TimeMs: now * 1000, Rules: b.rules(), Updates: append([]*pb.Update{own}, others...)}
+	moves := policy.WatchedMoves(&pb.Meta{Head: "refs/heads/main", Settings: &pb.Settings{Landing: true}}, push)
+	if len(moves) == 0 {
+		b.tip = to
+		return to
 	}
+	moves[0].Rewinds = b.rewinds
+	rewinds, err := land.Rewind(&b.store.Source, push, moves)
+	require.NoError(b.t, err)
+	b.rewinds = cmp.Or(rewinds[0], b.rewinds)
 	b.tip = to
 	return to
 }

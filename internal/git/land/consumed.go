@@ -15,8 +15,8 @@ import (
 type past struct {
 	// answer is the row of an earlier landing whose result the branch still reaches, or nil.
 	answer *pb.Consumed
-	// leftOut says that a landing has left it out, whether or not that landing stands.
-	leftOut bool
+	// rows are those of all its landings, whether or not they stand.
+	rows []*pb.Consumed
 }
 
 // recall fills in l.known for commits. It looks up each of them once.
@@ -33,10 +33,13 @@ func (l *Landing) recall(line *graph.Line, tip git.ID, commits ...commit) error 
 			rows = append(rows, asRow(c.id, skip))
 		}
 		answer, err := protocol.FirstAnswer(rows, func(row *pb.Consumed) (bool, error) { return l.stands(line, tip, row) })
+		if err == nil {
+			err = l.checkLeftOut(answer, tip)
+		}
 		if err != nil {
 			return err
 		}
-		l.known[c.id] = past{answer, slices.ContainsFunc(rows, (*pb.Consumed).GetLeftOut)}
+		l.known[c.id] = past{answer, rows}
 	}
 	return nil
 }
@@ -64,7 +67,9 @@ func (l *Landing) row(id, from, to git.ID, leftOut bool) *pb.Consumed {
 	return &pb.Consumed{Commit: id.Append(nil), Old: from.Append(nil), New: to.Append(nil), LeftOut: leftOut, Date: l.seconds()}
 }
 
-func (l *Landing) wasLeftOut(c commit) bool { return l.known[c.id].leftOut || len(l.skipsOf(c.id)) > 0 }
+func (l *Landing) wasLeftOut(c commit) bool {
+	return slices.ContainsFunc(l.known[c.id].rows, (*pb.Consumed).GetLeftOut) || len(l.skipsOf(c.id)) > 0
+}
 
 // refuseLeftOut refuses a fast-forward by a line of commits of which one has been left out.
 // The branch is then back at that commit's base or before, so what stood for the commit has been forced off.

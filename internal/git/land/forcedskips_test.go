@@ -76,10 +76,11 @@ func TestAForcedPushOfVersion4MovesOnlyTheMarkOfForgottenSkips(t *testing.T) {
 	b, base, _ := leftOut(t, 5)
 	b.forgetSkips(base)
 	push := &pb.Push{TimeMs: b.now() * 1000, Rules: &pb.Rules{Version: 4}}
-	after, err := land.Rewind(&b.store.Source, push, b.rewinds, b.tip, base, 4096)
+	move := protocol.Move{Update: &pb.Update{Old: b.tip.Bytes(), New: base.Bytes()}, Rewinds: b.rewinds, Past: 4096}
+	after, err := land.Rewind(&b.store.Source, push, []protocol.Move{move})
 	require.NoError(t, err)
-	require.Equal(t, base.Bytes(), after.SkipsWholeFrom)
-	require.Zero(t, after.WholeFrom)
+	require.Equal(t, base.Bytes(), after[0].SkipsWholeFrom)
+	require.Zero(t, after[0].WholeFrom)
 }
 
 func TestTheAdviceAfterAForcedPushDropsEveryCommitThatWasLeftOut(t *testing.T) {

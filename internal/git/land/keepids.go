@@ -64,6 +64,9 @@ func (l *Landing) landMerges(branch *upstream, firsts []commit) (Result, error) 
 
 // refuseKnown refuses commits that the branch has had, as a merge cannot leave one out. Onto is its tree.
 func (l *Landing) refuseKnown(branch *upstream, commits []commit, onto git.ID) error {
+	if err := l.recall(branch.line, branch.tip, commits...); err != nil {
+		return err
+	}
 	all, err := branch.lookFor(commits)
 	if err != nil {
 		return err

@@ -5,7 +5,7 @@
 //     blobs by their ids. What is cached, or stored but unreachable, changes only the cost.
 //   - The new tip has the tree that git pull --rebase would give, had the pusher first dropped
 //     the commits that earlier landings consumed. Wherever that is in doubt, the landing is refused.
-//   - No commit is left out without a word to the pusher.
+//   - No commit is left out without proof that the branch has had its change, nor without a word to the pusher.
 //   - Replicas vote on the result, so a change to it needs a new protocol.RulesVersion.
 package land
 
@@ -173,7 +173,7 @@ func (l *Landing) land(line *graph.Line, head, tip git.ID) (Result, error) {
 		return Result{}, err
 	}
 	if forward {
-		err := l.refuseRewound(commits, tip)
+		err := l.refuseRewound(line, commits, tip)
 		if err == nil && isLinear(commits) {
 			err = l.refuseLeftOut(commits)
 		} else if err == nil {

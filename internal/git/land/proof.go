@@ -8,7 +8,10 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/attr"
 	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
 )
+
+const rebaseAndCheck = "git pull --rebase, check the result, and land again"
 
 // unkept gives the objects of a merge their ids, and drops them.
 type unkept struct{ Objects }
@@ -28,32 +31,66 @@ func (l *Landing) isReplay(c commit, origin git.ID) (bool, error) {
 	if err != nil || c.FirstParent().IsZero() {
 		return false, err
 	}
-	base, onto, err := l.startingTrees([]commit{original}, c.FirstParent())
+	onto, err := parentTree(l.Objects, c.CommitHeader)
+	if err != nil {
+		return false, err
+	}
+	return l.replayGives(original, onto, c.Tree)
+}
+
+// replayGives reports whether replaying c on the tree onto gives the tree result.
+func (l *Landing) replayGives(c commit, onto, result git.ID) (bool, error) {
+	base, err := parentTree(l.Objects, c.CommitHeader)
 	if err != nil {
 		return false, err
 	}
 	m := &merger{reader: l.newReader(), made: unkept{l.Objects}, rule: byLine, version: l.Version}
 	m.readBytes = l.proofBytes
-	tree, err := m.root(base, original.Tree, onto)
+	tree, err := m.root(base, c.Tree, onto)
 	l.proofBytes = m.readBytes
 	if _, refused := errors.AsType[*git.Rejection](err); refused && m.readBytes <= maxReadBytes {
 		return false, nil
 	}
-	return err == nil && tree == c.Tree, err
+	return err == nil && tree == result, err
 }
 
-// twinOf is samePatch with trustsPatch.
+// checkLeftOut refuses a commit that a row has as left out, if these rules would not have left it out. Earlier ones needed no proof.
+func (l *Landing) checkLeftOut(row *pb.Consumed, tip git.ID) error {
+	if l.Version < protocol.ProofsLevel || !row.GetLeftOut() {
+		return nil
+	}
+	c, err := l.readCommit(git.IDOf(row.Commit))
+	if err != nil {
+		return err
+	}
+	then, err := l.readCommit(git.IDOf(row.New))
+	if err != nil {
+		return err
+	}
+	sound, err := l.trustsPatch(c, c.Tree, then.Tree)
+	if !sound && err == nil {
+		sound, err = l.replayGives(c, then.Tree, then.Tree)
+	}
+	if !sound && err == nil {
+		sound, err = l.reaches(tip, c.id)
+	}
+	if !sound && err == nil {
+		return conflict("%s was left out by an earlier landing, but the branch may lack its change: %s", c.id, rebaseAndCheck)
+	}
+	return err
+}
+
+// twinOf is samePatch with trustsPatch. Onto is the tree on which p is to land.
 func (u *upstream) twinOf(p pushed, onto git.ID) (twin git.ID, trusted bool, err error) {
 	if twin, err = u.samePatch(p); err == nil && !twin.IsZero() {
-		trusted, err = u.trustsPatch(p.commit, onto)
+		trusted, err = u.landing.trustsPatch(p.commit, u.firsts[0].Tree, p.Tree, onto) // Git compares patches with the head checked out.
 	}
 	return twin, trusted, err
 }
 
 // trustsPatch reports whether another commit with p's patch id may stand for it. That id has no white space and no line numbers.
-// So it counts only for files that Git compares by lines and the landing may merge by lines. Onto is the tree on which p is to land.
-func (u *upstream) trustsPatch(p commit, onto git.ID) (bool, error) {
-	l := u.landing
+// So it counts only for files that Git compares by lines and the landing may merge by lines, under the attributes of each of roots.
+func (l *Landing) trustsPatch(p commit, roots ...git.ID) (bool, error) {
 	if l.Version < protocol.ProofsLevel {
 		return true, nil
 	}
@@ -63,8 +100,7 @@ func (u *upstream) trustsPatch(p commit, onto git.ID) (bool, error) {
 	}
 	r, trusted := l.newReader(), true
 	err = r.eachFile(before, p.Tree, func(was, now git.Entry) (bool, error) {
-		// Git compares patches while the push's head is checked out.
-		for _, root := range []git.ID{u.firsts[0].Tree, p.Tree, onto} {
+		for _, root := range roots {
 			states, readable, err := r.attributesIn(root, either(was, now).Name())
 			if diff := states["diff"]; !readable || !hasTextMerge(states) || diff != attr.Unspecified && diff != attr.Set {
 				trusted = false
@@ -81,5 +117,5 @@ func (u *upstream) trustsPatch(p commit, onto git.ID) (bool, error) {
 
 // looksAlike refuses a commit that Git's rebase may leave out for twin, though the branch may lack its change.
 func looksAlike(id, twin git.ID) error {
-	return conflict("%s looks like %s on the branch, but may make another change: git pull --rebase, check the result, and land again", id, twin)
+	return conflict("%s looks like %s on the branch, but may make another change: %s", id, twin, rebaseAndCheck)
 }

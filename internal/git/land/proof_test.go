@@ -65,3 +65,14 @@ func TestAPatchThatLooksAlikeStandsOnlyForPlainText(t *testing.T) {
 		}
 	}
 }
+
+func TestACommitThatEarlierRulesLeftOutWronglyIsNotSaidToHaveLanded(t *testing.T) {
+	b := newBranch(t, git.SHA1, files{".gitattributes": "f -diff", "f": blocks("off", "off")})
+	mine := b.commit(b.tip, files{"f": blocks("off", "on")})
+	b.push(b.commit(b.tip, files{"f": blocks("on", "off")}))
+	b.version = 8
+	require.Contains(t, b.land(mine).Reason, "has made the same change", "a stored entry must run as it did")
+	b.version = 0
+	b.refuses(mine, "may lack its change")
+	b.refuses(b.commit(mine, files{"next": "1\n"}), "may lack its change")
+}

@@ -88,11 +88,10 @@ func (l *Landing) forget(line *graph.Line, rewinds *pb.Rewinds, dropped []*pb.Sk
 	return protocol.JoinRewinds(rewinds, forcedOff), nil
 }
 
-// keepSkips copies the skips to the rewinds of a forced move by push. Gone is what that takes off the branch, and whole says that it is all.
-func keepSkips(after, before *pb.Rewinds, gone []*graph.Node, whole bool, to git.ID, push *pb.Push) {
+// keepSkips copies the skips to the rewinds of a forced move by push.
+func keepSkips(after, before *pb.Rewinds, loss *graph.Loss, to git.ID, push *pb.Push) {
 	after.Skips, after.SkipsWholeFrom = before.GetSkips(), before.GetSkipsWholeFrom()
-	isMark := func(node *graph.Node) bool { return bytes.Equal(node.ID.Bytes(), after.SkipsWholeFrom) }
-	if len(after.SkipsWholeFrom) == 0 || whole && !slices.ContainsFunc(gone, isMark) {
+	if len(after.SkipsWholeFrom) == 0 || !loss.Partial && !slices.Contains(loss.Listed, git.IDOf(after.SkipsWholeFrom)) {
 		return
 	}
 	after.SkipsWholeFrom = to.Append(nil) // A mark that is off the branch would stop nobody.

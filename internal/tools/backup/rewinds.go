@@ -54,7 +54,7 @@ func (r remote) lackedRewinds(ctx context.Context, f folder, saved manifest, the
 		}
 		more = slices.DeleteFunc(more, func(more *pb.Rewinds) bool {
 			had := known[more.Ref]
-			return had != nil && protocol.JoinRewinds(had, more).EqualVT(had)
+			return had != nil && protocol.HasRewinds(had, more)
 		})
 		if len(more) > 0 {
 			lacked = append(lacked, types.EncodeRewinds(more))

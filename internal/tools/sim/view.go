@@ -271,8 +271,8 @@ func (c *checked) Redo(tip []byte, _ *pb.Settings, won *pb.Outcome) (bool, error
 }
 
 // The simulated landings need no rewinds, so none are kept.
-func (*checked) Rewind(*pb.Update, *pb.Rewinds, int) (*pb.Rewinds, error) { return nil, nil }
-func (view) Rewinds(string) (*pb.Rewinds, error)                          { return nil, nil }
+func (*checked) Rewind([]protocol.Move) ([]*pb.Rewinds, error) { return nil, nil }
+func (view) Rewinds(string) (*pb.Rewinds, error)               { return nil, nil }
 
 func (c *checked) Bytes() int { return len(c.pack) }
 

@@ -1,0 +1,182 @@
+package land_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/internal/git/graph"
+	"quorate/internal/git/land"
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
+	"quorate/internal/tools/knownissue"
+)
+
+const (
+	// landingTime is when every landing takes place, in seconds.
+	landingTime = 1_800_000_000
+	future      = 2 * landingTime
+)
+
+// dated returns a copy of a commit with another date.
+func (b *branch) dated(commit git.ID, date int) git.ID {
+	header := b.header(commit)
+	return b.add(gittest.Commit(header.Tree, date, fmt.Sprint("dated ", len(b.made)), header.FirstParent()))
+}
+
+// bury returns the last of some empty commits on top of head. Date is given each one's right date.
+func (b *branch) bury(head git.ID, commits int, date func(now int) int) git.ID {
+	tree := b.header(head).Tree
+	for range commits {
+		head = b.add(gittest.Commit(tree, date(int(b.now())), "more", head))
+	}
+	return head
+}
+
+func onTime(now int) int { return now }
+
+func TestNeitherDatesNorOtherReferencesDecideWhatWasForcedOff(t *testing.T) {
+	t.Parallel()
+	for clock, date := range map[string]func(int) int{
+		"right": onTime, "slow": func(int) int { return 1 }, "fast": func(now int) int { return future + now },
+		"fast by turns": func(now int) int { return now + now%2*future },
+	} {
+		for _, test := range []struct {
+			name, others    string
+			commits, beside int
+			deleted         bool
+		}{
+			{name: "main", commits: 3, others: "tags", beside: 3000},
+			{name: "topic", commits: 100, others: "heads", beside: 1500},
+			{name: "topic", commits: 100, deleted: true},
+			{name: "main", commits: 5000},
+		} {
+			for _, ahead := range []int{0, future} {
+				t.Run(fmt.Sprint(clock, test, ahead), func(t *testing.T) {
+					t.Parallel()
+					b, _ := diverged(t)
+					clean, to := b.tip, b.tip
+					secret := b.dated(b.commit(clean, files{"secret": "hunter2\n"}), int(b.now())+ahead)
+					middle := b.bury(secret, test.commits/2, date)
+					top := b.push(b.bury(middle, test.commits/2+1, date))
+					var others []*pb.Update
+					for i := range test.beside {
+						others = append(others, &pb.Update{Ref: fmt.Sprint("refs/", test.others, "/", i), Old: top.Bytes(), New: clean.Bytes()})
+					}
+					if test.deleted {
+						to = git.ID{}
+					}
+					b.pushAt(b.now(), "refs/heads/"+test.name, to, others...)
+					b.tip = clean
+					for range 2 { // By fast-forward, and then by replay.
+						b.refuses(secret, "forced off the branch")
+						_, refusal := b.try(middle)
+						require.NotEmpty(t, refusal)
+						b.land(b.commit(clean, files{b.tip.String(): "new\n"}))
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestCommitsFromTheFutureStopNoLandingWhenManyPushesForceThemOff(t *testing.T) {
+	b, _ := diverged(t)
+	clean := b.tip
+	var firsts []git.ID
+	for range 4 {
+		firsts = append(firsts, b.dated(b.commit(clean, nil), future))
+		b.push(b.bury(firsts[len(firsts)-1], protocol.MaxRewound/2, func(now int) int { return future + now }))
+		b.push(clean)
+	}
+	// A restore joins them with the present ones, and a landing with the gateway's doubt.
+	saved := b.rewinds
+	b.rewinds = protocol.AddRewinds(&pb.Rewinds{WholeFrom: 1}, saved, &pb.Push{TimeMs: b.now() * 1000, Rules: b.rules()})
+	require.True(t, protocol.HasRewinds(b.rewinds, saved))
+	require.False(t, protocol.HasRewinds(&pb.Rewinds{WholeFrom: 1}, saved))
+	b.rewinds = protocol.JoinRewinds(b.rewinds, &pb.Rewinds{WholeFrom: 2})
+	for _, first := range firsts {
+		b.refuses(first, first.String()+" was forced off")
+	}
+	b.land(b.commit(clean, files{"new": "1\n"}))
+}
+
+func TestCommitsFromTheFutureThatStayHideNoneThatGo(t *testing.T) {
+	b, _ := diverged(t)
+	ahead := func(now int) int { return future + now }
+	clean := b.bury(b.tip, 2, ahead)
+	secret := b.dated(b.commit(clean, files{"secret": "hunter2\n"}), future)
+	b.push(b.bury(secret, 2*protocol.MaxRewound, ahead))
+	b.push(b.bury(clean, 3, func(int) int { return 1 }))
+	b.refuses(secret, secret.String()+" was forced off")
+}
+
+func TestACommitFromTheFutureStaysOffWhenItsReplayIsForgotten(t *testing.T) {
+	b, base := diverged(t)
+	clean, secret := b.tip, b.dated(b.commit(base, files{"secret": "hunter2\n"}), future)
+	b.land(secret)
+	b.push(b.bury(b.tip, protocol.MaxRewound, func(now int) int { return landingTime + now }))
+	b.pushAt(landingTime+b.now(), "refs/heads/main", clean)
+	b.refuses(secret, "too old to tell")
+}
+
+func TestWhatADeleteDoesNotReadIsRefusedByItsDate(t *testing.T) {
+	b, _ := diverged(t)
+	clean, secret := b.tip, b.commit(b.tip, files{"secret": "hunter2\n"})
+	b.push(b.bury(secret, graph.MaxDeletedCommits, func(int) int { return 1 }))
+	b.push(git.ID{})
+	b.tip = clean
+	b.refuses(secret, "too old to tell")
+	b.land(b.commit(clean, files{"new": "1\n"}))
+}
+
+func TestADateInTheFutureThatEarlierRulesStoredStopsNoLanding(t *testing.T) {
+	b, _ := diverged(t)
+	clean := b.tip
+	b.version = 8
+	b.push(b.bury(clean, 2*protocol.MaxRewound, func(now int) int { return future + now }))
+	b.push(clean)
+	b.version = 0
+	var broken error
+	if _, refusal := b.try(b.commit(clean, files{"new": "1\n"})); refusal != "" {
+		broken = errors.New(refusal)
+	}
+	knownissue.Expect(t, "stored-future-date-stops-landings", "too old to tell", broken)
+}
+
+// readCounter counts the objects that are read.
+type readCounter struct {
+	git.Source
+	reads int
+}
+
+func (c *readCounter) Read(id git.ID) (git.Object, error) {
+	c.reads++
+	return c.Source.Read(id)
+}
+
+func TestARewriteOfManyBranchesReadsTheirHistoryAFewTimes(t *testing.T) {
+	t.Parallel()
+	const commits, branches = 20_000, 200
+	b, _ := diverged(t)
+	was, now := b.bury(b.tip, commits, onTime), b.bury(b.commitTree(b.header(b.tip).Tree), commits, onTime)
+	var moves []protocol.Move
+	for range branches {
+		was, now = b.bury(was, 1, onTime), b.bury(now, 1, onTime)
+		for _, u := range []*pb.Update{{Old: was.Append(nil), New: now.Append(nil)}, {Old: b.tip.Append(nil), New: was.Append(nil)}} {
+			moves = append(moves, protocol.Move{Update: u, Past: 2, Future: 2})
+		}
+	}
+	source := &readCounter{Source: &b.store.Source}
+	all, err := land.Rewind(source, &pb.Push{TimeMs: b.now() * 1000, Rules: b.rules()}, moves)
+	require.NoError(t, err)
+	require.Greater(t, source.reads, 2*commits)
+	require.Less(t, source.reads, 15*commits)
+	for i, rewinds := range all {
+		require.Equal(t, i%2 == 1, rewinds == nil, "only a fast-forward takes nothing off")
+	}
+}
