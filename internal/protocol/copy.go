@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 
@@ -12,6 +13,33 @@ func Follows(s *pb.State) bool { return s.GetMeta().GetOrigin().GetFollows() }
 
 // IsVerbatim reports whether a push copies a state, or ends a repository's time as a copy.
 func IsVerbatim(push *pb.Push) bool { return push.GetReplace().GetVerbatim() }
+
+// IsPartlyCopied reports whether a repository is a copy with references that its origin never had.
+func IsPartlyCopied(s *pb.State) bool {
+	return Follows(s) && IsUnfinished(s.Meta) && len(s.Meta.Origin.Digest) == 0
+}
+
+// LongAgoMs is the Update.replaced_ms of a value that readers may no longer fetch.
+const LongAgoMs = 1
+
+// ReplacedMs returns when the primary replaced the old value of one of an entry's updates.
+func ReplacedMs(e *pb.Entry, u *pb.Update) int64 { return cmp.Or(u.ReplacedMs, e.TimeMs) }
+
+// OwedFrom returns the first position that a repository's post-receive webhook has yet to take, in whichever cluster. It is zero if there is none.
+func OwedFrom(s *pb.State) Position {
+	meta := s.GetMeta()
+	switch origin := meta.GetOrigin(); {
+	case Follows(s):
+		return Position(origin.OwedFrom)
+	case !HasUndelivered(s) && !meta.GetOwed():
+		return 0
+	case meta.Delivered < origin.GetHeldAt() && origin.OwedFrom != 0:
+		return Position(origin.OwedFrom)
+	case meta.Delivered <= origin.GetHeldAt():
+		return Position(origin.GetShown()) + 1
+	}
+	return ShownAt(s, meta.Delivered) + 1
+}
 
 // unsentMark has an @, which no name that a user chooses has.
 const unsentMark = "~unsent@"

@@ -61,7 +61,7 @@ func ShownEntry(e *pb.Entry) Position { return Position(e.Offset + e.Position) }
 
 // ResultAt returns the answer to a push that one of the entries that led to a state shows.
 func ResultAt(s *pb.State, index uint64, outcome *pb.Outcome) *pb.Result {
-	return &pb.Result{Outcome: outcome, Position: index, Shown: uint64(ShownAt(s, cmp.Or(outcome.FirstPosition, index)))}
+	return &pb.Result{Outcome: outcome, Position: index, Shown: cmp.Or(outcome.FirstShown, uint64(ShownAt(s, cmp.Or(outcome.FirstPosition, index))))}
 }
 
 // WithOffset returns one of the entries that led to a state, with its offset even if an earlier release stored none.

@@ -167,10 +167,8 @@ func (c *change) markDiverged() {
 
 func (c *change) putEntry(stored *db.StoredEntry) {
 	c.batch.Put(c.r.keys.Numbered(db.EntryPart, stored.Entry.Position), stored)
-	for _, v := range stored.Entry.Pushes {
-		if key := v.Push.GetKey(); key != "" {
-			c.batch.Set(c.r.keys.Keyed(key, stored.Entry.Position), nil)
-		}
+	for _, key := range protocol.KeysIn(stored.Entry) {
+		c.batch.Set(c.r.keys.Keyed(key, stored.Entry.Position), nil)
 	}
 }
 

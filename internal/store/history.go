@@ -93,7 +93,7 @@ func (v *View) entry(position uint64) (found *db.StoredEntry, err error) {
 // Keyed implements replica.View.
 func (v *View) Keyed(key string) (*pb.Voted, uint64, error) {
 	for _, logged := range slices.Backward(v.state.newest) {
-		if voted := keyedIn(logged.Entry, key); voted != nil {
+		if voted := protocol.KeyedIn(logged.Entry, key); voted != nil {
 			return voted, logged.Entry.Position, nil
 		}
 	}
@@ -106,19 +106,10 @@ func (v *View) Keyed(key string) (*pb.Voted, uint64, error) {
 		return nil, 0, err
 	}
 	stored, err := v.entry(position)
-	if voted := keyedIn(stored.GetEntry(), key); voted != nil {
+	if voted := protocol.KeyedIn(stored.GetEntry(), key); voted != nil {
 		return voted, position, nil
 	}
 	return nil, 0, err
-}
-
-func keyedIn(entry *pb.Entry, key string) *pb.Voted {
-	for _, v := range slices.Backward(entry.GetPushes()) {
-		if key != "" && v.Push.Key == key {
-			return v
-		}
-	}
-	return nil
 }
 
 // Pack implements replica.View.
@@ -186,9 +177,7 @@ func (c *change) trim(old []*pb.Entry) error {
 }
 
 func (c *change) dropKeys(entry *pb.Entry) {
-	for _, v := range entry.Pushes {
-		if v.Push.Key != "" {
-			c.batch.Delete(c.r.keys.Keyed(v.Push.Key, entry.Position))
-		}
+	for _, key := range protocol.KeysIn(entry) {
+		c.batch.Delete(c.r.keys.Keyed(key, entry.Position))
 	}
 }

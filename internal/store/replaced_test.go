@@ -132,3 +132,21 @@ func TestAShallowCommitThatAForkLacksNeedsNoListOfObjects(t *testing.T) {
 		require.Empty(t, answer.Unshallow)
 	}
 }
+
+func TestACopyCountsTheGraceFromItsPrimarysWrite(t *testing.T) {
+	t.Parallel()
+	n, client := newNode(t, Options{}), gittest.New(t, git.SHA1)
+	n.now = time.Now()
+	n.create(demo, git.SHA1)
+	base := n.grow(demo, client, 1)
+	for _, age := range []time.Duration{0, 2 * protocol.ReadersGrace} {
+		replaced := n.grow(demo, client, 1)
+		client.Git("reset", "--hard", base.String())
+		push := n.pushOf(demo, main, base, nil)
+		push.Updates[0].ReplacedMs = time.Now().Add(-age).UnixMilli()
+		must(n.check(demo, push, nil)).commit()
+		request := &pb.Fetch{Wants: git.RawIDs([]git.ID{replaced}), Confined: true, Done: true}
+		fetched := must(n.view(demo).Round(t.Context(), request, fetch.Budget{Objects: 1000, Bytes: 1 << 20}))
+		require.Equal(t, age == 0, len(fetched.Pack) > 0, "replaced %v ago", age)
+	}
+}

@@ -73,7 +73,7 @@ func FeedEventsOf(repo string, entry *pb.Entry) []FeedEvent {
 			event.Op = Copy
 		case v.Push.Replace != nil:
 			event.Head, event.Settings = EscapeRef(v.Outcome.Meta.Head), changeOf(v.Push.OldSettings, v.Outcome.Meta.Settings)
-			event.Restored = v.Push.NewTimeline != nil
+			event.Restored = v.Push.NewTimeline != nil && !v.Push.NewTimeline.Promotion
 		case v.Push.Op == pb.Op_OP_CONFIGURE || protocol.IsUnfinished(v.Push.Meta):
 			event.Head, event.Settings = EscapeRef(v.Push.Meta.GetHead()), changeOf(v.Push.OldSettings, v.Push.Meta.GetSettings())
 		}

@@ -51,6 +51,9 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 			ForkOf: asked.GetForkOf(), ForkPosition: asked.GetForkPosition(), Stage: asked.GetStage(),
 			PositionOffset: meta.GetPositionOffset(), EarlierOffsets: meta.GetEarlierOffsets(), Origin: meta.GetOrigin(),
 		}
+		if meta.Origin == nil && push.Term != 0 {
+			meta.Origin = &pb.Origin{Term: push.Term}
+		}
 		protocol.RaiseOffset(meta, state.GetPosition(), asked.GetPositionOffset())
 	case meta.GetStorageId() == 0:
 		return reject(pb.Verdict_NO_REPOSITORY, "", "repository not found")

@@ -8,10 +8,15 @@ import (
 // This file is the verbatim form of rule 21, by which a follower copies a repository of its primary.
 
 // CheckCopy keeps every write from a repository that follows, apart from the copying and the end of a tombstone's time.
-// Only replicas ask. A gateway of a cluster that has been promoted takes the verdict as its cue to end the following.
+// In a cluster that has taken over from another, it also keeps them from any name that has had no reset since, as the other may have used
+// its next positions. Only replicas ask. A gateway takes the verdict as its cue to make that reset.
 func CheckCopy(state *pb.State, push *pb.Push) *pb.Outcome {
 	if protocol.Follows(state) && !protocol.IsVerbatim(push) && push.Op != pb.Op_OP_EXPIRE {
 		return reject(pb.Verdict_FOLLOWS, "", "the repository is a copy of another cluster's")
+	}
+	meta := state.GetMeta()
+	if push.Term > meta.GetOrigin().GetTerm() && (meta.GetGeneration() != 0 || push.Op == pb.Op_OP_CREATE && push.NewTimeline == nil) {
+		return reject(pb.Verdict_FOLLOWS, "", "the name has had no reset since another cluster was the primary")
 	}
 	return nil
 }

@@ -40,10 +40,12 @@ func Repeat(state *pb.State, push *pb.Push, first *pb.Voted, position uint64) *p
 	case first == nil || position < state.Born && !outlivesUndelete(state, push, first.Push) ||
 		earliestMs(push)-latestMs(first.Push) > protocol.KeyLifetime.Milliseconds():
 		return nil
+	case push.Rules.GetVersion() >= protocol.ProofsLevel && !protocol.IsInHistory(state, first, position):
+		return nil // A switch of regions has taken the write back, or came before it had crossed.
 	case !sameRequest(first.Push, push):
 		return reject(pb.Verdict_INVALID, "", "the idempotency key was used for another request")
 	default:
-		return &pb.Outcome{Verdict: pb.Verdict_REPEATED, First: first.Outcome, FirstPosition: position}
+		return &pb.Outcome{Verdict: pb.Verdict_REPEATED, First: first.Outcome, FirstPosition: position, FirstShown: first.CarriedFrom.GetPosition()}
 	}
 }
 

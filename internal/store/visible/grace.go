@@ -50,15 +50,13 @@ func pastGrace(v Replica, repo *browse.Repo, ids []git.ID, unreached ReachTest) 
 	return unreached(&withReplaced, ids)
 }
 
-// eachJustReplaced calls each for the values that an entry replaced, if it is within the grace and no prune has followed.
-// An entry from a clock that is far ahead gets no grace, and not a longer one.
+// eachJustReplaced calls each for the values that an entry replaced, if that is within the grace and no prune has followed.
+// A copy goes by the time at which its primary replaced them. A time from a clock that is far ahead gets no grace, and not a longer one.
 func eachJustReplaced(v Replica, entry *pb.Entry, each func(git.ID)) {
-	if time.Since(time.UnixMilli(entry.TimeMs)).Abs() > protocol.ReadersGrace || entry.TimeMs <= v.Meta().GetPurgedMs() {
-		return
-	}
+	now, prunedMs := time.Now(), v.Meta().GetPurgedMs()
 	for _, voted := range entry.Pushes {
 		for _, u := range protocol.AppliedUpdates(voted) {
-			if len(u.Old) > 0 {
+			if ms := protocol.ReplacedMs(entry, u); len(u.Old) > 0 && ms > prunedMs && now.Sub(time.UnixMilli(ms)).Abs() <= protocol.ReadersGrace {
 				each(git.IDOf(u.Old))
 			}
 		}
