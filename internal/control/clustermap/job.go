@@ -48,6 +48,12 @@ func (j Job) get(ctx context.Context) (state jobState, revision int64, _ error) 
 	return state, revision, nil
 }
 
+// Checkpoint returns the last that was saved.
+func (j Job) Checkpoint(ctx context.Context) (string, error) {
+	state, _, err := j.get(ctx)
+	return state.Checkpoint, err
+}
+
 // Reset takes the job from its holder, and has the next one start from what change makes of the checkpoint.
 // It calls change again if another write came first.
 func (j Job) Reset(ctx context.Context, change func(checkpoint string) (string, error)) error {

@@ -448,8 +448,10 @@ type ReadRequest struct {
 	Limit  uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	WaitMs uint32                 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// to_end has pages say that there is more until the reader has had all that was logged when it first asked so.
-	ToEnd         bool   `protobuf:"varint,4,opt,name=to_end,json=toEnd,proto3" json:"to_end,omitempty"`
-	Shard         *Shard `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	ToEnd bool   `protobuf:"varint,4,opt,name=to_end,json=toEnd,proto3" json:"to_end,omitempty"`
+	Shard *Shard `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	// every_entry has a page end the wait even if its entries make no event.
+	EveryEntry    bool `protobuf:"varint,10,opt,name=every_entry,json=everyEntry,proto3" json:"every_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +519,13 @@ func (x *ReadRequest) GetShard() *Shard {
 		return x.Shard
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetEveryEntry() bool {
+	if x != nil {
+		return x.EveryEntry
+	}
+	return false
 }
 
 type Page struct {
@@ -1249,13 +1258,16 @@ const file_internal_protocol_feedpb_feed_proto_rawDesc = "" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\">\n" +
 	"\aTrimmed\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
-	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"\x96\x01\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"\xb7\x01\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x15\n" +
 	"\x06to_end\x18\x04 \x01(\bR\x05toEnd\x12)\n" +
-	"\x05shard\x18\x05 \x01(\v2\x13.quorate.feed.ShardR\x05shard\"\xc1\x01\n" +
+	"\x05shard\x18\x05 \x01(\v2\x13.quorate.feed.ShardR\x05shard\x12\x1f\n" +
+	"\vevery_entry\x18\n" +
+	" \x01(\bR\n" +
+	"everyEntry\"\xc1\x01\n" +
 	"\x04Page\x123\n" +
 	"\thistories\x18\x01 \x03(\v2\x15.quorate.feed.HistoryR\thistories\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +

@@ -177,6 +177,8 @@ func (m *ReadRequest) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			m.Shard.ReadFields(r)
 			r.Leave(outer)
+		case 10:
+			m.EveryEntry = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

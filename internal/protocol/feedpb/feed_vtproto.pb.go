@@ -161,6 +161,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.WaitMs = m.WaitMs
 	r.ToEnd = m.ToEnd
 	r.Shard = m.Shard.CloneVT()
+	r.EveryEntry = m.EveryEntry
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -642,6 +643,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 		return false
 	}
 	if !this.Shard.EqualVT(that.Shard) {
+		return false
+	}
+	if this.EveryEntry != that.EveryEntry {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1412,6 +1416,16 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EveryEntry {
+		i--
+		if m.EveryEntry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Shard != nil {
 		size, err := m.Shard.MarshalToSizedBufferVT(dAtA[:i])
@@ -2300,6 +2314,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.Shard != nil {
 		l = m.Shard.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EveryEntry {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

@@ -49,7 +49,8 @@ type lag struct {
 type debt struct {
 	lag
 	hook *pb.Webhook
-	// place is the repository's present one, unless the lag has its events.
+	// state and place are the repository's present ones, unless the lag has its events.
+	state *pb.State
 	place router.Place
 	// generation, if set, is the repository's present one. It stands for that of events that are lost.
 	generation uint64
@@ -81,10 +82,18 @@ func (e *engine) call(ctx context.Context, repo string, d debt) (_ protocol.Posi
 
 // reread returns the start of the lag with its events, or with the one which says that they are lost.
 func (d debt) reread(ctx context.Context, cluster router.Cluster) (lag, error) {
-	l, place := d.lag, d.place
+	l, place, origin := d.lag, d.place, d.state.GetMeta().GetOrigin()
+	if uint64(l.After) < origin.GetShown() {
+		return d.rereadCarried(ctx, cluster)
+	} else if origin.GetFollows() { // They never crossed.
+		return lag{l.After, l.Through, []types.FeedEvent{gapEvent(place.Repo, l.Through)}}, nil
+	}
 	after, present, err := router.IndexOf(ctx, cluster, place, l.After)
 	if err != nil {
 		return l, err
+	}
+	if heldAt := origin.GetHeldAt(); heldAt > 0 && (uint64(l.After) == origin.Shown || present && after < heldAt) { // The reset comes next.
+		after, present = heldAt, true
 	}
 	if !present || after == place.Position { // The lag begins in a timeline that was abandoned.
 		through := max(l.Through, place.Shown())

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync/atomic"
@@ -25,6 +26,9 @@ type Hooks struct {
 	// Paused says that the checkpoint has what was waiting when PostReceive was turned off. Earlier releases abandoned it.
 	Paused bool `json:"paused,omitempty"`
 }
+
+// MayBeOwed reports whether events may be waiting for a post-receive webhook.
+func (h Hooks) MayBeOwed() bool { return h.PostReceive != nil || h.Paused }
 
 // ClusterHooks keeps the cluster's webhooks in control, and calls the post-receive one. That is
 // done by one gateway at a time, as a reader of the feed, so it adds no write to any repository.
@@ -77,6 +81,33 @@ func (c *ClusterHooks) Change(ctx context.Context, edit func(*Hooks) error) erro
 		slog.Warn("the cluster's next post-receive webhook will also hear of the events from now until it is set", "error", err)
 	}
 	return nil
+}
+
+// Backlog returns all that the post-receive webhook has yet to take, for another region to take over. It fails while that is too much.
+func (c *ClusterHooks) Backlog(ctx context.Context) (string, error) {
+	text, err := c.job.Checkpoint(ctx)
+	if err != nil || !c.Get().MayBeOwed() {
+		return "", err
+	}
+	return parseCheckpoint(text).closed(ctx, c.Feed)
+}
+
+// TakeOver has the post-receive webhook hear of a backlog, which may be empty, and of what follows.
+// Idle must fail if this region may have taken a write since it became a follower, as the webhook would miss that.
+func (c *ClusterHooks) TakeOver(ctx context.Context, backlog string, idle func() error) error {
+	hooks := c.Get()
+	if !hooks.MayBeOwed() {
+		return nil
+	}
+	from := checkpoint{Now, parseCheckpoint(backlog).lags}
+	text, err := from.format()
+	if hooks.PostReceive != nil {
+		text, err = from.opened(ctx, c.Feed)
+	}
+	if err := cmp.Or(err, idle()); err != nil {
+		return err
+	}
+	return c.job.Reset(ctx, func(string) (string, error) { return text, nil })
 }
 
 // Run takes its turn at calling the post-receive webhook, until ctx ends.

@@ -45,7 +45,7 @@ func (s *Service) Read(ctx context.Context, request *feedpb.ReadRequest) (*feedp
 	for _, end := range session.ends {
 		unsettled = append(unsettled, end.Unsettled...)
 	}
-	page, err := session.read(ctx, limit, deadline)
+	page, err := session.read(ctx, limit, deadline, request.EveryEntry)
 	if err == nil && request.ToEnd && !page.Reopened {
 		page.Unsettled = slices.DeleteFunc(unsettled, func(repo string) bool { return !InShard(request.Shard, repo) })
 		page.More, err = session.isShortOfEnds()

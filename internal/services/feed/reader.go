@@ -79,6 +79,8 @@ type Reader struct {
 	Up func(node string) bool
 	// Shard is nil for the whole feed.
 	Shard *feedpb.Shard
+	// EveryEntry has a page name each repository whose position has moved. If its entries make no event, it gets one with only the name.
+	EveryEntry bool
 }
 
 // Read returns the events that follow a cursor. An empty cursor is the start of what is kept.
@@ -137,7 +139,10 @@ func (r *Reader) askNodes(ctx context.Context, text string, limit int, deadline 
 		}
 		asked = append(asked, node)
 		var page *feedpb.Page
-		request := &feedpb.ReadRequest{Cursor: text, Shard: r.Shard, Limit: uint32(limit), WaitMs: uint32(max(time.Until(deadline), 0).Milliseconds()), ToEnd: toEnd}
+		request := &feedpb.ReadRequest{
+			Cursor: text, Shard: r.Shard, Limit: uint32(limit), WaitMs: uint32(max(time.Until(deadline), 0).Milliseconds()), ToEnd: toEnd,
+			EveryEntry: r.EveryEntry,
+		}
 		err = r.Nodes(ctx, node, true, func(ctx context.Context, stub feedpb.FeedClient) (err error) {
 			page, err = stub.Read(ctx, request)
 			return err
@@ -153,6 +158,11 @@ func (r *Reader) askNodes(ctx context.Context, text string, limit int, deadline 
 			text, cutOff = page.Cursor, true
 		case err == nil || errors.Is(err, ErrExpired) || errors.Is(err, ErrReopened):
 			events := eventsOf(page.GetHistories()...)
+			for _, h := range page.GetHistories() {
+				if r.EveryEntry && len(h.Entries) > 0 && len(eventsOf(h)) == 0 {
+					events = append(events, types.FeedEvent{Repository: h.Repo, Event: types.Event{Time: time.UnixMilli(h.Entries[0].TimeMs)}})
+				}
+			}
 			for _, repo := range page.GetUnsettled() {
 				events = append(events, types.FeedEvent{Repository: repo, Event: types.Event{Time: time.Now()}})
 			}

@@ -197,7 +197,7 @@ func (r *relay) owed(ctx context.Context, repo string) (d debt, err error) {
 		err = r.rereads.Wait(ctx)
 	}
 	if len(d.events) == 0 && err == nil {
-		_, d.place, err = router.Current(ctx, r.cluster, repo)
+		d.state, d.place, err = router.Current(ctx, r.cluster, repo)
 	}
 	return d, err
 }

@@ -108,12 +108,15 @@ func (d *Deliverer) owed(ctx context.Context, repo string) (debt, error) {
 	if err != nil {
 		return debt{}, err
 	}
+	if state.Meta.Delivered <= state.Meta.Origin.GetHeldAt() { // Clients saw other positions than those entries have here.
+		delivered = protocol.OwedFrom(state) - 1
+	}
 	a.current, a.place, a.sent = state, place, max(a.sent, delivered)
 	if a.sent >= place.Shown() {
 		return debt{}, nil
 	}
 	owed := lag{After: a.sent, Through: place.Shown()}
-	return debt{lag: owed, hook: hookOf(state), place: place, generation: state.Meta.Generation, hears: underWebhook}, nil
+	return debt{lag: owed, hook: hookOf(state), state: state, place: place, generation: state.Meta.Generation, hears: underWebhook}, nil
 }
 
 // underWebhook reports whether a post-receive webhook was in force for a write. None is for a restore, of which it hears only the reset.
@@ -131,7 +134,7 @@ func (d *Deliverer) took(repo string, through protocol.Position) pause {
 	a.sent = max(a.sent, through)
 	wait := saveGap - time.Since(a.savedAt)
 	sent, present := a.place.Timelines.IndexOf(a.sent)
-	if meta := a.current.Meta; wait <= 0 && present && sent > meta.Delivered {
+	if meta := a.current.Meta; wait <= 0 && present && sent > meta.Delivered && uint64(a.sent) > meta.Origin.GetShown() {
 		// If this fails, a later turn finds the cursor behind and tries again.
 		d.cluster.Push(repo, &pb.Push{Op: pb.Op_OP_DELIVERED, Generation: meta.Generation, Meta: &pb.Meta{Delivered: sent}}, nil)
 		wait = saveGap

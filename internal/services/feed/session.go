@@ -109,7 +109,7 @@ func windowFor(limit, disks int) int { return min(limit, 16+6*limit/max(disks, 1
 
 // read returns the next page. If it has no events, it first waits for some until a deadline.
 // A node that is cut off waits only for nodeTimeout, since the events may be where it cannot see them.
-func (s *session) read(ctx context.Context, limit int, deadline time.Time) (*feedpb.Page, error) {
+func (s *session) read(ctx context.Context, limit int, deadline time.Time, everyEntry bool) (*feedpb.Page, error) {
 	for began := time.Now(); ; {
 		s.followDisks()
 		_ = wake.After(ctx, s.gap-time.Since(s.filledAt)) // The end of ctx shows below.
@@ -134,7 +134,8 @@ func (s *session) read(ctx context.Context, limit int, deadline time.Time) (*fee
 		if more {
 			s.filledAt = time.Time{}
 		}
-		if p.events > 0 || ended(ctx) || !time.Now().Before(deadline) || time.Since(began) >= nodeTimeout && s.isCutOff() {
+		hasNews := p.events > 0 || everyEntry && len(p.histories) > 0
+		if hasNews || ended(ctx) || !time.Now().Before(deadline) || time.Since(began) >= nodeTimeout && s.isCutOff() {
 			return &feedpb.Page{Histories: p.histories, Cursor: s.cursor(), More: more, Incomplete: !s.coversEveryGroup(p.heard)}, nil
 		}
 		if !more {

@@ -1,0 +1,48 @@
+package feed
+
+import (
+	"context"
+	"slices"
+
+	"quorate/internal/api/types"
+	"quorate/internal/consensus/router"
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/feedpb"
+	"quorate/internal/protocol/pb"
+)
+
+// rereadCarried is reread for positions from before this cluster took the repository over. Its copies have carried their entries.
+func (d debt) rereadCarried(ctx context.Context, cluster router.Cluster) (lag, error) {
+	origin, last := d.state.Meta.Origin, d.state.Position
+	if !origin.Follows {
+		last = origin.HeldAt
+	}
+	after, err := router.SearchEntries(ctx, cluster, d.place, last, func(e *pb.Entry) bool {
+		reached := protocol.ReachedBy(d.state, e)
+		return reached != nil && reached.Position <= uint64(d.After)
+	})
+	// Found has the entries that follow the lag's start with none missing, unless a reset says so. Next is the first after a missing one.
+	var found []*pb.Entry
+	through, next := d.After, protocol.Position(origin.Shown)+1
+	for err == nil && after < last && len(found) < maxUpdates {
+		var page []*pb.Entry
+		page, err = router.StoredEntries(ctx, cluster, d.place, after, min(last-after, maxUpdates))
+		for _, stored := range page {
+			after = stored.Position
+			for _, e := range protocol.HistoryIn(d.state, stored) {
+				if at := protocol.ShownEntry(e); at == through+1 || at > through && slices.ContainsFunc(types.EventsOf(e, false), types.Event.IsReset) {
+					found, through = append(found, e), at
+				} else if at > through {
+					next = min(next, at)
+				}
+			}
+		}
+	}
+	if len(found) == 0 {
+		return lag{d.After, next - 1, []types.FeedEvent{gapEvent(d.place.Repo, next-1)}}, err
+	}
+	if d.hears != nil {
+		found = withPushes(found, d.hears)
+	}
+	return lag{d.After, through, eventsOf(&feedpb.History{Repo: d.place.Repo, Entries: found})}.past(d.After), err
+}
