@@ -22,7 +22,9 @@ var (
 	ErrBlocked      = errors.New("this repository is blocked")
 	ErrOverLimit    = errors.New("over the limit")
 	ErrStopping     = fmt.Errorf("%w: this gateway is stopping, try again shortly", admission.ErrBusy)
-	ErrOverdue      = fmt.Errorf("%w: the request was not served within limits.request_time", admission.ErrBusy)
+	// ErrCopying is for a follower's read that has met a copy between two of the primary's states.
+	ErrCopying = fmt.Errorf("%w: this follower is still copying the repository, try again shortly", admission.ErrBusy)
+	ErrOverdue = fmt.Errorf("%w: the request was not served within limits.request_time", admission.ErrBusy)
 	// ErrWebhookFailed is the tenant's failure, not the cluster's.
 	ErrWebhookFailed = errors.New("pre-receive webhook did not answer, so the push is refused")
 	// ErrClientGone is in the error of a read or write that the client's connection failed.

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"io"
 
 	"quorate/internal/base/admission"
 	"quorate/internal/config"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/offloop"
 	"quorate/internal/protocol/pb"
 )
 
@@ -22,10 +24,12 @@ type Client struct {
 // Identified is the Conn of a transport that has clients.
 type Identified interface{ Client() Client }
 
-// Serves reports whether this cluster's own copy of the session's repository exists, and is open to it.
-func (r *Repos) Serves(s *Session) bool {
-	state, _, err := router.Current(s.Ctx, r.Cluster, s.Repo)
-	return err == nil && s.CheckServed(state) == nil
+// AwaitCopy waits for a follower's copy of a repository to be whole.
+type AwaitCopy func(ctx context.Context, repo string) error
+
+// Ends reports whether a read has failed with ErrCopying, and is now worth repeating.
+func (await AwaitCopy) Ends(ctx context.Context, repo string, failure error) bool {
+	return errors.Is(failure, ErrCopying) && await != nil && offloop.Do(func() error { return await(ctx, repo) }) == nil
 }
 
 // AcceptCopy returns nil if a follower's copy may be served in place of a failure to reach the primary, and tells the client so.

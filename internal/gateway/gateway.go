@@ -96,6 +96,8 @@ type Session struct {
 	// inDoubt says that they may have been taken away without this gateway's knowing.
 	inDoubt bool
 	Conn
+	// Follows says that the cluster is a follower. It has no read lease, as its primary's writes wait for none.
+	Follows bool
 }
 
 // RightsHoldFor spares a request that arrives at once a second check of its rights.
@@ -168,6 +170,8 @@ func (s *Session) CheckServed(state *pb.State) error {
 		return ErrRightsInDoubt
 	case !protocol.Exists(state):
 		return ErrNoRepository
+	case protocol.IsPartlyCopied(state):
+		return ErrCopying
 	case state.Meta.Settings.GetBlocked() && !s.Transfer:
 		return ErrBlocked
 	}

@@ -33,7 +33,7 @@ func EndsLease(push *pb.Push) bool {
 // leased returns a nil view unless the session's repository was served to it within the lease.
 func (r *Repos) leased(s *Session) (router.Place, *refs.View) {
 	place, view := r.Refs.Recent(s.Repo, ReadLease)
-	if view == nil || s.CheckServed(view.State) != nil {
+	if view == nil || s.Follows || s.CheckServed(view.State) != nil {
 		return router.Place{}, nil
 	}
 	return place, view

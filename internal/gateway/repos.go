@@ -17,7 +17,8 @@ type Repos struct {
 	StaleRefs *refs.Cache
 	Answers   *Answers
 	// ConfigOf returns the configuration of a repository's group.
-	ConfigOf func(repo string) *pb.Config
+	ConfigOf  func(repo string) *pb.Config
+	AwaitCopy AwaitCopy
 }
 
 // Locate asks a majority of repo's replicas where it stands. One of them may answer next as well.
@@ -41,6 +42,9 @@ func (r *Repos) Open(s *Session, want refs.Selection) (*refs.View, error) {
 	}
 	if err == nil {
 		err = s.CheckServed(view.State)
+	}
+	if r.AwaitCopy.Ends(s.Ctx, s.Repo, err) {
+		return r.Open(s, want)
 	}
 	return view, err
 }
@@ -75,6 +79,9 @@ func (r *Repos) Read(s *Session, read *pb.Read) (router.Place, *pb.Reading, erro
 	}
 	if err == nil {
 		err = s.CheckServed(reading.GetState())
+	}
+	if r.AwaitCopy.Ends(s.Ctx, s.Repo, err) {
+		return r.Read(s, read)
 	}
 	return place, reading, err
 }

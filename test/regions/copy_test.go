@@ -3,6 +3,7 @@ package regions_test
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -164,4 +165,47 @@ func TestAFollowerKeepsAPushThatItsPrimaryLoses(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, list.Unsent, 1)
 	require.Contains(t, work.Git("ls-remote", b.Remote(0, list.Unsent[0].KeptIn)), lost.String())
+}
+
+func TestAFollowerAnswersAsItsPrimaryAfterAGap(t *testing.T) {
+	t.Parallel()
+	a := start(t, small...)
+	b := follow(t, a, new(relay.Link), small...)
+	work, api := gittest.New(t, git.SHA1), a.REST(a.Token, 0)
+	base := work.Commit("base", "file", "base")
+	for _, repo := range []string{"app", "pruned", "large"} {
+		api.Call("PUT repos/"+repo, "").Is(201)
+		work.Git("push", a.Remote(0, repo), "main")
+	}
+	awaitSameList(t, a, b, "")
+
+	b.Kill("gateway1")
+	api.Call("PUT repos/app~ada", `{"fork_of": "app"}`).Is(201)
+	api.Call("POST repos/pruned/-/prune", "").Is(204)
+	amended := work.Commit("amended", "file", "amended")
+	for _, repo := range []string{"app~ada", "pruned"} {
+		work.Git("push", a.Remote(0, repo), "main")
+		work.Git("push", "--force", a.Remote(0, repo), base.String()+":main")
+	}
+	for range 3 {
+		work.Commit("large", "file", noise(700<<10))
+		work.Git("push", a.Remote(0, "large"), "main")
+	}
+	configure(t, b, "[limits]", "max_pack_bytes = '1MiB'", "gateway1")
+	awaitSameList(t, a, b, "")
+	reader := strings.TrimSpace(a.Quorate("token", "create", "--repo=*", "--scope=read"))
+	for _, repo := range []string{"app~ada", "pruned"} {
+		requireSame(t, a, b, repo)
+		gittest.New(t, git.SHA1).Git("fetch", b.RemoteAs(reader, 0, repo), amended.String())
+	}
+	requireSame(t, a, b, "large")
+
+	a.Kill("gateway1")
+	opening, err := http.NewRequestWithContext(t.Context(), http.MethodGet, b.Remote(0, "app")+"/info/refs?service=git-upload-pack", nil)
+	require.NoError(t, err)
+	opening.Header.Set("Git-Protocol", "version=2")
+	response, err := http.DefaultClient.Do(opening)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, "only the primary knows the object format")
 }

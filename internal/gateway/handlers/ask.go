@@ -43,7 +43,9 @@ func (s *Server) ask(c *call, q *pb.Browse, use func(answer) error) error {
 	defer held.Release()
 	a, err := s.browse(c, q, &held)
 	defer a.close()
-	if err != nil {
+	if s.copyEnds(c, err) {
+		return s.ask(c, q, use)
+	} else if err != nil {
 		return err
 	}
 	if a.Failure != pb.Browsed_NONE {

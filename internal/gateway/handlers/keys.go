@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/router"
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
@@ -115,10 +116,8 @@ func (s *Server) keyed(c *call, key string, position uint64) (*pb.Push, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, voted := range entry.Pushes {
-		if voted.Push.Key == key {
-			return voted.Push, nil
-		}
+	if voted := protocol.KeyedIn(entry, key); voted != nil {
+		return voted.Push, nil
 	}
 	return nil, errors.New("its entry does not have its key")
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"quorate/internal/api/types"
+	"quorate/internal/gateway"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -17,6 +18,8 @@ func (c *call) readable(state *pb.State) error {
 	switch {
 	case !protocol.Exists(state):
 		return errNoRepo
+	case protocol.IsPartlyCopied(state):
+		return gateway.ErrCopying
 	case state.Meta.GetSettings().GetBlocked() && !c.admin():
 		return problem(http.StatusForbidden, "the repository is blocked")
 	}
@@ -36,7 +39,9 @@ func (s *Server) listRefs(c *call) error {
 	if err != nil {
 		return err
 	}
-	if err := c.readable(state); err != nil {
+	if err := c.readable(state); s.copyEnds(c, err) {
+		return s.listRefs(c)
+	} else if err != nil {
 		return err
 	}
 	page := types.RefPage{Generation: state.Meta.Generation, Position: shown(state), Refs: []types.Ref{}}

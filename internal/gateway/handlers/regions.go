@@ -58,6 +58,11 @@ func (s *Server) inRegion(c *call, chosen route) (answered bool, err error) {
 	return err != nil, err
 }
 
+// copyEnds reports whether a read has met an unfinished copy, and is now worth repeating.
+func (s *Server) copyEnds(c *call, failure error) bool {
+	return s.Region.HasOthers() && gateway.AwaitCopy(s.Region.AwaitCopy).Ends(c.Context(), c.repo, failure)
+}
+
 // Status is the cluster's, with its regions.
 func (s *Server) Status(ctx context.Context) *types.Status {
 	status := s.Admin().Status(ctx)

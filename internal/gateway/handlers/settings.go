@@ -12,6 +12,7 @@ import (
 	"quorate/internal/base/admission"
 	"quorate/internal/base/visible"
 	"quorate/internal/config"
+	"quorate/internal/gateway"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -33,6 +34,12 @@ func (s *Server) getSettings(c *call) error {
 	}
 	if !protocol.Exists(state) {
 		return errNoRepo
+	}
+	if protocol.IsPartlyCopied(state) {
+		if !s.copyEnds(c, gateway.ErrCopying) {
+			return gateway.ErrCopying
+		}
+		return s.getSettings(c)
 	}
 	c.tag(state)
 	return reply(c, http.StatusOK, types.SettingsOf(state.Meta))

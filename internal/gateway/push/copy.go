@@ -21,7 +21,7 @@ func (svc *Service) Copy(ctx context.Context, repo string, position uint64, push
 	if push.Rules.Version = svc.Rules(); push.Rules.Version < protocol.RegionsLevel {
 		return failed(errors.New("this cluster can copy only once its upgrade is finished: run `quorate control finalize`"))
 	}
-	var p pack
+	p := pack{copied: true}
 	defer p.discard()
 	if from != nil {
 		s := &gateway.Session{Ctx: ctx, Repo: repo, Memory: memory.For(repo), Conn: packConn{from: from}}

@@ -35,6 +35,8 @@ type pack struct {
 	spool  staging.Spool
 	// stagedFor is the configuration whose nodes were last sent the spool.
 	stagedFor *pb.Config
+	// copied says that it joins packs which another region has accepted. Only the spool bounds its size.
+	copied bool
 	// senders may read the spool after the push has ended.
 	senders sync.WaitGroup
 }
@@ -100,7 +102,7 @@ func (svc *Service) receivePack(s *gateway.Session, idBytes int, p *pack) error 
 	switch {
 	case err != nil:
 		return err
-	case int64(len(data)) > int64(svc.limits.MaxPackBytes):
+	case int64(len(data)) > int64(svc.limits.MaxPackBytes) && !p.copied:
 		return svc.packTooLarge()
 	case !whole:
 		request.From(s.Ctx).Large = len(data) > protocol.MaxInlinePackBytes
@@ -172,7 +174,7 @@ func (svc *Service) spoolPack(s *gateway.Session, in io.Reader, p *pack) error {
 			return err
 		}
 		size += int64(n)
-		if size > int64(svc.limits.MaxPackBytes) {
+		if size > int64(svc.limits.MaxPackBytes) && !p.copied {
 			return svc.packTooLarge()
 		}
 		if err := spool.room.Take(int64(n)); err != nil {

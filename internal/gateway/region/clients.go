@@ -81,7 +81,6 @@ func (r *Region) intercept(session *gateway.Session, service string, opens bool)
 		case err != nil, s.leads(), !isShared(session.Repo):
 		case service == gateway.ReceivePack || !s.holds(session.Repo) || protocol.IsStage(session.Repo):
 			served, err = true, r.relay(s, session, service, opens)
-		case opens && session.V2 && r.Transfers.Repos.Serves(session): // It is told only the object format, which its commands check again.
 		default:
 			err = r.prepareRead(s, session)
 		}
@@ -91,6 +90,7 @@ func (r *Region) intercept(session *gateway.Session, service string, opens bool)
 
 func (r *Region) prepareRead(s *standing, session *gateway.Session) error {
 	repos := r.Transfers.Repos
+	session.Follows = true
 	if session.Stale != nil && r.addresses.failure(s.Primary, started) != nil && repos.AcceptCopy(session, errCutOff) == nil {
 		return nil // It need not wait to hear the same again.
 	}

@@ -7,12 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strings"
 	"time"
 
-	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/region/regionpb"
@@ -21,11 +19,7 @@ import (
 )
 
 const (
-	// maxLargePacks is how many packs that did not come with their changes cross to one gateway at a time.
-	maxLargePacks = 32
-	// maxHaves is how many references say what such a pack may leave out, unless all of them are being compared anyway.
-	maxHaves = 8192
-	// maxCarriedBytes is what one entry has of Rewinds.
+	// maxCarriedBytes is what one entry has of Rewinds, or of carried entries.
 	maxCarriedBytes = 8 << 20
 	// pusher is whom a repository's history names for a verbatim write.
 	pusher = "region"
@@ -64,6 +58,11 @@ type copying struct {
 	local  *pb.State
 	place  router.Place
 	source *regionpb.Changes
+	// past and owedFrom are those of the primary's present state.
+	past     protocol.Past
+	owedFrom uint64
+	// carried goes with the next write.
+	carried []*pb.Entry
 }
 
 func (r *Region) copyOnce(ctx context.Context, repo string) (err error) {
@@ -74,13 +73,15 @@ func (r *Region) copyOnce(ctx context.Context, repo string) (err error) {
 	if c.standing, err = r.mayCopy(); err != nil {
 		return err
 	}
-	if err := r.ask(ctx, c.standing, "changes", repo, &regionpb.ChangesRequest{Have: summarize(repo, c.local)}, c.source); err != nil {
+	q := &regionpb.ChangesRequest{Have: summarize(repo, c.local), Past: protocol.PastOf(c.local).Moved(c.standing.Self, c.standing.Primary)}
+	if err := r.ask(ctx, c.standing, "changes", repo, q, c.source); err != nil {
 		return err
 	}
 	if err := r.matchRights(ctx, c.source.Rights); err != nil || c.source.State == nil {
 		return err
 	}
-	for _, step := range []func() error{c.keepUnsent, c.purge, c.create, c.copyRows, c.copyEarlier, c.copyRefs, c.prune} {
+	c.past, c.owedFrom = protocol.PastOf(c.source.State).Moved(c.standing.Primary, c.standing.Self), uint64(protocol.OwedFrom(c.source.State))
+	for _, step := range []func() error{c.keepUnsent, c.purge, c.create, c.copyRows, c.copyEarlier, c.copyState} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -88,56 +89,16 @@ func (r *Region) copyOnce(ctx context.Context, repo string) (err error) {
 	return nil
 }
 
-// meta returns the primary's Meta as this region stores it. Unless it is whole, it does not yet stand for the primary's state.
-func (c *copying) meta(whole bool) *pb.Meta {
-	local, from := c.local.GetMeta(), c.source.Summary
-	meta := c.source.State.Meta.CloneVT()
-	if from.Generation == 0 { // The primary has never had the name.
-		meta, whole = &pb.Meta{Generation: local.GetGeneration(), DeletedMs: time.Now().UnixMilli()}, false
-	}
-	meta.Delivered, meta.Owed, meta.ExpiredBy, meta.ForkPosition = 0, false, nil, 0
-	meta.PositionOffset, meta.EarlierOffsets = local.GetPositionOffset(), local.GetEarlierOffsets()
-	if meta.ForkOf == local.GetForkOf() {
-		meta.ForkPosition = local.GetForkPosition()
-	}
-	meta.Origin = &pb.Origin{Follows: true, Term: c.standing.Term, Earlier: handedDown(meta.Origin)}
-	if whole {
-		meta.Origin.Id, meta.Origin.Position, meta.Origin.Shown, meta.Origin.Digest = from.Id, from.Position, from.Shown, from.Digest
-	}
-	return meta
-}
-
-// unfinished returns the Meta for references that the primary never had. If the region is promoted meanwhile, the repository stays blocked.
-func (c *copying) unfinished() *pb.Meta {
-	meta := c.meta(false)
-	policy.Suspend(meta, protocol.OwnSettings(meta))
-	return c.beforePrune(meta)
-}
-
-// owesPrune reports whether the primary has destroyed unreachable objects since the copy did.
-func (c *copying) owesPrune() bool {
-	theirs := c.source.State.Meta.GetPurgedMs()
-	return c.local.GetMeta().GetStorageId() != 0 && theirs != 0 && theirs != c.local.Meta.PurgedMs
-}
-
-// beforePrune keeps a write from beginning the prune, which must come after the references have moved.
-func (c *copying) beforePrune(meta *pb.Meta) *pb.Meta {
-	if c.owesPrune() {
-		meta.PurgedMs = min(c.local.Meta.PurgedMs, meta.PurgedMs-1)
-	}
-	return meta
-}
-
 // commit makes a verbatim write, if the repository is still as this attempt knows it.
 func (c *copying) commit(push *pb.Push, pack io.Reader) error {
 	push.Pusher = pusher
-	push.Replace = &pb.Replace{At: protocol.ContentsID(c.local), Digest: digestAfter(c.local.GetDigest(), push.Updates), Verbatim: true}
+	push.Replace = &pb.Replace{At: protocol.ContentsID(c.local), Digest: digestAfter(c.local.GetDigest(), push.Updates), Verbatim: true, Carried: c.carried}
 	answer := c.Pushes.Copy(c.ctx, c.repo, c.local.GetPosition(), push, pack, c.Memory)
 	if err := errorIn(answer); err != nil {
 		return err
 	}
 	_, c.local = protocol.NextEntry(c.local, []*pb.Voted{{Push: push, Outcome: answer.Outcome}}, 0)
-	c.local.Position, c.place.Position = answer.Position, answer.Position
+	c.local.Position, c.place.Position, c.carried = answer.Position, answer.Position, nil
 	return nil
 }
 
@@ -178,21 +139,14 @@ func (c *copying) purge() error {
 	if storageID != 0 && (had == 0 || had == storageID) {
 		return nil
 	}
-	meta := c.meta(storageID == 0)
+	meta := c.meta()
 	if storageID != 0 {
 		meta = &pb.Meta{
 			Generation: c.local.Meta.Generation, DeletedMs: time.Now().UnixMilli(),
-			PositionOffset: meta.PositionOffset, EarlierOffsets: meta.EarlierOffsets, Origin: meta.Origin,
+			PositionOffset: meta.PositionOffset, EarlierOffsets: meta.EarlierOffsets, Origin: c.unfinished().Origin,
 		}
 	}
 	return c.destroy(pb.Op_OP_PURGE, meta)
-}
-
-func (c *copying) prune() error {
-	if !c.owesPrune() {
-		return nil
-	}
-	return c.destroy(pb.Op_OP_PRUNE, c.meta(true))
 }
 
 // destroy first purges any stage from this region's time as the primary, as it may have the same objects.
@@ -208,8 +162,9 @@ func (c *copying) create() error {
 	switch state := c.source.State; {
 	case c.local.GetMeta().GetStorageId() == state.Meta.GetStorageId():
 		return nil
-	case len(c.source.Refs)+len(c.source.Updates)+len(c.source.Earlier)+len(c.source.Rewinds) == 0 && state.Consumed == nil:
-		return c.commit(&pb.Push{Op: pb.Op_OP_CREATE, Meta: c.meta(true)}, nil)
+	case len(c.source.Refs)+len(c.source.Updates)+len(c.source.Earlier)+len(c.source.Rewinds)+len(c.source.Replaced) == 0 &&
+		state.Consumed == nil && c.carryAlong():
+		return c.commit(&pb.Push{Op: pb.Op_OP_CREATE, Meta: c.meta()}, nil)
 	case protocol.IsFork(state.Meta):
 		if err := c.createFromRelative(); !errors.Is(err, errLacksObjects) {
 			return err
@@ -245,32 +200,63 @@ func (c *copying) copyEarlier() (err error) {
 	last := c.source
 	for i := 0; i < len(last.Earlier) && err == nil; i++ {
 		c.source = last.Earlier[i]
-		meta := cmp.Or(c.source.State.Meta, c.local.Meta).CloneVT()
-		c.source.State.Meta, meta.PurgedMs, c.source.Summary.Generation = meta, c.local.Meta.PurgedMs, last.Summary.Generation
-		err = c.copyRefs()
+		if c.source.Summary.Generation = last.Summary.Generation; c.source.State.Meta == nil {
+			c.source.State.Meta = c.local.Meta.CloneVT()
+			c.source.State.Meta.PurgedMs = copiedPrune(c.local)
+		}
+		err = c.copyState()
 	}
 	c.source = last
 	return err
 }
 
-// copyRefs gives the repository the primary's references, Rewinds and settings. That is one entry, unless they are too many.
-func (c *copying) copyRefs() error {
-	updates, rewinds := c.source.Updates, c.source.Rewinds
-	if !c.source.Delta && !protocol.SameDigest(c.local.Digest, c.source.State.Digest) {
-		var had []*pb.Ref
-		if !protocol.SameDigest(c.local.Digest, nil) {
-			have, err := c.contents()
-			if err != nil {
-				return err
-			}
-			had = slices.Collect(have.refs)
-		}
-		updates = protocol.UpdatesBetween(had, c.source.Refs)
+// copyState gives the repository the primary's references, Rewinds and settings. That is one entry, unless they are too many,
+// a prune is owed, or some replaced values must cross too. Those are held by references of their own until the last entry.
+func (c *copying) copyState() error {
+	updates, released, err := c.updates()
+	if err != nil {
+		return err
 	}
-	if !protocol.SameDigest(digestAfter(c.local.Digest, updates), c.source.State.Digest) {
+	if !protocol.SameDigest(digestAfter(digestAfter(c.local.Digest, updates), released), c.source.State.Digest) {
 		return errors.New("the primary's references do not match their digest")
 	}
-	last := c.beforePrune(c.meta(!c.owesPrune()))
+	if err := c.carry(); err != nil {
+		return err
+	}
+	meta := c.meta()
+	if len(released) > 0 {
+		meta = c.unfinished()
+	}
+	if err := c.setRefs(updates, c.source.Rewinds, c.beforePrune(meta.CloneVT())); err != nil {
+		return err
+	}
+	if c.owesPrune() {
+		if err := c.destroy(pb.Op_OP_PRUNE, meta); err != nil {
+			return err
+		}
+	}
+	return c.setRefs(released, nil, c.meta())
+}
+
+// updates returns those that lead to the primary's references and hold its replaced values, and those that then release the latter.
+func (c *copying) updates() (updates, released []*pb.Update, _ error) {
+	if c.source.Delta || protocol.SameDigest(c.local.Digest, c.source.State.Digest) && len(c.source.Replaced) == 0 {
+		return c.source.Updates, nil, nil
+	}
+	var had []*pb.Ref
+	if !protocol.SameDigest(c.local.Digest, nil) {
+		have, err := c.contents()
+		if err != nil {
+			return nil, nil, err
+		}
+		had = slices.Collect(have.refs)
+	}
+	updates, released = updatesHolding(had, c.source.Refs, c.source.Replaced, c.owesPrune())
+	return updates, released, nil
+}
+
+// setRefs makes as many entries as the updates and the Rewinds take, of which the last has a Meta.
+func (c *copying) setRefs(updates []*pb.Update, rewinds []*pb.Rewinds, last *pb.Meta) error {
 	for !last.EqualVT(c.local.Meta) || len(updates)+len(rewinds) > 0 {
 		push := &pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: last, Consumed: c.source.Rows}
 		push.Updates, _ = gateway.OneEntryOf(&c.config.Limits, updates)
@@ -278,44 +264,12 @@ func (c *copying) copyRefs() error {
 			push.Rewinds, size = append(push.Rewinds, rewinds[0]), size+rewinds[0].SizeVT()
 		}
 		if updates = updates[len(push.Updates):]; len(updates)+len(rewinds) > 0 {
-			push.Meta, c.source.Pack = c.unfinished(), nil
+			push.Meta, c.source.Pack = c.beforePrune(c.unfinished()), nil
 		}
 		if err := c.commitWithObjects(push); err != nil {
 			return err
 		}
+		c.source.Pack = nil
 	}
 	return nil
-}
-
-func (c *copying) commitWithObjects(push *pb.Push) error {
-	if len(c.source.Pack) > 0 {
-		return c.commit(push, bytes.NewReader(c.source.Pack))
-	}
-	if wants, _ := wantsAndHaves(push.Updates, nil); len(wants) == 0 {
-		return c.commit(push, nil)
-	}
-	defer c.claim(c.ctx, protocol.FamilyOf(c.repo))()
-	have, err := c.contents() // It fails if another gateway has brought them meanwhile.
-	if err != nil {
-		return err
-	}
-	most := math.MaxInt
-	if c.source.Delta {
-		most = maxHaves
-	}
-	q := &regionpb.PackRequest{Repo: c.repo, Generation: c.source.Summary.Generation}
-	if q.Wants, q.Haves = wantsAndHaves(push.Updates, have.values(most, nil)); len(q.Wants) == 0 {
-		return c.commit(push, nil)
-	}
-	c.largePacks <- struct{}{}
-	defer func() { <-c.largePacks }()
-	response, err := primary{Region: c.Region, standing: c.standing, key: c.repo, repeats: true, long: true}.RoundTrip(newCall(c.ctx, c.standing, "pack", q))
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if err := refusalIn(response); err != nil {
-		return err
-	}
-	return c.commit(push, response.Body)
 }

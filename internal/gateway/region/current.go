@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/base/wake"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/protocol"
 )
@@ -30,6 +31,18 @@ func (r *Region) Current(ctx context.Context, repo string) error {
 	})
 }
 
+// AwaitCopy is a gateway.AwaitCopy. A copy that a promotion has cut short is adopted as it is, and so is blocked.
+func (r *Region) AwaitCopy(ctx context.Context, repo string) error {
+	return r.acrossSwitch(ctx, func(s *standing) error {
+		if s == nil {
+			return gateway.ErrCopying
+		} else if s.leads() {
+			return r.Adopt(ctx, strings.Clone(repo))
+		}
+		return r.catchUp(ctx, s, strings.Clone(repo))
+	})
+}
+
 // acrossSwitch repeats some work while it fails because the primary is changing.
 func (r *Region) acrossSwitch(ctx context.Context, work func(*standing) error) error {
 	for began := time.Now(); ; {
@@ -45,12 +58,16 @@ func (r *Region) acrossSwitch(ctx context.Context, work func(*standing) error) e
 
 // catchUp leaves the copying to one gateway, so that the objects cross once however many have readers.
 func (r *Region) catchUp(ctx context.Context, s *standing, repo string) error {
-	if owner := r.crew.Load().ownerOf(repo); owner == "" || owner == r.config.Name {
+	owner := r.crew.Load().ownerOf(repo)
+	owns := owner == "" || owner == r.config.Name
+	if owns && !r.copying.has(protocol.FamilyOf(repo)) { // A large pack outwaits a broken link, which a reader must not.
 		return r.sync(ctx, repo)
 	}
 	source, err := r.peek(ctx, repo)
 	if err != nil {
 		return err
+	} else if owns {
+		return r.sync(ctx, repo)
 	}
 	for began, pause := time.Now(), firstLook; ; pause = min(pause*3/2, lastLook) {
 		state, _, err := router.Current(ctx, r.Cluster, repo)

@@ -20,18 +20,23 @@ const (
 	maxDeltaEntries, maxDeltaBytes = 20_000, 8 << 20
 	// maxSteps is how many earlier states a copy passes through on its way.
 	maxSteps = 256
+	// maxStepBytes is about what one step has of pushed packs, so that a backlog of any size can cross.
+	maxStepBytes = 256 << 20
 )
 
-// delta sums up a run of entries. It stops at an earlier state only where a later entry has lately forced off or deleted a value of
+// delta sums up a run of entries. It stops at an earlier state where a later entry has lately forced off or deleted a value of
 // that state. A job that the earlier push has started can then fetch its commit at the follower, as it could at the primary.
+// It also stops at the last prune, which must spare those values, and between large packs.
 type delta struct {
 	steps []*regionpb.Changes
 	// The rest is of the entries since the last step. Meta is nil until an entry changes it.
-	last    *pb.Entry
-	meta    *pb.Meta
-	updates map[string]*pb.Update
-	rewinds map[string]*pb.Rewinds
-	rows    []*pb.Consumed
+	last      *pb.Entry
+	meta      *pb.Meta
+	updates   map[string]*pb.Update
+	rewinds   map[string]*pb.Rewinds
+	rows      []*pb.Consumed
+	carried   []*pb.Entry
+	packBytes uint64
 	// watchedFrom is the doubt that the primary has of every branch's past.
 	watchedFrom int64
 }
@@ -40,8 +45,7 @@ type delta struct {
 func (d *delta) displaces(entry *pb.Entry) bool {
 	for _, v := range entry.Pushes {
 		for i, u := range protocol.Changes(v) {
-			forward := v.Outcome.Landed != nil || len(u.New) > 0 && i < len(v.Forced) && v.Forced[i] == pb.Forced_FORCED_NO
-			if !forward && len(d.updates[u.Ref].GetNew()) > 0 {
+			if mayDrop(v, i, u) && len(d.updates[u.Ref].GetNew()) > 0 {
 				return true
 			}
 		}
@@ -50,17 +54,17 @@ func (d *delta) displaces(entry *pb.Entry) bool {
 }
 
 func (d *delta) add(entry *pb.Entry) {
-	for old, ref := range protocol.RefsChangedBy(entry) {
-		if d.updates[ref.Name] == nil {
-			d.updates[ref.Name] = &pb.Update{Ref: ref.Name, Old: old}
-		}
-		d.updates[ref.Name].New = ref.Id
-	}
 	for _, set := range protocol.RewindsSetBy(entry) {
 		d.rewinds[set.Ref] = protocol.JoinRewinds(set, &pb.Rewinds{Ref: set.Ref, WholeFrom: d.watchedFrom})
 	}
 	for _, v := range entry.Pushes {
-		d.meta = cmp.Or(v.Outcome.Meta, d.meta)
+		d.meta, d.packBytes = cmp.Or(v.Outcome.Meta, d.meta), d.packBytes+v.Push.Pack.GetSize()
+		for _, u := range protocol.AppliedUpdates(v) {
+			if d.updates[u.Ref] == nil {
+				d.updates[u.Ref] = &pb.Update{Ref: u.Ref, Old: u.Old, ReplacedMs: entry.TimeMs}
+			}
+			d.updates[u.Ref].New = u.New
+		}
 	}
 	d.last, d.rows = entry, append(d.rows, protocol.ConsumedBy(entry)...)
 }
@@ -70,10 +74,11 @@ func (d *delta) endStep() {
 	d.steps = append(d.steps, &regionpb.Changes{
 		Summary: &regionpb.Summary{Id: d.last.Id, Position: d.last.Position, Shown: uint64(protocol.ShownEntry(d.last)), Digest: d.last.Digest},
 		State:   &pb.State{Meta: d.meta, Digest: d.last.Digest}, Delta: true, Updates: byName(d.updates), Rewinds: byName(d.rewinds), Rows: d.rows,
+		Carried: &regionpb.Entries{Entries: d.carried},
 	})
 	clear(d.updates)
 	clear(d.rewinds)
-	d.rows = nil
+	d.rows, d.carried, d.packBytes = nil, nil, 0
 }
 
 // startOf returns the entry after which a copy may be in a history and, if that is known, the entry's id.
@@ -123,11 +128,14 @@ func (r *Region) stepsFrom(ctx context.Context, now contents, have *regionpb.Sum
 		}
 		entries = append(entries, page...)
 	}
+	stepBytes := min(maxStepBytes, uint64(r.config.Limits.MaxPackBytes))
 	for _, entry := range entries {
-		if entry.Position > pruned && len(d.steps) < maxSteps && isRecent(entry.TimeMs) && d.displaces(entry) {
+		if d.last != nil && entry.Position > pruned &&
+			(d.last.Position == pruned || d.packBytes >= stepBytes || len(d.steps) < maxSteps && isRecent(entry.TimeMs) && d.displaces(entry)) {
 			d.endStep()
 		}
 		d.add(entry)
+		d.carried = append(d.carried, r.toCarry(now.state, entry, nil)...)
 	}
 	d.endStep()
 	digest := have.Digest

@@ -86,6 +86,12 @@ func (t *tally) add(name string) (done func()) {
 	return func() { count(-1) }
 }
 
+func (t *tally) has(name string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.counts[name] > 0
+}
+
 // some returns up to most of the names.
 func (t *tally) some(most int) []string {
 	t.mu.Lock()

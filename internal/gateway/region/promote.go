@@ -56,7 +56,7 @@ func (r *Region) Promote(ctx context.Context, acceptLoss bool) (types.Promotion,
 	}
 	done.Forced, done.Progress = true, r.progress(s)
 	slog.Warn("promoting this region without its primary", "reason", err)
-	return done, r.open(ctx, s.Term)
+	return done, r.openWith(ctx, s.Term, "")
 }
 
 func (r *Region) switchOver(ctx context.Context, s *standing, patience time.Duration) error {
@@ -197,7 +197,10 @@ func (r *Region) open(ctx context.Context, term uint64) error {
 		err = wake.After(ctx, trustLasts+helloEvery) // The margin is for clocks that run at different rates.
 	}
 	if err == nil {
-		err = r.changeSoon(ctx, term, func(own *record) { *own = own.under(own.Self, own.Next) })
+		err = r.changeSoon(ctx, term, func(own *record) {
+			own.Promoted = own.Next
+			*own = own.under(own.Self, own.Next)
+		})
 	}
 	if !r.standing.Load().leads() {
 		return cmp.Or(err, errSwitching)

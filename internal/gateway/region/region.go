@@ -8,7 +8,7 @@
 //   - A copy moves only to a state that the primary showed after the copy was read, by a write that is conditional on what was read.
 //   - A gateway acknowledges a write only if its region is still the primary after the commit, or the next primary has the write.
 //   - A region takes writes only once none of its gateways can begin to copy, and copies only once none can acknowledge a write.
-//   - References that a region accepted, and that never crossed, are kept in a fork before they are overwritten.
+//   - References are overwritten only with proof that the primary's history includes them, or once a fork keeps them.
 //
 // The files:
 //
@@ -16,8 +16,10 @@
 //	link.go       calls another region; watch.go and hello.go greet each, and serve.go, source.go and delta.go answer
 //	shards.go     shares the feed among a follower's gateways; sweep.go compares everything
 //	copy.go       copies one repository; fork.go starts one from a relative, and unsent.go keeps what never crossed
+//	meta.go       what a copy stores; pack.go brings its objects, replaced.go its former values, and carried.go its keys and events
 //	current.go    makes a read current; clients.go passes the rest on
 //	writes.go     fences writes; promote.go changes the primary, and calloff.go gives up on that
+//	adopt.go      keeps positions rising after a switch; webhooks.go hands over their calls
 package region
 
 import (
@@ -61,6 +63,7 @@ type Parts struct {
 	Pushes    *push.Service
 	Memory    *admission.Budget
 	Feed      *feed.Reader
+	Hooks     *feed.ClusterHooks
 	Catalog   Catalog
 	// Outage returns how many groups have too few nodes answering, and how many there are.
 	Outage func() (down, groups uint32)

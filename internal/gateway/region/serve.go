@@ -91,6 +91,10 @@ func (r *Region) serve(w http.ResponseWriter, call *http.Request) error {
 		return reply(w, call, r.answerChanges)
 	case "rows":
 		return reply(w, call, r.answerRows)
+	case "entries":
+		return reply(w, call, r.answerEntries)
+	case "backlog":
+		return reply(w, call, r.answerBacklog)
 	case "pack":
 		return r.sendPack(w, call)
 	}

@@ -111,7 +111,7 @@ func (r *Region) follow(ctx context.Context, s *standing) {
 		r.crew.Store(c)
 		r.changed.Fire()
 		if now := r.standing.Load(); c.owners[0] == r.config.Name && (now.Phase == opening || now.Phase == draining && c.isDrained()) {
-			r.start("opening", func(ctx context.Context) error { return r.open(ctx, s.Term) })
+			r.start("opening", func(ctx context.Context) error { return r.openDrained(ctx, s.Term) })
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package region
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -30,7 +31,7 @@ var errMoved = errors.New("the repository has changed meanwhile")
 
 func (r *Region) answerFeed(ctx context.Context, q *regionpb.FeedRequest) (_ *regionpb.FeedPage, err error) {
 	reader, page := *r.Feed, types.FeedPage{}
-	if reader.Shard = shardOf(q.Scope); q.ToEnd {
+	if reader.Shard, reader.EveryEntry = shardOf(q.Scope), true; q.ToEnd {
 		page, err = reader.ReadTowardEnd(ctx, q.Cursor)
 	} else {
 		page, err = reader.Read(ctx, q.Cursor, feed.MaxPage, min(time.Duration(q.WaitMs)*time.Millisecond, helloTimeout))
@@ -58,7 +59,7 @@ func (r *Region) answerChanges(ctx context.Context, q *regionpb.ChangesRequest) 
 	if err != nil || q.Peek || isSame(have, answer.Summary) {
 		return answer, err
 	}
-	if protocol.Follows(state) && have.Shown > answer.Summary.Shown && !protocol.SameDigest(have.Digest, state.Digest) && r.Leads() {
+	if have.Shown > answer.Summary.Shown && !protocol.SameDigest(have.Digest, state.GetDigest()) && r.Leads() {
 		// Pushes have been lost. The reset tells the webhooks now, as the repository may never have another write.
 		if err := r.Adopt(ctx, repo); err != nil {
 			return nil, err
@@ -70,7 +71,8 @@ func (r *Region) answerChanges(ctx context.Context, q *regionpb.ChangesRequest) 
 	}
 	answer.State, answer.Summary = cmp.Or(now.state, &pb.State{}), summarize(repo, now.state)
 	if answer.Summary.StorageId == 0 {
-		return answer, nil
+		answer.Disowned, err = r.disowns(ctx, now, q)
+		return answer, err
 	}
 	if have.StorageId != answer.Summary.StorageId {
 		have = &regionpb.Summary{}
@@ -79,12 +81,28 @@ func (r *Region) answerChanges(ctx context.Context, q *regionpb.ChangesRequest) 
 	if err != nil {
 		return nil, err
 	} else if steps == nil {
-		return answer, r.addWhole(ctx, answer, now, have)
+		if answer.Disowned, err = r.disowns(ctx, now, q); err != nil {
+			return nil, err
+		}
+		return answer, r.addWhole(ctx, answer, now, have, q.Past)
 	}
 	r.addPacks(ctx, now, steps)
 	last := steps[len(steps)-1]
 	last.Summary, last.Rights, last.State, last.Earlier = answer.Summary, answer.Rights, answer.State, steps[:len(steps)-1]
 	return last, nil
+}
+
+// disowns reports whether this region has another entry than the copy's at the same position of the same timeline.
+func (r *Region) disowns(ctx context.Context, now contents, q *regionpb.ChangesRequest) (bool, error) {
+	have := q.Have
+	if !isWholeCopy(have) || len(q.Past) == 0 || have.Position > now.state.GetPosition() {
+		return false, nil
+	}
+	entry, err := router.Entry(ctx, r.Cluster, now.place, have.Position)
+	if errors.Is(err, router.ErrTrimmed) {
+		return false, nil
+	}
+	return err == nil && protocol.OwnPlace(now.state, have.Position).EqualVT(q.Past[len(q.Past)-1]) && !bytes.Equal(entry.Id, have.Id), err
 }
 
 func byName[T any](named map[string]T) (values []T) {
@@ -103,15 +121,24 @@ func digestAfter(before []byte, updates []*pb.Update) []byte {
 }
 
 // addWhole fills in all that may differ from the copy.
-func (r *Region) addWhole(ctx context.Context, answer *regionpb.Changes, now contents, have *regionpb.Summary) (err error) {
+func (r *Region) addWhole(ctx context.Context, answer *regionpb.Changes, now contents, have *regionpb.Summary, past protocol.Past) (err error) {
 	meta := now.state.Meta
-	if !protocol.SameDigest(have.Digest, now.state.Digest) {
+	if answer.Carried, err = r.firstCarried(ctx, now, past); err != nil {
+		return err
+	}
+	if answer.Carried != nil { // Otherwise the copy lacks no recent entry.
+		if answer.Replaced, err = r.justReplaced(ctx, now, past); err != nil {
+			return err
+		}
+	}
+	if !protocol.SameDigest(have.Digest, now.state.Digest) || len(answer.Replaced) > 0 {
 		answer.Refs = slices.Collect(now.refs)
 	}
 	if have.StorageId == 0 && protocol.IsFork(meta) {
 		answer.Offered = r.offeredBy(ctx, now)
 	} else if protocol.SameDigest(have.Digest, nil) {
-		all := &regionpb.Changes{Updates: protocol.UpdatesBetween(nil, answer.Refs)}
+		all := new(regionpb.Changes)
+		all.Updates, _ = updatesHolding(nil, answer.Refs, answer.Replaced, false)
 		r.addPacks(ctx, now, []*regionpb.Changes{all})
 		answer.Pack = all.Pack
 	}
@@ -143,24 +170,6 @@ func wantsAndHaves(updates []*pb.Update, others [][]byte) (wants, haves [][]byte
 
 func fetchOf(wants, haves [][]byte) *pb.Fetch {
 	return &pb.Fetch{Wants: wants, Haves: haves, Done: true, Thin: true, Offsets: true, SeeHidden: true}
-}
-
-func (r *Region) sendPack(w http.ResponseWriter, call *http.Request) error {
-	q, begun := new(regionpb.PackRequest), false
-	if err := cmp.Or(readQuestion(call, q), protocol.ValidRepoName(q.GetRepo())); err != nil {
-		return err
-	}
-	err := r.Transfers.Send(call.Context(), q.Repo, q.Generation, fetchOf(q.Wants, q.Haves), func(data []byte) error {
-		begun = true
-		_, err := w.Write(data)
-		return err
-	})
-	if err != nil && begun {
-		panic(http.ErrAbortHandler) // A cut-off answer must not look whole.
-	} else if !begun {
-		return cmp.Or(err, errMoved)
-	}
-	return nil
 }
 
 func (r *Region) answerRows(ctx context.Context, q *regionpb.Rows) (_ *regionpb.Rows, err error) {

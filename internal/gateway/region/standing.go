@@ -43,6 +43,8 @@ type record struct {
 	// Term is the time of the last promotion in milliseconds, or higher if a clock was behind.
 	Term    uint64 `json:"term"`
 	Primary string `json:"primary"`
+	// Promoted is the term in which this region last took over from another.
+	Promoted uint64 `json:"promoted,omitempty"`
 	// Yielded is the term that this region gave up to Primary, which may still copy from it under that term.
 	Yielded uint64 `json:"yielded,omitempty"`
 	// Phase and Next, the term that it is to begin, are set while this region takes over.
@@ -57,7 +59,7 @@ type record struct {
 // under returns the record for a new term, whose primary may be the region itself.
 func (own record) under(primary string, term uint64) record {
 	fencing := primary != own.Self && (own.Fencing || own.Primary == own.Self)
-	return record{Self: own.Self, Secret: own.Secret, Term: term, Primary: primary, Fencing: fencing}
+	return record{Self: own.Self, Secret: own.Secret, Term: term, Primary: primary, Promoted: own.Promoted, Fencing: fencing}
 }
 
 // claim is the word that another region has begun a term.

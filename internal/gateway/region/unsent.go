@@ -22,39 +22,51 @@ const unsentKey = "unsent"
 // maxNamedEntries is how many of a fork's last entries the list has.
 const maxNamedEntries = 1000
 
-// hasUnsent reports whether the repository has references that the primary has never had, or has lost.
+// hasUnsent reports whether the repository has references that the primary may never have had, or may have lost.
+// It says no only with proof that the primary's history includes them.
 func (c *copying) hasUnsent() bool {
 	local, source := c.local, c.source.Summary
 	switch {
 	case local.GetMeta().GetStorageId() == 0 || protocol.SameDigest(local.Digest, nil):
 		return false
-	case slices.Contains(source.Origin.GetEarlier(), protocol.ShortID(local.Digest)): // This region has missed a whole term.
+	case protocol.SameDigest(local.Digest, source.Digest) || protocol.SameDigest(local.Digest, source.Origin.GetDigest()),
+		slices.Contains(source.Origin.GetEarlier(), protocol.ShortID(local.Digest)): // Any entries that never crossed left them alone.
 		return false
-	case protocol.Follows(local) && source.Generation != 0 && !c.isAhead(local.Meta.Origin):
+	case c.source.Delta && local.Meta.StorageId == source.StorageId: // The primary has found the very entry.
 		return false
+	case source.Generation == 0 || c.source.Disowned:
+		return true
 	}
-	return !protocol.SameDigest(local.Digest, source.Digest) && !protocol.SameDigest(local.Digest, source.Origin.GetDigest())
+	past := protocol.PastOf(local)
+	if protocol.Follows(local) {
+		past = local.Meta.Origin.Past // An unfinished copy may have any of the references that it was to get.
+	}
+	if len(past) == 0 {
+		return !c.includesEarlierCopy(local.Meta.Origin)
+	}
+	return !c.past.Includes(past[len(past)-1])
 }
 
-// handedDown returns the Origin.Earlier of a copy whose source has an origin.
-func handedDown(source *pb.Origin) []uint64 {
-	const most = 4
-	earlier := source.GetEarlier()
-	if !source.GetFollows() && len(source.GetDigest()) > 0 {
-		earlier = append([]uint64{protocol.ShortID(source.Digest)}, earlier...)
-	}
-	return earlier[:min(len(earlier), most)]
-}
-
-// isAhead reports whether a copy had more from the last primary than this one did, or has a state that a reopening has taken from this one.
-func (c *copying) isAhead(copied *pb.Origin) bool {
-	source := c.source.Summary
+// includesEarlierCopy is the proof for a copy that an earlier release made. It has no past, but names the term whose primary showed it.
+func (c *copying) includesEarlierCopy(copied *pb.Origin) bool {
 	if copied.Term != c.standing.Term {
-		return hasCrossed(source, copied.Term, 0) && !hasCrossed(source, copied.Term, copied.Shown)
+		return hasCrossed(c.source.Summary, copied.Term, copied.Shown)
 	}
 	timelines, shown := protocol.TimelinesOf(c.source.State), protocol.Position(copied.Shown)
 	_, inHistory := timelines.IndexOf(shown)
-	return !c.source.Delta && !inHistory && timelines.After(shown).GetReopened()
+	return copied.Shown <= c.source.Summary.Shown && (inHistory || !timelines.After(shown).GetReopened())
+}
+
+// unsentFork returns the first such fork, from the repository's position up, that is free or was begun for these very references.
+func (c *copying) unsentFork() (_ *copying, err error) {
+	for at := protocol.Shown(c.local); ; at++ {
+		fork := &copying{Region: c.Region, ctx: c.ctx, repo: protocol.UnsentOf(c.repo, at)}
+		fork.local, fork.place, err = router.Current(c.ctx, c.Cluster, fork.repo)
+		if meta := fork.local.GetMeta(); err != nil || meta.GetStorageId() == 0 ||
+			protocol.Exists(fork.local) && protocol.SameDigest(meta.Origin.GetDigest(), c.local.Digest) {
+			return fork, err
+		}
+	}
 }
 
 // keepUnsent makes a read-only fork with the references that are about to be overwritten. Only this region has it.
@@ -66,8 +78,8 @@ func (c *copying) keepUnsent() error {
 	if err != nil {
 		return err
 	}
-	fork := &copying{Region: c.Region, ctx: c.ctx, repo: protocol.UnsentOf(c.repo, protocol.Shown(c.local))}
-	if fork.local, fork.place, err = router.Current(c.ctx, c.Cluster, fork.repo); err != nil {
+	fork, err := c.unsentFork()
+	if err != nil {
 		return err
 	}
 	kept, err := fork.contents()
@@ -92,7 +104,7 @@ func (c *copying) keepUnsent() error {
 	return nil
 }
 
-// unsentMeta returns the Meta of such a fork. Its Origin's HeldAt is the parent's last entry that crossed, if that is known.
+// unsentMeta returns the Meta of such a fork. Its Origin has the digest that it keeps and, as HeldAt, the parent's last entry that is known to have crossed.
 func (c *copying) unsentMeta(lastGeneration uint64) *pb.Meta {
 	parent, own := c.local.Meta, protocol.OwnSettings(c.local.Meta)
 	generation := nextTerm(lastGeneration) | 1 // A fork's is odd.
@@ -102,10 +114,14 @@ func (c *copying) unsentMeta(lastGeneration uint64) *pb.Meta {
 			crossed = o.Position
 		}
 	}
+	head := parent.Head
+	if protocol.IsUnfinished(parent) {
+		head = protocol.Branches + "main"
+	}
 	return &pb.Meta{
-		Generation: generation, StorageId: generation, Format: parent.Format, Head: parent.Head, ForkOf: c.repo, ForkPosition: c.local.Position,
-		Settings: &pb.Settings{ReadOnly: true, Blocked: own.Blocked || parent.DeletedMs != 0, Hidden: own.Hidden, HiddenFromFetch: own.HiddenFromFetch},
-		Origin:   &pb.Origin{Term: c.standing.Term, HeldAt: crossed},
+		Generation: generation, StorageId: generation, Format: parent.Format, Head: head, ForkOf: c.repo, ForkPosition: c.local.Position,
+		Settings: &pb.Settings{ReadOnly: true, Blocked: own.Blocked, Hidden: own.Hidden, HiddenFromFetch: own.HiddenFromFetch},
+		Origin:   &pb.Origin{Term: c.standing.Term, HeldAt: crossed, Digest: c.local.Digest},
 	}
 }
 

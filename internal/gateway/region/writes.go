@@ -1,14 +1,11 @@
 package region
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
-	"time"
 
 	"quorate/internal/auth"
 	"quorate/internal/base/wake"
@@ -44,9 +41,10 @@ func (f *fenced) Push(repo string, push *pb.Push, pack []byte) router.Answer {
 	if !before.leads() {
 		return router.Answer{Status: router.Refused, Err: errSwitching}
 	}
+	push.Term = r.termFor(before, repo)
 	answer := cluster.Push(repo, push, pack)
 	if answer.Outcome.GetVerdict() == pb.Verdict_FOLLOWS {
-		answer = r.pushToCopy(cluster, repo, push, pack)
+		answer = r.pushAfterReset(cluster, repo, push, pack)
 	}
 	if after := r.standing.Load(); after == nil || !after.rivals {
 		return answer
@@ -99,39 +97,6 @@ func (r *Region) fenceTables(ctx context.Context, table string, write func(clust
 // isOwnBusiness reports whether a write changes nothing that another region must hear of.
 func isOwnBusiness(repo string, push *pb.Push) bool {
 	return protocol.IsVerbatim(push) || !isShared(repo) || protocol.IsStage(repo) && push.Op == pb.Op_OP_PURGE
-}
-
-func (r *Region) pushToCopy(cluster router.Cluster, repo string, push *pb.Push, pack []byte) router.Answer {
-	err := offloop.Do(func() error { return r.Adopt(r.life, repo) })
-	if err == nil {
-		if answer := cluster.Push(repo, push, pack); answer.Outcome.GetVerdict() != pb.Verdict_FOLLOWS {
-			return answer
-		}
-	}
-	return router.Answer{Status: router.Refused, Err: cmp.Or(err, errSwitching)}
-}
-
-// Adopt makes a copy the primary's own, if it is not yet. A promotion leaves that to each repository's first use.
-// The write is a reset, so positions jump past all that the last primary may have shown, and webhooks hear of it.
-func (r *Region) Adopt(ctx context.Context, repo string) (err error) {
-	for tries := 0; r.HasOthers() && tries < maxTries; tries++ {
-		c := &copying{Region: r, ctx: ctx, repo: repo, standing: r.standing.Load()}
-		if c.local, c.place, err = router.Current(ctx, r.Cluster, repo); err != nil || !protocol.Follows(c.local) {
-			return err
-		}
-		meta := c.local.Meta.CloneVT()
-		origin := meta.Origin
-		if !c.standing.leads() || origin.Term >= c.standing.Term { // Another gateway has heard of a later primary.
-			return errSwitching
-		}
-		origin.Follows, origin.Term, origin.CrossedIn, origin.HeldAt = false, c.standing.Term, origin.Term, c.local.Position
-		meta.Delivered = c.local.Position
-		reset := protocol.NewReset(rand.Uint64(), time.Now(), protocol.Position(origin.Shown))
-		if err = c.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: meta, NewTimeline: reset}, nil); !errors.Is(err, errMoved) {
-			break
-		}
-	}
-	return err
 }
 
 // confirm returns nil if a write that has been committed at a position may be acknowledged.

@@ -12,12 +12,14 @@ import (
 )
 
 // join gives a region the gateway's parts, and puts it in front of Git's services.
-func (g *parts) join(r *region.Region, cluster router.Cluster, reader *feed.Reader, catalog region.Catalog) {
+func (g *parts) join(r *region.Region, cluster router.Cluster, hooks *feed.ClusterHooks, catalog region.Catalog) {
 	r.Parts = region.Parts{
-		Access: g.Access, Cluster: cluster, Transfers: g.Transfers, Lister: g.Reads, Pushes: g.pushes, Memory: g.memory, Feed: reader, Catalog: catalog,
+		Access: g.Access, Cluster: cluster, Transfers: g.Transfers, Lister: g.Reads, Pushes: g.pushes, Memory: g.memory,
+		Feed: hooks.Feed, Hooks: hooks, Catalog: catalog,
 		Outage: func() (uint32, uint32) { return g.outage(math.MaxUint32) },
 	}
 	g.Access.IsRegion, g.Access.Refresh = r.Vouches, r.Refresh
+	g.Transfers.Repos.AwaitCopy = r.AwaitCopy
 	g.services = r.Services(g.services)
 	g.http.Services = g.services
 }

@@ -123,7 +123,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 		Access: access, Cluster: g.cluster, Repos: g, Memory: g.memory, Region: own,
 		Inspect: inspector, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey, Feed: hooks.Feed, Hooks: hooks, Signing: commitKeys,
 	})
-	g.join(own, cluster, hooks.Feed, rest)
+	g.join(own, cluster, hooks, rest)
 	go own.Run()
 	closeSSH, err := g.listenSSH()
 	if err != nil {
@@ -134,7 +134,8 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	defer calling.Wait()
 	calling.Go(func() {
 		own.AwaitLook(ctx)
-		hooks.Run(ctx, cfg.Name, cluster, webhook.New(cfg.Webhooks.Allow, cfg.Webhooks.Timeout.Duration), rest.EachRepo)
+		client := webhook.New(cfg.Webhooks.Allow, cfg.Webhooks.Timeout.Duration)
+		own.WhileCalling(ctx, func(ctx context.Context) { hooks.Run(ctx, cfg.Name, cluster, client, rest.EachRepo) })
 	})
 	routes.open(&endpoints{
 		parts: g, region: own,

@@ -422,7 +422,9 @@ type ChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Have  *Summary               `protobuf:"bytes,1,opt,name=have,proto3" json:"have,omitempty"`
 	// Only the primary's summary is wanted.
-	Peek          bool `protobuf:"varint,2,opt,name=peek,proto3" json:"peek,omitempty"`
+	Peek bool `protobuf:"varint,2,opt,name=peek,proto3" json:"peek,omitempty"`
+	// The past of what the follower has, as the primary names it.
+	Past          []*pb.Ancestor `protobuf:"bytes,3,rep,name=past,proto3" json:"past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +473,13 @@ func (x *ChangesRequest) GetPeek() bool {
 	return false
 }
 
+func (x *ChangesRequest) GetPast() []*pb.Ancestor {
+	if x != nil {
+		return x.Past
+	}
+	return nil
+}
+
 // Changes takes a copy to the primary's state.
 type Changes struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -490,7 +499,14 @@ type Changes struct {
 	// For a fork that is new to the follower, commits of its history that a relative may have.
 	Offered [][]byte `protobuf:"bytes,10,rep,name=offered,proto3" json:"offered,omitempty"`
 	// Deltas to earlier states, which come first. Their states have only a digest and, if it has changed, the Meta.
-	Earlier       []*Changes `protobuf:"bytes,11,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier []*Changes `protobuf:"bytes,11,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// Unless it is a delta, values that no reference has and that readers may still fetch. Each has only an old value and its time.
+	// If there are any, refs is complete.
+	Replaced []*pb.Update `protobuf:"bytes,12,rep,name=replaced,proto3" json:"replaced,omitempty"`
+	// The entries since the copy's state that have keys, or events that a webhook may be owed.
+	Carried *Entries `protobuf:"bytes,13,opt,name=carried,proto3" json:"carried,omitempty"`
+	// The primary has another entry at the copy's position, as after its disks were put back.
+	Disowned      bool `protobuf:"varint,14,opt,name=disowned,proto3" json:"disowned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,19 +618,167 @@ func (x *Changes) GetEarlier() []*Changes {
 	return nil
 }
 
-type PackRequest struct {
+func (x *Changes) GetReplaced() []*pb.Update {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+func (x *Changes) GetCarried() *Entries {
+	if x != nil {
+		return x.Carried
+	}
+	return nil
+}
+
+func (x *Changes) GetDisowned() bool {
+	if x != nil {
+		return x.Disowned
+	}
+	return false
+}
+
+// Entries is a page of such entries, and asks for the next.
+type Entries struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Repo  string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	// The numbers of the primary's entries that are still to be looked at.
+	After   uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Through uint64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	// What the follower has.
+	Past          []*pb.Ancestor `protobuf:"bytes,4,rep,name=past,proto3" json:"past,omitempty"`
+	Entries       []*pb.Entry    `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entries) Reset() {
+	*x = Entries{}
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entries) ProtoMessage() {}
+
+func (x *Entries) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entries.ProtoReflect.Descriptor instead.
+func (*Entries) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Entries) GetRepo() string {
+	if x != nil {
+		return x.Repo
+	}
+	return ""
+}
+
+func (x *Entries) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Entries) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Entries) GetPast() []*pb.Ancestor {
+	if x != nil {
+		return x.Past
+	}
+	return nil
+}
+
+func (x *Entries) GetEntries() []*pb.Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// Backlog asks a primary that has yielded what the cluster's post-receive webhook has yet to take, and is the answer.
+type Backlog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Repo          string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Wants         [][]byte               `protobuf:"bytes,3,rep,name=wants,proto3" json:"wants,omitempty"`
-	Haves         [][]byte               `protobuf:"bytes,4,rep,name=haves,proto3" json:"haves,omitempty"`
+	Checkpoint    string                 `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backlog) Reset() {
+	*x = Backlog{}
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlog) ProtoMessage() {}
+
+func (x *Backlog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Backlog) GetCheckpoint() string {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return ""
+}
+
+type PackRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Repo       string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Wants      [][]byte               `protobuf:"bytes,3,rep,name=wants,proto3" json:"wants,omitempty"`
+	Haves      [][]byte               `protobuf:"bytes,4,rep,name=haves,proto3" json:"haves,omitempty"`
+	// How much of the pack the follower has from an answer that broke off, and the SHA-256 of that.
+	Received      uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
+	ReceivedHash  []byte `protobuf:"bytes,6,opt,name=received_hash,json=receivedHash,proto3" json:"received_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PackRequest) Reset() {
 	*x = PackRequest{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[7]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +790,7 @@ func (x *PackRequest) String() string {
 func (*PackRequest) ProtoMessage() {}
 
 func (x *PackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[7]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +803,7 @@ func (x *PackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackRequest.ProtoReflect.Descriptor instead.
 func (*PackRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{7}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PackRequest) GetRepo() string {
@@ -670,6 +834,20 @@ func (x *PackRequest) GetHaves() [][]byte {
 	return nil
 }
 
+func (x *PackRequest) GetReceived() uint64 {
+	if x != nil {
+		return x.Received
+	}
+	return 0
+}
+
+func (x *PackRequest) GetReceivedHash() []byte {
+	if x != nil {
+		return x.ReceivedHash
+	}
+	return nil
+}
+
 // Rows asks for a page of a repository's rows of landings, and is the answer.
 type Rows struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -682,7 +860,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[8]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +872,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[8]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +885,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{8}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Rows) GetRepo() string {
@@ -743,7 +921,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[9]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +933,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[9]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +946,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{9}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Scope) GetShard() uint32 {
@@ -804,7 +982,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[10]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +994,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[10]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +1007,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{10}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FeedRequest) GetScope() *Scope {
@@ -875,7 +1053,7 @@ type FeedPage struct {
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[11]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1065,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[11]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1078,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{11}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FeedPage) GetRepos() []string {
@@ -950,7 +1128,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[12]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1140,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[12]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1153,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{12}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListRequest) GetScope() *Scope {
@@ -1009,7 +1187,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[13]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1199,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[13]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1212,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{13}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListPage) GetRepos() []*Summary {
@@ -1090,10 +1268,11 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"storage_id\x18\x06 \x01(\x04R\tstorageId\x12\x16\n" +
 	"\x06digest\x18\a \x01(\fR\x06digest\x12%\n" +
 	"\x0erewinds_digest\x18\b \x01(\fR\rrewindsDigest\x120\n" +
-	"\x06origin\x18\t \x01(\v2\x18.quorate.protocol.OriginR\x06origin\"Q\n" +
+	"\x06origin\x18\t \x01(\v2\x18.quorate.protocol.OriginR\x06origin\"\x81\x01\n" +
 	"\x0eChangesRequest\x12+\n" +
 	"\x04have\x18\x01 \x01(\v2\x17.quorate.region.SummaryR\x04have\x12\x12\n" +
-	"\x04peek\x18\x02 \x01(\bR\x04peek\"\xbe\x03\n" +
+	"\x04peek\x18\x02 \x01(\bR\x04peek\x12.\n" +
+	"\x04past\x18\x03 \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\"\xc3\x04\n" +
 	"\aChanges\x121\n" +
 	"\asummary\x18\x01 \x01(\v2\x17.quorate.region.SummaryR\asummary\x12\x16\n" +
 	"\x06rights\x18\x02 \x01(\x06R\x06rights\x12-\n" +
@@ -1106,14 +1285,29 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x04pack\x18\t \x01(\fR\x04pack\x12\x18\n" +
 	"\aoffered\x18\n" +
 	" \x03(\fR\aoffered\x121\n" +
-	"\aearlier\x18\v \x03(\v2\x17.quorate.region.ChangesR\aearlier\"m\n" +
+	"\aearlier\x18\v \x03(\v2\x17.quorate.region.ChangesR\aearlier\x124\n" +
+	"\breplaced\x18\f \x03(\v2\x18.quorate.protocol.UpdateR\breplaced\x121\n" +
+	"\acarried\x18\r \x01(\v2\x17.quorate.region.EntriesR\acarried\x12\x1a\n" +
+	"\bdisowned\x18\x0e \x01(\bR\bdisowned\"\xb0\x01\n" +
+	"\aEntries\x12\x12\n" +
+	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12.\n" +
+	"\x04past\x18\x04 \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\x121\n" +
+	"\aentries\x18\x05 \x03(\v2\x17.quorate.protocol.EntryR\aentries\")\n" +
+	"\aBacklog\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\tR\n" +
+	"checkpoint\"\xae\x01\n" +
 	"\vPackRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05wants\x18\x03 \x03(\fR\x05wants\x12\x14\n" +
-	"\x05haves\x18\x04 \x03(\fR\x05haves\"^\n" +
+	"\x05haves\x18\x04 \x03(\fR\x05haves\x12\x1a\n" +
+	"\breceived\x18\x05 \x01(\x04R\breceived\x12#\n" +
+	"\rreceived_hash\x18\x06 \x01(\fR\freceivedHash\"^\n" +
 	"\x04Rows\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12.\n" +
@@ -1155,7 +1349,7 @@ func file_internal_gateway_region_regionpb_link_proto_rawDescGZIP() []byte {
 	return file_internal_gateway_region_regionpb_link_proto_rawDescData
 }
 
-var file_internal_gateway_region_regionpb_link_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_gateway_region_regionpb_link_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_gateway_region_regionpb_link_proto_goTypes = []any{
 	(*Hello)(nil),          // 0: quorate.region.Hello
 	(*Yield)(nil),          // 1: quorate.region.Yield
@@ -1164,40 +1358,49 @@ var file_internal_gateway_region_regionpb_link_proto_goTypes = []any{
 	(*Summary)(nil),        // 4: quorate.region.Summary
 	(*ChangesRequest)(nil), // 5: quorate.region.ChangesRequest
 	(*Changes)(nil),        // 6: quorate.region.Changes
-	(*PackRequest)(nil),    // 7: quorate.region.PackRequest
-	(*Rows)(nil),           // 8: quorate.region.Rows
-	(*Scope)(nil),          // 9: quorate.region.Scope
-	(*FeedRequest)(nil),    // 10: quorate.region.FeedRequest
-	(*FeedPage)(nil),       // 11: quorate.region.FeedPage
-	(*ListRequest)(nil),    // 12: quorate.region.ListRequest
-	(*ListPage)(nil),       // 13: quorate.region.ListPage
-	(*pb.Origin)(nil),      // 14: quorate.protocol.Origin
-	(*pb.State)(nil),       // 15: quorate.protocol.State
-	(*pb.Update)(nil),      // 16: quorate.protocol.Update
-	(*pb.Consumed)(nil),    // 17: quorate.protocol.Consumed
-	(*pb.Ref)(nil),         // 18: quorate.protocol.Ref
-	(*pb.Rewinds)(nil),     // 19: quorate.protocol.Rewinds
+	(*Entries)(nil),        // 7: quorate.region.Entries
+	(*Backlog)(nil),        // 8: quorate.region.Backlog
+	(*PackRequest)(nil),    // 9: quorate.region.PackRequest
+	(*Rows)(nil),           // 10: quorate.region.Rows
+	(*Scope)(nil),          // 11: quorate.region.Scope
+	(*FeedRequest)(nil),    // 12: quorate.region.FeedRequest
+	(*FeedPage)(nil),       // 13: quorate.region.FeedPage
+	(*ListRequest)(nil),    // 14: quorate.region.ListRequest
+	(*ListPage)(nil),       // 15: quorate.region.ListPage
+	(*pb.Origin)(nil),      // 16: quorate.protocol.Origin
+	(*pb.Ancestor)(nil),    // 17: quorate.protocol.Ancestor
+	(*pb.State)(nil),       // 18: quorate.protocol.State
+	(*pb.Update)(nil),      // 19: quorate.protocol.Update
+	(*pb.Consumed)(nil),    // 20: quorate.protocol.Consumed
+	(*pb.Ref)(nil),         // 21: quorate.protocol.Ref
+	(*pb.Rewinds)(nil),     // 22: quorate.protocol.Rewinds
+	(*pb.Entry)(nil),       // 23: quorate.protocol.Entry
 }
 var file_internal_gateway_region_regionpb_link_proto_depIdxs = []int32{
 	3,  // 0: quorate.region.Rights.rows:type_name -> quorate.region.Row
-	14, // 1: quorate.region.Summary.origin:type_name -> quorate.protocol.Origin
+	16, // 1: quorate.region.Summary.origin:type_name -> quorate.protocol.Origin
 	4,  // 2: quorate.region.ChangesRequest.have:type_name -> quorate.region.Summary
-	4,  // 3: quorate.region.Changes.summary:type_name -> quorate.region.Summary
-	15, // 4: quorate.region.Changes.state:type_name -> quorate.protocol.State
-	16, // 5: quorate.region.Changes.updates:type_name -> quorate.protocol.Update
-	17, // 6: quorate.region.Changes.rows:type_name -> quorate.protocol.Consumed
-	18, // 7: quorate.region.Changes.refs:type_name -> quorate.protocol.Ref
-	19, // 8: quorate.region.Changes.rewinds:type_name -> quorate.protocol.Rewinds
-	6,  // 9: quorate.region.Changes.earlier:type_name -> quorate.region.Changes
-	17, // 10: quorate.region.Rows.rows:type_name -> quorate.protocol.Consumed
-	9,  // 11: quorate.region.FeedRequest.scope:type_name -> quorate.region.Scope
-	9,  // 12: quorate.region.ListRequest.scope:type_name -> quorate.region.Scope
-	4,  // 13: quorate.region.ListPage.repos:type_name -> quorate.region.Summary
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	17, // 3: quorate.region.ChangesRequest.past:type_name -> quorate.protocol.Ancestor
+	4,  // 4: quorate.region.Changes.summary:type_name -> quorate.region.Summary
+	18, // 5: quorate.region.Changes.state:type_name -> quorate.protocol.State
+	19, // 6: quorate.region.Changes.updates:type_name -> quorate.protocol.Update
+	20, // 7: quorate.region.Changes.rows:type_name -> quorate.protocol.Consumed
+	21, // 8: quorate.region.Changes.refs:type_name -> quorate.protocol.Ref
+	22, // 9: quorate.region.Changes.rewinds:type_name -> quorate.protocol.Rewinds
+	6,  // 10: quorate.region.Changes.earlier:type_name -> quorate.region.Changes
+	19, // 11: quorate.region.Changes.replaced:type_name -> quorate.protocol.Update
+	7,  // 12: quorate.region.Changes.carried:type_name -> quorate.region.Entries
+	17, // 13: quorate.region.Entries.past:type_name -> quorate.protocol.Ancestor
+	23, // 14: quorate.region.Entries.entries:type_name -> quorate.protocol.Entry
+	20, // 15: quorate.region.Rows.rows:type_name -> quorate.protocol.Consumed
+	11, // 16: quorate.region.FeedRequest.scope:type_name -> quorate.region.Scope
+	11, // 17: quorate.region.ListRequest.scope:type_name -> quorate.region.Scope
+	4,  // 18: quorate.region.ListPage.repos:type_name -> quorate.region.Summary
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_region_regionpb_link_proto_init() }
@@ -1211,7 +1414,7 @@ func file_internal_gateway_region_regionpb_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_region_regionpb_link_proto_rawDesc), len(file_internal_gateway_region_regionpb_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

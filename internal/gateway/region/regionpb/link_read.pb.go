@@ -153,6 +153,7 @@ func (m *ChangesRequest) UnmarshalVT(data []byte) error {
 }
 
 func (m *ChangesRequest) ReadFields(r *protoread.Reader) {
+	var blockPast []pb.Ancestor
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -164,6 +165,12 @@ func (m *ChangesRequest) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 2:
 			m.Peek = r.Varint() != 0
+		case 3:
+			item := protoread.Take(r, &blockPast)
+			m.Past = append(protoread.Room(r, m.Past), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -180,6 +187,7 @@ func (m *Changes) ReadFields(r *protoread.Reader) {
 	var blockUpdates []pb.Update
 	var blockRows []pb.Consumed
 	var blockRefs []pb.Ref
+	var blockReplaced []pb.Update
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -234,6 +242,72 @@ func (m *Changes) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			item.ReadFields(r)
 			r.Leave(outer)
+		case 12:
+			item := protoread.Take(r, &blockReplaced)
+			m.Replaced = append(protoread.Room(r, m.Replaced), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
+		case 13:
+			if m.Carried == nil {
+				m.Carried = new(Entries)
+			}
+			outer := r.Enter()
+			m.Carried.ReadFields(r)
+			r.Leave(outer)
+		case 14:
+			m.Disowned = r.Varint() != 0
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Entries) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Entries) ReadFields(r *protoread.Reader) {
+	var blockPast []pb.Ancestor
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Repo = r.Text()
+		case 2:
+			m.After = r.Varint()
+		case 3:
+			m.Through = r.Varint()
+		case 4:
+			item := protoread.Take(r, &blockPast)
+			m.Past = append(protoread.Room(r, m.Past), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
+		case 5:
+			item := new(pb.Entry)
+			m.Entries = append(protoread.Room(r, m.Entries), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Backlog) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Backlog) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Checkpoint = r.Text()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -257,6 +331,10 @@ func (m *PackRequest) ReadFields(r *protoread.Reader) {
 			m.Wants = append(protoread.Room(r, m.Wants), r.Bytes())
 		case 4:
 			m.Haves = append(protoread.Room(r, m.Haves), r.Bytes())
+		case 5:
+			m.Received = r.Varint()
+		case 6:
+			m.ReceivedHash = r.Bytes()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -179,6 +179,17 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 	r := new(ChangesRequest)
 	r.Have = m.Have.CloneVT()
 	r.Peek = m.Peek
+	if rhs := m.Past; rhs != nil {
+		tmpContainer := make([]*pb.Ancestor, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *pb.Ancestor }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*pb.Ancestor)
+			}
+		}
+		r.Past = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -198,6 +209,8 @@ func (m *Changes) CloneVT() *Changes {
 	r.Summary = m.Summary.CloneVT()
 	r.Rights = m.Rights
 	r.Delta = m.Delta
+	r.Carried = m.Carried.CloneVT()
+	r.Disowned = m.Disowned
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.State }); ok {
 			r.State = vtpb.CloneVT()
@@ -270,6 +283,17 @@ func (m *Changes) CloneVT() *Changes {
 		}
 		r.Earlier = tmpContainer
 	}
+	if rhs := m.Replaced; rhs != nil {
+		tmpContainer := make([]*pb.Update, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *pb.Update }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*pb.Update)
+			}
+		}
+		r.Replaced = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -281,6 +305,64 @@ func (m *Changes) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *Entries) CloneVT() *Entries {
+	if m == nil {
+		return (*Entries)(nil)
+	}
+	r := new(Entries)
+	r.Repo = m.Repo
+	r.After = m.After
+	r.Through = m.Through
+	if rhs := m.Past; rhs != nil {
+		tmpContainer := make([]*pb.Ancestor, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *pb.Ancestor }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*pb.Ancestor)
+			}
+		}
+		r.Past = tmpContainer
+	}
+	if rhs := m.Entries; rhs != nil {
+		tmpContainer := make([]*pb.Entry, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *pb.Entry }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*pb.Entry)
+			}
+		}
+		r.Entries = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Entries) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Backlog) CloneVT() *Backlog {
+	if m == nil {
+		return (*Backlog)(nil)
+	}
+	r := new(Backlog)
+	r.Checkpoint = m.Checkpoint
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Backlog) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *PackRequest) CloneVT() *PackRequest {
 	if m == nil {
 		return (*PackRequest)(nil)
@@ -288,6 +370,7 @@ func (m *PackRequest) CloneVT() *PackRequest {
 	r := new(PackRequest)
 	r.Repo = m.Repo
 	r.Generation = m.Generation
+	r.Received = m.Received
 	if rhs := m.Wants; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -305,6 +388,11 @@ func (m *PackRequest) CloneVT() *PackRequest {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Haves = tmpContainer
+	}
+	if rhs := m.ReceivedHash; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ReceivedHash = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -658,6 +746,27 @@ func (this *ChangesRequest) EqualVT(that *ChangesRequest) bool {
 	if this.Peek != that.Peek {
 		return false
 	}
+	if len(this.Past) != len(that.Past) {
+		return false
+	}
+	for i, vx := range this.Past {
+		vy := that.Past[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &pb.Ancestor{}
+			}
+			if q == nil {
+				q = &pb.Ancestor{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*pb.Ancestor) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -803,11 +912,124 @@ func (this *Changes) EqualVT(that *Changes) bool {
 			}
 		}
 	}
+	if len(this.Replaced) != len(that.Replaced) {
+		return false
+	}
+	for i, vx := range this.Replaced {
+		vy := that.Replaced[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &pb.Update{}
+			}
+			if q == nil {
+				q = &pb.Update{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*pb.Update) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
+	}
+	if !this.Carried.EqualVT(that.Carried) {
+		return false
+	}
+	if this.Disowned != that.Disowned {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Changes) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Changes)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Entries) EqualVT(that *Entries) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Repo != that.Repo {
+		return false
+	}
+	if this.After != that.After {
+		return false
+	}
+	if this.Through != that.Through {
+		return false
+	}
+	if len(this.Past) != len(that.Past) {
+		return false
+	}
+	for i, vx := range this.Past {
+		vy := that.Past[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &pb.Ancestor{}
+			}
+			if q == nil {
+				q = &pb.Ancestor{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*pb.Ancestor) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
+	}
+	if len(this.Entries) != len(that.Entries) {
+		return false
+	}
+	for i, vx := range this.Entries {
+		vy := that.Entries[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &pb.Entry{}
+			}
+			if q == nil {
+				q = &pb.Entry{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*pb.Entry) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Entries) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Entries)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Backlog) EqualVT(that *Backlog) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Checkpoint != that.Checkpoint {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Backlog) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Backlog)
 	if !ok {
 		return false
 	}
@@ -842,6 +1064,12 @@ func (this *PackRequest) EqualVT(that *PackRequest) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.Received != that.Received {
+		return false
+	}
+	if string(this.ReceivedHash) != string(that.ReceivedHash) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1440,6 +1668,30 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Past) > 0 {
+		for iNdEx := len(m.Past) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Past[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Past[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.Peek {
 		i--
 		if m.Peek {
@@ -1492,6 +1744,50 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Disowned {
+		i--
+		if m.Disowned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.Carried != nil {
+		size, err := m.Carried.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
+	}
+	if len(m.Replaced) > 0 {
+		for iNdEx := len(m.Replaced) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Replaced[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Replaced[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x62
+		}
 	}
 	if len(m.Earlier) > 0 {
 		for iNdEx := len(m.Earlier) - 1; iNdEx >= 0; iNdEx-- {
@@ -1668,6 +1964,144 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Entries) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Entries) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Entries) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Entries) > 0 {
+		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Entries[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Entries[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
+	if len(m.Past) > 0 {
+		for iNdEx := len(m.Past) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Past[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Past[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if m.Through != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Through))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.After != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.After))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Repo) > 0 {
+		i -= len(m.Repo)
+		copy(dAtA[i:], m.Repo)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Repo)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Backlog) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Backlog) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Backlog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Checkpoint) > 0 {
+		i -= len(m.Checkpoint)
+		copy(dAtA[i:], m.Checkpoint)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Checkpoint)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *PackRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1697,6 +2131,18 @@ func (m *PackRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ReceivedHash) > 0 {
+		i -= len(m.ReceivedHash)
+		copy(dAtA[i:], m.ReceivedHash)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReceivedHash)))
+		i--
+		dAtA[i] = 0x32
+	}
+	if m.Received != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Received))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Haves) > 0 {
 		for iNdEx := len(m.Haves) - 1; iNdEx >= 0; iNdEx-- {
@@ -2279,6 +2725,18 @@ func (m *ChangesRequest) SizeVT() (n int) {
 	if m.Peek {
 		n += 2
 	}
+	if len(m.Past) > 0 {
+		for _, e := range m.Past {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2373,6 +2831,83 @@ func (m *Changes) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Replaced) > 0 {
+		for _, e := range m.Replaced {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Carried != nil {
+		l = m.Carried.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Disowned {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Entries) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Repo)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.After != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.After))
+	}
+	if m.Through != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Through))
+	}
+	if len(m.Past) > 0 {
+		for _, e := range m.Past {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Entries) > 0 {
+		for _, e := range m.Entries {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Backlog) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Checkpoint)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2401,6 +2936,13 @@ func (m *PackRequest) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Received != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Received))
+	}
+	l = len(m.ReceivedHash)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

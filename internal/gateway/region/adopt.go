@@ -1,0 +1,97 @@
+package region
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/offloop"
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
+)
+
+// Positions rise through every change of the primary by one rule: a region that has taken over from another begins its first write
+// to each name with a reset. That holds whether it has a copy of the name, a state of its own from an earlier term, or nothing.
+
+// promotedIn returns the term in which this region last took over from another, or zero. Earlier releases did not record it.
+func (r *Region) promotedIn(s *standing) uint64 {
+	if s == nil {
+		return 0
+	}
+	return max(s.Promoted, r.enrolled.Term)
+}
+
+// termFor returns the Term of a write, by which the replicas hold the region to that rule.
+func (r *Region) termFor(s *standing, repo string) uint64 {
+	if s == nil || r.control.Level() < protocol.ProofsLevel || !isShared(repo) || protocol.IsStage(repo) {
+		return 0
+	}
+	return r.promotedIn(s)
+}
+
+// pushAfterReset repeats a write that the replicas have refused by that rule.
+func (r *Region) pushAfterReset(cluster router.Cluster, repo string, push *pb.Push, pack []byte) router.Answer {
+	var unused bool
+	err := offloop.Do(func() (err error) {
+		unused, err = r.adopt(r.life, repo)
+		return err
+	})
+	if err == nil {
+		if unused && push.NewTimeline == nil {
+			push = push.CloneVT()
+			push.NewTimeline = protocol.NewReset(rand.Uint64(), time.Now(), 0)
+			push.NewTimeline.Promotion = true
+		}
+		if answer := cluster.Push(repo, push, pack); answer.Outcome.GetVerdict() != pb.Verdict_FOLLOWS {
+			return answer
+		}
+	}
+	return router.Answer{Status: router.Refused, Err: cmp.Or(err, errSwitching)}
+}
+
+// Adopt makes a repository this primary's own, if it is not yet. A promotion leaves that to each one's first use.
+// The write is a reset, so positions jump past all that the last primary may have shown, and webhooks hear of it.
+func (r *Region) Adopt(ctx context.Context, repo string) error {
+	_, err := r.adopt(ctx, repo)
+	return err
+}
+
+// adopt reports whether the name has never been used here, and so has nothing to adopt.
+func (r *Region) adopt(ctx context.Context, repo string) (unused bool, err error) {
+	for tries := 0; r.HasOthers() && tries < maxTries; tries++ {
+		c := &copying{Region: r, ctx: ctx, repo: repo, standing: r.standing.Load()}
+		c.local, c.place, err = router.Current(ctx, r.Cluster, repo)
+		origin := c.local.GetMeta().GetOrigin()
+		if unused = c.local.GetMeta().GetGeneration() == 0; err != nil || unused || !origin.GetFollows() && origin.GetTerm() >= r.termFor(c.standing, repo) {
+			break
+		}
+		if !c.standing.leads() || origin.GetTerm() >= c.standing.Term { // Another gateway has heard of a later primary.
+			return false, errSwitching
+		}
+		reset := protocol.NewReset(rand.Uint64(), time.Now(), protocol.Shown(c.local))
+		if err = c.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: adopted(c.local, c.standing.Term), NewTimeline: reset}, nil); !errors.Is(err, errMoved) {
+			break
+		}
+	}
+	return unused, err
+}
+
+// adopted returns the Meta with which a state goes on in a term.
+func adopted(state *pb.State, term uint64) *pb.Meta {
+	meta := state.Meta.CloneVT()
+	if !protocol.Follows(state) {
+		meta.Origin = &pb.Origin{
+			Term: meta.Origin.GetTerm(), Id: state.Id, Position: state.Position, Shown: uint64(protocol.Shown(state)), Digest: state.Digest,
+			Earlier: handedDown(meta.Origin), Past: protocol.PastOf(state), OwedFrom: uint64(protocol.OwedFrom(state)),
+		}
+	}
+	origin := meta.Origin
+	origin.Follows, origin.Term, origin.CrossedIn, origin.HeldAt = false, term, origin.Term, state.Position
+	if meta.Delivered = state.Position; origin.OwedFrom != 0 { // See protocol.OwedFrom.
+		meta.Delivered, meta.Owed = state.Position-1, true
+	}
+	return meta
+}

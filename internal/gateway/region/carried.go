@@ -1,0 +1,145 @@
+package region
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"quorate/internal/consensus/policy"
+	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
+)
+
+// A copy's entries carry those of the primary's that a successor needs: for a retry with an idempotency key, and for the calls that webhooks are owed.
+
+// maxAlongBytes of them go in the entry that moves the references. More go before it, in entries of their own.
+const maxAlongBytes = 256 << 10
+
+// lastKnown returns an entry up to which a copy with some past needs nothing, as it has had them or they are older than an age.
+func (r *Region) lastKnown(ctx context.Context, now contents, past protocol.Past, age time.Duration) (uint64, error) {
+	return router.SearchEntries(ctx, r.Cluster, now.place, now.state.Position, func(entry *pb.Entry) bool {
+		reached := protocol.ReachedBy(now.state, entry)
+		return reached != nil && past.Includes(reached) || time.Since(time.UnixMilli(policy.KeptFromMs(entry))) > age
+	})
+}
+
+// firstCarried returns the first page for a copy that is compared whole, or nil if no entry is young enough.
+func (r *Region) firstCarried(ctx context.Context, now contents, past protocol.Past) (*regionpb.Entries, error) {
+	after, err := r.lastKnown(ctx, now, past, protocol.KeyLifetime+time.Hour) // The clocks may differ.
+	if owedFrom := uint64(protocol.OwedFrom(now.state)); owedFrom != 0 && err == nil {
+		after, err = router.SearchEntries(ctx, r.Cluster, now.place, after, func(entry *pb.Entry) bool {
+			reached := protocol.ReachedBy(now.state, entry)
+			return reached != nil && (reached.Position < owedFrom || past.Includes(reached))
+		})
+	}
+	if err != nil || after == now.state.Position {
+		return nil, err
+	}
+	return r.fillCarried(ctx, now.state, now.place, &regionpb.Entries{Repo: now.place.Repo, After: after, Through: now.state.Position, Past: past})
+}
+
+func (r *Region) answerEntries(ctx context.Context, q *regionpb.Entries) (*regionpb.Entries, error) {
+	if err := protocol.ValidRepoName(q.Repo); err != nil {
+		return nil, err
+	}
+	state, place, err := router.Current(ctx, r.Cluster, q.Repo)
+	if err != nil || q.Through > state.GetPosition() {
+		return nil, cmp.Or(err, errMoved)
+	}
+	return r.fillCarried(ctx, state, place, q)
+}
+
+func (r *Region) fillCarried(ctx context.Context, state *pb.State, place router.Place, page *regionpb.Entries) (*regionpb.Entries, error) {
+	for size, last := 0, min(page.Through, page.After+maxDeltaEntries); page.After < last && size < maxCarriedBytes; {
+		reading, err := router.Entries(ctx, r.Cluster, place, page.After, last-page.After)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range reading.Entries {
+			page.After, page.Entries, size = entry.Position, append(page.Entries, r.toCarry(state, entry, page.Past)...), size+entry.SizeVT()
+		}
+	}
+	return page, nil
+}
+
+// toCarry returns what a copy with some past needs of one of the entries that led to a state.
+// While a webhook may be owed its events, even an entry with none is carried, so that a successor can tell that it lacks none.
+func (r *Region) toCarry(state *pb.State, stored *pb.Entry, past protocol.Past) (carried []*pb.Entry) {
+	owedFrom, clusterHears := protocol.OwedFrom(state), r.Hooks.Get().MayBeOwed()
+	for _, e := range protocol.HistoryIn(state, stored) {
+		if past.IncludesCarried(protocol.PlaceOfCarried(e)) {
+			continue
+		}
+		owed := clusterHears || owedFrom != 0 && protocol.ShownEntry(e) >= owedFrom
+		short := &pb.Entry{Position: e.Position, Offset: e.Offset, Timeline: e.Timeline, TimeMs: e.TimeMs, NewTimeline: e.NewTimeline}
+		for _, v := range e.Pushes {
+			keyed := v.Push.Key != "" && (stored.Position >= state.Born || v.Push.Generation >= state.Meta.StorageId) // A purge ends a key.
+			if keyed || owed && (len(protocol.Changes(v)) > 0 || protocol.Resets(v)) {
+				short.Pushes = append(short.Pushes, shortened(v, keyed))
+			}
+		}
+		if owed || len(short.Pushes) > 0 {
+			carried = append(carried, short)
+		}
+	}
+	return carried
+}
+
+// shortened keeps what a push's event, and any retry of it, are made from.
+func shortened(v *pb.Voted, keyed bool) *pb.Voted {
+	p := v.Push
+	push := &pb.Push{
+		Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, OnBehalfOf: p.OnBehalfOf, TimeMs: p.TimeMs, Generation: p.Generation,
+		Updates: p.Updates, Options: p.Options, OldSettings: p.OldSettings, NewTimeline: p.NewTimeline,
+	}
+	if keyed {
+		push.Key, push.ReceivedMs, push.ComputedFrom = p.Key, p.ReceivedMs, p.ComputedFrom
+	}
+	if p.Replace != nil {
+		push.Replace = &pb.Replace{Verbatim: p.Replace.Verbatim}
+	} else if p.OldSettings != nil { // All that counts is whether the repository had a webhook.
+		if push.OldSettings = new(pb.Settings); p.OldSettings.PostReceive != nil {
+			push.OldSettings.PostReceive = new(pb.Webhook)
+		}
+	}
+	outcome := v.Outcome.CloneVT()
+	outcome.Rewound = nil
+	return &pb.Voted{Push: push, Outcome: outcome, Forced: v.Forced}
+}
+
+// carryAlong has the next write take the entries, and reports false if they are too many for that.
+func (c *copying) carryAlong() bool {
+	page := c.source.Carried
+	if page == nil || c.control.Level() < protocol.ProofsLevel || !mayLead(c.standing.members[c.standing.Self]) {
+		return true
+	}
+	if page.After < page.Through || page.SizeVT() > maxAlongBytes {
+		return false
+	}
+	c.carried, c.source.Carried = page.Entries, nil
+	return true
+}
+
+// carry commits entries until the rest can go along with the references.
+func (c *copying) carry() error {
+	for page := c.source.Carried; !c.carryAlong(); page = c.source.Carried {
+		if len(page.Entries) == 0 {
+			c.source.Carried = new(regionpb.Entries)
+			if err := c.ask(c.ctx, c.standing, "entries", c.repo, page, c.source.Carried); err != nil {
+				return err
+			}
+			continue
+		}
+		n, size := 1, page.Entries[0].SizeVT()
+		for ; n < len(page.Entries) && size+page.Entries[n].SizeVT() <= maxCarriedBytes; n++ {
+			size += page.Entries[n].SizeVT()
+		}
+		c.carried, page.Entries = page.Entries[:n], page.Entries[n:]
+		if err := c.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: c.local.Meta}, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,132 @@
+package region
+
+import (
+	"bytes"
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
+)
+
+func applied(s *pb.State, push *pb.Push) *pb.State {
+	_, next := protocol.NextEntry(s, []*pb.Voted{{Push: push, Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Meta: push.Meta}}}, 1)
+	return next
+}
+
+func created(s *pb.State, generation uint64) *pb.State {
+	return applied(s, &pb.Push{Meta: &pb.Meta{Generation: generation, StorageId: generation, Origin: s.GetMeta().GetOrigin()}})
+}
+
+func pushed(s *pb.State, branches ...string) *pb.State {
+	for _, branch := range branches {
+		s = applied(s, &pb.Push{Updates: []*pb.Update{{Ref: protocol.Branches + branch, New: bytes.Repeat([]byte{1}, 20)}}})
+	}
+	return s
+}
+
+func adoptedIn(s *pb.State, term uint64) *pb.State {
+	return applied(s, &pb.Push{Meta: adopted(s, term), NewTimeline: &pb.Reset{Id: term, Position: 1000 * term}})
+}
+
+// attempt returns a region's attempt to copy a primary's state.
+func attempt(self string, local *pb.State, primary string, source *pb.State, term uint64) *copying {
+	return &copying{
+		standing: &standing{record: record{Self: self, Primary: primary, Term: term}}, repo: "app", local: local,
+		source: &regionpb.Changes{State: source, Summary: summarize("app", source)}, past: protocol.PastOf(source).Moved(primary, self),
+	}
+}
+
+func copyAt(self, primary string, source *pb.State, term uint64) *pb.State {
+	return &pb.State{Position: 1, Digest: source.Digest, Meta: attempt(self, nil, primary, source, term).meta()}
+}
+
+func TestOnlyProofSparesAnUnsentFork(t *testing.T) {
+	one := pushed(created(nil, 2), "one")
+	two := pushed(one, "two")
+	three := pushed(two, "three")
+	north, west := copyAt("north", "east", two, 1), func(s *pb.State) *pb.State { return copyAt("west", "east", s, 1) }
+	unfinished := func(self string, s *pb.State) *pb.State {
+		return &pb.State{Position: 1, Digest: pushed(nil, "part").Digest, Meta: attempt(self, nil, "east", s, 1).unfinished()}
+	}
+	reopened := func(s *pb.State) *pb.State {
+		_, next := protocol.NextEntryWith(s, &pb.Reset{Id: 77, Position: 500}, nil, 1)
+		return next
+	}
+	earlierRelease := north.CloneVT()
+	earlierRelease.Meta.Origin.Past = nil
+	for name, c := range map[string]struct {
+		*copying
+		unsent bool
+	}{
+		"behind":                             {attempt("north", north, "east", three, 1), false},
+		"purged and made again":              {attempt("north", north, "east", created(three, 4), 1), false},
+		"behind the successor":               {attempt("north", north, "west", pushed(adoptedIn(west(three), 2), "x"), 2), false},
+		"behind a failback":                  {attempt("north", north, "east", pushed(adoptedIn(three, 3), "x"), 3), false},
+		"purged before a switch":             {attempt("north", north, "west", west(created(three, 4)), 2), false},
+		"reopened with it":                   {attempt("north", north, "east", reopened(three), 1), false},
+		"on its way to what the primary has": {attempt("north", unfinished("north", two), "east", three, 1), false},
+		"behind, by an earlier release":      {attempt("north", earlierRelease, "east", created(three, 4), 1), false},
+
+		"ahead of the successor":              {attempt("north", north, "west", pushed(adoptedIn(west(one), 2), "x", "y"), 2), true},
+		"a term ahead":                        {attempt("north", copyAt("north", "west", pushed(adoptedIn(west(one), 2), "x"), 2), "east", one, 3), true},
+		"made again by the successor":         {attempt("north", north, "west", pushed(created(nil, 4), "x", "y", "z"), 2), true},
+		"its own, and made again":             {attempt("east", two, "west", pushed(created(nil, 4), "x", "y", "z"), 2), true},
+		"the successor's copy is unfinished":  {attempt("north", north, "west", adoptedIn(unfinished("west", three), 2), 2), true},
+		"on its way to what the primary lost": {attempt("north", unfinished("north", two), "west", west(one), 2), true},
+		"reopened without it":                 {attempt("north", north, "east", pushed(reopened(one), "x", "y"), 1), true},
+		"reopened and made again":             {attempt("north", north, "east", created(reopened(nil), 4), 1), true},
+		"put back":                            {attempt("north", north, "east", one, 1), true},
+		"ahead, by an earlier release":        {attempt("north", earlierRelease, "west", created(nil, 4), 2), true},
+	} {
+		c.source.Delta = c.local.Meta.StorageId != c.source.Summary.StorageId // That of a young repository begins at its creation.
+		require.Equal(t, c.unsent, c.hasUnsent(), name)
+	}
+}
+
+// states is a cluster that can only be asked for them.
+type states struct {
+	router.Cluster
+	of map[string]*pb.State
+}
+
+func (s states) Locate(_ context.Context, repo string, _ *pb.Read) (router.Place, error) {
+	return router.Place{Repo: repo, Position: s.of[repo].GetPosition()}, nil
+}
+
+func (s states) Read(_ context.Context, place router.Place, _ *pb.Read) (*pb.Reading, error) {
+	return &pb.Reading{State: s.of[place.Repo]}, nil
+}
+
+func TestAnUnsentForkIsTakenUpOnlyForItsOwnReferences(t *testing.T) {
+	cluster := states{of: map[string]*pb.State{}}
+	begin := func(branch string) string {
+		c := attempt("east", pushed(created(nil, 2), branch), "west", new(pb.State), 2)
+		c.Region, c.ctx = &Region{Parts: Parts{Cluster: cluster}}, t.Context()
+		fork, err := c.unsentFork()
+		require.NoError(t, err)
+		cluster.of[fork.repo] = &pb.State{Position: 1, Meta: c.unsentMeta(0)}
+		return fork.repo
+	}
+	require.Equal(t, []string{"app~unsent@2", "app~unsent@3", "app~unsent@2"}, []string{begin("one"), begin("other"), begin("one")})
+}
+
+func TestACopyThatOwesAPruneShowsItsPositionAndIsStillDue(t *testing.T) {
+	source := pushed(created(nil, 2), "one")
+	local := copyAt("west", "east", source, 1)
+	local.Meta.PurgedMs = 9 // This one never crossed, and its clock was ahead.
+	source = applied(source, &pb.Push{Meta: &pb.Meta{Generation: 2, StorageId: 2, PurgedMs: 5}})
+	c := attempt("west", local, "east", source, 1)
+	local.Meta = c.beforePrune(c.meta())
+	require.Equal(t, protocol.Shown(source), protocol.Shown(local))
+	require.False(t, isSame(summarize("app", local), c.source.Summary))
+	require.True(t, c.owesPrune())
+	require.EqualValues(t, 9, local.Meta.PurgedMs)
+	local.Meta = c.meta()
+	require.False(t, c.owesPrune())
+	require.EqualValues(t, 10, c.meta().PurgedMs)
+}
