@@ -138,16 +138,10 @@ func (g *subgraph) readMove(m Move) (forward bool, _ error) {
 	if m.To.IsZero() {
 		return false, g.readAncestors([]git.ID{m.From}, MaxDeletedCommits)
 	}
-	gained, err := g.walk(m.To, m.From)
-	if err != nil {
-		return false, err
-	}
-	for _, node := range gained.nodes {
-		for parent := range node.Parents() {
-			if parent == m.From {
-				return true, nil
-			}
-		}
+	s := search{source: g.source}
+	forward, err := s.reaches(m.To, m.From)
+	if g.reads += s.reads; forward || err != nil {
+		return forward, err
 	}
 	lost, err := g.walk(m.From, m.To)
 	future := 0

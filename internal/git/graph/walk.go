@@ -154,39 +154,6 @@ func Difference(source git.Source, shown, hidden []git.ID, limit int) (commits [
 	return commits, whole, nil
 }
 
-// Reaches reports whether ancestor is tip or one of its ancestors. Tip must be
-// a stored commit. The cost follows the commits that lie between the two.
-func Reaches(source git.Source, tip, ancestor git.ID) (bool, error) {
-	header, err := git.ReadCommit(source, tip)
-	if err != nil || tip == ancestor || header.FirstParent() == ancestor {
-		return err == nil, err
-	}
-	if kind, err := source.Kind(ancestor); kind != git.Commit {
-		return false, err
-	}
-	// No path from tip to ancestor leads through what ancestor reaches.
-	w := NewWalk(source)
-	if err := w.Add(ancestor, true); err != nil {
-		return false, err
-	}
-	if err := w.Add(tip, false); err != nil {
-		return false, err
-	}
-	for !w.Done() {
-		if next := w.queue[0]; !next.Hidden {
-			for parent := range next.Parents() {
-				if parent == ancestor {
-					return true, nil
-				}
-			}
-		}
-		if err := w.Step(); err != nil {
-			return false, err
-		}
-	}
-	return false, nil
-}
-
 // queue is a heap of commits, the newest first and then in order of arrival.
 type queue []*Node
 
