@@ -50,7 +50,7 @@ func TestGitReadsAnEmptyFileThatWasStoredAsADelta(t *testing.T) {
 				var sent bytes.Buffer
 				require.NoError(t, n.view(demo).WritePack(t.Context(), &sent, [][]byte{tree.Bytes()}, nil))
 				client := gittest.New(t, git.SHA1)
-				client.Pipe(sent.Bytes(), "index-pack", "--stdin")
+				client.Receive(sent.Bytes(), false)
 				require.Equal(t, "0", client.Git("cat-file", "-s", empty.String()))
 			}
 			requireReadable()

@@ -28,7 +28,7 @@ func TestAFullDiskServesReadsThatNeedACopyOfAThinPack(t *testing.T) {
 	tip := n.ref(demo, main)
 	requireWhole := func(data []byte) {
 		clone := gittest.New(t, git.SHA1)
-		clone.Pipe(data, "index-pack", "--stdin", "--strict")
+		clone.Receive(data, false, "--strict")
 		clone.Git("rev-list", "--objects", tip.String())
 	}
 

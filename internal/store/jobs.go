@@ -77,8 +77,12 @@ func (v *View) sourceFor(ctx context.Context) *pack.Source {
 
 // sourceForAll is sourceFor with a cache of its own, for a job that may read the whole history.
 func (v *View) sourceForAll(ctx context.Context) *pack.Source {
-	source := v.state.source()
-	source.Cache, source.KeepBases = pack.NewCache(cacheBytesFor(v.state.published().Size())), true
+	return readingAll(ctx, v.state.source(), v.state.published().Size())
+}
+
+// readingAll prepares a source of that size for a job that may read all of it.
+func readingAll(ctx context.Context, source *pack.Source, size objects.Size) *pack.Source {
+	source.Cache, source.KeepBases = pack.NewCache(cacheBytesFor(size)), true
 	source.Meter = func(uint64) error {
 		if jobs.Yield(ctx) != nil {
 			return context.Cause(ctx)

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
+	"quorate/internal/git/pack"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/transfer"
@@ -77,6 +78,9 @@ func (s *Store) CopyWhole(ctx context.Context, repo string, meta *pb.Meta, forSn
 	}
 	into := &transfer.Receiver{
 		Files: s.objects, Space: &s.space, Dir: dir, StorageID: meta.StorageId, Format: git.Format(meta.Format), Held: v.state.objectsOn(meta.StorageId),
+		Reader: func(size objects.Size) *pack.Source {
+			return readingAll(ctx, &pack.Source{Scratch: v.state.objects.Scratch()}, size)
+		},
 	}
 	defer into.Close()
 	next, err := ask(into.Held.Size().Bytes, into.Progress())

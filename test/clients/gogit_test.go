@@ -34,6 +34,12 @@ func (c otherClient) smoke(s *stage) {
 	c.fetch(s, theirs.Dir)
 	require.Equal(s, tip, theirs.ID("origin/main"))
 	theirs.Git("fsck")
+	if s.large {
+		tip = s.publishEdits()
+		c.fetch(s, theirs.Dir)
+		require.Equal(s, tip, theirs.ID("origin/main"))
+		theirs.Git("fsck")
+	}
 }
 
 func goGit(f *forge, s *stage) {

@@ -230,7 +230,7 @@ func (s *stage) cloneOf(url string, flags ...string) *gittest.Repo {
 	repo := gittest.New(s, s.format)
 	require.NoError(s, os.RemoveAll(filepath.Join(repo.Dir, ".git")))
 	repo.Env = s.env
-	repo.Git(append(append([]string{"clone", "--template="}, flags...), url, ".")...)
+	repo.Fetching(append(append([]string{"clone", "--template="}, flags...), url, ".")...)
 	return repo
 }
 

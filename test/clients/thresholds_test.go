@@ -185,7 +185,7 @@ func (s *stage) fetchInto(reader *gittest.Repo, arguments string) holdings {
 		}
 		args = append(args, word)
 	}
-	reader.Git(args...)
+	reader.Fetching(args...)
 	return s.holdings(reader)
 }
 

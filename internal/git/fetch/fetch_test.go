@@ -76,11 +76,11 @@ func TestGitCompletesItsHistoryFromTheAnswer(t *testing.T) {
 				client.Pipe(server.Pack(have.String()), "index-pack", "--stdin")
 				request.Haves = append(request.Haves, have.Bytes())
 			}
-			args := []string{"index-pack", "--stdin", "--strict"}
+			args := []string{"--strict"}
 			if request.Thin {
 				args = append(args, "--fix-thin")
 			}
-			client.Pipe(answer(t, store, request).Pack, args...)
+			client.Receive(answer(t, store, request).Pack, false, args...)
 			client.Git("rev-list", "--objects", "--quiet", want.String())
 		}
 	})
@@ -169,7 +169,7 @@ func TestTagsFollowOnlyWhatIsSent(t *testing.T) {
 	require.Equal(t, 3, count(t, git.SHA1, fetched.Pack))
 
 	client := gittest.New(t, git.SHA1)
-	client.Pipe(fetched.Pack, "index-pack", "--stdin")
+	client.Receive(fetched.Pack, false)
 	require.Equal(t, tip, client.ID(repo.ID("outer").String()+"^{}"))
 }
 
@@ -234,7 +234,7 @@ func TestABlobThatIsLargeOnlyOnceInflatedNeedsNoStockGit(t *testing.T) {
 	require.Zero(t, out.Len())
 	require.NoError(t, fetch.Write(&out, &store.Source, &pb.Fetch{Wants: raw(text)}, nil, budget))
 	reader := gittest.New(t, git.SHA1)
-	reader.Pipe(out.Bytes(), "index-pack", "--stdin", "--strict")
+	reader.Receive(out.Bytes(), false, "--strict")
 	require.Equal(t, "102400", reader.Git("cat-file", "-s", text.String()+":file"))
 }
 

@@ -33,7 +33,7 @@ func hugeObjects(t *testing.T, store *gittest.Store, rest *pb.Fetch, tags fetch.
 	}
 	require.Equal(t, unindexed.Bytes(), out.Bytes())
 	client := gittest.New(t, store.ObjectFormat)
-	client.Pipe(out.Bytes(), "index-pack", "--stdin")
+	client.Receive(out.Bytes(), rest.Offsets)
 	ids := strings.Fields(client.Git("cat-file", "--batch-all-objects", "--batch-check=%(objectname)"))
 	require.Len(t, ids, count(t, store.ObjectFormat, out.Bytes()))
 	return ids

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"io"
+	"runtime/debug"
 
 	"quorate/internal/git"
 )
@@ -37,8 +38,9 @@ type Selection struct {
 	forGit bool
 }
 
-// Assemble writes a pack, reusing stored bytes where it can.
-func Assemble(out io.Writer, source *Source, selection Selection) (*Writer, error) {
+// Assemble writes a pack, reusing stored bytes where it can. A base comes before its deltas.
+func Assemble(out io.Writer, source *Source, selection Selection) (_ *Writer, err error) {
+	defer Guard(debug.SetPanicOnFault(true), &err) // A large object is mapped.
 	a := assembler{
 		Selection: selection, source: source, depths: make(map[git.ID]int, len(selection.IDs)), bases: map[git.ID]git.ID{},
 		out: NewWriter(out, source.ObjectFormat, len(selection.IDs)),
@@ -57,7 +59,7 @@ func Assemble(out io.Writer, source *Source, selection Selection) (*Writer, erro
 			return nil, err
 		}
 	}
-	_, err := a.out.Close()
+	_, err = a.out.Close()
 	return a.out, err
 }
 
@@ -111,16 +113,16 @@ func (a *assembler) write(id git.ID) error {
 	if err != nil {
 		return err
 	}
-	if depth > 0 && (isEmpty(a.source.ObjectFormat, id) || a.forGit && isHugeDelta(packed)) {
+	if depth > 0 && (isEmpty(a.source.ObjectFormat, id) || a.forGit && isHugeDelta(packed.Packed)) {
 		depth = 0
 	}
-	if depth > 0 || packed.Base.IsZero() && !a.worthDiffing(id, packed) {
-		a.out.Packed(id, packed)
+	if depth > 0 || packed.Base.IsZero() && !a.worthDiffing(id, packed.Packed) {
+		a.out.add(id, packed, nil)
 	} else {
 		depth, err = a.encode(id, packed)
 	}
 	a.depths[id] = depth
-	return cmp.Or(err, a.out.out.err)
+	return a.source.Explain(cmp.Or(err, a.out.out.err))
 }
 
 func (a *assembler) worthDiffing(id git.ID, whole git.Packed) bool {
@@ -156,7 +158,7 @@ func (a *assembler) formerOf(id git.ID) (git.ID, error) {
 		}
 		base, known := a.bases[at]
 		if !known {
-			packed, err := a.source.Packed(at)
+			packed, err := a.source.packed(at, nil)
 			if err != nil {
 				return git.ID{}, err
 			}
@@ -168,7 +170,7 @@ func (a *assembler) formerOf(id git.ID) (git.ID, error) {
 }
 
 // encode writes an object as a new delta to its former version, or else whole.
-func (a *assembler) encode(id git.ID, packed git.Packed) (depth int, err error) {
+func (a *assembler) encode(id git.ID, packed stored) (depth int, err error) {
 	former, err := a.formerOf(id)
 	if err == nil {
 		depth, err = a.depthOver(former)
@@ -179,36 +181,35 @@ func (a *assembler) encode(id git.ID, packed git.Packed) (depth int, err error) 
 	if standIn, found := a.standIns[packed.Base]; found && depth == 0 {
 		former, depth = standIn, 1
 	}
-	var base []byte
-	if depth > 0 {
-		base, err = git.ReadAs(a.source, former, packed.Kind)
-		if err != nil {
-			return 0, err
-		}
+	var object, base Loaded
+	defer object.Free()
+	defer base.Free()
+	whole, size := packed.Base.IsZero(), packed.Size
+	if !whole {
+		object, err = a.source.Load(id)
+		size = uint64(len(object.Data))
+	}
+	if err == nil && depth > 0 {
+		base, err = a.source.loadBase(former, packed.Kind, size)
 	}
 	// A base that is too short for any delta spares the inflating of a large object.
-	if packed.Base.IsZero() && uint64(len(base)) < packed.Size-packed.Size/maxNewShare {
-		a.out.Packed(id, packed)
-		return 0, nil
+	if err == nil && whole && uint64(len(base.Data)) >= size-size/maxNewShare {
+		object, err = a.source.Load(id)
 	}
-	object, err := a.source.Load(id)
 	if err != nil {
 		return 0, err
 	}
-	defer object.Free()
 	a.work.Add(deflateCost * uint64(len(object.Data)))
-	if depth > 0 && len(object.Data) > 0 {
-		if delta := Diff(base, object.Data, len(object.Data)/maxNewShare); delta != nil {
-			a.out.Delta(id, former, delta)
-			return depth, nil
-		}
+	if delta := newDelta(base, object); delta != nil {
+		a.out.Delta(id, former, delta)
+		return depth, nil
 	}
-	if packed.Base.IsZero() {
-		a.out.Packed(id, packed)
+	if whole {
+		a.out.add(id, packed, nil)
 		return 0, nil
 	}
 	a.out.Object(id, object.Kind, object.Data)
-	if len(object.Data) > diffTreeAboveBytes && !object.Mapped {
+	if len(object.Data) > diffTreeAboveBytes {
 		if a.standIns == nil {
 			a.standIns = map[git.ID]git.ID{}
 		}

@@ -1,17 +1,50 @@
 package pack
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"math/bits"
 
 	"quorate/internal/git"
 )
 
-// blockBytes is the shortest run that is looked for in a base, as in Git.
-const blockBytes = 16
+const (
+	// blockBytes is the shortest run that is looked for in a base, as in Git.
+	blockBytes = 16
+	// maxBlocks bounds the memory of a search. The blocks of a longer base are spaced out, so only longer runs are found in it.
+	maxBlocks = MaxHeapBytes / blockBytes
+)
+
+// loadBase loads a stored object as the base for a new delta, which is to make an object of that kind and size.
+// Its result has no kind if that would cost more than the delta can save, or if there is no room for it.
+func (s *Source) loadBase(id git.ID, kind git.Kind, size uint64) (Loaded, error) {
+	if size > MaxDeltaBytes {
+		return Loaded{}, nil
+	}
+	limited, worthwhile := *s, min(max(MaxHeapBytes, 2*size), MaxDeltaBytes)
+	limited.MaxBytes = min(cmp.Or(s.MaxBytes, worthwhile), worthwhile)
+	base, err := limited.Load(id)
+	switch {
+	case errors.Is(err, git.ErrLarge) && limited.MaxBytes != s.MaxBytes, errors.Is(err, ErrScratch):
+		return Loaded{}, nil
+	case err == nil && base.Kind != kind:
+		base.Free()
+		return Loaded{}, git.Absent(id)
+	}
+	return base, err
+}
+
+// newDelta returns a delta that is worth its while, or nil.
+func newDelta(base, object Loaded) []byte {
+	if base.Kind == git.None || len(object.Data) == 0 {
+		return nil
+	}
+	return Diff(base.Data, object.Data, min(len(object.Data)/maxNewShare, MaxHeapBytes))
+}
 
 // Diff returns a delta that makes target, which is not empty, from base, or nil
-// if that takes over maxNew new bytes. For one edit it only compares the two ends.
+// if that takes over maxNew new bytes, or too much memory. For one edit it only compares the two ends.
 func Diff(base, target []byte, maxNew int) []byte {
 	head, tail := git.Common(base, target)
 	blocks := indexBlocks(base, head, len(base)-tail)
@@ -31,6 +64,9 @@ func Diff(base, target []byte, maxNew int) []byte {
 		d.Insert(rest[:at])
 		d.Copy(from, size)
 		maxNew, rest, at = maxNew-at, rest[at+size:], 0
+		if len(d.ops) > 2*MaxHeapBytes {
+			return nil
+		}
 	}
 	if len(rest) > maxNew {
 		return nil
@@ -45,13 +81,13 @@ type blockIndex []uint32
 
 // indexBlocks returns nil if there is no whole block between the offsets.
 func indexBlocks(base []byte, from, to int) blockIndex {
-	count := (to - from) / blockBytes
+	count := min((to-from)/blockBytes, maxBlocks)
 	if count <= 0 {
 		return nil
 	}
-	blocks := make(blockIndex, 2<<bits.Len(uint(count)))
+	blocks, gap := make(blockIndex, 2<<bits.Len(uint(count))), max(blockBytes, (to-from)/maxBlocks)
 	for i := count - 1; i >= 0; i-- { // Of equal blocks the first is kept, from which the longest run starts.
-		at := from + i*blockBytes
+		at := from + i*gap
 		blocks[blocks.slot(base[at:])] = uint32(at)
 	}
 	return blocks

@@ -101,16 +101,25 @@ func (f *numberedFile) baseOf(id git.ID, offset int) (Number, error) {
 		}
 		return f.numbers.At(Number(at.number)), nil
 	}
+	i, err := f.entryAt(offset)
+	if err != nil {
+		return 0, err
+	}
+	return f.numbers.At(f.entries.place(i)), nil
+}
+
+// entryAt returns how many of the pack's entries come before the one at an offset.
+func (f *numberedFile) entryAt(offset int) (int, error) {
 	if err := f.loadEntries(); err != nil {
 		return 0, err
 	}
 	x := f.entries
-	bucket := min(offset, x.end) >> x.bucketBits
+	bucket := min(max(offset, 0), x.end) >> x.bucketBits
 	i, _ := slices.BinarySearch(x.bucket(bucket), uint64(offset)<<x.placeBits)
 	if i += int(x.buckets[bucket]); i == len(x.order) || x.offset(i) != offset {
 		return 0, f.mismatch(offset)
 	}
-	return f.numbers.At(x.place(i)), nil
+	return i, nil
 }
 
 // storedBase returns the object to which an object's first copy is a delta, if it is one.
@@ -171,9 +180,6 @@ func (m *MultiIndex) eachEntry(f *numberedFile, wanted Marks, visit func(*rawEnt
 		}
 		e.offset, e.end, e.crc = x.offset(i), x.offset(i+1), gathered[i%gatheredCRCs]
 		err := e.readHeader()
-		if err == nil && e.Kind == git.None {
-			e.base, err = f.baseOf(e.BaseID, e.BaseOffset)
-		}
 		if err == nil {
 			err = visit(e)
 		}
@@ -182,6 +188,24 @@ func (m *MultiIndex) eachEntry(f *numberedFile, wanted Marks, visit func(*rawEnt
 		}
 	}
 	return nil
+}
+
+// entry returns one entry of a file, out of the pack's order.
+func (m *MultiIndex) entry(f *numberedFile, n Number) (e *rawEntry, err error) {
+	e = &rawEntry{number: n, file: f, source: m.Source}
+	if e.offset, err = f.table.offset(int(n - f.first)); err != nil {
+		return nil, err
+	}
+	if e.crc, err = f.table.crc(int(n - f.first)); err != nil {
+		return nil, err
+	}
+	i, err := f.entryAt(e.offset)
+	if err != nil {
+		return nil, err
+	}
+	e.end = f.entries.offset(i + 1)
+	e.data = make([]byte, 0, min(e.end-e.offset, stretchReadBytes))
+	return e, e.readHeader()
 }
 
 // read returns the entry's bytes from an offset on, or as many of them as are read at a time.
@@ -210,7 +234,10 @@ func (e *rawEntry) readHeader() error {
 	if e.Entry, err = parseEntry(data, e.offset, e.file.format); err != nil || e.Start == e.end {
 		return e.file.mismatch(e.offset)
 	}
-	return nil
+	if e.Kind == git.None {
+		e.base, err = e.file.baseOf(e.BaseID, e.BaseOffset)
+	}
+	return err
 }
 
 // copyStream writes the entry without its header. It writes the last bytes only if all of it matches the index's CRC.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -266,6 +265,9 @@ func (f *File) ordered() ([]uint64, error) {
 	const sortCostBytes = 64
 	new(Work).Add(uint64(x.count) * sortCostBytes)
 	order, err := x.offsets()
+	if err == nil {
+		err = f.VerifyIndex() // The order names the bases of deltas, and nothing else checks that.
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -291,15 +293,6 @@ func (f *File) span(order []uint64, offset int) (number, end int, err error) {
 		return 0, 0, f.mismatch(offset)
 	}
 	return int(order[at] % maxOrderedObjects), end, nil
-}
-
-// checkedEntry returns the bytes of an entry, which it has checked against the index.
-func (f *File) checkedEntry(number, offset, end int) ([]byte, error) {
-	entry, err := ReadFull(f.data, int64(offset), end-offset)
-	if err != nil {
-		return nil, err
-	}
-	return entry, f.checkCRC(indexed{number, offset}, crc32.ChecksumIEEE(entry))
 }
 
 func (f *File) checkCRC(at indexed, found uint32) error {

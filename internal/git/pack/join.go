@@ -14,15 +14,15 @@ import (
 // This file writes a pack of any number of a MultiIndex's objects. It reads each file once from end to end, and copies the
 // entries as they are. It encodes only a delta whose base is left out.
 //
-// Deltas form no cycle. A file has its deltas' bases, so the first copy of one is in that file or an earlier one. A single object's
-// base was stored before it. And a new delta is to an object further down the same chain, or to a whole one.
+// A base that is in the pack comes before its deltas, as many clients can read no other order. It is not always stored so: the bases
+// of a thin push are at the end of its pack. Such a base is written out of turn.
 
 // Contents says what a reader's pack is to have.
 type Contents struct {
 	Objects Marks
 	// Outside holds the objects that the reader has, if the pack may be thin.
 	Outside Marks
-	// Offsets has deltas name the bases that came before them by offset.
+	// Offsets has deltas name the bases that are in the pack by offset.
 	Offsets bool
 }
 
@@ -54,6 +54,9 @@ type joiner struct {
 	depths []uint8
 	// empty has the objects that Git cannot read as deltas.
 	empty Marks
+	// due has the objects that have waited for a base. One that is met again before it is written is on a cycle of deltas.
+	due    Marks
+	window window
 	// standIns has, for a base that cannot be used, an object above it in a chain that was written whole.
 	standIns map[Number]Number
 }
@@ -117,13 +120,86 @@ func (j *joiner) copyFiles() error {
 	var last *numberedFile
 	for n := range j.Objects.From(0) {
 		if f := j.fileOf(n); f != nil && f != last {
-			if err := j.eachEntry(f, j.Objects, j.copyEntry); err != nil {
+			if err := j.eachEntry(f, j.Objects, j.copyInTurn); err != nil {
 				return err
 			}
 			last = f
 		}
 	}
 	return nil
+}
+
+func (j *joiner) written(n Number) bool { return int(n) < len(j.at) && j.at[n] != 0 }
+
+func (j *joiner) copyInTurn(e *rawEntry) error {
+	if j.written(e.number) {
+		return nil
+	}
+	if e.Kind == git.None {
+		if err := j.copyBases(e.number, e.base); err != nil {
+			return err
+		}
+	}
+	return j.copyEntry(e)
+}
+
+func (j *joiner) copySingles() error {
+	for n := range j.Objects.From(Number(len(j.firstCopy))) {
+		if j.written(n) {
+			continue
+		}
+		base, isDelta, err := j.storedBase(n)
+		if isDelta {
+			err = j.copyBases(n, base)
+		}
+		if err == nil {
+			err = j.copySingle(n)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyBases writes, from the bottom up, what the pack is to have of the chain under a delta.
+// It looks past objects that are left out for as far as likeObject does.
+func (j *joiner) copyBases(delta, at Number) error {
+	var chain []Number
+	j.due.Add(delta)
+	for leftOut := 0; !j.written(at) && !j.due.Has(at) && leftOut < maxAssembledDepth; leftOut++ {
+		if j.Objects.Has(at) {
+			j.due.Add(at)
+			chain, leftOut = append(chain, at), -1
+		} else if j.Outside.Has(at) {
+			break
+		}
+		next, isDelta, err := j.storedBase(at)
+		if err != nil {
+			return err
+		} else if !isDelta {
+			break
+		}
+		at = next
+	}
+	for _, n := range slices.Backward(chain) {
+		if err := j.copyOutOfTurn(n); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *joiner) copyOutOfTurn(n Number) error {
+	f := j.fileOf(n)
+	if f == nil {
+		return j.copySingle(n)
+	}
+	e, err := j.entry(f, n)
+	if err != nil {
+		return err
+	}
+	return j.copyEntry(e)
 }
 
 func (j *joiner) copyEntry(e *rawEntry) error {
@@ -133,21 +209,11 @@ func (j *joiner) copyEntry(e *rawEntry) error {
 	return j.write(e.number, e.Entry, e.base, e.copyStream)
 }
 
-func (j *joiner) copySingles() error {
-	var through window
-	for n := range j.Objects.From(Number(len(j.firstCopy))) {
-		packed, err := j.Source.packed(j.singles[int(n)-len(j.firstCopy)], &through)
-		if err = cmp.Or(err, j.Source.spend(packed.Size)); err == nil {
-			err = j.copySingle(n, packed)
-		}
-		if err != nil {
-			return err
-		}
+func (j *joiner) copySingle(n Number) error {
+	packed, err := j.Source.packed(j.singles[int(n)-len(j.firstCopy)], &j.window)
+	if err = cmp.Or(err, j.Source.spend(packed.Size)); err != nil {
+		return err
 	}
-	return nil
-}
-
-func (j *joiner) copySingle(n Number, packed git.Packed) error {
 	stream := func(out io.Writer) error {
 		_, err := out.Write(packed.Deflated)
 		return err
@@ -167,8 +233,12 @@ func (j *joiner) copySingle(n Number, packed git.Packed) error {
 
 func (j *joiner) mayKeep(delta, base Number) bool { return j.usable(base) && !j.empty.Has(delta) }
 
+// usable reports whether the next entry may be a delta to an object.
 func (j *joiner) usable(base Number) bool {
-	return j.Outside.Has(base) || j.Objects.Has(base) && (!j.stores() || j.depths[base] < maxAssembledDepth)
+	if !j.Objects.Has(base) {
+		return j.Outside.Has(base)
+	}
+	return j.written(base) && (!j.stores() || j.depths[base] < maxAssembledDepth)
 }
 
 // write adds an entry. One without a kind is a delta to base.
@@ -198,6 +268,7 @@ func (j *joiner) write(n Number, e Entry, base Number, stream func(io.Writer) er
 }
 
 // encode writes a delta that cannot be kept: as a new one to a like object, or else whole.
+// It then becomes the stand-in for the last base that was tried.
 func (j *joiner) encode(n, base Number) error {
 	object, err := j.load(n)
 	if err != nil {
@@ -205,48 +276,50 @@ func (j *joiner) encode(n, base Number) error {
 	}
 	defer object.Free()
 	kind, data := object.Kind, object.Data
-	if len(data) > diffTreeAboveBytes && !object.Mapped {
+	if len(data) > diffTreeAboveBytes {
+		like, tried, found, err := j.likeObject(base)
 		var delta []byte
-		if base, delta, err = j.newDelta(n, base, data); err != nil {
+		if found {
+			delta, err = j.deltaTo(like, object)
+		}
+		switch {
+		case err != nil:
 			return err
-		} else if delta != nil {
-			kind, data = git.None, delta
+		case delta != nil:
+			kind, data, base = git.None, delta, like
+		default:
+			j.standIns[tried] = n
 		}
 	}
 	return j.write(n, Entry{Kind: kind, Size: uint64(len(data))}, base, func(out io.Writer) error { return deflateWith(tightDeflaters, out, data) })
 }
 
-// newDelta goes down the chain from an object's stored base, to one that can be used or has a stand-in.
-// If that gives no delta, the object becomes the stand-in for the last that was tried.
-func (j *joiner) newDelta(n, at Number, data []byte) (base Number, delta []byte, _ error) {
+// likeObject goes down a chain of deltas, to an object that can be used or has a stand-in.
+func (j *joiner) likeObject(at Number) (like, last Number, found bool, _ error) {
 	for range maxAssembledDepth {
-		like, found := j.standIns[at]
 		if j.usable(at) {
-			like, found = at, true
+			return at, at, true, nil
 		}
-		if found {
-			object, err := j.load(like)
-			if err != nil {
-				return 0, nil, err
-			}
-			if !object.Mapped {
-				base, delta = like, Diff(object.Data, data, len(data)/maxNewShare)
-			}
-			object.Free()
-			break
+		if standIn, found := j.standIns[at]; found {
+			return standIn, at, true, nil
 		}
 		next, isDelta, err := j.storedBase(at)
-		if err != nil {
-			return 0, nil, err
-		} else if !isDelta || j.Objects.Has(at) { // The second is at the end of a chain that is too long.
-			break
+		if !isDelta || j.Objects.Has(at) { // The second is at the end of a chain that is too long.
+			return 0, at, false, err
 		}
 		at = next
 	}
-	if delta == nil {
-		j.standIns[at] = n
+	return 0, at, false, nil
+}
+
+func (j *joiner) deltaTo(like Number, object Loaded) ([]byte, error) {
+	id, err := j.ID(like)
+	if err != nil {
+		return nil, err
 	}
-	return base, delta, nil
+	base, err := j.Source.loadBase(id, object.Kind, uint64(len(object.Data)))
+	defer base.Free()
+	return newDelta(base, object), err
 }
 
 func (j *joiner) load(n Number) (Loaded, error) {

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"runtime/debug"
 	"slices"
@@ -477,86 +476,4 @@ func (s *Source) patch(base []byte, l *link, spare []byte) (out Buffer, err erro
 		out.Data = make([]byte, size)
 	}
 	return out, l.blame(Patch(out.Data, base, delta.Data))
-}
-
-// Packed returns an object as it is kept. Its stream is on the heap, so with
-// MaxBytes set, one that is longer than MaxHeapBytes gives git.ErrLarge.
-func (s *Source) Packed(id git.ID) (git.Packed, error) {
-	packed, err := s.packed(id, nil)
-	return packed, s.Explain(err)
-}
-
-// packed is Packed, which reads a single object through a window unless that is nil.
-func (s *Source) packed(id git.ID, through *window) (git.Packed, error) {
-	l, err := s.find(id)
-	if err != nil || !l.found() {
-		return git.Packed{}, err
-	}
-	if through != nil && l.Deflated == nil {
-		l.Deflated = through.read(l.extent)
-	}
-	if err := s.open(&l); err != nil || l.file == nil {
-		return l.Packed, err
-	}
-	order, err := l.file.ordered()
-	if err != nil {
-		return git.Packed{}, err
-	}
-	packed := l.Packed
-	packed.Deflated, err = s.wholeStream(&l, order)
-	if err != nil {
-		return git.Packed{}, err
-	}
-	if l.baseOffset != 0 {
-		packed.Base, err = s.baseID(&l, order)
-		if err != nil {
-			return git.Packed{}, err
-		}
-	}
-	packed.Kind, err = s.kind(l)
-	return packed, err
-}
-
-// wholeStream reads an entry of a file to its end, in a way that keeps damage from spreading.
-func (s *Source) wholeStream(l *link, order []uint64) (_ []byte, err error) {
-	offset, number, end := int(l.key.offset), l.number, 0
-	if order != nil {
-		number, end, err = l.file.span(order, offset)
-	} else {
-		end, err = new(l.stream()).inflate(copying(io.Discard, l.Size))
-		end, err = l.start+end, l.blame(err)
-	}
-	switch length := end - l.start; {
-	case err != nil:
-		return nil, err
-	case length <= 0:
-		return nil, l.file.mismatch(offset)
-	case s.MaxBytes != 0 && length > MaxHeapBytes:
-		return nil, git.ErrLarge
-	case order == nil && length <= len(l.Deflated):
-		crc := crc32.Update(crc32.ChecksumIEEE(l.header), crc32.IEEETable, l.Deflated[:length])
-		return l.Deflated[:length], l.file.checkCRC(indexed{number, offset}, crc)
-	}
-	entry, err := l.file.checkedEntry(number, offset, end)
-	if err != nil {
-		return nil, err
-	}
-	return entry[l.start-offset:], nil
-}
-
-// baseID returns the id of the base that l names by its offset.
-func (s *Source) baseID(l *link, order []uint64) (git.ID, error) {
-	if order != nil {
-		number, _, err := l.file.span(order, l.baseOffset)
-		if err != nil {
-			return git.ID{}, err
-		}
-		return l.file.index.Load().id(number)
-	}
-	base, err := s.load(linkAt(l.file, l.baseOffset), git.ID{})
-	if err != nil {
-		return git.ID{}, err
-	}
-	defer base.Free()
-	return s.ObjectFormat.Hash(base.Kind, base.Data)
 }

@@ -77,19 +77,19 @@ func (w *Writer) Places() []Place { return w.places }
 
 // Object adds a whole object.
 func (w *Writer) Object(id git.ID, kind git.Kind, data []byte) {
-	w.add(id, git.Packed{Kind: kind, Size: uint64(len(data))}, data)
+	w.add(id, stored{Packed: git.Packed{Kind: kind, Size: uint64(len(data))}}, data)
 }
 
 // Delta adds an object as a delta to base, which need not be in the pack.
 func (w *Writer) Delta(id, base git.ID, delta []byte) {
-	w.add(id, git.Packed{Base: base, Size: uint64(len(delta))}, delta)
+	w.add(id, stored{Packed: git.Packed{Base: base, Size: uint64(len(delta))}}, delta)
 }
 
 // Packed adds an object without compressing it again.
-func (w *Writer) Packed(id git.ID, p git.Packed) { w.add(id, p, nil) }
+func (w *Writer) Packed(id git.ID, p git.Packed) { w.add(id, stored{Packed: p}, nil) }
 
 // add compresses data unless p has it compressed. Errors stay in the tally.
-func (w *Writer) add(id git.ID, p git.Packed, data []byte) {
+func (w *Writer) add(id git.ID, p stored, data []byte) {
 	offset := w.out.offset
 	w.out.crc = 0
 	if base, earlier := w.offsets[p.Base]; earlier {
@@ -104,6 +104,9 @@ func (w *Writer) add(id git.ID, p git.Packed, data []byte) {
 		_, _ = w.out.Write(p.Deflated)
 	} else {
 		_ = deflateWith(w.deflaters, &w.out, data)
+	}
+	if p.tail != nil && w.out.err == nil {
+		w.out.err = p.tail(&w.out)
 	}
 	if w.left--; w.places != nil {
 		w.places = append(w.places, Place{ID: id, Offset: offset, CRC: w.out.crc})

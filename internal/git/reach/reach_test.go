@@ -75,7 +75,7 @@ func (p *packs) requireExact(commit git.ID) {
 	var sent bytes.Buffer
 	require.NoError(p.t, walk.Objects.Send(&sent, pack.Contents{Objects: walk.Marks, Offsets: commit.Prefix()%2 == 0}))
 	client := gittest.New(p.t, p.ObjectFormat)
-	client.Pipe(sent.Bytes(), "index-pack", "--stdin", "--strict")
+	client.Receive(sent.Bytes(), commit.Prefix()%2 == 0, "--strict")
 	reached := strings.Fields(p.repo.Git("rev-list", "--objects", "--no-object-names", commit.String()))
 	slices.Sort(reached)
 	require.Equal(p.t, reached, strings.Fields(client.Git("cat-file", "--batch-all-objects", "--batch-check=%(objectname)")))

@@ -61,8 +61,9 @@ func (q *Request) AppendShallows(dst []byte, f *pb.Fetched) []byte {
 	return append(appendShallowLines(dst, f), FlushPacket...)
 }
 
+// appendShallowLines ends no line with a newline. The protocol allows one, but Git sends none, and libgit2 takes none.
 func appendShallowLines(dst []byte, f *pb.Fetched) []byte {
-	return appendIDs(appendIDs(dst, "shallow ", f.Shallow, "\n"), "unshallow ", f.Unshallow, "\n")
+	return appendIDs(appendIDs(dst, "shallow ", f.Shallow, ""), "unshallow ", f.Unshallow, "")
 }
 
 func appendIDs(dst []byte, prefix string, ids [][]byte, suffix string) []byte {

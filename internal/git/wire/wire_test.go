@@ -190,3 +190,10 @@ func FuzzRequests(f *testing.F) {
 		}
 	})
 }
+
+// Libgit2 refuses a newline after the id.
+func TestShallowLinesAreSpelledAsGitSpellsThem(t *testing.T) {
+	id, q := make([]byte, 20), &Request{Fetch: pb.Fetch{Deepen: &pb.Deepen{Depth: 1}}}
+	sent := q.AppendShallows(nil, &pb.Fetched{Shallow: [][]byte{id}, Unshallow: [][]byte{id}})
+	require.Equal(t, "0034shallow "+zero+"0036unshallow "+zero+"0000", string(sent))
+}

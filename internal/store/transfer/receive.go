@@ -31,6 +31,8 @@ type Receiver struct {
 	Format    git.Format
 	// Held is what the repository has already.
 	Held objects.Set
+	// Reader returns the cache, the scratch folder and the meter with which to read a pack of that size.
+	Reader func(objects.Size) *pack.Source
 
 	next  func() (*Part, error)
 	packs []*Pack
@@ -74,7 +76,15 @@ func (r *Receiver) Receive(manifest *Manifest, unstored objects.Size, next func(
 			}
 		}
 	}
-	return nil, r.receiveBatches()
+	if err := r.receiveBatches(); err != nil {
+		return nil, err
+	}
+	for _, p := range r.packs { // Only now, so that the sender need not wait.
+		if err := r.verifyObjects(p); err != nil {
+			return nil, asMismatch(err)
+		}
+	}
+	return nil, nil
 }
 
 // prepare deletes the files that this copy has no use for, and fails if the rest will not fit.
@@ -140,6 +150,32 @@ func (r *Receiver) verify(f *File) error {
 	return err
 }
 
+// verifyObjects hashes a pack's objects. Its checksums show only that it is as the sender wrote it, which may have been from damaged files.
+func (r *Receiver) verifyObjects(p *Pack) error {
+	paths := map[string]string{}
+	for _, f := range p.Files {
+		paths[f.Ext] = r.path(f)
+		defer r.Files.Disk.Forget(r.path(f))
+	}
+	data, index := r.Files.Disk.File(paths[objects.PackExt]), r.Files.Disk.File(paths[objects.IndexExt])
+	file := pack.NewFile(paths[objects.PackExt], r.Format, data, index)
+	source := r.Reader(objects.Size{Objects: p.Stored.GetObjects(), Bytes: p.Stored.GetBytes()})
+	source.ObjectFormat, source.Files = r.Format, []*pack.File{file}
+	ids, err := file.IDs()
+	for i := 0; err == nil && i < len(ids); i++ {
+		err = source.Verify(ids[i])
+	}
+	return err
+}
+
+// asMismatch puts any damage down to the sender.
+func asMismatch(err error) error {
+	if errors.Is(err, git.ErrDamaged) {
+		return fmt.Errorf("%w: %s", ErrMismatch, err.Error())
+	}
+	return err
+}
+
 func (r *Receiver) receiveBatches() error {
 	for {
 		part, err := r.next()
@@ -165,10 +201,8 @@ func (r *Receiver) LinkInto(set *objects.Set, made func(objects.Pack)) error {
 			}
 			return err
 		})
-		if errors.Is(err, git.ErrDamaged) { // Each file is sound, so they do not belong together.
-			return fmt.Errorf("%w: %s", ErrMismatch, err.Error())
-		} else if err != nil {
-			return err
+		if err != nil {
+			return asMismatch(err)
 		}
 		p.Merged, p.GraphedObjects = from.Stored.GetMerged(), min(from.Stored.GetGraphedObjects(), p.Objects)
 		made(p)

@@ -1,9 +1,10 @@
 // Package transfer copies all of a repository's objects as they are stored: the packs of Git's as files, and the
-// others in batches. Nothing is walked, inflated or packed, so a copy runs at the speed of the disk or the link.
+// others in batches. The sender walks, inflates and packs nothing.
 //
 // Invariants:
 //   - A copy is of one whole set, so it has all that its objects refer to.
-//   - The receiver checks each byte against a checksum that was computed when the sender stored it. Damage is never copied.
+//   - The receiver checks each byte against a checksum that was computed when the sender stored it. A pack of Git's
+//     may have been rewritten since its objects were pushed, so the receiver hashes those too. Damage is never copied.
 //   - A file is known by its checksum. So a copy that was cut off goes on from any sender that has the same file.
 package transfer
 
