@@ -60,8 +60,12 @@ func (i *importer) run(ctx context.Context, source string) error {
 	if err := i.look(ctx); err != nil {
 		return err
 	}
+	var o origin
 	mirror := func(from local) error {
 		goal, err := from.contents(ctx)
+		if err == nil && len(goal.refs) == 0 && o.url != "" {
+			goal.format, err = o.format(ctx)
+		}
 		if err != nil {
 			return err
 		}

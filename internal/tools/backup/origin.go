@@ -74,6 +74,26 @@ func (o origin) list(ctx context.Context) (contents, error) {
 	return c, err
 }
 
+// format returns the object format that the source's server announces. No command of Git prints that, and Git 2.39 makes every clone
+// of an empty repository SHA-1. So it is read from Git's trace of the packets.
+func (o origin) format(ctx context.Context) (format git.Format, _ error) {
+	err := withScratch(git.SHA1, noBranch, func(scratch local) error {
+		trace := filepath.Join(scratch.Dir, "packets")
+		o.env = append(slices.Clip(o.env), "GIT_TRACE_PACKET="+trace)
+		if _, err := o.git(ctx, nil, "-c", "protocol.version=2", "ls-remote", "--", o.url); err != nil {
+			return err
+		}
+		packets, err := os.ReadFile(trace)
+		if bytes.Contains(packets, []byte("object-format=sha256")) {
+			format = git.SHA256
+		} else if errors.Is(err, os.ErrNotExist) { // Dumb HTTP has no packets.
+			return nil
+		}
+		return err
+	})
+	return format, err
+}
+
 // withClone calls use with a temporary mirror.
 func (o origin) withClone(ctx context.Context, use func(local) error) error {
 	return withScratch(git.SHA1, branches+"main", func(scratch local) error {
