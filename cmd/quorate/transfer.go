@@ -122,7 +122,7 @@ type backupCommand struct {
 	Dest   location         `arg:"" help:"The backup's folder, or s3://BUCKET/PATH."`
 	Prefix once             `placeholder:"PREFIX" help:"Save only names that start with this."`
 	Full   bool             `xor:"mode,follow" help:"Save each repository afresh, in one new bundle."`
-	Quick  bool             `xor:"mode" help:"Check only the sizes of earlier bundles, and not their checksums."`
+	Quick  bool             `xor:"mode" help:"Check only the sizes of bundles, and not their checksums or objects."`
 	Keep   *config.Duration `placeholder:"30d" help:"Keep earlier states for this long. The backup remembers it."`
 	Follow bool             `xor:"follow" help:"Go on saving each change within seconds, until stopped."`
 }

@@ -8,8 +8,10 @@ State: fixed.
 
 **Fix.** Each run first writes `@repositories.json`. A restore takes those names and every folder, and each that it cannot read fails by name. The list marks deleted repositories, so removing the folder of one still forgets it.
 
-**What is left.** If the list is lost with a folder, or the backup is an earlier release's, nothing says that the folder existed.
+If the list itself is lost, a restore brings back what is there, and exits 1. It used to say nothing.
 
-**Test.** `TestNothingIsLeftOutInSilence/lost-files` and `forgotten`.
+**What is left.** A backup from before the checksums never had a list, and its restore only says so. A backup run that comes after the loss of both the list and a deleted repository's folder writes a list without it.
+
+**Test.** `TestNothingIsLeftOutInSilence/lost-files` and `forgotten`, and `TestAnErrorIsNoAnswer/lost-catalog`.
 
 **Cost.** Each backup also writes `@repositories.json`, and `restore` exits 1 for a repository whose manifest is missing. Nothing was measured.

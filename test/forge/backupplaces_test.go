@@ -2,8 +2,10 @@ package forge_test
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"os"
 	"path"
@@ -21,6 +23,7 @@ import (
 	"quorate/internal/base/bucket"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/protocol/feedpb"
 	"quorate/test/harness"
 )
 
@@ -281,6 +284,19 @@ func (p place) awaitText(key, text string) {
 	})
 }
 
+// firstSession returns the id of the feed's session with which the saved cursor began.
+func (p place) firstSession() uint64 {
+	text, err := bucket.ReadFile(p.Context(), p.files, "@follow/checkpoint.json")
+	require.NoError(p, err)
+	var saved struct{ Cursor string }
+	require.NoError(p, json.Unmarshal(text, &saved))
+	data, err := base64.RawURLEncoding.DecodeString(saved.Cursor)
+	require.NoError(p, err)
+	var cursor feedpb.Cursor
+	require.NoError(p, cursor.UnmarshalVT(data[1:len(data)-crc32.Size]))
+	return cursor.Links[len(cursor.Links)-1].Id
+}
+
 func followingSurvivesAKillAndAnotherCluster(p place) {
 	work := bulky(p.c)
 	push := func(repo string) {
@@ -299,6 +315,7 @@ func followingSurvivesAKillAndAnotherCluster(p place) {
 	then, state := "--time="+time.Now().Format(time.RFC3339Nano), listing(work, p.c.Remote(0, "app"))
 	require.NoError(p, process.Kill())
 	wait()
+	session := p.firstSession()
 
 	push("app")
 	p.c.Quorate("repo", "delete", "gone")
@@ -309,7 +326,8 @@ func followingSurvivesAKillAndAnotherCluster(p place) {
 	require.Equal(p, 2, report(p.T, other, "restore", p.where).Changed, "a restore runs beside it")
 	require.Equal(p, listing(work, p.c.Remote(0, "app")), listing(work, other.Remote(0, "app")))
 	require.NoError(p, process.Signal(syscall.SIGTERM))
-	require.Contains(p, wait().OK(p), "Up to date already: 0.", "it went on from its cursor")
+	wait().OK(p)
+	require.Equal(p, session, p.firstSession(), "it went on from its cursor")
 	require.Equal(p, 1, p.copies())
 
 	// This cluster answers the saved cursor as it does one that has expired.

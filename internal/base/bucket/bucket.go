@@ -64,7 +64,9 @@ type Info struct {
 
 // Remnant is stored data that no listing shows.
 type Remnant struct {
-	Key     string
+	Key string
+	// Written is set for an old version.
+	Written time.Time
 	Destroy func(context.Context) error
 }
 

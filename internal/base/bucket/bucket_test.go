@@ -121,10 +121,27 @@ func TestAFolderIsLockedOnceOrNotAtAll(t *testing.T) {
 	require.NoError(t, open(t, dir).Lock(t.Context()))
 }
 
+const noSuchKey = "<Error><Code>NoSuchKey</Code></Error>"
+
+func TestOnlyTheServerItselfSaysThatAFileIsMissing(t *testing.T) {
+	for answer, missing := range map[string]bool{noSuchKey: true, "404 page not found": false, "<html>Not Found</html>": false} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, answer, http.StatusNotFound) }))
+		t.Cleanup(server.Close)
+		s3test.Use(t, server.URL)
+		b := open(t, "s3://bucket")
+		_, readErr := bucket.ReadFile(t.Context(), b, "file")
+		_, statErr := b.Stat(t.Context(), "file")
+		for _, err := range []error{readErr, statErr} {
+			require.Error(t, err)
+			require.Equal(t, missing, errors.Is(err, fs.ErrNotExist), answer)
+		}
+	}
+}
+
 func TestAServerThatIgnoresConditionsCannotBeLocked(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodPut {
-			w.WriteHeader(http.StatusNotFound)
+			http.Error(w, noSuchKey, http.StatusNotFound)
 		}
 	}))
 	defer server.Close()

@@ -20,6 +20,9 @@ import (
 // singlePutBytes is the size above which a new file is sent in parts, each of which is retried alone.
 const singlePutBytes = 64 << 20
 
+// errUnexplained is a 404 without S3's words for a missing key, which the client supplies itself. A proxy with no route answers so.
+var errUnexplained = errors.New("the answer is 404, but does not say that the file is missing")
+
 // s3 is a Bucket under a path of an S3 bucket. It relies on reads and listings that show every finished write, and on conditional writes.
 type s3 struct {
 	client       minio.Core
@@ -70,6 +73,8 @@ func (s *s3) request(key string, do func(object string) error) error {
 		return nil
 	case network != nil && network.Op == "dial":
 		err = fmt.Errorf("%w: %w", ErrUnreachable, network)
+	case answer.Code == minio.NoSuchKey && answer.XMLName.Local == "":
+		err = errUnexplained
 	case answer.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
 	case answer.StatusCode == http.StatusPreconditionFailed, answer.Code == "ConditionalRequestConflict":
@@ -98,6 +103,13 @@ func (s *s3) Stat(ctx context.Context, key string) (info Info, _ error) {
 		info = Info{Name: path.Base(key), Size: found.Size, Modified: found.LastModified}
 		return err
 	})
+	if errors.Is(err, errUnexplained) { // The answer to HEAD has no body.
+		body, failure := s.view().Open(ctx, key)
+		if failure != nil {
+			return info, failure
+		}
+		body.Close()
+	}
 	return info, err
 }
 
@@ -200,7 +212,7 @@ func (s *s3) OldVersions(ctx context.Context, prefix string) (all []Remnant, _ e
 			case found.Err != nil:
 				return found.Err
 			case !found.IsLatest && !found.IsDeleteMarker:
-				all = append(all, Remnant{key, func(ctx context.Context) error { return s.removeVersion(ctx, key, found.VersionID) }})
+				all = append(all, Remnant{key, found.LastModified, func(ctx context.Context) error { return s.removeVersion(ctx, key, found.VersionID) }})
 			}
 		}
 		return ctx.Err()
@@ -214,7 +226,7 @@ func (s *s3) Uploads(ctx context.Context, prefix string) (all []Remnant, _ error
 			if found.Err != nil {
 				return found.Err
 			}
-			all = append(all, Remnant{strings.TrimPrefix(found.Key, under(top)), func(ctx context.Context) error {
+			all = append(all, Remnant{Key: strings.TrimPrefix(found.Key, under(top)), Destroy: func(ctx context.Context) error {
 				err := s.client.AbortMultipartUpload(ctx, s.bucket, found.Key, found.UploadID)
 				if minio.ToErrorResponse(err).Code == minio.NoSuchUpload {
 					return nil

@@ -40,7 +40,7 @@ func (s *saver) saveAccess(ctx context.Context, known *types.Access) (*types.Acc
 	if err != nil || reflect.DeepEqual(&now, known) {
 		return known, err
 	}
-	err = s.claim(".", func(f folder) error {
+	err = s.claim(ctx, ".", func(f folder) error {
 		last, err := f.access()
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return advise(err, "remove it to save it afresh")

@@ -10,7 +10,6 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/base/bucket"
-	"quorate/internal/protocol"
 )
 
 // Mode is how far a backup relies on the bundles of earlier runs.
@@ -26,6 +25,9 @@ const (
 	// trusting builds on what this run has seen to already. It lists no files, and removes none.
 	trusting
 )
+
+// verifies reports whether Git reads the states that it has not read before.
+func (m Mode) verifies() bool { return m == Checked || m == Full }
 
 // Options say what a backup saves, and how.
 type Options struct {
@@ -67,11 +69,11 @@ func (t *Transfer) newSaver(ctx context.Context, location string, options Option
 	if err != nil {
 		return nil, err
 	}
-	s := &saver{Transfer: t, Options: options, folder: newFolder(ctx, b)}
+	s := &saver{Transfer: t, Options: options, folder: newFolder(ctx, t.wrap(b))}
 	if err = b.Lock(ctx); errors.Is(err, bucket.ErrLocked) {
 		err = fmt.Errorf("another backup is using %s", location)
 	} else if err == nil {
-		err = s.claim(".", func(f folder) (err error) {
+		err = s.claimTop(ctx, func(f folder) (err error) {
 			s.retention, err = f.retention(options.Keep)
 			return err
 		})
@@ -82,17 +84,22 @@ func (t *Transfer) newSaver(ctx context.Context, location string, options Option
 	return s, err
 }
 
-func (s *saver) claim(dir string, do func(folder) error) error {
-	defer s.claims.lock(dir, exclusive)()
+func (s *saver) claim(ctx context.Context, dir string, do func(folder) error) error {
+	defer s.claims.lock(ctx, dir, exclusive)()
 	return s.folder.claim(dir, do)
+}
+
+// claimTop is for the files that are no repository's. It repeats do as a job would be, as when the answer to a write was lost.
+func (s *saver) claimTop(ctx context.Context, do func(folder) error) error {
+	return retry(ctx, func() error { return s.claim(ctx, ".", do) })
 }
 
 // saveAll saves, checks and expires every repository that the cluster or the backup has.
 func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 	s.folder.checked.Clear()
 	var all catalog
-	err := s.claim(".", func(f folder) (err error) {
-		all, err = f.enlist(listed)
+	err := s.claimTop(ctx, func(f folder) (err error) {
+		all, err = s.enlist(f, listed)
 		return err
 	})
 	if err != nil {
@@ -108,21 +115,25 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 		s.note(wholeCluster, "the bucket may keep unfinished uploads: %v", err)
 	}
 	var mu sync.Mutex
-	var forgotten []string
+	forgotten := catalog{}
 	report, err := s.inTurns(ctx, listed.lendersFirst(names), func(ctx context.Context, name string) (bool, error) {
 		if listed.incomplete != nil && !listed.has(name) {
 			return false, errors.New("the cluster could not list it, so its backup is left as it is")
 		}
+		var unverified error
+		if s.Mode.verifies() {
+			unverified = s.verifyKept(ctx, name)
+		}
 		v, err := s.visit(ctx, name, s.Mode)
 		if err == nil {
-			err = v.checkEarlier()
+			err = cmp.Or(v.checkEarlier(), unverified)
 		}
 		if !errors.Is(err, errNoFolder) {
 			return v.changed, err
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		forgotten = append(forgotten, name)
+		forgotten[name] = catalogEntry{forgotten: true}
 		if !listed.has(name) {
 			return false, fmt.Errorf("%w, and the cluster does not have it: later runs will not look for it", err)
 		}
@@ -131,17 +142,20 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 	if err != nil {
 		return report, err
 	}
-	for _, failure := range []error{accessErr, listed.incomplete, s.trimPools(ctx, names)} {
+	report.Failed = append(report.Failed, s.tidyFamilies(ctx, names)...)
+	for _, failure := range []error{accessErr, listed.incomplete} {
 		if failure != nil {
 			report.Failed = append(report.Failed, Failure{wholeCluster, failure.Error()})
 		}
 	}
-	return report, s.amendCatalog(nil, forgotten)
+	return report, s.amendCatalog(forgotten)
 }
 
 // visited is what became of one repository.
 type visited struct {
-	changed, deleted bool
+	changed, live, deleted bool
+	// untidy says that there is work for tidyFamily.
+	untidy bool
 	// checkEarlier may take long, and holds up no other job.
 	checkEarlier func() error
 }
@@ -152,17 +166,12 @@ var (
 	errNoIncrement = errors.New("it needs a closer look")
 )
 
-// visit brings one repository's folder up to date. If forks borrow from it, no other of the family is saved meanwhile.
+// visit brings one repository's folder up to date. If forks' chains must change with it, no other of the family is saved meanwhile.
 func (s *saver) visit(ctx context.Context, name string, mode Mode) (v visited, err error) {
 	for _, kind := range []lockKind{shared, exclusive} {
-		unlock := s.families.lock(protocol.FamilyOf(name), kind)
-		err = s.claim(name+repoSuffix, func(f folder) (err error) {
-			if mode != trusting && kind == shared {
-				if lends, err := f.lends(name); err != nil || lends {
-					return cmp.Or(err, errLends)
-				}
-			}
-			v, err = s.update(ctx, f, name, mode)
+		unlock := s.lockFamily(ctx, name, kind)
+		err = s.claim(ctx, name+repoSuffix, func(f folder) (err error) {
+			v, err = s.update(ctx, f, name, mode, kind)
 			return err
 		})
 		if unlock(); !errors.Is(err, errLends) {
@@ -172,7 +181,12 @@ func (s *saver) visit(ctx context.Context, name string, mode Mode) (v visited, e
 	return v, err
 }
 
-func (s *saver) update(ctx context.Context, f folder, name string, mode Mode) (v visited, _ error) {
+func (s *saver) update(ctx context.Context, f folder, name string, mode Mode, family lockKind) (v visited, _ error) {
+	if mode != trusting {
+		if err := f.finishFirstSave(name); err != nil {
+			return v, err
+		}
+	}
 	now, err := s.Client.Describe(ctx, name, types.DescribeRepoParams{Secrets: true, Deleted: true})
 	switch v.deleted = absent(err) || !now.Deleted.IsZero(); {
 	case v.deleted && mode == trusting:
@@ -180,7 +194,8 @@ func (s *saver) update(ctx context.Context, f folder, name string, mode Mode) (v
 	case v.deleted: // Only a tombstone marks a repository as deleted: an empty cluster must not empty its backup.
 		v.changed, err = s.keep(f, name, now.Summary, mode)
 	case err == nil:
-		if v.changed, err = s.save(ctx, f, now, mode); absent(err) {
+		v.live = true
+		if v.changed, err = s.save(ctx, f, now, mode, family); absent(err) {
 			err = fmt.Errorf("it was deleted meanwhile: %w", errTransient)
 		}
 	}
@@ -188,5 +203,34 @@ func (s *saver) update(ctx context.Context, f folder, name string, mode Mode) (v
 		return v, err
 	}
 	v.checkEarlier = func() error { return f.checkEarlier(name, mode) }
-	return v, s.expire(ctx, f, name)
+	v.untidy, err = s.tidy(ctx, f, name, mode)
+	return v, err
+}
+
+// tidy adopts a repository's strays and expires its chains. It reports whether it has left some of that to tidyFamily.
+func (s *saver) tidy(ctx context.Context, f folder, name string, mode Mode) (untidy bool, _ error) {
+	latest, err := f.manifest(name)
+	if err == nil {
+		err = s.adoptStrays(ctx, f, latest)
+	}
+	if err != nil {
+		return false, err
+	}
+	chains, err := s.markExpired(f, name)
+	if err == nil {
+		err = f.removeStrayLandings(name, chains)
+	}
+	if err == nil && mode.verifies() && !latest.Pruned.IsZero() { // Earlier releases did not try again if this failed.
+		err = f.destroyOldVersions(namedBy(chains), latest.Pruned)
+	}
+	if err != nil {
+		return false, err
+	} else if !s.hasForks(name) { // A fork that comes later borrows only under this claim, and only what has not expired.
+		return false, f.removeExpired(chains)
+	}
+	lends, err := f.lends(name)
+	for file, m := range chains {
+		untidy = untidy || m.Expired || lends && !lasts(chains, file)
+	}
+	return untidy, err
 }

@@ -15,11 +15,11 @@ import (
 	"time"
 
 	"quorate/internal/api/types"
-	"quorate/internal/base/bucket"
 	"quorate/internal/protocol"
 )
 
-// lentName is a file in each folder whose bundles a fork may need.
+// lentName is a file in each folder whose bundles a fork may have borrowed. It tells a run that follows the feed when to fill the pool
+// without waiting for its daily check. Nothing is removed on its word, and each ordinary run writes it again if it is lost.
 const lentName = "lent.json"
 
 // sharing is what a run knows about forks.
@@ -59,6 +59,13 @@ func (s *sharing) addMembers(names ...string) {
 			s.members[family] = map[string]bool{name: true}
 		}
 	}
+}
+
+// hasForks reports whether the backup has any fork in a repository's family.
+func (s *sharing) hasForks(repo string) bool {
+	s.membersMu.Lock()
+	defer s.membersMu.Unlock()
+	return len(s.members[protocol.FamilyOf(repo)]) > 0
 }
 
 func (s *sharing) membersOf(family string) []string {
@@ -142,10 +149,10 @@ func (s *saver) offerTo(ctx context.Context, fork types.Description) (offer loan
 	if err != nil || lender.Name == "" || lender.Name >= fork.Name { // The order keeps two claims from waiting for each other.
 		return loan{}, "", err
 	}
-	err = s.claim(lender.Name+repoSuffix, func(f folder) error {
+	err = s.claim(ctx, lender.Name+repoSuffix, func(f folder) error {
 		m, err := f.manifest(lender.Name)
 		current := manifest{Description: lender}.follows(m) && m.Pruned.Equal(lender.Pruned) && m.Deleted.IsZero()
-		if err == nil && current && m.ObjectFormat == fork.ObjectFormat && len(m.Bundles) > 0 {
+		if err == nil && current && m.ObjectFormat == fork.ObjectFormat && len(m.Bundles) > 0 && m.flaw() == nil {
 			offer, err = f.lend(m, fork.Name, s.Mode)
 		}
 		return err
@@ -173,15 +180,20 @@ func (f folder) lend(m manifest, to string, mode Mode) (loan, error) {
 	if err != nil {
 		return loan{}, err
 	}
-	if _, err = f.readFile(fileOf(m.Name, lentName)); errors.Is(err, fs.ErrNotExist) {
+	return loan{asBase(lent, m.Name, to), all.ids(""), all.ids(branches)}, f.markLent(m.Name)
+}
+
+func (f folder) markLent(repo string) error {
+	_, err := f.readFile(fileOf(repo, lentName))
+	if errors.Is(err, fs.ErrNotExist) {
 		err = putJSON(f, lentName, &header{})
 	}
-	return loan{asBase(lent, m.Name, to), all.ids(""), all.ids(branches)}, err
+	return err
 }
 
 func (f folder) lends(repo string) (bool, error) {
 	listing, err := f.list(repo + repoSuffix)
-	return slices.ContainsFunc(listing, func(entry bucket.Info) bool { return entry.Name == lentName }), err
+	return slices.ContainsFunc(listing, isNamed(lentName)), err
 }
 
 // forkPoints adds to common the newest commits that a fork has of those that the lender's tips reach. As Git does, it asks about ever more of them at a time.

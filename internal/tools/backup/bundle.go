@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -21,8 +22,9 @@ const bundleSuffix = ".bundle"
 // unique is part of each new file's name. So a run that was paused while it removed a file cannot remove a later one.
 func unique() string { return rand.Text()[:8] }
 
-// putBundle writes a bundle of all references, whose pack may rely on the commits in needs. Its name starts with label.
-func (f folder) putBundle(label, head string, format git.Format, all refs, needs []string, pack func(io.Writer) error) (b bundle, _ error) {
+// putBundle writes a bundle whose name starts with label. It calls named, unless that is nil, just before the file appears.
+func (f folder) putBundle(label, head string, format git.Format, h bundleHeader, pack func(io.Writer) error, named func(bundle) error) (b bundle, _ error) {
+	all, needs := h.refs, h.needs
 	header := []byte("# v2 git bundle\n")
 	if format != git.SHA1 {
 		header = fmt.Appendf(nil, "# v3 git bundle\n@object-format=%s\n", format)
@@ -46,6 +48,9 @@ func (f folder) putBundle(label, head string, format git.Format, all refs, needs
 		}
 		b.Bytes, b.SHA256, b.HeaderSHA256 = size.Load(), hex.EncodeToString(sum.Sum(nil)), fmt.Sprintf("%x", sha256.Sum256(header))
 		b.File = fmt.Sprintf("%s-%s-%.8s%s", label, unique(), b.SHA256, bundleSuffix)
+		if err == nil && named != nil {
+			err = named(b)
+		}
 		return b.File, err
 	})
 	return b, err
@@ -55,8 +60,19 @@ func (f folder) putBundle(label, head string, format git.Format, all refs, needs
 type bundleHeader struct {
 	refs refs
 	// needs are the commits that the pack may rely on.
-	needs []string
-	bytes int64
+	needs  []string
+	bytes  int64
+	sha256 string
+}
+
+// format goes by a reference, of which every bundle has one.
+func (h bundleHeader) format() git.Format {
+	for _, id := range h.refs {
+		if len(id) == 2*git.SHA256.Size() {
+			return git.SHA256
+		}
+	}
+	return git.SHA1
 }
 
 // parseBundle reads no further than the header if that is all that is wanted, and it has a checksum of its own.
@@ -75,6 +91,7 @@ func parseBundle(file string, from io.Reader, b bundle, whole bool) (bundleHeade
 		}
 		h.refs.add(line)
 	}
+	h.sha256 = hex.EncodeToString(sum.Sum(nil))
 	expected := b.HeaderSHA256
 	if whole || expected == "" {
 		if _, err := io.Copy(sum, in); err != nil {
@@ -115,10 +132,12 @@ func (f folder) readHeader(repo string, b bundle) (bundleHeader, error) {
 	return parseBundle(fileOf(repo, b.File), file, b, false)
 }
 
-// check returns why one of a manifest's files could not be restored, or nil.
-func (f folder) check(m manifest, mode Mode) error { return f.checker(m.Name, mode)(m) }
+// check returns why one of a manifest's states could not be restored, or nil.
+func (f folder) check(m manifest, mode Mode) error {
+	return cmp.Or(f.checker(m.Name, mode)(m), m.flaw())
+}
 
-// checker returns check for the manifests of one repository.
+// checker returns what checks the files of one repository's manifests.
 func (f folder) checker(repo string, mode Mode) func(manifest) error {
 	if mode == trusting {
 		return func(manifest) error { return nil }
@@ -173,39 +192,4 @@ func (s stored) check(repo string, contents io.Reader) error {
 		return err
 	}
 	return mismatch(fileOf(repo, s.File))
-}
-
-// strays lists the bundles in a repository's folder that none of some manifests names.
-func (f folder) strays(repo string, manifests map[string]manifest) (names []string, _ error) {
-	entries, err := f.list(repo + repoSuffix)
-	named := namedBy(manifests)
-	for _, entry := range entries {
-		if name := entry.Name; strings.HasSuffix(name, bundleSuffix) && !named[name] {
-			names = append(names, name)
-		}
-	}
-	return names, err
-}
-
-// describeBundle makes a manifest's entry from a file alone. Its name has the start of its checksum,
-// which stands for the whole if the file does not match it, so that the damage stays known.
-func (f folder) describeBundle(repo, name string) (bundle, error) {
-	file, err := f.Open(f.ctx, fileOf(repo, name))
-	if err != nil {
-		return bundle{}, err
-	}
-	defer file.Close()
-	info, err := f.Stat(f.ctx, fileOf(repo, name))
-	if err != nil {
-		return bundle{}, err
-	}
-	sum := sha256.New()
-	size, err := io.Copy(sum, file)
-	b := bundle{stored: stored{name, size, hex.EncodeToString(sum.Sum(nil))}, stamp: stamp{Saved: info.Modified}}
-	b.Partial = strings.Contains(name, partialMark)
-	b.Base = b.Partial // Only its manifest knew what its state deleted.
-	if start := strings.TrimSuffix(name[strings.LastIndex(name, "-")+1:], bundleSuffix); !strings.HasPrefix(b.SHA256, start) {
-		b.SHA256 = start
-	}
-	return b, err
 }

@@ -21,6 +21,8 @@ const catalogName = "@repositories.json"
 type catalogFile struct {
 	header
 	Repos catalog `json:"repositories"`
+	// KeepSeconds is the retention, in case its own file is lost.
+	KeepSeconds int64 `json:"keep_seconds,omitempty"`
 }
 
 // catalog has an entry for each repository that a backup has or should have.
@@ -28,6 +30,8 @@ type catalog map[string]catalogEntry
 
 type catalogEntry struct {
 	Deleted bool `json:"deleted,omitempty"`
+	// forgotten has amendCatalog remove the entry.
+	forgotten bool
 }
 
 var (
@@ -35,20 +39,38 @@ var (
 	errNotSaved = errors.New("there is no such repository to restore")
 )
 
-func (f folder) catalogFile() (catalog, error) {
+// catalogFile has no layout if it is missing.
+func (f folder) catalogFile() (catalogFile, error) {
 	saved := catalogFile{Repos: catalog{}}
 	if err := readJSON(f, catalogName, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, advise(err, "remove it to go by the folders that are there")
+		return catalogFile{}, advise(err, "remove it to go by the folders that are there")
 	}
-	return saved.Repos, nil
+	return saved, nil
+}
+
+var errNoCatalog = errors.New("the backup has no " + catalogName + ", so it cannot show that no repository is missing")
+
+// requireCatalog fails if a backup with some repositories has lost its catalog. That came with the checksums, so older backups never had one.
+func (t *Transfer) requireCatalog(f folder, repos []string) error {
+	if saved, err := f.catalogFile(); err != nil || saved.Layout != 0 {
+		return err
+	}
+	for _, name := range repos {
+		if m, err := f.manifest(name); err != nil || m.Layout != uncheckedLayout {
+			return fmt.Errorf("%w: check that, and run quorate backup to write the file again", errNoCatalog)
+		}
+	}
+	t.note(wholeCluster, "%v", errNoCatalog)
+	return nil
 }
 
 // catalog includes the folders that the file does not list, as earlier releases wrote none.
 func (f folder) catalog() (catalog, error) {
-	all, err := f.catalogFile()
+	saved, err := f.catalogFile()
 	if err != nil {
 		return nil, err
 	}
+	all := saved.Repos
 	names, err := f.folders()
 	for _, name := range names {
 		if _, listed := all[name]; !listed && !f.isForeign(name) {
@@ -68,10 +90,10 @@ func (f folder) isForeign(name string) bool {
 }
 
 // putCatalog leaves out the folders with invalid names, which fail only for as long as they are there.
-func (f folder) putCatalog(all catalog) error {
+func (s *saver) putCatalog(f folder, all catalog) error {
 	all = maps.Clone(all)
 	maps.DeleteFunc(all, func(name string, _ catalogEntry) bool { return protocol.ValidRepoName(name) != nil })
-	return putJSON(f, catalogName, &catalogFile{Repos: all})
+	return putJSON(f, catalogName, &catalogFile{Repos: all, KeepSeconds: int64(s.retention.Seconds())})
 }
 
 func (c catalog) names(prefix string) []string {
@@ -79,7 +101,7 @@ func (c catalog) names(prefix string) []string {
 }
 
 // enlist brings the catalog up to date with a cluster's repositories.
-func (f folder) enlist(listed listing) (catalog, error) {
+func (s *saver) enlist(f folder, listed listing) (catalog, error) {
 	all, err := f.catalog()
 	if err != nil {
 		return nil, err
@@ -92,27 +114,25 @@ func (f folder) enlist(listed listing) (catalog, error) {
 	for name := range listed.live {
 		all[name] = catalogEntry{}
 	}
-	return all, f.putCatalog(all)
+	return all, s.putCatalog(f, all)
 }
 
-func (s *saver) amendCatalog(entries catalog, forgotten []string) error {
-	if len(entries)+len(forgotten) == 0 {
+func (s *saver) amendCatalog(entries catalog) error {
+	if len(entries) == 0 {
 		return nil
 	}
-	return s.claim(".", func(f folder) error {
+	return s.claimTop(s.folder.ctx, func(f folder) error {
 		before, err := f.catalogFile()
 		if err != nil {
 			return err
 		}
-		all := maps.Clone(before)
+		all := maps.Clone(before.Repos)
 		maps.Copy(all, entries)
-		for _, name := range forgotten {
-			delete(all, name)
-		}
-		if maps.Equal(all, before) {
+		maps.DeleteFunc(all, func(_ string, entry catalogEntry) bool { return entry.forgotten })
+		if maps.Equal(all, before.Repos) {
 			return nil
 		}
-		return f.putCatalog(all)
+		return s.putCatalog(f, all)
 	})
 }
 
@@ -126,13 +146,15 @@ func (f folder) latest(repo string) (manifest, error) {
 	switch {
 	case err != nil:
 		return m, err
-	case slices.ContainsFunc(entries, func(e bucket.Info) bool { return !strings.HasPrefix(e.Name, bucket.PartialPrefix) }):
+	case slices.ContainsFunc(entries, holdsStates) && slices.ContainsFunc(entries, isNamed(draftName)):
+		return m, errors.New("its first save did not finish: run quorate backup, from any cluster, to finish it")
+	case slices.ContainsFunc(entries, holdsStates):
 		return m, fmt.Errorf("%s is missing: put it back from a copy, or remove the folder to give the repository up", fileOf(repo, manifestName))
 	}
 	return m, errNoFolder
 }
 
-// selected includes the repositories that cannot be read, so that each fails by its name.
+// selected includes the repositories that cannot be read, so that each fails by its name. Whoever reads one again must ask Selection.takes.
 // It also returns the names that it leaves out because they are marked as deleted.
 func (f folder) selected(s Selection) (names, deleted []string, _ error) {
 	for _, name := range s.Names {
@@ -150,11 +172,15 @@ func (f folder) selected(s Selection) (names, deleted []string, _ error) {
 	listed := all.names(s.Prefix)
 	type verdict struct{ leftOut, marked bool }
 	verdicts, readErr := readAll(listed, func(name string) (verdict, error) {
-		m, err := f.latest(name)
+		var m manifest
+		err := retry(f.ctx, func() (err error) {
+			m, err = f.latest(name)
+			return err
+		})
 		if errors.Is(err, bucket.ErrUnreachable) {
 			return verdict{}, err
 		}
-		leftOut := err == nil && m.Deleted.IsZero() == s.Deleted || errors.Is(err, errNoFolder) && all[name].Deleted != s.Deleted
+		leftOut := err == nil && !s.takes(m) || errors.Is(err, errNoFolder) && all[name].Deleted != s.Deleted
 		return verdict{leftOut, !m.Deleted.IsZero()}, nil
 	})
 	for i, v := range verdicts {

@@ -71,3 +71,9 @@ func relative(repo, key string) string {
 	name, _ := filepath.Rel("/"+repo+repoSuffix, "/"+key) // It cannot fail for two absolute paths.
 	return name
 }
+
+// chainOf returns a manifest that will do for reading some of a repository's bundles.
+func chainOf(repo string, bundles []bundle) (m manifest) {
+	m.Name, m.Bundles = repo, bundles
+	return m
+}

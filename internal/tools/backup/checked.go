@@ -13,10 +13,11 @@ import (
 
 const (
 	// uncheckedLayout is that of the releases which wrote no checksum.
-	uncheckedLayout, layout = 1, 2
-	// baseLayout is that of a manifest with a base or a partial bundle, which earlier releases would take for a whole state.
-	baseLayout    = 3
-	checksumStart = "{\n  \"checksum\": \""
+	uncheckedLayout = 1
+	// wholeLayout is that of the releases which knew no base and no partial bundle. They would remove bundles that forks need.
+	// They refuse a file of a later layout, and each of their runs begins by reading the catalog, which each of ours begins by writing.
+	wholeLayout, layout = 2, 3
+	checksumStart       = "{\n  \"checksum\": \""
 )
 
 var errDamaged = errors.New("damaged")
@@ -49,7 +50,7 @@ func withChecksum(rest []byte) []byte {
 }
 
 func putJSON(f folder, name string, value jsonFile) error {
-	value.fileHeader().Layout = max(value.fileHeader().Layout, layout)
+	value.fileHeader().Layout = layout
 	text, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
@@ -73,7 +74,7 @@ func readJSON(f folder, file string, into jsonFile) error {
 		decoder.DisallowUnknownFields()
 	}
 	switch err, found := decoder.Decode(into), into.fileHeader(); {
-	case checked && found.Layout != layout && found.Layout != baseLayout:
+	case checked && found.Layout != layout && found.Layout != wholeLayout:
 		return fmt.Errorf("%s has layout %d, which this version cannot read", file, found.Layout)
 	case err != nil:
 		return fmt.Errorf("%s is %w: %v", file, errDamaged, err) //nolint:errorlint // An early end of the file is not transient.

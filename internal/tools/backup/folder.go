@@ -27,8 +27,10 @@ type folder struct {
 	bucket.Bucket
 	ctx context.Context
 	// checked has the outcome of checkBase for each file.
-	checked  *sync.Map
-	lastBase *baseCache
+	checked *sync.Map
+	// misordered has the keys of the bundles in which unbundle has met a delta before its base.
+	misordered *sync.Map
+	lastBase   *baseCache
 	// claimed is set while this run may write in one folder of it.
 	claimed *claimed
 }
@@ -49,7 +51,7 @@ func openFolder(ctx context.Context, location string) (folder, error) {
 }
 
 func newFolder(ctx context.Context, b bucket.Bucket) folder {
-	return folder{Bucket: b, ctx: ctx, checked: &sync.Map{}, lastBase: &baseCache{}}
+	return folder{Bucket: b, ctx: ctx, checked: &sync.Map{}, misordered: &sync.Map{}, lastBase: &baseCache{}}
 }
 
 func (f folder) Close() {

@@ -16,8 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"quorate/internal/api/changes"
 	"quorate/internal/api/types"
 	"quorate/internal/base/bucket"
@@ -38,6 +36,8 @@ const (
 	sweepGap   = 24 * time.Hour
 	// maxWaiting is how many repositories may wait for their stateGap without holding up others.
 	maxWaiting = 1024
+	// After a check that fails, a repository's files are left alone for restPerCheck times as long as that took, up to catalogGap.
+	restPerCheck = 10
 )
 
 type checkpointFile struct {
@@ -50,7 +50,7 @@ type checkpointFile struct {
 type follower struct {
 	*saver
 	feed    changes.Follower
-	workers *semaphore.Weighted
+	workers workers
 	fail    context.CancelCauseFunc
 	// partial says that the last sweep has saved all that could be listed.
 	partial bool
@@ -58,6 +58,8 @@ type follower struct {
 	mu sync.Mutex
 	// saved has the time of each repository's last visit, if that succeeded.
 	saved map[string]time.Time
+	// suspect has the repositories that an ordinary run could not put right, and when their files may next be read.
+	suspect map[string]time.Time
 	// entries are still to be put in the catalog.
 	entries catalog
 	report  Report
@@ -84,7 +86,9 @@ func (t *Transfer) Follow(ctx context.Context, location string, options Options)
 	} else if err != nil || from.Prefix != options.Prefix {
 		from = checkpointFile{}
 	}
-	f := &follower{saver: s, workers: semaphore.NewWeighted(int64(t.Parallel)), fail: fail, saved: map[string]time.Time{}, entries: catalog{}}
+	from.Swept = time.Time{} // Nobody has watched the files since the last run.
+	f := &follower{saver: s, workers: make(workers, t.Parallel), fail: fail, entries: catalog{}}
+	f.saved, f.suspect = map[string]time.Time{}, map[string]time.Time{}
 	f.report.Failed = []Failure{}
 	f.feed = changes.Follower{
 		Read: f.read, Sync: f.sync, Sweep: f.sweep, Parallel: maxWaiting, SweepEvery: sweepGap,
@@ -116,11 +120,15 @@ func (f *follower) read(ctx context.Context, cursor string, wait time.Duration) 
 // sync saves a repository that has changed.
 func (f *follower) sync(ctx context.Context, name string) error {
 	last := f.lastSaved(name)
-	if err := cmp.Or(wake.After(ctx, time.Until(last.Add(stateGap))), f.workers.Acquire(ctx, 1)); err != nil {
+	if err := cmp.Or(wake.After(ctx, time.Until(last.Add(stateGap))), wake.After(ctx, time.Until(f.nextCheck(name)))); err != nil {
 		return err
 	}
-	defer f.workers.Release(1)
-	if family := protocol.FamilyOf(name); last.IsZero() && isFork(name) && f.feed.Wants(family) {
+	ctx, release := f.workers.take(ctx)
+	defer release()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if family := protocol.FamilyOf(name); last.IsZero() && isFork(name) && f.feed.Wants(family) && f.nextCheck(family).IsZero() {
 		// The parent's own event may be waiting. If its save fails for good, the fork is saved whole.
 		if err := f.saveOne(ctx, family); transient(err) {
 			return err
@@ -135,27 +143,45 @@ func (f *follower) lastSaved(name string) time.Time {
 	return f.saved[name]
 }
 
+// nextCheck is zero unless a repository is suspect.
+func (f *follower) nextCheck(name string) time.Time {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.suspect[name]
+}
+
 func (f *follower) saveOne(ctx context.Context, name string) error {
 	f.addMembers(name)
-	v, err := visited{}, errNoIncrement
-	if !f.lastSaved(name).IsZero() {
+	v, err, mode, began := visited{}, errNoIncrement, Quick, time.Now()
+	suspect := !f.nextCheck(name).IsZero()
+	if suspect && f.Mode.verifies() {
+		mode = Checked
+	} else if !suspect && !f.lastSaved(name).IsZero() {
 		v, err = f.visit(ctx, name, trusting)
 	}
 	closely := errors.Is(err, errNoIncrement)
 	if closely {
-		if v, err = f.visit(ctx, name, Quick); err == nil {
-			err = f.trimPools(ctx, []string{name})
+		if v, err = f.visit(ctx, name, mode); err == nil && v.untidy {
+			err = f.tidyFamily(ctx, protocol.FamilyOf(name))
 		}
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if delete(f.saved, name); errors.Is(err, errNoFolder) { // It was deleted before it could be saved.
-		return nil
-	} else if err != nil {
+	unsaved := errors.Is(err, errNoFolder)
+	if unsaved { // It was deleted before it could be saved.
+		err = nil
+	}
+	if closely && (v.live || err == nil) { // One that cannot be saved is listed too, so that a restore misses it aloud.
+		f.entries[name] = catalogEntry{Deleted: v.deleted, forgotten: unsaved}
+	}
+	if delete(f.saved, name); err != nil {
+		if suspect {
+			f.suspect[name] = time.Now().Add(min(restPerCheck*time.Since(began), catalogGap))
+		}
 		return err
 	}
-	if f.saved[name] = time.Now(); closely {
-		f.entries[name] = catalogEntry{Deleted: v.deleted}
+	if f.saved[name] = time.Now(); suspect {
+		delete(f.suspect, name)
 	}
 	if v.changed {
 		f.report.Changed++
@@ -176,6 +202,9 @@ func (f *follower) sweep(ctx context.Context, again func(name string)) error {
 	}
 	for _, failure := range report.Failed {
 		if f.say([]Note{{failure.Name, failure.Error}}); listed.has(failure.Name) {
+			f.mu.Lock()
+			f.suspect[failure.Name] = time.Now()
+			f.mu.Unlock()
 			again(failure.Name)
 		}
 	}
@@ -222,13 +251,14 @@ func (f *follower) record(ctx context.Context) {
 func describeProgress(p changes.Progress, err error) string {
 	const usualLag = 10 * time.Second
 	state := "The backup is up to date."
-	if lag := p.Lag(time.Now()); p.Comparing {
+	switch lag := p.Lag(time.Now()); {
+	case p.Comparing:
 		state = "Every repository is being compared with its backup."
-	} else if p.AsOf.IsZero() {
+	case p.AsOf.IsZero():
 		state = "It is not known how far behind the backup is."
-	} else if lag > usualLag {
+	case lag > usualLag:
 		state = fmt.Sprintf("The backup is over %v behind.", lag.Truncate(usualLag))
-	} else if p.Error != "" || err != nil {
+	case p.Error != "" || err != nil:
 		state = "The backup is falling behind."
 	}
 	if err != nil {
@@ -241,7 +271,7 @@ func describeProgress(p changes.Progress, err error) string {
 }
 
 func (f *follower) saveCheckpoint(c changes.Checkpoint) error {
-	return f.claim(followDir, func(dir folder) error {
+	return f.claim(f.folder.ctx, followDir, func(dir folder) error {
 		if _, err := dir.readFile(followDir + "/" + checkpointName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -253,7 +283,7 @@ func (f *follower) saveCatalog() error {
 	f.mu.Lock()
 	entries := maps.Clone(f.entries)
 	f.mu.Unlock()
-	if err := f.amendCatalog(entries, nil); err != nil {
+	if err := f.amendCatalog(entries); err != nil {
 		return err
 	}
 	f.mu.Lock()

@@ -158,7 +158,7 @@ func (l local) packTo(ctx context.Context, wants, haves []string, depth int, to 
 
 // packedBytes measures the repository's own packs, which is about what its whole history takes.
 func (l local) packedBytes() (total int64) {
-	files, _ := os.ReadDir(filepath.Join(l.Dir, "objects", "pack")) // It is only an estimate.
+	files, _ := os.ReadDir(l.packDir()) // It is only an estimate.
 	for _, file := range files {
 		if info, err := file.Info(); err == nil && filepath.Ext(file.Name()) == ".pack" {
 			total += info.Size()
@@ -179,11 +179,36 @@ func (l local) packAll(ctx context.Context, to io.Writer) error {
 }
 
 // takeIn stores a thin pack.
-func (l local) takeIn(ctx context.Context, pack io.Reader) error {
+func (l local) takeIn(ctx context.Context, pack io.ReadSeeker) error {
+	_, err := l.takeInAnyOrder(ctx, pack)
+	return err
+}
+
+// takeInAnyOrder also reports whether Git's fetch would refuse the pack. Two releases wrote deltas before their bases. If such a base
+// is here already, index-pack adds it to the pack, and then finds it twice. Unpack-objects does not mind.
+func (l local) takeInAnyOrder(ctx context.Context, pack io.ReadSeeker) (refused bool, _ error) {
 	cmd := l.Command(ctx, "index-pack", "--stdin", "--fix-thin")
 	cmd.Stdin = pack
-	return stock.Run(cmd)
+	if err := stock.Run(cmd); err == nil || !strings.Contains(err.Error(), "duplicate base") {
+		return false, err
+	}
+	if _, err := pack.Seek(0, io.SeekStart); err != nil {
+		return true, err
+	}
+	cmd = l.Command(ctx, "unpack-objects", "-q")
+	cmd.Stdin = pack
+	if err := stock.Run(cmd); err != nil {
+		return true, err
+	}
+	// Those who share or take back what a scratch repository has go by its packs.
+	_, err := l.Output(ctx, nil, "pack-objects", "--quiet", "--pack-loose-unreachable", "--delta-base-offset", filepath.Join(l.packDir(), "pack"))
+	if err == nil {
+		_, err = l.Output(ctx, nil, "prune-packed", "--quiet")
+	}
+	return true, err
 }
+
+func (l local) packDir() string { return filepath.Join(l.Dir, "objects", "pack") }
 
 // setRefs gives a scratch repository its references.
 func (l local) setRefs(all refs) error {

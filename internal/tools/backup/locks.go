@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"sync"
 )
 
@@ -20,13 +21,18 @@ type countedLock struct {
 	users int
 }
 
-func (l *locks) lock(name string, kind lockKind) (unlock func()) {
+// lock gives up ctx's worker, if it has one, for as long as it must wait.
+func (l *locks) lock(ctx context.Context, name string, kind lockKind) (unlock func()) {
 	one := l.count(name, 1)
-	locker := one.RLocker()
+	locker, try := one.RLocker(), one.TryRLock
 	if kind == exclusive {
-		locker = one
+		locker, try = one, one.TryLock
 	}
-	locker.Lock()
+	if w, working := ctx.Value(workerKey{}).(*worker); !working {
+		locker.Lock()
+	} else if !try() {
+		w.idle(locker.Lock)
+	}
 	return func() {
 		locker.Unlock()
 		l.count(name, -1)
@@ -45,4 +51,29 @@ func (l *locks) count(name string, users int) *countedLock {
 		delete(l.held, name)
 	}
 	return one
+}
+
+// workers bounds the jobs that run at once. A job that waits for a lock does not count, so it holds up only those that need that lock.
+type workers chan struct{}
+
+type workerKey struct{}
+
+// worker is one job's place among the workers.
+type worker struct {
+	mu  sync.Mutex
+	all workers
+}
+
+// take waits for a free worker, which the context that it returns then has.
+func (all workers) take(ctx context.Context) (_ context.Context, release func()) {
+	all <- struct{}{}
+	return context.WithValue(ctx, workerKey{}, &worker{all: all}), func() { <-all }
+}
+
+func (w *worker) idle(wait func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	<-w.all
+	wait()
+	w.all <- struct{}{}
 }

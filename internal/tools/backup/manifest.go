@@ -28,6 +28,8 @@ type manifest struct {
 	Empty stamp `json:"empty,omitzero"`
 	// Replaced is set in the manifest of a chain that a new one has replaced.
 	Replaced time.Time `json:"replaced,omitzero"`
+	// Expired is set before any of the chain's files is removed. It then has no states, and only says what is still to be removed.
+	Expired bool `json:"expired,omitempty"`
 	// Tombstones are the generations of this name that backups have found deleted, in any cluster. Earlier releases recorded none.
 	Tombstones []uint64 `json:"tombstones,omitempty"`
 }
@@ -79,6 +81,8 @@ type bundle struct {
 	Partial bool     `json:"partial,omitempty"`
 	Deleted []string `json:"deleted,omitempty"`
 	stamp
+	// Verdict is empty until Git has read the bundle in this chain. See verify.go.
+	Verdict verdict `json:"verdict,omitempty"`
 }
 
 // stamp dates a state, whose references include no write after Saved or Position. Earlier releases recorded neither.
@@ -107,6 +111,7 @@ func (f folder) readManifest(repo, name string) (m manifest, _ error) {
 	case m.Name != repo:
 		return manifest{}, fmt.Errorf("%s is that of %q", file, m.Name)
 	}
+	m.Expired = m.Expired && expires(name) // It may have been renamed, to restore it.
 	// A setting that is newer than the manifest was off.
 	for _, field := range reflect.ValueOf(&m.Settings).Elem().Fields() {
 		if !field.IsNil() {
@@ -121,9 +126,6 @@ func (f folder) readManifest(repo, name string) (m manifest, _ error) {
 }
 
 func (f folder) putManifest(m manifest, name string) error {
-	if m.Layout = layout; slices.ContainsFunc(m.Bundles, func(b bundle) bool { return b.Base || b.Partial }) {
-		m.Layout = baseLayout
-	}
 	return putJSON(f, name, &m)
 }
 

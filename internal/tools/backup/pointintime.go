@@ -137,7 +137,12 @@ func (r *rollback) fromBackup(ctx context.Context, at Point, dir string, why err
 		r.Position = state.stamp().Position
 	}
 	goal, err := f.refs(state)
-	if err := cmp.Or(err, f.check(state, Checked)); err != nil {
+	if err == nil && r.DryRun {
+		err = f.rehearse(ctx, state)
+	} else if err == nil { // An earlier state's verdict does not stop it, as this one may not need what that lacks.
+		err = f.checker(state.Name, Checked)(state)
+	}
+	if err != nil {
 		return err
 	}
 	goal = goal.withoutSlices()

@@ -8,10 +8,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"path"
 	"reflect"
 	"slices"
@@ -19,7 +17,6 @@ import (
 	"time"
 
 	"quorate/internal/base/bucket"
-	"quorate/internal/protocol"
 )
 
 // poolSuffix follows a family's name in that of its pool's folder.
@@ -40,90 +37,31 @@ func inDir(dir string) func(string) bool {
 	return func(key string) bool { return path.Dir(key) == dir }
 }
 
-func (s *saver) borrowers(family string) ([]borrower, error) {
-	each, err := readAll(s.membersOf(family), func(name string) (found []borrower, _ error) {
-		chains, err := s.folder.manifests(name)
-		for _, file := range slices.Sorted(maps.Keys(chains)) {
-			if m := chains[file]; len(m.borrowed()) > 0 && len(m.own()) > 0 {
-				found = append(found, borrower{m, file})
-			}
-		}
-		return found, err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("no bundle that a fork may need is removed while %w", err)
-	}
-	return slices.Concat(each...), nil
-}
-
-// recall ends the loans of a repository's bundles, but for those in chains that are kept and that nobody has reason to remove by hand.
-// F has the claim of that repository's folder.
-func (s *saver) recall(ctx context.Context, f folder, repo string, kept map[string]manifest) error {
-	if lends, err := f.lends(repo); err != nil || !lends {
-		return err
-	}
-	lasting, deleted := maps.Clone(kept), !kept[manifestName].Deleted.IsZero()
-	maps.DeleteFunc(lasting, func(file string, _ manifest) bool { return deleted || file != manifestName && !expires(file) })
-	stays, ours := namedBy(lasting), inDir(repo+repoSuffix)
-	others, err := s.fillPool(ctx, f, protocol.FamilyOf(repo), func(key string) bool { return ours(key) && !stays[path.Base(key)] })
-	if err != nil || slices.ContainsFunc(others, func(b borrower) bool { return b.needs(ours) }) {
-		return err
-	}
-	return f.remove(lentName)
-}
-
-// trimPools takes out of the pools of some repositories what their forks no longer need.
-func (s *saver) trimPools(ctx context.Context, repos []string) error {
-	families := map[string]bool{}
-	for _, name := range repos {
-		if family := protocol.FamilyOf(name); !families[family] && len(s.membersOf(family)) > 0 {
-			families[family] = true
-		}
-	}
-	failures, _ := readAll(slices.Sorted(maps.Keys(families)), func(family string) (failure, _ error) {
-		pooled, err := s.folder.list(family + poolSuffix)
-		if len(pooled) > 0 {
-			defer s.families.lock(family, exclusive)()
-			_, err = s.fillPool(ctx, s.folder, family, func(string) bool { return false })
-		}
-		return err, nil
-	})
-	return errors.Join(failures...)
-}
-
-// fillPool moves the chains that need a recalled file to the pool, and returns those that stay outside it.
-// The caller has the family to itself, and f has the one claim that it may hold.
-func (s *saver) fillPool(ctx context.Context, f folder, family string, recalled func(key string) bool) (others []borrower, _ error) {
-	all, err := s.borrowers(family)
-	if err != nil {
-		return nil, err
-	}
-	dir, byFormat := family+poolSuffix, map[string][]borrower{}
+// fillPool moves the chains that need a recalled file to the pool, and takes out of the pool what none needs.
+// The caller has the family to itself, and all are its borrowers.
+func (s *saver) fillPool(ctx context.Context, family string, all []*borrower, recalled func(key string) bool) error {
+	dir, byFormat := family+poolSuffix, map[string][]*borrower{}
 	for _, b := range all {
 		if b.needs(recalled) || b.needs(inDir(dir)) {
 			byFormat[b.ObjectFormat] = append(byFormat[b.ObjectFormat], b)
-		} else {
-			others = append(others, b)
 		}
 	}
-	return others, s.claim(dir, func(pool folder) error {
-		var pooled []borrower
+	return s.claim(ctx, dir, func(pool folder) error {
 		for _, chains := range byFormat {
-			if err := s.moveToPool(ctx, f, pool, chains); err != nil {
+			if err := s.moveToPool(ctx, pool, chains); err != nil {
 				return err
 			}
-			pooled = append(pooled, chains...)
 		}
-		return pool.removeUnneeded(pooled)
+		return pool.removeUnneeded(all)
 	})
 }
 
 // moveToPool gives chains of one object format a bundle that was made for exactly them, unless they have it.
 // A chain that has lost a file is left as it is.
-func (s *saver) moveToPool(ctx context.Context, f, pool folder, chains []borrower) error {
+func (s *saver) moveToPool(ctx context.Context, pool folder, chains []*borrower) error {
 	label := poolLabel(chains)
 	isCurrent := func(key string) bool { return strings.HasPrefix(key, path.Join(pool.claimed.dir, label)) }
-	if !slices.ContainsFunc(chains, func(b borrower) bool { return !b.needs(isCurrent) }) {
+	if !slices.ContainsFunc(chains, func(b *borrower) bool { return !b.needs(isCurrent) }) {
 		return nil
 	}
 	format, err := parseFormat(chains[0].ObjectFormat)
@@ -139,21 +77,22 @@ func (s *saver) moveToPool(ctx context.Context, f, pool folder, chains []borrowe
 		for _, id := range needed {
 			tips["refs/quorate/pool/"+id] = id
 		}
-		made, err := pool.putBundle(label, "", format, tips, nil, func(w io.Writer) error { return scratch.packTo(ctx, needed, nil, usualDepth, w) })
+		pack := func(w io.Writer) error { return scratch.packTo(ctx, needed, nil, usualDepth, w) }
+		made, err := pool.putBundle(label, "", format, bundleHeader{refs: tips}, pack, nil)
 		if err != nil {
 			return err
 		}
-		made.Base, made.Saved = true, time.Now().UTC()
+		made.Base, made.Saved, made.Verdict = true, time.Now().UTC(), complete
 		return doAll(sound, func(b *borrower) error {
 			entry := made
 			entry.File = relative(b.Name, path.Join(pool.claimed.dir, made.File))
-			return s.rebase(f, b, []bundle{entry})
+			return s.rebase(ctx, s.folder, b, []bundle{entry})
 		})
 	})
 }
 
 // poolLabel stands for the first bundles of some chains, which decide what those need.
-func poolLabel(chains []borrower) string {
+func poolLabel(chains []*borrower) string {
 	var firsts []string
 	for _, b := range chains {
 		firsts = append(firsts, fileOf(b.Name, b.own()[0].File))
@@ -164,7 +103,7 @@ func poolLabel(chains []borrower) string {
 }
 
 // gather unbundles what some chains have borrowed. It returns those that have lost no file, and the objects there on which they rely.
-func (f folder) gather(ctx context.Context, scratch local, chains []borrower) (sound []*borrower, needed []string, _ error) {
+func (f folder) gather(ctx context.Context, scratch local, chains []*borrower) (sound []*borrower, needed []string, _ error) {
 	outcomes := map[string]error{}
 	once := func(repo string, b bundle, read func() error) error {
 		if _, done := outcomes[fileOf(repo, b.File)]; !done {
@@ -172,21 +111,26 @@ func (f folder) gather(ctx context.Context, scratch local, chains []borrower) (s
 		}
 		return outcomes[fileOf(repo, b.File)]
 	}
-	for i, chain := range chains {
-		err := once(chain.Name, chain.own()[0], func() error {
-			h, err := f.readHeader(chain.Name, chain.own()[0])
-			if err == nil {
-				needed = append(append(needed, h.needs...), h.refs.ids("")...)
+	for _, chain := range chains {
+		err := chain.flaw()
+		for i, b := range chain.own() {
+			if err == nil && (i == 0 || b.mayBeAdopted()) { // Any other needs only what the state before it reaches.
+				err = once(chain.Name, b, func() error {
+					h, err := f.readHeader(chain.Name, b)
+					if err == nil {
+						needed = append(append(needed, h.needs...), h.refs.ids("")...)
+					}
+					return err
+				})
 			}
-			return err
-		})
+		}
 		for _, b := range chain.borrowed() {
 			if err == nil {
-				err = once(chain.Name, b, func() error { return f.unbundle(ctx, chain.Name, b, scratch) })
+				err = once(chain.Name, b, func() error { return f.unbundle(ctx, chain.Name, scratch, b) })
 			}
 		}
 		if err == nil {
-			sound = append(sound, &chains[i])
+			sound = append(sound, chain)
 		} else if !isLoss(err) {
 			return nil, nil, err
 		}
@@ -197,22 +141,25 @@ func (f folder) gather(ctx context.Context, scratch local, chains []borrower) (s
 }
 
 // rebase replaces what a chain has borrowed.
-func (s *saver) rebase(f folder, b *borrower, base []bundle) error {
+func (s *saver) rebase(ctx context.Context, f folder, b *borrower, base []bundle) error {
 	write := func(f folder) error {
 		if now, err := f.readManifest(b.Name, b.file); err != nil || !reflect.DeepEqual(now, b.manifest) {
 			return cmp.Or(err, bucket.ErrOvertaken)
 		}
 		b.Bundles = slices.Concat(base, b.own())
+		if i := b.firstWith(incomplete); i >= 0 { // It may have been the base that lacked something.
+			b.Bundles[i].Verdict = ""
+		}
 		return f.putManifest(b.manifest, b.file)
 	}
 	if f.owns(b.Name + repoSuffix) {
 		return write(f)
 	}
-	return s.claim(b.Name+repoSuffix, write)
+	return s.claim(ctx, b.Name+repoSuffix, write)
 }
 
 // removeUnneeded is for the claim of a pool.
-func (f folder) removeUnneeded(chains []borrower) error {
+func (f folder) removeUnneeded(chains []*borrower) error {
 	listing, err := f.list(f.claimed.dir)
 	if err != nil {
 		return err
@@ -226,25 +173,18 @@ func (f folder) removeUnneeded(chains []borrower) error {
 	listing = slices.DeleteFunc(listing, func(entry bucket.Info) bool {
 		return needed[entry.Name] || !strings.HasSuffix(entry.Name, bundleSuffix)
 	})
-	if err := doAll(listing, func(entry bucket.Info) error { return f.remove(entry.Name) }); err != nil || len(listing) == 0 {
+	if err := doAll(listing, func(entry bucket.Info) error { return f.remove(entry.Name) }); err != nil {
 		return err
 	}
-	return f.destroyOldVersions(f.claimed.dir, needed)
+	return f.destroyOldVersions(needed, time.Time{})
 }
 
 // substitute gives the chains that have borrowed a damaged bundle those of m, which has the same state.
-func (s *saver) substitute(f folder, damaged bundle, m manifest) error {
-	if lends, err := f.lends(m.Name); err != nil || !lends {
-		return err
-	}
-	all, err := s.borrowers(protocol.FamilyOf(m.Name))
-	if err != nil {
-		return err
-	}
-	return doAll(all, func(b borrower) error {
+func (s *saver) substitute(ctx context.Context, f folder, damaged bundle, m manifest, all []*borrower) error {
+	return doAll(all, func(b *borrower) error {
 		if fileOf(b.Name, b.Bundles[0].File) != fileOf(m.Name, damaged.File) {
 			return nil
 		}
-		return s.rebase(f, &b, slices.Concat(asBase(m.Bundles, m.Name, b.Name), b.borrowed()[1:]))
+		return s.rebase(ctx, f, b, slices.Concat(asBase(m.Bundles, m.Name, b.Name), b.borrowed()[1:]))
 	})
 }

@@ -9,13 +9,15 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 )
 
-// destroyOldVersions does that for the bundles in dir. It spares those that are needed, as they may have been deleted by mistake.
-func (f folder) destroyOldVersions(dir string, needed map[string]bool) error {
-	versions, err := f.OldVersions(f.ctx, dir+"/")
+// destroyOldVersions does that for the bundles in the folder that is claimed: all, or those written before a time.
+// It spares those that are needed, as they may have been deleted by mistake.
+func (f folder) destroyOldVersions(needed map[string]bool, before time.Time) error {
+	versions, err := f.OldVersions(f.ctx, f.claimed.dir+"/")
 	for i := 0; i < len(versions) && err == nil; i++ {
-		if name := path.Base(versions[i].Key); strings.HasSuffix(name, bundleSuffix) && !needed[name] {
+		if name := path.Base(versions[i].Key); strings.HasSuffix(name, bundleSuffix) && !needed[name] && (before.IsZero() || versions[i].Written.Before(before)) {
 			err = versions[i].Destroy(f.ctx)
 		}
 	}
@@ -35,7 +37,7 @@ func (s *saver) dropUploads(repos []string) error {
 			continue
 		}
 		// If it is this run's own, it has ended by the time of the claim.
-		err = errors.Join(err, s.claim(dir, func(f folder) error { return upload.Destroy(f.ctx) }))
+		err = errors.Join(err, s.claim(s.folder.ctx, dir, func(f folder) error { return upload.Destroy(f.ctx) }))
 	}
 	return err
 }

@@ -26,6 +26,20 @@ type Selection struct {
 	Deleted bool
 }
 
+// takes reports whether a repository whose name is selected is to be restored.
+func (s Selection) takes(m manifest) bool { return len(s.Names) > 0 || m.Deleted.IsZero() != s.Deleted }
+
+// step decides by the very manifest that it would restore. An earlier read may have failed, or a backup may have come between.
+func (s Selection) step(ctx context.Context, r restorer) (changed bool, _ error) {
+	switch {
+	case s.takes(r.saved):
+		return r.run(ctx)
+	case s.Deleted:
+		return false, nil
+	}
+	return checkDeleted(ctx, r)
+}
+
 // Restore brings repositories back from dir.
 func (t *Transfer) Restore(ctx context.Context, dir string, selection Selection) (Report, error) {
 	if prefix := selection.Prefix; t.Force && !t.DryRun && prefix != "" && !strings.HasSuffix(prefix, "/") {
@@ -36,6 +50,7 @@ func (t *Transfer) Restore(ctx context.Context, dir string, selection Selection)
 		return Report{}, err
 	}
 	defer f.Close()
+	f.Bucket = t.wrap(f.Bucket)
 	names, deleted, err := f.selected(selection)
 	if err != nil {
 		return Report{}, fmt.Errorf("%s: %w", dir, err)
@@ -52,12 +67,17 @@ func (t *Transfer) Restore(ctx context.Context, dir string, selection Selection)
 	if err != nil {
 		return Report{}, err
 	}
-	report, err := t.eachSaved(ctx, f, names, func(ctx context.Context, r restorer) (bool, error) { return r.run(ctx) })
+	report, err := t.eachSaved(ctx, f, names, selection.step)
 	if err != nil {
 		return report, err
 	}
-	served, err := t.eachSaved(ctx, f, deleted, checkDeleted)
-	report.Failed = append(report.Failed, served.Failed...)
+	served, err := t.eachSaved(ctx, f, deleted, selection.step)
+	report.Changed, report.Failed = report.Changed+served.Changed, append(report.Failed, served.Failed...)
+	if len(selection.Names) == 0 {
+		if err := retry(ctx, func() error { return t.requireCatalog(f, slices.Concat(names, deleted)) }); err != nil {
+			report.Failed = append(report.Failed, Failure{wholeCluster, err.Error()})
+		}
+	}
 	if err := retry(ctx, func() error { return t.awaitRights(ctx, f) }); err != nil {
 		report.Failed = append(report.Failed, Failure{wholeCluster, "the backup's revocations and SSH keys may not be in force at every gateway: " + err.Error()})
 	}
@@ -153,7 +173,7 @@ func (r restorer) replace(ctx context.Context, goal refs, there types.Descriptio
 	needsStage := what != "" || len(rewinds) > 0
 	changed = needsStage || len(landings.Landings) > 0 || there.Position < r.saved.Position // Any other jump is not reported as a change.
 	if r.to.DryRun {
-		err := r.from.check(r.saved, Checked) // It fails where the real run would meet a damaged bundle.
+		err := r.from.rehearse(ctx, r.saved)
 		if err == nil && changed {
 			r.to.note(r.to.name, "would %s", cmp.Or(what, "only raise its positions, or add what the backup remembers of landings and forced pushes"))
 		}

@@ -41,7 +41,9 @@ func (r remote) lackedRewinds(ctx context.Context, f folder, saved manifest, the
 	for _, rewinds := range present {
 		known[rewinds.Ref] = rewinds
 	}
-	f.date(saved)
+	if err := f.date(saved); err != nil {
+		return nil, err
+	}
 	for _, page := range append(slices.Clip(saved.Rewinds), saved.unwatched(there.Settings)) {
 		more, err := types.DecodeRewinds(page)
 		if err != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/api/types"
 	"quorate/internal/base/bucket"
 	"quorate/internal/protocol"
 	"quorate/internal/tools/client"
@@ -45,11 +46,20 @@ type Transfer struct {
 	DryRun bool
 	// Progress is sent a line every few seconds.
 	Progress io.Writer
+	// WrapBucket, unless nil, comes between a backup or a restore and its files, so that a test can make requests fail.
+	WrapBucket func(bucket.Bucket) bucket.Bucket
 
 	moved atomic.Int64
 
 	mu    sync.Mutex
 	notes []Note
+}
+
+func (t *Transfer) wrap(b bucket.Bucket) bucket.Bucket {
+	if t.WrapBucket == nil {
+		return b
+	}
+	return t.WrapBucket(b)
 }
 
 // Report is how a run ended.
@@ -198,7 +208,14 @@ func retry(ctx context.Context, do func() error) error {
 func transient(err error) bool {
 	_, network := errors.AsType[*net.OpError](err)
 	return network || errors.Is(err, errTransient) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) ||
-		errors.Is(err, bucket.ErrOvertaken) || client.Status(err) > http.StatusInternalServerError
+		errors.Is(err, bucket.ErrOvertaken) || client.Status(err) > http.StatusInternalServerError ||
+		client.Status(err) == http.StatusNotFound && !absent(err)
 }
 
-func absent(err error) bool { return client.Status(err) == http.StatusNotFound }
+// absent reports whether a gateway has said that a repository does not exist. A proxy with no route answers 404 too, in other words.
+func absent(err error) bool {
+	e, answered := errors.AsType[*types.Error](err)
+	says := func(words string) bool { return strings.HasSuffix(e.Message, words) }
+	return answered && e.Status == http.StatusNotFound &&
+		(says("no such repository") || says("repository not found") || says("repository was deleted or made anew"))
+}

@@ -31,8 +31,8 @@ func (t *Transfer) keep(f folder, name string, tombstone types.Summary, mode Mod
 	return changed, nil
 }
 
-// save brings one repository's backup up to now or later.
-func (s *saver) save(ctx context.Context, f folder, now types.Description, mode Mode) (changed bool, _ error) {
+// save brings one repository's backup up to now or later. Family is how its family is locked.
+func (s *saver) save(ctx context.Context, f folder, now types.Description, mode Mode, family lockKind) (changed bool, _ error) {
 	if now.Head == protocol.RestoringHead {
 		return false, errors.New("its restore has not finished, so its backup is left as it is")
 	}
@@ -52,55 +52,74 @@ func (s *saver) save(ctx context.Context, f folder, now types.Description, mode 
 	if last.Deleted.After(startOf(now.Generation)) {
 		s.note(now.Name, "another cluster deleted it at %s, but this one serves it, so the backup has it again", last.Deleted.Format(time.RFC3339))
 	}
-	f.date(last)
-	m := manifest{Description: now, Bundles: []bundle{}, Tombstones: last.Tombstones}
-	if mode != trusting {
-		if err := s.adoptStrays(ctx, f, m); err != nil {
-			return false, err
-		}
+	if err := f.date(last); err != nil {
+		return false, err
 	}
+	m := manifest{Description: now, Bundles: []bundle{}, Tombstones: last.Tombstones}
 	mends := false
 	if mode != Full && goesOn {
 		switch damage := f.check(last, mode); {
+		case isLoss(damage) && mode == trusting:
+			return false, errNoIncrement
 		case isLoss(damage):
 			s.note(now.Name, "%v, so the repository is saved afresh", damage)
 			mends = last.Version == now.Version && len(last.own()) == 1
 		case damage != nil:
 			return false, damage
-		case last.Version == now.Version && last.Layout >= layout && last.Rewinds != nil && last.Deleted.IsZero():
+		case last.firstWith(misordered) >= 0 && mode == Checked:
+			s.note(now.Name, "stock Git cannot read one of its bundles, so the repository is saved afresh")
+		case last.Version == now.Version && last.Layout > uncheckedLayout && last.Rewinds != nil && last.Deleted.IsZero():
 			return false, nil
 		default:
 			m.Bundles, m.Empty, m.Landings = last.Bundles, last.Empty, last.Landings
 		}
 	}
-	if err := s.addBundle(ctx, f, &m); err != nil {
+	if mends && family == shared && s.hasForks(now.Name) {
+		return false, errLends
+	}
+	if err := s.addBundle(ctx, f, &m, last.Generation == 0); err != nil {
 		return false, err
 	}
-	if mends && len(m.own()) == 1 && m.lastBundle().Position == now.Position {
-		return true, s.mend(f, last, m)
+	return s.commit(ctx, f, last, m, mode, mends)
+}
+
+// commit has m take the place of last. A run that follows the feed leaves the new state to its next daily check,
+// as reading the whole chain would hold up the repository's next state.
+func (s *saver) commit(ctx context.Context, f folder, last, m manifest, mode Mode, mends bool) (changed bool, err error) {
+	var unverified error // A state that could not be read back is still better than none.
+	if mode.verifies() && !s.follows && len(m.Bundles) > 0 && !slices.Contains(last.files(), m.lastBundle().stored) {
+		if m, unverified = f.verify(ctx, m); m.lastBundle().Verdict == incomplete {
+			return false, errors.Join(fmt.Errorf("the cluster has sent a pack that lacks objects: %w", errTransient), f.remove(m.lastBundle().File))
+		}
 	}
-	if err := s.setAside(f, last, m); err != nil {
-		return false, err
+	if mends && len(m.own()) == 1 && m.lastBundle().Position == m.Position {
+		err = s.mend(ctx, f, last, m)
+	} else if err = s.setAside(f, last, m); err == nil {
+		err = f.putManifest(m, manifestName)
 	}
-	return true, f.putManifest(m, manifestName)
+	if err == nil && last.Generation == 0 {
+		err = f.remove(draftName)
+	}
+	return true, cmp.Or(err, unverified, m.flaw())
 }
 
 // mend puts m in place, whose one bundle has the same state as a damaged one, so that no state is lost.
-func (s *saver) mend(f folder, last, m manifest) error {
+func (s *saver) mend(ctx context.Context, f folder, last, m manifest) error {
 	damaged, sound := last.lastBundle(), &m.Bundles[len(m.Bundles)-1]
 	m.Empty = last.Empty
 	sound.Saved, sound.Position = cmp.Or(damaged.Saved, sound.Saved), damaged.Position
+	last.Expired = true
+	if err := f.keepUntilExpiry(last); err != nil {
+		return err
+	}
 	if err := f.putManifest(m, manifestName); err != nil {
 		return err
 	}
-	if err := s.substitute(f, damaged, m); err != nil {
-		return err
+	if !s.hasForks(m.Name) {
+		return nil
 	}
-	kept, err := f.manifests(m.Name)
-	if err != nil {
-		return err
-	}
-	return f.removeBundles(map[string]bool{damaged.File: true}, kept)
+	all, _ := s.readFamily(protocol.FamilyOf(m.Name)) // A fork that is missed keeps the damaged bundle from being removed.
+	return s.substitute(ctx, f, damaged, m, all.borrowers())
 }
 
 // setAside keeps last under another name, unless next has all its bundles.
@@ -132,8 +151,8 @@ func (m manifest) extends(last manifest) bool {
 		len(m.Bundles) >= len(last.Bundles) && slices.EqualFunc(m.Bundles[:len(last.Bundles)], last.Bundles, same)
 }
 
-// addBundle makes m's bundles lead to the present references.
-func (s *saver) addBundle(ctx context.Context, f folder, m *manifest) error {
+// addBundle makes m's bundles lead to the present references. First says that the folder has no manifest.
+func (s *saver) addBundle(ctx context.Context, f folder, m *manifest, first bool) error {
 	r, err := s.remote(m.Name, m.ObjectFormat)
 	if err != nil {
 		return err
@@ -149,7 +168,7 @@ func (s *saver) addBundle(ctx context.Context, f folder, m *manifest) error {
 	if m.Landings, err = r.saveLandings(ctx, f, m.Landings); err != nil {
 		return err
 	}
-	next := plannedBundle{bundle: bundle{stamp: listed}}
+	next := plannedBundle{bundle: bundle{stamp: listed}, first: first}
 	before, changed, err := f.refsAndChanges(*m)
 	switch {
 	case err == nil && maps.Equal(all, before) && !m.stamp().Saved.IsZero():
@@ -180,6 +199,7 @@ func (s *saver) addBundle(ctx context.Context, f folder, m *manifest) error {
 type plannedBundle struct {
 	bundle
 	header bundleHeader
+	first  bool
 }
 
 // fetchBundle adds the bundle that takes m from one set of references to another.
@@ -197,17 +217,20 @@ func (s *saver) fetchBundle(ctx context.Context, f folder, r remote, m *manifest
 		_, found := slices.BinarySearch(held, id)
 		return found
 	})
-	label := fmt.Sprintf("%s-%03d", m.series(), len(m.Bundles)+1)
+	label := m.nextLabel()
 	if next.Partial {
 		label += partialMark
 	} else {
 		next.header = bundleHeader{refs: all, needs: haves}
 	}
-	b, err := f.putBundle(label, types.UnescapeRef(m.Head), r.format, next.header.refs, next.header.needs, func(w io.Writer) error {
-		return r.fetchAll(ctx, wants, haves, all.ids(branches), w)
+	pack := func(w io.Writer) error { return r.fetchAll(ctx, wants, haves, all.ids(branches), w) }
+	_, err := f.putBundle(label, types.UnescapeRef(m.Head), r.format, next.header, pack, func(b bundle) error {
+		next.stored, next.HeaderSHA256 = b.stored, b.HeaderSHA256
+		if m.Bundles = append(m.Bundles, next.bundle); next.first {
+			return f.putManifest(*m, draftName)
+		}
+		return nil
 	})
-	next.stored, next.HeaderSHA256 = b.stored, b.HeaderSHA256
-	m.Bundles = append(m.Bundles, next.bundle)
 	return err
 }
 

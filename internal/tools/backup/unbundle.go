@@ -13,29 +13,40 @@ import (
 
 // withUnbundled calls use with a temporary repository that has the objects of m's bundles.
 func (f folder) withUnbundled(ctx context.Context, m manifest, format git.Format, use func(local) error) error {
-	return withScratch(format, branches+"main", func(scratch local) error {
-		takeIn := func(bundles []bundle) (err error) {
-			for i := 0; i < len(bundles) && err == nil; i++ {
-				err = f.unbundle(ctx, m.Name, bundles[i], scratch)
-			}
-			return err
-		}
-		base, label := m.base(), ""
-		for _, b := range base {
-			label += fileOf(m.Name, b.File) + b.SHA256
-		}
-		if err := f.lastBase.fill(scratch, label, func() error { return takeIn(base) }); err != nil {
-			return err
-		}
-		if err := takeIn(m.Bundles[len(base):]); err != nil {
+	return f.withBase(ctx, m, format, func(scratch local) error {
+		if err := f.unbundle(ctx, m.Name, scratch, m.Bundles[len(m.base()):]...); err != nil {
 			return err
 		}
 		return use(scratch)
 	})
 }
 
-func (f folder) unbundle(ctx context.Context, repo string, b bundle, into local) error {
-	return f.readPack(repo, b, func(pack *io.SectionReader) error { return into.takeIn(ctx, pack) })
+// withBase is withUnbundled for only the base.
+func (f folder) withBase(ctx context.Context, m manifest, format git.Format, use func(local) error) error {
+	return withScratch(format, branches+"main", func(scratch local) error {
+		label := ""
+		for _, b := range m.base() {
+			label += fileOf(m.Name, b.File) + b.SHA256
+		}
+		if err := f.lastBase.fill(ctx, scratch, label, func() error { return f.unbundle(ctx, m.Name, scratch, m.base()...) }); err != nil {
+			return err
+		}
+		return use(scratch)
+	})
+}
+
+func (f folder) unbundle(ctx context.Context, repo string, into local, bundles ...bundle) (err error) {
+	for i := 0; i < len(bundles) && err == nil; i++ {
+		key := fileOf(repo, bundles[i].File)
+		err = f.readPack(repo, bundles[i], func(pack *io.SectionReader) error {
+			refused, err := into.takeInAnyOrder(ctx, pack)
+			if refused {
+				f.misordered.Store(key, true)
+			}
+			return asIncomplete(key, err)
+		})
+	}
+	return err
 }
 
 // baseCache keeps the packs of the last base that was unbundled, as the chains that share one are read one after another.
@@ -47,12 +58,12 @@ type baseCache struct {
 }
 
 // fill gives an empty scratch repository the packs of a base. It calls unbundle unless it has them.
-func (c *baseCache) fill(scratch local, label string, unbundle func() error) error {
+func (c *baseCache) fill(ctx context.Context, scratch local, label string, unbundle func() error) error {
 	if label == "" {
 		return nil
 	}
-	defer c.filling.lock(label, exclusive)()
-	packs := filepath.Join(scratch.Dir, "objects", "pack")
+	defer c.filling.lock(ctx, label, exclusive)()
+	packs := scratch.packDir()
 	if found, err := c.get(label, packs); found {
 		return err
 	}

@@ -1,0 +1,41 @@
+package backup
+
+// A folder with a bundle and no manifest has lost its manifest, unless a run ended between its first bundle and its first manifest.
+// To tell the two apart, that run writes the manifest under another name before the bundle appears. The next run finishes its work.
+
+import (
+	"slices"
+	"strings"
+
+	"quorate/internal/base/bucket"
+)
+
+const draftName = "first-save.json"
+
+// holdsStates reports whether a file shows that its repository has been saved.
+func holdsStates(file bucket.Info) bool {
+	return strings.HasSuffix(file.Name, bundleSuffix) || strings.Contains(file.Name, "manifest")
+}
+
+// finishFirstSave puts a draft in place if the folder has its bundle and nothing else, and then removes it.
+func (f folder) finishFirstSave(repo string) error {
+	listing, err := f.list(repo + repoSuffix)
+	if err != nil || !slices.ContainsFunc(listing, isNamed(draftName)) {
+		return err
+	}
+	draft, err := f.readManifest(repo, draftName)
+	listing = slices.DeleteFunc(listing, func(file bucket.Info) bool { return !holdsStates(file) })
+	if len(listing) == 1 && len(draft.Bundles) > 0 && listing[0].Name == draft.lastBundle().File {
+		err = f.putManifest(draft, manifestName)
+	} else if isLoss(err) {
+		err = nil
+	}
+	if err != nil {
+		return err
+	}
+	return f.remove(draftName)
+}
+
+func isNamed(name string) func(bucket.Info) bool {
+	return func(file bucket.Info) bool { return file.Name == name }
+}
