@@ -114,7 +114,7 @@ func (n *node) examine(ctx context.Context) (err error) {
 	}
 	n.unconfirmed, err = store.ReadUnconfirmed(n.cfg.Data)
 	for warned := false; err == nil; err, warned = wake.After(ctx, retryGap), true {
-		evidence := witness.Evidence{Own: own, Unconfirmed: n.unconfirmed, TrustDisks: n.control.View().TrustDisks()}
+		evidence := witness.Evidence{Own: own, Unconfirmed: n.unconfirmed, Heeded: store.ReadHeeded(n.cfg.Data), TrustDisks: n.control.View().TrustDisks()}
 		var controlErr error
 		var asking sync.WaitGroup
 		asking.Go(func() { evidence.Record, controlErr = n.askControl(ctx) })
@@ -209,6 +209,13 @@ func (n *node) reopeningsHeeded() uint64 {
 		n.heeded.Store(view.Reopenings())
 	}
 	return n.heeded.Load()
+}
+
+// noteHeeded lets a later copy of the data folder show that it is from after those reopenings. It needs reporting.
+func (n *node) noteHeeded(reopenings uint64) {
+	if reopenings > n.notedReopenings && store.WriteHeeded(n.cfg.Data, witness.Heeded{Reopenings: reopenings, From: n.store.Watermark()}) == nil {
+		n.notedReopenings = reopenings
+	}
 }
 
 func (n *node) reopened(group uint32) bool { return n.control.Map().Config(group).GetLineage() > 0 }

@@ -114,6 +114,8 @@ type node struct {
 	reads atomic.Pointer[reads.Service]
 	// heeded is the last result of reopeningsHeeded.
 	heeded atomic.Uint64
+	// notedReopenings is the last that this run has noted in the data folder.
+	notedReopenings uint64
 }
 
 // Run runs a node until ctx ends.

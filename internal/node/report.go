@@ -8,6 +8,7 @@ import (
 	"quorate/internal/base/wake"
 	"quorate/internal/consensus/recovery"
 	"quorate/internal/control/clustermap"
+	"quorate/internal/store/disk"
 )
 
 const (
@@ -25,9 +26,28 @@ func (n *node) keepReporting(ctx context.Context) {
 		case n.logWait() || err != nil:
 			gap = reportRetryGap
 		}
-		if wake.After(ctx, wake.OnBeat(gap)) != nil {
+		if wake.After(ctx, wake.OnBeat(gap)) != nil || n.awaitStateDisk(ctx) != nil {
 			return
 		}
+	}
+}
+
+// awaitStateDisk keeps a node silent that could not save a map, and so would follow none. Control must not plan with it.
+func (n *node) awaitStateDisk(ctx context.Context) error {
+	answered := make(chan struct{})
+	go func() {
+		disk.Probe(n.cfg.State)
+		close(answered)
+	}()
+	warning := time.AfterFunc(reportGap, func() {
+		n.log.Error("the state folder's disk does not answer, so the node has stopped reporting to control")
+	})
+	defer warning.Stop()
+	select {
+	case <-answered:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
@@ -40,6 +60,7 @@ func (n *node) report(ctx context.Context, urgent bool) error {
 	}
 	footprint, usage := n.footprint(ctx), n.usage()
 	usage.Footprint = footprint
+	n.noteHeeded(usage.Reopenings)
 	if !urgent && n.control.MaySkipReport(n.store.Watermark(), usage) {
 		return nil
 	}

@@ -23,6 +23,8 @@ type Record struct {
 	// Reopened says that some group has been reopened, or is about to be without
 	// this node. A disk of unknown age may then hold a history that has been given up.
 	Reopened bool
+	// Reopenings counts them. It is zero while one is about to go on without this node.
+	Reopenings uint64
 	// Failed lists the former disks that the node found damaged, or put back in time.
 	Failed []uint64
 }
@@ -64,6 +66,17 @@ func (r Record) Disproves(watermark *pb.Watermark) bool {
 	return Behind(watermark, r.Of(watermark.GetDisk()))
 }
 
+// Heeded says that a disk, from a watermark on, holds nothing that so many reopenings gave up (rule 17).
+type Heeded struct {
+	Reopenings uint64
+	From       *pb.Watermark
+}
+
+// followsReopenings reports whether the disk, even if it is an old copy, is from after the last reopening.
+func (e Evidence) followsReopenings() bool {
+	return e.Record.Reopenings > 0 && e.Heeded.Reopenings == e.Record.Reopenings && e.Own.GetDisk() == e.Heeded.From.GetDisk() && !Behind(e.Own, e.Heeded.From)
+}
+
 // Evidence is all that a starting node knows of its disk.
 type Evidence struct {
 	Own *pb.Watermark
@@ -71,6 +84,8 @@ type Evidence struct {
 	// word alone, if control has not been asked since. Its later writes prove nothing:
 	// they may have taken the place of lost ones.
 	Unconfirmed *pb.Watermark
+	// Heeded is from the data folder.
+	Heeded Heeded
 	// Record is from control if ControlUp, and otherwise from the saved map, which may be as old as the disk.
 	Record    Record
 	ControlUp bool
@@ -134,7 +149,7 @@ func Decide(e Evidence) Verdict {
 	switch {
 	case disk == 0:
 		return Renew
-	case (old || unusable) && e.Record.Reopened:
+	case (old && !e.followsReopenings() || unusable) && e.Record.Reopened:
 		return Quarantine
 	case old || unusable:
 		return Renew

@@ -50,6 +50,9 @@ func (v *View) GivesUp(disk protocol.Peer) bool {
 
 func (v *View) recordOf(node *Node, report *Report) witness.Record {
 	r := witness.Record{Replaced: node.GetDead(), Reopened: node.GetLost() || v.Reopenings() > 0}
+	if !node.GetLost() {
+		r.Reopenings = v.Reopenings()
+	}
 	for _, former := range v.Returnable(node) {
 		r.Usable = append(r.Usable, former.Watermark)
 		if former.Failed {

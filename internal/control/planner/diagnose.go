@@ -215,6 +215,8 @@ func (s diagnosis) diagnoseNodes(f *fleet) {
 	s.nodesProblem(func(n types.NodeStatus) bool { return !n.Up && n.Groups > 0 }, "nodes down", do)
 	s.nodesProblem(func(n types.NodeStatus) bool { return !n.Up && n.Groups+n.LeftoverGroups == 0 }, "nodes down that hold nothing",
 		"Start them, or run `quorate nodes remove NAME`.")
+	s.nodesProblem(func(n types.NodeStatus) bool { return n.Up && !n.Incompatible && missed(n.SilentSeconds) }, "nodes that run, and do not report to control",
+		"They follow no change of the map. Check their network to control and the disks of their state folders, and read their logs.")
 	s.nodesProblem(func(n types.NodeStatus) bool { return n.WrongDisk }, "nodes whose disk is not the one in the map",
 		"Wait. If it lasts, see in their logs why they cannot report to control.")
 	s.nodesProblem(func(n types.NodeStatus) bool { return n.Up && n.ReadOnly }, "nodes that cannot write",

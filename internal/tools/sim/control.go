@@ -69,6 +69,9 @@ func (c *control) evidence(node *machine) witness.Record {
 func (c *control) evidenceIn(r record, node *machine) witness.Record {
 	reopened := slices.DeleteFunc(c.configs(), func(config *pb.Config) bool { return config.Lineage == 0 })
 	e := witness.Record{Replaced: r.dead, Reopened: r.lost || c.reopenings() > 0, Failed: r.failed}
+	if !r.lost {
+		e.Reopenings = c.reopenings()
+	}
 	for _, f := range r.former {
 		if witness.MayReturn(protocol.Peer{Node: node.name, Disk: f.watermark.Disk}, f.heeded, reopened) {
 			e.Usable = append(e.Usable, f.watermark)

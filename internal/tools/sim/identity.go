@@ -24,6 +24,7 @@ type identity struct {
 	// owner is nil in a folder that is new, or is from the first release.
 	owner       *witness.Owner
 	unconfirmed *pb.Watermark
+	heeded      witness.Heeded
 
 	// old is set from when the disk is put back in time until its node has examined it.
 	old bool
@@ -177,7 +178,7 @@ func (p *process) checkTestimony(to *machine, m *pb.Message) {
 }
 
 func (p *process) examine() {
-	e := witness.Evidence{Own: p.watermark(), Unconfirmed: p.disk.unconfirmed, TrustDisks: p.trustDisks}
+	e := witness.Evidence{Own: p.watermark(), Unconfirmed: p.disk.unconfirmed, Heeded: p.disk.heeded, TrustDisks: p.trustDisks}
 	e.Record, e.ControlUp = p.control.recordOf(p)
 	peers := slices.DeleteFunc(slices.Sorted(maps.Keys(p.cluster.Shared(p.name))), func(peer string) bool {
 		return p.savedRecords[p.named[peer].index].lost

@@ -80,6 +80,7 @@ func TestScenariosOfProgress(t *testing.T) {
 	playAll(t, []scenario{
 		{"disks that fill under an entry are named", (*scene).fullUnderAnEntry},
 		{"so are disks that are too full to elect a coordinator", (*scene).fullUnderAClaim},
+		{"an old disk from after the last reopening keeps its data", (*scene).oldDiskAfterAReopening},
 	})
 	playWithEither(t, []scenario{
 		{"a late copy of a withdrawal drops no later note", (*scene).lateWithdrawal},
@@ -215,4 +216,26 @@ func (s *scene) overtakenWatermark() {
 	s.withControl(12 * time.Second)
 	s.refusesRival()
 	s.a.start()
+}
+
+func (s *scene) oldDiskAfterAReopening() {
+	s.create(s.a)
+	s.wait(time.Second)
+	s.reopenOnC(s.loseAAndB())
+	s.control.down = 0
+	s.until(func() bool {
+		config := s.control.config(0)
+		return len(config.Members) == 3 && !protocol.IsMoving(config)
+	})
+	s.withControl(2 * reportGap)
+	snapshot := s.c.disk.synced
+	s.takesPush()
+	s.c.disk.syncTo(len(s.c.disk.images) - 1)
+	s.withControl(2 * reportGap)
+	s.c.process.kill()
+	s.c.disk.putBack(s.c.disk.synced - snapshot)
+	noticed, setAside := s.counts["old disks noticed"], s.counts["disks set aside"]
+	s.startWithControl(s.c)
+	require.Equal(s.t, noticed+1, s.counts["old disks noticed"])
+	require.Equal(s.t, setAside, s.counts["disks set aside"])
 }

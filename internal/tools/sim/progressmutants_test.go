@@ -5,6 +5,7 @@ package sim
 var progressMutants = []mutant{
 	{"rule 2 passes over one holder of a lost pack", "consensus/coordinator/settle.go", "if !bytes.Equal(recorded.Id, passed.id) {", "if !bytes.Equal(recorded.Id, passed.id) || passed.holders != nil {"},
 	{"rule 16 passes on a watermark that was overtaken", "protocol/watermark.go", "return known", "return heard"},
+	{"rule 17 sets aside an old disk from after the reopening", "consensus/witness/verdict.go", " && !e.followsReopenings()", ""},
 	{"rule 20 lets a late withdrawal drop a note", "consensus/recovery/notes.go", "precedes(withdrawal.Serial, r.declared[p])", "false"},
 	{"rule 20 calls a note stored that was removed", "consensus/recovery/notes.go", "(keeps || ", "(keeps && false || "},
 	{"rule 20 tells nobody of a silence", "consensus/recovery/recovery.go", "r.reportSilenceLater(node)", ""},

@@ -233,7 +233,7 @@ func (c *control) heed(p *process) {
 		}
 	}
 	if r := &c.records[p.index]; known > r.heeded && p.set.Left(reopened) {
-		r.heeded = known
+		r.heeded, p.disk.heeded = known, witness.Heeded{Reopenings: known, From: p.watermark()}
 		c.w.after(c.w.between(time.Millisecond, time.Second), c.plan)
 	}
 }
