@@ -219,6 +219,7 @@ func (s *scene) overtakenWatermark() {
 }
 
 func (s *scene) oldDiskAfterAReopening() {
+	s.twoRounds = true // So that C records the push, though it coordinates.
 	s.create(s.a)
 	s.wait(time.Second)
 	s.reopenOnC(s.loseAAndB())
