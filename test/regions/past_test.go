@@ -259,3 +259,22 @@ func TestAFollowerKeepsWhatItsNewPrimaryHasMissedATermOf(t *testing.T) {
 		require.Contains(t, unsentOf(t, third, repo), last.String())
 	}
 }
+
+func TestPositionsPassThoseOfAFormerPrimaryThatJumpedLater(t *testing.T) {
+	t.Parallel()
+	a := start(t, small...)
+	b := follow(t, a, new(relay.Link), small...)
+	work := a.NewRepo("app")
+	work.Commit("one", "file", "one")
+	promote(t, b)
+	a.Quorate("status", "--wait", harness.Timeout.String())
+	lose(b, a)
+	work.Git("push", a.Remote(0, "app"), "main")
+	a.Kill("gateway1")
+	b.Up()
+	work.Git("push", b.Remote(0, "app"), "main")
+	shown := positionOfApp(b)
+	a.Up()
+	awaitSameList(t, a, b, "")
+	require.Greater(t, positionOfApp(a), shown)
+}

@@ -15,6 +15,7 @@ import (
 
 // Positions rise through every change of the primary by one rule: a region that has taken over from another begins its first write
 // to each name with a reset. That holds whether it has a copy of the name, a state of its own from an earlier term, or nothing.
+// If another region turns out to have gone further all the same, as a former primary does that is reopened, there is one more.
 
 // promotedIn returns the term in which this region last took over from another, or zero. Earlier releases did not record it.
 func (r *Region) promotedIn(s *standing) uint64 {
@@ -36,7 +37,7 @@ func (r *Region) termFor(s *standing, repo string) uint64 {
 func (r *Region) pushAfterReset(cluster router.Cluster, repo string, push *pb.Push, pack []byte) router.Answer {
 	var unused bool
 	err := offloop.Do(func() (err error) {
-		unused, err = r.adopt(r.life, repo)
+		unused, err = r.adopt(r.life, repo, 0)
 		return err
 	})
 	if err == nil {
@@ -55,28 +56,35 @@ func (r *Region) pushAfterReset(cluster router.Cluster, repo string, push *pb.Pu
 // Adopt makes a repository this primary's own, if it is not yet. A promotion leaves that to each one's first use.
 // The write is a reset, so positions jump past all that the last primary may have shown, and webhooks hear of it.
 func (r *Region) Adopt(ctx context.Context, repo string) error {
-	_, err := r.adopt(ctx, repo)
+	_, err := r.adopt(ctx, repo, 0)
 	return err
 }
 
-// adopt reports whether the name has never been used here, and so has nothing to adopt.
-func (r *Region) adopt(ctx context.Context, repo string) (unused bool, err error) {
+// adopt also makes a reset if the repository has not reached a position. It reports whether the name has never been used here, and so has none.
+func (r *Region) adopt(ctx context.Context, repo string, least protocol.Position) (unused bool, err error) {
 	for tries := 0; r.HasOthers() && tries < maxTries; tries++ {
 		c := &copying{Region: r, ctx: ctx, repo: repo, standing: r.standing.Load()}
 		c.local, c.place, err = router.Current(ctx, r.Cluster, repo)
-		origin := c.local.GetMeta().GetOrigin()
-		if unused = c.local.GetMeta().GetGeneration() == 0; err != nil || unused || !origin.GetFollows() && origin.GetTerm() >= r.termFor(c.standing, repo) {
+		meta, own := c.local.GetMeta(), r.hasAdopted(c.standing, repo, c.local)
+		if unused = meta.GetGeneration() == 0; err != nil || unused || own && protocol.Shown(c.local) >= least {
 			break
 		}
-		if !c.standing.leads() || origin.GetTerm() >= c.standing.Term { // Another gateway has heard of a later primary.
+		if !c.standing.leads() || !own && meta.Origin.GetTerm() >= c.standing.Term { // Another gateway has heard of a later primary.
 			return false, errSwitching
 		}
-		reset := protocol.NewReset(rand.Uint64(), time.Now(), protocol.Shown(c.local))
-		if err = c.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: adopted(c.local, c.standing.Term), NewTimeline: reset}, nil); !errors.Is(err, errMoved) {
+		if !own {
+			meta = adopted(c.local, c.standing.Term)
+		}
+		reset := protocol.NewReset(rand.Uint64(), time.Now(), max(protocol.Shown(c.local), least))
+		if err = c.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: meta, NewTimeline: reset}, nil); !errors.Is(err, errMoved) {
 			break
 		}
 	}
 	return unused, err
+}
+
+func (r *Region) hasAdopted(s *standing, repo string, state *pb.State) bool {
+	return !protocol.Follows(state) && state.GetMeta().GetOrigin().GetTerm() >= r.termFor(s, repo)
 }
 
 // adopted returns the Meta with which a state goes on in a term.

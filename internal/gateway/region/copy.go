@@ -7,15 +7,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
+	"quorate/internal/services/reads"
 )
 
 const (
@@ -39,13 +42,19 @@ func (r *Region) sync(ctx context.Context, repo string) error {
 	repo = strings.Clone(repo) // The work outlasts its request.
 	_, err := r.copies.do(ctx, repo, func() (_ struct{}, err error) {
 		for range maxTries {
-			if err = r.copyOnce(r.life, repo); !errors.Is(err, errMoved) {
+			if err = r.copyOnce(r.life, repo); !wasOvertaken(err) {
 				break
 			}
 		}
 		return struct{}{}, err
 	})
 	return err
+}
+
+// wasOvertaken reports whether an attempt has failed only for a change in either region.
+func wasOvertaken(err error) bool {
+	refusal, refused := errors.AsType[*types.Error](err)
+	return errors.Is(err, errMoved) || errors.Is(err, reads.ErrGeneration) || refused && refusal.Status == http.StatusConflict
 }
 
 // copying is one attempt to take a repository to a state of the primary's.

@@ -17,6 +17,7 @@ import (
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
+	"quorate/internal/services/reads"
 )
 
 // This file takes a pack across the link that is too large to come with its changes.
@@ -182,7 +183,7 @@ func sendRest(w http.ResponseWriter, q *regionpb.PackRequest, pack func(each fun
 	switch {
 	case begun && err != nil:
 		panic(http.ErrAbortHandler) // A cut-off answer must not look whole.
-	case !begun && (err == nil || errors.Is(err, errOtherPack)):
+	case !begun && (err == nil || errors.Is(err, errOtherPack) || errors.Is(err, reads.ErrGeneration)):
 		return conflict("%v", errOtherPack)
 	}
 	return err

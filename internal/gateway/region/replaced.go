@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -44,7 +45,9 @@ func (r *Region) justReplaced(ctx context.Context, now contents, past protocol.P
 			From: refs.Source(now.place), Generation: now.state.Meta.Generation, Subject: pusher,
 			Request: &pb.Fetch{Wants: wants, WaitForDone: true, SeeHidden: true},
 		})
-		if err != nil || len(found.Unknown) == 0 {
+		if errors.Is(err, reads.ErrGeneration) {
+			return nil, conflict("%v", errMoved)
+		} else if err != nil || len(found.Unknown) == 0 {
 			return replaced, err
 		}
 		replaced = slices.DeleteFunc(replaced, func(u *pb.Update) bool { return bytes.Equal(u.Old, found.Unknown) })

@@ -59,9 +59,9 @@ func (r *Region) answerChanges(ctx context.Context, q *regionpb.ChangesRequest) 
 	if err != nil || q.Peek || isSame(have, answer.Summary) {
 		return answer, err
 	}
-	if have.Shown > answer.Summary.Shown && !protocol.SameDigest(have.Digest, state.GetDigest()) && r.Leads() {
-		// Pushes have been lost. The reset tells the webhooks now, as the repository may never have another write.
-		if err := r.Adopt(ctx, repo); err != nil {
+	if have.Shown > answer.Summary.Shown && r.Leads() && (!protocol.SameDigest(have.Digest, state.GetDigest()) || r.hasAdopted(r.standing.Load(), repo, state)) {
+		// Pushes have been lost, or webhooks would ignore the next. The reset tells them now, as the repository may never have another write.
+		if _, err := r.adopt(ctx, repo, protocol.Position(have.Shown)); err != nil {
 			return nil, err
 		}
 	}
