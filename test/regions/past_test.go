@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -269,7 +270,10 @@ func TestPositionsPassThoseOfAFormerPrimaryThatJumpedLater(t *testing.T) {
 	promote(t, b)
 	a.Quorate("status", "--wait", harness.Timeout.String())
 	lose(b, a)
-	work.Git("push", a.Remote(0, "app"), "main")
+	quiet := time.Now().Format(time.RFC3339Nano)
+	work.Git("push", a.Remote(0, "app"), "main:mistake")
+	a.Quorate("repo", "restore", "app", "--time", quiet)
+	require.Empty(t, work.Git("ls-remote", a.Remote(0, "app")), "the first push after a switch can be undone")
 	a.Kill("gateway1")
 	b.Up()
 	work.Git("push", b.Remote(0, "app"), "main")

@@ -263,6 +263,7 @@ type Description struct {
 
 	// PositionOffset What restores have added to its position, and reopenings beyond 2⁴⁰ each.
 	PositionOffset uint64 `json:"position_offset,omitempty"`
+	Promoted       Time   `json:"promoted,omitzero"`
 	Pruned         Time   `json:"pruned,omitzero"`
 
 	// RaisedAfter The positions after which a restore made them jump, oldest first. The last 32 are kept.

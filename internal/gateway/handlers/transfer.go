@@ -35,6 +35,9 @@ func (s *Server) describeRepo(c *call) error {
 	if state.Meta.PurgedMs != 0 {
 		d.Pruned = time.UnixMilli(state.Meta.PurgedMs).UTC()
 	}
+	if origin := state.Meta.Origin; origin.GetTerm() != 0 && !origin.Follows {
+		d.Promoted = time.UnixMilli(int64(origin.Term)).UTC()
+	}
 	if err := describeResets(&d, s.Map.Config(s.Map.Group(c.repo)), state); err != nil {
 		return err
 	}

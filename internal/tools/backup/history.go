@@ -61,6 +61,11 @@ func (r remote) refsAt(ctx context.Context, there types.Summary, listed refs, po
 // without their times and positions. Only a backup goes back past it.
 func startsHistory(e types.Event) bool { return e.Op == "undelete" || e.Op == types.Copy }
 
+// isAdoption reports whether a reset and the event after it are how a promoted region has begun its first write to the repository.
+func isAdoption(e types.Event, reset *types.Event) bool {
+	return e.Op == types.Copy && reset != nil && reset.IsReset() && !reset.Reopened && reset.Position+1 == e.Position
+}
+
 // requireObjects fails if a prune has destroyed any of ids. The cluster has all that a stored object reaches.
 func (r remote) requireObjects(ctx context.Context, ids []string) error {
 	err := inBatches(ids, maxFetchIDs/2, func(some []string) error { return r.fetch(ctx, some, some, "filter tree:0", io.Discard) })
@@ -91,6 +96,8 @@ func (r remote) positionAt(ctx context.Context, there types.Description, at time
 		later = cmp.Or(later, firstAfter(page.Events, at))
 		for i, e := range page.Events {
 			switch {
+			case isAdoption(e, later) && !there.Promoted.IsZero() && !at.Before(there.Promoted): // Nothing changed from the promotion until then.
+				return e.Position, nil
 			case startsHistory(e) && e.Time.After(at):
 				return 0, errNotKept
 			case startsHistory(e): // Events of the earlier generation may have later times.
