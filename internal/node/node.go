@@ -247,7 +247,7 @@ func (n *node) diskDamaged(err error) { n.stop(fmt.Errorf("%w: %w", store.ErrDis
 func (n *node) connect(port net.Listener) (streamsPort net.Listener, disconnect func(), err error) {
 	n.network = transport.New(transport.Options{
 		Name: n.cfg.Name, TLS: n.tls, Address: n.control.Address, Level: n.control.Level, Watermark: n.watermark, Log: n.log,
-		Doublings: n.control.Map().Doublings(), Receive: n.receive, Health: n.cfg.Health.Settings(),
+		Doublings: n.control.Map().Doublings(), Doubled: n.control.HearOfDoubling, Receive: n.receive, Health: n.cfg.Health.Settings(),
 		Report: func() health.Report {
 			set := n.roles.Load()
 			return health.Report{SyncDelay: max(n.store.SyncDelay(), n.stall.delay()), Repairing: set != nil && set.Replica.Repairing()}

@@ -195,6 +195,9 @@ func (p *peer) awaitTurn() (end func(), _ error) {
 // ownALPN is what the process offers when it dials. The hello has no room for the doublings.
 func (t *Transport) ownALPN() string { return alpn + strings.Repeat("+", int(t.opts.Doublings)) }
 
+// doubledALPN is what a node offers that has doubled once more.
+func (t *Transport) doubledALPN() string { return t.ownALPN() + "+" }
+
 func (t *Transport) tlsConfig(protocols ...string) *tls.Config {
 	config := t.opts.TLS.Clone()
 	config.NextProtos = protocols

@@ -18,7 +18,7 @@ import (
 func (t *Transport) Listen(l net.Listener) net.Listener {
 	streams := &handover{addr: l.Addr(), conns: make(chan net.Conn)}
 	streams.ctx, streams.close = context.WithCancel(t.ctx)
-	config := t.tlsConfig(t.ownALPN(), alpn, "h2")
+	config := t.tlsConfig(t.ownALPN(), t.doubledALPN(), alpn, "h2")
 	context.AfterFunc(t.ctx, func() { l.Close() })
 	t.spawn(func() {
 		defer l.Close() // So that the port is free when Close returns.
@@ -45,6 +45,11 @@ func (t *Transport) accept(raw net.Conn, config *tls.Config, streams *handover) 
 		switch negotiated := c.tls.ConnectionState().NegotiatedProtocol; {
 		case !strings.HasPrefix(negotiated, alpn):
 			return streams.give(c.tls)
+		case who.Role == auth.Node && negotiated == t.doubledALPN():
+			if t.opts.Doubled != nil {
+				t.opts.Doubled(t.opts.Doublings + 1)
+			}
+			return errors.New("this node has yet to double its groups")
 		case who.Role == auth.Node && negotiated != t.ownALPN():
 			return errors.New("the node has yet to double its groups")
 		}

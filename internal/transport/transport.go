@@ -44,6 +44,8 @@ type Options struct {
 	Changed func(node string, up bool)
 	// Slowed, if set, is told when a node that is up turns slow or overdue.
 	Slowed func(node string)
+	// Doubled, if set, is told the count of a node that has doubled once more than this one.
+	Doubled func(doublings uint32)
 	// Heard, if set, is given a node's watermark before the messages that came with it, and whether it is the first of its connection.
 	Heard func(node string, watermark *pb.Watermark, first bool)
 	// Versions is protocol.WireVersions unless set.

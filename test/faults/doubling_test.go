@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -77,4 +78,33 @@ func TestGroupsAreDoubledAndThenMoveApartUnderLoad(t *testing.T) {
 	for _, node := range trial.Nodes {
 		require.Zero(t, c.Rejoins(node), "%s distrusted its data", node)
 	}
+}
+
+func TestProcessesThatMissedADoublingLearnOfItWithoutControl(t *testing.T) {
+	c := trial.New(t, "--groups=1", "--controls=1")
+	moved := "moved"
+	for i := 0; protocol.GroupOf(moved, 2) != 1; i++ {
+		moved = fmt.Sprint("moved", i)
+	}
+	work := c.NewRepo(moved)
+	c.Stop("gateway1", "node3")
+	doubleUnchecked(c, 1)
+	harness.Eventually(t, func() error {
+		saved, err := clustermap.ReadCopy(filepath.Join(c.Dir, "state", "node1", "map"))
+		if err == nil && saved.Doublings() == 0 {
+			return errors.New("node1 has yet to double")
+		}
+		return err
+	})
+	c.Kill("control1")
+	c.Start("gateway1", "node3")
+	tip := work.Commit("after the doubling").String()
+	harness.Eventually(t, func() error {
+		_, err := work.Try(nil, "push", "origin", "main")
+		return err
+	})
+	require.Contains(t, work.Git("ls-remote", "origin"), tip)
+	c.Up()
+	c.AwaitHealth()
+	c.RequireIdenticalDisks(moved)
 }

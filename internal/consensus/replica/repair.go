@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/consensus/call"
 	"quorate/internal/consensus/repair"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
@@ -15,6 +16,8 @@ import (
 const (
 	// A pull goes to a second source as well after pullHedge and two round trips, as the first may have a stalled disk.
 	pullHedge, pullTimeout = 200 * time.Millisecond, 2 * time.Second
+	// latePullFor is how long a page that is late may still show how slow its link is.
+	latePullFor = time.Minute
 	// firstPageBytes bounds the first pull of a repair that can wait. It holds all that most repositories have missed.
 	firstPageBytes    = 128 << 10
 	maxStartedRepairs = 256
@@ -47,6 +50,8 @@ type repairState struct {
 	attempts  int
 	unhelpful string
 	setbacks  setbacks
+	// pullTook is how long the last page of this repair took to come.
+	pullTook time.Duration
 	// restUntil holds back the next attempt. Entries from the coordinator go on meanwhile.
 	restUntil time.Time
 	// wantedAt is when a push last needed this replica, and wantedSince when one first did since the last commit.
@@ -84,7 +89,7 @@ func (p *repo) review() {
 	}
 	stale := p.stale()
 	if !stale {
-		p.repair.setbacks = setbacks{}
+		p.repair.setbacks, p.repair.pullTook = setbacks{}, 0
 	}
 	if p.repair.queued && !stale {
 		p.repair.queued = false
@@ -249,10 +254,7 @@ func (p *repo) askSources(first string, pull *pb.Pull, done func(source string, 
 	awaited := 0
 	ask := func(source string) {
 		awaited++
-		m := &pb.Message{
-			To: pb.Role_REPLICA, From: pb.Role_REPLICA, Group: p.group.id, Repo: p.name, Body: &pb.Message_Pull{Pull: pull},
-		}
-		p.replica.calls.Ask(source, m, pullTimeout+4*p.env.RoundTrip(), func(answer *pb.Message) {
+		p.askSource(source, pull, func(answer *pb.Message) {
 			if source == first {
 				refusal = answer
 			}
@@ -275,6 +277,31 @@ func (p *repo) askSources(first string, pull *pb.Pull, done func(source string, 
 			}
 		})
 	}
+}
+
+// askSource calls done with the answer, or with nil once that is late. It still times a late one, as a slow link would otherwise never bring a page in time.
+func (p *repo) askSource(source string, pull *pb.Pull, done func(*pb.Message)) {
+	calls, c, sentAt, late := p.replica.calls, &call.Call{Node: source}, p.env.Now(), false
+	c.Answer = func(_ protocol.Peer, answer *pb.Message) {
+		calls.Close(c)
+		if answer.GetPulled() != nil {
+			p.repair.pullTook = p.env.Now().Sub(sentAt)
+		}
+		if !late {
+			done(answer)
+		}
+	}
+	c.Late = func() {
+		if late || p.env.UpFor(source) == 0 {
+			c.Answer(protocol.Peer{}, nil)
+			return
+		}
+		late = true
+		calls.Wait(c, latePullFor)
+		done(nil)
+	}
+	id := calls.Open(c, pullTimeout+4*p.env.RoundTrip()+2*p.repair.pullTook)
+	p.env.Send(source, &pb.Message{Id: id, To: pb.Role_REPLICA, From: pb.Role_REPLICA, Group: p.group.id, Repo: p.name, Body: &pb.Message_Pull{Pull: pull}})
 }
 
 var errUnsound = errors.New("the snapshot does not match its digest, or is behind")

@@ -129,7 +129,9 @@ func (s *Set) refusalOf(m *pb.Message) *pb.Message {
 	case !protocol.IsSupported(m):
 		return protocol.Unsupported(m)
 	case m.From == pb.Role_CLIENT && s.Map.Misdirects(m):
-		return protocol.AnswerTo(m, protocol.Refuse(pb.Why_OUTDATED, "the groups have been doubled"))
+		return protocol.AnswerTo(m, &pb.Message_Refusal{Refusal: &pb.Refusal{
+			Why: pb.Why_OUTDATED, Detail: "the groups have been doubled", Doublings: s.Map.Doublings(),
+		}})
 	}
 	return nil
 }

@@ -71,6 +71,8 @@ type Options struct {
 	Address func(node string) string
 	// Level is that of transport.Options.
 	Level func() uint32
+	// Doubled, unless nil, is told the count of a node that has doubled its groups more often. It must not block.
+	Doubled func(doublings uint32)
 	// InZone, unless nil, is that of Client.
 	InZone func(node string) bool
 	// State, unless empty, is the folder in which the process remembers how far each disk has come (rule 16).
@@ -97,6 +99,9 @@ func Connect(o Options) *Connection {
 		Receive: func(from protocol.Peer, m *pb.Message) {
 			for _, holder := range m.GetResult().GetHolders() {
 				c.heard("", holder, false)
+			}
+			if doublings := m.GetRefusal().GetDoublings(); doublings > 0 && o.Doubled != nil {
+				o.Doubled(doublings)
 			}
 			b.loop.Post(func() { b.client.Receive(from, m) })
 		},

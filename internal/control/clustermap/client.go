@@ -91,6 +91,8 @@ type Client struct {
 	concerned chan struct{}
 	// unsaved holds, in a gateway, rows that are in view and not yet saved.
 	unsaved rowQueue
+	// doubling is set while HearOfDoubling is at work.
+	doubling atomic.Bool
 	// saveFailed says that the last attempt to save failed.
 	saveFailed atomic.Bool
 	// copied holds, in a node, rows that are in view and not yet in the file of KeepCopy.

@@ -94,6 +94,23 @@ func (c *Client) DoubleGroups(ctx context.Context, from uint32) error {
 	}
 }
 
+// HearOfDoubling takes a node's word that the groups have been doubled so often, as control may be down. It does not block.
+// The new halves get the configurations that this client knows. Those are true of both halves, however old they are.
+func (c *Client) HearOfDoubling(doublings uint32) {
+	if c.View().doublings >= doublings || c.doubling.Swap(true) {
+		return
+	}
+	go func() {
+		defer c.doubling.Store(false)
+		c.replaceView(func(v *View) (*View, []*Row) {
+			if v.doublings >= doublings {
+				return v, nil
+			}
+			return v.With(append(v.unprepared(), &Row{Key: DoublingsRow, Version: uint64(v.doublings) + 1}))
+		})
+	}()
+}
+
 // DoubleMap gives Map all the groups that the view has. A node calls it while its roles are stopped. Other processes need not call it.
 func (c *Client) DoubleMap() {
 	c.publishing.Lock()

@@ -673,6 +673,8 @@ func (m *Refusal) ReadFields(r *protoread.Reader) {
 			m.Unindexed = append(protoread.Room(r, m.Unindexed), r.Bytes())
 		case 5:
 			m.Excludes = r.Varint() != 0
+		case 6:
+			m.Doublings = uint32(r.Varint())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -475,6 +475,7 @@ func (m *Refusal) CloneVT() *Refusal {
 	r.Detail = m.Detail
 	r.Config = m.Config.CloneVT()
 	r.Excludes = m.Excludes
+	r.Doublings = m.Doublings
 	if rhs := m.Unindexed; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -3232,6 +3233,9 @@ func (this *Refusal) EqualVT(that *Refusal) bool {
 		}
 	}
 	if this.Excludes != that.Excludes {
+		return false
+	}
+	if this.Doublings != that.Doublings {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6512,6 +6516,11 @@ func (m *Refusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Doublings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doublings))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Excludes {
 		i--
@@ -10815,6 +10824,9 @@ func (m *Refusal) SizeVT() (n int) {
 	}
 	if m.Excludes {
 		n += 2
+	}
+	if m.Doublings != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doublings))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -40,8 +40,9 @@ func (t traffic) matches(from, to *machine, m *pb.Message) bool {
 // storm loses or delays some messages.
 type storm struct {
 	traffic
-	loss  float64
-	delay time.Duration
+	loss float64
+	// A message takes least, and up to delay more.
+	least, delay time.Duration
 }
 
 // jam keeps messages from arriving until it is cleared, as a connection does while it retransmits.
@@ -155,7 +156,7 @@ func (p *process) route(to *machine, m *pb.Message) (delay time.Duration, lost b
 	delay += p.lags.pipes[p.index].pass(p.now, m) + p.lags.pipes[to.index].pass(p.now, m)
 	for _, s := range p.storms {
 		if s.matches(p.machine, to, m) {
-			delay, lost = delay+p.upTo(s.delay), lost || p.chance(s.loss)
+			delay, lost = delay+s.least+p.upTo(s.delay), lost || p.chance(s.loss)
 		}
 	}
 	return delay, lost

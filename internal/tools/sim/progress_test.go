@@ -81,6 +81,7 @@ func TestScenariosOfProgress(t *testing.T) {
 		{"disks that fill under an entry are named", (*scene).fullUnderAnEntry},
 		{"so are disks that are too full to elect a coordinator", (*scene).fullUnderAClaim},
 		{"an old disk from after the last reopening keeps its data", (*scene).oldDiskAfterAReopening},
+		{"a replica catches up though every page takes seconds", (*scene).slowPages},
 	})
 	playWithEither(t, []scenario{
 		{"a late copy of a withdrawal drops no later note", (*scene).lateWithdrawal},
@@ -239,4 +240,15 @@ func (s *scene) oldDiskAfterAReopening() {
 	s.startWithControl(s.c)
 	require.Equal(s.t, noticed+1, s.counts["old disks noticed"])
 	require.Equal(s.t, setAside, s.counts["disks set aside"])
+}
+
+func (s *scene) slowPages() {
+	s.create(s.a)
+	s.jam(traffic{to: s.c, kind: records}, traffic{to: s.c, kind: runs})
+	s.accepted(s.pushX(s.g1, nil))
+	s.jams = nil
+	s.storms = []*storm{{traffic: traffic{kind: kind[*pb.Message_Pulled]()}, least: 5 * time.Second, delay: moment}}
+	s.wait(30 * time.Second)
+	s.storms = nil
+	require.Equal(s.t, s.r.head().Position, s.c.disk.copyOf(s.r.name).position())
 }

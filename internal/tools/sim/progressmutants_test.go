@@ -4,6 +4,7 @@ package sim
 
 var progressMutants = []mutant{
 	{"rule 2 passes over one holder of a lost pack", "consensus/coordinator/settle.go", "if !bytes.Equal(recorded.Id, passed.id) {", "if !bytes.Equal(recorded.Id, passed.id) || passed.holders != nil {"},
+	{"rule 13 gives every page two seconds", "consensus/replica/repair.go", "+2*p.repair.pullTook", ""},
 	{"rule 16 passes on a watermark that was overtaken", "protocol/watermark.go", "return known", "return heard"},
 	{"rule 17 sets aside an old disk from after the reopening", "consensus/witness/verdict.go", " && !e.followsReopenings()", ""},
 	{"rule 20 lets a late withdrawal drop a note", "consensus/recovery/notes.go", "precedes(withdrawal.Serial, r.declared[p])", "false"},
