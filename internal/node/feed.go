@@ -17,7 +17,7 @@ func (n *node) newFeed() (_ *feed.Service, stop func()) {
 		Self: protocol.Peer{Node: n.cfg.Name, Disk: n.store.Watermark().Disk}, Log: n.store.ChangeLog(),
 		Cluster: router.Block(n.clientLoop, n.roles.Load().Client), Map: n.control.Map(), Nodes: feed.Remote(nodes),
 		ClusterID: n.control.View().Cluster().GetId(), Disks: func() []protocol.Peer { return n.control.View().Disks() },
-		Reopenings: func() uint64 { return n.control.View().ReopeningRanks() }, EveryDisk: n.everyDisk,
+		Reopenings: func() (uint64, uint32) { view := n.control.View(); return view.ReopeningRanks(), view.Doublings() }, EveryDisk: n.everyDisk,
 		Unsettled: func() (repos []string) {
 			roles := n.roles.Load()
 			roles.ReplicaLoop.Do(func() { repos = slices.Collect(maps.Keys(roles.Replica.Unsettled())) })

@@ -97,7 +97,7 @@ type patience struct {
 // as it has already cost something, and the gate keeps the queues from growing.
 func (c *Client) exhausted(p *patience, group uint32, now time.Time, otherwise error) error {
 	overdue := now.Sub(p.deadline)
-	if overdue <= 0 {
+	if overdue <= 0 || c.awaitsDoubling() {
 		return nil
 	}
 	switch outage := c.outage(group); {

@@ -27,11 +27,12 @@ type Client struct {
 	// InZone, unless nil, reports whether a node is in this process's zone. It must not block.
 	InZone func(node string) bool
 
-	alerts  alerts
-	env     protocol.Env
-	cluster *protocol.Map
-	calls   *call.Table
-	groups  map[uint32]*group
+	alerts   alerts
+	doubling doubling
+	env      protocol.Env
+	cluster  *protocol.Map
+	calls    *call.Table
+	groups   map[uint32]*group
 	// detours is by coordinator.
 	detours map[string]detour
 	// unwritable has the nodes whose last answer to a probe said that their disks are full or failing.
@@ -55,7 +56,7 @@ func New(env protocol.Env, cluster *protocol.Map) *Client {
 	return &Client{
 		env: env, cluster: cluster, calls: call.NewTable(env), alerts: alerts{lastAt: map[string]time.Time{}},
 		clock: runningClock{env: env}, groups: map[uint32]*group{}, detours: map[string]detour{}, locating: map[string][]locator{},
-		unwritable: map[string]bool{},
+		unwritable: map[string]bool{}, doubling: doubling{count: cluster.Doublings()},
 	}
 }
 
@@ -80,6 +81,7 @@ func (c *Client) Receive(from protocol.Peer, m *pb.Message) {
 
 // Changed tells the client that a node came up or went down.
 func (c *Client) Changed(node string, up bool) {
+	c.noteDoubling()
 	delete(c.detours, node)
 	c.calls.Changed(node, up)
 	if !up {

@@ -139,7 +139,7 @@ func (p *pendingPush) reopened() bool {
 
 func (p *pendingPush) attempt() {
 	p.group.lead(func(r *route) {
-		if now := p.client.now(); p.group.awaitsFailover() && p.client.env.Now().Sub(p.began) < protocol.TimeoutOf(p.push)+failoverGrace {
+		if now := p.client.now(); p.group.awaitsFailover() && p.client.env.Now().Sub(p.began) < protocol.TimeoutOf(p.push)+failoverGrace || p.client.awaitsDoubling() {
 			p.deadline = now.Add(max(p.deadline.Sub(now), overrunGrace))
 		}
 		switch left := p.deadline.Sub(p.client.now()); {

@@ -308,3 +308,23 @@ func TestPushesBesideStalledDisksLeaveRoomForOthers(t *testing.T) {
 	require.Len(t, answers, 102)
 	require.Zero(t, s.strandedBytes)
 }
+
+func TestRequestsWaitOutADoubling(t *testing.T) {
+	s := newStage(1)
+	half := s.cluster.Config(0).CloneVT()
+	half.Group = 1
+	s.cluster.Double(1, []*pb.Config{s.cluster.Config(0), half})
+	s.down = true
+	s.Changed("a", false)
+	var errs []error
+	s.Locate("read", nil, func(_ Place, err error) { errs = append(errs, err) })
+	s.located.put(s.now, "r", knownPosition{position: 1})
+	s.Push("r", &pb.Push{}, nil, func(a Answer) { errs = append(errs, a.Err) })
+	s.pass(doublingGrace - time.Second)
+	require.Empty(t, errs)
+	s.pass(2 * resolveTimeout)
+	require.Len(t, errs, 2)
+	for _, err := range errs {
+		require.ErrorIs(t, err, ErrNoQuorum)
+	}
+}

@@ -31,7 +31,7 @@ func (s *submission) resolve() {
 		return
 	}
 	s.push.noteLate()
-	excused := s.client.isQueued(s.push.group.id) || s.push.group.awaitsFailover()
+	excused := s.client.isQueued(s.push.group.id) || s.push.group.awaitsFailover() || s.client.awaitsDoubling()
 	if overdue := s.client.now().Sub(s.giveUpAt); overdue > queueGrace || overdue > 0 && !excused {
 		s.unknown(noQuorum("the replicas stopped answering while the push was in flight"))
 		return

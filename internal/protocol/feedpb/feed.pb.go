@@ -34,6 +34,8 @@ type Cursor struct {
 	Links []*Link `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
 	// How many reopenings of groups the reader has been told of. Earlier releases' cursors do not say.
 	Reopenings *uint64 `protobuf:"varint,4,opt,name=reopenings,proto3,oneof" json:"reopenings,omitempty"`
+	// How often the groups had been doubled by then. Earlier releases' cursors do not say.
+	Doublings *uint32 `protobuf:"varint,15,opt,name=doublings,proto3,oneof" json:"doublings,omitempty"`
 	// Unless it is unset, the cursor says nothing of other repositories.
 	Shard         *Shard `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -94,6 +96,13 @@ func (x *Cursor) GetLinks() []*Link {
 func (x *Cursor) GetReopenings() uint64 {
 	if x != nil && x.Reopenings != nil {
 		return *x.Reopenings
+	}
+	return 0
+}
+
+func (x *Cursor) GetDoublings() uint32 {
+	if x != nil && x.Doublings != nil {
+		return *x.Doublings
 	}
 	return 0
 }
@@ -1226,16 +1235,19 @@ var File_internal_protocol_feedpb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_feedpb_feed_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/feedpb/feed.proto\x12\fquorate.feed\x1a internal/protocol/pb/state.proto\"\xbf\x01\n" +
+	"#internal/protocol/feedpb/feed.proto\x12\fquorate.feed\x1a internal/protocol/pb/state.proto\"\xf0\x01\n" +
 	"\x06Cursor\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12(\n" +
 	"\x05links\x18\x03 \x03(\v2\x12.quorate.feed.LinkR\x05links\x12#\n" +
 	"\n" +
 	"reopenings\x18\x04 \x01(\x04H\x00R\n" +
-	"reopenings\x88\x01\x01\x12)\n" +
+	"reopenings\x88\x01\x01\x12!\n" +
+	"\tdoublings\x18\x0f \x01(\rH\x01R\tdoublings\x88\x01\x01\x12)\n" +
 	"\x05shard\x18\x05 \x01(\v2\x13.quorate.feed.ShardR\x05shardB\r\n" +
-	"\v_reopenings\"3\n" +
+	"\v_reopeningsB\f\n" +
+	"\n" +
+	"_doublings\"3\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"E\n" +

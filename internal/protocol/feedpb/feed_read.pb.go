@@ -29,6 +29,8 @@ func (m *Cursor) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 4:
 			m.Reopenings = new(r.Varint())
+		case 15:
+			m.Doublings = new(uint32(r.Varint()))
 		case 5:
 			if m.Shard == nil {
 				m.Shard = new(Shard)

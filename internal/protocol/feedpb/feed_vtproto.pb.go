@@ -38,6 +38,10 @@ func (m *Cursor) CloneVT() *Cursor {
 		tmpVal := *rhs
 		r.Reopenings = &tmpVal
 	}
+	if rhs := m.Doublings; rhs != nil {
+		tmpVal := *rhs
+		r.Doublings = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -472,6 +476,9 @@ func (this *Cursor) EqualVT(that *Cursor) bool {
 		return false
 	}
 	if !this.Shard.EqualVT(that.Shard) {
+		return false
+	}
+	if p, q := this.Doublings, that.Doublings; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1074,6 +1081,11 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Doublings != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Doublings))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Shard != nil {
 		size, err := m.Shard.MarshalToSizedBufferVT(dAtA[:i])
@@ -2179,6 +2191,9 @@ func (m *Cursor) SizeVT() (n int) {
 	if m.Shard != nil {
 		l = m.Shard.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Doublings != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Doublings))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -42,6 +42,7 @@ type fleet struct {
 	committed, trimmed map[string]uint64
 	// reopenings is what readers are told of. A test that is about the events which follow one leaves it alone.
 	reopenings atomic.Uint64
+	doublings  atomic.Uint32
 	// timeOf dates entries. The default is no time.
 	timeOf func(repo string, position uint64) int64
 }
@@ -113,7 +114,11 @@ func (f *fleet) newDisk() *stubDisk {
 
 func (f *fleet) options(d *stubDisk) Options {
 	return Options{
-		Self: d.Peer, Log: d, Cluster: f, Map: f.groups, Nodes: f.call, ClusterID: f.id, Disks: f.peers, EveryDisk: f.everyDisk, Reopenings: f.reopenings.Load,
+		Self: d.Peer, Log: d, Cluster: f, Map: f.groups, Nodes: f.call, ClusterID: f.id, Disks: f.peers, EveryDisk: f.everyDisk,
+		Reopenings: func() (uint64, uint32) {
+			doublings := f.doublings.Load()
+			return f.reopenings.Load() << doublings, doublings
+		},
 	}
 }
 

@@ -58,8 +58,8 @@ type Options struct {
 	Disks func() []protocol.Peer
 	// EveryDisk returns the id of each disk that the cluster has or has had.
 	EveryDisk func() []uint64
-	// Reopenings returns a number that rises with each reopening or handover of a group.
-	Reopenings func() uint64
+	// Reopenings returns a number that rises with each reopening or handover of a group, and doubles with each doubling of the groups.
+	Reopenings func() (sum uint64, doublings uint32)
 }
 
 // Service is a node's part in the feed. It does nothing until it is asked.

@@ -56,8 +56,9 @@ type session struct {
 	delivered          recent
 	// checked is set once the disks are known to be able to go on from the cursor.
 	checked bool
-	// reopenings is how many the reader has been told of.
+	// reopenings is how many the reader has been told of, as counted after so many doublings.
 	reopenings uint64
+	doublings  uint32
 	news       chan struct{}
 
 	mu sync.Mutex
@@ -94,14 +95,26 @@ func newSession(options *Options, from cursor, limit int) *session {
 		window: windowFor(limit, disks), gap: min(time.Duration(disks)*gapPerDisk, maxGap),
 		followed: map[protocol.Peer]context.CancelFunc{}, watched: map[protocol.Peer]bool{}, sources: map[protocol.Peer]*source{},
 		ready: map[*source]bool{}, awaited: map[protocol.Peer]bool{},
-		checked:    len(from.Links) == 0 && len(from.places) == 0,
-		reopenings: *cmp.Or(from.Reopenings, new(options.Reopenings())),
+		checked: len(from.Links) == 0 && len(from.places) == 0,
 	}
+	reopenings, doublings := options.Reopenings()
+	s.reopenings, s.doublings = *cmp.Or(from.Reopenings, &reopenings), *cmp.Or(from.Doublings, &doublings)
 	if len(from.Links) == 0 {
 		s.starts = from.places
 	}
 	s.ctx, s.close = context.WithCancel(context.Background())
 	return s
+}
+
+// noteReopenings reports whether there are any that the reader has not been told of. A doubling counts each earlier one twice.
+func (s *session) noteReopenings() bool {
+	reopenings, doublings := s.Reopenings()
+	latest := max(doublings, s.doublings)
+	if reopenings<<(latest-doublings) <= s.reopenings<<(latest-s.doublings) {
+		return false
+	}
+	s.reopenings, s.doublings = reopenings, doublings
+	return true
 }
 
 // windowFor returns twice a disk's share of a page, given that three log each event.
@@ -118,9 +131,8 @@ func (s *session) read(ctx context.Context, limit int, deadline time.Time, every
 			return nil, err
 		}
 		// No event can say so: a repository may stay idle, or have been lost with its creation.
-		if now := s.Reopenings(); now > s.reopenings {
-			for ; now > s.reopenings; now = s.Reopenings() {
-				s.reopenings = now
+		if s.noteReopenings() {
+			for more := true; more; more = s.noteReopenings() {
 				_ = wake.After(ctx, reopeningGap) // If ctx ends, a later page tells of the rest.
 			}
 			return &feedpb.Page{Cursor: s.cursor(), Reopened: true}, nil
@@ -146,7 +158,7 @@ func (s *session) read(ctx context.Context, limit int, deadline time.Time, every
 
 // cursor does not name a node that is cut off, which thus loses its readers to others.
 func (s *session) cursor() string {
-	c := &feedpb.Cursor{Cluster: s.ClusterID, Reopenings: &s.reopenings, Shard: s.shard}
+	c := &feedpb.Cursor{Cluster: s.ClusterID, Reopenings: &s.reopenings, Doublings: &s.doublings, Shard: s.shard}
 	if !s.isCutOff() {
 		c.Home = s.Self.Node
 	}

@@ -220,7 +220,6 @@ func (s *scene) overtakenWatermark() {
 }
 
 func (s *scene) oldDiskAfterAReopening() {
-	s.twoRounds = true // So that C records the push, though it coordinates.
 	s.create(s.a)
 	s.wait(time.Second)
 	s.reopenOnC(s.loseAAndB())
@@ -231,8 +230,8 @@ func (s *scene) oldDiskAfterAReopening() {
 	})
 	s.withControl(2 * reportGap)
 	snapshot := s.c.disk.synced
+	s.jam(traffic{to: s.named[s.control.config(0).Members[2].Node], kind: records}) // So C must record the push.
 	s.takesPush()
-	s.c.disk.syncTo(len(s.c.disk.images) - 1)
 	s.withControl(2 * reportGap)
 	s.c.process.kill()
 	s.c.disk.putBack(s.c.disk.synced - snapshot)

@@ -1,0 +1,13 @@
+# A doubling refused requests with every node up
+
+State: fixed. Found by the independent test of the core.
+
+**How it showed.** Six healthy nodes doubled 16,384 groups under a light load, and reads and writes were told `no quorum`.
+
+**Cause.** Every node restarts at once, which takes longer than the three or four seconds that a request waits.
+
+**Fix.** For 30 s after it has noticed a doubling, a gateway gives up no read or push for want of a quorum. Streams are not covered, so a clone or a large push that is under way may still fail.
+
+**Cost.** A real outage in those 30 s is reported only after them.
+
+**Test.** `TestRequestsWaitOutADoubling`.
