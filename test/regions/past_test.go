@@ -186,6 +186,7 @@ func TestAFollowerCallsNoWebhookAndAForcedFailbackResets(t *testing.T) {
 	b.Quorate("repo", "create", "crosses")
 	work.Git("push", b.Remote(0, "crosses"), "main")
 	hooks.await(t, "/all/crosses", "main")
+	awaitSameList(t, b, a, "")
 	a.Quorate("status", "--wait", harness.Timeout.String())
 
 	a.Kill("gateway1")
@@ -202,6 +203,7 @@ func TestAFollowerCallsNoWebhookAndAForcedFailbackResets(t *testing.T) {
 	pushBoth(a, "next")
 	hooks.await(t, "/all/app", "list", "lost", "list", "next")
 	hooks.await(t, "/all/new", "lost", "next")
+	hooks.await(t, "/all/crosses", "main", "list")
 }
 
 func TestAFormerPrimaryKeepsWhatNeverCrossedAndForgetsItsKeys(t *testing.T) {

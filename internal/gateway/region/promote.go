@@ -56,7 +56,7 @@ func (r *Region) Promote(ctx context.Context, acceptLoss bool) (types.Promotion,
 	}
 	done.Forced, done.Progress = true, r.progress(s)
 	slog.Warn("promoting this region without its primary", "reason", err)
-	return done, r.openWith(ctx, s.Term, "")
+	return done, r.openForced(ctx, s.Term)
 }
 
 func (r *Region) switchOver(ctx context.Context, s *standing, patience time.Duration) error {

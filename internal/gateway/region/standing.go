@@ -45,6 +45,8 @@ type record struct {
 	Primary string `json:"primary"`
 	// Promoted is the term in which this region last took over from another.
 	Promoted uint64 `json:"promoted,omitempty"`
+	// Forced is the last term that it ended without that term's primary.
+	Forced uint64 `json:"forced,omitempty"`
 	// Yielded is the term that this region gave up to Primary, which may still copy from it under that term.
 	Yielded uint64 `json:"yielded,omitempty"`
 	// Phase and Next, the term that it is to begin, are set while this region takes over.
@@ -59,7 +61,7 @@ type record struct {
 // under returns the record for a new term, whose primary may be the region itself.
 func (own record) under(primary string, term uint64) record {
 	fencing := primary != own.Self && (own.Fencing || own.Primary == own.Self)
-	return record{Self: own.Self, Secret: own.Secret, Term: term, Primary: primary, Promoted: own.Promoted, Fencing: fencing}
+	return record{Self: own.Self, Secret: own.Secret, Term: term, Primary: primary, Promoted: own.Promoted, Forced: own.Forced, Fencing: fencing}
 }
 
 // claim is the word that another region has begun a term.

@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/base/wake"
+	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -20,6 +21,10 @@ import (
 
 // Only the primary calls post-receive webhooks, from where the last one stopped. A repository's webhook has its place in the
 // repository, which is copied. The cluster's has a checkpoint in control, which a planned switch hands over.
+// After a forced switch nobody knows what a webhook has heard, so each is told to list the references again.
+
+// parallelAdoptions leaves most of a new primary to its clients.
+const parallelAdoptions = 32
 
 // WhileCalling runs work for each time that this region should call the cluster's webhook, until ctx ends.
 func (r *Region) WhileCalling(ctx context.Context, work func(context.Context)) {
@@ -60,6 +65,14 @@ func (r *Region) openDrained(ctx context.Context, term uint64) error {
 	return r.openWith(ctx, term, backlog.Checkpoint)
 }
 
+// openForced is open for a region that goes on without its primary.
+func (r *Region) openForced(ctx context.Context, term uint64) error {
+	if err := r.changeSoon(ctx, term, func(own *record) { own.Forced = term }); err != nil {
+		return err
+	}
+	return r.openWith(ctx, term, "")
+}
+
 // openWith is open, after which the cluster's webhook hears of a backlog and of what follows.
 func (r *Region) openWith(ctx context.Context, term uint64, backlog string) error {
 	s := r.standing.Load()
@@ -72,9 +85,10 @@ func (r *Region) openWith(ctx context.Context, term uint64, backlog string) erro
 	return r.open(ctx, term)
 }
 
-// adoptOwing has one gateway adopt the copies whose webhooks are owed calls, once after each promotion. Nodes make no calls for a copy.
+// adoptOwing has one gateway adopt the repositories whose webhooks are owed calls, once after each promotion. Nodes make no calls for a copy.
 func (r *Region) adoptOwing(ctx context.Context) {
-	promoted := r.promotedIn(r.standing.Load())
+	s := r.standing.Load()
+	promoted := r.promotedIn(s)
 	if promoted == 0 {
 		return
 	}
@@ -83,7 +97,8 @@ func (r *Region) adoptOwing(ctx context.Context) {
 	defer done()
 	r.control.Job("adopt").Run(ctx, r.config.Name, func() bool { return true }, func(ctx context.Context, doneIn *atomic.Pointer[string]) {
 		for *doneIn.Load() != term {
-			if err := r.adoptAllOwing(ctx); err == nil {
+			last, _ := strconv.ParseUint(*doneIn.Load(), 10, 64) // It is empty at first.
+			if err := r.adoptAllOwing(ctx, s.Forced > last); err == nil {
 				doneIn.Store(&term)
 			} else if wake.After(ctx, absentAfter) != nil {
 				return
@@ -95,17 +110,29 @@ func (r *Region) adoptOwing(ctx context.Context) {
 	})
 }
 
-func (r *Region) adoptAllOwing(ctx context.Context) (err error) {
+func (r *Region) adoptAllOwing(ctx context.Context, forced bool) (err error) {
 	var adopting errgroup.Group
-	adopting.SetLimit(maxLargePacks)
+	adopting.SetLimit(parallelAdoptions)
 	for _, deleted := range []bool{false, true} {
 		for listing, more := (inspect.Listing{Limit: types.MaxRepoPage, Deleted: deleted}), true; more && err == nil; more = listing.After != "" {
 			listing.After, err = r.Catalog.ListStates(ctx, listing, func(repo string, state *pb.State) {
 				if protocol.Follows(state) && protocol.OwedFrom(state) != 0 {
 					adopting.Go(func() error { return r.Adopt(ctx, repo) })
+				} else if forced && state.Meta.GetStorageId() != 0 {
+					adopting.Go(func() error { return r.adoptIfHooked(ctx, repo) })
 				}
 			})
 		}
 	}
 	return errors.Join(err, adopting.Wait())
+}
+
+func (r *Region) adoptIfHooked(ctx context.Context, repo string) error {
+	if !r.Hooks.Get().MayBeOwed() {
+		state, _, err := router.Current(ctx, r.Cluster, repo) // A listing has no settings.
+		if state.GetMeta().GetSettings().GetPostReceive() == nil {
+			return err
+		}
+	}
+	return r.Adopt(ctx, repo)
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/consensus/policy"
+	"quorate/internal/gateway"
+	"quorate/internal/git"
 	"quorate/internal/protocol/pb"
 )
 
@@ -30,4 +32,14 @@ func TestAReadThatMeetsAnUnfinishedCopyWaitsForIt(t *testing.T) {
 		text, _ := r.command(command[0], command[1:]...)
 		require.Contains(t, text, wanted)
 	}
+}
+
+func TestAFollowerServesNothingUnderTheLease(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.command("ls-refs")
+	r.change(func(meta *pb.Meta, _ map[string][]byte) { meta.Format = pb.ObjectFormat_SHA256 })
+	format, err := r.gateway.Transfers.Repos.Format(&gateway.Session{Ctx: t.Context(), Repo: "r", Follows: true})
+	require.NoError(t, err)
+	require.Equal(t, git.SHA256, format)
 }
