@@ -88,7 +88,7 @@ func TestOnlyProofSparesAnUnsentFork(t *testing.T) {
 	}
 }
 
-// states is a cluster that can only be asked for them.
+// states is a cluster that can only be asked for them, and for the id of the last entry.
 type states struct {
 	router.Cluster
 	of map[string]*pb.State
@@ -99,7 +99,8 @@ func (s states) Locate(_ context.Context, repo string, _ *pb.Read) (router.Place
 }
 
 func (s states) Read(_ context.Context, place router.Place, _ *pb.Read) (*pb.Reading, error) {
-	return &pb.Reading{State: s.of[place.Repo]}, nil
+	state := s.of[place.Repo]
+	return &pb.Reading{State: state, Entries: []*pb.Entry{{Position: state.Position, Id: state.Id}}}, nil
 }
 
 func TestAnUnsentForkIsTakenUpOnlyForItsOwnReferences(t *testing.T) {
@@ -129,4 +130,32 @@ func TestACopyThatOwesAPruneShowsItsPositionAndIsStillDue(t *testing.T) {
 	local.Meta = c.meta()
 	require.False(t, c.owesPrune())
 	require.EqualValues(t, 10, c.meta().PurgedMs)
+}
+
+func TestAPrimaryDisownsAnotherEntryAtItsOwnPosition(t *testing.T) {
+	copied := copyAt("west", "east", pushed(created(nil, 2), "same"), 1)
+	q := &regionpb.ChangesRequest{Have: summarize("app", copied), Past: protocol.PastOf(copied).Moved("west", "east")}
+	for _, branch := range []string{"same", "other"} {
+		now := contents{state: pushed(created(nil, 2), branch), place: router.Place{Repo: "app"}}
+		r := &Region{Parts: Parts{Cluster: states{of: map[string]*pb.State{"app": now.state}}}}
+		disowned, err := r.disowns(t.Context(), now, q)
+		require.NoError(t, err)
+		require.Equal(t, branch == "other", disowned)
+	}
+}
+
+func TestACopyDatesEachValueThatItReplaces(t *testing.T) {
+	old, recent, passing := bytes.Repeat([]byte{1}, 20), bytes.Repeat([]byte{2}, 20), bytes.Repeat([]byte{3}, 20)
+	d := &delta{updates: map[string]*pb.Update{}}
+	deletion := &pb.Push{Updates: []*pb.Update{{Ref: "refs/heads/a", Old: old}}}
+	d.add(&pb.Entry{TimeMs: 7, Pushes: []*pb.Voted{{Push: deletion, Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED}}}})
+	require.EqualValues(t, 7, d.updates["refs/heads/a"].ReplacedMs)
+
+	had := []*pb.Ref{{Name: "refs/heads/a", Id: old}, {Name: "refs/heads/b", Id: recent}}
+	updates, released := updatesHolding(had, nil, []*pb.Update{{Old: recent, ReplacedMs: 8}, {Old: passing, ReplacedMs: 9}}, false)
+	times := map[string]int64{}
+	for _, u := range append(updates, released...) {
+		times[string(u.Old)] = u.ReplacedMs
+	}
+	require.Equal(t, map[string]int64{string(old): protocol.LongAgoMs, string(recent): 8, "": 0, string(passing): 9}, times)
 }
