@@ -186,6 +186,10 @@ func (s *submission) heard(m *pb.Message) {
 	case pb.Why_BUSY:
 		s.refused(fmt.Errorf("%w: %s; try again shortly", admission.ErrBusy, refusal.Detail))
 	case pb.Why_EXPIRED:
+		if s.client.awaitsDoubling() {
+			s.void()
+			return
+		}
 		err := notAgreed(refusal.Detail)
 		if refusal.Detail == "" && s.client.isQueued(s.push.group.id) {
 			err = errBacklog
