@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/consensus/router"
 	"quorate/internal/protocol/pb"
+	"quorate/internal/tools/knownissue"
 )
 
 // Deciding a landing again would cost what it did live, and a snapshot more, so in a storm the replica would never gain.
@@ -98,4 +99,21 @@ func TestAnEmptyReplicaTakesASnapshotUnlessOnePageOfEntriesIsAll(t *testing.T) {
 		require.Equal(t, s.r.head().Position, s.c.disk.copyOf(s.r.name).position())
 		require.Equal(t, snapshots, s.counts["snapshots"])
 	}
+}
+
+func TestAReplicaThatHasTrailedForLongMakesAQuorumAtOnce(t *testing.T) {
+	s := newScene(t)
+	s.create(s.a)
+	s.jam(traffic{to: s.c, kind: runs}, traffic{to: s.c, kind: records}, traffic{to: s.c, kind: kind[*pb.Message_Pulled]()})
+	tip := s.r.child(nil)
+	for range 200 {
+		s.accepted(s.push(s.g1, pushOf(update(refX, nil, tip)), tip))
+		s.accepted(s.push(s.g1, pushOf(update(refX, tip, nil))))
+	}
+	s.jams, s.runsTake = nil, 50*time.Millisecond
+	s.b.process.kill()
+	answer := s.pushX(s.g1, nil)
+	s.wait(time.Minute)
+	require.Equal(t, s.r.head().Position, s.c.disk.copyOf(s.r.name).position())
+	knownissue.Expect(t, "record-k20-slow-node-trails-landings", "no quorum", answer.Err)
 }
