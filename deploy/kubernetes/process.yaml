@@ -34,7 +34,7 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app.kubernetes.io/name: quorate, app.kubernetes.io/component: ${ROLE}}
-      # A gateway's stop.notice and stop.drain. The other roles stop in seconds.
+      # A gateway's stop.notice and stop.drain. A node takes up to a minute, and a control seconds.
       terminationGracePeriodSeconds: 690
       automountServiceAccountToken: false
       enableServiceLinks: false
