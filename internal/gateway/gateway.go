@@ -188,6 +188,9 @@ func ParsePrefixes(lists ...string) (prefixes []string, err error) {
 			if !strings.HasPrefix(prefix, "refs/") {
 				return nil, wire.Error("each prefix of a narrow advertisement must start with refs/")
 			}
+			if strings.ContainsFunc(prefix, func(r rune) bool { return r < ' ' || r == 0x7f }) { // No header could pass it on to a primary.
+				return nil, wire.Error("a prefix of a narrow advertisement has a control character, which no reference's name has")
+			}
 			prefixes = append(prefixes, prefix)
 		}
 	}

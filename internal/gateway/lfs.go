@@ -13,6 +13,9 @@ var ErrNoLFS = errors.New("this server does not store Git LFS files, and names n
 
 // LFSServer returns the URL of the Git LFS server that the session's repository names, or else the one that usual makes of its name.
 func (r *Repos) LFSServer(s *Session, usual string) (string, error) {
+	if err := r.ready(s); err != nil {
+		return "", err
+	}
 	state, _, err := router.Current(s.Ctx, r.Cluster, s.Repo)
 	if err != nil {
 		return "", err

@@ -19,6 +19,8 @@ type Repos struct {
 	// ConfigOf returns the configuration of a repository's group.
 	ConfigOf  func(repo string) *pb.Config
 	AwaitCopy AwaitCopy
+	// PrepareRead, unless nil, has a follower catch up with its primary, for the session's repository and for rights.
+	PrepareRead func(*Session) error
 }
 
 // Locate asks a majority of repo's replicas where it stands. One of them may answer next as well.
@@ -29,9 +31,19 @@ func (r *Repos) Locate(ctx context.Context, repo string, next *pb.Read) (router.
 // Admit reserves the memory of a session that starts by reading.
 func (*Repos) Admit(s *Session) error { return s.Memory.Take(SessionBytes) }
 
+// ready comes before each read, and so after all that the client has sent for it, however long the client took.
+func (r *Repos) ready(s *Session) error {
+	if r.PrepareRead != nil {
+		if err := r.PrepareRead(s); err != nil {
+			return err
+		}
+	}
+	return s.CheckRights()
+}
+
 // Open returns the current view of some references for a Git client, to whom a missing or blocked repository is an error.
 func (r *Repos) Open(s *Session, want refs.Selection) (*refs.View, error) {
-	if err := s.CheckRights(); err != nil {
+	if err := r.ready(s); err != nil {
 		return nil, err
 	}
 	_, view, err := r.Refs.Current(s.Ctx, s.Repo, want)
@@ -62,7 +74,7 @@ func (r *Repos) Format(s *Session) (git.Format, error) {
 
 // Read has a current replica serve read for a Git client, to whom a missing or blocked repository is an error.
 func (r *Repos) Read(s *Session, read *pb.Read) (router.Place, *pb.Reading, error) {
-	if err := s.CheckRights(); err != nil {
+	if err := r.ready(s); err != nil {
 		return router.Place{}, nil, err
 	}
 	switch place, reading := r.fetchUnderLease(s, read); {

@@ -11,4 +11,4 @@ A copied row is conditional too, on the row that was there before the primary wa
 
 **Cost.** Such a request gets 503, and must be sent again.
 
-**Test.** `TestAChangeOfTheWebhooksThatArrivesAcrossASwitchIsRefused`, `TestAFencedWriteDoesNotApplyOnceItsConditionHasEnded`.
+**Test.** `TestAChangeOfTheWebhooksThatArrivesAcrossASwitchIsNotLost`, `TestAFencedWriteDoesNotApplyOnceItsConditionHasEnded`.

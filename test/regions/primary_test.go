@@ -17,6 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
+	"quorate/internal/base/admission"
+	"quorate/internal/config"
+	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway/region"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
@@ -168,7 +171,7 @@ func TestEveryWriteOfAGatewayThatHearsLateIsInAnUnsentFork(t *testing.T) {
 	})
 }
 
-func TestAChangeOfTheWebhooksThatArrivesAcrossASwitchIsRefused(t *testing.T) {
+func TestAChangeOfTheWebhooksThatArrivesAcrossASwitchIsNotLost(t *testing.T) {
 	t.Parallel()
 	a, b, _ := pairWithApp(t, new(relay.Link))
 	conn, err := net.Dial("tcp", strings.TrimPrefix(a.URLs[0], "http://"))
@@ -183,10 +186,26 @@ func TestAChangeOfTheWebhooksThatArrivesAcrossASwitchIsRefused(t *testing.T) {
 		defer response.Body.Close()
 		return response.StatusCode
 	}
-	head := "PATCH /api/v1/webhooks HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 2\r\nAuthorization: Bearer " + a.Token + "\r\n\r\n"
+	const hook = "https://hooks.example.com/strict" // No push follows, so it is never called.
+	body := `{"pre_receive": {"url": "` + hook + `", "secret": "0123456789abcdef"}}`
+	head := fmt.Sprintf("PATCH /api/v1/webhooks HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: %d\r\nAuthorization: Bearer %s\r\n\r\n", len(body), a.Token)
 	require.Equal(t, http.StatusContinue, statusAfter(head))
 	promote(t, b)
-	require.Equal(t, http.StatusServiceUnavailable, statusAfter("{}"))
+	require.Equal(t, http.StatusOK, statusAfter(body))
+	b.REST(b.Token, 0).Call("GET webhooks", "").Is(200, hook)
+
+	// A handler that was past that point at the switch writes to its own control, as this does.
+	cfg := config.DefaultGateway()
+	require.NoError(t, config.Load(filepath.Join(a.Dir, "config", "gateway1", "config.toml"), cfg))
+	cfg.State = t.TempDir()
+	control, err := clustermap.Connect(&cfg.Process, types.Process{})
+	require.NoError(t, err)
+	defer control.Close()
+	former, err := region.New(cfg, control)
+	require.NoError(t, err)
+	defer former.Close()
+	err = clustermap.NewTable[string](control, "webhooks").Update(t.Context(), "late", func(string, bool) (string, error) { return hook, nil })
+	require.ErrorIs(t, err, admission.ErrBusy)
 }
 
 func TestAFollowerWithoutControlServesByNewRightsAndCannotStopItsPrimary(t *testing.T) {

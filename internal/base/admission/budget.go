@@ -36,6 +36,9 @@ func (b *Budget) ForHolder(repo, holder string) Reservation {
 	return Reservation{budget: b, repo: repo, holder: holder}
 }
 
+// Limit returns the most that one request could ever hold.
+func (b *Budget) Limit() int64 { return b.limit }
+
 // Used returns how many bytes are reserved.
 func (b *Budget) Used() int64 {
 	b.mu.Lock()

@@ -86,7 +86,8 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case route != nil:
 		token, repo, denied = h.Access.Admit(r, repo, gateway.ScopeOf(route.service))
 	case lfs:
-		token, repo, denied = h.Access.Admit(r, gateway.RepoOf(path), auth.Read)
+		c.name = gateway.RepoOf(path)
+		token, repo, denied = h.Access.Admit(r, c.name, auth.Read)
 	default:
 		token, denied = h.Access.Authenticate(r)
 	}
@@ -97,7 +98,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	record.Subject, record.Repo = token.Subject, repo
 	connlimit.Identify(ctx, token.Holder())
 	if route == nil && lfs {
-		h.serveLFS(ctx, w, r, &token.Grant, repo)
+		h.serveLFS(ctx, c, &token.Grant, repo)
 		return
 	}
 	if err == nil {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"quorate/internal/auth"
 	"quorate/internal/gateway"
@@ -17,10 +18,13 @@ import (
 const lfsPath = ".git/info/lfs/"
 
 // serveLFS redirects a call of Git LFS to the repository's server. It stores nothing, and whoever may read may ask.
-func (h *Handler) serveLFS(ctx context.Context, w http.ResponseWriter, r *http.Request, grant *auth.Grant, repo string) {
+func (h *Handler) serveLFS(ctx context.Context, c *httpConn, grant *auth.Grant, repo string) {
+	w, r := c.w, c.r
+	c.route = &openFetch // It needs the same rights.
 	_, call, _ := strings.Cut(r.URL.Path, lfsPath)
-	s := &gateway.Session{Ctx: ctx, Repo: repo}
+	s := &gateway.Session{Ctx: ctx, Repo: repo, Conn: c}
 	record := request.From(ctx)
+	c.began = time.Now()
 	record.Call = r.Method + " " + r.URL.Path
 	w.Header()["Cache-Control"] = noCache
 	server, err := "", cmp.Or(gateway.Authorize(grant, gateway.UploadPack, s.Repo), s.CheckDoubt(h.Access))

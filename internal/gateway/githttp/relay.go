@@ -2,11 +2,14 @@ package githttp
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 
 	"quorate/internal/api/types"
+	"quorate/internal/base/admission"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
@@ -20,10 +23,16 @@ func (c *httpConn) Client() gateway.Client {
 	return gateway.Client{Name: c.name, Authorization: c.r.Header.Get("Authorization")}
 }
 
+// ClientAddress returns the address of a request's client, for X-Forwarded-For.
+func ClientAddress(ctx context.Context) string {
+	remote := request.From(ctx).Remote
+	host, _, _ := net.SplitHostPort(remote) // One from a proxy has no port.
+	return cmp.Or(host, remote)
+}
+
 // HeaderFor returns the header of a request that gives another gateway the same session, apart from its credentials.
 func HeaderFor(s *gateway.Session) http.Header {
-	host, _, _ := net.SplitHostPort(request.From(s.Ctx).Remote) // One from a proxy has no port.
-	header := http.Header{"User-Agent": {gateway.Agent}, "X-Forwarded-For": {cmp.Or(host, request.From(s.Ctx).Remote)}, PrefixesHeader: s.Prefixes}
+	header := http.Header{"User-Agent": {gateway.Agent}, "X-Forwarded-For": {ClientAddress(s.Ctx)}, PrefixesHeader: s.Prefixes}
 	setIf := func(holds bool, name, value string) {
 		if holds {
 			header.Set(name, value)
@@ -48,12 +57,15 @@ type relayedError struct {
 func (e relayedError) Error() string { return e.text }
 func (e relayedError) Unwrap() error { return e.kind }
 
-// RefusalOf returns the error behind another gateway's answer. A proxy's own failure does not show what became of a push.
-func RefusalOf(response *http.Response, text string) error {
-	switch status := response.StatusCode; {
-	case status < http.StatusInternalServerError:
+// RefusalOf returns the error behind another gateway's answer. A proxy's own failure does not show what became of a request that writes.
+func RefusalOf(response *http.Response, text string, writes bool) error {
+	status := response.StatusCode
+	switch refused := status == http.StatusServiceUnavailable && response.Header[RequestIDHeader] != nil; {
+	case status < http.StatusInternalServerError, status == http.StatusNotImplemented:
 		return statusError{status, text}
-	case status == http.StatusServiceUnavailable && response.Header[RequestIDHeader] != nil:
+	case refused && strings.HasPrefix(text, admission.ErrBusy.Error()):
+		return relayedError{text, admission.ErrBusy}
+	case refused, !writes:
 		return relayedError{text, router.ErrNoQuorum}
 	}
 	return relayedError{text, gateway.ErrUnknown}

@@ -160,6 +160,11 @@ func (s *Server) serve(c *call) (err error) {
 		return err
 	}
 	c.admitted = rightsCheck{s.Access, chosen.scope, time.Now()}
+	held := s.memoryFor(c, chosen)
+	defer held.Release()
+	if err := s.receive(c, chosen, &held); err != nil {
+		return err
+	}
 	if answered, err := s.inRegion(c, chosen); answered {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/auth/authtest"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/inspect"
@@ -162,7 +163,7 @@ func ask[T any](w *world, line, body string, status int) (answer T) {
 	method, path, _ := strings.Cut(line, " ")
 	request, recorder := httptest.NewRequest(method, types.Prefix+path, strings.NewReader(body)), httptest.NewRecorder()
 	request.SetBasicAuth("", admin.Secret)
-	New(Options{Access: access, Cluster: w, Repos: w, Inspect: w, Map: w.groups}).ServeHTTP(recorder, request)
+	New(Options{Access: access, Cluster: w, Repos: w, Inspect: w, Map: w.groups, Memory: gateway.NewBudget("test", 1<<30)}).ServeHTTP(recorder, request)
 	require.Equal(w, status, recorder.Code, recorder.Body.String())
 	require.NoError(w, json.Unmarshal(recorder.Body.Bytes(), &answer))
 	return answer

@@ -170,6 +170,12 @@ func (s *Server) download(c *call, mediaType, name string, body io.Reader) error
 	header.Set("Content-Type", mediaType)
 	header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": strings.ToValidUTF8(name, "_")}))
 	header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
+	c.stream(body)
+	return nil
+}
+
+// stream sends the body of an answer as it is read.
+func (c *call) stream(body io.Reader) {
 	piece := gateway.WriteBuffers.Get().(*[gateway.WriteBytes]byte)
 	defer gateway.WriteBuffers.Put(piece)
 	for {
@@ -178,9 +184,9 @@ func (s *Server) download(c *call, mediaType, name string, body io.Reader) error
 		switch {
 		case writing != nil:
 			request.From(c.Context()).End(request.Abandoned, writing.Error())
-			return nil
+			return
 		case errors.Is(reading, io.EOF):
-			return nil
+			return
 		case reading != nil:
 			gateway.End(request.From(c.Context()), reading)
 			panic(http.ErrAbortHandler) // The status has been sent. Only a broken connection says that the rest is missing.

@@ -4,11 +4,9 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"net/url"
 	"sync"
-	"time"
 
 	"github.com/go-json-experiment/json"
 	jsonv1 "github.com/go-json-experiment/json/v1"
@@ -30,8 +28,9 @@ type call struct {
 	// name is the repository in the path, if there is one, and repo the valid name under which it is stored.
 	name, repo string
 	params     url.Values
-	// body is the JSON text, once decoded.
-	body []byte
+	// body is the JSON text, once it has arrived. Invited says that reading it has begun.
+	body    []byte
+	invited bool
 }
 
 // admin reports whether the caller may see and write what settings keep from others.
@@ -83,18 +82,6 @@ func (c *call) fail(err error) {
 		e = problem(e.Status, "%s", request.WithoutPaths(e.Message))
 	}
 	_ = reply(c, e.Status, e)
-}
-
-// discardBody lets a known client finish sending. Many read no answer before that, and would see only a broken connection.
-func (c *call) discardBody() {
-	if c.token == nil || c.ContentLength == 0 || c.body != nil || c.Header.Get("Expect") != "" {
-		return
-	}
-	deadlines := http.NewResponseController(c.w)
-	_ = deadlines.SetReadDeadline(time.Now().Add(gateway.DrainTime))
-	if _, err := io.Copy(io.Discard, c.Body); err == nil { // Otherwise the connection is closed after the answer.
-		_ = deadlines.SetReadDeadline(time.Time{})
-	}
 }
 
 func outcomeOf(status int, err error) request.Outcome {

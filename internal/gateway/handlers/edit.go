@@ -12,25 +12,10 @@ import (
 	"quorate/internal/protocol/pb"
 )
 
-const (
-	maxCommitBodyBytes = 32 << 20
-	maxChanges         = 10_000
-	// bodyCopies is how many times a commit's files are in memory: as JSON, decoded, and in the question.
-	bodyCopies = 3
-)
+const maxChanges = 10_000
 
 func (s *Server) createCommit(c *call) error {
-	held, size := s.Memory.ForHolder(c.repo, c.token.Holder()), c.ContentLength
-	defer held.Release()
-	if size < 0 {
-		size = maxCommitBodyBytes
-	}
-	if size <= maxCommitBodyBytes { // Reading refuses a larger one.
-		if err := held.Take(bodyCopies * size); err != nil {
-			return err
-		}
-	}
-	request, err := decodeUpTo[types.CommitRequest](c, maxCommitBodyBytes)
+	request, err := decode[types.CommitRequest](c)
 	if err != nil {
 		return err
 	}

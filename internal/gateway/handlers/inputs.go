@@ -4,31 +4,22 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"io"
 	"maps"
-	"net/http"
 	"net/url"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	jsonv1 "github.com/go-json-experiment/json/v1"
-
-	"quorate/internal/gateway/request"
 )
 
 const (
-	maxBodyBytes = 4 << 20
 	// maxBodyObjects bounds the decoded body: "{}," is three bytes of JSON, and up to a hundred in memory.
 	maxBodyObjects = 200_000
 	defaultPage    = 100
-	// Each bodyStepBytes of a body must arrive within bodyStepTime, as memory is held for all of it meanwhile.
-	bodyStepBytes, bodyStepTime = 64 << 10, 30 * time.Second
 )
 
 // inputs is what openapi.yaml lets a request to one endpoint carry.
@@ -61,61 +52,25 @@ func (c *call) accept(takes inputs) (err error) {
 			return invalid("the parameter %s may be given only once", name)
 		}
 	}
-	if !takes.body && c.ContentLength != 0 {
+	if !takes.body {
 		_, err = decode[struct{}](c)
 	}
 	return err
 }
 
-// decode reads the JSON body. An empty one is the zero value.
-func decode[T any](c *call) (body T, err error) { return decodeUpTo[T](c, maxBodyBytes) }
-
 // strictJSON refuses what encoding/json would pass over or change: a field that is unknown, repeated
 // or in another case, and half of a surrogate pair. Base64 may have line breaks, as the base64 command writes it.
 var strictJSON = json.JoinOptions(json.RejectUnknownMembers(true), jsonv1.ParseBytesWithLooseRFC4648(true))
 
-// pacedBody moves the deadline on with each step of a body that arrives.
-type pacedBody struct {
-	from      io.Reader
-	deadlines *http.ResponseController
-	record    *request.Request
-	due       int
-}
-
-func (b *pacedBody) Read(p []byte) (int, error) {
-	if b.due <= 0 {
-		b.due = bodyStepBytes
-		_ = b.deadlines.SetReadDeadline(time.Now().Add(b.record.ReadTime(bodyStepTime)))
-	}
-	n, err := b.from.Read(p[:min(len(p), b.due)]) // A read of a chunked body may wait until it has filled p.
-	b.due -= n
-	b.record.Moved(n)
-	return n, err
-}
-
-func decodeUpTo[T any](c *call, maxBytes int64) (body T, err error) {
-	deadlines := http.NewResponseController(c.w)
-	text, err := io.ReadAll(&pacedBody{from: http.MaxBytesReader(c.w, c.Body, maxBytes), deadlines: deadlines, record: request.From(c.Context())})
-	switch _, large := errors.AsType[*http.MaxBytesError](err); {
-	case large:
-		return body, problem(http.StatusRequestEntityTooLarge, "the body is larger than %d bytes", maxBytes)
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return body, problem(http.StatusRequestTimeout, "the body came too slowly: each %d bytes may take %v, within limits.request_time", bodyStepBytes, bodyStepTime)
-	case err != nil:
-		return body, invalid("reading the body: %v", err)
-	}
-	_ = deadlines.SetReadDeadline(time.Time{})
-	if err := c.checkRights(); err != nil {
-		return body, err
-	}
-	text = bytes.TrimSpace(text)
+// decode parses the JSON body. An empty one is the zero value.
+func decode[T any](c *call) (body T, err error) {
+	text := c.body
 	if len(text) == 0 {
 		return body, nil
 	}
 	if !utf8.Valid(text) {
 		return body, invalid(`invalid body: it is not UTF-8; in a reference's name, write other bytes as \\xNN`)
 	}
-	c.body = text
 	if hasTooManyObjects(text) {
 		return body, invalid("invalid body: it has more than %d JSON objects", maxBodyObjects)
 	}

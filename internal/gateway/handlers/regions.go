@@ -4,64 +4,12 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"strings"
 
 	"quorate/internal/api/types"
-	"quorate/internal/gateway"
-	"quorate/internal/gateway/region"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/inspect"
 )
-
-// handlingOf returns what a follower does with a request for an endpoint. One that is not named here goes to the primary.
-func handlingOf(r route) region.Handling {
-	area, _, _ := strings.Cut(r.path, "/")
-	switch r.method + " " + strings.TrimPrefix(r.path, repoPath) {
-	case "GET /-/archive", "GET /-/blame", "GET /-/commits", "GET /-/compare", "GET /-/raw", "GET /-/refs", "GET /-/tree", "POST /-/objects",
-		"GET /-/settings", "GET /-/remains":
-		return region.Read
-	case "GET ", "POST /-/verify":
-		return region.Inspect
-	case "GET status", "GET ok-to-stop", "GET openapi.yaml", "GET repos", "POST verify", "POST tokens", "GET tokens/self",
-		"POST regions/promote", "GET regions/unsent", "POST regions/followers":
-		return region.Own
-	}
-	if area == "nodes" || area == "control" {
-		return region.Own
-	}
-	return region.Pass
-}
-
-// inRegion passes a call on to the primary and reports so, or else readies this region to answer it.
-func (s *Server) inRegion(c *call, chosen route) (answered bool, err error) {
-	if !s.Region.HasOthers() {
-		return false, nil
-	}
-	how := handlingOf(chosen)
-	if c.token.InspectsPush { // The primary holds that push.
-		how = region.Pass
-	} else if strings.HasPrefix(chosen.path, "regions/") && s.Region.IsCutOff() {
-		how = region.Own
-	}
-	if !s.Region.Leads() && how != region.Own {
-		if answered, err = s.Region.Intercept(c.w, c.Request, c.repo, how); answered || err != nil {
-			return true, err
-		}
-		c.admitted.at = c.admitted.at.Add(-gateway.RightsHoldFor) // The primary may have told of a revocation.
-		err = c.checkRights()
-	}
-	// These two go by the numbers of entries, which in a copy are not those that clients have seen.
-	if err == nil && (chosen.path == repoPath+"/-/events" || chosen.path == repoPath+"/-/description") {
-		err = s.Region.Adopt(c.Context(), c.repo)
-	}
-	return err != nil, err
-}
-
-// copyEnds reports whether a read has met an unfinished copy, and is now worth repeating.
-func (s *Server) copyEnds(c *call, failure error) bool {
-	return s.Region.HasOthers() && gateway.AwaitCopy(s.Region.AwaitCopy).Ends(c.Context(), c.repo, failure)
-}
 
 // Status is the cluster's, with its regions.
 func (s *Server) Status(ctx context.Context) *types.Status {

@@ -13,6 +13,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/auth/authtest"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -60,7 +61,7 @@ func TestAReadThatAReopeningOvertakesMixesNoTimelines(t *testing.T) {
 		access, admin := authtest.NewAccess(t)
 		request, recorder := httptest.NewRequest(http.MethodGet, types.Prefix+"repos/a/-/"+path, nil), httptest.NewRecorder()
 		request.SetBasicAuth("", admin.Secret)
-		New(Options{Access: access, Cluster: w, Repos: w, Inspect: w, Map: w.groups}).ServeHTTP(recorder, request)
+		New(Options{Access: access, Cluster: w, Repos: w, Inspect: w, Map: w.groups, Memory: gateway.NewBudget("test", 1<<30)}).ServeHTTP(recorder, request)
 		require.Contains(t, recorder.Body.String(), want, path)
 		require.Equal(t, want == "reopened", recorder.Code == http.StatusServiceUnavailable, path)
 	}

@@ -29,6 +29,8 @@ const (
 	callTimeout = 3 * time.Minute
 	// maxTries is how many addresses get a request.
 	maxTries = 3
+	// maxRefusalBytes is how much of a refusal is read.
+	maxRefusalBytes = 4 << 10
 )
 
 // errCutOff is in the error of a request that the primary has not acted on, and never will.
@@ -77,7 +79,7 @@ func refusalIn(response *http.Response) error {
 	case http.StatusMisdirectedRequest:
 		return errSwitching
 	}
-	text, _ := io.ReadAll(io.LimitReader(response.Body, 4<<10)) // The status says enough.
+	text, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalBytes)) // The status says enough.
 	e := &types.Error{Status: response.StatusCode}
 	if json.Unmarshal(text, e) != nil || e.Message == "" {
 		e.Message = cmp.Or(string(bytes.TrimSpace(text)), response.Status)
@@ -115,7 +117,15 @@ func (p primary) RoundTrip(request *http.Request) (response *http.Response, err 
 			return nil, fmt.Errorf("%w (the link to the primary region broke: %s)", gateway.ErrUnknown, err.Error())
 		}
 	}
-	return nil, fmt.Errorf("%w: %s", errCutOff, err.Error())
+	return nil, cutOff(request.Context(), err)
+}
+
+// cutOff returns the error of a request that the link has failed. If its own caller gave it up, the error has that in it too.
+func cutOff(ctx context.Context, cause error) error {
+	if ctx.Err() != nil {
+		return fmt.Errorf("%w: %w", errCutOff, ctx.Err())
+	}
+	return fmt.Errorf("%w: %s", errCutOff, cause.Error())
 }
 
 // reach returns an address that works. It fails only after a greeting of its own, so a link that has healed is used at once.
@@ -152,7 +162,14 @@ func (p primary) try(a *address, request *http.Request) (_ *http.Response, sent 
 	} else if request.Body != nil {
 		request.Body = io.NopCloser(request.Body) // The next try may need it.
 	}
+	if !p.repeats {
+		forbidReplay(request.Header)
+	}
 	response, err := a.send(request)
+	if err == nil && response.StatusCode < http.StatusOK {
+		response.Body.Close()
+		err = fmt.Errorf("the answer has the status %d", response.StatusCode)
+	}
 	if err != nil {
 		end()
 		return nil, connected.Load(), err
@@ -163,6 +180,17 @@ func (p primary) try(a *address, request *http.Request) (_ *http.Response, sent 
 		return nil, true, gateway.ErrStopping
 	}
 	return response, true, nil
+}
+
+// forbidReplay keeps an http.Transport from sending a write again when a connection breaks, as it does if the header's map has one of these keys.
+// Not every write has a use for them. HTTP ignores case, so the primary gets them all the same.
+func forbidReplay(header http.Header) {
+	for _, name := range []string{"Idempotency-Key", "X-Idempotency-Key"} {
+		if values, found := header[name]; found {
+			delete(header, name)
+			header[strings.ToLower(name)] = values
+		}
+	}
 }
 
 func (a *address) send(request *http.Request) (*http.Response, error) {

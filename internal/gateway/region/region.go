@@ -17,7 +17,7 @@
 //	shards.go     shares the feed among a follower's gateways; sweep.go compares everything
 //	copy.go       copies one repository; fork.go starts one from a relative, and unsent.go keeps what never crossed
 //	meta.go       what a copy stores; pack.go brings its objects, replaced.go its former values, and carried.go its keys and events
-//	current.go    makes a read current; clients.go passes the rest on
+//	clients.go    decides who answers Git; current.go makes a read current, relay.go passes the rest on, and pass.go the API's calls
 //	writes.go     fences writes; promote.go changes the primary, and calloff.go gives up on that
 //	adopt.go      keeps positions rising after a switch; webhooks.go hands over their calls
 package region

@@ -1,6 +1,7 @@
 package region
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
+	"quorate/internal/base/admission"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/connlimit"
 	"quorate/internal/gateway/region/regionpb"
@@ -56,13 +58,16 @@ func (r *Region) serve(w http.ResponseWriter, call *http.Request) error {
 		connlimit.Identify(call.Context(), "region "+from)
 	}
 	s, term, verb := r.standing.Load(), termOf(call), strings.TrimPrefix(call.URL.Path, LinkPath)
+	held := r.Memory.For("region " + from)
+	defer held.Release()
+	call.Body = &questionBody{ReadCloser: call.Body, held: &held, most: r.Memory.Limit() / 2}
 	switch {
 	case verb == "hello" && s != nil:
 		call.Body = http.MaxBytesReader(nil, call.Body, maxHelloBytes)
 		err := reply(w, call, func(_ context.Context, theirs *regionpb.Hello) (*regionpb.Hello, error) {
 			return r.answerHello(secret, theirs)
 		})
-		if err != nil && from == "" {
+		if err != nil && from == "" && !errors.Is(err, admission.ErrBusy) {
 			return errNoMember
 		}
 		return err
@@ -107,6 +112,22 @@ func termOf(call *http.Request) uint64 {
 		return term
 	}
 	return 0
+}
+
+// questionBody counts a call against the memory of requests. Its start is free, so that no overload silences a greeting.
+// It counts for at most most bytes, or a repository with very many references could never be copied.
+type questionBody struct {
+	io.ReadCloser
+	held       *admission.Reservation
+	read, most int64
+}
+
+func (b *questionBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if b.read += int64(n); b.read > gateway.SessionBytes && b.read <= b.most {
+		err = cmp.Or(b.held.Take(int64(n)), err)
+	}
+	return n, err
 }
 
 func readQuestion(call *http.Request, question message) error {

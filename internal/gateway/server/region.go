@@ -19,7 +19,7 @@ func (g *parts) join(r *region.Region, cluster router.Cluster, hooks *feed.Clust
 		Outage: func() (uint32, uint32) { return g.outage(math.MaxUint32) },
 	}
 	g.Access.IsRegion, g.Access.Refresh = r.Vouches, r.Refresh
-	g.Transfers.Repos.AwaitCopy = r.AwaitCopy
+	g.Transfers.Repos.AwaitCopy, g.Transfers.Repos.PrepareRead = r.AwaitCopy, r.PrepareRead
 	g.services = r.Services(g.services)
 	g.http.Services = g.services
 }

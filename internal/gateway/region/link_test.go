@@ -1,0 +1,72 @@
+package region
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"sync/atomic"
+	"testing"
+
+	"quorate/internal/gateway"
+
+	"github.com/stretchr/testify/require"
+)
+
+// tryAt returns a function that sends a write with no body, by one address, to a primary that answers as handler does.
+func tryAt(t *testing.T, handler http.HandlerFunc) func(http.Header) (sent bool, _ error) {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	a := &address{url: server.URL, transport: &http.Transport{MaxConnsPerHost: 1}}
+	a.brief.renew()
+	return func(header http.Header) (bool, error) {
+		request := &http.Request{Method: http.MethodPost, URL: &url.URL{Path: "/purge"}, Header: header}
+		response, sent, err := primary{Region: new(Region), standing: new(standing)}.try(a, request)
+		if err == nil {
+			err = response.Body.Close()
+		}
+		return sent, err
+	}
+}
+
+func TestAWriteWithAKeyIsNotSentAgainWhenAKeptConnectionBreaks(t *testing.T) {
+	for _, name := range []string{"Idempotency-Key", "X-Idempotency-Key"} {
+		var arrived atomic.Int32
+		try := tryAt(t, func(_ http.ResponseWriter, r *http.Request) {
+			if r.Header.Get(name) == "key" && arrived.Add(1) == 1 {
+				panic(http.ErrAbortHandler)
+			}
+		})
+		_, err := try(http.Header{})
+		require.NoError(t, err)
+		sent, err := try(http.Header{name: {"key"}})
+		require.EqualValues(t, 1, arrived.Load())
+		require.Error(t, err)
+		require.True(t, sent)
+	}
+}
+
+func TestAStatusThatCannotBePassedOnIsAFailureOfTheLink(t *testing.T) {
+	_, err := tryAt(t, func(w http.ResponseWriter, _ *http.Request) {
+		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			_, _ = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\n\r\n")
+			conn.Close()
+		}
+	})(http.Header{})
+	require.ErrorContains(t, err, "status 101")
+}
+
+func TestALongCallOfTheLinkCountsAgainstTheMemoryOfRequests(t *testing.T) {
+	r := &Region{Parts: Parts{Memory: gateway.NewBudget("test", 1<<20)}}
+	r.standing.Store(new(standing))
+	status := func() int {
+		answer := httptest.NewRecorder()
+		r.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, LinkPath+"hello", bytes.NewReader(make([]byte, maxHelloBytes))))
+		return answer.Code
+	}
+	require.Equal(t, http.StatusUnauthorized, status())
+	others := r.Memory.For("app")
+	require.NoError(t, others.Take(r.Memory.Limit()))
+	require.Equal(t, http.StatusServiceUnavailable, status())
+}
