@@ -24,8 +24,16 @@ func (v *View) Fetch(request *pb.Fetch) (*pb.Fetched, error) {
 
 // Round is fetch.Round on the view.
 func (v *View) Round(ctx context.Context, request *pb.Fetch, budget fetch.Budget) (*pb.Fetched, error) {
-	return v.confirmed(visible.Round(seen{v}, request, budget, visible.AnyReach(ctx)))
+	return v.confirmed(visible.Round(seenByJob{seen{v}, v.sourceFor(ctx)}, request, budget, visible.AnyReach(ctx)))
 }
+
+// seenByJob is seen with a source that gives way to other work, and ends with its job.
+type seenByJob struct {
+	seen
+	source *pack.Source
+}
+
+func (v seenByJob) Source() *pack.Source { return v.source }
 
 // seen implements visible.Replica.
 type seen struct{ *View }

@@ -126,8 +126,8 @@ func (r relative) LinkPack(p objects.Pack, base string) error {
 	return objects.Link(r.r.folder.Base(p), base, r.linkForFork)
 }
 
-func (r relative) CopyThin(base string) error {
+func (r relative) CopyThin(base string, scratch pack.Scratch) error {
 	source := r.state.source()
-	source.Cache = pack.NewCache(privateCacheBytes)
+	source.Cache, source.Scratch = pack.NewCache(privateCacheBytes), scratch
 	return r.Published().Where(objects.Pack.Thin).WritePack(base, source)
 }

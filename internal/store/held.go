@@ -31,11 +31,16 @@ type heldPush struct {
 	inline []byte
 }
 
-// Hold lets questions that name a push's id see its objects, until release is called. Inline is its pack, unless that is staged.
+// Hold keeps a push's staged pack, and lets questions that name the push's id see its objects, until release is called.
+// Inline is its pack, unless that is staged.
 func (s *Store) Hold(repo string, push *pb.Push, inline []byte) (release func()) {
 	key := heldKey{repo, string(push.Id)}
 	s.held.Store(key, heldPush{push, inline})
-	return func() { s.held.Delete(key) }
+	releasePack := s.staged.Hold(repo, push.Pack)
+	return func() {
+		s.held.Delete(key)
+		releasePack()
+	}
 }
 
 // addPush gives repo the objects of a held push. If small is set and that may take long, it returns git.ErrLarge.

@@ -45,7 +45,7 @@ func TestAWrongOffsetGetsNoNewChecksums(t *testing.T) {
 		},
 		"a repack":              func(n *node, _ *View) error { return n.repack(demo, nil) },
 		"a completed thin pack": func(n *node, _ *View) error { return n.complete(n.ctx, demo, objects.Pack.Thin) },
-		"a copy for a fork":     func(n *node, v *View) error { return relative{v}.CopyThin(n.t.TempDir() + "/copy") },
+		"a copy for a fork":     func(n *node, v *View) error { return relative{v}.CopyThin(n.t.TempDir()+"/copy", pack.Scratch{}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, client, index := withManyFiles(t)
@@ -87,4 +87,26 @@ func TestACopyRefusesAWrongObjectUnderRightChecksums(t *testing.T) {
 	require.NotErrorIs(t, err, git.ErrDamaged)
 	require.Empty(t, n.glob("packs/*"))
 	require.ErrorIs(t, from.view(demo).Verify(t.Context()), git.ErrDamaged)
+}
+
+func TestADamagedIndexMovesNoShallowBoundary(t *testing.T) {
+	for damage, spoil := range map[string]func(t testing.TB, index string, id, blob git.ID){
+		"a wrong id":     func(t testing.TB, index string, id, _ git.ID) { gittest.Misspell(t, index, id) },
+		"a wrong offset": gittest.Misdirect,
+	} {
+		for spoiled, deepen := range map[string]*pb.Deepen{"main": {Since: 1}, "main~": {Depth: 1, Relative: true}, "main~2": {Excluded: []string{"old"}}} {
+			t.Run(damage+" of "+spoiled, func(t *testing.T) {
+				n, client, index := withManyFiles(t)
+				n.run(demo, "refs/tags/old", client.ID("main~2"), nil).commit()
+				n.restart()
+				spoil(t, index, client.ID(spoiled), client.ID("main:1"))
+				request := &pb.Fetch{Wants: [][]byte{client.ID("main").Bytes()}, Deepen: deepen}
+				if deepen.Relative {
+					request.Shallows = [][]byte{client.ID(spoiled).Bytes()}
+				}
+				_, err := n.view(demo).Fetch(request)
+				require.ErrorIs(t, err, git.ErrDamaged)
+			})
+		}
+	}
 }

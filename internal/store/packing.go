@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,10 @@ const (
 	maxOwnRemainder = 2000
 )
 
-var errGitFailed = errors.New("git could not repack")
+var (
+	errGitFailed = errors.New("git could not repack")
+	errBigDelta  = errors.New("it might store each version of a large file whole")
+)
 
 // repacked returns the packs that replace the view's, durable but not yet listed. The donor may be nil.
 // It returns those that it has made after an error too.
@@ -94,6 +98,9 @@ func (v *View) writeReachable(ctx context.Context, base string) error {
 	defer dir.Close()
 	if err := v.expectRepack(ctx, dir, size.Bytes); err != nil {
 		return err
+	}
+	if big, err := dir.HasBigDelta(ctx); big || err != nil {
+		return fmt.Errorf("%w: %w", errGitFailed, cmp.Or(err, errBigDelta))
 	}
 	var name string
 	err = v.searchMerged(ctx, dir)

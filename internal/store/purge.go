@@ -16,6 +16,7 @@ func (s *Store) loadPurges() (err error) {
 	s.purges, err = purge.Open(purge.Core{
 		DB: s.db, Tasks: s.tasks, Overtaken: overtaken, Repack: s.repack, Sweep: s.sweepUnlessBusy, Erase: s.erase,
 		Unlink:     func(family string, due map[string]*db.StoredPurge) error { return s.forks.Unlink(family, due) },
+		InFlight:   func(repo string, timeMs int64) bool { return s.staged.InFlight(repo, timeMs) },
 		DropStaged: func(repo string, timeMs int64) error { return s.staged.Purge(repo, timeMs, s.guardStaged) },
 		Write: func(repo string, fill func(db.Batch)) error {
 			return s.update(repo, lazily, func(c *change) error { fill(c.batch); return nil })

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -108,7 +109,7 @@ func (v *View) checkStaged(repo intake.Repo, push *pb.Push, earlier *intake.Chec
 		return replica.ErrNoPack
 	}
 	result.staged, result.file = p, p.File()
-	if _, err := result.file.Len(); errors.Is(err, git.ErrDamaged) {
+	if _, err := result.file.Len(); errors.Is(err, git.ErrDamaged) || errors.Is(err, replica.ErrNoPack) {
 		p.Discard()
 		return replica.ErrNoPack
 	}
@@ -117,6 +118,23 @@ func (v *View) checkStaged(repo intake.Repo, push *pb.Push, earlier *intake.Chec
 		p.Discard()
 	}
 	return err
+}
+
+// StagedBytes returns what a staged pack will add to the repository's size, or zero if it has not been checked.
+func (s *Store) StagedBytes(ctx context.Context, repo string, described *pb.Pack) (uint64, error) {
+	p, err := s.staged.Take(ctx, repo, described)
+	if err != nil {
+		return 0, err
+	}
+	defer p.Release()
+	if _, ready := p.Ready(); !ready {
+		return 0, nil
+	}
+	bytes, err := p.StoredBytes()
+	if errors.Is(err, fs.ErrNotExist) { // Its check will copy it from a peer.
+		return 0, nil
+	}
+	return bytes, err
 }
 
 // Staged returns a staged pack as the client sent it, or replica.ErrNoPack. It waits for a Stage in progress.

@@ -38,10 +38,10 @@ func (v *View) confirmed(answer *pb.Fetched, err error) (*pb.Fetched, error) {
 	if err != nil || answer.Unknown == nil {
 		return answer, err
 	}
-	source, id := v.state.source(), git.IDOf(answer.Unknown)
-	held, err := source.Has(id)
+	id := git.IDOf(answer.Unknown)
+	held, err := v.state.source().Has(id)
 	if !held && err == nil {
-		err = cmp.Or(source.Confirm(id), v.unnamed(id))
+		err = v.unnamed(id)
 	}
 	if err != nil {
 		return nil, err
@@ -101,7 +101,9 @@ func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
 		return verifyItself()
 	}
 	dir, err := v.uncheckedGitDir()
-	if err != nil {
+	if errors.Is(err, ErrFull) {
+		return verifyItself()
+	} else if err != nil {
 		return err
 	}
 	defer dir.Close()

@@ -97,7 +97,7 @@ func (v *View) RefsFrom(prefix, from string, each func(*pb.Ref) bool) error {
 
 // intake returns a checker, whose scratch files leave the reserve alone.
 func (s *Store) intake(repo string, source *pack.Source) intake.Repo {
-	source.Scratch = s.objects.Scratch[space.Growth]
+	source.Scratch, source.Unconfirmed = s.objects.Scratch[space.Growth], true
 	return intake.Repo{Name: repo, Source: source, Graph: s.graph, Signing: s.options.Signing}
 }
 

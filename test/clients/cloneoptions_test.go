@@ -19,6 +19,7 @@ func TestUnusualOptionsOfACloneGiveWhatStockGitGives(t *testing.T) {
 	fmt.Fprintf(&script, "commit refs/heads/topic\ncommitter A <a@b> %d +0000\ndata 0\nfrom :3\n", day(2))
 	for _, option := range []string{
 		"--shallow-exclude=main", "--shallow-exclude=HEAD", "--filter=tree:1k", "--filter=combine:tree:2+combine:blob:none%2Btree:1",
+		"--shallow-since=never", "--filter=blob:limit=18446744073709551615", "--filter=tree:0x2", "--filter=object:type=commit",
 	} {
 		t.Run(option, func(t *testing.T) {
 			t.Parallel()
@@ -31,4 +32,12 @@ func TestUnusualOptionsOfACloneGiveWhatStockGitGives(t *testing.T) {
 			require.Equal(t, stock.seen, ours.seen)
 		})
 	}
+}
+
+func TestACloneOfOnlyCommitsHasATreeThatAReferenceNames(t *testing.T) {
+	t.Parallel()
+	s := newForge(t).stage(t, ways[0])
+	s.publish(2)
+	s.work.Git("push", "origin", "main^{tree}:refs/tags/tree")
+	require.Equal(t, s.work.ID("main^{tree}"), s.clone("--mirror", "--filter=object:type=commit").ID("tree"))
 }

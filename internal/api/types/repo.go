@@ -12,12 +12,13 @@ func (r Repo) Converged() bool {
 	})
 }
 
-// The states of a Replica. Only verify finds one damaged.
+// The states of a Replica. Only verify finds one damaged, or fails to check it.
 const (
-	Current = "current"
-	Stale   = "stale"
-	Down    = "down"
-	Damaged = "damaged"
+	Current   = "current"
+	Stale     = "stale"
+	Down      = "down"
+	Damaged   = "damaged"
+	Unchecked = "unchecked"
 )
 
 // GatewayPackIdle is how long a gateway keeps a pack that nobody reads. An erasure has to wait that out.

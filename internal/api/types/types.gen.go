@@ -919,7 +919,7 @@ type Replica struct {
 	Node     string `json:"node"`
 	Position Count  `json:"position"`
 
-	// State Only verify finds one damaged.
+	// State Only verify finds one damaged or leaves it unchecked.
 	State string `json:"state"`
 }
 

@@ -57,8 +57,10 @@ func charge(push *pb.Push, outcome *pb.Outcome) uint64 {
 	if push.Allowance == nil || outcome.Verdict != pb.Verdict_ACCEPTED {
 		return 0
 	}
-	return push.Pack.GetSize()
+	return storedBytes(push)
 }
+
+func storedBytes(push *pb.Push) uint64 { return max(push.Pack.GetSize(), push.Allowance.StoredBytes) }
 
 // measureAgain has the gateway submit a push anew, as it does when the settings have changed.
 var measureAgain = &pb.Outcome{Verdict: pb.Verdict_STALE, Reason: "the repository's size has changed"}
@@ -77,7 +79,7 @@ func (r *repo) quotaRefusal(push *pb.Push, more uint64) *pb.Outcome {
 	switch {
 	case !known || push.Allowance.Position > r.state.Position:
 		return measureAgain
-	case since+more+push.Pack.GetSize() > push.Allowance.Bytes:
+	case since+more+storedBytes(push) > push.Allowance.Bytes:
 		return &pb.Outcome{Verdict: pb.Verdict_OVER_QUOTA}
 	}
 	return nil

@@ -18,6 +18,9 @@ func (svc *Service) sendShallows(s *gateway.Session, q *wire.Request) (bool, err
 	if refused, err := refuse(s, fetched); refused {
 		return false, err
 	}
+	if q.Fetch.Deepen != nil { // The pack must end where the client is now told, even if an excluded reference moves.
+		q.Fetch.Deepen.ExcludedIds = fetched.ExcludedIds
+	}
 	return true, s.Answer(q.AppendShallows(nil, fetched))
 }
 

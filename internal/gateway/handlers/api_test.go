@@ -152,7 +152,7 @@ func (w *world) ListRepos(_ context.Context, node string, l inspect.Listing) (pa
 func (w *world) Verify(_ context.Context, node string, repos []inspect.Target) (found []inspect.Verified, _ error) {
 	for _, source := range repos {
 		repo := source.Repo
-		found = append(found, inspect.Verified{Repo: repo, State: w.held[node][repo], Fault: w.fault[node]})
+		found = append(found, inspect.Verified{Repo: repo, State: w.held[node][repo], Fault: w.fault[node], Unchecked: w.fault[node] == "no memory"})
 	}
 	return found, nil
 }
@@ -280,6 +280,7 @@ func TestVerifyComparesEachReplicaAtItsOwnPosition(t *testing.T) {
 		"ahead and different": {fork.states[4], "", types.Damaged},
 		"another digest":      {altered, "", types.Damaged},
 		"unsound":             {h.states[3], "a blob is missing", types.Damaged},
+		"unchecked":           {h.states[3], "no memory", types.Unchecked},
 	} {
 		w := newWorld(t, 3)
 		w.put("a", h)

@@ -146,6 +146,8 @@ func (s *Server) compare(ctx context.Context, node string, found inspect.Verifie
 	}
 	position, id := found.State.GetPosition(), committed.Id
 	switch {
+	case found.Unchecked:
+		return finding(types.Unchecked, found.Fault)
 	case found.Fault != "":
 		return finding(types.Damaged, found.Fault)
 	case position < committed.Position:

@@ -31,7 +31,7 @@ func (svc *Service) Copy(ctx context.Context, repo string, position uint64, push
 		}
 	}
 	if push.Pack = p.about; p.about.GetStaged() {
-		if err := svc.Stager.Stage(ctx, svc.Map.Config(svc.Map.Group(repo)), repo, position, push, p.share()); err != nil {
+		if err := svc.stage(ctx, repo, position, push, &p); err != nil {
 			return failed(err)
 		}
 	}

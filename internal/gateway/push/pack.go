@@ -3,6 +3,7 @@ package push
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -37,6 +38,9 @@ type pack struct {
 	stagedFor *pb.Config
 	// copied says that it joins packs which another region has accepted. Only the spool bounds its size.
 	copied bool
+	// storedBytes is what they have said that it adds to the repository, and release ends their hold on it.
+	storedBytes uint64
+	release     func()
 	// senders may read the spool after the push has ended.
 	senders sync.WaitGroup
 }
@@ -48,6 +52,20 @@ func (p *pack) demote() {
 	}
 	p.about, p.inline = &pb.Pack{Hash: p.about.Hash, Size: p.about.Size, Staged: true}, nil
 }
+
+// stage hands a spooled pack to the repository's replicas, which keep it from any purge until it is discarded.
+func (svc *Service) stage(ctx context.Context, repo string, position uint64, push *pb.Push, p *pack) (err error) {
+	if p.release != nil {
+		defer p.release() // Those of an earlier configuration.
+	}
+	ctx, p.release = context.WithCancel(ctx)
+	p.stagedFor = svc.Map.Config(svc.Map.Group(repo))
+	p.storedBytes, err = svc.Stager.Stage(ctx, p.stagedFor, repo, position, push, p.share())
+	return err
+}
+
+// addedBytes returns what the pack counts for against a quota.
+func (p *pack) addedBytes() uint64 { return max(p.about.GetSize(), p.storedBytes) }
 
 // share returns the spool, which stays open at least until the result is closed.
 func (p *pack) share() staging.Spool {
@@ -66,6 +84,9 @@ func (l sharedSpool) Close() error {
 }
 
 func (p *pack) discard() {
+	if p.release != nil {
+		p.release()
+	}
 	if p.spool != nil {
 		go func() {
 			p.senders.Wait()

@@ -22,7 +22,7 @@ import (
 
 // Stager hands a group's replicas a large pack, or a push that its webhook may read. A *staging.Client is one.
 type Stager interface {
-	Stage(ctx context.Context, group *pb.Config, repo string, least uint64, push *pb.Push, pack staging.Spool) error
+	Stage(ctx context.Context, group *pb.Config, repo string, least uint64, push *pb.Push, pack staging.Spool) (storedBytes uint64, _ error)
 	Hold(ctx context.Context, group *pb.Config, repo string, push *pb.Push, inline []byte) error
 }
 

@@ -29,7 +29,7 @@ type usage struct {
 // are in flight. It rejects a pack that has no room even without those.
 func (w *write) checkQuota() progress {
 	state := w.view.State
-	quota, added := state.GetMeta().GetSettings().GetQuotaBytes(), w.pack.about.GetSize()
+	quota, sent, added := state.GetMeta().GetSettings().GetQuotaBytes(), w.pack.about.GetSize(), w.pack.addedBytes()
 	if quota == 0 || added == 0 || w.transfer {
 		return nextStep
 	}
@@ -38,11 +38,11 @@ func (w *write) checkQuota() progress {
 		return w.fail(err)
 	}
 	w.usage = usage{size, quota, protocol.StoresUnreadable(state.Meta)}
-	allowance := &pb.Allowance{Position: position, Bytes: quota - min(size, quota)}
-	if added > allowance.Bytes && added <= quota && w.Rules() >= 3 && mayShrink(w.push) {
+	allowance := &pb.Allowance{Position: position, Bytes: quota - min(size, quota), StoredBytes: w.pack.storedBytes}
+	if added > allowance.Bytes && sent <= quota && w.Rules() >= 3 && mayShrink(w.push) {
 		// Added is over the room left, so the quota is under twice a size that a disk holds, and the product cannot overflow.
 		ceiling := shrinkingQuotas * quota
-		allowance.MustShrink, allowance.Bytes = true, max(ceiling-min(size, ceiling), smallShrinkBytes)
+		allowance.MustShrink, allowance.Bytes = true, max(ceiling-min(size, ceiling), smallShrinkBytes+added-sent)
 	}
 	if added > allowance.Bytes {
 		return w.rejectOverQuota(state)
@@ -58,7 +58,7 @@ func mayShrink(push *pb.Push) bool {
 
 // overQuota returns the reason that a pusher is given.
 func (w *write) overQuota() string {
-	added, quota := w.pack.about.GetSize(), humanize.IBytes(w.usage.quota)
+	added, quota := w.pack.addedBytes(), humanize.IBytes(w.usage.quota)
 	used := fmt.Sprintf("the repository has %s of its %s", humanize.IBytes(w.usage.size), quota)
 	if w.usage.secret {
 		used = "the repository may hold " + quota

@@ -48,14 +48,11 @@ func (w *write) stagePack() progress {
 	if !w.pack.about.GetStaged() || w.pack.stagedFor != nil && !w.stranded() {
 		return nextStep
 	}
-	w.pack.stagedFor = w.Map.Config(w.Map.Group(w.repo))
 	defer request.From(w.ctx).Start(request.Stage).Stop()
-	err := offloop.Do(func() error {
-		return w.Stager.Stage(w.ctx, w.pack.stagedFor, w.repo, w.place.Position, w.submission(), w.pack.share())
-	})
+	err := offloop.Do(func() error { return w.stage(w.ctx, w.repo, w.place.Position, w.submission(), &w.pack) })
 	switch {
 	case err == nil:
-		return nextStep
+		return w.checkQuota() // Only now is the pack's stored size known.
 	case errors.Is(err, streams.ErrUnavailable) && w.stranded():
 		return nextAttempt
 	}

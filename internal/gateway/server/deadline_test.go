@@ -21,10 +21,10 @@ func hurried(cfg *config.Gateway) { cfg.Limits.RequestTime.Duration = time.Secon
 // stuck is nodes that answer pings, and get no further with any stream.
 type stuck struct{ *cluster }
 
-func (stuck) Stage(ctx context.Context, _ *pb.Config, _ string, _ uint64, _ *pb.Push, pack staging.Spool) error {
+func (stuck) Stage(ctx context.Context, _ *pb.Config, _ string, _ uint64, _ *pb.Push, pack staging.Spool) (uint64, error) {
 	defer pack.Close()
 	<-ctx.Done()
-	return ctx.Err()
+	return 0, ctx.Err()
 }
 
 // trickle never ends, and is never idle.

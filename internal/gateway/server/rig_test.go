@@ -161,15 +161,15 @@ func (c *cluster) Push(_ string, push *pb.Push, _ []byte) router.Answer {
 	return decided(&pb.Outcome{Verdict: pb.Verdict_ACCEPTED}, c.position)
 }
 
-func (c *cluster) Stage(_ context.Context, group *pb.Config, _ string, _ uint64, push *pb.Push, pack staging.Spool) error {
+func (c *cluster) Stage(_ context.Context, group *pb.Config, _ string, _ uint64, push *pb.Push, pack staging.Spool) (uint64, error) {
 	defer pack.Close()
 	data, err := io.ReadAll(io.NewSectionReader(pack, 0, int64(push.Pack.Size)))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.staged = append(c.staged, data); err == nil && c.onStage != nil {
-		return c.onStage(group)
+		return 0, c.onStage(group)
 	}
-	return err
+	return 0, err
 }
 
 func (*cluster) Hold(context.Context, *pb.Config, string, *pb.Push, []byte) error { return nil }

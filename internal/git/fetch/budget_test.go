@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -71,4 +72,32 @@ func TestALargeTreeIsKnownForLargeBeforeAnyOfItIsPacked(t *testing.T) {
 	require.NoError(t, err)
 	require.NotNil(t, fetched.Rest)
 	require.Less(t, steps, 100)
+}
+
+func TestTheWayToFarShallowCommitsKeepsLittleOfEach(t *testing.T) {
+	const commits = 50_000
+	store := gittest.NewStore(t, git.SHA1)
+	tree := store.Add(gittest.Tree())
+	tip := store.Add(gittest.Commit(tree, 1, "first"))
+	for i := range commits {
+		tip = store.Add(gittest.Commit(tree, 2+i, "more", tip))
+	}
+	heap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	reads, most := 0, 0
+	store.Cache, store.Meter = nil, func(uint64) error {
+		if reads++; reads%(commits/2) == 0 {
+			most = max(most, heap())
+		}
+		return nil
+	}
+	before := heap()
+	fetched, err := fetch.Round(&store.Source, &pb.Fetch{Wants: raw(tip), Deepen: &pb.Deepen{Since: 2}}, nil, fetch.Budget{Commits: 2 * commits})
+	require.NoError(t, err)
+	require.Len(t, fetched.Shallow, 1)
+	require.Less(t, most-before, commits*fetch.BytesPerCommit)
 }

@@ -51,6 +51,11 @@ const (
 	// usualPackBytes is room for a commit and the deltas of its trees.
 	usualPackBytes = 1 << 10
 
+	// maxNegotiatedCommits bounds the memory that it takes to spare a reader some rounds.
+	maxNegotiatedCommits = 20_000
+	// BytesPerCommit is about the most memory that Round takes for each commit that it passes on its way to the shallow ones.
+	BytesPerCommit = 100
+
 	filterNoBlobs = "blob:none"
 	filterNoTrees = "tree:0"
 )
@@ -126,7 +131,7 @@ func (s *selector) due(request *pb.Fetch, anyCommon bool) (bool, error) {
 	case request.Deepen.GetDepth() == 1 && !request.Deepen.Relative: // Such a want leads nowhere.
 		return true, nil
 	}
-	err := s.walkAll()
+	err := s.walkUpTo(min(s.budget.commits(), maxNegotiatedCommits))
 	if errors.Is(err, git.ErrLarge) {
 		return false, nil
 	}

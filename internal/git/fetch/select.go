@@ -201,10 +201,10 @@ func kindOf(source git.Source, id git.ID) (git.Kind, error) {
 	return source.Kind(id)
 }
 
-// walkAll finds the commits that the wants reach and the haves do not.
-func (s *selector) walkAll() error {
+// walkUpTo finds the commits that the wants reach and the haves do not.
+func (s *selector) walkUpTo(commits int) error {
 	for ; !s.walk.Done(); s.steps++ {
-		if s.steps > s.budget.commits() {
+		if s.steps > commits {
 			return git.ErrLarge
 		}
 		if err := s.walk.Step(); err != nil {
@@ -246,7 +246,7 @@ func (s *selector) selectAll(request *pb.Fetch, refs Refs) error {
 	if request.Filter != "" && !s.noBlobs && (len(s.trees) > 0 || len(s.commits) > 0 && !s.noTrees) {
 		return git.ErrLarge // Stock Git knows the other filters.
 	}
-	if err := s.walkAll(); err != nil {
+	if err := s.walkUpTo(s.budget.commits()); err != nil {
 		return err
 	}
 	for _, id := range s.commits {

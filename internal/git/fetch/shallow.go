@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"quorate/internal/git"
-	"quorate/internal/git/graph"
+	"quorate/internal/git/pack"
 	"quorate/internal/protocol/pb"
 )
 
@@ -26,10 +26,25 @@ func Unshallowed(request *pb.Fetch) [][]byte {
 
 // boundary is the end of a history.
 type boundary struct {
-	// last lists the commits whose parents are left out, and inner holds those whose parents are not.
+	// last lists the commits whose parents are left out, and marks says of which they are not.
 	last  []git.ID
-	inner map[git.ID]bool
+	marks map[git.ID]mark
 }
+
+// mark is what is known of a commit. A history may have millions, so nothing else is kept of one.
+type mark uint8
+
+const (
+	// taken commits are in the reader's history, and inner ones with their parents.
+	taken mark = 1 << iota
+	inner
+	// The rest are those of a datedWalk.
+	met
+	queued
+	hidden
+	tooOld
+	behindExcluded
+)
 
 // refusal is a fault in the request.
 type refusal string
@@ -39,7 +54,7 @@ func (r refusal) Error() string { return string(r) }
 // deepen notes in answer how the reader's shallow commits change, and returns a request
 // for the same objects that deepens nothing. Its haves begin with answer.Unshallow.
 // It returns no request if answer is a refusal.
-func deepen(source git.Source, request *pb.Fetch, refs Refs, budget Budget, answer *pb.Fetched) (*pb.Fetch, error) {
+func deepen(source *pack.Source, request *pb.Fetch, refs Refs, budget Budget, answer *pb.Fetched) (*pb.Fetch, error) {
 	rest := &pb.Fetch{
 		Wants: request.Wants, Haves: request.Haves, Done: true,
 		Thin: request.Thin, Offsets: request.Offsets, Filter: request.Filter,
@@ -51,7 +66,7 @@ func deepen(source git.Source, request *pb.Fetch, refs Refs, budget Budget, answ
 	theirs, err := commitsAmong(source, request.Shallows)
 	var b boundary
 	if err == nil && request.Deepen != nil {
-		b, err = findBoundary(source, request, theirs, refs, budget)
+		b, err = findBoundary(source, request, theirs, refs, budget, answer)
 	}
 	if why, refused := err.(refusal); refused { //nolint:errorlint // It is never wrapped.
 		answer.Refusal = string(why)
@@ -62,7 +77,7 @@ func deepen(source git.Source, request *pb.Fetch, refs Refs, budget Budget, answ
 	wasShallow := map[git.ID]bool{}
 	for _, id := range theirs {
 		wasShallow[id], rest.Shallows = true, append(rest.Shallows, id.Bytes())
-		if !b.inner[id] {
+		if b.marks[id]&inner == 0 {
 			continue
 		}
 		commit, err := git.ReadCommit(source, id)
@@ -83,12 +98,21 @@ func deepen(source git.Source, request *pb.Fetch, refs Refs, budget Budget, answ
 	return rest, nil
 }
 
+// verifiedKind is kindOf for an object that is read, and so checked, only if it is of an expected kind.
+func verifiedKind(source *pack.Source, id git.ID, expected ...git.Kind) (git.Kind, error) {
+	kind, err := kindOf(source, id)
+	if kind != git.None && !slices.Contains(expected, kind) {
+		err = source.Verify(id)
+	}
+	return kind, err
+}
+
 // commitsAmong returns, once each, those of a reader's shallow commits that are stored.
-func commitsAmong(source git.Source, ids [][]byte) (commits []git.ID, _ error) {
+func commitsAmong(source *pack.Source, ids [][]byte) (commits []git.ID, _ error) {
 	seen := map[git.ID]bool{}
 	for _, raw := range ids {
 		id := git.IDOf(raw)
-		switch kind, err := kindOf(source, id); {
+		switch kind, err := verifiedKind(source, id, git.Commit); {
 		case err != nil:
 			return nil, err
 		case kind == git.Commit && !seen[id]:
@@ -101,10 +125,10 @@ func commitsAmong(source git.Source, ids [][]byte) (commits []git.ID, _ error) {
 }
 
 // peeledCommits returns the commits that ids name, through any tags. It leaves out all else.
-func peeledCommits(source git.Source, ids [][]byte) (commits []git.ID, _ error) {
+func peeledCommits(source *pack.Source, ids [][]byte) (commits []git.ID, _ error) {
 	for _, raw := range ids {
 		id := git.IDOf(raw)
-		kind, err := kindOf(source, id)
+		kind, err := verifiedKind(source, id, git.Commit, git.Tag)
 		if err == nil {
 			id, kind, err = git.Peel(source, id, kind, nil)
 		}
@@ -118,12 +142,12 @@ func peeledCommits(source git.Source, ids [][]byte) (commits []git.ID, _ error) 
 	return commits, nil
 }
 
-func findBoundary(source git.Source, request *pb.Fetch, theirs []git.ID, refs Refs, budget Budget) (boundary, error) {
+func findBoundary(source *pack.Source, request *pb.Fetch, theirs []git.ID, refs Refs, budget Budget, answer *pb.Fetched) (boundary, error) {
 	asked := request.Deepen
 	if asked.Depth == wholeHistory {
-		b := boundary{inner: map[git.ID]bool{}}
+		b := boundary{marks: map[git.ID]mark{}}
 		for _, id := range theirs {
-			b.inner[id] = true
+			b.marks[id] = inner
 		}
 		return b, nil
 	}
@@ -136,7 +160,12 @@ func findBoundary(source git.Source, request *pb.Fetch, theirs []git.ID, refs Re
 	case asked.Depth > 0:
 		return descend(source, wanted, budget, func(depth int, _ []git.ID) bool { return depth == int(asked.Depth) })
 	}
-	excluded, err := resolve(source, refs, asked.Excluded)
+	if answer.ExcludedIds = asked.ExcludedIds; len(answer.ExcludedIds) == 0 {
+		if answer.ExcludedIds, err = resolve(refs, asked.Excluded); err != nil {
+			return boundary{}, err
+		}
+	}
+	excluded, err := peeledCommits(source, answer.ExcludedIds)
 	if err != nil {
 		return boundary{}, err
 	}
@@ -167,10 +196,10 @@ func deeperBy(source git.Source, wanted, theirs []git.ID, more int, budget Budge
 
 // descend takes the commits by their shortest way from any start, which has depth 1, until it is told that a level is the last.
 func descend(source git.Source, starts []git.ID, budget Budget, isLast func(depth int, level []git.ID) bool) (boundary, error) {
-	b, seen := boundary{inner: map[git.ID]bool{}}, map[git.ID]bool{}
+	b := boundary{marks: map[git.ID]mark{}}
 	add := func(id git.ID) {
-		if !seen[id] {
-			seen[id], b.last = true, append(b.last, id)
+		if b.marks[id] == 0 {
+			b.marks[id], b.last = taken, append(b.last, id)
 		}
 	}
 	for _, id := range starts {
@@ -179,7 +208,7 @@ func descend(source git.Source, starts []git.ID, budget Budget, isLast func(dept
 	for depth := 1; len(b.last) > 0 && !isLast(depth, b.last); depth++ {
 		level := b.last
 		b.last = nil
-		if len(b.inner)+len(level) > budget.commits() {
+		if len(b.marks) > budget.commits() {
 			return boundary{}, git.ErrLarge
 		}
 		for _, id := range level {
@@ -187,7 +216,7 @@ func descend(source git.Source, starts []git.ID, budget Budget, isLast func(dept
 			if err != nil {
 				return boundary{}, err
 			}
-			b.inner[id] = true
+			b.marks[id] |= inner
 			for parent := range commit.Parents() {
 				add(parent)
 			}
@@ -196,78 +225,8 @@ func descend(source git.Source, starts []git.ID, budget Budget, isLast func(dept
 	return b, nil
 }
 
-// slopCommits is how many more commits Git reads in case their dates are wrong.
-const slopCommits = 5
-
-// outside finds the history that excluded does not reach and that is no older than since.
-func outside(source git.Source, wanted, excluded []git.ID, since int64, budget Budget) (boundary, error) {
-	// Given both, Git excludes what a commit that is too old reaches, whatever the dates there. A date alone only ends the walk.
-	if len(excluded) == 0 {
-		source = youngerThan{source, since}
-	}
-	walk := graph.NewWalk(source)
-	for i, id := range slices.Concat(wanted, excluded) {
-		if err := walk.Add(id, i >= len(wanted)); err != nil {
-			return boundary{}, err
-		}
-	}
-	// An excluded commit may lead to any that is not newer, so the walk goes on until those left are older than all that it has shown.
-	limit, oldest, spare := walk.Len()+budget.commits(), int64(math.MaxInt64), slopCommits
-	for next := walk.Next(); next != nil && spare > 0; next = walk.Next() {
-		if !next.Hidden && next.Time() < since {
-			excluded = append(excluded, next.ID)
-			if err := walk.Add(next.ID, true); err != nil {
-				return boundary{}, err
-			}
-		}
-		if !next.Hidden {
-			oldest = min(oldest, next.Time())
-		}
-		if spare--; !walk.Done() || next.Time() >= oldest {
-			spare = slopCommits
-		}
-		if walk.Len() > limit {
-			return boundary{}, git.ErrLarge
-		}
-		if err := walk.Step(); err != nil {
-			return boundary{}, err
-		}
-	}
-	behind := metBehind(walk, excluded)
-	leftOut := func(id git.ID) bool { return behind[id] || walk.Node(id).Time() < since }
-	b, seen := boundary{inner: map[git.ID]bool{}}, map[git.ID]bool{}
-	for queue := slices.Clone(wanted); len(queue) > 0; queue = queue[1:] {
-		id := queue[0]
-		if seen[id] || leftOut(id) {
-			continue
-		}
-		parents := slices.Collect(walk.Node(id).Parents())
-		seen[id], queue = true, append(queue, parents...)
-		if slices.ContainsFunc(parents, leftOut) {
-			b.last = append(b.last, id)
-		} else {
-			b.inner[id] = true
-		}
-	}
-	if len(seen) == 0 {
-		return boundary{}, refusal("no commits selected for shallow requests")
-	}
-	return b, nil
-}
-
-// metBehind returns starts, and what they reach among the commits that a walk has met. One that ends early has not hidden all of those.
-func metBehind(walk *graph.Walk, starts []git.ID) map[git.ID]bool {
-	behind := map[git.ID]bool{}
-	for queue := slices.Clone(starts); len(queue) > 0; queue = queue[1:] {
-		if node := walk.Node(queue[0]); node != nil && !behind[node.ID] {
-			behind[node.ID], queue = true, slices.AppendSeq(queue, node.Parents())
-		}
-	}
-	return behind
-}
-
-// resolve returns the commits that short names of references stand for, by the rules of gitrevisions(7).
-func resolve(source git.Source, refs Refs, names []string) ([]git.ID, error) {
+// resolve returns the values of the references that short names stand for, by the rules of gitrevisions(7).
+func resolve(refs Refs, names []string) ([][]byte, error) {
 	var ids [][]byte
 	for _, name := range names {
 		before := len(ids)
@@ -291,7 +250,7 @@ func resolve(source git.Source, refs Refs, names []string) ([]git.ID, error) {
 			return nil, refusal(fmt.Sprintf("deepen-not %.100q is ambiguous, or is not a reference", name))
 		}
 	}
-	return peeledCommits(source, ids)
+	return ids, nil
 }
 
 // headIfNamed returns the value of HEAD, which is not stored as a reference, if name is that.

@@ -50,6 +50,9 @@ type Source struct {
 	LookedUp *atomic.Bool
 	// Masks, unless nil, makes the objects for which it holds seem absent. They still serve as the bases of stored deltas.
 	Masks func(id git.ID) bool
+	// Unconfirmed lets a damaged index make an object seem absent. It spares the first lookup in vain a pass over the indexes.
+	// It is for the check of a push, which other replicas repeat.
+	Unconfirmed bool
 	// Meter, unless nil, is told of each step of a read before it is taken, in bytes or their equal in work. Its error ends the read.
 	Meter func(bytes uint64) error
 }
@@ -152,7 +155,7 @@ func (s *Source) locateStored(id git.ID) (link, error) {
 			return l, nil
 		}
 	}
-	return link{}, nil
+	return link{}, s.confirmAbsent(id)
 }
 
 func linkAt(file *File, offset int) link {

@@ -20,7 +20,8 @@ import (
 // leaves out its header. So a flipped bit can hide an object, change its kind or lead to another. To catch that:
 //   - Content that comes from a pack is hashed, and an entry that is copied is checked against its CRC.
 //   - Whoever reads all the ids of an index checks the whole index.
-//   - Before a user is told that an object is absent or of the wrong kind, Source.Confirm checks that.
+//   - A lookup that finds nothing checks the part of each index where the object would be.
+//   - Before an answer rests on an object's being of the wrong kind, Source.Confirm checks that.
 //   - Before a user is told an object's kind and size without its content, Source.Verify checks those.
 
 // maxConfirmedBytes bounds what Confirm reads. Nearly all commits and tags are smaller.
@@ -135,21 +136,25 @@ func (f *File) confirmAbsent(id git.ID) error {
 	return f.inIndex(x.verifyIDs(int(id.Bytes()[0])))
 }
 
-// Confirm returns an error if damage may be why an object seems absent, or seems to be of the kind that Kind says.
-func (s *Source) Confirm(id git.ID) error {
-	if len(id.Bytes()) != s.ObjectFormat.Size() {
+func (s *Source) confirmAbsent(id git.ID) (err error) {
+	if s.Unconfirmed || len(id.Bytes()) != s.ObjectFormat.Size() {
 		return nil
 	}
-	l, err := s.locate(id)
+	for i := 0; err == nil && i < len(s.Files); i++ {
+		err = s.Files[i].confirmAbsent(id)
+	}
+	return err
+}
+
+// Confirm returns an error if damage may be why an object seems absent, or seems to be of the kind that Kind says.
+func (s *Source) Confirm(id git.ID) error {
+	small := *s
+	small.MaxBytes, small.Unconfirmed = maxConfirmedBytes, false
+	l, err := small.locate(id)
 	if l.file != nil {
-		small := *s
-		small.MaxBytes = maxConfirmedBytes
 		if _, err = small.load(l, id); errors.Is(err, git.ErrLarge) {
 			return nil
 		}
-	}
-	for i := 0; err == nil && !l.found() && i < len(s.Files); i++ {
-		err = s.Files[i].confirmAbsent(id)
 	}
 	return s.Explain(err)
 }

@@ -26,8 +26,11 @@ var defaultConfig = []string{
 	// Git must walk whatever is stored. The limit on depth is a setting, and older releases applied it to each push alone.
 	"core.maxTreeDepth=2147483647",
 	// These keep a search for deltas inside the memory limit. By default each core may hold ten files of 512 MiB.
-	"core.bigFileThreshold=64m", "pack.threads=4", "pack.windowMemory=64m", "pack.deltaCacheSize=64m",
+	"core.bigFileThreshold=" + strconv.Itoa(BigFileBytes), "pack.threads=4", "pack.windowMemory=64m", "pack.deltaCacheSize=64m",
 }
+
+// BigFileBytes is the size above which Git makes no delta of an object.
+const BigFileBytes = 64 << 20
 
 var raiseStackLimit = sync.OnceFunc(func() {
 	var limit syscall.Rlimit

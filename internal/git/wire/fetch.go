@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"math"
-	"net/url"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -148,10 +146,11 @@ func (q *Request) fetchArgument(line []byte) (err error) {
 	case "deepen", "deepen-since", "deepen-not":
 		err = q.deepen(string(word), string(value))
 	case "filter":
-		if q.Fetch.Filter != "" || !knownFilter(string(value), maxCombines) {
+		filter := plainFilter(string(value))
+		if q.Fetch.Filter != "" || filter == "" {
 			err = malformed("filter is repeated, malformed or not supported", value)
 		}
-		q.Fetch.Filter = string(value)
+		q.Fetch.Filter = filter
 	default:
 		if !q.choose(line) {
 			err = malformed("unexpected line", line)
@@ -189,18 +188,23 @@ func (q *Request) deepen(word, value string) error {
 		q.Fetch.Deepen = &pb.Deepen{}
 	}
 	deepen := q.Fetch.Deepen
-	number, err := strconv.ParseInt(value, 10, 64)
+	number, err := parseNumber(value)
 	switch {
 	case word == "deepen-not":
 		deepen.Excluded = append(deepen.Excluded, value)
-	case err != nil || number <= 0 || word == "deepen" && number > math.MaxInt32:
+	case err != nil || word == "deepen" && (number == 0 || number > math.MaxInt32):
 		return malformed("invalid "+word, []byte(value))
 	case word == "deepen":
 		deepen.Depth = uint32(number)
 	default:
-		deepen.Since = number
+		deepen.Since = max(int64(number), 0) // Git sends a date before 1970 as an unsigned number.
 	}
 	return nil
+}
+
+// parseNumber reads a number as Git does, in any of C's bases.
+func parseNumber(text string) (uint64, error) {
+	return strconv.ParseUint(strings.TrimPrefix(text, "+"), 0, 64)
 }
 
 // checkDeepen ends the reading of the arguments, which come in any order.
@@ -214,25 +218,6 @@ func (q *Request) checkDeepen() error {
 	}
 	deepen.Relative = q.relative
 	return nil
-}
-
-// simpleFilter leaves out sparse:oid, which has Git read a blob of the client's choice as patterns, at any cost.
-var simpleFilter = regexp.MustCompile(`^(blob:none|(blob:limit=|tree:)(0[kmgKMG]?|[1-9]\d{0,17}|[1-9]\d{0,8}[kmgKMG])|object:type=(blob|tree|commit|tag))$`)
-
-// maxCombines bounds how many combine filters stand inside one another.
-const maxCombines = 8
-
-func knownFilter(filter string, combines int) bool {
-	parts, combined := strings.CutPrefix(filter, "combine:")
-	if !combined {
-		return simpleFilter.MatchString(filter)
-	}
-	for part := range strings.SplitSeq(parts, "+") {
-		if decoded, err := url.PathUnescape(part); err != nil || combines == 0 || !knownFilter(decoded, combines-1) {
-			return false
-		}
-	}
-	return true
 }
 
 // ReadWants reads the first part of a fetch in protocol 0.

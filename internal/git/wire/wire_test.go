@@ -197,3 +197,12 @@ func TestShallowLinesAreSpelledAsGitSpellsThem(t *testing.T) {
 	sent := q.AppendShallows(nil, &pb.Fetched{Shallow: [][]byte{id}, Unshallow: [][]byte{id}})
 	require.Equal(t, "0034shallow "+zero+"0036unshallow "+zero+"0000", string(sent))
 }
+
+func TestAFilterIsPassedOnInItsPlainestSpelling(t *testing.T) {
+	for filter, plain := range map[string]string{
+		"tree:010": "tree:8", "tree:+0x10": "tree:16", "blob:limit=1000000000G": "blob:limit=1073741824000000000", "blob:limit=17179869184g": "",
+		"combine:tree:00": "tree:0", "combine:tree:1k+combine:blob:none%2Btree:1": "combine:tree:1024+blob:none+tree:1", "tree:08": "",
+	} {
+		require.Equal(t, plain, plainFilter(filter), filter)
+	}
+}

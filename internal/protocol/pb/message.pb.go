@@ -2632,8 +2632,10 @@ type Deepen struct {
 	// The depth counts from the reader's shallow commits, not from the wants.
 	Relative bool `protobuf:"varint,2,opt,name=relative,proto3" json:"relative,omitempty"`
 	// In seconds.
-	Since         int64    `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
-	Excluded      []string `protobuf:"bytes,4,rep,name=excluded,proto3" json:"excluded,omitempty"`
+	Since    int64    `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	Excluded []string `protobuf:"bytes,4,rep,name=excluded,proto3" json:"excluded,omitempty"`
+	// If set, what those names stood for in an earlier round of this fetch.
+	ExcludedIds   [][]byte `protobuf:"bytes,5,rep,name=excluded_ids,json=excludedIds,proto3" json:"excluded_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2696,6 +2698,13 @@ func (x *Deepen) GetExcluded() []string {
 	return nil
 }
 
+func (x *Deepen) GetExcludedIds() [][]byte {
+	if x != nil {
+		return x.ExcludedIds
+	}
+	return nil
+}
+
 type Fetched struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The haves that the repository holds.
@@ -2711,7 +2720,9 @@ type Fetched struct {
 	// negotiation and names no reference, so that any replica gives the same objects.
 	Rest *Fetch `protobuf:"bytes,6,opt,name=rest,proto3" json:"rest,omitempty"`
 	// What is wrong with the request, for its sender.
-	Refusal       string `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal string `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// What the names in Deepen.excluded stand for.
+	ExcludedIds   [][]byte `protobuf:"bytes,8,rep,name=excluded_ids,json=excludedIds,proto3" json:"excluded_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2793,6 +2804,13 @@ func (x *Fetched) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Fetched) GetExcludedIds() [][]byte {
+	if x != nil {
+		return x.ExcludedIds
+	}
+	return nil
 }
 
 type Reading struct {
@@ -5028,12 +5046,13 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\bconfined\x18\r \x01(\bR\bconfined\x12\x1d\n" +
 	"\n" +
 	"see_hidden\x182 \x01(\bR\tseeHidden\x120\n" +
-	"\x14include_visible_tags\x183 \x01(\bR\x12includeVisibleTagsJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"l\n" +
+	"\x14include_visible_tags\x183 \x01(\bR\x12includeVisibleTagsJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"\x8f\x01\n" +
 	"\x06Deepen\x12\x14\n" +
 	"\x05depth\x18\x01 \x01(\rR\x05depth\x12\x1a\n" +
 	"\brelative\x18\x02 \x01(\bR\brelative\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x03R\x05since\x12\x1a\n" +
-	"\bexcluded\x18\x04 \x03(\tR\bexcluded\"\xce\x01\n" +
+	"\bexcluded\x18\x04 \x03(\tR\bexcluded\x12!\n" +
+	"\fexcluded_ids\x18\x05 \x03(\fR\vexcludedIds\"\xf1\x01\n" +
 	"\aFetched\x12\x16\n" +
 	"\x06common\x18\x01 \x03(\fR\x06common\x12\x12\n" +
 	"\x04pack\x18\x02 \x01(\fR\x04pack\x12\x18\n" +
@@ -5041,7 +5060,8 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\ashallow\x18\x04 \x03(\fR\ashallow\x12\x1c\n" +
 	"\tunshallow\x18\x05 \x03(\fR\tunshallow\x12+\n" +
 	"\x04rest\x18\x06 \x01(\v2\x17.quorate.protocol.FetchR\x04rest\x12\x18\n" +
-	"\arefusal\x18\a \x01(\tR\arefusal\"\xe1\x05\n" +
+	"\arefusal\x18\a \x01(\tR\arefusal\x12!\n" +
+	"\fexcluded_ids\x18\b \x03(\fR\vexcludedIds\"\xe1\x05\n" +
 	"\aReading\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12\x1a\n" +

@@ -1325,6 +1325,8 @@ func (m *Deepen) ReadFields(r *protoread.Reader) {
 			m.Since = int64(r.Varint())
 		case 4:
 			m.Excluded = append(protoread.Room(r, m.Excluded), r.Text())
+		case 5:
+			m.ExcludedIds = append(protoread.Room(r, m.ExcludedIds), r.Bytes())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -1359,6 +1361,8 @@ func (m *Fetched) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 7:
 			m.Refusal = r.Text()
+		case 8:
+			m.ExcludedIds = append(protoread.Room(r, m.ExcludedIds), r.Bytes())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

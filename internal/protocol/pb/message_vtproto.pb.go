@@ -1115,6 +1115,15 @@ func (m *Deepen) CloneVT() *Deepen {
 		copy(tmpContainer, rhs)
 		r.Excluded = tmpContainer
 	}
+	if rhs := m.ExcludedIds; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.ExcludedIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1169,6 +1178,15 @@ func (m *Fetched) CloneVT() *Fetched {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Unshallow = tmpContainer
+	}
+	if rhs := m.ExcludedIds; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.ExcludedIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -4217,6 +4235,15 @@ func (this *Deepen) EqualVT(that *Deepen) bool {
 			return false
 		}
 	}
+	if len(this.ExcludedIds) != len(that.ExcludedIds) {
+		return false
+	}
+	for i, vx := range this.ExcludedIds {
+		vy := that.ExcludedIds[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4271,6 +4298,15 @@ func (this *Fetched) EqualVT(that *Fetched) bool {
 	}
 	if this.Refusal != that.Refusal {
 		return false
+	}
+	if len(this.ExcludedIds) != len(that.ExcludedIds) {
+		return false
+	}
+	for i, vx := range this.ExcludedIds {
+		vy := that.ExcludedIds[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -8030,6 +8066,15 @@ func (m *Deepen) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ExcludedIds) > 0 {
+		for iNdEx := len(m.ExcludedIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ExcludedIds[iNdEx])
+			copy(dAtA[i:], m.ExcludedIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExcludedIds[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if len(m.Excluded) > 0 {
 		for iNdEx := len(m.Excluded) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Excluded[iNdEx])
@@ -8091,6 +8136,15 @@ func (m *Fetched) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ExcludedIds) > 0 {
+		for iNdEx := len(m.ExcludedIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ExcludedIds[iNdEx])
+			copy(dAtA[i:], m.ExcludedIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExcludedIds[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
 	}
 	if len(m.Refusal) > 0 {
 		i -= len(m.Refusal)
@@ -11454,6 +11508,12 @@ func (m *Deepen) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.ExcludedIds) > 0 {
+		for _, b := range m.ExcludedIds {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11497,6 +11557,12 @@ func (m *Fetched) SizeVT() (n int) {
 	l = len(m.Refusal)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ExcludedIds) > 0 {
+		for _, b := range m.ExcludedIds {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n

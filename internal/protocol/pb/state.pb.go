@@ -2775,7 +2775,9 @@ type Allowance struct {
 	Bytes    uint64 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// From version 3 of the rules: the push is over the quota, and may apply only if it removes far more than it adds.
-	MustShrink    bool `protobuf:"varint,3,opt,name=must_shrink,json=mustShrink,proto3" json:"must_shrink,omitempty"`
+	MustShrink bool `protobuf:"varint,3,opt,name=must_shrink,json=mustShrink,proto3" json:"must_shrink,omitempty"`
+	// What a staged pack takes on a replica, with its index and the bases of its deltas. It counts in place of the pack's size.
+	StoredBytes   uint64 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2829,6 +2831,13 @@ func (x *Allowance) GetMustShrink() bool {
 		return x.MustShrink
 	}
 	return false
+}
+
+func (x *Allowance) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
 }
 
 // Outcome is what a replica saw and decided when it ran a push.
@@ -3604,12 +3613,13 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\fat_any_state\x18\x04 \x01(\bR\n" +
 	"atAnyState\x12\x1a\n" +
 	"\bverbatim\x18\x05 \x01(\bR\bverbatim\x121\n" +
-	"\acarried\x18\x06 \x03(\v2\x17.quorate.protocol.EntryR\acarried\"^\n" +
+	"\acarried\x18\x06 \x03(\v2\x17.quorate.protocol.EntryR\acarried\"\x81\x01\n" +
 	"\tAllowance\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1f\n" +
 	"\vmust_shrink\x18\x03 \x01(\bR\n" +
-	"mustShrink\"\xc1\x04\n" +
+	"mustShrink\x12!\n" +
+	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes\"\xc1\x04\n" +
 	"\aOutcome\x123\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x19.quorate.protocol.VerdictR\averdict\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x10\n" +

@@ -943,6 +943,8 @@ func (m *Allowance) ReadFields(r *protoread.Reader) {
 			m.Position = r.Varint()
 		case 3:
 			m.MustShrink = r.Varint() != 0
+		case 4:
+			m.StoredBytes = r.Varint()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

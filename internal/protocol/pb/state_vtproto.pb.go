@@ -864,6 +864,7 @@ func (m *Allowance) CloneVT() *Allowance {
 	r.Bytes = m.Bytes
 	r.Position = m.Position
 	r.MustShrink = m.MustShrink
+	r.StoredBytes = m.StoredBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2310,6 +2311,9 @@ func (this *Allowance) EqualVT(that *Allowance) bool {
 		return false
 	}
 	if this.MustShrink != that.MustShrink {
+		return false
+	}
+	if this.StoredBytes != that.StoredBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4969,6 +4973,11 @@ func (m *Allowance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoredBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.MustShrink {
 		i--
 		if m.MustShrink {
@@ -6501,6 +6510,9 @@ func (m *Allowance) SizeVT() (n int) {
 	}
 	if m.MustShrink {
 		n += 2
+	}
+	if m.StoredBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoredBytes))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -28,6 +28,8 @@ type Verified struct {
 	State *pb.State
 	// Fault is empty if the replica is sound.
 	Fault string
+	// Unchecked says that the fault is only why the check could not be finished.
+	Unchecked bool
 }
 
 // Listing selects repositories of one node.
@@ -87,7 +89,7 @@ func (c *Client) Verify(ctx context.Context, node string, repos []Target) (found
 		}
 		return streams.Each(stream.Recv, func(page *inspectpb.Repos) error {
 			for _, r := range page.Items {
-				found = append(found, Verified{r.Name, r.State, r.Fault})
+				found = append(found, Verified{r.Name, r.State, r.Fault, r.Unchecked})
 			}
 			return nil
 		})

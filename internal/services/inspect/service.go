@@ -58,7 +58,7 @@ func (s *Service) Verify(request *inspectpb.VerifyRequest, stream grpc.ServerStr
 				state, err := s.Views.Verify(ctx, repo)
 				r.State = state
 				if err != nil {
-					r.Fault = err.Error()
+					r.Fault, r.Unchecked = err.Error(), !views.IsFinding(err)
 					s.Views.Log.Warn("verification failed", "repo", repo, "error", err)
 				}
 				return ctx.Err()

@@ -31,8 +31,8 @@ import (
 const maxSearchedBytes = 16 << 20
 
 var (
-	// anyNegotiation finds the shallow commits however far they are, and makes no pack.
-	anyNegotiation = fetch.Budget{Commits: 1 << 24}
+	// These find the shallow commits, and make no pack. The first fits the memory of any job, and the second goes however far it must.
+	usualNegotiation, anyNegotiation = fetch.Budget{Commits: 100_000}, fetch.Budget{Commits: 1 << 24}
 	// moderate is the largest pack that is made without a look at the whole repository: the tip of a large tree, or some thousands of commits.
 	moderate = fetch.Budget{Objects: 250_000, Commits: 5000, Bytes: 16 << 20}
 )
@@ -44,10 +44,18 @@ func (s *Service) Round(request *readspb.FetchRequest, stream grpc.ServerStreami
 		if err := suits(request, view); err != nil {
 			return err
 		}
-		return s.Jobs.Run(stream.Context(), jobFor(request), func(ctx context.Context) (err error) {
-			fetched, err = view.Round(ctx, request.Fetch, anyNegotiation)
+		spec := jobFor(request)
+		round := func(budget fetch.Budget) error {
+			return s.Jobs.Run(stream.Context(), spec, func(ctx context.Context) (err error) {
+				fetched, err = view.Round(ctx, request.Fetch, budget)
+				return err
+			})
+		}
+		if err := round(usualNegotiation); !errors.Is(err, git.ErrLarge) {
 			return err
-		})
+		}
+		spec.MemoryBytes += fetch.BytesPerCommit * min(int64(view.ObjectCount()), int64(anyNegotiation.Commits))
+		return round(anyNegotiation)
 	})
 	if err != nil {
 		return err

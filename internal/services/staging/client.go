@@ -47,14 +47,20 @@ func NewClient(s *streams.Client, log *slog.Logger) *Client { return &Client{s, 
 // Stage streams the pack that push.Pack describes to all of a group's nodes,
 // and returns once a majority has checked and staged it under push.Rules. The
 // rest go on for a while, so Stage itself closes pack, whatever the outcome.
+// The nodes hold the pack until ctx ends, so that no purge takes it from under its push.
+// It returns what the pack will add to the repository's size, or zero if no node can say yet.
 // If a majority finds the pack invalid the error is a *git.Rejection.
-func (c *Client) Stage(ctx context.Context, config *pb.Config, repo string, least uint64, push *pb.Push, pack Spool) error {
+func (c *Client) Stage(ctx context.Context, config *pb.Config, repo string, least uint64, push *pb.Push, pack Spool) (uint64, error) {
+	if err := c.Hold(ctx, config, repo, &pb.Push{Pack: push.Pack}, nil); err != nil {
+		pack.Close()
+		return 0, err
+	}
 	// The caller may go on to change its push while stragglers are still sending.
 	first := &stagingpb.StageRequest{At: &streamspb.At{Repo: repo, Min: least}, Push: push.CloneVT()}
 	start := time.Now()
 	sending, cancel := context.WithCancel(c.streams.Context())
 	var senders sync.WaitGroup
-	err := tally(ctx, config, func(node string, results chan<- result) {
+	storedBytes, err := tally(ctx, config, func(node string, results chan<- result) {
 		senders.Go(func() {
 			r := result{node: node}
 			r.staged, r.err = c.stageAt(sending, node, first, pack)
@@ -75,7 +81,7 @@ func (c *Client) Stage(ctx context.Context, config *pb.Config, repo string, leas
 		cancel()
 		pack.Close()
 	}()
-	return err
+	return storedBytes, err
 }
 
 // stageAt waits for as long as a node's check takes, but not for a disk that has stalled.

@@ -14,11 +14,11 @@ import (
 // A node holds a push for as long as the gateway's stream is open. So nothing has to
 // expire, and what nodes hold is bounded by the gateways' own memory for requests.
 
-// Hold has a group's nodes show a push's objects to the questions that name its id, until ctx
+// Hold has a group's nodes keep a push's staged pack, and show its objects to the questions that name its id, until ctx
 // ends. It returns once a majority does. Inline is the pack, unless that has been staged.
 func (c *Client) Hold(ctx context.Context, config *pb.Config, repo string, push *pb.Push, inline []byte) error {
 	request := &stagingpb.StageRequest{At: &streamspb.At{Repo: repo}, Push: push.CloneVT(), Data: inline}
-	return tally(ctx, config, func(node string, results chan<- result) {
+	_, err := tally(ctx, config, func(node string, results chan<- result) {
 		go func() {
 			held := false
 			err := streams.Call(ctx, c.streams, node, streams.Narrow, stagingpb.NewStagingClient, func(ctx context.Context, stub stagingpb.StagingClient) error {
@@ -39,6 +39,7 @@ func (c *Client) Hold(ctx context.Context, config *pb.Config, repo string, push 
 			}
 		}()
 	})
+	return err
 }
 
 // Hold answers Client.Hold.

@@ -48,6 +48,9 @@ func (s *Service) Stage(stream grpc.ClientStreamingServer[stagingpb.StageRequest
 		return Outcome(pack, s.Views.Store.Stage(ctx, repo, first.Push, pack))
 	})
 	staged := &stagingpb.Staged{Disk: s.Views.Store.Watermark().GetDisk()}
+	if err == nil {
+		staged.StoredBytes, err = s.Views.Store.StagedBytes(ctx, repo, first.Push.Pack)
+	}
 	if rejection, ok := errors.AsType[*git.Rejection](err); ok {
 		staged.Verdict, staged.Reason = rejection.Verdict, rejection.Reason
 	} else if err != nil {

@@ -41,7 +41,8 @@ func (c *cluster) stage(pack []byte) error {
 		c.Gateway.Close()
 		require.Eventually(c.T, s.closed.Load, 30*time.Second, time.Millisecond)
 	})
-	return c.client.Stage(c.T.Context(), c.Config, nodetest.Repo, 1, nodetest.PushOf(pack), s)
+	_, err := c.client.Stage(c.T.Context(), c.Config, nodetest.Repo, 1, nodetest.PushOf(pack), s)
+	return err
 }
 
 func TestStageReturnsWithAMajorityAndTheRestFinish(t *testing.T) {

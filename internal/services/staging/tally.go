@@ -39,7 +39,8 @@ func (f failure) mayHavePassed() bool {
 }
 
 // tally asks a group's nodes, and returns as soon as a majority agrees, or none can. Ask must not block, and leads to one result.
-func tally(ctx context.Context, config *pb.Config, ask func(node string, results chan<- result)) error {
+// It returns the most that any node of the majority will store.
+func tally(ctx context.Context, config *pb.Config, ask func(node string, results chan<- result)) (storedBytes uint64, _ error) {
 	pending := protocol.NodesOf(config)
 	results := make(chan result, len(pending))
 	for _, node := range pending {
@@ -62,10 +63,10 @@ func tally(ctx context.Context, config *pb.Config, ask func(node string, results
 			}
 			pending = append(pending, again...)
 			if retries++; retries > maxRetries || !possible(staged) && !possible(rejected) {
-				return unavailable(failures)
+				return 0, unavailable(failures)
 			}
 			if err := wake.After(ctx, retryRest); err != nil {
-				return err
+				return 0, err
 			}
 			failures = slices.DeleteFunc(failures, func(f failure) bool { return slices.Contains(again, f.node) })
 			for _, node := range again {
@@ -76,21 +77,21 @@ func tally(ctx context.Context, config *pb.Config, ask func(node string, results
 		select {
 		case r = <-results:
 		case <-ctx.Done():
-			return ctx.Err()
+			return 0, ctx.Err()
 		}
 		pending = slices.DeleteFunc(pending, func(node string) bool { return node == r.node })
 		switch peer := (protocol.Peer{Node: r.node, Disk: r.staged.GetDisk()}); {
 		case r.err != nil:
 			failures = append(failures, failure{r, time.Now()})
 		case r.staged.Verdict == pb.Verdict_VERDICT_NONE:
-			staged = append(staged, peer)
+			staged, storedBytes = append(staged, peer), max(storedBytes, r.staged.StoredBytes)
 			if protocol.IsQuorum(config, staged) {
-				return nil
+				return storedBytes, nil
 			}
 		default:
 			rejected = append(rejected, peer)
 			if protocol.IsQuorum(config, rejected) {
-				return &git.Rejection{Verdict: r.staged.Verdict, Reason: r.staged.Reason}
+				return 0, &git.Rejection{Verdict: r.staged.Verdict, Reason: r.staged.Reason}
 			}
 		}
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxCopiedBytes of a donor's objects that are in no pack of Git's are copied. More are packed first.
+	// maxCopiedBytes of a donor's objects that are in no pack of Git's are copied, with their bases. More are packed first.
 	maxCopiedBytes = 64 << 10
 	// maxDonorsTried bounds the search for a donor among the forks of a parent that is gone.
 	maxDonorsTried = 16
@@ -77,7 +77,7 @@ func (d *Donor) LinkInto(set *objects.Set, storageID uint64, present []objects.P
 		}
 	}
 	if published.Where(objects.Pack.Thin).Size().Objects > 0 {
-		err := add(d.Name(), "", d.CopyThin)
+		err := add(d.Name(), "", func(base string) error { return d.CopyThin(base, set.Scratch()) })
 		return made, err
 	}
 	return made, nil
@@ -125,7 +125,7 @@ func (f *Forks) open(name string, suits func(Replica) bool) (*Donor, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.Published().Where(objects.Pack.Thin).Size().Bytes > maxCopiedBytes {
+	if !r.Published().Where(objects.Pack.Thin).FitsPack(sourceOf(r), maxCopiedBytes) {
 		r.Close()
 		f.core.PackAll(name) // If that fails, as during a repack, those objects are copied.
 		r, err = f.core.Replica(name)

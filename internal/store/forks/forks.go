@@ -60,8 +60,8 @@ type Replica interface {
 	Landmarks() [][]byte
 	// LinkPack gives the files of one of its packs another name.
 	LinkPack(p objects.Pack, base string) error
-	// CopyThin writes the published objects that are in no pack of Git's as one.
-	CopyThin(base string) error
+	// CopyThin writes the published objects that are in no pack of Git's as one. It counts its writes against the fork's scratch.
+	CopyThin(base string, scratch pack.Scratch) error
 	Close()
 }
 

@@ -177,6 +177,23 @@ func (s Set) WritePack(base string, source *pack.Source) error {
 	return WritePack(s.folder.shared.Disk, base, source, ids)
 }
 
+// FitsPack reports whether the set's objects, and the bases that WritePack adds to them, take at most so many bytes.
+func (s Set) FitsPack(source *pack.Source, bytes uint64) bool {
+	const mostCompression = 16 // A base that is larger still is not worth a look.
+	own, limited := s.Size(), *source
+	if own.Bytes > bytes {
+		return false
+	}
+	ids, err := s.idsWithBases()
+	limited.MaxBytes = mostCompression * bytes
+	for i := int(own.Objects); err == nil && i < len(ids) && own.Bytes <= bytes; i++ {
+		var base git.Object
+		base, err = limited.Read(ids[i])
+		own.Bytes += uint64(len(pack.Deflate(base.Data)))
+	}
+	return err == nil && own.Bytes <= bytes
+}
+
 // WritePack writes some objects of source as a pack of Git's, with its index, down to the floor of the source's scratch files.
 func WritePack(d *disk.Disk, base string, source *pack.Source, ids []git.ID) error {
 	return writePack(func(path string, fill func(io.Writer) error) error {

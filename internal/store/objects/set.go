@@ -257,12 +257,14 @@ func (s Set) Source(format git.Format) *pack.Source {
 	return source
 }
 
-// Has reports whether the set has an object.
+// Has reports whether an object need not be stored again. A damaged index may hide one.
 func (s *Set) Has(id git.ID) (bool, error) {
 	if len(s.Packs) == 0 { // This spares the allocation of a source.
 		return s.recents.find(id) != nil, nil
 	}
-	return s.Source(git.Format(s.Packs[0].Format)).Has(id)
+	source := s.Source(git.Format(s.Packs[0].Format))
+	source.Unconfirmed = true
+	return source.Has(id)
 }
 
 // Find implements pack.Singles.

@@ -42,6 +42,8 @@ type Core struct {
 	Unlink func(family string, due map[string]*db.StoredPurge) error
 	// Sweep deletes the files that a repository does not list. It returns maintenance.ErrOvertaken during a repack or a merge.
 	Sweep func(repo string) error
+	// InFlight reports whether a push still needs a pack that DropStaged would delete.
+	InFlight func(repo string, timeMs int64) bool
 	// DropStaged deletes the packs that were staged for a repository by a time.
 	DropStaged func(repo string, timeMs int64) error
 	// Erase destroys the repositories' bytes in the log, and their copies elsewhere.

@@ -86,7 +86,7 @@ func (p *Purger) Finish() (failures error) {
 func (p *Purger) readyByFamily() map[string]map[string]*db.StoredPurge {
 	families := map[string]map[string]*db.StoredPurge{}
 	for repo, purge := range p.All() {
-		if family := protocol.FamilyOf(repo); !purge.Prune {
+		if family := protocol.FamilyOf(repo); !purge.Prune && !p.core.InFlight(repo, purge.TimeMs) {
 			if families[family] == nil {
 				families[family] = map[string]*db.StoredPurge{}
 			}

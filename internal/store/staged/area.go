@@ -6,6 +6,7 @@
 //   - Only a ready pack is durable, and only its files are outside the scratch folder.
 //   - One caller at a time has a pack, from Take to Release.
 //   - A pack's files are never changed once it is ready, so a repository may link them.
+//   - A pack stays while a push in flight holds it. A purge waits for that.
 package staged
 
 import (
@@ -22,6 +23,7 @@ import (
 
 	"quorate/internal/protocol/pb"
 	"quorate/internal/store/disk"
+	"quorate/internal/store/maintenance"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/space"
 )
@@ -43,13 +45,15 @@ type Area struct {
 
 	mu    sync.Mutex
 	byKey map[string]*Pack
+	// held counts, by key, the pushes in flight that need a pack.
+	held map[string]int
 }
 
 // Open finds the packs that were ready before the start, and deletes any that
 // is not whole. It syncs the folder, which the last process may have died before doing.
 // Recorded names the repositories that may still need one.
 func Open(options Options, recorded []string) (*Area, error) {
-	a, owners := &Area{Options: options, byKey: map[string]*Pack{}}, map[string]string{}
+	a, owners := &Area{Options: options, byKey: map[string]*Pack{}, held: map[string]int{}}, map[string]string{}
 	for _, repo := range recorded {
 		owners[disk.NameOf(repo)] = repo
 	}
@@ -121,13 +125,52 @@ func (a *Area) Expire(before time.Time, guard Guard) error {
 	return a.drop(func(p *Pack) bool { return p.used.Before(before) }, guard)
 }
 
-// Purge deletes a repository's packs that had begun to arrive by a time.
-func (a *Area) Purge(repo string, timeMs int64, guard Guard) error {
-	owner := disk.NameOf(repo)
-	return a.drop(func(p *Pack) bool { return strings.HasPrefix(p.key, owner) && p.arrived.UnixMilli() <= timeMs }, guard)
+// Hold keeps a pack, of which nothing may have arrived, until release is called.
+func (a *Area) Hold(repo string, described *pb.Pack) (release func()) {
+	key := keyOf(repo, described)
+	add := func(n int) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if a.held[key] += n; a.held[key] == 0 {
+			delete(a.held, key)
+		}
+	}
+	add(1)
+	return func() { add(-1) }
 }
 
-// drop deletes the packs for which doomed holds, unless they are recorded or being worked on.
+func arrivedBy(repo string, timeMs int64) func(*Pack) bool {
+	owner := disk.NameOf(repo)
+	return func(p *Pack) bool { return strings.HasPrefix(p.key, owner) && p.arrived.UnixMilli() <= timeMs }
+}
+
+// InFlight reports whether a pack is held that Purge would delete.
+func (a *Area) InFlight(repo string, timeMs int64) bool {
+	doomed := arrivedBy(repo, timeMs)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for key := range a.held {
+		if p := a.byKey[key]; p != nil && doomed(p) {
+			return true
+		}
+	}
+	return false
+}
+
+// Purge deletes a repository's packs that had begun to arrive by a time. It returns maintenance.ErrOvertaken while one is held.
+func (a *Area) Purge(repo string, timeMs int64, guard Guard) error {
+	doomed, spared := arrivedBy(repo, timeMs), false
+	err := a.drop(func(p *Pack) bool {
+		spared = spared || doomed(p) && a.held[p.key] > 0
+		return doomed(p)
+	}, guard)
+	if err == nil && spared {
+		return maintenance.ErrOvertaken
+	}
+	return err
+}
+
+// drop deletes the packs for which doomed holds, unless they are recorded, held or being worked on.
 func (a *Area) drop(doomed func(*Pack) bool, guard Guard) error {
 	owners := map[*Pack]string{}
 	a.mu.Lock()
@@ -156,7 +199,7 @@ func (a *Area) dropOne(p *Pack, owner string, doomed func(*Pack) bool, guard Gua
 	err := guard(owner, p, func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		expired = a.byKey[p.key] == p && doomed(p)
+		expired = a.byKey[p.key] == p && doomed(p) && a.held[p.key] == 0
 		if expired {
 			delete(a.byKey, p.key)
 		}

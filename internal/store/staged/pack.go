@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/intake"
 	"quorate/internal/git/pack"
@@ -62,8 +63,43 @@ func (p *Pack) Raw() bool { return p.raw != "" }
 // Ready reports whether the pack is checked and durable, and for which storage id.
 func (p *Pack) Ready() (storageID uint64, ready bool) { return p.storageID, p.ready != "" }
 
-// File reads a ready pack.
-func (p *Pack) File() *pack.File { return p.area.Files.File(p.ready, p.format) }
+// File reads a ready pack. It outlasts the turn, and gives replica.ErrNoPack once the pack has been deleted.
+func (p *Pack) File() *pack.File {
+	open := func(ext string) pack.Reader { return deletable{p.area.Files.Disk.File(p.ready + ext)} }
+	return pack.NewFile(p.ready+objects.PackExt, p.format, open(objects.PackExt), open(objects.IndexExt))
+}
+
+// deletable is a file whose absence is no damage, as it is not a repository's.
+type deletable struct{ pack.Reader }
+
+func (d deletable) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := d.Reader.ReadAt(p, offset)
+	return n, asNoPack(err)
+}
+
+func (d deletable) Size() (int64, error) {
+	size, err := d.Reader.Size()
+	return size, asNoPack(err)
+}
+
+func asNoPack(err error) error {
+	if errors.Is(err, os.ErrNotExist) {
+		return replica.ErrNoPack
+	}
+	return err
+}
+
+// StoredBytes returns what a ready pack adds to its repository's size. That includes the bases with which it was completed.
+func (p *Pack) StoredBytes() (bytes uint64, _ error) {
+	for _, ext := range []string{objects.PackExt, objects.IndexExt} {
+		info, err := p.area.Files.Disk.FS.Stat(p.ready + ext)
+		if err != nil {
+			return 0, err
+		}
+		bytes += uint64(info.Size())
+	}
+	return bytes, nil
+}
 
 // Discard deletes all that there is of the pack.
 func (p *Pack) Discard() {

@@ -75,6 +75,8 @@ func (m *Repo) ReadFields(r *protoread.Reader) {
 			m.Fault = r.Text()
 		case 4:
 			m.Changing = r.Varint() != 0
+		case 5:
+			m.Unchecked = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -75,6 +75,7 @@ func (m *Repo) CloneVT() *Repo {
 	r.Name = m.Name
 	r.Fault = m.Fault
 	r.Changing = m.Changing
+	r.Unchecked = m.Unchecked
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.State }); ok {
 			r.State = vtpb.CloneVT()
@@ -353,6 +354,9 @@ func (this *Repo) EqualVT(that *Repo) bool {
 		return false
 	}
 	if this.Changing != that.Changing {
+		return false
+	}
+	if this.Unchecked != that.Unchecked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -728,6 +732,16 @@ func (m *Repo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unchecked {
+		i--
+		if m.Unchecked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Changing {
 		i--
@@ -1271,6 +1285,9 @@ func (m *Repo) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Changing {
+		n += 2
+	}
+	if m.Unchecked {
 		n += 2
 	}
 	n += len(m.unknownFields)

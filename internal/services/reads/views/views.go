@@ -27,6 +27,8 @@ const (
 	suspectEvery = time.Minute
 )
 
+var errDiverged = errors.New("the replica has diverged, and awaits repair")
+
 // Replica is the node's replica.
 type Replica interface {
 	// Await waits until the replica is current for repo, at position least or later.
@@ -99,6 +101,11 @@ func (o *Opener) Verify(ctx context.Context, repo string) (state *pb.State, err 
 	return state, err
 }
 
+// IsFinding reports whether an error of Verify says something of the replica's data. Any other is a failure of the check.
+func IsFinding(err error) bool {
+	return errors.Is(err, git.ErrDamaged) || errors.Is(err, store.ErrGap) || errors.Is(err, errDiverged)
+}
+
 func (o *Opener) open(repo string, use func(*store.View) error) (err error) {
 	if err := protocol.ValidStoredName(repo); err != nil {
 		return err
@@ -115,7 +122,7 @@ func (o *Opener) open(repo string, use func(*store.View) error) (err error) {
 // trusted returns an error if a row shows that its repository cannot be served.
 func trusted(row *pb.Row) error {
 	if row.GetDiverged() {
-		return errors.New("the replica has diverged, and awaits repair")
+		return errDiverged
 	}
 	if !protocol.IsSealed(row.GetState()) {
 		return fmt.Errorf("%w: its state does not match its id", git.ErrDamaged)

@@ -90,8 +90,10 @@ type Staged struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Disk  uint64                 `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
 	// Set if the pack is rejected.
-	Verdict       pb.Verdict `protobuf:"varint,2,opt,name=verdict,proto3,enum=quorate.protocol.Verdict" json:"verdict,omitempty"`
-	Reason        string     `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Verdict pb.Verdict `protobuf:"varint,2,opt,name=verdict,proto3,enum=quorate.protocol.Verdict" json:"verdict,omitempty"`
+	Reason  string     `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// What the pack adds to the repository's size, or zero if the node has yet to check it.
+	StoredBytes   uint64 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +149,13 @@ func (x *Staged) GetReason() string {
 	return ""
 }
 
+func (x *Staged) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
 var File_internal_services_staging_stagingpb_staging_proto protoreflect.FileDescriptor
 
 const file_internal_services_staging_stagingpb_staging_proto_rawDesc = "" +
@@ -155,11 +164,12 @@ const file_internal_services_staging_stagingpb_staging_proto_rawDesc = "" +
 	"\fStageRequest\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.quorate.streams.AtR\x02at\x12*\n" +
 	"\x04push\x18\x02 \x01(\v2\x16.quorate.protocol.PushR\x04push\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"i\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x8c\x01\n" +
 	"\x06Staged\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x123\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x19.quorate.protocol.VerdictR\averdict\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason2\x8e\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12!\n" +
+	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes2\x8e\x01\n" +
 	"\aStaging\x12A\n" +
 	"\x05Stage\x12\x1d.quorate.staging.StageRequest\x1a\x17.quorate.staging.Staged(\x01\x12@\n" +
 	"\x04Hold\x12\x1d.quorate.staging.StageRequest\x1a\x17.quorate.staging.Staged0\x01B-Z+quorate/internal/services/staging/stagingpbb\x06proto3"

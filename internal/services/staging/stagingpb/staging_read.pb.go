@@ -54,6 +54,8 @@ func (m *Staged) ReadFields(r *protoread.Reader) {
 			m.Verdict = pb.Verdict(r.Varint())
 		case 3:
 			m.Reason = r.Text()
+		case 4:
+			m.StoredBytes = r.Varint()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -62,6 +62,7 @@ func (m *Staged) CloneVT() *Staged {
 	r.Disk = m.Disk
 	r.Verdict = m.Verdict
 	r.Reason = m.Reason
+	r.StoredBytes = m.StoredBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -119,6 +120,9 @@ func (this *Staged) EqualVT(that *Staged) bool {
 		return false
 	}
 	if this.Reason != that.Reason {
+		return false
+	}
+	if this.StoredBytes != that.StoredBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -245,6 +249,11 @@ func (m *Staged) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoredBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Reason) > 0 {
 		i -= len(m.Reason)
 		copy(dAtA[i:], m.Reason)
@@ -314,6 +323,9 @@ func (m *Staged) SizeVT() (n int) {
 	l = len(m.Reason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StoredBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoredBytes))
 	}
 	n += len(m.unknownFields)
 	return n
