@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	etcd "go.etcd.io/etcd/client/v3"
 )
 
 func TestABorrowedValueCountsAtOnceAndUndoesNoLaterWrite(t *testing.T) {
@@ -40,4 +41,19 @@ func TestAFencedWriteDoesNotApplyOnceItsConditionHasEnded(t *testing.T) {
 	})
 	require.ErrorIs(t, err, errYielded)
 	require.Empty(t, hooks.All())
+}
+
+func TestGatewaysThatStoreTheSameBorrowedValueWriteItOnce(t *testing.T) {
+	t.Parallel()
+	open := startEtcd(t)
+	tables := []*Table[bool]{NewTable[bool](open(), "revoked"), NewTable[bool](open(), "revoked")}
+	for _, table := range tables {
+		require.NoError(t, table.Borrow(table.client.View(), map[string]bool{"token": true}))
+	}
+	for _, table := range tables {
+		require.NoError(t, table.StoreBorrowed(t.Context()))
+	}
+	found, _, err := tables[0].client.link.Get(t.Context(), etcd.OpGet(RowKeys+tables[0].prefix+"token"))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, found[0].Kvs[0].Version, "a second write would fail the other gateway's batch")
 }

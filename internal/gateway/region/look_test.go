@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
+	"quorate/internal/gateway/region/regionpb"
 )
 
 // greeted returns a primary with one follower, and a function that has a greeting take some time, end, and be followed by the usual pause.
@@ -71,6 +72,15 @@ func TestARefusalStopsAPrimaryUntilTheOtherRegionIsGone(t *testing.T) {
 		}
 		greet(helloTimeout, context.DeadlineExceeded)
 		require.True(t, r.Leads())
+	})
+}
+
+func TestAPrimaryWithoutALookTellsNoFollowerThatItsStateIsCurrent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := greeted(t)
+		r.standing.Load().members = map[string]types.Member{"cache": {SecretHash: hashOf("the cache's")}}
+		call := newCall(t.Context(), &standing{record: record{Secret: "the cache's"}}, "changes", new(regionpb.ChangesRequest))
+		require.ErrorIs(t, r.serve(nil, call), errSwitching)
 	})
 }
 

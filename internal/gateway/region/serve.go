@@ -58,6 +58,12 @@ func (r *Region) serve(w http.ResponseWriter, call *http.Request) error {
 		connlimit.Identify(call.Context(), "region "+from)
 	}
 	s, term, verb := r.standing.Load(), termOf(call), strings.TrimPrefix(call.URL.Path, LinkPath)
+	if from != "" && verb != "hello" && s.leads() && !r.Leads() { // A follower serves reads on its word.
+		var err error
+		if s, err = r.settled(call.Context()); err != nil {
+			return err
+		}
+	}
 	held := r.Memory.For("region " + from)
 	defer held.Release()
 	call.Body = &questionBody{ReadCloser: call.Body, held: &held, most: r.Memory.Limit() / 2}

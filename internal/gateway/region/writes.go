@@ -88,7 +88,9 @@ func (r *Region) fenceTables(ctx context.Context, table string, write func(clust
 	if err != nil || term == 0 {
 		return err
 	}
-	if s, err := r.hold(ctx, func(s *standing) bool { return !r.isLooking(s) }); err != nil || !s.leads() && s.Yielded != term {
+	s, err := r.hold(ctx, func(s *standing) bool { return !r.isLooking(s) })
+	refused := r.refusal(s) != nil && table != memberTable // Changing the members is how a refusal is ended.
+	if err != nil || refused || !s.leads() && s.Yielded != term {
 		return fmt.Errorf("%w: %w", auth.ErrNotEverywhere, errNotCrossed)
 	}
 	return nil
