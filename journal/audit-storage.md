@@ -51,9 +51,9 @@ A staged pack is always asked, because whether staging succeeds would itself tel
 ## What was left
 
 - A fork's pusher who knows an id can still tell that a relative has the object, for example by naming it as another kind. [forks.md](../docs/forks.md) says so.
-- A fork that fails and a plain repository of the same name get the same storage id if the name's last generation lies in the future. The second would then list the first's links.
-- One entry from a clock far ahead keeps all later history from being trimmed until that time.
-- A fork's set-aside copy on a node that has left the group is deleted for a purge of the fork or of the family's first repository. For a purge of another fork it is only named.
+- A fork that fails and a plain repository of the same name get the same storage id if the name's last generation lies in the future. The second would then list the first's links. Since fixed: `TestAForkAndAPlainRepositoryNeverShareAStorageID`.
+- One entry from a clock far ahead keeps all later history from being trimmed until that time. Since fixed: `TestAnEntryFromTheFutureHoldsUpNoTrim`.
+- A fork's set-aside copy on a node that has left the group is deleted for a purge of the fork or of the family's first repository. For a purge of another fork it is only named. [Since fixed](bugs/orphan-outlives-another-forks-prune.md).
 
 ## The changes to tests
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -175,6 +176,9 @@ func (c *change) putEntry(stored *db.StoredEntry) {
 // addPack lists a pack that came from outside.
 func (c *change) addPack(p objects.Pack) {
 	c.objectChange.AddPack(p)
+	if slices.ContainsFunc(c.objects.Packs, func(q objects.Pack) bool { return mayRepeat(p, q) || mayRepeat(q, p) }) {
+		c.plan(mergeTask)
+	}
 	if protocol.IsFork(c.meta()) || p.Bytes >= max(forks.MinRelinkedBytes, c.objects.Size().Bytes/2) {
 		c.plan(relinkTask)
 	}

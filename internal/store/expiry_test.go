@@ -20,7 +20,7 @@ func TestNothingLeavesHistoryUntilTheClocksAgree(t *testing.T) {
 	n.create(demo, git.SHA1)
 	n.grow(demo, gittest.New(t, git.SHA1), 1)
 	n.keyedPush("key", "refs/heads/a")
-	require.NoError(t, n.quarantine.Keep(demo, func(dir string) error { return n.options.withDefaults().fs.MkdirAll(dir, 0o700) }))
+	require.NoError(t, n.quarantine.Keep(demo, nil, func(dir string) error { return n.options.withDefaults().fs.MkdirAll(dir, 0o700) }))
 	require.NoError(t, n.Sync())
 	latest = time.Now()
 	for _, earliest = range []time.Time{{}, then, latest} {
@@ -48,7 +48,7 @@ func TestACopyMakesRoomOnlyOnATightDiskAndBesideASoundReplica(t *testing.T) {
 		if area.Space.Set(50<<20, 100<<20, 1); c.tight {
 			area.Space.Set(5<<20, 100<<20, 1)
 		}
-		require.NoError(t, area.Keep(demo, func(dir string) error { return n.options.withDefaults().fs.MkdirAll(dir, 0o700) }))
+		require.NoError(t, area.Keep(demo, nil, func(dir string) error { return n.options.withDefaults().fs.MkdirAll(dir, 0o700) }))
 		require.NoError(t, area.MakeRoom(func(repo string) bool { return c.sound && repo == demo }))
 		require.Equal(t, c.goes, area.Empty(), "%+v", c)
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -76,4 +77,18 @@ func TestAFullDiskIsVerifiedWithoutGit(t *testing.T) {
 	require.NoError(t, n.view(demo).Verify(t.Context()))
 	flip(t, n.glob("packs/*/*.thin")[0], middle)
 	require.ErrorIs(t, n.view(demo).Verify(t.Context()), git.ErrDamaged)
+}
+
+func TestObjectsThatARepairAndAPushHaveBothBroughtAreMerged(t *testing.T) {
+	n, client := started(t, Options{})
+	client.Commit("large", "large", noise(2<<20))
+	pushed, meta := n.stageHead(demo, client), n.row(demo).State.Meta
+	plain(client) // Other bytes, of the same objects.
+	copied := client.Pipe([]byte("HEAD\n^HEAD~\n"), "pack-objects", "--revs", "--stdout")
+	require.NoError(t, n.Import(t.Context(), demo, meta.StorageId, meta.Format, bytes.NewReader(copied)))
+	pushed.commit()
+	require.Len(t, n.view(demo).state.objects.Packs, 2)
+	require.NoError(t, n.merge(demo))
+	require.Len(t, n.view(demo).state.objects.Packs, 1)
+	n.requireSound(demo)
 }

@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/base/jobs"
 	"quorate/internal/git/pack"
+	"quorate/internal/store/forks"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/space"
 )
@@ -19,12 +20,12 @@ const (
 
 func fullThinPack(p objects.Pack) bool { return p.Thin() && p.Size().Exceeds(objects.FullThinPack) }
 
+func mayMerge(p objects.Pack) bool { return !p.Thin() && !p.Linked() && !p.Remainder }
+
 // mergeable returns the smallest packs of Git's, so many that each of the others
 // is at least twice as large as they are together, or none. It leaves out the claimed.
 func (st *repoState) mergeable(claimed []objects.Pack) []objects.Pack {
-	packs := st.published().Where(func(p objects.Pack) bool {
-		return !p.Thin() && !p.Linked() && !p.Remainder && !objects.Among(claimed)(p)
-	}).Packs
+	packs := st.published().Where(func(p objects.Pack) bool { return mayMerge(p) && !objects.Among(claimed)(p) }).Packs
 	if len(packs) <= maxLoosePacks {
 		return nil
 	}
@@ -38,6 +39,30 @@ func (st *repoState) mergeable(claimed []objects.Pack) []objects.Pack {
 		bytes += p.Bytes
 	}
 	return packs[:count]
+}
+
+// mayRepeat reports whether a pack from a peer is about as large as another, which a push may have brought while the replica lagged.
+func mayRepeat(copied, other objects.Pack) bool {
+	return copied.BorrowedMs != 0 && copied.Name != other.Name && mayMerge(copied) && mayMerge(other) &&
+		min(copied.Bytes, other.Bytes) >= max(forks.MinRelinkedBytes, copied.Bytes/2, other.Bytes/2)
+}
+
+// repeated returns two packs that have mostly the same objects, or none. It leaves out the claimed.
+func (st *repoState) repeated(claimed []objects.Pack) ([]objects.Pack, error) {
+	packs := st.published().Where(func(p objects.Pack) bool { return !objects.Among(claimed)(p) }).Packs
+	for _, copied := range packs {
+		for _, other := range packs {
+			if !mayRepeat(copied, other) {
+				continue
+			}
+			if repeats, err := copied.IsMostlyIn(other); err != nil {
+				return nil, st.source().Explain(err)
+			} else if repeats {
+				return []objects.Pack{copied, other}, nil
+			}
+		}
+	}
+	return nil, nil
 }
 
 // merge is the routine repack. It indexes a repository's new packs, and copies its small ones into one. It keeps every object.
@@ -62,10 +87,14 @@ func (s *Store) mergeIn(ctx context.Context, name string) error {
 	defer r.merging.Unlock()
 	v, release := r.view().forLongWork()
 	defer release()
-	if inputs := v.state.mergeable(r.claimed); len(inputs) > 0 {
-		return v.rewrite(ctx, inputs)
+	inputs := v.state.mergeable(r.claimed)
+	if len(inputs) == 0 {
+		inputs, err = v.state.repeated(r.claimed)
 	}
-	return nil
+	if len(inputs) == 0 {
+		return err
+	}
+	return v.rewrite(ctx, inputs)
 }
 
 // completeLarge completes a repository's large thin packs. It waits for no merge and no repack, so they do not pile up.

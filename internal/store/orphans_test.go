@@ -143,3 +143,29 @@ func TestAQuarantinedDiskGoesOnceItIsOldOrInTheWayAndAQuorumAnswers(t *testing.T
 		})
 	}
 }
+
+func TestAForksOrphanGoesWithThePruneOfAnotherForkThatItLinksTo(t *testing.T) {
+	const secret, second = "a secret that must go", demo + "~second"
+	n, client := started(t, Options{})
+	plain(client)
+	n.proposeFork().commit()
+	client.Commit("oops", "secret", secret)
+	n.stageHead(demoFork, client).commit()
+	meta := &pb.Meta{Generation: 9, StorageId: 9, Head: main, ForkOf: demoFork}
+	_, _, err := n.Link(second, meta, false)
+	require.NoError(t, err)
+	n.propose(second, &pb.Push{Op: pb.Op_OP_CREATE}, &pb.Outcome{Meta: meta}, nil).commit()
+	now := map[string]*pb.State{demo: n.row(demo).State, demoFork: n.row(demoFork).State.CloneVT(), second: n.row(second).State}
+	v := n.view(second)
+	require.NoError(t, n.setAside(v.r, v.state))
+	require.NoError(t, n.Drop(n.group(demo)))
+	round := func() []string {
+		require.NoError(t, n.quarantine.PurgeOrphans(t.Context(), func(repo string) *pb.State { return now[repo] }))
+		require.NoError(t, n.purge())
+		return n.filesWith(secret)
+	}
+	require.NotEmpty(t, round())
+	now[demoFork].Meta.PurgedMs = 5
+	require.True(t, must(n.Remains(demoFork, now[demoFork], nil)).Purging)
+	require.Empty(t, round())
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"quorate/internal/base/loop"
@@ -39,7 +40,13 @@ func (s *Store) purgeOrphan(name string) error {
 // setAside keeps what can be read of a state for the operator, as a bare repository.
 func (s *Store) setAside(r *repo, st *repoState) error {
 	v := &View{s: s, r: r, state: st}
-	return s.quarantine.Keep(r.name, func(dir string) error { return v.layOut(dir, v.writeRefs, s.linkOrCopy) })
+	var origins []string
+	for _, p := range st.published().Packs {
+		if p.Linked() && !slices.Contains(origins, p.Origin) {
+			origins = append(origins, p.Origin)
+		}
+	}
+	return s.quarantine.Keep(r.name, origins, func(dir string) error { return v.layOut(dir, v.writeRefs, s.linkOrCopy) })
 }
 
 // QuarantineDamaged checks the published storage id's objects and, unless they are

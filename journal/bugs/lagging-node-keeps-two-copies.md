@@ -7,7 +7,7 @@ State: fixed.
 **Cause.** A node got the same pack both with a push and by repair, and listed both. The two files had the same size and different inodes. Routine merges leave large packs alone, so both stayed.
 
 **Fix.** A new pack takes the place of a listed one with the same checksum. To skip the new one would be wrong, as a prune that is under way drops the old.
-Packs that have the same objects in other bytes still wait for a merge.
+A pack from a peer is merged with one of about its size that has most of a sample of its objects: `TestObjectsThatARepairAndAPushHaveBothBroughtAreMerged`.
 
 **Cost.** A pack that is replaced gets its indexes again.
 

@@ -217,6 +217,28 @@ func (f *File) Has(id git.ID) (bool, error) {
 	return found, err
 }
 
+// IsMostlyIn reports whether another pack holds three quarters of a sample of the objects.
+func (f *File) IsMostlyIn(other *File) (bool, error) {
+	const samples = 32
+	x, err := f.tables()
+	if err != nil || x.count == 0 {
+		return false, err
+	}
+	shared := 0
+	for i := range samples {
+		id, err := x.id(i * x.count / samples)
+		if err != nil {
+			return false, err
+		}
+		if held, err := other.Has(id); err != nil {
+			return false, err
+		} else if held {
+			shared++
+		}
+	}
+	return 4*shared >= 3*samples, nil
+}
+
 // Place returns where an object is in the index, if the pack holds it.
 func (f *File) Place(id git.ID) (place int, found bool, _ error) {
 	at, found, err := f.find(id)

@@ -13,8 +13,8 @@ import (
 	"quorate/internal/base/loop"
 )
 
-// Open opens a file for reading by tasks of the event loop. A read that the page cache can answer stays on the loop, and
-// is hidden from Go's scheduler, which would wake its monitor thread. Whatever may wait for the disk detaches first.
+// Open opens a file for reading by tasks of the event loop. A read that the page cache can answer stays on the loop.
+// Whatever may wait for the disk detaches first.
 // The file must not be closed during a read.
 func Open(system vfs.FS, path string, options ...vfs.OpenOption) (vfs.File, error) {
 	loop.Detach()
@@ -70,15 +70,11 @@ func (f *cachedFile) readCached(p []byte, offset int64) (n int, atEnd bool) {
 }
 
 // readNoWait never waits for data. But on recent kernels a miss starts readahead, which may wait for the device's queue or for a file's map
-// of blocks. A hidden call that waits stops the whole process at its next collection, so none is made while the disk may be stalled.
+// of blocks. So Go's scheduler is told of the call: a hidden one that waits stops the whole process at its next collection.
 func readNoWait(fd uintptr, p []byte, offset uint64) (n uintptr, errno unix.Errno) {
 	into, low, high := unix.Iovec{Base: &p[0]}, uintptr(offset), uintptr(offset>>32)
 	into.SetLen(len(p))
-	if writing.Load() > 0 {
-		n, _, errno = unix.Syscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&into)), 1, low, high, unix.RWF_NOWAIT)
-	} else {
-		n, _, errno = unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&into)), 1, low, high, unix.RWF_NOWAIT)
-	}
+	n, _, errno = unix.Syscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&into)), 1, low, high, unix.RWF_NOWAIT)
 	return n, errno
 }
 

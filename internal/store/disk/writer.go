@@ -3,7 +3,6 @@ package disk
 import (
 	"io"
 	"os"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,14 +14,9 @@ import (
 // MaxLoopBytes is the most that a task copies from or to the page cache without detaching. It takes about 100 µs.
 const MaxLoopBytes = 256 << 10
 
-// writing counts the process's calls of WriteDurably that are in progress. While a disk is stalled, it soon stays above zero.
-var writing atomic.Int32
-
 // WriteDurably writes data at an offset, and syncs it, on the caller's own thread.
 // By io_uring a push waited twice as long for the log, and Linux's AIO delays a failover. journal/where-a-push-waits.md has the measurements.
 func (d *Disk) WriteDurably(file vfs.File, data []byte, offset int64) error {
-	writing.Add(1)
-	defer writing.Add(-1)
 	if d.FS != vfs.Default { // It is a test's, which must see every sync.
 		return writeAndSync(file, data, offset)
 	}

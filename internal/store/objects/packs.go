@@ -62,6 +62,9 @@ func (p Pack) IDs() ([]git.ID, error) {
 	return p.file.IDs()
 }
 
+// IsMostlyIn is pack.File.IsMostlyIn for two packs of Git's.
+func (p Pack) IsMostlyIn(other Pack) (bool, error) { return p.file.IsMostlyIn(other.file) }
+
 // Probe reads enough to tell that the pack's files are there and belong together.
 func (p Pack) Probe() (err error) {
 	if !p.Thin() {

@@ -68,10 +68,20 @@ func (a *Area) PurgeOrphans(ctx context.Context, current func(repo string) *pb.S
 		if isDisk(aside) {
 			err = errors.Join(err, a.purgeOrphansOnDisk(ctx, dir, current))
 		} else if name, unread := a.repoOf(aside); unread == nil {
-			err = errors.Join(err, a.purgeAmong(ctx, census{name: {}, protocol.FamilyOf(name): {}}, current))
+			err = errors.Join(err, a.purgeAmong(ctx, a.sourcesOf(aside, name), current))
 		}
 	}
 	return err
+}
+
+// sourcesOf returns the repositories whose objects the copy of one may hold. The copies of earlier releases name no origins.
+func (a *Area) sourcesOf(aside fs.DirEntry, name string) census {
+	sources := census{name: {}, protocol.FamilyOf(name): {}}
+	origins, _ := os.ReadFile(a.path(aside.Name(), originsFile)) // Without them, an erasure names the copy to the operator.
+	for origin := range strings.Lines(string(origins)) {
+		sources[strings.TrimSuffix(origin, "\n")] = purgeLevel{}
+	}
+	return sources
 }
 
 func (a *Area) purgeOrphansOnDisk(ctx context.Context, dir string, current func(string) *pb.State) error {

@@ -107,15 +107,19 @@ func (a *Area) Remains(repo string, held bool, now *pb.State) (folders []string,
 		forks := slices.DeleteFunc(slices.Collect(maps.Keys(repos)), func(name string) bool { return !protocol.MayBeForkOf(name, repo) })
 		own := strings.HasPrefix(child.Name(), disk.NameOf(repo))
 		has := own || len(forks) > 0
-		if isDisk(child) {
+		switch {
+		case isDisk(child):
 			level, listed := repos[repo]
 			purging = purging || orphaned && (err != nil || listed && level.doomedBy(now))
 			has = listed && a.irreplaceable(repo) || slices.ContainsFunc(append(forks, repo), func(name string) bool {
 				_, err := os.Stat(filepath.Join(a.Dir, dir, disk.PacksDir, disk.NameOf(name)))
 				return err == nil
 			})
-		} else if orphaned && (own || has && repo == protocol.FamilyOf(repo) && !a.irreplaceable(forks[0])) { // PurgeOrphans asks after these two.
+		case orphaned && own:
 			purging = purging || purgeLevel{}.doomedBy(now)
+		case orphaned && has && !a.irreplaceable(forks[0]):
+			level, asked := a.sourcesOf(child, forks[0])[repo]
+			purging = purging || asked && level.doomedBy(now)
 		}
 		if has {
 			folders = append(folders, dir)

@@ -30,7 +30,9 @@ const (
 	wholeDisk = "disk"
 	// descriptionFile has the name of a repository that was set aside.
 	descriptionFile = "description"
-	timeLayout      = "20060102T150405"
+	// originsFile names, one to a line, the relatives whose packs such a copy links to.
+	originsFile = "origins"
+	timeLayout  = "20060102T150405"
 )
 
 // Core is what the quarantine needs of its store.
@@ -116,9 +118,17 @@ func (a *Area) MayHave(repo string) bool {
 }
 
 // Keep sets a copy of a repository aside, which layOut makes in a new folder. It keeps what could be read of a damaged one.
-func (a *Area) Keep(repo string, layOut func(dir string) error) error {
+// Origins are the relatives whose packs it links to.
+func (a *Area) Keep(repo string, origins []string, layOut func(dir string) error) error {
 	dir := newPath(a.Dir, disk.NameOf(repo), a.Date())
-	if err := a.fill(dir, repo, layOut); err != nil {
+	err := a.fill(dir, repo, func(dir string) error {
+		err := layOut(dir)
+		if len(origins) == 0 || err != nil && !errors.Is(err, git.ErrDamaged) {
+			return err
+		}
+		return os.WriteFile(filepath.Join(dir, originsFile), []byte(strings.Join(origins, "\n")+"\n"), 0o600)
+	})
+	if err != nil {
 		return err
 	}
 	a.Log.Warn("set a replica's contents aside", "repo", repo, "path", dir)
