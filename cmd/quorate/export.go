@@ -33,12 +33,22 @@ var (
 	errOtherHistory = errors.New("the repository may have been restored, reopened or made anew since, so each of the cluster and this copy may hold pushes that the other lacks")
 )
 
+// unconfirmedError ends an export with an exit code of its own: nothing is known to be wrong with the copy, but it may lack pushes.
+type unconfirmedError struct{}
+
+func (unconfirmedError) ExitCode() int { return 3 }
+
+func (unconfirmedError) Error() string {
+	return "the copy was written, but may lack the last pushes: give --unconfirmed to accept that"
+}
+
 type exportCommand struct {
-	Data string `required:"" type:"existingdir" placeholder:"NODE_DATA" help:"The stopped node's data folder."`
-	Dir  string `type:"path" placeholder:"DIR" help:"Fail unless the cluster in this folder confirms that the replica is current."`
-	JSON bool   `help:"Print JSON."`
-	Name string `arg:"" help:"The repository."`
-	Out  string `arg:"" type:"path" help:"Where to write it: an absent or empty folder."`
+	Data        string `required:"" type:"existingdir" placeholder:"NODE_DATA" help:"The stopped node's data folder."`
+	Dir         string `type:"path" xor:"confirm" placeholder:"DIR" help:"Fail unless the cluster in this folder confirms that the replica is current."`
+	Unconfirmed bool   `xor:"confirm" help:"Exit with 0, and not 3, if nothing confirms that the replica is current."`
+	JSON        bool   `help:"Print JSON."`
+	Name        string `arg:"" help:"The repository."`
+	Out         string `arg:"" type:"path" help:"Where to write it: an absent or empty folder."`
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
@@ -54,6 +64,9 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if exported.Diverged {
 		doubts = append(doubts, errors.New("this replica was outvoted or found damaged, so what was written may be wrong: export another replica"))
 	}
+	if protocol.IsUnfinished(exported.State.Meta) {
+		doubts = append(doubts, errors.New("its restore, its first import or its copy from another region had not finished, so references may be missing or of different states"))
+	}
 	config, err := node.LastConfig(c.Data, c.Name) // The first releases kept no map here.
 	isThisDisk := func(m *pb.Member) bool { return m.Disk == exported.Disk }
 	if err == nil && !slices.ContainsFunc(slices.Concat(config.Members, config.Next), isThisDisk) {
@@ -66,8 +79,12 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	case unconfirmed != nil && c.Dir != "":
 		doubts = append(doubts, fmt.Errorf("the cluster did not confirm that this replica is current: %w", unconfirmed))
 	case unconfirmed != nil:
-		doubts = append(doubts, c.compareFolders(exported.State, config.GetLineage()))
+		majority, err := c.compareFolders(exported, config)
+		if doubts = append(doubts, err); majority && !errors.Is(unconfirmed, errOtherHistory) {
+			unconfirmed = nil
+		}
 	}
+	failure := errors.Join(doubts...)
 	if unconfirmed != nil && !errors.Is(unconfirmed, errBehind) {
 		fmt.Fprintf(os.Stderr, "Not confirmed as current: %v. A replica cannot know of pushes that the others acknowledged without it. "+
 			"To be sure of having them all, export a majority of the replicas, and take the highest position.\n", unconfirmed)
@@ -75,13 +92,17 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	result := struct {
 		store.Exported
 		Confirmed bool `json:"confirmed"`
-	}{exported, unconfirmed == nil}
-	return errors.Join(append(doubts, output(c.JSON, result, func(w io.Writer) {
+	}{exported, unconfirmed == nil && failure == nil}
+	failure = errors.Join(failure, output(c.JSON, result, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote %s at position %d to %s. References: %d\n", c.Name, exported.Position, c.Out, exported.Refs)
 		if errors.Is(unconfirmed, errOtherHistory) {
 			fmt.Fprintf(w, "Keep it: %v.\n", unconfirmed)
 		}
-	}))...)
+	}))
+	if failure == nil && unconfirmed != nil && !c.Unconfirmed {
+		return unconfirmedError{}
+	}
+	return failure
 }
 
 // confirm returns nil if a majority has the references of a state, and errBehind if any replica has later ones. Only that state's own history counts.
@@ -125,13 +146,17 @@ func (c *exportCommand) confirm(ctx context.Context, own *pb.State, config *pb.C
 }
 
 // compareFolders fails if another stopped node's folder has pushes after a state. One that cannot be read shows nothing.
-func (c *exportCommand) compareFolders(own *pb.State, lineage uint64) error {
+// It reports whether the folders without such pushes are a majority of the group, and no folder knows of a later configuration.
+func (c *exportCommand) compareFolders(exported store.Exported, config *pb.Config) (majority bool, _ error) {
+	own, agree, outdated := exported.State, map[uint64]bool{exported.Disk: true}, config == nil
 	_, others := clusterOf(c.Data)
 	for _, data := range others {
-		if config, err := node.LastConfig(data, c.Name); err != nil || config.GetLineage() != lineage {
+		known, err := node.LastConfig(data, c.Name)
+		outdated = outdated || err == nil && (known.GetLineage() != config.GetLineage() || known.GetVersion() > config.GetVersion())
+		if err != nil || known.GetLineage() != config.GetLineage() {
 			continue
 		}
-		row, err := store.StoppedRow(data, c.Name, c.Out)
+		row, disk, err := store.StoppedRow(data, c.Name, c.Out)
 		if err != nil || row.Diverged || row.State.GetMeta().GetStorageId() != own.Meta.StorageId { // A delete and an undelete keep that.
 			continue
 		}
@@ -141,12 +166,13 @@ func (c *exportCommand) compareFolders(own *pb.State, lineage uint64) error {
 			if !protocol.Exists(row.State) {
 				advice = "It is deleted there: start the cluster and undelete it"
 			}
-			return fmt.Errorf("%w: it is at position %d, and %s has other references at %d. %s", errBehind, own.Position, data, position, advice)
+			return false, fmt.Errorf("%w: it is at position %d, and %s has other references at %d. %s", errBehind, own.Position, data, position, advice)
 		case position >= own.Position && row.Recorded != nil:
-			return fmt.Errorf("this replica may be behind: %s has recorded entry %d, which may have been acknowledged", data, position+1)
+			return false, fmt.Errorf("this replica may be behind: %s has recorded entry %d, which may have been acknowledged", data, position+1)
 		}
+		agree[disk] = true
 	}
-	return nil
+	return !outdated && protocol.HasMajority(config, func(m *pb.Member) bool { return agree[m.Disk] }), nil
 }
 
 // clusterOf returns the folder of the cluster for which up made a data folder, and its other nodes' data folders, or nothing.

@@ -81,14 +81,19 @@ func Export(dir, repo, out string) (Exported, error) {
 	return Exported{row.State.Position, len(all), row.Recorded != nil, row.Diverged, row.State, boot.Disk}, nil
 }
 
-// StoppedRow returns a repository's row in a stopped node's data folder. It writes nothing outside scratch.
-func StoppedRow(dir, repo, scratch string) (*pb.Row, error) {
+// StoppedRow returns a repository's row in a stopped node's data folder, and the id of its disk. It writes nothing outside scratch.
+func StoppedRow(dir, repo, scratch string) (_ *pb.Row, disk uint64, _ error) {
 	s, err := Open(Options{Dir: dir, readOnly: true, exportTo: scratch})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer s.Close()
-	return s.Row(repo)
+	boot := &pb.Watermark{}
+	if _, err := s.db.Get([]byte{db.BootKey}, boot); err != nil {
+		return nil, 0, err
+	}
+	row, err := s.Row(repo)
+	return row, boot.Disk, err
 }
 
 // dropUnreached keeps what only a fork's relatives have out of its export.

@@ -1,6 +1,6 @@
-# An export of a replica that is behind exits 0 if no other replica can be asked
+# An export of a replica that was behind exited 0 if no other replica could be asked
 
-State: a limit, in [the guarantees](../../docs/guarantees.md#limits). No fix is possible for a lone disk. It is fixed wherever the folder, those beside it or a running cluster can tell.
+State: fixed. That a lone disk cannot tell stays a [limit](../../docs/guarantees.md#limits), but such an export now exits with 3.
 
 **Found by** reading the manual, which admitted it.
 
@@ -13,7 +13,7 @@ If none did and `quorate up` made the folder, it reads the other stopped nodes' 
 A node that has heard of a later entry and stops before it has recorded that is in the same case: it keeps that word only in memory.
 A node's configuration has no token, so it gives no way to ask.
 
-**Why no fix is possible.** Stop one node of three, and copy its folder. In one run the other two then acknowledge a push, and in another they do not. The copy is the same in both, since it was made before they differ.
+**Why one disk cannot tell.** Stop one node of three, and copy its folder. In one run the other two then acknowledge a push, and in another they do not. The copy is the same in both, since it was made before they differ.
 An export that reads only the copy must give both the same exit code.
 
 | Option | Why not |
@@ -23,8 +23,9 @@ An export that reads only the copy must give both the same exit code.
 | Note on the disk that the node stopped cleanly and current | The others can take a push a moment later |
 | Have the node keep what it has heard of later entries | It hears nothing while it is down or cut off, which is the usual way to be behind |
 
-So the job of an export is one replica, whole. It does that job, and says on standard error, with `--json` too, that the replica is not confirmed as current, why not, and what to do.
+So an export that nothing confirms writes its copy, says why it is not confirmed, and exits with 3, unless it is given `--unconfirmed`. It used to exit with 0.
+The folders of a majority of stopped members also confirm it.
 
-**Cost.** An export waits up to 10 s for a cluster that does not answer. A node cannot start in the moment in which an export reads its folder.
+**Cost.** A script that exports a lone disk needs the flag. An export waits up to 10 s for a cluster that does not answer. A node cannot start in the moment in which an export reads its folder.
 
 **Tests.** `TestExportOfAReplicaThatIsBehindFails` and `TestExportOfADiskThatIsNoMemberFails`. `TestExportOfAReplicaThatIsBehindFailsWithNoCluster` holds that a folder in its place fails, and that a lone copy says what it could not confirm.

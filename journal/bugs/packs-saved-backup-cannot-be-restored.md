@@ -6,8 +6,9 @@ State: fixed.
 
 **Cause.** A bundle's pack had [a delta before its base](clients-fetch-duplicate-base.md), and an earlier bundle had that base too.
 
-**Fix.** Nodes send bases first.
+**Fix.** Nodes send bases first. For the bundles that are saved already, `restore` falls back on `git unpack-objects`, which takes any order.
+An ordinary run [finds them](packs-backup-keeps-wrong-object.md), and starts a chain that stock Git can read.
 
-**Cost.** None beyond that fix's.
+**Cost.** Such a repository is saved whole once more.
 
-**Tests.** `TestABaseComesBeforeItsDeltasHoweverTheyAreStored`.
+**Tests.** `TestABaseComesBeforeItsDeltasHoweverTheyAreStored` and `TestABundleIsJudgedByItsObjects/delta-before-base`.

@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
@@ -37,10 +36,11 @@ func TestAnErrorIsNoAnswer(t *testing.T) {
 func TestFollowing(t *testing.T) {
 	t.Parallel()
 	runAll(t, map[string]func(family){
-		"restart":      aRestartChecksTheFiles,
-		"failed-check": aFailedCheckIsMadeAgain,
-		"unsaved":      aRepositoryThatCannotBeSavedIsListed,
-		"held-family":  aFamilyHoldsUpNoOther,
+		"restart":        aRestartChecksTheFiles,
+		"failed-check":   aFailedCheckIsMadeAgain,
+		"earlier-damage": aDamagedEarlierStateIsReported,
+		"unsaved":        aRepositoryThatCannotBeSavedIsListed,
+		"held-family":    aFamilyHoldsUpNoOther,
 	})
 }
 
@@ -110,18 +110,31 @@ func aFailedLookAtAFileSkipsNoDate(f family) {
 }
 
 // follow starts a run, and returns what stops it.
-func (f family) follow(fault fault) (stop func()) {
+func (f family) follow(fault fault) (stop func() error) {
 	ctx, cancel := context.WithCancel(f.Context())
-	var running sync.WaitGroup
-	running.Go(func() {
-		assert.NoError(f, outcome(f.transfer(fault).Follow(ctx, f.dir, backup.Options{Prefix: f.name})))
-	})
-	stop = func() {
+	ended := make(chan error, 1)
+	go func() {
+		err := outcome(f.transfer(fault).Follow(ctx, f.dir, backup.Options{Prefix: f.name}))
+		if ctx.Err() == nil {
+			f.Errorf("the run has ended by itself: %v", err)
+		}
+		ended <- err
+	}()
+	stop = sync.OnceValue(func() error {
 		cancel()
-		running.Wait()
-	}
-	f.Cleanup(stop)
+		return <-ended
+	})
+	f.Cleanup(func() { _ = stop() }) // A test that cares how it ends has asked.
 	return stop
+}
+
+func (f family) await(event <-chan struct{}) {
+	f.Helper()
+	select {
+	case <-event:
+	case <-time.After(harness.Timeout):
+		f.Fatal("the request was never made")
+	}
 }
 
 // awaitText waits until a file that matches a pattern has some text.
@@ -146,7 +159,7 @@ func aRestartChecksTheFiles(f family) {
 	f.push(parent, "first")
 	stop := f.follow(nil)
 	f.awaitSweep()
-	stop()
+	require.NoError(f, stop())
 	f.lose(f.glob(f.file(parent, "*.bundle"))[0])
 	f.follow(nil)
 	harness.Eventually(f, f.dryRun)
@@ -173,8 +186,8 @@ func aRepositoryThatCannotBeSavedIsListed(f family) {
 	})
 	f.awaitSweep()
 	f.c.Quorate("repo", "create", f.name+"-new")
-	<-refused
-	stop()
+	f.await(refused)
+	require.NoError(f, stop())
 	require.ErrorContains(f, f.dryRun(), "-new: the backup lists it")
 }
 
@@ -190,11 +203,24 @@ func aFamilyHoldsUpNoOther(f family) {
 		}
 		return do()
 	})
-	<-held
+	f.await(held)
 	for _, member := range []string{"~a", "~b", "~c"} { // They are more than the workers.
 		f.fork(member)
 	}
 	for _, file := range []string{"one", "two"} { // The first may overtake the forks.
 		f.awaitText(f.file("-other", "*.bundle"), f.push("-other", file))
 	}
+}
+
+func aDamagedEarlierStateIsReported(f family) {
+	f.push(parent, "first")
+	f.save()
+	earlier := f.glob(f.file(parent, "*.bundle"))[0]
+	f.push(parent, "second")
+	require.NoError(f, f.run(backup.Options{Mode: backup.Full}, nil))
+	f.lose(earlier)
+	stop := f.follow(nil)
+	f.awaitText(filepath.Join(f.dir, "@follow", "checkpoint.json"), `"failed": 1`)
+	f.awaitText(f.file(parent, "*.bundle"), f.push(parent, "third"))
+	require.ErrorContains(f, stop(), "earlier states cannot be restored")
 }

@@ -74,6 +74,10 @@ func aPackThatLacksAnObjectIsNotSaved(f family) {
 	require.Contains(f, f.states(), "latest"+first)
 	f.save()
 	require.Contains(f, f.states(), "latest"+second)
+	for _, file := range f.glob(f.file(parent, "*.bundle")) {
+		_, saved, _ := strings.Cut(string(f.read(file)), "\n\n")
+		f.work.RequireBasesFirst([]byte(saved), true)
+	}
 }
 
 func aSavedBundleThatLacksAnObjectIsNamed(f family) {

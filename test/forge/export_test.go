@@ -77,7 +77,8 @@ func TestExportOfAReplicaThatIsBehindFails(t *testing.T) {
 	c.Stop("node2")
 	export(nil, data, "app").Fails(t, "node3 has other references")
 	export(nil, data, "other", "--dir", c.Dir).Fails(t, "did not confirm")
-	require.Contains(t, export(nil, data, "other").OK(t), `"confirmed": false`)
+	require.Contains(t, export(nil, data, "other").OK(t), `"confirmed": true`, "two stopped nodes of three are a majority")
+	require.Contains(t, export(nil, copied, "other", "--unconfirmed").OK(t), `"confirmed": false`)
 }
 
 func TestExportOfADiskThatIsNoMemberFails(t *testing.T) {
@@ -106,7 +107,7 @@ func TestExportIsNotJudgedByARestoredCluster(t *testing.T) {
 	standby.Quorate("restore", dir)
 	copied, env := filepath.Join(t.TempDir(), "copy"), []string{"QUORATE_URL=" + standby.URLs[0], "QUORATE_TOKEN=" + standby.Token}
 	require.NoError(t, os.CopyFS(copied, os.DirFS(lost.Process("node1").Data)))
-	require.Contains(t, harness.Run(t, env, "export", "--data", copied, "app", t.TempDir()).OK(t), "may hold pushes that the other lacks")
+	require.Contains(t, harness.Run(t, env, "export", "--unconfirmed", "--data", copied, "app", t.TempDir()).OK(t), "may hold pushes that the other lacks")
 	harness.Run(t, nil, "export", "--data", copied, "--dir", standby.Dir, "app", t.TempDir()).Fails(t, "did not confirm")
 }
 

@@ -261,6 +261,9 @@ type Description struct {
 	// Handovers How many of those times are handovers, by `nodes trust --accept-loss`.
 	Handovers uint64 `json:"handovers,omitempty"`
 
+	// InheritedThrough After a switch of regions, the last position that this primary took over. It lacks any later one that another showed before.
+	InheritedThrough uint64 `json:"inherited_through,omitempty"`
+
 	// PositionOffset What restores have added to its position, and reopenings beyond 2⁴⁰ each.
 	PositionOffset uint64 `json:"position_offset,omitempty"`
 	Promoted       Time   `json:"promoted,omitzero"`

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -119,6 +120,29 @@ func TestAFolderIsLockedOnceOrNotAtAll(t *testing.T) {
 	first.Close()
 	require.ErrorContains(t, first.Lock(t.Context()), "cannot lock", "any other failure counts too")
 	require.NoError(t, open(t, dir).Lock(t.Context()))
+}
+
+func TestAClosedFolderIsFreeThoughAChildProcessIsStarting(t *testing.T) {
+	dir, done := t.TempDir(), make(chan struct{})
+	go func() {
+		defer close(done)
+		for range 100 {
+			assert.NoError(t, exec.CommandContext(t.Context(), "true").Run())
+		}
+	}()
+	var err error
+	for running := true; running && err == nil; {
+		b := open(t, dir)
+		err = b.Lock(t.Context())
+		b.Close()
+		select {
+		case <-done:
+			running = false
+		default:
+		}
+	}
+	<-done
+	require.NoError(t, err)
 }
 
 const noSuchKey = "<Error><Code>NoSuchKey</Code></Error>"

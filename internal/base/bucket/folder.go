@@ -178,6 +178,7 @@ func (*folder) OldVersions(context.Context, string) ([]Remnant, error) { return 
 func (*folder) Uploads(context.Context, string) ([]Remnant, error) { return nil, nil }
 
 func (f *folder) Close() {
+	_ = syscall.Flock(int(f.lock.Fd()), syscall.LOCK_UN) // A child process shares the lock until its exec. This fails only if there is none.
 	f.lock.Close()
 	f.root.Close()
 }

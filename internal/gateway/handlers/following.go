@@ -43,7 +43,8 @@ func (s *Server) inRegion(c *call, chosen route) (answered bool, err error) {
 		return false, nil
 	}
 	how := handlingOf(chosen)
-	if c.token.InspectsPush { // The primary holds that push.
+	listsPrimary := chosen.path == "repos" && c.Header.Get(types.PrimaryHeader) == "true"
+	if listsPrimary || c.token.InspectsPush { // The primary holds that push.
 		how = region.Pass
 	} else if strings.HasPrefix(chosen.path, "regions/") && s.Region.IsCutOff() {
 		how = region.Own

@@ -181,7 +181,15 @@ func (s *Server) pruneRepo(c *call) error    { return s.destroy(c, pb.Op_OP_PRUN
 
 // destroy carries out a purge or a prune. The stage goes first, as it may have any of the repository's objects.
 func (s *Server) destroy(c *call, op pb.Op) error {
-	if err := s.destroyStage(c, 0); err != nil {
+	meant, err := c.generation()
+	var state *pb.State
+	if err == nil && meant != 0 {
+		state, _, err = router.Current(c.Context(), s.Cluster, c.repo)
+	}
+	if err == nil && meant == state.GetMeta().GetGeneration() { // Otherwise the write is refused, or gets its key's first answer.
+		err = s.destroyStage(c, 0)
+	}
+	if err != nil {
 		return err
 	}
 	return s.perform(c, op)

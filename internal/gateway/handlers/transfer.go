@@ -32,6 +32,7 @@ func (s *Server) describeRepo(c *call) error {
 	d := types.Description{
 		Summary: summarize(c.repo, state, head.GetName(), c.admin()), Version: versionOf(state), Settings: describedSettings(state.Meta),
 	}
+	d.InheritedThrough = state.Meta.Origin.GetShown()
 	if state.Meta.PurgedMs != 0 {
 		d.Pruned = time.UnixMilli(state.Meta.PurgedMs).UTC()
 	}

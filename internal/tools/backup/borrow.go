@@ -108,7 +108,7 @@ func (t *Transfer) lenderOf(ctx context.Context, family string) (types.Descripti
 	if !absent(err) {
 		return lender, err
 	}
-	for first, err := range t.Client.ReposBy(ctx, types.ListReposParams{Prefix: family + "~", Limit: 1, Partial: true}) {
+	for first, err := range t.Client.ReposBy(ctx, types.ListReposParams{Prefix: family + "~", Limit: 1, Partial: true}, atPrimary(true)) {
 		if err != nil {
 			return lender, err
 		}

@@ -44,6 +44,8 @@ type checkpointFile struct {
 	header
 	Prefix string `json:"prefix,omitempty"`
 	changes.Checkpoint
+	// Failed counts what the last ordinary run has failed on, and has not been put right since.
+	Failed int `json:"failed,omitempty"`
 }
 
 // follower is a run that lasts.
@@ -165,8 +167,12 @@ func (f *follower) saveOne(ctx context.Context, name string) error {
 			err = f.tidyFamily(ctx, protocol.FamilyOf(name))
 		}
 	}
+	mended := suspect && (errors.Is(err, errNoFolder) || err == nil && f.checkRest(ctx, name, v) == nil)
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if mended {
+		f.report.Failed = slices.DeleteFunc(slices.Clone(f.report.Failed), func(failure Failure) bool { return failure.Name == name })
+	}
 	unsaved := errors.Is(err, errNoFolder)
 	if unsaved { // It was deleted before it could be saved.
 		err = nil
@@ -189,6 +195,23 @@ func (f *follower) saveOne(ctx context.Context, name string) error {
 	return nil
 }
 
+// checkRest does what an ordinary run does for a repository besides its visit. A failure here does not put the backup behind.
+func (f *follower) checkRest(ctx context.Context, name string, v visited) (err error) {
+	if f.Mode.verifies() {
+		err = f.verifyKept(ctx, name)
+	}
+	if err == nil && f.hasForks(name) && !isFork(name) {
+		err = f.tidyFamily(ctx, name)
+	}
+	return cmp.Or(err, v.checkEarlier())
+}
+
+func (f *follower) failures() []Failure {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.report.Failed
+}
+
 // sweep leaves the repositories that fail to the feed's reader, which tries them until they are saved.
 func (f *follower) sweep(ctx context.Context, again func(name string)) error {
 	listed, err := f.listAvailable(ctx, f.Prefix)
@@ -197,9 +220,12 @@ func (f *follower) sweep(ctx context.Context, again func(name string)) error {
 	}
 	report, err := f.saveAll(ctx, listed)
 	f.say(report.Notes)
-	if err != nil {
+	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
+	f.mu.Lock() // What is no repository's is tried again anyway, and shows in the progress.
+	f.report.Failed = slices.DeleteFunc(slices.Clone(report.Failed), func(failure Failure) bool { return failure.Name == wholeCluster })
+	f.mu.Unlock()
 	for _, failure := range report.Failed {
 		if f.say([]Note{{failure.Name, failure.Error}}); listed.has(failure.Name) {
 			f.mu.Lock()
@@ -241,14 +267,14 @@ func (f *follower) record(ctx context.Context) {
 			f.fail(fmt.Errorf("another backup has taken over %s", f.folder.Location(".")))
 		}
 		f.say(f.takeNotes())
-		if state := describeProgress(p, err); ctx.Err() == nil && (due || state != said) {
+		if state := describeProgress(p, f.failures(), err); ctx.Err() == nil && (due || state != said) {
 			said = state
 			fmt.Fprintf(f.Progress, "%s %s\n", time.Now().UTC().Format(time.RFC3339), state)
 		}
 	}
 }
 
-func describeProgress(p changes.Progress, err error) string {
+func describeProgress(p changes.Progress, failed []Failure, err error) string {
 	const usualLag = 10 * time.Second
 	state := "The backup is up to date."
 	switch lag := p.Lag(time.Now()); {
@@ -260,6 +286,9 @@ func describeProgress(p changes.Progress, err error) string {
 		state = fmt.Sprintf("The backup is over %v behind.", lag.Truncate(usualLag))
 	case p.Error != "" || err != nil:
 		state = "The backup is falling behind."
+	}
+	if len(failed) > 0 {
+		state += fmt.Sprintf(" Failures in its last check: %d, such as %s: %s.", len(failed), failed[0].Name, failed[0].Error)
 	}
 	if err != nil {
 		p.Error = cmp.Or(p.Error, err.Error())
@@ -275,7 +304,7 @@ func (f *follower) saveCheckpoint(c changes.Checkpoint) error {
 		if _, err := dir.readFile(followDir + "/" + checkpointName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		return putJSON(dir, checkpointName, &checkpointFile{Prefix: f.Prefix, Checkpoint: c})
+		return putJSON(dir, checkpointName, &checkpointFile{Prefix: f.Prefix, Checkpoint: c, Failed: len(f.failures())})
 	})
 }
 

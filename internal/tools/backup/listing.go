@@ -44,22 +44,30 @@ func (t *Transfer) list(ctx context.Context, prefix string, deleted bool) (map[s
 	return t.listBy(ctx, types.ListReposParams{Prefix: prefix, Deleted: deleted})
 }
 
+// listBy lists the primary's repositories, as a follower may lag or hold only some. It adds those that are only in this region.
 func (t *Transfer) listBy(ctx context.Context, params types.ListReposParams) (map[string]types.Summary, error) {
 	found := map[string]types.Summary{}
-	for repo, err := range t.Client.ReposBy(ctx, params) {
-		if err != nil {
-			return nil, err
+	for _, primary := range []bool{true, false} {
+		for repo, err := range t.Client.ReposBy(ctx, params, atPrimary(primary)) {
+			if err != nil {
+				return nil, err
+			} else if _, unsent := protocol.CutUnsent(repo.Name); primary || unsent {
+				found[repo.Name] = repo
+			}
 		}
-		found[repo.Name] = repo
 	}
 	return found, nil
+}
+
+func atPrimary(wanted bool) client.Header {
+	return func(h http.Header) { h.Set(types.PrimaryHeader, fmt.Sprint(wanted)) }
 }
 
 // isEmpty reports whether the cluster has no repository but those whose restore is unfinished.
 // Any group can show that it is not, but it takes all to show that it is.
 func (t *Transfer) isEmpty(ctx context.Context) (bool, error) {
 	empty := func(partial bool) (bool, error) {
-		for repo, err := range t.Client.ReposBy(ctx, types.ListReposParams{Partial: partial}) {
+		for repo, err := range t.Client.ReposBy(ctx, types.ListReposParams{Partial: partial}, atPrimary(true)) {
 			if err != nil || repo.Head != protocol.RestoringHead {
 				return false, err
 			}

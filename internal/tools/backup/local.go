@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -73,6 +74,9 @@ func (l local) contents(ctx context.Context) (c contents, err error) {
 	if err != nil && !answeredNo(err) {
 		return c, err
 	}
+	if err := l.checkRefFolders(ctx); err != nil {
+		return c, fmt.Errorf("some of its references cannot be read: %w", err)
+	}
 	c.refs = parseRefs(listing)
 
 	// Processes are most of a small repository's cost, and a plain one's files say the rest.
@@ -86,6 +90,24 @@ func (l local) contents(ctx context.Context) (c contents, err error) {
 	}
 	c.format, c.head, err = l.describe(ctx)
 	return c, err
+}
+
+// checkRefFolders fails if a folder of references cannot be listed. Git takes such a folder to be empty.
+func (l local) checkRefFolders(ctx context.Context) error {
+	dir := l.Dir
+	if !exists(dir, "refs") || exists(dir, "commondir") {
+		common, err := l.Output(ctx, nil, "rev-parse", "--path-format=absolute", "--git-common-dir")
+		if err != nil {
+			return err
+		}
+		dir = strings.TrimSuffix(string(common), "\n")
+	}
+	return filepath.WalkDir(dir+"/refs/", func(_ string, _ fs.DirEntry, err error) error {
+		if errors.Is(err, fs.ErrNotExist) { // The source may be in use.
+			return nil
+		}
+		return err
+	})
 }
 
 func (l local) describe(ctx context.Context) (format git.Format, head string, _ error) {

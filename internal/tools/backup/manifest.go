@@ -51,6 +51,10 @@ func (m manifest) follows(last manifest) bool {
 	if slices.ContainsFunc(m.Reopened, func(at time.Time) bool { return !slices.ContainsFunc(last.Reopened, at.Equal) }) {
 		return false
 	}
+	// So does a forced switch of regions. Earlier releases did not record what was inherited, but each switch changes the offset too.
+	if m.InheritedThrough != last.InheritedThrough && m.PositionOffset != last.PositionOffset && m.InheritedThrough < last.Position {
+		return false
+	}
 	return m.series() == last.series() && (m.Position > last.Position || m.Version == last.Version)
 }
 

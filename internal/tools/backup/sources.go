@@ -114,6 +114,9 @@ func resolved(name string) string {
 	return absolute
 }
 
+// gitsOwn are the folders that Git and its tools keep in a repository. Any other may hold more repositories, such as a wiki.
+var gitsOwn = []string{"annex", "branches", "custom_hooks", "hooks", "info", "lfs", "logs", "modules", "objects", "refs", "reftable", "rr-cache", "svn", "worktrees"}
+
 // visit searches a path in f.dir, which is inside the folders above.
 func (f *finder) visit(inner string, above []fs.FileInfo) error {
 	full := filepath.Join(f.dir, inner)
@@ -121,6 +124,7 @@ func (f *finder) visit(inner string, above []fs.FileInfo) error {
 	if err == nil && (!info.IsDir() || slices.ContainsFunc(above, func(other fs.FileInfo) bool { return os.SameFile(info, other) })) {
 		return nil
 	}
+	bare := gitDir(full) == full
 	if gitDir(full) != "" {
 		name := path.Join(f.prefix, strings.TrimSuffix(inner, repoSuffix))
 		if other := f.found[name]; other != "" && resolved(gitDir(other)) != resolved(gitDir(full)) {
@@ -128,11 +132,18 @@ func (f *finder) visit(inner string, above []fs.FileInfo) error {
 		} else if other == "" || f.isLinked(other) {
 			f.found[name] = full
 		}
-		return nil
+		if !bare { // What a work tree has inside is its own contents.
+			return nil
+		}
 	}
 	var entries []fs.DirEntry
 	switch {
 	case err != nil:
+	case bare:
+		entries, err = os.ReadDir(full)
+		entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
+			return slices.Contains(gitsOwn, entry.Name()) && !exists(full, entry.Name()+"/objects/pack") || entry.Name() == "HEAD"
+		})
 	case exists(full, "objects/pack"), exists(full, "packed-refs"), exists(full, "HEAD") && (exists(full, "objects") || exists(full, "refs")):
 		err = errors.New("it looks like a repository, but lacks HEAD, objects/ or refs/, so Git cannot read it")
 	default:

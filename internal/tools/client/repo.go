@@ -31,10 +31,10 @@ func (c *Client) Repos(ctx context.Context, prefix string, deleted bool) iter.Se
 }
 
 // ReposBy yields the repositories of every page of a listing.
-func (c *Client) ReposBy(ctx context.Context, params types.ListReposParams) iter.Seq2[types.Summary, error] {
+func (c *Client) ReposBy(ctx context.Context, params types.ListReposParams, headers ...Header) iter.Seq2[types.Summary, error] {
 	return pages(func(after string) ([]types.Summary, string, error) {
 		params.After, params.Limit = after, types.MaxRepoPage
-		page, err := c.ListRepos(ctx, params)
+		page, err := c.ListRepos(ctx, params, headers...)
 		return page.Repos, page.Next, err
 	})
 }

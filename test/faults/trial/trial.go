@@ -74,7 +74,7 @@ func (c *Trial) RequireIdenticalDisks(repos ...string) {
 		for _, node := range Nodes {
 			out, alone := filepath.Join(c.T.TempDir(), "export"), filepath.Join(c.T.TempDir(), node)
 			require.NoError(c.T, os.Symlink(c.Process(node).Data, alone)) // In its place, export would wait for the stopped nodes.
-			harness.Run(c.T, nil, "export", "--data", alone, repo, out).OK(c.T)
+			harness.Run(c.T, nil, "export", "--unconfirmed", "--data", alone, repo, out).OK(c.T)
 			c.Git.Git("--git-dir", out, "fsck", "--strict", "--no-dangling")
 			require.Equal(c.T, served[repo], c.Git.Git("ls-remote", "--refs", out), "%s on %s", repo, node)
 		}

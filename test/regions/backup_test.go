@@ -1,0 +1,49 @@
+package regions_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/tools/relay"
+	"quorate/test/harness"
+)
+
+func TestABackupGoesByThePrimaryAndKeepsWhatAForcedSwitchLost(t *testing.T) {
+	t.Parallel()
+	east, dir := start(t, "--gateways=1"), t.TempDir()
+	west := follow(t, east, &relay.Link{}, "--gateways=1")
+	cache := follow(t, east, &relay.Link{}, "--gateways=1", "--nodes=1", "--replicas=1", "--follow-prefix=ci/")
+	work := east.NewRepo("app")
+	east.NewRepo("quiet")
+	work.Commit("crossed")
+	for _, repo := range []string{"app", "quiet"} {
+		work.Git("push", east.Remote(0, repo), "main")
+	}
+	awaitSameList(t, east, west, "")
+	west.Stop("gateway1")
+	lost := work.Commit("lost")
+	work.Git("push", "origin", "main")
+	require.Contains(t, cache.Quorate("backup", dir), "Saved: 2.")
+
+	killAll(east)
+	killAll(cache)
+	west.Start("gateway1")
+	harness.Eventually(t, func() error {
+		_, err := west.API.GetStatus(t.Context())
+		return err
+	})
+	west.Quorate("promote", "--accept-loss")
+	result := west.Try("backup", dir, "--full", "--keep=0s")
+	result.OK(t)
+	require.Contains(t, result.Stderr, "app: the cluster may have lost pushes")
+	require.NotContains(t, result.Stderr, "quiet")
+	bundles, err := filepath.Glob(filepath.Join(dir, "app.git", "*.bundle"))
+	require.NoError(t, err)
+	saved := ""
+	for _, file := range bundles {
+		saved += work.Git("bundle", "list-heads", file)
+	}
+	require.Contains(t, saved, lost.String())
+}
