@@ -3,6 +3,7 @@ package protocol
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -128,9 +129,9 @@ func RewindsSetBy(e *pb.Entry) (all []*pb.Rewinds) {
 }
 
 // MatchesRewinds reports whether all are exactly the Rewinds of s.
-func MatchesRewinds(s *pb.State, all []*pb.Rewinds) bool {
+func MatchesRewinds(s *pb.State, all iter.Seq[*pb.Rewinds]) bool {
 	var d Digest
-	for _, r := range all {
+	for r := range all {
 		d.Change(r.Ref, nil, HashRewinds(r))
 	}
 	return d == ParseDigest(s.GetRewindsDigest())
@@ -138,5 +139,5 @@ func MatchesRewinds(s *pb.State, all []*pb.Rewinds) bool {
 
 // MatchesSnapshot reports whether a snapshot's state vouches for its references and its Rewinds.
 func MatchesSnapshot(s *pb.Snapshot) bool {
-	return MatchesDigest(s.State, s.Refs) && MatchesRewinds(s.State, s.Rewinds)
+	return MatchesDigest(s.State, s.Refs) && MatchesRewinds(s.State, slices.Values(s.Rewinds))
 }

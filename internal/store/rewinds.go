@@ -48,9 +48,10 @@ func (v *View) allRewinds() (all []*pb.Rewinds, err error) {
 	return all, err
 }
 
-func (v *View) verifyRewinds() error {
-	all, err := v.allRewinds()
-	if err == nil && !protocol.MatchesRewinds(v.state.row.State, all) {
+// verifyRewinds holds one branch's at a time, as each branch that was ever deleted may have some.
+func (v *View) verifyRewinds() (err error) {
+	matches := protocol.MatchesRewinds(v.state.row.State, func(each func(*pb.Rewinds) bool) { err = v.RewindsAfter("", each) })
+	if err == nil && !matches {
 		return fmt.Errorf("%w: what was forced off its branches does not match its digest", git.ErrDamaged)
 	}
 	return err

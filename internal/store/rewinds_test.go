@@ -1,0 +1,71 @@
+package store
+
+import (
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/internal/protocol/pb"
+	"quorate/internal/tools/knownissue"
+)
+
+// growthDuring returns the most by which the live heap grows while work runs.
+func growthDuring(work func()) (most int64) {
+	defer debug.SetGCPercent(debug.SetGCPercent(5))
+	live := func() int64 {
+		sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		metrics.Read(sample)
+		return int64(sample[0].Value.Uint64())
+	}
+	runtime.GC()
+	runtime.GC() // Pools keep their contents through one.
+	before, done := live(), make(chan struct{})
+	go func() {
+		defer close(done)
+		work()
+		runtime.GC()
+	}()
+	for {
+		select {
+		case <-done:
+			return max(most, live()-before)
+		case <-time.After(time.Millisecond):
+			most = max(most, live()-before)
+		}
+	}
+}
+
+func TestTheRecordsOfDeletedBranchesAreNotAllInMemoryAtOnce(t *testing.T) {
+	n, client := newNode(t, Options{}), gittest.New(t, git.SHA1) // Not in parallel, as it measures the whole heap.
+	n.create(demo, git.SHA1)
+	n.grow(demo, client, 1)
+	commits, dates := make([]uint64, 66), make([]int64, 66)
+	for i := range 4 {
+		push, outcome := n.pushOf(demo, fmt.Sprint("refs/heads/", i), client.ID("HEAD"), nil), &pb.Outcome{}
+		for branch := range 10_000 {
+			outcome.Rewound = append(outcome.Rewound, &pb.Rewound{New: &pb.Rewinds{Ref: fmt.Sprint("refs/heads/", i, "/", branch), Commits: commits, Dates: dates}})
+		}
+		n.propose(demo, push, outcome, must(n.view(demo).Check(push, nil, nil))).commit()
+	}
+	require.NoError(t, n.Sync())
+	const bound = 24 << 20 // All of them take twice that.
+	view := n.view(demo)
+	var err error
+	require.Less(t, growthDuring(func() { err = view.verifyRewinds() }), int64(bound))
+	require.NoError(t, err)
+
+	var snapshot *pb.Snapshot
+	grown := growthDuring(func() { snapshot, err = view.Snapshot() })
+	require.NoError(t, err)
+	if runtime.KeepAlive(snapshot); grown >= bound {
+		err = fmt.Errorf("a snapshot holds %d MiB", grown>>20)
+	}
+	knownissue.Expect(t, "landing2-deleted-branches-kept-for-good", "a snapshot holds", err)
+}
