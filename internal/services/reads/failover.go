@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -71,19 +72,23 @@ func (a *attempt) handOver(recv func() (*streamspb.Chunk, error), w *spool.Write
 // failure starts it again elsewhere. If it does not fit, it is returned when the spool is full.
 func (c *Client) spoolFromAny(ctx context.Context, nodes []string, open func(*attempt) (*spool.Reader, error)) (*spool.Reader, error) {
 	var whole *spool.Reader
+	var taken error
 	err := c.fromAny(ctx, nodes, func(a *attempt) error {
 		r, err := open(a)
 		if err != nil {
 			return err
 		}
 		if err := r.Await(ctx); err != nil {
-			r.Close()
-			return err
+			if r.Close(); !errors.Is(err, spool.ErrTaken) {
+				return err
+			}
+			taken = err // That is no failure of the node's.
+			return nil
 		}
 		whole = r
 		return nil
 	})
-	return whole, err
+	return whole, cmp.Or(err, taken)
 }
 
 // fromAny has one node after another try a read until one succeeds.

@@ -69,11 +69,18 @@ func (c *Client) Round(ctx context.Context, f Fetch) (fetched *pb.Fetched, err e
 
 // Pack brings into packs the pack that an answer's Rest asks for, and returns a reader of it.
 func (c *Client) Pack(ctx context.Context, f Fetch, packs *spool.Spool) (*spool.Reader, error) {
-	return c.spoolFromAny(ctx, f.order(), func(a *attempt) (*spool.Reader, error) { return openPack(a, f, packs) })
+	bring := func(shares bool) (*spool.Reader, error) {
+		return c.spoolFromAny(ctx, f.order(), func(a *attempt) (*spool.Reader, error) { return openPack(a, f, packs, shares) })
+	}
+	r, err := bring(true)
+	if errors.Is(err, spool.ErrTaken) {
+		return bring(false)
+	}
+	return r, err
 }
 
-// openPack asks a node what the pack would be, and has it sent unless it is in the spool.
-func openPack(a *attempt, f Fetch, packs *spool.Spool) (*spool.Reader, error) {
+// openPack asks a node what the pack would be, and has it sent unless it shares one that is in the spool.
+func openPack(a *attempt, f Fetch, packs *spool.Spool, shares bool) (*spool.Reader, error) {
 	stream, err := a.stub.Pack(a.ctx)
 	if err != nil {
 		return nil, err
@@ -87,7 +94,11 @@ func openPack(a *attempt, f Fetch, packs *spool.Spool) (*spool.Reader, error) {
 	if len(key.Data) != len(spool.Key{}) {
 		return nil, errors.New("the node did not name the pack")
 	}
-	r, w := packs.OpenSince(f.From.Repo, spool.Key(key.Data), key.Since)
+	var name spool.Key
+	if shares {
+		name = spool.Key(key.Data)
+	}
+	r, w := packs.OpenSince(f.From.Repo, name, key.Since)
 	if w == nil {
 		a.end()
 		return r, nil

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -17,16 +18,24 @@ type Reader struct {
 // ErrClosed ends the reading of an answer that another goroutine has closed.
 var ErrClosed = errors.New("the answer was withdrawn, as its objects have been pruned or purged")
 
+// ErrTaken has a reader ask for an answer of its own. One that has overflowed would go at the speed of another's client.
+var ErrTaken = errors.New("the answer does not fit in the spool, and goes to another reader")
+
 // Since returns the position with which the answer was begun, or zero.
 func (r *Reader) Since() uint64 { return r.answer.since }
 
-// Await waits until the answer is whole or has overflowed, and returns its writer's error.
+// Await waits until the answer is whole or has overflowed, and returns its writer's error or ErrTaken.
 func (r *Reader) Await(ctx context.Context) error {
 	a := r.answer
 	a.spool.mu.Lock()
 	defer a.spool.mu.Unlock()
 	if err := a.wait(ctx, func() bool { return a.ended || a.overflowed }); err != nil {
 		return err
+	}
+	if a.overflowed && a.err == nil {
+		if a.owner = cmp.Or(a.owner, r); a.owner != r {
+			return ErrTaken
+		}
 	}
 	return a.err
 }

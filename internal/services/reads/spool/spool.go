@@ -6,6 +6,8 @@
 //   - An answer's bytes are its head, in memory, then its file, then whatever passes through its tail.
 //   - Nobody waits for room. An answer that finds none overflows: it takes no new
 //     readers, and its writer goes at the speed of the slowest that it has.
+//     Of those that await it, and so have yet to read, it keeps only one.
+//   - A hung disk holds at most maxStoring writers. The other answers overflow.
 //   - A reader is never cut off for being slow.
 //   - Files have no names, so nothing is left behind.
 package spool
@@ -25,6 +27,10 @@ const (
 	headBytes = 16 << 10
 	// maxIdle bounds the answers that are kept without a reader, each of which holds a file open.
 	maxIdle = 512
+	// maxStoring bounds the writers that are in calls to the disk. Nothing interrupts such a call, which holds a thread and the writer's bytes.
+	maxStoring = 32
+	// storeWait is how long a writer waits to be one of them.
+	storeWait = 5 * time.Second
 )
 
 // Key names an answer's content. The zero Key is never shared.
@@ -40,6 +46,7 @@ type Spool struct {
 	dir     string
 	keepFor time.Duration
 	room    func() int64
+	storing chan struct{}
 
 	// mu guards every answer too.
 	mu sync.Mutex
@@ -67,6 +74,9 @@ type answer struct {
 	tail      []byte
 	size      int64
 
+	// owner is the reader whose Await first met the overflow.
+	owner *Reader
+
 	overflowed, ended bool
 	err               error
 	readers           map[*Reader]struct{}
@@ -76,7 +86,7 @@ type answer struct {
 
 // New returns a spool in dir. It keeps a whole answer for keepFor, and room says how many bytes its files may have now.
 func New(dir string, keepFor time.Duration, room func() int64) *Spool {
-	return &Spool{dir: dir, keepFor: keepFor, room: room, shared: map[Key]*answer{}}
+	return &Spool{dir: dir, keepFor: keepFor, room: room, storing: make(chan struct{}, maxStoring), shared: map[Key]*answer{}}
 }
 
 // Open returns a reader, which must be closed. If nobody has begun the answer it returns a writer too, which must be ended.

@@ -2,12 +2,17 @@ package spool
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"quorate/internal/tools/knownissue"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -96,4 +101,49 @@ func TestWriterStopsWithItsLastReader(t *testing.T) {
 	go r.Close()
 	_, err := w.Write(make([]byte, 100_000))
 	require.Error(t, err)
+}
+
+func TestAHungDiskHoldsFewWritersAndOtherAnswersPassIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, thaw, data := testSpool(t, 1<<30), make(chan struct{}), make([]byte, 100_000)
+		defer close(thaw)
+		s.Take = func(uint64) error {
+			<-thaw
+			return errors.New("the disk has failed")
+		}
+		var writers atomic.Int32
+		for range 500 {
+			r, w := s.Open("repo", Key{})
+			writers.Add(1)
+			go func() {
+				defer writers.Add(-1)
+				produce(w, data, nil)
+			}()
+			synctest.Wait()
+			r.Close()
+		}
+		synctest.Wait()
+		require.Less(t, writers.Load(), int32(50))
+
+		r, w := s.Open("repo", Key{})
+		go produce(w, data, nil)
+		got, err := consume(t, r, 0)
+		require.NoError(t, err)
+		require.Equal(t, data, got)
+	})
+}
+
+func TestAStalledReaderHoldsUpNoOtherThatHasBegunToRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := testSpool(t, 0)
+		stalled, w := s.Open("repo", Key{1})
+		defer stalled.Close()
+		other, _ := s.Open("repo", Key{1})
+		defer other.Close()
+		go produce(w, make([]byte, 1<<20), nil)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := io.ReadAll(other.Stream(ctx))
+		knownissue.Expect(t, "full-node-cache-ties-equal-clones", "deadline exceeded", err)
+	})
 }

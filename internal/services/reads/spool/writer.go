@@ -3,6 +3,7 @@ package spool
 import (
 	"context"
 	"os"
+	"time"
 )
 
 // Writer produces an answer. It is for one goroutine.
@@ -16,14 +17,14 @@ type Writer struct {
 func (w *Writer) Context() context.Context { return w.answer.ctx }
 
 func (w *Writer) Write(p []byte) (int, error) {
-	a, room := w.answer, w.answer.spool.room()
+	a := w.answer
 	a.spool.mu.Lock()
 	defer a.spool.mu.Unlock()
 	defer a.changed.Broadcast()
 	n := min(len(p), headBytes-len(a.head))
 	a.head = append(a.head, p[:n]...)
 	a.size += int64(n)
-	if rest := p[n:]; len(rest) > 0 && (a.overflowed || !a.store(rest, room)) {
+	if rest := p[n:]; len(rest) > 0 && (a.overflowed || !a.store(rest)) {
 		if !a.overflowed && w.OnOverflow != nil {
 			w.OnOverflow()
 		}
@@ -49,8 +50,13 @@ func (w *Writer) End(err error) {
 }
 
 // store adds p to the file if there is room. It needs mu, and releases it meanwhile.
-func (a *answer) store(p []byte, room int64) bool {
+func (a *answer) store(p []byte) bool {
 	s, n := a.spool, int64(len(p))
+	room, admitted := a.awaitDisk()
+	if !admitted {
+		return false
+	}
+	defer func() { <-s.storing }()
 	full := func(int) bool { return s.bytes+n > room }
 	s.evictWhile(full)
 	if full(0) {
@@ -81,6 +87,20 @@ func (a *answer) store(p []byte, room int64) bool {
 	a.fileBytes += n
 	a.size += n
 	return true
+}
+
+// awaitDisk takes a place in storing, and measures the room. It needs mu, and releases it meanwhile.
+func (a *answer) awaitDisk() (room int64, admitted bool) {
+	s := a.spool
+	s.mu.Unlock()
+	defer s.mu.Lock()
+	select {
+	case s.storing <- struct{}{}:
+		return s.room(), true
+	case <-a.ctx.Done():
+	case <-time.After(storeWait):
+	}
+	return 0, false
 }
 
 // passThrough hands p to every reader, without keeping it. It needs mu.
