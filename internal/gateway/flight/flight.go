@@ -3,6 +3,7 @@ package flight
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -19,6 +20,7 @@ type Group[K comparable, V any] struct {
 type waiter[V any] struct {
 	woken  loop.Signal
 	result atomic.Pointer[result[V]]
+	left   atomic.Bool
 }
 
 type result[V any] struct {
@@ -46,6 +48,7 @@ func (g *Group[K, V]) Share(ctx context.Context, key K, read func(context.Contex
 			return r.value, r.err
 		}
 	}
+	w.left.Store(true)
 	return none, ctx.Err()
 }
 
@@ -54,6 +57,13 @@ func (g *Group[K, V]) IsReading(key K) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return len(g.waiters[key]) > 0
+}
+
+// IsAwaited reports whether a caller still waits for the read of a key.
+func (g *Group[K, V]) IsAwaited(key K) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.ContainsFunc(g.waiters[key], func(w *waiter[V]) bool { return !w.left.Load() })
 }
 
 func (g *Group[K, V]) end(key K, r *result[V]) {

@@ -272,13 +272,23 @@ func (r *request) next() (*View, error) {
 	case r.suffices(view):
 		return view, nil
 	case view.Covers(r.want) && view.have() > 0 && view.at.IndexIn(r.place.Lineage) > 0:
-		return nil, r.entry.share(r.ctx, ofChanges, r.lasting().readChanges)
+		return nil, r.share(ofChanges, r.lasting().readChanges)
 	case r.triedSpans || !many && r.wantsAll(view):
-		return nil, r.entry.share(r.ctx, ofListing, r.lasting().readAll)
+		return nil, r.share(ofListing, r.lasting().readAll)
 	case r.isWide(view):
-		return nil, r.entry.share(r.ctx, ofListing, r.lasting().readSpansOrAll)
+		return nil, r.share(ofListing, r.lasting().readSpansOrAll)
 	}
 	return r.readSpans()
+}
+
+// share joins a read, or begins one. The read charges for what it takes in, as all its callers may have left by then.
+func (r *request) share(kind sharedRead, read func(context.Context) error) error {
+	c, e := r.cache, r.entry
+	_, err := e.reads.Share(r.ctx, kind, func(ctx context.Context) (struct{}, error) {
+		defer c.keep(e)
+		return struct{}{}, read(ctx)
+	})
+	return err
 }
 
 func (r *request) readSpansOrAll(ctx context.Context) error {
@@ -343,21 +353,26 @@ func (r *request) readAll(ctx context.Context) error {
 	read := readRefs(0)
 	reading, err := r.cache.cluster.Read(ctx, r.place, read)
 	if err == nil && reading.Large {
-		offloop.Run(func() { reading, err = r.cache.listLong(ctx, r.place, reading) })
+		offloop.Run(func() { reading, err = r.listLong(ctx, reading) })
 	}
-	if err != nil {
+	if err != nil || reading == nil {
 		return err
 	}
 	return r.entry.take(read.GetRefs(), reading, r.place.Lineage)
 }
 
 // listLong streams the listing that did not fit in the reading short.
-func (c *Cache) listLong(ctx context.Context, place router.Place, short *pb.Reading) (*pb.Reading, error) {
+// It returns none if every caller has left before its turn. One who joins just then begins another read.
+func (r *request) listLong(ctx context.Context, short *pb.Reading) (*pb.Reading, error) {
+	c := r.cache
 	c.longListings <- struct{}{}
 	defer func() { <-c.longListings }()
+	if !r.entry.reads.IsAwaited(ofListing) {
+		return nil, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	state, all, err := c.lister.Refs(ctx, Source(place))
+	state, all, err := c.lister.Refs(ctx, Source(r.place))
 	reading := &pb.Reading{State: state, Refs: all}
 	// Older commits of the same storage are kept for far longer than a stream takes.
 	if protocol.Exists(state) && state.Meta.EqualVT(short.State.Meta) {

@@ -1,7 +1,6 @@
 package refs
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -60,11 +59,6 @@ const (
 	ofChanges sharedRead = iota
 	ofListing
 )
-
-func (e *entry) share(ctx context.Context, kind sharedRead, read func(context.Context) error) error {
-	_, err := e.reads.Share(ctx, kind, func(ctx context.Context) (struct{}, error) { return struct{}{}, read(ctx) })
-	return err
-}
 
 // confirmation says that place includes every push that was acknowledged before asked.
 type confirmation struct {
