@@ -1,6 +1,7 @@
 package telemetry
 
 import (
+	"bytes"
 	"io"
 	"os"
 	"sync"
@@ -24,7 +25,7 @@ const (
 
 var (
 	droppedLines = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "quorate_log_dropped_lines_total", Help: "Lines left out of the log because it could not keep up.",
+		Name: "quorate_log_dropped_lines_total", Help: "Lines left out of the log because it could not keep up, or could not be written.",
 	})
 	stderr   = &buffered{to: os.Stderr}
 	deferred batch
@@ -109,7 +110,9 @@ func (b *buffered) drain() {
 		lines := b.pending
 		b.pending, b.spare = b.spare, nil
 		b.mu.Unlock()
-		_, _ = b.to.Write(lines) // There is nowhere to report a failure.
+		if n, err := b.to.Write(lines); err != nil {
+			droppedLines.Add(float64(bytes.Count(lines[n:], []byte("\n"))))
+		}
 		b.mu.Lock()
 		if cap(lines) <= maxKeptBytes {
 			b.spare = lines[:0]

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -48,4 +49,25 @@ func TestNobodyWaitsForAStalledLogAndItKeepsWhatItHasRoomFor(t *testing.T) {
 	require.GreaterOrEqual(t, len(all), maxBufferedBytes)
 	require.Less(t, bytes.Count(all, []byte("\n")), lines)
 	require.True(t, bytes.HasSuffix(all, []byte("\"the last\" process=node1\n")))
+}
+
+func TestALogWhoseReaderHasGoneEndsNoProcess(t *testing.T) {
+	const inChild = "QUORATE_TEST_LOG_CHILD"
+	if os.Getenv(inChild) != "" {
+		stop, err := Start(&config.Process{Name: "node1"}, "node")
+		require.NoError(t, err)
+		slog.Warn("nobody reads this")
+		stop()
+		require.HTTPBodyContains(t, routes().ServeHTTP, "GET", "/metrics", nil, "quorate_log_dropped_lines_total 1\n")
+		return
+	}
+	collector, pipe, err := os.Pipe()
+	require.NoError(t, err)
+	defer pipe.Close()
+	collector.Close()
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run="+t.Name())
+	child.Env, child.Stderr = append(os.Environ(), inChild+"=1"), pipe
+	out, err := child.Output()
+	require.NoError(t, err, "%s", out)
+	require.Contains(t, string(out), "--- PASS")
 }

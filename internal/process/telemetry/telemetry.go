@@ -10,7 +10,10 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
+	"os"
+	"os/signal"
 	"runtime/debug"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,6 +38,8 @@ func Version() string {
 // Start sets slog's default logger, which never waits, and serves metrics and profiles until stop is called.
 // Stop also flushes the log.
 func Start(p *config.Process, role string) (stop func(), _ error) {
+	// Go would end the process at a write to a log whose reader has gone. To ignore the signal would have Git inherit that.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	slog.SetDefault(newLogger(p, stderr))
 	buildInfo.WithLabelValues(p.Name, role, Version()).Set(1)
 	promauto.NewGaugeFunc(prometheus.GaugeOpts{
