@@ -47,6 +47,7 @@ func (r *Region) greet(ctx context.Context, a *address) error {
 	if err != nil || a.removed {
 		return err
 	}
+	a.groupsDown.Store(theirs.GroupsDown)
 	switch r.takeHello(a.region, theirs, asked); {
 	case theirs.Refuses:
 		return errRefused

@@ -2,6 +2,7 @@ package region
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -69,4 +70,19 @@ func TestALongCallOfTheLinkCountsAgainstTheMemoryOfRequests(t *testing.T) {
 	others := r.Memory.For("app")
 	require.NoError(t, others.Take(r.Memory.Limit()))
 	require.Equal(t, http.StatusServiceUnavailable, status())
+}
+
+func TestAGatewayThatIsCutOffFromItsNodesIsTheLastChoice(t *testing.T) {
+	as := addresses{all: []*address{{region: "east", url: "cut off"}, {region: "east", url: "a"}, {region: "east", url: "b"}}}
+	as.all[0].groupsDown.Store(4)
+	chosen := func() map[string]bool {
+		urls := map[string]bool{}
+		for key := range 100 {
+			urls[as.choose("east", fmt.Sprint(key)).url] = true
+		}
+		return urls
+	}
+	require.Equal(t, map[string]bool{"a": true, "b": true}, chosen())
+	as.all[1].err, as.all[2].err = errCutOff, errCutOff
+	require.Equal(t, map[string]bool{"cut off": true}, chosen())
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"maps"
+	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -50,6 +51,8 @@ type address struct {
 	stop            context.CancelFunc
 	// hurry has the next greeting sent at once.
 	hurry chan struct{}
+	// groupsDown is how many of its own groups the gateway there last said that it cannot reach.
+	groupsDown atomic.Uint32
 	// err is why the last greeting, or a call since, failed.
 	err error
 	// began and ended are the times of the last greeting, and worked that of the last one that succeeded.
@@ -170,10 +173,21 @@ func (as *addresses) note(a *address, began time.Time, err error) {
 }
 
 // choose returns an address of a region that works, or nil. A key keeps to one, whose caches then serve it.
+// A gateway answers greetings even when it is cut off from its nodes, so only those count that reach the most groups.
 func (as *addresses) choose(region, key string) *address {
 	as.mu.Lock()
 	defer as.mu.Unlock()
-	working := slices.DeleteFunc(slices.Clone(as.all), func(a *address) bool { return a.region != region || a.err != nil })
+	var working []*address
+	fewest := uint32(math.MaxUint32)
+	for _, a := range as.all {
+		switch down := a.groupsDown.Load(); {
+		case a.region != region || a.err != nil:
+		case down < fewest:
+			working, fewest = append(working[:0], a), down
+		case down == fewest:
+			working = append(working, a)
+		}
+	}
 	if len(working) == 0 {
 		return nil
 	}
