@@ -1567,7 +1567,7 @@ components:
       type: object
       additionalProperties: false
       properties:
-        groups: {type: integer, format: uint32, minimum: 0, x-omitempty: false, description: "Can only be doubled, which restarts every node."}
+        groups: {type: integer, format: uint32, minimum: 0, description: "Can only be doubled, which restarts every node."}
         replicas: {type: integer, format: uint32, minimum: 0, x-omitempty: false}
         grace_seconds: {type: integer, format: uint32, minimum: 0, x-omitempty: false}
         moves_per_node: {type: integer, format: uint32, minimum: 0, x-omitempty: false}

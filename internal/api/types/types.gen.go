@@ -211,7 +211,7 @@ type ControlSettings struct {
 	GraceSeconds uint32 `json:"grace_seconds"`
 
 	// Groups Can only be doubled, which restarts every node.
-	Groups       uint32 `json:"groups"`
+	Groups       uint32 `json:"groups,omitempty"`
 	MovesPerNode uint32 `json:"moves_per_node"`
 	Replicas     uint32 `json:"replicas"`
 

@@ -42,26 +42,49 @@ func (s *Server) listRepos(c *call) error {
 	if err := cmp.Or(flagErr, partialErr, err); err != nil {
 		return err
 	}
-	prefix, err := c.listedPrefix()
+	prefix, glob, err := c.listed()
 	if err != nil {
 		return err
 	}
 	if strings.Contains(prefix, "*") || len(prefix) > protocol.MaxRepoNameBytes || len(c.query("after")) > protocol.MaxRepoNameBytes {
 		return invalid("prefix and after must each be the start of a name, with no *")
 	}
-	if err := c.need(prefix+"*", auth.Read); err != nil {
+	if err := c.need(glob, auth.Read); err != nil {
 		return err
 	}
-	page, listing := types.RepoPage{Repos: []types.Summary{}}, inspect.Listing{Prefix: prefix, After: c.query("after"), Limit: limit, Deleted: deleted}
-	page.Next, err = s.listPage(c.Context(), listing, partial, func(name string, state *pb.State) {
-		if c.token.Allows(name, auth.Read) { // A fork of unsent pushes is for admins.
-			page.Repos = append(page.Repos, summarize(name, state, state.Meta.GetHead(), c.token.Allows(name, auth.Admin)))
-		}
-	})
+	listing := inspect.Listing{Prefix: prefix, After: c.query("after"), Limit: limit, Deleted: deleted}
+	page, err := s.readablePage(c, listing, partial)
 	if err != nil {
 		return err
 	}
 	return reply(c, http.StatusOK, page)
+}
+
+// readablePage returns one page of those repositories in a listing that the caller may read.
+func (s *Server) readablePage(c *call, listing inspect.Listing, partial bool) (page types.RepoPage, err error) {
+	page.Repos = []types.Summary{}
+	add := func(name string, state *pb.State) {
+		if c.token.Allows(name, auth.Read) { // A fork of unsent pushes is for admins.
+			page.Repos = append(page.Repos, summarize(name, state, state.Meta.GetHead(), c.token.Allows(name, auth.Admin)))
+		}
+	}
+	if c.token.Allows(listing.Prefix+"*", auth.Read) {
+		page.Next, err = s.listPage(c.Context(), listing, partial, add)
+		return page, err
+	}
+	// The prefix has others' names too, so the page must end on one of the caller's.
+	limit := listing.Limit
+	listing.Limit = max(limit, types.MaxPage)
+	for more := true; more && len(page.Repos) == 0; more = listing.After != "" {
+		if listing.After, err = s.listPage(c.Context(), listing, partial, add); err != nil {
+			return page, err
+		}
+	}
+	if len(page.Repos) > limit || listing.After != "" {
+		page.Repos = page.Repos[:min(len(page.Repos), limit)]
+		page.Next = page.Repos[len(page.Repos)-1].Name
+	}
+	return page, nil
 }
 
 // EachRepo is a feed.Lister.
@@ -118,10 +141,10 @@ func (s *Server) listPage(ctx context.Context, listing inspect.Listing, partial 
 	return next, nil
 }
 
-// listedPrefix returns the query's prefix, or else the one that covers all that the caller may read.
-func (c *call) listedPrefix() (string, error) {
+// listed returns the glob that a listing asks for, and the start of all its names. Without a prefix in the query, that is all that the caller may read.
+func (c *call) listed() (prefix, glob string, _ error) {
 	if prefix := c.query("prefix"); prefix != "" {
-		return prefix, nil
+		return prefix, prefix + "*", nil
 	}
 	var globs []string
 	for _, p := range c.token.Permissions() {
@@ -131,13 +154,14 @@ func (c *call) listedPrefix() (string, error) {
 	}
 	for _, glob := range globs {
 		if !slices.ContainsFunc(globs, func(other string) bool { return !protocol.Glob(glob, other) }) {
-			return strings.TrimSuffix(glob, "*"), nil
+			prefix, _, _ = strings.Cut(glob, "*")
+			return prefix, glob, nil
 		}
 	}
 	if len(globs) > 1 {
-		return "", invalid("this token may read %s, and a listing has one prefix: ask for each in turn", strings.Join(globs, " and "))
+		return "", "", invalid("this token may read %s, and a listing has one prefix: ask for each in turn", strings.Join(globs, " and "))
 	}
-	return "", nil
+	return "", auth.Everything, nil
 }
 
 // listings has the page of each node that answered, and the configurations by which they were asked.
