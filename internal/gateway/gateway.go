@@ -100,6 +100,19 @@ type Session struct {
 	Follows bool
 }
 
+// Repeater is the Conn of a transport over which some clients send a push again by themselves.
+type Repeater interface {
+	// MayRepeat reports whether a client of that name may be doing so now.
+	MayRepeat(agent string) bool
+}
+
+// NoteAgent takes in a name that a pusher gives itself. It has one in HTTP's header and one in the push, and users often replace the first.
+func (s *Session) NoteAgent(agent string) {
+	if conn, ok := s.Conn.(Repeater); ok && conn.MayRepeat(agent) {
+		s.MayBeCopy = true
+	}
+}
+
 // RightsHoldFor spares a request that arrives at once a second check of its rights.
 const RightsHoldFor = 50 * time.Millisecond
 

@@ -62,6 +62,8 @@ type httpConn struct {
 	ended bool
 	// promised says that the status has been sent, and begun that the headers are set.
 	promised, begun bool
+	// proxied is set for a push whose connection may not be its client's own.
+	proxied bool
 }
 
 func (c *httpConn) controller() *http.ResponseController { return http.NewResponseController(c.w) }

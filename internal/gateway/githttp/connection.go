@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/gateway"
 	"quorate/internal/gateway/connlimit"
 )
 
@@ -109,28 +110,28 @@ func (h *Handler) isProxied(r *http.Request) bool {
 
 // noteStep notes the answer to r, or nil if no request follows it. Other clients than Git keep their connections for later commands.
 func (h *Handler) noteStep(r *http.Request, last *step) {
-	if !isGit(r) || h.isProxied(r) {
+	if h.isProxied(r) {
 		return
 	}
-	c := connectionOf(r)
-	c.midway.Store(last)
+	if isGit(r) {
+		connectionOf(r).midway.Store(last)
+	}
 	if last != nil {
-		c.answered.Store(true)
+		connectionOf(r).answered.Store(true)
 	}
 }
 
-// stockGit matches Git's User-Agent. Libraries that borrow its name give no version, or 1.0 or 2.0.
+// stockGit matches what Git calls itself. Libraries that borrow its name give no version, or 1.0 or 2.0.
 var stockGit = regexp.MustCompile(`^git/(\d+\.[1-9]|[3-9])`)
 
-// mayBeCopy reports whether Git may have sent the push r before. A first send mostly follows its advertisement on one connection,
-// and a copy never does. A proxy hides that, so it must close the connection after the advertisement: Git then sends no copy.
-func (h *Handler) mayBeCopy(r *http.Request) bool {
-	return !h.isProxied(r) && !connectionOf(r).answered.Load() && stockGit.MatchString(r.UserAgent())
-}
-
-// sendsUnmarkedCopies reports whether r's client repeats a POST in a way that no connection shows. Java's HttpURLConnection does, on a new one too.
-func sendsUnmarkedCopies(r *http.Request) bool {
-	return strings.HasPrefix(r.UserAgent(), "JGit/") || r.Header[mayBeCopyHeader] != nil
+// MayRepeat implements gateway.Repeater. Git's first send mostly follows its advertisement on one connection, and a copy never does.
+// A proxy hides that, so it must close the connection after the advertisement: Git then sends no copy.
+// Java's HttpURLConnection repeats a POST in a way that no connection shows.
+func (c *httpConn) MayRepeat(agent string) bool {
+	if c.r.UserAgent() == gateway.Agent { // A follower has seen the client's own connection.
+		return c.r.Header[mayBeCopyHeader] != nil
+	}
+	return strings.HasPrefix(agent, "JGit/") || !c.proxied && !connectionOf(c.r).answered.Load() && stockGit.MatchString(agent)
 }
 
 // takePush returns how long the advertisement before a push took, or 0 if there was none.

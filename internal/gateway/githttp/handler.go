@@ -174,8 +174,11 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 			return statusError{http.StatusBadRequest, err.Error()}
 		}
 	}
+	if c.route == &postPush {
+		c.proxied = h.isProxied(c.r)
+		s.NoteAgent(c.r.UserAgent())
+	}
 	if service == gateway.ReceivePack {
-		s.MayBeCopy = c.route == &postPush && (sendsUnmarkedCopies(c.r) || h.mayBeCopy(c.r))
 		s.Prefixes, err = gateway.ParsePrefixes(header[PrefixesHeader]...)
 		if err != nil {
 			return err

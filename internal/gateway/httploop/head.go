@@ -17,7 +17,8 @@ import (
 	"golang.org/x/net/http/httpguts"
 )
 
-// This file parses a request's head into memory that is used again. It accepts what net/http's server does, and the tests compare the two.
+// This file parses a request's head into memory that is used again.
+// It accepts what net/http's server does, but for Transfer-Encoding in HTTP/1.0, and the tests compare the two.
 
 // refusal is the answer to a request that no handler may see.
 type refusal struct {
@@ -173,13 +174,14 @@ func parseField(line []byte) *field {
 func takeFraming(r *http.Request) error {
 	if encodings := r.Header["Transfer-Encoding"]; encodings != nil {
 		delete(r.Header, "Transfer-Encoding")
-		if r.ProtoAtLeast(1, 1) {
-			// With the length, no letter outside ASCII can pass for one of these.
-			if len(encodings) > 1 || len(encodings[0]) != len("chunked") || !strings.EqualFold(encodings[0], "chunked") {
-				return errEncoding
-			}
-			r.TransferEncoding = []string{"chunked"}
+		if !r.ProtoAtLeast(1, 1) { // HTTP/1.0 has no chunks, so a proxy may see another end of the body than this server would.
+			return errMalformed
 		}
+		// With the length, no letter outside ASCII can pass for one of these.
+		if len(encodings) > 1 || len(encodings[0]) != len("chunked") || !strings.EqualFold(encodings[0], "chunked") {
+			return errEncoding
+		}
+		r.TransferEncoding = []string{"chunked"}
 	}
 	if lengths := r.Header["Content-Length"]; lengths != nil {
 		if len(lengths) > 1 {

@@ -139,7 +139,7 @@ func requests() []string {
 		"GET http://a/ HTTP/1.1\r\nHost: b/c\r\n\r\n", "CONNECT a:1 HTTP/1.1\r\n\r\n", "OPTIONS * HTTP/1.1\r\nHost: h\r\n\r\n",
 		"GET / HTTP/2.0\r\nHost: h\r\n\r\n", "GET / HTTP/0.9\r\nHost: h\r\n\r\n", "GET / HTTP/1.2\r\nHost: h\r\n\r\n", "GET /\r\n\r\n",
 		"GET /%zz HTTP/1.1\r\nHost: h\r\n\r\n", "G(T / HTTP/1.1\r\nHost: h\r\n\r\n", "\r\n", "GET / HTTP/1.1\nHost: h\n\n",
-		"POST / HTTP/1.0\r\nConnection: keep-alive\r\n" + chunked + "\r\n" + chunks, "POST / HTTP/1.0\r\n" + expect + "\r\nabc",
+		"POST / HTTP/1.0\r\n" + expect + "\r\nabc",
 		post("/", "A : b\r\n", ""), post("/", "A: b\x00\r\n", ""), post("/", "A: b\x7f\r\n", ""), post("/", "A: b\rc\r\n", ""),
 		post("/", "A: b\r\n c\r\n", ""), post("/", ": b\r\n", ""), post("/", "A\r\n", ""), post("/", "A: \xff\r\n", ""),
 		post("/", "Connection: close\r\n", ""), post("/", "Expect: more\r\n", ""),
@@ -179,6 +179,14 @@ func TestAnswersAreThoseOfNetHTTP(t *testing.T) {
 			require.Equal(t, answers(t, listener.Addr().String(), request), answers(t, own, request))
 		})
 	}
+}
+
+func TestNoRequestHidesInAChunkedBodyOfHTTP10(t *testing.T) {
+	_, address := start(t, settingsFor(behave))
+	text, err := io.ReadAll(dial(t, address, "POST / HTTP/1.0\r\nConnection: keep-alive\r\nTransfer-Encoding: chunked\r\n\r\n"+last))
+	require.NoError(t, err)
+	require.Regexp(t, `^HTTP/1.1 400 `, string(text))
+	require.Equal(t, 1, strings.Count(string(text), "HTTP/1."))
 }
 
 func TestAHangUpCancelsTheRequest(t *testing.T) {

@@ -153,7 +153,8 @@ func (svc *Service) packTooLarge() error {
 
 // readSmall reads until io.EOF, which it returns, or until it should hold no more.
 func readSmall(in io.Reader, s *gateway.Session) ([]byte, error) {
-	data := make([]byte, 0, min(cmp.Or(s.SizeHint, firstReadBytes)+1, firstReadBytes))
+	hint := int(min(s.SizeHint, protocol.MaxInlinePackBytes))
+	data := make([]byte, 0, min(cmp.Or(hint, firstReadBytes)+1, firstReadBytes))
 	for {
 		n, err := in.Read(data[len(data):cap(data)])
 		data = data[:len(data)+n]
@@ -164,7 +165,7 @@ func readSmall(in io.Reader, s *gateway.Session) ([]byte, error) {
 			return data, err
 		}
 		if len(data) == cap(data) {
-			more := min(max(len(data), firstReadBytes, int(s.SizeHint)+1-len(data)), protocol.MaxInlinePackBytes+1-len(data))
+			more := min(max(len(data), firstReadBytes, hint+1-len(data)), protocol.MaxInlinePackBytes+1-len(data))
 			if !s.Memory.TakeSpare(int64(more)) && len(data) >= wire.PackHeaderBytes {
 				return data, nil
 			}

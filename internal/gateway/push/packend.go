@@ -2,8 +2,10 @@ package push
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"io"
+	"iter"
 
 	"github.com/klauspost/compress/flate"
 
@@ -13,18 +15,63 @@ import (
 
 // untilPackEnd returns a reader that ends with the pack that from begins with, for a client that keeps the stream
 // open and waits. It follows the pack's structure, as a damaged pack never shows a checksum that fits. It must be closed.
+//
+// It reads from only during a Read of its own. So no read is left waiting beside the next one who reads the stream.
 func untilPackEnd(from io.Reader, format git.Format) io.ReadCloser {
-	out, in := io.Pipe()
-	go func() {
-		err := skipPack(bufio.NewReaderSize(io.TeeReader(from, in), firstReadBytes), format)
+	p := &packReader{}
+	p.next, p.stop = iter.Pull(func(yield func([]byte) bool) {
+		err := skipPack(bufio.NewReaderSize(&yielding{from: from, yield: yield}, firstReadBytes), format)
 		if _, corrupt := errors.AsType[flate.CorruptInputError](err); corrupt {
 			err = errCorruptEntry
 		} else if errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF
 		}
-		in.CloseWithError(err)
-	}()
-	return out
+		p.end = cmp.Or(err, io.EOF)
+	})
+	return p
+}
+
+// packReader returns the pieces that a coroutine yields, and then end.
+type packReader struct {
+	next  func() ([]byte, bool)
+	stop  func()
+	piece []byte
+	end   error
+}
+
+func (p *packReader) Read(to []byte) (int, error) {
+	if len(p.piece) == 0 {
+		var more bool
+		if p.piece, more = p.next(); !more {
+			return 0, p.end
+		}
+	}
+	n := copy(to, p.piece)
+	p.piece = p.piece[n:]
+	return n, nil
+}
+
+func (p *packReader) Close() error {
+	p.stop()
+	return nil
+}
+
+// yielding is a reader that yields all that it reads. It reads no more once that is refused.
+type yielding struct {
+	from    io.Reader
+	yield   func([]byte) bool
+	stopped bool
+}
+
+func (y *yielding) Read(p []byte) (n int, err error) {
+	if !y.stopped {
+		n, err = y.from.Read(p)
+		y.stopped = n > 0 && !y.yield(p[:n])
+	}
+	if y.stopped {
+		return 0, io.ErrClosedPipe
+	}
+	return n, err
 }
 
 var errCorruptEntry = wire.Error("pack is corrupt: an entry is malformed")

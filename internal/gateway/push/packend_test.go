@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/gateway"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 )
@@ -34,4 +37,32 @@ func TestAPackEndsThoughItsStreamDoesNotAndItsChecksumIsWrong(t *testing.T) {
 			require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 		}
 	}
+}
+
+func TestAPackThatIsGivenUpLeavesNoReaderOnItsStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream, client := io.Pipe()
+		defer client.Close()
+		send := func(text string) { _, _ = io.WriteString(client, text) }
+		go send("PACK")
+		pack := untilPackEnd(stream, git.SHA1)
+		_, err := io.ReadFull(pack, make([]byte, 4))
+		require.NoError(t, err)
+		synctest.Wait()
+		require.NoError(t, pack.Close())
+		go func() {
+			send("the rest")
+			client.Close()
+		}()
+		synctest.Wait()
+		rest, err := io.ReadAll(stream)
+		require.NoError(t, err)
+		require.Equal(t, "the rest", string(rest))
+	})
+}
+
+func TestAPushMayClaimAnyLength(t *testing.T) {
+	data, err := readSmall(strings.NewReader("PACK"), &gateway.Session{SizeHint: math.MaxInt64})
+	require.ErrorIs(t, err, io.EOF)
+	require.Equal(t, "PACK", string(data))
 }

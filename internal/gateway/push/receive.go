@@ -40,6 +40,7 @@ func (svc *Service) Receive(s *gateway.Session) error {
 		receiving.Stop()
 		return err
 	}
+	s.NoteAgent(p.Agent)
 	svc.Advertiser.Pushing(s)
 	w := &write{
 		Service: svc, ctx: s.Ctx, repo: s.Repo, prefixes: s.Prefixes, options: p.Options,

@@ -33,6 +33,7 @@ func (svc *Service) Relay(s *gateway.Session, send func(body io.Reader, size int
 	if len(p.Updates) == 0 {
 		return err
 	}
+	s.NoteAgent(p.Agent)
 	rest, size := io.NopCloser(s), int64(start.Len())
 	if err == nil && p.HasPack() {
 		if s.Stateful {

@@ -2,14 +2,17 @@ package server
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/consensus/router"
+	"quorate/internal/git/wire"
 	"quorate/internal/protocol/pb"
 )
 
@@ -101,4 +104,20 @@ func TestAPossibleCopyOutsideItsPrefixesIsPlainlyRefused(t *testing.T) {
 	for _, ref := range []string{"refs/tags/there", "refs/tags/not"} {
 		require.Contains(t, r.push(smallPack, create(ref)), "ng "+ref+" outside the prefixes")
 	}
+}
+
+func TestGitsCopyIsKnownUnderAnyUserAgent(t *testing.T) {
+	r := newRig(t)
+	r.header.Set("User-Agent", "ci-runner 17.0")
+	r.answer = &router.Answer{Status: router.Refused, Err: router.ErrNoQuorum}
+	pushAs := func(agent string) string {
+		command := wire.Append(nil, fmt.Sprintf("%x %x %s\x00report-status side-band-64k agent=%s", id(0), id(1), trunk, agent))
+		_, report := r.do(http.MethodPost, pushPath, slices.Concat(command, []byte(wire.FlushPacket), smallPack))
+		return report
+	}
+	require.Regexp(t, "outcome unknown: .*no quorum", pushAs("git/2.39.5"))
+	r.client.CloseIdleConnections()
+	r.advertisement()
+	require.Contains(t, pushAs("git/2.39.5"), "ng "+trunk+" no quorum", "on its own connection a push is no copy")
+	require.Regexp(t, "outcome unknown: .*no quorum", pushAs(jgit))
 }

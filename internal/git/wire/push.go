@@ -25,6 +25,8 @@ type Push struct {
 	Options []string
 	// OptionBytes is the memory that Options take.
 	OptionBytes int
+	// Agent is what the client calls itself, if anything.
+	Agent string
 
 	// The capabilities that the client chose.
 	Report, ReportV2, SideBand, Quiet, hasOptions bool
@@ -77,6 +79,10 @@ func (p *Push) choose(capabilities []byte) {
 			p.Quiet = true
 		case "push-options":
 			p.hasOptions = true
+		default:
+			if agent, found := bytes.CutPrefix(name, []byte("agent=")); found {
+				p.Agent = string(agent)
+			}
 		}
 	}
 }
