@@ -31,12 +31,14 @@ type Browser struct {
 	Streams  BrowseStreams
 	Answers  *spool.Spool
 	Erasures Erasures
+	// Suspect has a node verify its replica of a repository. It does not wait for that.
+	Suspect func(repo, node string)
 }
 
 // Browse implements handlers.Repos.
 func (b Browser) Browse(ctx context.Context, repo string, q *pb.Browse, held *admission.Reservation, check func(*pb.State) error) (*pb.Reading, io.ReadCloser, error) {
 	read := &pb.Read{}
-	if q.SizeVT() <= protocol.MaxInlinePackBytes {
+	if q.SizeVT() <= protocol.MaxInlinePackBytes && !makesCommit(q) { // Only a stream goes to a replica of the caller's choice.
 		read.What = &pb.Read_Browse{Browse: q}
 	}
 	var piggyback *pb.Read
@@ -65,12 +67,34 @@ func (b Browser) Browse(ctx context.Context, repo string, q *pb.Browse, held *ad
 	record := request.From(ctx)
 	defer record.Start(request.Read).Stop()
 	question := reads.Question{From: refs.Source(place), Generation: reading.State.Meta.Generation, Subject: record.Subject, Body: encoded}
+	if makesCommit(q) {
+		reading, err = b.compute(ctx, question, take)
+		return reading, nil, err
+	}
 	reading, body, err := b.Streams.Browse(ctx, question, b.Answers, take)
 	if err == nil && body != nil && q.Push == "" { // A push's objects are not stored yet.
 		contents := Contents{Repo: repo, Generation: question.Generation, Roots: reading.Browsed.GetResolved()}
 		b.Erasures.Watch(ctx, contents, func() { _ = body.Close() }) // It only reads.
 	}
 	return reading, body, err
+}
+
+// compute returns the answer on which replicas agree.
+func (b Browser) compute(ctx context.Context, question reads.Question, take func(bytes int64) error) (*pb.Reading, error) {
+	repo := question.From.Repo
+	return poll{
+		config: b.Repos.ConfigOf(repo), current: question.From.Nodes,
+		suspect: func(node string) { b.Suspect(repo, node) },
+		ask: func(ctx context.Context, node string) (*pb.Reading, error) {
+			own := question
+			own.From.Nodes = []string{node}
+			reading, body, err := b.Streams.Browse(ctx, own, b.Answers, take)
+			if err == nil {
+				_ = body.Close() // It only reads.
+			}
+			return reading, err
+		},
+	}.run(ctx)
 }
 
 // isQuick reports whether a question may be answered along with the quorum read. The

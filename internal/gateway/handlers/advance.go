@@ -42,8 +42,7 @@ type advanced struct {
 	position uint64
 }
 
-// advance has one replica compute a commit, and then pushes that to a branch like any other client.
-// The replicas check and vote on the pack, so nothing rests on the one that computed it.
+// advance has two replicas agree on a commit, and then pushes that to a branch like any other client.
 func (s *Server) advance(c *call, update *pb.Update, q *pb.Browse) (advanced, error) {
 	key, keyErr := c.idempotencyKey()
 	generation, generationErr := c.generation()

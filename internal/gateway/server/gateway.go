@@ -61,6 +61,8 @@ type options struct {
 	WatchedFrom func(*pb.Meta) int64
 	// PreReceive returns the cluster's webhook, if it has one. It may be nil.
 	PreReceive func() *pb.Webhook
+	// Suspect is gateway.Browser.Suspect.
+	Suspect func(repo, node string)
 	// Log gets a line for each request, by way of LogLater. Neither should block.
 	Log      *slog.Logger
 	LogLater func(telemetry.Line)
@@ -129,7 +131,7 @@ func assemble(o options) *parts {
 	packs := spool.InDir(cmp.Or(o.Config.Spool, o.Config.State), keepPacksFor, int64(limits.SpoolBytes))
 	packs.IdleFor = types.GatewayPackIdle
 	erasures := gateway.Erasures{Cluster: o.Cluster, Streams: o.Reads}
-	g.Browser = gateway.Browser{Repos: repos, Streams: o.Reads, Answers: packs, Erasures: erasures}
+	g.Browser = gateway.Browser{Repos: repos, Streams: o.Reads, Answers: packs, Erasures: erasures, Suspect: o.Suspect}
 	g.Transfers = gateway.Transfers{Repos: repos, Streams: o.Reads, Packs: packs}
 	fetches := &fetch.Service{Repos: repos, Advertiser: g.advertiser, Streams: o.Reads, Erasures: erasures, Packs: packs, Limits: limits}
 	g.services = gateway.Services{Advertise: g.advertiser.Advertise, Push: g.pushes.Receive, Fetch: fetches.Upload}

@@ -19,6 +19,7 @@ import (
 	"quorate/internal/config"
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
+	"quorate/internal/gateway"
 	"quorate/internal/gateway/connlimit"
 	"quorate/internal/gateway/gitssh"
 	"quorate/internal/gateway/handlers"
@@ -117,6 +118,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 		Config: cfg, Cluster: own.Fenced(cluster), Reads: reads.NewClient(nodes), Stager: staging.NewClient(nodes, slog.Default()), Map: ctl.Map(), Access: access, Rules: ctl.Level,
 		WatchedFrom: ctl.WatchedFrom, Log: slog.Default(), LogLater: telemetry.Later, Tracer: tracer, Signing: commitKeys,
 		Up: up, Backlog: cluster.Backlog, PreReceive: func() *pb.Webhook { return hooks.Get().PreReceive },
+		Suspect: (&gateway.Suspects{Nodes: inspector, Log: slog.Default()}).Add,
 	})
 	ctl.Describe(func() ([]types.Busy, string) { return g.busiest(), g.fault() })
 	rest := handlers.New(handlers.Options{

@@ -67,7 +67,7 @@ func (m *merger) run(ours, theirs git.ID) (git.ID, error) {
 	if d.Behind > 0 {
 		err := m.checkSize(d.Bases[0])
 		if err == nil {
-			tree, err = m.mergeTrees(step{ours, h.Tree(m.ours)}, step{theirs, h.Tree(m.theirs)})
+			tree, err = m.mergeTrees(step{ours, h.Tree(m.ours)}, step{theirs, h.Tree(m.theirs)}, false)
 		}
 		if err != nil {
 			return git.ID{}, err
@@ -102,9 +102,14 @@ type step struct{ commit, tree git.ID }
 
 // mergeTrees merges two commits as in a checkout of ours, adds the new objects, and returns the tree.
 // The repository has the trees of the sides, or they have been added.
-func (m *merger) mergeTrees(ours, theirs step) (git.ID, error) {
+// Roots says that both are root commits. Git may not take any others for unrelated, as it would if damage hid their base.
+func (m *merger) mergeTrees(ours, theirs step, roots bool) (git.ID, error) {
 	if err := m.r.useAttributes(ours.tree, theirs.tree); err != nil {
 		return git.ID{}, err
+	}
+	args := []string{"merge-tree", "--write-tree", "-z", "--name-only", "--no-messages"}
+	if roots {
+		args = append(args, "--allow-unrelated-histories")
 	}
 	var output []byte
 	err := m.r.readGit(nil, func(out *bufio.Reader) (err error) {
@@ -113,8 +118,7 @@ func (m *merger) mergeTrees(ours, theirs step) (git.ID, error) {
 			_, err = io.Copy(io.Discard, out)
 		}
 		return err
-	}, "merge-tree", "--write-tree", "-z", "--name-only", "--no-messages", "--allow-unrelated-histories",
-		ours.commit.String(), theirs.commit.String())
+	}, append(args, ours.commit.String(), theirs.commit.String())...)
 	fields := bytes.SplitN(bytes.TrimSuffix(output, []byte{0}), []byte{0}, 2*MaxChanges)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 && len(output) > 0 {
 		return git.ID{}, conflictIn(fields[1:])

@@ -84,7 +84,7 @@ func (m *merger) pick(onto step, id git.ID, twin bool) (step, error) {
 		if err != nil {
 			return step{}, err
 		}
-		tree, err = m.mergeTrees(step{sibling, onto.tree}, step{id, c.Tree})
+		tree, err = m.mergeTrees(step{sibling, onto.tree}, step{id, c.Tree}, c.FirstParent().IsZero())
 		if err != nil || tree == onto.tree {
 			return onto, err
 		}
