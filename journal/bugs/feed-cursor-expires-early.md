@@ -16,7 +16,8 @@ events with no sign. That is worse than the 410.
 **Tried, and undone.** The disk asked the other replicas what the reader had had. That [skipped events in silence](expired-cursor-skips-silently.md).
 
 **Considered, and not built.** The session could leave such a disk out until a majority of each of its groups, all with marks, had reached their logs' ends, and only then give it a mark.
-That needs the groups which the disk has ever held, and a mistake there skips events in silence. A follower answers a 410 by comparing everything, so the bug costs it only that.
+That needs the groups which the disk has ever held, and a mistake there skips events in silence.
+Asking a majority of every group would avoid that need, but a disk that began at its own trim point would still vouch for events that no page had delivered. A follower answers a 410 by comparing everything, so the bug costs it only that.
 
 **Cost.** None while it is open.
 

@@ -175,10 +175,10 @@ func aFailedCheckIsMadeAgain(f family) {
 }
 
 func aRepositoryThatCannotBeSavedIsListed(f family) {
-	refused, isItsWrite := make(chan struct{}), matching("^PUT .*-new.git/")
+	refused, isItsFolder := make(chan struct{}), matching("-new.git")
 	note := sync.OnceFunc(func() { close(refused) })
 	stop := f.follow(func(request string, do func() error) error {
-		if !isItsWrite(request) {
+		if !isItsFolder(request) {
 			return do()
 		}
 		note()

@@ -30,10 +30,7 @@ func TestABackupGoesByThePrimaryAndKeepsWhatAForcedSwitchLost(t *testing.T) {
 	killAll(east)
 	killAll(cache)
 	west.Start("gateway1")
-	harness.Eventually(t, func() error {
-		_, err := west.API.GetStatus(t.Context())
-		return err
-	})
+	awaitGateway(t, west)
 	west.Quorate("promote", "--accept-loss")
 	result := west.Try("backup", dir, "--full", "--keep=0s")
 	result.OK(t)
@@ -46,4 +43,36 @@ func TestABackupGoesByThePrimaryAndKeepsWhatAForcedSwitchLost(t *testing.T) {
 		saved += work.Git("bundle", "list-heads", file)
 	}
 	require.Contains(t, saved, lost.String())
+}
+
+func TestABackupTakesNoRepositoryForDeletedThatNeverCrossed(t *testing.T) {
+	t.Parallel()
+	east, dir := start(t, "--gateways=1"), t.TempDir()
+	west := follow(t, east, &relay.Link{}, "--gateways=1")
+	west.Stop("gateway1")
+	east.NewRepo("uncrossed")
+	east.Quorate("backup", dir)
+	east.Stop("gateway1")
+	west.Start("gateway1")
+	awaitGateway(t, west)
+	west.Quorate("promote", "--accept-loss")
+	east.Start("gateway1")
+	awaitSameList(t, west, east, "")
+	east.Quorate("status", "--wait=2m")
+	east.Quorate("promote")
+
+	east.NewRepo("purged")
+	east.Quorate("backup", dir)
+	east.Quorate("repo", "purge", "purged", "--yes")
+	east.Quorate("backup", dir)
+	result := east.Try("restore", dir, "--force", "--dry-run")
+	require.Contains(t, result.OK(t), "Would restore: 1.")
+	require.Contains(t, result.Stderr, "uncrossed: would create it")
+}
+
+func awaitGateway(t *testing.T, c *harness.Cluster) {
+	harness.Eventually(t, func() error {
+		_, err := c.API.GetStatus(t.Context())
+		return err
+	})
 }

@@ -827,6 +827,7 @@ components:
             pruned: {$ref: "#/components/schemas/Time"}
             promoted: {$ref: "#/components/schemas/Time"}
             inherited_through: {type: integer, format: int64, minimum: 0, x-go-type: uint64, description: "After a switch of regions, the last position that this primary took over. It lacks any later one that another showed before."}
+            uncrossed: {type: boolean, description: "Nobody deleted it. This region dropped it after a forced switch, as the new primary had never had it."}
             position_offset: {type: integer, format: int64, minimum: 0, x-go-type: uint64, description: "What restores have added to its position, and reopenings beyond 2⁴⁰ each."}
             raised_after: {type: array, items: {type: integer, format: int64, minimum: 0, x-go-type: uint64}, description: "The positions after which a restore made them jump, oldest first. The last 32 are kept."}
             reopened: {type: array, items: {$ref: "#/components/schemas/Time"}, description: "When its group was reopened or handed over, oldest first. Earlier releases recorded no time."}

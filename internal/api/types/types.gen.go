@@ -278,6 +278,9 @@ type Description struct {
 	// Settings An answer has every setting, and a request has those to change.
 	Settings Settings `json:"settings"`
 
+	// Uncrossed Nobody deleted it. This region dropped it after a forced switch, as the new primary had never had it.
+	Uncrossed bool `json:"uncrossed,omitempty"`
+
 	// Version Changes with every write.
 	Version string `json:"version"`
 }

@@ -32,7 +32,10 @@ func (s *Server) describeRepo(c *call) error {
 	d := types.Description{
 		Summary: summarize(c.repo, state, head.GetName(), c.admin()), Version: versionOf(state), Settings: describedSettings(state.Meta),
 	}
-	d.InheritedThrough = state.Meta.Origin.GetShown()
+	origin := state.Meta.Origin
+	d.InheritedThrough = origin.GetShown()
+	// Such a tombstone stands for no entry of a primary, and has had no write but its adoption.
+	d.Uncrossed = d.Purged && origin.GetHeldAt() != 0 && origin.Position == 0 && state.Position == origin.HeldAt+1
 	if state.Meta.PurgedMs != 0 {
 		d.Pruned = time.UnixMilli(state.Meta.PurgedMs).UTC()
 	}

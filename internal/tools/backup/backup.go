@@ -153,7 +153,7 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 
 // visited is what became of one repository.
 type visited struct {
-	changed, live, deleted bool
+	changed, deleted bool
 	// untidy says that there is work for tidyFamily.
 	untidy bool
 	// checkEarlier may take long, and holds up no other job.
@@ -191,10 +191,11 @@ func (s *saver) update(ctx context.Context, f folder, name string, mode Mode, fa
 	switch v.deleted = absent(err) || !now.Deleted.IsZero(); {
 	case v.deleted && mode == trusting:
 		err = errNoIncrement
+	case now.Uncrossed:
+		v.changed, err = s.keep(f, name, types.Summary{}, mode)
 	case v.deleted: // Only a tombstone marks a repository as deleted: an empty cluster must not empty its backup.
 		v.changed, err = s.keep(f, name, now.Summary, mode)
 	case err == nil:
-		v.live = true
 		if v.changed, err = s.save(ctx, f, now, mode, family); absent(err) {
 			err = fmt.Errorf("it was deleted meanwhile: %w", errTransient)
 		}

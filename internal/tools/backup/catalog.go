@@ -30,8 +30,8 @@ type catalog map[string]catalogEntry
 
 type catalogEntry struct {
 	Deleted bool `json:"deleted,omitempty"`
-	// forgotten has amendCatalog remove the entry.
-	forgotten bool
+	// forgotten has amendCatalog remove the entry, and unknown has it keep any that is there.
+	forgotten, unknown bool
 }
 
 var (
@@ -127,8 +127,13 @@ func (s *saver) amendCatalog(entries catalog) error {
 			return err
 		}
 		all := maps.Clone(before.Repos)
-		maps.Copy(all, entries)
-		maps.DeleteFunc(all, func(_ string, entry catalogEntry) bool { return entry.forgotten })
+		for name, entry := range entries {
+			if _, listed := all[name]; entry.forgotten {
+				delete(all, name)
+			} else if !listed || !entry.unknown {
+				all[name] = entry
+			}
+		}
 		if maps.Equal(all, before.Repos) {
 			return nil
 		}

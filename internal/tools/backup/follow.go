@@ -177,7 +177,9 @@ func (f *follower) saveOne(ctx context.Context, name string) error {
 	if unsaved { // It was deleted before it could be saved.
 		err = nil
 	}
-	if closely && (v.live || err == nil) { // One that cannot be saved is listed too, so that a restore misses it aloud.
+	if entry, noted := f.entries[name]; err != nil && (!noted || entry.forgotten) { // So that a restore fails for it by name.
+		f.entries[name] = catalogEntry{unknown: true}
+	} else if err == nil && closely {
 		f.entries[name] = catalogEntry{Deleted: v.deleted, forgotten: unsaved}
 	}
 	if delete(f.saved, name); err != nil {
