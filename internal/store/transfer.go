@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"quorate/internal/base/jobs"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
@@ -78,8 +79,10 @@ func (s *Store) CopyWhole(ctx context.Context, repo string, meta *pb.Meta, forSn
 	}
 	into := &transfer.Receiver{
 		Files: s.objects, Space: &s.space, Dir: dir, StorageID: meta.StorageId, Format: git.Format(meta.Format), Held: v.state.objectsOn(meta.StorageId),
-		Reader: func(size objects.Size) *pack.Source {
-			return readingAll(ctx, &pack.Source{Scratch: v.state.objects.Scratch()}, size)
+		InJob: func(size objects.Size, read func(*pack.Source) error) error {
+			return s.options.Jobs.Run(ctx, jobs.Spec{Class: jobs.Repair, Repo: repo, MemoryBytes: 2 * copyBytes(size)}, func(ctx context.Context) error {
+				return read(readingAll(ctx, &pack.Source{Scratch: v.state.objects.Scratch()}, size))
+			})
 		},
 	}
 	defer into.Close()

@@ -6,8 +6,8 @@ State: fixed.
 
 **Cause.** The writer for few objects read each entry whole, to check it before it copied it.
 
-**Fix.** An entry of over 16 MiB is copied in pieces and checked on the way. After a mismatch the pack is never finished.
+**Fix.** An entry of over 256 KiB is copied in pieces and checked on the way. A first limit of 16 MiB was too high, as the writer holds a whole chain of deltas. After a mismatch the pack is never finished.
 
 **Cost.** None.
 
-**Tests.** `TestALargeFileStaysOffTheHeapAsAnEntryAndAsAFormerVersion`.
+**Tests.** `TestALargeFileStaysOffTheHeapAsAnEntryAndAsAFormerVersion` and `TestAChainOfLongDeltasStaysOffTheHeap`.

@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"cmp"
 	"hash/crc32"
 	"io"
 
@@ -21,14 +22,14 @@ type stored struct {
 
 // Packed returns an object as it is kept. Its stream is on the heap, so one that is longer than MaxHeapBytes gives git.ErrLarge.
 func (s *Source) Packed(id git.ID) (git.Packed, error) {
-	object, err := s.packed(id, nil)
-	if object.tail != nil {
-		return git.Packed{}, git.ErrLarge
-	}
+	held := *s
+	held.MaxBytes = cmp.Or(s.MaxBytes, MaxObjectBytes)
+	object, err := held.packed(id, nil)
 	return object.Packed, s.Explain(err)
 }
 
-// packed is Packed for a stream of any length, unless MaxBytes is set. It reads a single object through a window unless that is nil.
+// packed is Packed, but without MaxBytes it leaves most of a long stream in its file: a writer holds a whole chain of deltas at once.
+// It reads a single object through a window unless that is nil.
 func (s *Source) packed(id git.ID, through *window) (stored, error) {
 	l, err := s.find(id)
 	if err != nil || !l.found() {
@@ -77,12 +78,12 @@ func (s *Source) checkedEntry(l *link, order []uint64) (stored, error) {
 		err = file.mismatch(at.offset)
 	case length <= len(l.Deflated):
 		object.Deflated = l.Deflated[:length]
+	case s.MaxBytes == 0:
+		object.Deflated, err = ReadFull(file.data, int64(l.start), min(length, stretchReadBytes))
 	case length <= MaxHeapBytes:
 		object.Deflated, err = ReadFull(file.data, int64(l.start), length)
-	case s.MaxBytes != 0:
-		err = git.ErrLarge
 	default:
-		object.Deflated, err = ReadFull(file.data, int64(l.start), stretchReadBytes)
+		err = git.ErrLarge
 	}
 	if err != nil {
 		return stored{}, err

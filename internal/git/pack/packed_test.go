@@ -102,3 +102,25 @@ func TestVersionsOfALargeFileStayDeltasWhenTheirBaseIsLeftOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAChainOfLongDeltasStaysOffTheHeap(t *testing.T) {
+	const versions, size = 8, 2 << 20
+	var ids []git.ID
+	store, all := gittest.NewStore(t, git.SHA1), noise(versions*size).Data
+	store.Open(written(t, versions, func(w *pack.Writer) {
+		for data := range slices.Chunk(all, size) {
+			ids = slices.Insert(ids, 0, gittest.Hash(git.SHA1, git.Object{Kind: git.Blob, Data: data}))
+			if len(ids) == 1 {
+				w.Object(ids[0], git.Blob, data)
+				continue
+			}
+			var delta pack.DeltaBuilder
+			delta.Insert(data)
+			w.Delta(ids[0], ids[1], delta.Delta(size))
+		}
+	}))
+	require.Less(t, allocatedBy(func() {
+		_, err := pack.Complete(&store.Source, ids, io.Discard, io.Discard)
+		require.NoError(t, err)
+	}), len(all)/2)
+}

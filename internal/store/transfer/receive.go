@@ -31,8 +31,8 @@ type Receiver struct {
 	Format    git.Format
 	// Held is what the repository has already.
 	Held objects.Set
-	// Reader returns the cache, the scratch folder and the meter with which to read a pack of that size.
-	Reader func(objects.Size) *pack.Source
+	// InJob runs read as a job, with an empty source that is prepared for a pack of that size.
+	InJob func(size objects.Size, read func(*pack.Source) error) error
 
 	next  func() (*Part, error)
 	packs []*Pack
@@ -159,13 +159,14 @@ func (r *Receiver) verifyObjects(p *Pack) error {
 	}
 	data, index := r.Files.Disk.File(paths[objects.PackExt]), r.Files.Disk.File(paths[objects.IndexExt])
 	file := pack.NewFile(paths[objects.PackExt], r.Format, data, index)
-	source := r.Reader(objects.Size{Objects: p.Stored.GetObjects(), Bytes: p.Stored.GetBytes()})
-	source.ObjectFormat, source.Files = r.Format, []*pack.File{file}
-	ids, err := file.IDs()
-	for i := 0; err == nil && i < len(ids); i++ {
-		err = source.Verify(ids[i])
-	}
-	return err
+	return r.InJob(objects.Size{Objects: p.Stored.GetObjects(), Bytes: p.Stored.GetBytes()}, func(source *pack.Source) error {
+		source.ObjectFormat, source.Files = r.Format, []*pack.File{file}
+		ids, err := file.IDs()
+		for i := 0; err == nil && i < len(ids); i++ {
+			err = source.Verify(ids[i])
+		}
+		return err
+	})
 }
 
 // asMismatch puts any damage down to the sender.
