@@ -57,7 +57,7 @@ Each test failed before its fix, except those of the reopening and of `verify`, 
 ## What was left
 
 - A keyed request that got 400, 404 or 422, or a merge that was up to date, is judged afresh when it is sent again. Nothing was written the first time. The docs promised the first answer, and now say this.
-- A gateway whose clock is more than a day past a revoked token's expiry drops that revocation when it next revokes another. The token then works again at the other gateways until it expires.
-- A listing of all references that arrives late can put a gateway's cached view back for one read. Only the opening of protocol 2, which names no reference, could show it, for at most the 500 ms of the lease.
+- A gateway whose clock is more than a day past a revoked token's expiry drops that revocation when it next revokes another. The token then works again at the other gateways until it expires. Since fixed: revocations are kept for good (`TestAClockThatIsAheadEndsNoRevocation`).
+- A listing of all references that arrives late can put a gateway's cached view back for one read. Only the opening of protocol 2, which names no reference, could show it, for at most the 500 ms of the lease. Since fixed: such a view has no lease (`TestAViewThatALateListingPutBackIsNotRecent`).
 - `HEAD` requests get 405, and unknown query parameters are ignored.
 - `GIT_ALLOC_LIMIT` bounds each of Git's allocations, and not their sum.

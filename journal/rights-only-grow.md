@@ -52,7 +52,7 @@ A gateway that nobody answers used to be a case of its own. It is now in doubt l
 **What is left.**
 
 - A list of which half has been removed is dropped, or nothing could change after the loss of two nodes of three. Nobody can tell those nodes from ones that run on behind a partition with a gateway. The guarantees say so.
-- Until the first gateway has written the row, about a second after a cluster's first start or its upgrade, each counts by the nodes that it knows.
+- In a cluster that was [founded without the row](bugs/first-map-has-no-voters.md), each gateway counts by the nodes that it knows until the first has written it, about a second after its start.
 - The restart of one control now ends its verification, where a majority used to carry it on. With over half of the nodes down too, gateways refuse unless one of them kept its lease through the restart.
 - A member that is put back with its clock behind may rejoin without a new term. Control's own Raft depends on that clock in the same way.
 

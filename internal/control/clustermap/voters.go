@@ -25,12 +25,20 @@ const (
 // voters has the lists of nodes that count, the newest last.
 type voters [][]string
 
-// voters returns the lists of the row or, until a gateway has written one, the list that it should have.
+// voters returns the lists of the row or, in a map that was founded without one, the list that it should have.
 func (v *View) voters() (lists voters) {
 	if json.Unmarshal(v.Row(votersRow).GetValue(), &lists) != nil {
 		return voters{v.wantedVoters()}
 	}
 	return lists
+}
+
+// FirstVoters returns the row that must be written with a cluster's first map. A gateway that served without it
+// would count by the nodes that it knew then, of which no writer would know.
+func (v *View) FirstVoters() *Row {
+	row := Revise(votersRow, v.Row(votersRow))
+	row.Value, _ = json.Marshal(v.nextVoters()) // Strings always encode.
+	return row
 }
 
 // wantedVoters chooses by a hash of the names, so that the choice spreads over the zones, and a new node seldom changes it.

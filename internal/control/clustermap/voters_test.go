@@ -106,6 +106,22 @@ func TestAGatewayThatMissedAChangeOfTheNodesConfirmsNoStaleRights(t *testing.T) 
 	}
 }
 
+func TestAGatewayThatHasOnlyTheFirstMapConfirmsNoStaleRights(t *testing.T) {
+	t.Parallel()
+	writer, gateway, nodes := startEtcd(t)(), withoutControl(t, 3), newVotingNodes(t, 5)
+	confirmForGood(writer)
+	require.NoError(t, writer.Amend(t.Context(), func(v *View) ([]*Row, error) { return []*Row{v.FirstVoters()}, nil }))
+	gateway.publish(writer.View().all()...)
+
+	setNode(t, writer, "node4", State_ACTIVE)
+	setNode(t, writer, "node5", State_ACTIVE)
+	writer.AnnounceThrough(nodes.relay(writer, "node3", "node4", "node5"))
+	err := NewTable[bool](writer, "revoked").Put(t.Context(), "token", true)
+	cutOff := nodes.relay(gateway, "node1", "node2")
+	eventually(t, "confirmed without the revocation", func() bool { return cutOff.poll(t.Context()).confirms() })
+	require.ErrorIs(t, err, auth.ErrNotEverywhere)
+}
+
 func TestNewVotersGetTheChangesThatOnlyOldOnesHad(t *testing.T) {
 	t.Parallel()
 	writer, nodes := startEtcd(t)(), newVotingNodes(t, 5)

@@ -97,8 +97,9 @@ func (f *founder) try(ctx context.Context) error {
 		Format: clustermap.Format, Id: f.id, Groups: f.config.Groups, Replicas: uint32(f.config.Replicas), Level: levelOfNodes(at.View),
 		GraceSeconds: uint32(defaultGrace.Seconds()), MovesPerNode: defaultMovesPerNode, TrustDisks: f.config.TrustDisks,
 	}
-	view, _ := at.View.With([]*clustermap.Row{row})
-	writes := append(checkpoint(f.config, view), clustermap.Put(row), clustermap.TouchHead())
+	voters := at.View.FirstVoters()
+	view, _ := at.View.With([]*clustermap.Row{row, voters})
+	writes := append(checkpoint(f.config, view), clustermap.Put(row), clustermap.Put(voters), clustermap.TouchHead())
 	if reply, err := f.link.Txn(ctx, append(at.Current(), mapless...), writes...); err != nil || !reply.Succeeded {
 		return cmp.Or(err, errOvertaken)
 	}

@@ -1,6 +1,7 @@
 package copier
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/protocol/pb"
+	"quorate/internal/tools/knownissue"
 	"quorate/internal/tools/nodetest"
 )
 
@@ -40,4 +42,23 @@ func TestAHistoryThatASnapshotCutShortIsMadeWholeFromTheOneReplicaThatCan(t *tes
 		require.True(t, c.holds(c.B, replaced))
 		c.RequireSound(c.B)
 	}
+}
+
+func TestAReplicaWhoseHistoryIsStillShortCallsNoKeyUnused(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, git.SHA1)
+	c.Publish(nodetest.Repo, &pb.Push{Op: pb.Op_OP_UPDATE, Key: "key"}, &pb.Outcome{}, nil, []*nodetest.Node{c.C})
+	snapshot, err := c.peers[c.B].Snapshot("c", nodetest.Repo, c.Row(c.B))
+	require.NoError(t, err)
+	snapshot.Entries = nil
+	require.NoError(t, c.B.Store.Install(nodetest.Repo, snapshot))
+
+	view, err := c.B.Store.Read(nodetest.Repo)
+	require.NoError(t, err)
+	defer view.Close()
+	var broken error
+	if first, _, err := view.Keyed("key"); first == nil && err == nil {
+		broken = errors.New("the key counts as unused")
+	}
+	knownissue.Expect(t, "short-history-forgets-keys", "counts as unused", broken)
 }
