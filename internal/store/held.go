@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"io"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -72,7 +71,7 @@ func (v *View) addPush(repo *browse.Repo, id string, small bool) error {
 		}
 	}
 	published := repo.GitDir
-	repo.GitDir = func() (string, io.Closer, error) {
+	repo.GitDir = func() (string, browse.Dir, error) {
 		dir, remove, err := published()
 		if err != nil {
 			return "", nil, err

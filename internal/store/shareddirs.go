@@ -1,7 +1,6 @@
 package store
 
 import (
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"quorate/internal/git"
+	"quorate/internal/git/browse"
 	"quorate/internal/git/pack"
 	"quorate/internal/store/gitdir"
 	"quorate/internal/store/objects"
@@ -45,7 +45,7 @@ type sharedDir struct {
 }
 
 // sharedGitDir returns a folder that has those objects, and must not be written to.
-func (v *View) sharedGitDir(needs []git.ID) (string, io.Closer, error) {
+func (v *View) sharedGitDir(needs []git.ID) (string, browse.Dir, error) {
 	if d := v.s.sharedDirs.newest(v.r.name, v.state.era); d != nil {
 		if d.has(v.state.format(), needs) {
 			return d.Path, d, nil

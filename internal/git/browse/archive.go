@@ -1,6 +1,7 @@
 package browse
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -54,10 +55,10 @@ func (r *reader) archive(rev object, p path, question *pb.Browse) error {
 	}
 	r.Body = func(ctx context.Context, w io.Writer) error {
 		if !compressed {
-			return writeArchive(ctx, g, args, w)
+			return r.writeArchive(ctx, g, args, w)
 		}
 		zipped := gzip.NewWriter(w)
-		if err := writeArchive(ctx, g, args, zipped); err != nil {
+		if err := r.writeArchive(ctx, g, args, zipped); err != nil {
 			return err
 		}
 		return zipped.Close()
@@ -99,12 +100,13 @@ func (r *reader) prepareArchive(rev object, p path, question *pb.Browse) error {
 	return err
 }
 
-func writeArchive(ctx context.Context, g stock.Git, args []string, w io.Writer) error {
+func (r *reader) writeArchive(ctx context.Context, g stock.Git, args []string, w io.Writer) error {
 	ctx, cancel := jobs.WithTimeout(ctx, ArchiveTimeout)
 	defer cancel()
 	cmd := g.Command(ctx, args...)
 	cmd.Stdout = &bounded{w, MaxArchiveBytes}
-	return stock.RunNice(cmd)
+	err := stock.RunNice(cmd)
+	return cmp.Or(r.heedComplaints(ctx, cmd), err)
 }
 
 type bounded struct {

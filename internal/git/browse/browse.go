@@ -66,11 +66,20 @@ type Repo struct {
 	// CommitGraph returns the contents of Git's commit-graph file, or nothing.
 	CommitGraph func() []byte
 	// GitDir makes a bare repository with Source's objects and no references, which may be written to.
-	GitDir func() (path string, remove io.Closer, err error)
+	GitDir func() (path string, dir Dir, err error)
 	// SharedGitDir is GitDir for reading only. The folder may be older than Source, but has all that needs reach.
-	SharedGitDir func(needs []git.ID) (path string, release io.Closer, err error)
+	SharedGitDir func(needs []git.ID) (path string, dir Dir, err error)
+	// VerifyIndexes checks the indexes of Source's packs, and VerifyPacks the packs too. Both trust a recent check of a large file.
+	VerifyIndexes, VerifyPacks func() error
 
 	effort Effort
+}
+
+// Dir is one use of a folder for stock Git.
+type Dir interface {
+	io.Closer
+	// VerifyFiles checks all its packs and indexes.
+	VerifyFiles(context.Context) error
 }
 
 // Answer is the answer to a question. It does not depend on its Repo staying open, and must be closed.
@@ -128,9 +137,12 @@ type reader struct {
 	needs  []git.ID
 	// gitBytes, unless zero, lowers the memory that Git gets, apart from what it needs for each object.
 	gitBytes uint64
-	// index and dir are set on first use.
-	index    *index
-	dir      string
+	// index, dir and packs are set on first use. Packs is the folder from which dir has its objects.
+	index *index
+	dir   string
+	packs Dir
+	// verified says that all the files of packs have been checked.
+	verified bool
 	workTree workTree
 	mailmap  mailmap.Map
 	// listed has the places of the commits in Browsed.Commits, and listedBytes their size.
@@ -189,7 +201,7 @@ func (r *reader) maxSteps() int {
 
 func (r *reader) answer(q *pb.Browse) error {
 	defer r.chargeIndex()
-	err := r.dispatch(q)
+	err := r.unlessMisled(r.dispatch(q))
 	if f, ok := errors.AsType[*failure](err); ok {
 		r.Browsed = &pb.Browsed{Failure: f.kind, Reason: f.reason, Conflicts: f.conflicts, Resolved: r.Resolved}
 		return nil

@@ -2,8 +2,8 @@ package browse
 
 import (
 	"bytes"
+	"context"
 	"flag"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -113,8 +113,8 @@ func (f *fixture) open() {
 		data, _ := os.ReadFile(filepath.Join(dir, "objects", "info", "commit-graph"))
 		return data
 	}
-	f.repo.SharedGitDir = func([]git.ID) (string, io.Closer, error) { return f.repo.GitDir() }
-	f.repo.GitDir = func() (string, io.Closer, error) {
+	f.repo.SharedGitDir = func([]git.ID) (string, Dir, error) { return f.repo.GitDir() }
+	f.repo.GitDir = func() (string, Dir, error) {
 		f.processes++
 		path := f.t.TempDir()
 		require.NoError(f.t, stock.Init(path, f.Format, "refs/heads/main"))
@@ -122,9 +122,17 @@ func (f *fixture) open() {
 			require.NoError(f.t, os.Remove(filepath.Join(path, "objects", name)))
 			require.NoError(f.t, os.Symlink(filepath.Join(dir, "objects", name), filepath.Join(path, "objects", name)))
 		}
-		return path, io.NopCloser(nil), nil
+		return path, soundDir{}, nil
 	}
+	sound := func() error { return nil }
+	f.repo.VerifyIndexes, f.repo.VerifyPacks = sound, sound
 }
+
+// soundDir has no damage. The store's tests have folders that do.
+type soundDir struct{}
+
+func (soundDir) Close() error                      { return nil }
+func (soundDir) VerifyFiles(context.Context) error { return nil }
 
 func (f *fixture) lines(args ...string) []string {
 	return strings.FieldsFunc(f.Git(args...), func(c rune) bool { return c == '\n' })

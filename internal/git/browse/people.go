@@ -28,7 +28,7 @@ func (r *reader) loadMailmap() error {
 	if err != nil {
 		return err
 	}
-	head, err := r.stored(id)
+	head, err := r.confirmed(id, true)
 	if err != nil {
 		return err
 	}

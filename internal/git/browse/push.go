@@ -116,7 +116,7 @@ func (a *additions) isOld(c graph.Commit) (bool, error) {
 }
 
 func (a *additions) tip(id git.ID) error {
-	o, err := a.stored(id)
+	o, err := a.confirmed(id, false)
 	if err != nil {
 		return err
 	}

@@ -190,12 +190,12 @@ func (r *reader) commitOfRef(name string) (c graph.Commit, found bool, err error
 	return r.commitOf(id)
 }
 
-// commitOf returns the commit that a stored object is, or is a tag of.
+// commitOf returns the commit that a reference's value is, or is a tag of.
 func (r *reader) commitOf(id git.ID) (c graph.Commit, found bool, err error) {
 	if c, found := r.history().Find(id); found {
 		return c, true, nil
 	}
-	o, err := r.stored(id)
+	o, err := r.confirmed(id, true)
 	if err == nil {
 		o, err = r.peel(o)
 	}

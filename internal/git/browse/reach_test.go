@@ -1,7 +1,6 @@
 package browse
 
 import (
-	"io"
 	"syscall"
 	"testing"
 
@@ -48,6 +47,6 @@ func TestAnUnknownIdIsSoughtAsFarAsADeletedOne(t *testing.T) {
 		}
 	}
 
-	f.repo.SharedGitDir = func([]git.ID) (string, io.Closer, error) { return "", nil, syscall.ENOSPC }
+	f.repo.SharedGitDir = func([]git.ID) (string, Dir, error) { return "", nil, syscall.ENOSPC }
 	require.Equal(t, []git.ID{unknown}, unreached(AllObjects, unknown), "that answer needs no Git")
 }

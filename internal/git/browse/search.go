@@ -238,7 +238,7 @@ func (r *reader) listObjects(tips []git.ID, each func(git.ID) (more bool)) error
 	for i, id := range tips {
 		wants[i] = id.Append(nil)
 	}
-	return lister.readGit(stock.Revisions(wants, nil), func(out *bufio.Reader) error {
+	err := lister.readGit(stock.Revisions(wants, nil), func(out *bufio.Reader) error {
 		lines := bufio.NewScanner(out)
 		for more := true; more && lines.Scan(); {
 			id, _ := r.Format().ParseID(lines.Bytes())
@@ -246,4 +246,5 @@ func (r *reader) listObjects(tips []git.ID, each func(git.ID) (more bool)) error
 		}
 		return lines.Err()
 	}, "rev-list", "--objects", "--no-object-names", "--use-bitmap-index", "--stdin")
+	return lister.unlessMisled(err)
 }

@@ -2,6 +2,7 @@ package browse
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -24,7 +25,7 @@ func (r *reader) git() (stock.Git, error) {
 		return stock.Git{}, git.ErrLarge
 	}
 	if r.dir == "" {
-		open := func() (string, io.Closer, error) { return r.repo.SharedGitDir(r.needs) }
+		open := func() (string, Dir, error) { return r.repo.SharedGitDir(r.needs) }
 		if len(r.repo.Pushed) > 0 {
 			open = r.repo.GitDir
 		}
@@ -41,12 +42,13 @@ func (r *reader) git() (stock.Git, error) {
 	}, err
 }
 
-func (r *reader) openDir(open func() (string, io.Closer, error)) error {
-	objects, release, err := open()
+func (r *reader) openDir(open func() (string, Dir, error)) error {
+	objects, packs, err := open()
 	if err != nil {
 		return err
 	}
-	r.dir, r.cleanup = objects, append(r.cleanup, func() { _ = release.Close() }) // What stays is removed at the next start.
+	r.dir, r.packs, r.verified = objects, packs, false
+	r.cleanup = append(r.cleanup, func() { _ = packs.Close() }) // What stays is removed at the next start.
 	if !r.writes {
 		return nil
 	}
@@ -101,16 +103,35 @@ func (r *reader) readGit(input io.Reader, read func(*bufio.Reader) error, args .
 	if end == nil {
 		cancel()
 		output.Close()
-		ended.Wait()
-		return reading
 	}
 	ended.Wait()
-	switch {
-	case running == nil:
+	switch damage := r.heedComplaints(r.ctx, cmd); {
+	case damage != nil:
+		return damage
+	case end == nil || running == nil:
 		return reading
 	case r.ctx.Err() == nil && errors.Is(context.Cause(ctx), context.DeadlineExceeded):
 		return overLimit("git %s did not end within %v", args[0], GitTimeout)
 	default:
 		return running
 	}
+}
+
+// heedComplaints returns an error if damage is why Git reported one. Git may go on without an object that it
+// cannot read, and exit with 0. It also complains of some contents that are just as they were pushed.
+func (r *reader) heedComplaints(ctx context.Context, cmd *stock.Cmd) error {
+	if !cmd.Complained || r.verified {
+		return nil
+	}
+	err := r.packs.VerifyFiles(ctx)
+	r.verified = err == nil
+	return err
+}
+
+// unlessMisled passes on how some work ended, unless Git has read a damaged index for it. A shared folder's were checked some time ago.
+func (r *reader) unlessMisled(err error) error {
+	if r.packs == nil {
+		return err
+	}
+	return cmp.Or(r.repo.VerifyIndexes(), err)
 }

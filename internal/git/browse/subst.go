@@ -56,6 +56,10 @@ func (r *reader) showRefs(commit git.ID, question *pb.Browse) error {
 	if r.DependsOn = sum[:]; r.isCached(question) {
 		return nil
 	}
+	// Git passes in silence over a tag or a commit that it cannot read for %(describe).
+	if err := r.repo.VerifyPacks(); err != nil {
+		return err
+	}
 	if r.repo.StoresUnreadable {
 		err = r.openIsolated(commit, values)
 	} else {
@@ -118,7 +122,7 @@ func (r *reader) neededForArchive(commit git.ID, values []git.ID) (io.Reader, er
 
 // addPeeled calls add for an object and, if it is a tag, for all on the way to what it finally points to.
 func (r *reader) addPeeled(id git.ID, add func(git.ID) error) error {
-	o, err := r.stored(id)
+	o, err := r.confirmed(id, true)
 	if err == nil {
 		id, _, err = git.Peel(r, id, o.kind, add)
 	}

@@ -26,6 +26,8 @@ const (
 type Cmd struct {
 	*exec.Cmd
 	Limits Limits
+	// Complained says, after the run, that Git printed an error. Its status may be 0 even so.
+	Complained bool
 	// ctx, unless nil, may have a job, which the process then belongs to.
 	ctx context.Context
 }
@@ -45,7 +47,9 @@ func (c *Cmd) run(nice bool) error {
 	dieWithParent(c.Cmd)
 	var stderr tail
 	c.Stderr = &stderr
-	if err := c.execute(nice, &stderr); err != nil {
+	err := c.execute(nice, &stderr)
+	c.Complained = complaint.Match(stderr)
+	if err != nil {
 		return fmt.Errorf("%s: %w: %s", strings.Join(c.Args, " "), err, bytes.TrimSpace(stderr))
 	}
 	return nil
@@ -104,7 +108,10 @@ func (c *Cmd) processorTime() time.Duration {
 	return c.ProcessState.UserTime() + c.ProcessState.SystemTime()
 }
 
-var outOfMemory = regexp.MustCompile(`(?mi)^(fatal|error): (.*: )?out of memory`)
+var (
+	complaint   = regexp.MustCompile(`(?m)^error: `)
+	outOfMemory = regexp.MustCompile(`(?mi)^(fatal|error): (.*: )?out of memory`)
+)
 
 // explain returns ErrOverLimit in place of the exit status of a Git that passed a limit.
 func (c *Cmd) explain(err error, late bool, stderr []byte) error {

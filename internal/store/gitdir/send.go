@@ -71,6 +71,9 @@ func (d *Dir) verifyEntries(copied io.Reader) error {
 // VerifyIndexes checks the files from which Git has learned what to pack.
 func (d *Dir) VerifyIndexes(ctx context.Context) error { return d.verifyFiles(ctx, false) }
 
+// VerifyFiles checks the packs too.
+func (d *Dir) VerifyFiles(ctx context.Context) error { return d.verifyFiles(ctx, true) }
+
 // verifyFiles checks the checksums of all indexes, and optionally of the packs.
 func (d *Dir) verifyFiles(ctx context.Context, packs bool) error {
 	return filepath.WalkDir(filepath.Join(d.Path, "objects"), func(path string, entry fs.DirEntry, err error) error {
