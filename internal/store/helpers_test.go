@@ -218,6 +218,9 @@ func started(t *testing.T, options Options) (*node, *gittest.Repo) {
 // snapshotOf returns a view's snapshot with the entries past after.
 func snapshotOf(t testing.TB, v *View, after uint64) *pb.Snapshot {
 	snapshot, err := v.Snapshot()
+	if err == nil {
+		err = v.RewindsAfter("", func(r *pb.Rewinds) bool { snapshot.Rewinds = append(snapshot.Rewinds, r); return true })
+	}
 	require.NoError(t, err)
 	require.NoError(t, v.History(after, func(page []*pb.Entry) error {
 		snapshot.Entries = append(snapshot.Entries, page...)

@@ -38,24 +38,23 @@ func (v *View) RewindsAfter(branch string, each func(*pb.Rewinds) bool) (damage 
 	return cmp.Or(err, damage)
 }
 
-func (v *View) allRewinds() (all []*pb.Rewinds, err error) {
-	stored, err := v.state.tables.Rewinds.All()
-	for i := 0; err == nil && i < len(stored); i++ {
-		var rewinds *pb.Rewinds
-		rewinds, err = decodeRewinds(stored[i])
-		all = append(all, rewinds)
+// EachRewinds visits those of every branch in order, and then fails unless they match the state's digest.
+// It holds few at a time, as each branch that was ever deleted may have some.
+func (v *View) EachRewinds(visit func(*pb.Rewinds) error) error {
+	var reading, visiting error
+	matches := protocol.MatchesRewinds(v.state.row.State, func(sum func(*pb.Rewinds) bool) {
+		reading = v.RewindsAfter("", func(rewinds *pb.Rewinds) bool {
+			visiting = visit(rewinds)
+			return visiting == nil && sum(rewinds)
+		})
+	})
+	if err := cmp.Or(reading, visiting); err != nil || matches {
+		return err
 	}
-	return all, err
+	return fmt.Errorf("%w: what was forced off its branches does not match its digest", git.ErrDamaged)
 }
 
-// verifyRewinds holds one branch's at a time, as each branch that was ever deleted may have some.
-func (v *View) verifyRewinds() (err error) {
-	matches := protocol.MatchesRewinds(v.state.row.State, func(each func(*pb.Rewinds) bool) { err = v.RewindsAfter("", each) })
-	if err == nil && !matches {
-		return fmt.Errorf("%w: what was forced off its branches does not match its digest", git.ErrDamaged)
-	}
-	return err
-}
+func (v *View) verifyRewinds() error { return v.EachRewinds(func(*pb.Rewinds) error { return nil }) }
 
 func (c *change) setRewinds(all []*pb.Rewinds) error {
 	branches := make([]*pb.Ref, len(all))

@@ -13,7 +13,6 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/protocol/pb"
-	"quorate/internal/tools/knownissue"
 )
 
 // growthDuring returns the most by which the live heap grows while work runs.
@@ -64,8 +63,6 @@ func TestTheRecordsOfDeletedBranchesAreNotAllInMemoryAtOnce(t *testing.T) {
 	var snapshot *pb.Snapshot
 	grown := growthDuring(func() { snapshot, err = view.Snapshot() })
 	require.NoError(t, err)
-	if runtime.KeepAlive(snapshot); grown >= bound {
-		err = fmt.Errorf("a snapshot holds %d MiB", grown>>20)
-	}
-	knownissue.Expect(t, "landing2-deleted-branches-kept-for-good", "a snapshot holds", err)
+	runtime.KeepAlive(snapshot)
+	require.Less(t, grown, int64(bound))
 }

@@ -20,14 +20,10 @@ import (
 // historyPageBytes of entries are read at a time. A busy repository keeps gigabytes.
 const historyPageBytes = 1 << 20
 
-// Snapshot returns the state, the references and the rewinds, with no entries.
+// Snapshot returns the state and the references. EachRewinds and History give the rest of what Install takes.
 func (v *View) Snapshot() (*pb.Snapshot, error) {
 	all, err := v.state.tables.Refs.All()
-	if err != nil {
-		return nil, err
-	}
-	rewinds, err := v.allRewinds()
-	return &pb.Snapshot{State: v.state.row.State, Refs: all, Rewinds: rewinds}, err
+	return &pb.Snapshot{State: v.state.row.State, Refs: all}, err
 }
 
 // History calls each for pages of the entries past after that are still kept.

@@ -3,11 +3,11 @@ package copier
 import (
 	"bytes"
 	"cmp"
-	"slices"
 
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/streams"
+	"quorate/internal/store"
 )
 
 const (
@@ -17,13 +17,22 @@ const (
 	windowBytes = 32 << 20
 )
 
-// sendSnapshot sends the rewinds, the references and then the state, which ends a snapshot.
-func sendSnapshot(snapshot *pb.Snapshot, send func(*pb.Snapshot) error) error {
-	for part := range slices.Chunk(snapshot.Rewinds, rewindsPerPart) {
-		if err := send(&pb.Snapshot{Rewinds: part}); err != nil {
-			return err
+func sendRewinds(view *store.View, send func(*pb.Snapshot) error) error {
+	var part []*pb.Rewinds
+	err := view.EachRewinds(func(rewinds *pb.Rewinds) (err error) {
+		if part = append(part, rewinds); len(part) == rewindsPerPart {
+			part, err = nil, send(&pb.Snapshot{Rewinds: part})
 		}
+		return err
+	})
+	if err != nil || len(part) == 0 {
+		return err
 	}
+	return send(&pb.Snapshot{Rewinds: part})
+}
+
+// sendSnapshot sends the references and then the state, which ends a snapshot.
+func sendSnapshot(snapshot *pb.Snapshot, send func(*pb.Snapshot) error) error {
 	refs := snapshot.Refs
 	for ; len(refs) > refsPerPart; refs = refs[refsPerPart:] {
 		if err := send(&pb.Snapshot{Refs: refs[:refsPerPart]}); err != nil {

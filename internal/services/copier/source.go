@@ -78,6 +78,9 @@ func (s *Service) snapshot(at *streamspb.At, send func(*pb.Snapshot) error) erro
 		if err := view.History(at.Min, func(page []*pb.Entry) error { return send(&pb.Snapshot{Entries: page}) }); err != nil {
 			return err
 		}
+		if err := sendRewinds(view, send); err != nil {
+			return err
+		}
 		return sendSnapshot(snapshot, send)
 	})
 }

@@ -20,6 +20,9 @@ func SetRef(dataDir, repo, ref string, id []byte) error {
 	}
 	defer v.Close()
 	snapshot, err := v.Snapshot()
+	if err == nil {
+		err = v.RewindsAfter("", func(r *pb.Rewinds) bool { snapshot.Rewinds = append(snapshot.Rewinds, r); return true })
+	}
 	if err != nil {
 		return err
 	}

@@ -136,7 +136,7 @@ func Snapshot(view *store.View) (*pb.Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !protocol.MatchesSnapshot(snapshot) {
+	if !protocol.MatchesDigest(snapshot.State, snapshot.Refs) {
 		return nil, fmt.Errorf("%w: its references do not match their digest", git.ErrDamaged)
 	}
 	return snapshot, nil
