@@ -124,3 +124,31 @@ func TestAChainOfLongDeltasStaysOffTheHeap(t *testing.T) {
 		require.NoError(t, err)
 	}), len(all)/2)
 }
+
+func TestVersionsOfALargeFileAreVerifiedOverOneScratchFile(t *testing.T) {
+	t.Parallel()
+	const versions = 4
+	content := make([]byte, pack.MaxHeapBytes+versions)
+	for _, lastIsWrong := range []bool{false, true} {
+		store, scratch := gittest.NewStore(t, git.SHA1), 0
+		store.Scratch.Take = func(bytes uint64) error { scratch += int(bytes); return nil }
+		file := store.Open(written(t, versions, func(w *pack.Writer) {
+			base := gittest.Hash(git.SHA1, git.Object{Kind: git.Blob, Data: content})
+			w.Object(base, git.Blob, content)
+			for i := 1; i < versions; i++ {
+				id := gittest.Hash(git.SHA1, git.Object{Kind: git.Blob, Data: content[i:]})
+				if lastIsWrong && i == versions-1 {
+					id = versionID(0)
+				}
+				w.Delta(id, base, pack.Diff(content[i-1:], content[i:], 0))
+				base = id
+			}
+		}))
+		if err := store.VerifyAll(idsOf(t, file)); lastIsWrong {
+			require.ErrorIs(t, err, git.ErrDamaged)
+		} else {
+			require.NoError(t, err)
+		}
+		require.Equal(t, len(content), scratch)
+	}
+}

@@ -99,27 +99,33 @@ func (s *Source) apply(base Loaded, chain []link, spare []byte) (out Buffer, lef
 
 // splice is apply that may apply no delta. It stops before a bad one, which is for patch to report.
 func (s *Source) splice(base []byte, chain []link) (out Buffer, left int, err error) {
+	object, left, err := s.spliced(base, chain)
+	if err == nil && left < len(chain) {
+		out, err = s.join(object.spans, object.buffers)
+	}
+	return out, left, err
+}
+
+// spliced is splice that does not write the object out.
+func (s *Source) spliced(base []byte, chain []link) (_ *Spliced, left int, _ error) {
 	buffers, held := [][]byte{base}, uint64(0)
 	object, spare := spans{}.add(0, 0, uint64(len(base))), spans{}
 	for left = len(chain); left > 0 && held+chain[left-1].Size <= maxSplicedDeltaBytes; left-- {
 		l := &chain[left-1]
 		delta, err := s.inflate(l) // It is on the heap, at that size.
 		if err != nil {
-			return Buffer{}, 0, err
+			return nil, 0, err
 		}
 		next, ok := object.patched(spare[:0], delta.Data, len(buffers))
 		if !ok || s.allow(l, next.size()) != nil {
 			break
 		}
 		if err := s.spend(uint64(len(next)) * spanBytes); err != nil {
-			return Buffer{}, 0, err
+			return nil, 0, err
 		}
 		object, spare, buffers, held = next, object, append(buffers, delta.Data), held+l.Size
 	}
-	if left < len(chain) {
-		out, err = s.join(object, buffers)
-	}
-	return out, left, err
+	return &Spliced{object, buffers}, left, nil //nolint:nilerr // Patch reports a delta that is not allowed.
 }
 
 func (s *Source) join(object spans, buffers [][]byte) (out Buffer, _ error) {

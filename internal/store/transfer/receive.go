@@ -162,10 +162,10 @@ func (r *Receiver) verifyObjects(p *Pack) error {
 	return r.InJob(objects.Size{Objects: p.Stored.GetObjects(), Bytes: p.Stored.GetBytes()}, func(source *pack.Source) error {
 		source.ObjectFormat, source.Files = r.Format, []*pack.File{file}
 		ids, err := file.IDs()
-		for i := 0; err == nil && i < len(ids); i++ {
-			err = source.Verify(ids[i])
+		if err != nil {
+			return err
 		}
-		return err
+		return source.VerifyAll(ids)
 	})
 }
 
