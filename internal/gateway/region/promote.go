@@ -80,6 +80,7 @@ func (r *Region) switchOver(ctx context.Context, s *standing, patience time.Dura
 		if err := r.checkCanLead(ctx); err != nil {
 			return fmt.Errorf("nothing has changed, as this follower could not end the switch: %w", err)
 		}
+		r.failures.Delete("opening")
 		err := r.takeOver(ctx, now, 0)
 		if _, refused := errors.AsType[*types.Error](err); refused {
 			return fmt.Errorf("the switch cannot go on: %w", err)
@@ -87,10 +88,20 @@ func (r *Region) switchOver(ctx context.Context, s *standing, patience time.Dura
 			return fmt.Errorf("%w. The primary may have yielded, and the switch then ends by itself once the link works: run promote again to see", err)
 		}
 	}
-	if !within(func(now *standing) bool { return now.Term != s.Term }) {
+	var hindrance string
+	ended := func(now *standing) bool {
+		if now.Term == s.Term {
+			hindrance = "it was " + r.progress(now).String()
+			if err, failed := r.failures.Load("opening"); failed {
+				hindrance = fmt.Sprint(err)
+			}
+		}
+		return now.Term != s.Term
+	}
+	if !within(ended) {
 		return fmt.Errorf("no region takes writes until this one has the primary's last changes, and it is %s", r.progress(s))
 	} else if now := r.standing.Load(); now.Declined != 0 {
-		return fmt.Errorf("the switch did not end and was called off, so %s is still the primary", now.Primary)
+		return fmt.Errorf("the switch was called off, and %s is still the primary. This follower had not taken over, as %s", now.Primary, hindrance)
 	} else if !now.leads() {
 		return fmt.Errorf("%s has become the primary meanwhile", now.Primary)
 	}

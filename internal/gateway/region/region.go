@@ -102,6 +102,8 @@ type Region struct {
 	peeks  flights[*regionpb.Summary]
 	copies flights[struct{}]
 	chores flights[struct{}]
+	// failures has the error of each chore whose last run failed.
+	failures sync.Map
 }
 
 // New returns the region of a gateway. It must be closed.

@@ -172,6 +172,11 @@ func (r *Region) storePrimary(ctx context.Context) error {
 func (r *Region) start(what string, work func(context.Context) error) {
 	r.chores.begin(what, func() (struct{}, error) {
 		err := work(r.life)
+		if err != nil {
+			r.failures.Store(what, err)
+		} else {
+			r.failures.Delete(what)
+		}
 		if err != nil && !errors.Is(err, errSwitching) && r.life.Err() == nil {
 			slog.Warn("failed in "+what, "error", err)
 			_ = wake.After(r.life, helloEvery) // It only paces the next attempt.
