@@ -99,7 +99,7 @@ func OwnPlace(s *pb.State, index uint64) *pb.Ancestor {
 // IsInHistory reports whether a state's history includes a push that KeyedIn found in the entry with a number.
 func IsInHistory(s *pb.State, keyed *pb.Voted, index uint64) bool {
 	if keyed.CarriedFrom != nil {
-		return PastOf(s).IncludesCarried(keyed.CarriedFrom)
+		return index > s.GetMeta().GetOrigin().GetVoidThrough() && PastOf(s).IncludesCarried(keyed.CarriedFrom)
 	}
 	return OwnPlace(s, index) != nil
 }
@@ -111,7 +111,7 @@ func HistoryIn(s *pb.State, e *pb.Entry) (entries []*pb.Entry) {
 	}
 	past := PastOf(s)
 	for carried := range carriedBy(e) {
-		if past.IncludesCarried(PlaceOfCarried(carried)) {
+		if e.Position > s.GetMeta().GetOrigin().GetVoidThrough() && past.IncludesCarried(PlaceOfCarried(carried)) {
 			entries = append(entries, carried)
 		}
 	}

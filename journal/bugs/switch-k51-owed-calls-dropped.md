@@ -10,6 +10,6 @@ State: fixed.
 
 **Not taken.** Having the switch wait for the receivers would let one tenant's dead URL forbid it. Leaving the calls to the former primary loses them when it is shut down, which is why one switches.
 
-**Cost.** A follower stores such events beside its net updates. With a cluster's webhook, a first copy brings 25 hours of them. A promotion lists all repositories once, in the background. A planned switch is called off while that webhook is behind on over 1,024 repositories.
+**Cost.** A follower stores such events beside its net updates. With a cluster's webhook, a first copy brings 25 hours of them. A promotion lists all repositories once, in the background.
 
 **Tests.** `TestKeysPositionsAndOwedCallsOutlastAPlannedSwitch`.

@@ -15,11 +15,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/api/types"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/services/feed"
+	"quorate/internal/tools/client"
 	"quorate/internal/tools/relay"
 	"quorate/test/harness"
 )
@@ -75,6 +77,8 @@ type receiver struct {
 	// last and heard are by path and repository. Heard has the references of the events that were not ignored, and "list" for each lost_through.
 	last  map[string]uint64
 	heard map[string][]string
+	// sent has the path, repository and reference of every event.
+	sent sync.Map
 }
 
 func newReceiver(t *testing.T) *receiver {
@@ -99,7 +103,7 @@ func (r *receiver) ServeHTTP(w http.ResponseWriter, call *http.Request) {
 		r.last[key], r.heard[key] = d.LostThrough, append(r.heard[key], "list")
 	}
 	for _, e := range d.Events {
-		if e.Position > before {
+		if r.sent.Store(key+" "+e.Updates[0].Ref, nil); e.Position > before {
 			r.last[key], r.heard[key] = e.Position, append(r.heard[key], strings.TrimPrefix(e.Updates[0].Ref, "refs/heads/"))
 		}
 	}
@@ -204,6 +208,9 @@ func TestAFollowerCallsNoWebhookAndAForcedFailbackResets(t *testing.T) {
 	hooks.await(t, "/all/app", "list", "lost", "list", "next")
 	hooks.await(t, "/all/new", "lost", "next")
 	hooks.await(t, "/all/crosses", "main", "list")
+	_, replayed := hooks.sent.Load("/all/app refs/heads/main")
+	require.False(t, replayed, "a push from before the webhook was set")
+	a.Quorate("repo", "restore", "app", "--position", fmt.Sprint(shown)) // That history is its own.
 }
 
 func TestAFormerPrimaryKeepsWhatNeverCrossedAndForgetsItsKeys(t *testing.T) {
@@ -283,4 +290,45 @@ func TestPositionsPassThoseOfAFormerPrimaryThatJumpedLater(t *testing.T) {
 	a.Up()
 	awaitSameList(t, a, b, "")
 	require.Greater(t, positionOfApp(a), shown)
+}
+
+func TestASwitchHandsOverABacklogThatIsTooLargeToName(t *testing.T) {
+	t.Parallel()
+	a, hooks := start(t, small...), newReceiver(t)
+	allowWebhooks(t, a)
+	b := follow(t, a, new(relay.Link), small...)
+	allowWebhooks(t, b)
+	work, api := a.NewRepo("app"), a.REST(a.Token, 0)
+	work.Commit("one", "file", "one")
+	work.Git("push", a.Remote(0, "app"), "main")
+	hooks.down.Store(true)
+	api.Call("PATCH webhooks", hooks.setting("/all")).Is(200)
+	const forks = 1030
+	var forking errgroup.Group
+	forking.SetLimit(8)
+	for i := range forks {
+		forking.Go(func() error {
+			for began := time.Now(); ; { // A busy cluster may refuse one.
+				_, err := a.API.Create(t.Context(), fmt.Sprint("app~", i), types.CreateRequest{ForkOf: "app"})
+				if client.Status(err) < http.StatusInternalServerError || time.Since(began) > harness.Timeout {
+					return err
+				}
+			}
+		})
+	}
+	require.NoError(t, forking.Wait())
+	api.Call("PATCH webhooks", `{"post_receive": {"url": ""}}`).Is(200)
+	promote(t, b)
+	hooks.down.Store(false)
+	b.REST(b.Token, 0).Call("PATCH webhooks", hooks.setting("/all")).Is(200)
+	require.Eventually(t, func() bool {
+		hooks.mu.Lock()
+		defer hooks.mu.Unlock()
+		for i := range forks {
+			if !slices.Contains(hooks.heard[fmt.Sprint("/all/app~", i)], "main") {
+				return false
+			}
+		}
+		return true
+	}, harness.Timeout, 50*time.Millisecond)
 }

@@ -17,6 +17,8 @@ const (
 	Reset = "reset"
 	// Copy is the op of a write by which a follower took in any number of its primary's.
 	Copy = "copy"
+	// RegionPusher is whom history names for such a write, and for the reset of a promotion.
+	RegionPusher = "region"
 )
 
 // IsReset reports whether e begins a timeline.
@@ -69,6 +71,7 @@ func FeedEventsOf(repo string, entry *pb.Entry) []FeedEvent {
 			OnBehalfOf: v.Push.OnBehalfOf,
 		}
 		switch {
+		case protocol.IsVerbatim(v.Push) && v.Push.NewTimeline.GetPromotion(): // The history before it is this cluster's own.
 		case protocol.IsVerbatim(v.Push):
 			event.Op = Copy
 		case v.Push.Replace != nil:

@@ -17,20 +17,19 @@ import (
 // to each name with a reset. That holds whether it has a copy of the name, a state of its own from an earlier term, or nothing.
 // If another region turns out to have gone further all the same, as a former primary does that is reopened, there is one more.
 
-// promotedIn returns the term in which this region last took over from another, or zero. Earlier releases did not record it.
-func (r *Region) promotedIn(s *standing) uint64 {
+func (s *standing) promoted() uint64 {
 	if s == nil {
 		return 0
 	}
-	return max(s.Promoted, r.enrolled.Term)
+	return s.Promoted
 }
 
 // termFor returns the Term of a write, by which the replicas hold the region to that rule.
 func (r *Region) termFor(s *standing, repo string) uint64 {
-	if s == nil || r.control.Level() < protocol.ProofsLevel || !isShared(repo) || protocol.IsStage(repo) {
+	if s.promoted() == 0 || r.control.Level() < protocol.ProofsLevel || !isShared(repo) || protocol.IsStage(repo) {
 		return 0
 	}
-	return r.promotedIn(s)
+	return s.Promoted
 }
 
 // pushAfterReset repeats a write that the replicas have refused by that rule.
@@ -76,6 +75,7 @@ func (r *Region) adopt(ctx context.Context, repo string, least protocol.Position
 			meta = adopted(c.local, c.standing.Term)
 		}
 		reset := protocol.NewReset(rand.Uint64(), time.Now(), max(protocol.Shown(c.local), least))
+		reset.Promotion = !protocol.Follows(c.local)
 		if err = c.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: meta, NewTimeline: reset}, nil); !errors.Is(err, errMoved) {
 			break
 		}
@@ -94,6 +94,7 @@ func adopted(state *pb.State, term uint64) *pb.Meta {
 		meta.Origin = &pb.Origin{
 			Term: meta.Origin.GetTerm(), Id: state.Id, Position: state.Position, Shown: uint64(protocol.Shown(state)), Digest: state.Digest,
 			Earlier: handedDown(meta.Origin), Past: protocol.PastOf(state), OwedFrom: uint64(protocol.OwedFrom(state)),
+			VoidThrough: meta.Origin.GetVoidThrough(),
 		}
 	}
 	origin := meta.Origin

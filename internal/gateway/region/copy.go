@@ -25,7 +25,7 @@ const (
 	// maxCarriedBytes is what one entry has of Rewinds, or of carried entries.
 	maxCarriedBytes = 8 << 20
 	// pusher is whom a repository's history names for a verbatim write.
-	pusher = "region"
+	pusher = types.RegionPusher
 )
 
 // mayCopy returns the standing under which to copy. Whatever this gateway read before the call has no write of a later term.
@@ -70,6 +70,8 @@ type copying struct {
 	// past and owedFrom are those of the primary's present state.
 	past     protocol.Past
 	owedFrom uint64
+	// voidThrough is the Origin's.
+	voidThrough uint64
 	// carried goes with the next write.
 	carried []*pb.Entry
 }
@@ -90,6 +92,9 @@ func (r *Region) copyOnce(ctx context.Context, repo string) (err error) {
 		return err
 	}
 	c.past, c.owedFrom = protocol.PastOf(c.source.State).Moved(c.standing.Primary, c.standing.Self), uint64(protocol.OwedFrom(c.source.State))
+	if c.voidThrough = c.local.GetMeta().GetOrigin().GetVoidThrough(); c.source.Disowned {
+		c.voidThrough = c.local.Position
+	}
 	for _, step := range []func() error{c.keepUnsent, c.purge, c.create, c.copyRows, c.copyEarlier, c.copyState} {
 		if err := step(); err != nil {
 			return err

@@ -57,6 +57,8 @@ func TestOnlyProofSparesAnUnsentFork(t *testing.T) {
 		_, next := protocol.NextEntryWith(s, &pb.Reset{Id: 77, Position: 500}, nil, 1)
 		return next
 	}
+	inPrune := west(one)
+	inPrune.Meta.Origin.Id = nil
 	earlierRelease := north.CloneVT()
 	earlierRelease.Meta.Origin.Past = nil
 	for name, c := range map[string]struct {
@@ -70,6 +72,7 @@ func TestOnlyProofSparesAnUnsentFork(t *testing.T) {
 		"purged before a switch":             {attempt("north", north, "west", west(created(three, 4)), 2), false},
 		"reopened with it":                   {attempt("north", north, "east", reopened(three), 1), false},
 		"on its way to what the primary has": {attempt("north", unfinished("north", two), "east", three, 1), false},
+		"purged after a failback":            {attempt("north", earlierRelease, "east", applied(two, &pb.Push{Meta: &pb.Meta{Generation: 2}}), 3), false},
 		"behind, by an earlier release":      {attempt("north", earlierRelease, "east", created(three, 4), 1), false},
 
 		"ahead of the successor":              {attempt("north", north, "west", pushed(adoptedIn(west(one), 2), "x", "y"), 2), true},
@@ -80,6 +83,8 @@ func TestOnlyProofSparesAnUnsentFork(t *testing.T) {
 		"on its way to what the primary lost": {attempt("north", unfinished("north", two), "west", west(one), 2), true},
 		"reopened without it":                 {attempt("north", north, "east", pushed(reopened(one), "x", "y"), 1), true},
 		"reopened and made again":             {attempt("north", north, "east", created(reopened(nil), 4), 1), true},
+		"put back, by an earlier release":     {attempt("north", earlierRelease, "east", applied(one, &pb.Push{NewTimeline: &pb.Reset{Id: 5, Position: 500}}), 1), true},
+		"the successor stopped in a prune":    {attempt("north", north, "west", inPrune, 2), true},
 		"put back":                            {attempt("north", north, "east", one, 1), true},
 		"ahead, by an earlier release":        {attempt("north", earlierRelease, "west", created(nil, 4), 2), true},
 	} {
@@ -138,9 +143,12 @@ func TestAPrimaryDisownsAnotherEntryAtItsOwnPosition(t *testing.T) {
 	for _, branch := range []string{"same", "other"} {
 		now := contents{state: pushed(created(nil, 2), branch), place: router.Place{Repo: "app"}}
 		r := &Region{Parts: Parts{Cluster: states{of: map[string]*pb.State{"app": now.state}}}}
-		disowned, err := r.disowns(t.Context(), now, q)
-		require.NoError(t, err)
-		require.Equal(t, branch == "other", disowned)
+		for _, asked := range []*regionpb.ChangesRequest{q, {Have: q.Have}} { // An earlier release's copy has no past.
+			answer := new(regionpb.Changes)
+			require.NoError(t, r.findCopy(t.Context(), answer, now, asked))
+			require.Equal(t, branch == "other", answer.Disowned)
+			require.Equal(t, branch == "same", answer.Found)
+		}
 	}
 }
 
@@ -158,4 +166,15 @@ func TestACopyDatesEachValueThatItReplaces(t *testing.T) {
 		times[string(u.Old)] = u.ReplacedMs
 	}
 	require.Equal(t, map[string]int64{string(old): protocol.LongAgoMs, string(recent): 8, "": 0, string(passing): 9}, times)
+}
+
+func TestACarriedKeyCountsOnlyWhileTheHistoryHasItsWrite(t *testing.T) {
+	c := attempt("west", nil, "east", pushed(created(nil, 2), "one"), 1)
+	counts := func(position uint64) bool {
+		return protocol.IsInHistory(&pb.State{Position: 4, Meta: c.meta()}, &pb.Voted{CarriedFrom: &pb.Ancestor{Position: position}}, 3)
+	}
+	require.True(t, counts(2))
+	require.False(t, counts(3), "it has come ahead of its references")
+	c.voidThrough = 3
+	require.False(t, counts(2), "the primary has another write there")
 }

@@ -15,7 +15,7 @@ func (c *copying) meta() *pb.Meta {
 	meta := c.source.State.Meta.CloneVT()
 	origin := &pb.Origin{
 		Follows: true, Term: c.standing.Term, Id: from.Id, Position: from.Position, Shown: from.Shown, Digest: from.Digest,
-		Earlier: handedDown(meta.GetOrigin()), Past: c.past.Through(from.Shown), PurgedMs: meta.GetPurgedMs(),
+		Earlier: handedDown(meta.GetOrigin()), Past: c.past.Through(from.Shown), PurgedMs: meta.GetPurgedMs(), VoidThrough: c.voidThrough,
 	}
 	if c.owedFrom <= from.Shown {
 		origin.OwedFrom = c.owedFrom

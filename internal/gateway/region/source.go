@@ -71,8 +71,7 @@ func (r *Region) answerChanges(ctx context.Context, q *regionpb.ChangesRequest) 
 	}
 	answer.State, answer.Summary = cmp.Or(now.state, &pb.State{}), summarize(repo, now.state)
 	if answer.Summary.StorageId == 0 {
-		answer.Disowned, err = r.disowns(ctx, now, q)
-		return answer, err
+		return answer, r.findCopy(ctx, answer, now, q)
 	}
 	if have.StorageId != answer.Summary.StorageId {
 		have = &regionpb.Summary{}
@@ -81,8 +80,10 @@ func (r *Region) answerChanges(ctx context.Context, q *regionpb.ChangesRequest) 
 	if err != nil {
 		return nil, err
 	} else if steps == nil {
-		if answer.Disowned, err = r.disowns(ctx, now, q); err != nil {
+		if err := r.findCopy(ctx, answer, now, q); err != nil {
 			return nil, err
+		} else if answer.Disowned {
+			q.Past = nil
 		}
 		return answer, r.addWhole(ctx, answer, now, have, q.Past)
 	}
@@ -92,17 +93,28 @@ func (r *Region) answerChanges(ctx context.Context, q *regionpb.ChangesRequest) 
 	return last, nil
 }
 
-// disowns reports whether this region has another entry than the copy's at the same position of the same timeline.
-func (r *Region) disowns(ctx context.Context, now contents, q *regionpb.ChangesRequest) (bool, error) {
-	have := q.Have
-	if !isWholeCopy(have) || len(q.Past) == 0 || have.Position > now.state.GetPosition() {
-		return false, nil
+// findCopy says whether this region's history has a copy's entry, or another at that position of that timeline. It may be unable to tell.
+func (r *Region) findCopy(ctx context.Context, answer *regionpb.Changes, now contents, q *regionpb.ChangesRequest) error {
+	have, id := q.Have, now.state.GetId()
+	if !isWholeCopy(have) || have.Position > now.state.GetPosition() {
+		return nil
 	}
-	entry, err := router.Entry(ctx, r.Cluster, now.place, have.Position)
-	if errors.Is(err, router.ErrTrimmed) {
-		return false, nil
+	at := protocol.OwnPlace(now.state, have.Position)
+	if at.GetPosition() != have.Shown || len(q.Past) > 0 && !at.EqualVT(q.Past[len(q.Past)-1]) {
+		return nil
 	}
-	return err == nil && protocol.OwnPlace(now.state, have.Position).EqualVT(q.Past[len(q.Past)-1]) && !bytes.Equal(entry.Id, have.Id), err
+	if have.Position < now.state.Position { // A quiet repository's own entry may have left the history.
+		next, err := router.Entry(ctx, r.Cluster, now.place, have.Position+1)
+		if errors.Is(err, router.ErrTrimmed) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		id = next.Parent
+	}
+	answer.Found = bytes.Equal(id, have.Id)
+	answer.Disowned = !answer.Found
+	return nil
 }
 
 func byName[T any](named map[string]T) (values []T) {

@@ -32,7 +32,7 @@ func (c *copying) hasUnsent() bool {
 	case protocol.SameDigest(local.Digest, source.Digest) || protocol.SameDigest(local.Digest, source.Origin.GetDigest()),
 		slices.Contains(source.Origin.GetEarlier(), protocol.ShortID(local.Digest)): // Any entries that never crossed left them alone.
 		return false
-	case c.source.Delta && local.Meta.StorageId == source.StorageId: // The primary has found the very entry.
+	case c.source.Found, c.source.Delta && local.Meta.StorageId == source.StorageId: // The primary has found the very entry.
 		return false
 	case source.Generation == 0 || c.source.Disowned:
 		return true
@@ -49,12 +49,14 @@ func (c *copying) hasUnsent() bool {
 
 // includesEarlierCopy is the proof for a copy that an earlier release made. It has no past, but names the term whose primary showed it.
 func (c *copying) includesEarlierCopy(copied *pb.Origin) bool {
-	if copied.Term != c.standing.Term {
-		return hasCrossed(c.source.Summary, copied.Term, copied.Shown)
+	source := c.source.Summary
+	if hasCrossed(source, copied.Term, copied.Shown) && copied.Term != c.standing.Term {
+		return true
 	}
-	timelines, shown := protocol.TimelinesOf(c.source.State), protocol.Position(copied.Shown)
-	_, inHistory := timelines.IndexOf(shown)
-	return copied.Shown <= c.source.Summary.Shown && (inHistory || !timelines.After(shown).GetReopened())
+	// A primary of that release looks for no entry, so the position must be of its own history, and of the same term or generation.
+	index, inTimeline := protocol.TimelinesOf(c.source.State).IndexOf(protocol.Position(copied.Shown))
+	return inTimeline && copied.Shown <= source.Shown && (index == 0 || protocol.OwnPlace(c.source.State, index) != nil) &&
+		(copied.Term == c.standing.Term || source.Generation == c.local.Meta.Generation && index > 0)
 }
 
 // unsentFork returns the first such fork, from the repository's position up, that is free or was begun for these very references.

@@ -29,13 +29,16 @@ const parallelAdoptions = 32
 // WhileCalling runs work for each time that this region should call the cluster's webhook, until ctx ends.
 func (r *Region) WhileCalling(ctx context.Context, work func(context.Context)) {
 	for {
-		if _, err := r.await(ctx, func(*standing) bool { return r.Leads() }); err != nil || ctx.Err() != nil {
+		began, err := r.await(ctx, func(s *standing) bool { return r.Leads() || r.goesOnCalling(s) })
+		if err != nil || ctx.Err() != nil {
 			return
 		}
 		calling, stop := context.WithCancel(ctx)
 		go func() {
 			defer stop()
-			_, _ = r.await(calling, func(s *standing) bool { return !r.callsWebhook(s) }) // Either way the work is over.
+			_, _ = r.await(calling, func(s *standing) bool { // Either way the work is over.
+				return !r.callsWebhook(s) || s.promoted() != began.promoted()
+			})
 		}()
 		go r.adoptOwing(calling)
 		work(calling)
@@ -45,10 +48,16 @@ func (r *Region) WhileCalling(ctx context.Context, work func(context.Context)) {
 
 // callsWebhook stays true until a successor has taken over, so that little is left to hand it.
 func (r *Region) callsWebhook(s *standing) bool {
-	return s.leads() || s.Yielded != 0 && r.awaitsSuccessor(s)
+	return s.leads() || s.Yielded != 0 && r.awaitsSuccessor(s) || r.goesOnCalling(s)
+}
+
+// goesOnCalling reports whether a region that has yielded makes its owed calls itself. Only a finalized successor has their events.
+func (r *Region) goesOnCalling(s *standing) bool {
+	return !s.leads() && s.Yielded != 0 && r.control.Level() < protocol.ProofsLevel
 }
 
 func (r *Region) answerBacklog(ctx context.Context, answer *regionpb.Backlog) (_ *regionpb.Backlog, err error) {
+	answer.GoesOn = r.goesOnCalling(r.standing.Load())
 	answer.Checkpoint, err = r.Hooks.Backlog(ctx)
 	return answer, err
 }
@@ -61,6 +70,9 @@ func (r *Region) openDrained(ctx context.Context, term uint64) error {
 		if e, refused := errors.AsType[*types.Error](err); err != nil && (!refused || e.Status != http.StatusNotFound) { // An earlier release goes on calling.
 			return err
 		}
+	}
+	if backlog.GoesOn && r.control.Level() < protocol.ProofsLevel {
+		backlog.Reset()
 	}
 	return r.openWith(ctx, term, backlog.Checkpoint)
 }
@@ -76,7 +88,7 @@ func (r *Region) openForced(ctx context.Context, term uint64) error {
 // openWith is open, after which the cluster's webhook hears of a backlog and of what follows.
 func (r *Region) openWith(ctx context.Context, term uint64, backlog string) error {
 	s := r.standing.Load()
-	if takesBack := s.Yielded != 0 && s.Phase == "" && (r.callsWebhook(s) || isRecent(int64(s.Term))); !takesBack && s.Phase != opening {
+	if neverStopped := r.callsWebhook(s) && backlog == ""; !neverStopped && s.Phase != opening {
 		stillFollows := func() error { return r.change(ctx, during(term, func(*record) {})) }
 		if err := r.Hooks.TakeOver(ctx, backlog, stillFollows); err != nil && !r.standing.Load().leads() {
 			return err
@@ -88,11 +100,10 @@ func (r *Region) openWith(ctx context.Context, term uint64, backlog string) erro
 // adoptOwing has one gateway adopt the repositories whose webhooks are owed calls, once after each promotion. Nodes make no calls for a copy.
 func (r *Region) adoptOwing(ctx context.Context) {
 	s := r.standing.Load()
-	promoted := r.promotedIn(s)
-	if promoted == 0 {
+	if !s.leads() || s.promoted() == 0 {
 		return
 	}
-	term := strconv.FormatUint(promoted, 10)
+	term := strconv.FormatUint(s.Promoted, 10)
 	ctx, done := context.WithCancel(ctx)
 	defer done()
 	r.control.Job("adopt").Run(ctx, r.config.Name, func() bool { return true }, func(ctx context.Context, doneIn *atomic.Pointer[string]) {

@@ -1182,7 +1182,9 @@ type Origin struct {
 	// The state's purged_ms. This cluster's own is later if it has had a prune that never crossed.
 	PurgedMs int64 `protobuf:"varint,11,opt,name=purged_ms,json=purgedMs,proto3" json:"purged_ms,omitempty"`
 	// If not zero, the first position that the repository's post-receive webhook had yet to take.
-	OwedFrom      uint64 `protobuf:"varint,12,opt,name=owed_from,json=owedFrom,proto3" json:"owed_from,omitempty"`
+	OwedFrom uint64 `protobuf:"varint,12,opt,name=owed_from,json=owedFrom,proto3" json:"owed_from,omitempty"`
+	// What this cluster's entries up to that number carry no longer counts, as a primary has used their positions again.
+	VoidThrough   uint64 `protobuf:"varint,20,opt,name=void_through,json=voidThrough,proto3" json:"void_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1297,6 +1299,13 @@ func (x *Origin) GetPurgedMs() int64 {
 func (x *Origin) GetOwedFrom() uint64 {
 	if x != nil {
 		return x.OwedFrom
+	}
+	return 0
+}
+
+func (x *Origin) GetVoidThrough() uint64 {
+	if x != nil {
+		return x.VoidThrough
 	}
 	return 0
 }
@@ -1625,7 +1634,7 @@ type Reset struct {
 	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The timelines of a repository that has stored none, as an earlier release worked them out from the map.
 	Inherited []*Timeline `protobuf:"bytes,6,rep,name=inherited,proto3" json:"inherited,omitempty"`
-	// Set by a gateway, in a create: it is for a change of the primary region, and no restore.
+	// Set by a gateway: it is for a change of the primary region, and its write is neither a restore nor the end of a copy.
 	Promotion     bool `protobuf:"varint,7,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3468,7 +3477,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\afork_of\x18P \x01(\tR\x06forkOf\x12#\n" +
 	"\rfork_position\x18Q \x01(\x04R\fforkPosition\x12\x15\n" +
 	"\x05stage\x18\x8c\x01 \x01(\tR\x05stage\x121\n" +
-	"\x06origin\x18\x96\x01 \x01(\v2\x18.quorate.protocol.OriginR\x06origin\"\xcc\x02\n" +
+	"\x06origin\x18\x96\x01 \x01(\v2\x18.quorate.protocol.OriginR\x06origin\"\xef\x02\n" +
 	"\x06Origin\x12\x18\n" +
 	"\afollows\x18\x01 \x01(\bR\afollows\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x0e\n" +
@@ -3483,7 +3492,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x04past\x18\n" +
 	" \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\x12\x1b\n" +
 	"\tpurged_ms\x18\v \x01(\x03R\bpurgedMs\x12\x1b\n" +
-	"\towed_from\x18\f \x01(\x04R\bowedFrom\"Z\n" +
+	"\towed_from\x18\f \x01(\x04R\bowedFrom\x12!\n" +
+	"\fvoid_through\x18\x14 \x01(\x04R\vvoidThrough\"Z\n" +
 	"\bAncestor\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +

@@ -372,6 +372,8 @@ func (m *Origin) ReadFields(r *protoread.Reader) {
 			m.PurgedMs = int64(r.Varint())
 		case 12:
 			m.OwedFrom = r.Varint()
+		case 20:
+			m.VoidThrough = r.Varint()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -304,6 +304,7 @@ func (m *Origin) CloneVT() *Origin {
 	r.HeldAt = m.HeldAt
 	r.PurgedMs = m.PurgedMs
 	r.OwedFrom = m.OwedFrom
+	r.VoidThrough = m.VoidThrough
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1601,6 +1602,9 @@ func (this *Origin) EqualVT(that *Origin) bool {
 		return false
 	}
 	if this.OwedFrom != that.OwedFrom {
+		return false
+	}
+	if this.VoidThrough != that.VoidThrough {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3525,6 +3529,13 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VoidThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VoidThrough))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.OwedFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwedFrom))
@@ -5956,6 +5967,9 @@ func (m *Origin) SizeVT() (n int) {
 	}
 	if m.OwedFrom != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OwedFrom))
+	}
+	if m.VoidThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VoidThrough))
 	}
 	n += len(m.unknownFields)
 	return n

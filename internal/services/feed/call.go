@@ -41,6 +41,8 @@ type Delivery struct {
 type lag struct {
 	After   protocol.Position `json:"after"`
 	Through protocol.Position `json:"through"`
+	// SinceMs, if set, stands for After: the webhook has taken all that is older.
+	SinceMs int64 `json:"since_ms,omitempty"`
 	// events is all of their events, or else empty.
 	events []types.FeedEvent
 }
@@ -60,6 +62,9 @@ type debt struct {
 
 // call sends the start of a debt, and returns the position that the webhook has then reached.
 func (e *engine) call(ctx context.Context, repo string, d debt) (_ protocol.Position, err error) {
+	if d.After >= d.Through {
+		return d.Through, nil
+	}
 	if len(d.events) == 0 {
 		if d.lag, err = d.reread(ctx, e.cluster); err != nil {
 			return 0, err
@@ -86,7 +91,7 @@ func (d debt) reread(ctx context.Context, cluster router.Cluster) (lag, error) {
 	if uint64(l.After) < origin.GetShown() {
 		return d.rereadCarried(ctx, cluster)
 	} else if origin.GetFollows() { // They never crossed.
-		return lag{l.After, l.Through, []types.FeedEvent{gapEvent(place.Repo, l.Through)}}, nil
+		return lag{After: l.After, Through: l.Through, events: []types.FeedEvent{gapEvent(place.Repo, l.Through)}}, nil
 	}
 	after, present, err := router.IndexOf(ctx, cluster, place, l.After)
 	if err != nil {
@@ -100,7 +105,7 @@ func (d debt) reread(ctx context.Context, cluster router.Cluster) (lag, error) {
 		if next := place.Timelines.After(l.After); next.GetId() != 0 { // What follows the reset is still owed.
 			through = protocol.StartOf(next)
 		}
-		return lag{l.After, through, []types.FeedEvent{gapEvent(place.Repo, through)}}, nil
+		return lag{After: l.After, Through: through, events: []types.FeedEvent{gapEvent(place.Repo, through)}}, nil
 	}
 	h, err := readHistory(ctx, cluster, place, after, min(after+min(maxUpdates, uint64(l.Through-l.After)), place.Position))
 	through := protocol.Position(h.LostShown)
@@ -110,7 +115,7 @@ func (d debt) reread(ctx context.Context, cluster router.Cluster) (lag, error) {
 	if d.hears != nil {
 		h.Entries = withPushes(h.Entries, d.hears)
 	}
-	return lag{l.After, through, eventsOf(h)}.past(l.After), err
+	return lag{After: l.After, Through: through, events: eventsOf(h)}.past(l.After), err
 }
 
 // withPushes returns entries that have only the wanted pushes, and the resets of the others.

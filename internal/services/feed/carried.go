@@ -39,10 +39,26 @@ func (d debt) rereadCarried(ctx context.Context, cluster router.Cluster) (lag, e
 		}
 	}
 	if len(found) == 0 {
-		return lag{d.After, next - 1, []types.FeedEvent{gapEvent(d.place.Repo, next-1)}}, err
+		return lag{After: d.After, Through: next - 1, events: []types.FeedEvent{gapEvent(d.place.Repo, next-1)}}, err
 	}
 	if d.hears != nil {
 		found = withPushes(found, d.hears)
 	}
-	return lag{d.After, through, eventsOf(&feedpb.History{Repo: d.place.Repo, Entries: found})}.past(d.After), err
+	return lag{After: d.After, Through: through, events: eventsOf(&feedpb.History{Repo: d.place.Repo, Entries: found})}.past(d.After), err
+}
+
+// positionSince returns the After of a lag that has a time in its place. A copy's entry is never older than those that it stands for.
+func (d debt) positionSince(ctx context.Context, cluster router.Cluster) (after protocol.Position, _ error) {
+	last, err := router.SearchEntries(ctx, cluster, d.place, d.place.Position, func(e *pb.Entry) bool {
+		reached := protocol.ReachedBy(d.state, e)
+		older := e.TimeMs < d.SinceMs && (reached != nil || e.Position == d.place.Position)
+		if older {
+			after = protocol.Position(reached.GetPosition())
+		}
+		return older
+	})
+	if last == d.place.Position {
+		return d.Through, err
+	}
+	return after, err
 }

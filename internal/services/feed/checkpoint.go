@@ -1,16 +1,27 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"strings"
+	"time"
 
 	"quorate/internal/api/types"
+	"quorate/internal/protocol"
 )
 
 // maxSaved bounds the lags in a checkpoint, which control stores every second.
 const maxSaved = 1024
+
+const (
+	// everyRepo names a lag that each repository has. It has only a time.
+	everyRepo = "*"
+	// clockMargin is how far two regions' clocks may differ without such a lag missing an event.
+	clockMargin = time.Minute
+)
 
 var errTooManyLags = errors.New("too many repositories are behind for a checkpoint")
 
@@ -29,7 +40,7 @@ func parseCheckpoint(text string) checkpoint {
 }
 
 func (c checkpoint) format() (string, error) {
-	if len(c.lags) > maxSaved {
+	if _, all := c.lags[everyRepo]; len(c.lags) > maxSaved && (!all || len(c.lags) > maxSaved+1) {
 		return "", errTooManyLags
 	}
 	data, err := json.Marshal(c.lags)
@@ -47,9 +58,25 @@ func (c checkpoint) closed(ctx context.Context, feed *Reader) (string, error) {
 		}
 		return len(c.lags) <= maxSaved
 	})
-	if err != nil {
+	if err != nil || len(c.lags) > maxSaved {
+		return "", cmp.Or(err, errTooManyLags)
+	}
+	return checkpoint{Now, c.lags}.format()
+}
+
+// closedByTime is closed for a backlog that is too large or too old to name. Every repository is owed all since the first event past the cursor.
+func (c checkpoint) closedByTime(ctx context.Context, feed *Reader) (string, error) {
+	page, err := feed.Read(ctx, c.cursor, MaxPage, nodeTimeout)
+	if errors.Is(err, ErrReopened) {
+		return checkpoint{page.Cursor, c.lags}.closedByTime(ctx, feed)
+	} else if err != nil && !errors.Is(err, ErrExpired) {
 		return "", err
 	}
+	sinceMs := int64(protocol.LongAgoMs)
+	if len(page.Events) > 0 {
+		sinceMs = slices.MinFunc(page.Events, func(a, b types.FeedEvent) int { return a.Time.Compare(b.Time) }).Time.Add(-clockMargin).UnixMilli()
+	}
+	c.lags[everyRepo] = lag{SinceMs: min(sinceMs, cmp.Or(c.lags[everyRepo].SinceMs, sinceMs))}
 	return checkpoint{Now, c.lags}.format()
 }
 

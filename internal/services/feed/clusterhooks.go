@@ -3,11 +3,13 @@ package feed
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"quorate/internal/auth/webhook"
+	"quorate/internal/base/wake"
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/protocol/pb"
@@ -83,13 +85,22 @@ func (c *ClusterHooks) Change(ctx context.Context, edit func(*Hooks) error) erro
 	return nil
 }
 
-// Backlog returns all that the post-receive webhook has yet to take, for another region to take over. It fails while that is too much.
+// Backlog returns all that the post-receive webhook has yet to take, for another region to take over. Writes must have stopped.
+// A busy cluster's checkpoint is always many repositories behind, so it is given a few seconds to catch up.
 func (c *ClusterHooks) Backlog(ctx context.Context) (string, error) {
-	text, err := c.job.Checkpoint(ctx)
-	if err != nil || !c.Get().MayBeOwed() {
-		return "", err
+	for began := time.Now(); ; {
+		text, err := c.job.Checkpoint(ctx)
+		if err != nil || !c.Get().MayBeOwed() {
+			return "", err
+		}
+		backlog, err := parseCheckpoint(text).closed(ctx, c.Feed)
+		if !errors.Is(err, errTooManyLags) && !errors.Is(err, ErrExpired) && !errors.Is(err, ErrReopened) {
+			return backlog, err
+		}
+		if c.Get().Paused || time.Since(began) > 2*saveGap || wake.After(ctx, saveGap) != nil {
+			return parseCheckpoint(text).closedByTime(ctx, c.Feed)
+		}
 	}
-	return parseCheckpoint(text).closed(ctx, c.Feed)
 }
 
 // TakeOver has the post-receive webhook hear of a backlog, which may be empty, and of what follows.

@@ -68,7 +68,14 @@ func relayFeed(ctx context.Context, feed *Reader, cluster router.Cluster, client
 // follow goes on from the checkpoint until ctx ends.
 func (r *relay) follow(ctx context.Context, saved *atomic.Pointer[string]) {
 	from := parseCheckpoint(*saved.Load())
+	sinceMs := from.lags[everyRepo].SinceMs
+	delete(from.lags, everyRepo)
 	r.add(from.lags)
+	for sinceMs != 0 && r.addHistories(ctx, sinceMs) != nil {
+		if wake.After(ctx, saveGap) != nil {
+			return
+		}
+	}
 	for cursor := from.cursor; ; {
 		idle := r.awaitRoom(ctx, cursor, saved)
 		if ctx.Err() != nil {
@@ -99,17 +106,21 @@ func (r *relay) read(ctx context.Context, cursor string, wait time.Duration) (st
 	case errors.Is(err, ErrExpired):
 		r.log.Error("the cluster's post-receive webhook is further behind than the feed reaches, so it gets each repository's history", "error", err)
 		if page, err = r.feed.Read(ctx, Now, MaxPage, 0); err == nil {
-			err = r.addHistories(ctx)
+			err = r.addHistories(ctx, 0)
 		}
 	}
 	r.add(lagsOf(page.Events))
 	return page.Cursor, err
 }
 
-// addHistories owes every repository all of its history. Reading that shows what is no longer kept.
-func (r *relay) addHistories(ctx context.Context) error {
+// addHistories owes every repository its history since a time, or all of it. Reading that shows what is no longer kept.
+func (r *relay) addHistories(ctx context.Context, sinceMs int64) error {
 	lags := map[string]lag{}
-	err := r.list(ctx, func(repo string, at protocol.Position) { lags[repo] = lag{Through: at} })
+	err := r.list(ctx, func(repo string, at protocol.Position) {
+		if at > 0 {
+			lags[repo] = lag{Through: at, SinceMs: sinceMs}
+		}
+	})
 	if err == nil {
 		r.add(lags)
 	}
@@ -143,7 +154,7 @@ func lagsOf(events []types.FeedEvent) map[string]lag {
 			if !found {
 				l.After = protocol.Position(e.Position - 1)
 			}
-			lags[e.Repository] = lag{l.After, protocol.Position(e.Position), append(l.events, e)}
+			lags[e.Repository] = lag{After: l.After, Through: protocol.Position(e.Position), events: append(l.events, e)}
 		}
 	}
 	return lags
@@ -164,7 +175,7 @@ func (l lag) followedBy(later lag) lag {
 	if l.Through == 0 {
 		return later
 	}
-	joined := lag{After: l.After, Through: max(l.Through, later.Through)}
+	joined := lag{After: l.After, Through: max(l.Through, later.Through), SinceMs: l.SinceMs}
 	if len(l.events) > 0 && len(l.events) < maxHeld && len(later.events) > 0 {
 		joined.events = slices.Concat(l.events, later.past(l.Through).events)
 	}
@@ -176,7 +187,9 @@ func (l lag) past(position protocol.Position) lag {
 	for len(l.events) > 0 && l.events[0].Position <= uint64(position) {
 		l.events = l.events[1:]
 	}
-	l.After = max(l.After, position)
+	if l.After = max(l.After, position); position > 0 {
+		l.SinceMs = 0
+	}
 	return l
 }
 
@@ -198,6 +211,9 @@ func (r *relay) owed(ctx context.Context, repo string) (d debt, err error) {
 	}
 	if len(d.events) == 0 && err == nil {
 		d.state, d.place, err = router.Current(ctx, r.cluster, repo)
+	}
+	if d.SinceMs > protocol.LongAgoMs && err == nil {
+		d.After, err = d.positionSince(ctx, r.cluster)
 	}
 	return d, err
 }

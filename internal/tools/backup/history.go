@@ -63,7 +63,7 @@ func startsHistory(e types.Event) bool { return e.Op == "undelete" || e.Op == ty
 
 // isAdoption reports whether a reset and the event after it are how a promoted region has begun its first write to the repository.
 func isAdoption(e types.Event, reset *types.Event) bool {
-	return e.Op == types.Copy && reset != nil && reset.IsReset() && !reset.Reopened && reset.Position+1 == e.Position
+	return e.Pusher == types.RegionPusher && len(e.Updates) == 0 && reset != nil && reset.IsReset() && !reset.Reopened && reset.Position+1 == e.Position
 }
 
 // requireObjects fails if a prune has destroyed any of ids. The cluster has all that a stored object reaches.

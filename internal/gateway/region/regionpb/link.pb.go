@@ -506,7 +506,9 @@ type Changes struct {
 	// The entries since the copy's state that have keys, or events that a webhook may be owed.
 	Carried *Entries `protobuf:"bytes,13,opt,name=carried,proto3" json:"carried,omitempty"`
 	// The primary has another entry at the copy's position, as after its disks were put back.
-	Disowned      bool `protobuf:"varint,14,opt,name=disowned,proto3" json:"disowned,omitempty"`
+	Disowned bool `protobuf:"varint,14,opt,name=disowned,proto3" json:"disowned,omitempty"`
+	// Its history has the copy's very entry.
+	Found         bool `protobuf:"varint,15,opt,name=found,proto3" json:"found,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,6 +641,13 @@ func (x *Changes) GetDisowned() bool {
 	return false
 }
 
+func (x *Changes) GetFound() bool {
+	if x != nil {
+		return x.Found
+	}
+	return false
+}
+
 // Entries is a page of such entries, and asks for the next.
 type Entries struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -720,8 +729,10 @@ func (x *Entries) GetEntries() []*pb.Entry {
 
 // Backlog asks a primary that has yielded what the cluster's post-receive webhook has yet to take, and is the answer.
 type Backlog struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Checkpoint    string                 `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint string                 `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// It makes those calls itself too, as its upgrade is not finalized.
+	GoesOn        bool `protobuf:"varint,2,opt,name=goes_on,json=goesOn,proto3" json:"goes_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,6 +772,13 @@ func (x *Backlog) GetCheckpoint() string {
 		return x.Checkpoint
 	}
 	return ""
+}
+
+func (x *Backlog) GetGoesOn() bool {
+	if x != nil {
+		return x.GoesOn
+	}
+	return false
 }
 
 type PackRequest struct {
@@ -1272,7 +1290,7 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x0eChangesRequest\x12+\n" +
 	"\x04have\x18\x01 \x01(\v2\x17.quorate.region.SummaryR\x04have\x12\x12\n" +
 	"\x04peek\x18\x02 \x01(\bR\x04peek\x12.\n" +
-	"\x04past\x18\x03 \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\"\xc3\x04\n" +
+	"\x04past\x18\x03 \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\"\xd9\x04\n" +
 	"\aChanges\x121\n" +
 	"\asummary\x18\x01 \x01(\v2\x17.quorate.region.SummaryR\asummary\x12\x16\n" +
 	"\x06rights\x18\x02 \x01(\x06R\x06rights\x12-\n" +
@@ -1288,17 +1306,19 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\aearlier\x18\v \x03(\v2\x17.quorate.region.ChangesR\aearlier\x124\n" +
 	"\breplaced\x18\f \x03(\v2\x18.quorate.protocol.UpdateR\breplaced\x121\n" +
 	"\acarried\x18\r \x01(\v2\x17.quorate.region.EntriesR\acarried\x12\x1a\n" +
-	"\bdisowned\x18\x0e \x01(\bR\bdisowned\"\xb0\x01\n" +
+	"\bdisowned\x18\x0e \x01(\bR\bdisowned\x12\x14\n" +
+	"\x05found\x18\x0f \x01(\bR\x05found\"\xb0\x01\n" +
 	"\aEntries\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12.\n" +
 	"\x04past\x18\x04 \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\x121\n" +
-	"\aentries\x18\x05 \x03(\v2\x17.quorate.protocol.EntryR\aentries\")\n" +
+	"\aentries\x18\x05 \x03(\v2\x17.quorate.protocol.EntryR\aentries\"B\n" +
 	"\aBacklog\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\tR\n" +
-	"checkpoint\"\xae\x01\n" +
+	"checkpoint\x12\x17\n" +
+	"\agoes_on\x18\x02 \x01(\bR\x06goesOn\"\xae\x01\n" +
 	"\vPackRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x1e\n" +
 	"\n" +

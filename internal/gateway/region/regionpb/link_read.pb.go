@@ -257,6 +257,8 @@ func (m *Changes) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 14:
 			m.Disowned = r.Varint() != 0
+		case 15:
+			m.Found = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -308,6 +310,8 @@ func (m *Backlog) ReadFields(r *protoread.Reader) {
 		switch r.Field() {
 		case 1:
 			m.Checkpoint = r.Text()
+		case 2:
+			m.GoesOn = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -211,6 +211,7 @@ func (m *Changes) CloneVT() *Changes {
 	r.Delta = m.Delta
 	r.Carried = m.Carried.CloneVT()
 	r.Disowned = m.Disowned
+	r.Found = m.Found
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.State }); ok {
 			r.State = vtpb.CloneVT()
@@ -352,6 +353,7 @@ func (m *Backlog) CloneVT() *Backlog {
 	}
 	r := new(Backlog)
 	r.Checkpoint = m.Checkpoint
+	r.GoesOn = m.GoesOn
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -939,6 +941,9 @@ func (this *Changes) EqualVT(that *Changes) bool {
 	if this.Disowned != that.Disowned {
 		return false
 	}
+	if this.Found != that.Found {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1023,6 +1028,9 @@ func (this *Backlog) EqualVT(that *Backlog) bool {
 		return false
 	}
 	if this.Checkpoint != that.Checkpoint {
+		return false
+	}
+	if this.GoesOn != that.GoesOn {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1745,6 +1753,16 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Found {
+		i--
+		if m.Found {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Disowned {
 		i--
 		if m.Disowned {
@@ -2091,6 +2109,16 @@ func (m *Backlog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GoesOn {
+		i--
+		if m.GoesOn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Checkpoint) > 0 {
 		i -= len(m.Checkpoint)
@@ -2850,6 +2878,9 @@ func (m *Changes) SizeVT() (n int) {
 	if m.Disowned {
 		n += 2
 	}
+	if m.Found {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2907,6 +2938,9 @@ func (m *Backlog) SizeVT() (n int) {
 	l = len(m.Checkpoint)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GoesOn {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

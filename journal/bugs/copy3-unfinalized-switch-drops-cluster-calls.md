@@ -1,0 +1,13 @@
+# A switch during an upgrade dropped calls of the cluster's webhook
+
+State: fixed.
+
+**Found by** the independent test of the fixes to copying. Before `control finalize`, the former primary stopped calling, and its successor had no events to send. No release had this.
+
+**Cause.** The new rule did not wait for its level.
+
+**Fix.** Until it is finalized, a region that has yielded goes on calling, as earlier releases do.
+
+**Cost.** Until then it also has their faults: see [the replay](regions-follower-replays-webhook-history.md).
+
+**Tests.** None of its own, as it takes two regions of the previous release. It was checked with the finder's script.
