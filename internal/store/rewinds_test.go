@@ -2,6 +2,8 @@ package store
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -42,7 +44,17 @@ func growthDuring(work func()) (most int64) {
 }
 
 func TestTheRecordsOfDeletedBranchesAreNotAllInMemoryAtOnce(t *testing.T) {
-	n, client := newNode(t, Options{}), gittest.New(t, git.SHA1) // Not in parallel, as it measures the whole heap.
+	t.Parallel()
+	// It measures the whole heap, so it needs a process of its own. A concurrent collector would count as live all that is allocated while it marks.
+	if exact := "gcstoptheworld=1"; os.Getenv("GODEBUG") != exact {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run="+t.Name())
+		child.Env = append(os.Environ(), "GODEBUG="+exact, "GOMAXPROCS=2")
+		out, err := child.CombinedOutput()
+		require.NoError(t, err, "%s", out)
+		require.Contains(t, string(out), "--- PASS")
+		return
+	}
+	n, client := newNode(t, Options{}), gittest.New(t, git.SHA1)
 	n.create(demo, git.SHA1)
 	n.grow(demo, client, 1)
 	commits, dates := make([]uint64, 66), make([]int64, 66)
