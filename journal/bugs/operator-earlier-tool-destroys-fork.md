@@ -7,6 +7,7 @@ State: fixed.
 **Cause.** Only manifests with a base had the layout that this release refuses.
 
 **Fix.** Every JSON file has layout 3. That release reads the catalog before it changes any repository, and each run writes the catalog first.
+As it advises removing a catalog that it cannot read, a run also rewrites the older manifests of live repositories with forks.
 
 **Cost.** `c4598b86` can neither add to a backup that this release has written, nor restore all of it. `5331d214` can.
 

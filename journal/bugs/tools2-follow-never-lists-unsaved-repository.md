@@ -6,7 +6,8 @@ State: fixed.
 
 **Cause.** A new repository was put in the catalog only after a save had succeeded.
 
-**Fix.** It is listed after any failure. A first fix waited until the cluster had described it, and missed a folder that could not be made. The catalog is still written once a minute and at the end, so a run that is killed may not have listed the last minute's.
+**Fix.** It is listed after any failure. A first fix waited until the cluster had described it, and missed a folder that could not be made.
+The catalog is then written with the next checkpoint, and not a minute later, so that a run which is killed has listed it too.
 
 **Cost.** None.
 

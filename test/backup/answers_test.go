@@ -28,6 +28,7 @@ func TestAnErrorIsNoAnswer(t *testing.T) {
 		"selection":    aFailedReadSelectsNothing,
 		"proxy":        aProxysNotFoundSkipsNoSave,
 		"lost-catalog": aRestoreMissesItsCatalog,
+		"lost-folder":  aLostFolderIsNamedThoughItsRepositoryIsDeleted,
 		"lost-answer":  aLostAnswerFailsNoRun,
 		"undated":      aFailedLookAtAFileSkipsNoDate,
 	})
@@ -93,6 +94,18 @@ func aRestoreMissesItsCatalog(f family) {
 	f.lose(filepath.Join(f.dir, "@repositories.json"))
 	require.NoError(f, os.RemoveAll(f.file(fork, "")))
 	require.ErrorContains(f, f.dryRun(), "cannot show that no repository is missing")
+}
+
+func aLostFolderIsNamedThoughItsRepositoryIsDeleted(f family) {
+	f.push(parent, "only")
+	unsaved := f.copy()
+	require.Error(f, unsaved.run(backup.Options{}, killAt(matching("app.git"))))
+	f.save()
+	require.NoError(f, os.RemoveAll(f.file(parent, "")))
+	f.c.Quorate("repo", "delete", f.name)
+	require.ErrorContains(f, f.trySave(), "has none of its files")
+	f.save()
+	unsaved.save()
 }
 
 func aLostAnswerFailsNoRun(f family) {

@@ -93,6 +93,9 @@ func aLostRetentionExpiresNothing(f family) {
 
 func aReleaseThatKnowsNoForksIsKeptOut(f family) {
 	f.withPurgedFork()
+	f.edit(f.file(parent, "manifest.json"), func(m map[string]any) { m["layout"] = 2 })
+	f.save()
+	require.Greater(f, f.manifest(f.file(parent, "manifest.json")).Layout, 2, "such a release advises removing a catalog that it cannot read")
 	require.Greater(f, f.manifest(filepath.Join(f.dir, "@repositories.json")).Layout, 2, "such a release reads this first, and accepts layout 2")
 }
 

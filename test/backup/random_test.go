@@ -139,6 +139,10 @@ func (h *history) failRequests(options backup.Options, counts *requestCounts, wa
 }
 
 func (h *history) spoilFiles(options backup.Options, wanted []string) {
+	if *options.Keep == 0 { // A chain that loses its manifest starts afresh, and its earlier states then expire at once.
+		afresh, _ := h.saveCopy(backup.Options{Mode: backup.Full, Keep: options.Keep})
+		wanted = afresh.states()
+	}
 	small := func(f family) []string {
 		return append(f.glob(filepath.Join(f.dir, "*.json")), f.glob(f.file("*", "*.json"))...)
 	}

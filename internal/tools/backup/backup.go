@@ -115,7 +115,7 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 		s.note(wholeCluster, "the bucket may keep unfinished uploads: %v", err)
 	}
 	var mu sync.Mutex
-	forgotten := catalog{}
+	amended := catalog{}
 	report, err := s.inTurns(ctx, listed.lendersFirst(names), func(ctx context.Context, name string) (bool, error) {
 		if listed.incomplete != nil && !listed.has(name) {
 			return false, errors.New("the cluster could not list it, so its backup is left as it is")
@@ -128,14 +128,17 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 		if err == nil {
 			err = cmp.Or(v.checkEarlier(), unverified)
 		}
-		if !errors.Is(err, errNoFolder) {
-			return v.changed, err
-		}
 		mu.Lock()
 		defer mu.Unlock()
-		forgotten[name] = catalogEntry{forgotten: true}
-		if !listed.has(name) {
-			return false, fmt.Errorf("%w, and the cluster does not have it: later runs will not look for it", err)
+		if !errors.Is(err, errNoFolder) {
+			if err == nil && all[name].Unsaved {
+				amended[name] = catalogEntry{}
+			}
+			return v.changed, err
+		}
+		amended[name] = catalogEntry{forgotten: true}
+		if !listed.has(name) || all[name].expectsFiles() {
+			return false, fmt.Errorf("%w, and the cluster does not have it, unless it can be undeleted: later runs will not look for it", err)
 		}
 		return false, nil
 	})
@@ -148,7 +151,7 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 			report.Failed = append(report.Failed, Failure{wholeCluster, failure.Error()})
 		}
 	}
-	return report, s.amendCatalog(forgotten)
+	return report, s.amendCatalog(amended)
 }
 
 // visited is what became of one repository.

@@ -30,8 +30,21 @@ type catalog map[string]catalogEntry
 
 type catalogEntry struct {
 	Deleted bool `json:"deleted,omitempty"`
-	// forgotten has amendCatalog remove the entry, and unknown has it keep any that is there.
-	forgotten, unknown bool
+	// Unsaved says that no run is known to have saved it. Earlier releases did not record that.
+	Unsaved bool `json:"unsaved,omitempty"`
+	// hasFolder is set by folder.catalog.
+	hasFolder bool
+	// forgotten has amendCatalog remove the entry, and tentative has it leave one that expects files as it is.
+	forgotten, tentative bool
+}
+
+// expectsFiles reports whether it is a loss if the repository has none. Its folder may be removed once it is marked as deleted.
+func (e catalogEntry) expectsFiles() bool { return !e.Deleted && !e.Unsaved && !e.forgotten }
+
+func (c catalog) amend(name string, entry catalogEntry) {
+	if before, listed := c[name]; !listed || !entry.tentative || !before.expectsFiles() {
+		c[name] = entry
+	}
 }
 
 var (
@@ -73,8 +86,9 @@ func (f folder) catalog() (catalog, error) {
 	all := saved.Repos
 	names, err := f.folders()
 	for _, name := range names {
-		if _, listed := all[name]; !listed && !f.isForeign(name) {
-			all[name] = catalogEntry{}
+		if entry, listed := all[name]; listed || !f.isForeign(name) {
+			entry.hasFolder = true
+			all[name] = entry
 		}
 	}
 	return all, err
@@ -107,12 +121,13 @@ func (s *saver) enlist(f folder, listed listing) (catalog, error) {
 		return nil, err
 	}
 	for name := range listed.deleted {
-		if _, known := all[name]; known {
+		if entry := all[name]; entry.hasFolder || entry.Unsaved {
 			all[name] = catalogEntry{Deleted: true}
 		}
 	}
 	for name := range listed.live {
-		all[name] = catalogEntry{}
+		entry, known := all[name]
+		all[name] = catalogEntry{Unsaved: entry.Unsaved || !known || entry.Deleted && !entry.hasFolder}
 	}
 	return all, s.putCatalog(f, all)
 }
@@ -128,12 +143,9 @@ func (s *saver) amendCatalog(entries catalog) error {
 		}
 		all := maps.Clone(before.Repos)
 		for name, entry := range entries {
-			if _, listed := all[name]; entry.forgotten {
-				delete(all, name)
-			} else if !listed || !entry.unknown {
-				all[name] = entry
-			}
+			all.amend(name, entry)
 		}
+		maps.DeleteFunc(all, func(_ string, entry catalogEntry) bool { return entry.forgotten })
 		if maps.Equal(all, before.Repos) {
 			return nil
 		}

@@ -64,7 +64,10 @@ type follower struct {
 	suspect map[string]time.Time
 	// entries are still to be put in the catalog.
 	entries catalog
-	report  Report
+	// listed has the names that the catalog has or will soon have. Urgent says that it lacks one whose save has failed.
+	listed catalog
+	urgent bool
+	report Report
 }
 
 // Follow keeps a backup up to date until ctx ends. It outlasts outages of the cluster and of the bucket.
@@ -89,7 +92,7 @@ func (t *Transfer) Follow(ctx context.Context, location string, options Options)
 		from = checkpointFile{}
 	}
 	from.Swept = time.Time{} // Nobody has watched the files since the last run.
-	f := &follower{saver: s, workers: make(workers, t.Parallel), fail: fail, entries: catalog{}}
+	f := &follower{saver: s, workers: make(workers, t.Parallel), fail: fail, entries: catalog{}, listed: all}
 	f.saved, f.suspect = map[string]time.Time{}, map[string]time.Time{}
 	f.report.Failed = []Failure{}
 	f.feed = changes.Follower{
@@ -174,13 +177,18 @@ func (f *follower) saveOne(ctx context.Context, name string) error {
 		f.report.Failed = slices.DeleteFunc(slices.Clone(f.report.Failed), func(failure Failure) bool { return failure.Name == name })
 	}
 	unsaved := errors.Is(err, errNoFolder)
-	if unsaved { // It was deleted before it could be saved.
+	if unsaved { // It was deleted before it could be saved. If its files were lost instead, the next ordinary run says so.
 		err = nil
 	}
-	if entry, noted := f.entries[name]; err != nil && (!noted || entry.forgotten) { // So that a restore fails for it by name.
-		f.entries[name] = catalogEntry{unknown: true}
+	_, listed := f.listed[name]
+	if f.listed[name] = (catalogEntry{}); unsaved {
+		delete(f.listed, name)
+	}
+	if err != nil && !v.deleted { // So that a restore fails for it by name.
+		f.entries.amend(name, catalogEntry{Unsaved: true, tentative: true})
+		f.urgent = f.urgent || !listed
 	} else if err == nil && closely {
-		f.entries[name] = catalogEntry{Deleted: v.deleted, forgotten: unsaved}
+		f.entries.amend(name, catalogEntry{Deleted: v.deleted, forgotten: unsaved, tentative: unsaved})
 	}
 	if delete(f.saved, name); err != nil {
 		if suspect {
@@ -257,7 +265,7 @@ func (f *follower) record(ctx context.Context) {
 		p, due := f.feed.Progress(), time.Since(cataloged) >= catalogGap
 		var err error
 		access, err = f.saveAccess(ctx, access)
-		if due {
+		if due || f.isUrgent() {
 			cataloged, err = time.Now(), cmp.Or(f.saveCatalog(), err)
 		}
 		if c := p.Checkpoint; due || c.Cursor != stored.Cursor || !c.Swept.Equal(stored.Swept) || !slices.Equal(c.Pending, stored.Pending) {
@@ -310,9 +318,16 @@ func (f *follower) saveCheckpoint(c changes.Checkpoint) error {
 	})
 }
 
+func (f *follower) isUrgent() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.urgent
+}
+
 func (f *follower) saveCatalog() error {
 	f.mu.Lock()
 	entries := maps.Clone(f.entries)
+	f.urgent = false
 	f.mu.Unlock()
 	if err := f.amendCatalog(entries); err != nil {
 		return err

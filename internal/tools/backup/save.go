@@ -68,7 +68,7 @@ func (s *saver) save(ctx context.Context, f folder, now types.Description, mode 
 			return false, damage
 		case last.firstWith(misordered) >= 0 && mode == Checked:
 			s.note(now.Name, "stock Git cannot read one of its bundles, so the repository is saved afresh")
-		case last.Version == now.Version && last.Layout > uncheckedLayout && last.Rewinds != nil && last.Deleted.IsZero():
+		case last.Version == now.Version && !s.isOutdated(last) && last.Rewinds != nil && last.Deleted.IsZero():
 			return false, nil
 		default:
 			m.Bundles, m.Empty, m.Landings = last.Bundles, last.Empty, last.Landings
@@ -81,6 +81,11 @@ func (s *saver) save(ctx context.Context, f folder, now types.Description, mode 
 		return false, err
 	}
 	return s.commit(ctx, f, last, m, mode, mends)
+}
+
+// isOutdated reports whether a manifest has no checksum, or would let in a release that knows nothing of its forks.
+func (s *saver) isOutdated(m manifest) bool {
+	return m.Layout == uncheckedLayout || m.Layout == wholeLayout && s.hasForks(m.Name)
 }
 
 // commit has m take the place of last. A run that follows the feed leaves the new state to its next daily check,
