@@ -128,7 +128,8 @@ func (c *Coordinator) begin(config *pb.Config) *term {
 // down or slow, so that a node with bad links cannot keep deposing a good one.
 func (t *term) preVote(highest *pb.Epoch) {
 	var willing, loyal []protocol.Peer
-	passedOn := highest.GetNode() == t.coordinator.Self
+	asker := t.askers[0]
+	passedOn := highest.GetNode() == t.coordinator.Self || asker.From == pb.Role_COORDINATOR && asker.Id == 0
 	p := t.termPoll(&pb.Message_PreVote{PreVote: &pb.PreVote{}})
 	p.heard = func(from protocol.Peer, m *pb.Message) bool {
 		loyal = slices.DeleteFunc(loyal, func(earlier protocol.Peer) bool { return earlier == from })
@@ -166,7 +167,7 @@ func (t *term) preVote(highest *pb.Epoch) {
 			t.end(pb.Why_NO_QUORUM)
 			return
 		}
-		if passedOn { // Whoever sent this node's own epoch knew of no later one, and may not ask again.
+		if passedOn { // Whoever sent it will not ask the node that they are loyal to, whose claim may have failed.
 			t.env.Send(highest.Node, leadRequest(t.config, highest, false))
 		}
 		t.successor = highest

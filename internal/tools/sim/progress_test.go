@@ -82,6 +82,7 @@ func TestScenariosOfProgress(t *testing.T) {
 		{"so are disks that are too full to elect a coordinator", (*scene).fullUnderAClaim},
 		{"an old disk from after the last reopening keeps its data", (*scene).oldDiskAfterAReopening},
 		{"a replica catches up though every page takes seconds", (*scene).slowPages},
+		{"a failed claim does not stop the move of a home that has lost its disk", (*scene).failedClaimBesideANewHome},
 	})
 	playWithEither(t, []scenario{
 		{"a late copy of a withdrawal drops no later note", (*scene).lateWithdrawal},
@@ -250,4 +251,25 @@ func (s *scene) slowPages() {
 	s.wait(30 * time.Second)
 	s.storms = nil
 	require.Equal(s.t, s.r.head().Position, s.c.disk.copyOf(s.r.name).position())
+}
+
+func (s *scene) failedClaimBesideANewHome() {
+	s.create(s.a)
+	s.a.process.kill()
+	s.a.disk.erase()
+	s.startWithControl(s.a)
+	s.wait(10 * time.Second)
+	s.move(s.b, s.c, s.d)
+	config := s.control.config(0)
+	for _, node := range []*machine{s.a, s.b, s.d} {
+		s.c.process.send(node.name, &pb.Message{
+			To: pb.Role_REPLICA, From: pb.Role_COORDINATOR, Epoch: &pb.Epoch{Version: config.Version, Round: 7, Node: s.c.name},
+			Body: &pb.Message_Claim{Claim: &pb.Claim{Config: config}},
+		})
+	}
+	s.jam(traffic{from: s.a, to: s.c, kind: kind[*pb.Message_Campaign]()})
+	s.wait(moment)
+	s.tell(s.nodes...)
+	s.wait(10 * time.Second)
+	require.Greater(s.t, s.b.disk.current().promises[0].GetRound(), uint64(7))
 }

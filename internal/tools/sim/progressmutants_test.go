@@ -11,5 +11,6 @@ var progressMutants = []mutant{
 	{"rule 20 calls a note stored that was removed", "consensus/recovery/notes.go", "(keeps || ", "(keeps && false || "},
 	{"rule 20 tells nobody of a silence", "consensus/recovery/recovery.go", "r.reportSilenceLater(node)", ""},
 	{"rule 20 stops without a ping", "consensus/recovery/silence.go", "r.Env.Ping(member.Node)", "_ = member"},
+	{"an heir does not wake a failed claimant", "consensus/coordinator/term.go", " && asker.Id == 0", " && false"},
 	{"a term ends without its cause", "consensus/coordinator/poll.go", "p.term.obstacle = p.obstacle()", ""},
 }
