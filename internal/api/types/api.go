@@ -70,7 +70,7 @@ func Errorf(status int, format string, args ...any) *Error {
 
 func (e *Error) Error() string { return e.Message }
 
-// PrimaryHeader, set to "true", has a follower pass a listing of repositories on to its primary.
+// PrimaryHeader has a follower pass a listing of repositories on to its primary, if it is "true".
 const PrimaryHeader = "Quorate-Primary"
 
 // ProofHeader carries the result of auth.Prove.
