@@ -2,6 +2,7 @@ package regions_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -22,6 +23,7 @@ import (
 	"quorate/internal/git/gittest"
 	"quorate/internal/services/feed"
 	"quorate/internal/tools/client"
+	"quorate/internal/tools/knownissue"
 	"quorate/internal/tools/relay"
 	"quorate/test/harness"
 )
@@ -203,6 +205,9 @@ func TestAFollowerCallsNoWebhookAndAForcedFailbackResets(t *testing.T) {
 	pushBoth(b, "lost")
 	hooks.await(t, "/all/app", "list", "lost")
 	hooks.await(t, "/all/new", "lost")
+	b.Quorate("repo", "create", "gone")
+	work.Git("push", b.Remote(0, "gone"), "main")
+	hooks.await(t, "/all/gone", "main")
 	lose(b, a)
 	pushBoth(a, "next")
 	hooks.await(t, "/all/app", "list", "lost", "list", "next")
@@ -211,6 +216,22 @@ func TestAFollowerCallsNoWebhookAndAForcedFailbackResets(t *testing.T) {
 	_, replayed := hooks.sent.Load("/all/app refs/heads/main")
 	require.False(t, replayed, "a push from before the webhook was set")
 	a.Quorate("repo", "restore", "app", "--position", fmt.Sprint(shown)) // That history is its own.
+
+	b.Up()
+	harness.Eventually(t, func() error {
+		list, err := b.API.ListUnsent(t.Context())
+		if !slices.ContainsFunc(list.Unsent, func(fork types.Unsent) bool { return fork.Repository == "gone" }) {
+			return errors.Join(err, errors.New("the former primary has not compared it yet"))
+		}
+		return nil
+	})
+	hooks.mu.Lock()
+	defer hooks.mu.Unlock()
+	var untold error
+	if !slices.Contains(hooks.heard["/all/gone"], "list") {
+		untold = errors.New("the webhook is not told of a repository that was lost whole")
+	}
+	knownissue.Expect(t, "copy3-forced-switch-hides-lost-repository-from-webhook", "lost whole", untold)
 }
 
 func TestAFormerPrimaryKeepsWhatNeverCrossedAndForgetsItsKeys(t *testing.T) {

@@ -3,14 +3,17 @@ package region
 import (
 	"bytes"
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
+	"quorate/internal/tools/knownissue"
 )
 
 func applied(s *pb.State, push *pb.Push) *pb.State {
@@ -177,4 +180,16 @@ func TestACarriedKeyCountsOnlyWhileTheHistoryHasItsWrite(t *testing.T) {
 	require.False(t, counts(3), "it has come ahead of its references")
 	c.voidThrough = 3
 	require.False(t, counts(2), "the primary has another write there")
+}
+
+func TestAKeyOutlastsAFailbackByAnEarlierRelease(t *testing.T) {
+	state := adoptedIn(pushed(created(nil, 2), "one"), 3)
+	push := &pb.Push{Key: "key", Rules: &pb.Rules{Version: protocol.ProofsLevel}}
+	require.NotNil(t, policy.Repeat(state, push, &pb.Voted{Push: push}, 2))
+	state.Meta.Origin.Past = nil
+	var forgotten error
+	if policy.Repeat(state, push, &pb.Voted{Push: push}, 2) == nil {
+		forgotten = errors.New("the key counts as unused")
+	}
+	knownissue.Expect(t, "copy3-upgrade-forgets-keys", "counts as unused", forgotten)
 }
