@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -122,7 +123,7 @@ func aFailedLookAtAFileSkipsNoDate(f family) {
 	require.ErrorContains(f, f.run(backup.Options{}, failAt(matching("^HEAD .*bundle"), errRefused)), errRefused.Error())
 }
 
-// follow starts a run, and returns what stops it.
+// follow starts a run, and returns what stops it. The run must end well, unless the test takes its outcome from that.
 func (f family) follow(fault fault) (stop func() error) {
 	ctx, cancel := context.WithCancel(f.Context())
 	ended := make(chan error, 1)
@@ -132,12 +133,13 @@ func (f family) follow(fault fault) (stop func() error) {
 			f.Errorf("the run has ended by itself: %v", err)
 		}
 		ended <- err
+		close(ended)
 	}()
-	stop = sync.OnceValue(func() error {
+	stop = func() error {
 		cancel()
 		return <-ended
-	})
-	f.Cleanup(func() { _ = stop() }) // A test that cares how it ends has asked.
+	}
+	f.Cleanup(func() { require.NoError(f, stop()) })
 	return stop
 }
 
@@ -185,6 +187,13 @@ func aFailedCheckIsMadeAgain(f family) {
 	f.damage(f.glob(f.file(parent, "*.bundle"))[0])
 	f.follow(failAt(nth(1, matching("^GET .*bundle")), errRefused))
 	harness.Eventually(f, f.dryRun)
+	f.awaitSweep()
+	harness.Eventually(f, func() error {
+		if text := string(f.read(filepath.Join(f.dir, "@follow", "checkpoint.json"))); strings.Contains(text, `"failed":`) {
+			return errors.New(text)
+		}
+		return nil
+	})
 }
 
 func aRepositoryThatCannotBeSavedIsListed(f family) {

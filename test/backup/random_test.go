@@ -19,7 +19,7 @@ import (
 var (
 	seeds  = flag.Uint64("seeds", 3, "how many histories of a family TestNoFaultLosesAState makes")
 	rounds = flag.Int("rounds", 4, "how many runs each history has")
-	trials = flag.Int("trials", 2, "how many faults of each kind it tries in a run, or 0 for every step and every file")
+	trials = flag.Int("trials", 4, "how many faults of each kind it tries in a run, or 0 for every step and every file")
 )
 
 // Each round changes a family and saves it with no fault. A copy of the backup from before then gets each fault in turn.
