@@ -24,6 +24,9 @@ type Move struct {
 	Rewinds *pb.Rewinds
 	// Past and Future limit how many of those commits are named that are dated up to the push, and later.
 	Past, Future int
+	// Whole and Sample decide how much a delete reads: see graph.Move.
+	Whole  bool
+	Sample int
 }
 
 // MaxSkips is how many commits that were left out a branch remembers. Each such landing stores them all.

@@ -9,9 +9,9 @@ State: fixed.
 **Fix.** From version 9 of the rules, `graph.Losses` reads all that a forced push takes off, so the date that covers the unnamed commits is their true greatest. Only watched branches share the names, now 65,536, and the default branch, `main` and `master` always get 1,024.
 A commit whose replay has no name is refused by its landing's time, which is the server's. The stored form is the same, so earlier records hold.
 
-**Cost.** A delete of a watched branch reads up to 16,384 commits, where it read 33. If its history is longer, every commit from before the delete is too old to tell on a new branch of that name.
+**Cost.** A delete [reads more commits](landing3-each-delete-reads-16384-commits.md) than the 33 that it did.
 
-**Limits.** A commit from the future is not refused if it lay deeper than that in a deleted branch and builds on nothing that is refused. Nor is one beyond a branch's share of names, once the first of its run has been pushed back on purpose.
+**Limits.** Dates still decide [deep in a deleted branch](delete-trusts-dates-of-deep-commits.md), and commits from the future can [outnumber the names](future-dates-beyond-the-names.md).
 **Until level 9 is finalized** forced pushes are recorded as before.
 
-**Tests.** `TestNeitherDatesNorOtherReferencesDecideWhatWasForcedOff`, `TestACommitFromTheFutureStaysOffWhenItsReplayIsForgotten` and `TestWhatADeleteDoesNotReadIsRefusedByItsDate`.
+**Tests.** `TestNeitherDatesNorOtherReferencesDecideWhatWasForcedOff`, `TestACommitFromTheFutureStaysOffWhenItsReplayIsForgotten` and `TestADeleteOfTheDefaultBranchTrustsNoDates`.

@@ -47,14 +47,17 @@ func WatchedMoves(meta *pb.Meta, push *pb.Push) (moves []protocol.Move) {
 	}
 	for i := range moves {
 		m, share := &moves[i], protocol.MaxRewound
+		m.Whole = m.Ref == meta.Head || protocol.IsUsualHead(m.Ref)
+		shareVersion8 := max(1, rewindCommitsVersion8/len(push.Updates))
 		if push.Rules.GetVersion() < protocol.ProofsLevel {
-			share = max(1, rewindCommitsVersion8/len(push.Updates))
-		} else if m.Ref != meta.Head && !protocol.IsUsualHead(m.Ref) {
+			share = shareVersion8
+		} else if !m.Whole {
 			share = min(share, max(1, rewindCommits/len(moves)))
 		}
 		m.Past, m.Future = share, share
 		if len(m.New) == 0 {
 			m.Past = min(share, deleteCommits)
+			m.Sample = min(shareVersion8, deleteCommits) // A larger one could give an earlier date, and let back what version 8 refuses.
 		}
 	}
 	return moves

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// MaxDeletedCommits is how much of a deleted branch's history is read, at least.
-	MaxDeletedCommits = 1 << 14
+	// nearCommits is how much of its history the delete of a branch reads, unless it reads all.
+	nearCommits = 256
 	// maxSeparateReads is how many commits are read for one move after another. All the history of the other moves is then read, once.
 	maxSeparateReads = 1 << 17
 	// visitsPerRead is how many steps through commits in memory count as one read.
@@ -28,11 +28,16 @@ type Move struct {
 	From, To git.ID
 	// Past and Future limit how many commits its Loss lists that are dated up to now, and later.
 	Past, Future int
+	// Whole has a delete read all of its history.
+	Whole bool
+	// Sample is how many commits below From a delete reads in any case. Those that it does not read are taken to be no newer than any of these.
+	Sample int
 }
 
 // Loss is what a move takes off its branch. Where dates are wrong it may have some commits that stay.
 //
 // Every commit that is taken off is listed, or is dated before WholeFrom, or is dated in the future and descends from one of those.
+// For the commits that a delete does not read, that rests on their dates: see Move.Sample.
 type Loss struct {
 	Listed    []git.ID
 	WholeFrom int64
@@ -43,7 +48,7 @@ type Loss struct {
 // Losses returns the loss of each move, which is nil for a fast-forward. Now is in seconds.
 // It reads the history a few times at most, however many moves there are.
 func Losses(source git.Source, moves []Move, now int64) ([]*Loss, error) {
-	g := subgraph{source: source, now: now, places: map[git.ID]int32{}}
+	g := subgraph{source: source, now: now, places: map[git.ID]int32{}, unreadDates: map[Move]int64{}}
 	var forced []int
 	for i, m := range moves {
 		if forward, err := g.readMove(m); err != nil {
@@ -87,6 +92,8 @@ type subgraph struct {
 	reads    int
 	// unread has the commits whose whole history is still to be added.
 	unread []git.ID
+	// unreadDates has, for each delete, the date that stands for the commits that are not read.
+	unreadDates map[Move]int64
 	// searches counts the calls of readAncestors.
 	searches int32
 }
@@ -136,7 +143,7 @@ func (g *subgraph) readMove(m Move) (forward bool, _ error) {
 		return false, nil
 	}
 	if m.To.IsZero() {
-		return false, g.readAncestors([]git.ID{m.From}, MaxDeletedCommits)
+		return false, g.readDelete(m)
 	}
 	s := search{source: g.source}
 	forward, err := s.reaches(m.To, m.From)
@@ -155,6 +162,26 @@ func (g *subgraph) readMove(m Move) (forward bool, _ error) {
 		g.unread = append(g.unread, m.To)
 	}
 	return false, err
+}
+
+// readDelete adds the nearest commits of a deleted branch. It must not ask where the branch left the default one:
+// the push does not queue on that, so replicas may vote with different values of it.
+func (g *subgraph) readDelete(m Move) error {
+	from := []git.ID{m.From}
+	sample, _, err := Difference(g.source, from, nil, m.Sample)
+	if err != nil {
+		return err
+	}
+	for _, node := range sample {
+		g.add(node.ID, node.CommitHeader)
+	}
+	oldest := sample[len(sample)-1].time
+	if m.Whole || oldest > g.now { // A date in the future cannot stand for the rest.
+		g.unread = append(g.unread, m.From)
+		return nil
+	}
+	g.unreadDates[m] = oldest
+	return g.readAncestors(from, nearCommits)
 }
 
 func (g *subgraph) walk(shown, hidden git.ID) (*Walk, error) {
@@ -326,7 +353,7 @@ func (p *pass) collect(newestFirst []int32) []*Loss {
 		p.doubt(byDate&^dated, p.graph.vertices[place].time)
 		dated |= byDate
 	}
-	p.doubt(unread, p.graph.now)
+	p.each(unread, func(bit int, _ *Loss) { p.doubt(1<<bit, p.graph.unreadDates[p.moves[bit]]) })
 	p.each(partial|dated|unread, func(_ int, loss *Loss) { loss.Partial = true })
 	return p.losses
 }

@@ -35,6 +35,8 @@ type branch struct {
 	settings pb.Settings
 	rewinds  *pb.Rewinds
 	rows     []*pb.Consumed
+	// reads counts the objects that the last plain push read.
+	reads int
 	// version is that of the rules, or zero for the newest.
 	version uint32
 	// made lists the objects in the order in which they came.
@@ -148,8 +150,10 @@ func (b *branch) pushAt(now int64, name string, to git.ID, others ...*pb.Update)
 		return to
 	}
 	moves[0].Rewinds = b.rewinds
-	rewinds, err := land.Rewind(&b.store.Source, push, moves)
+	source := &readCounter{Source: &b.store.Source}
+	rewinds, err := land.Rewind(source, push, moves)
 	require.NoError(b.t, err)
+	b.reads = source.reads
 	b.rewinds = cmp.Or(rewinds[0], b.rewinds)
 	b.tip = to
 	return to

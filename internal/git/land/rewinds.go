@@ -46,7 +46,7 @@ func Rewind(source git.Source, push *pb.Push, moves []protocol.Move) ([]*pb.Rewi
 func lossesOf(source git.Source, push *pb.Push, moves []protocol.Move) (losses []*graph.Loss, err error) {
 	asked := make([]graph.Move, len(moves))
 	for i, m := range moves {
-		asked[i] = graph.Move{From: git.IDOf(m.Old), To: git.IDOf(m.New), Past: m.Past, Future: m.Future}
+		asked[i] = graph.Move{From: git.IDOf(m.Old), To: git.IDOf(m.New), Past: m.Past, Future: m.Future, Whole: m.Whole, Sample: m.Sample}
 	}
 	if push.Rules.GetVersion() >= protocol.ProofsLevel {
 		return graph.Losses(source, asked, push.TimeMs/1000)

@@ -9,7 +9,6 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/git/graph"
 	"quorate/internal/git/land"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -37,7 +36,18 @@ func (b *branch) bury(head git.ID, commits int, date func(now int) int) git.ID {
 	return head
 }
 
-func onTime(now int) int { return now }
+func onTime(now int) int  { return now }
+func tooLate(now int) int { return future + now }
+
+// staysOff fails if a commit that was forced off can land.
+func (b *branch) staysOff(commit git.ID) error {
+	_, refusal := b.try(commit)
+	if refusal == "" {
+		return errors.New("the commit landed again")
+	}
+	require.Contains(b.t, refusal, "forced off the branch")
+	return nil
+}
 
 func TestNeitherDatesNorOtherReferencesDecideWhatWasForcedOff(t *testing.T) {
 	t.Parallel()
@@ -124,14 +134,30 @@ func TestACommitFromTheFutureStaysOffWhenItsReplayIsForgotten(t *testing.T) {
 	b.refuses(secret, "too old to tell")
 }
 
-func TestWhatADeleteDoesNotReadIsRefusedByItsDate(t *testing.T) {
+func TestACommitFromTheFutureStaysOffWhenTheFirstOfItsRunIsPushedBack(t *testing.T) {
+	t.Parallel()
 	b, _ := diverged(t)
-	clean, secret := b.tip, b.commit(b.tip, files{"secret": "hunter2\n"})
-	b.push(b.bury(secret, graph.MaxDeletedCommits, func(int) int { return 1 }))
-	b.push(git.ID{})
-	b.tip = clean
-	b.refuses(secret, "too old to tell")
-	b.land(b.commit(clean, files{"new": "1\n"}))
+	clean, first := b.tip, b.bury(b.tip, 1, tooLate)
+	secret := b.dated(b.commit(first, files{"secret": "hunter2\n"}), future)
+	b.push(b.bury(secret, 2*protocol.MaxRewound, tooLate))
+	b.push(clean)
+	b.push(first)
+	knownissue.Expect(t, "future-dates-beyond-the-names", "landed again", b.staysOff(secret))
+}
+
+func TestMoreCommitsFromTheFutureThanABranchNamesStopNoLanding(t *testing.T) {
+	t.Parallel()
+	b, _ := diverged(t)
+	clean := b.tip
+	for range 17 {
+		b.push(b.bury(clean, protocol.MaxRewound, tooLate))
+		b.push(clean)
+	}
+	var broken error
+	if _, refusal := b.try(b.commit(clean, files{"new": "1\n"})); refusal != "" {
+		broken = errors.New(refusal)
+	}
+	knownissue.Expect(t, "future-dates-beyond-the-names", "too old to tell", broken)
 }
 
 func TestADateInTheFutureThatEarlierRulesStoredStopsNoLanding(t *testing.T) {

@@ -1,0 +1,99 @@
+package land_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+	"quorate/internal/protocol/pb"
+	"quorate/internal/tools/knownissue"
+)
+
+// remake deletes the branch under a name, and makes it anew at a commit.
+func (b *branch) remake(name string, at git.ID, others ...*pb.Update) {
+	b.pushAt(b.now(), "refs/heads/"+name, git.ID{}, others...)
+	b.tip = at
+}
+
+func TestADeleteInALongHistoryReadsLittleAndRefusesNothingNewer(t *testing.T) {
+	t.Parallel()
+	b, _ := diverged(t)
+	base := b.bury(b.tip, 17_000, onTime)
+	for name, reads := range map[string]int{"topic": 400, "main": 17_100} {
+		b.tip, b.rewinds = base, nil
+		mine := b.commit(base, files{"new": "1\n"})
+		b.remake(name, base)
+		b.land(mine)
+		require.Less(t, b.reads, reads, name)
+	}
+}
+
+// deleteOverWrongDates deletes a branch whose last commits are dated before an earlier one, and returns that.
+func deleteOverWrongDates(t *testing.T, name string) (b *branch, secret git.ID) {
+	b, _ = diverged(t)
+	clean, secret := b.tip, b.commit(b.tip, files{"secret": "hunter2\n"})
+	b.push(b.bury(secret, 1<<14, func(int) int { return 1 }))
+	b.remake(name, clean)
+	return b, secret
+}
+
+func TestADeleteOfTheDefaultBranchTrustsNoDates(t *testing.T) {
+	t.Parallel()
+	b, secret := deleteOverWrongDates(t, "main")
+	b.refuses(secret, secret.String()+" was forced off")
+	b.land(b.commit(b.tip, files{"new": "1\n"}))
+}
+
+func TestADeleteOfAnotherBranchTrustsNoDates(t *testing.T) {
+	t.Parallel()
+	b, secret := deleteOverWrongDates(t, "topic")
+	knownissue.Expect(t, "delete-trusts-dates-of-deep-commits", "landed again", b.staysOff(secret))
+}
+
+func TestADeleteKeepsOffAllThatVersion8Does(t *testing.T) {
+	t.Parallel()
+	compared := 0
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		b, _ := diverged(t)
+		line := []git.ID{b.tip}
+		for i := range 300 {
+			line = append(line, b.bury(line[i], 1, func(now int) int {
+				if seed%3 == 0 && i > 20 {
+					return tooLate(now)
+				}
+				return []int{now, now, now, now - 5, now + random.IntN(100), tooLate(now)}[random.IntN(6)]
+			}))
+		}
+		var tags []*pb.Update
+		for i := range seed % 2 * 3000 {
+			tags = append(tags, &pb.Update{Ref: fmt.Sprint("refs/tags/", i)})
+		}
+		record := func(version uint32) *pb.Rewinds {
+			b.tip, b.rewinds, b.version = line[300], nil, version
+			b.remake("topic", line[0], tags...)
+			return b.rewinds
+		}
+		was, now := record(8), record(0)
+		for i, commit := range line[1:] {
+			if b.tip, b.rewinds, b.rows = line[i], was, nil; b.staysOff(commit) == nil {
+				b.rewinds = now
+				require.NoError(t, b.staysOff(commit), "seed %d, commit %d", seed, i)
+				compared++
+			}
+		}
+	}
+	require.Greater(t, compared, 1000)
+}
+
+func TestACommitFromTheFutureDeepInADeletedBranchStaysOff(t *testing.T) {
+	t.Parallel()
+	b, _ := diverged(t)
+	clean, secret := b.tip, b.dated(b.commit(b.tip, files{"secret": "hunter2\n"}), future)
+	b.push(b.bury(secret, 300, onTime))
+	b.remake("topic", clean)
+	knownissue.Expect(t, "delete-trusts-dates-of-deep-commits", "landed again", b.staysOff(secret))
+}
