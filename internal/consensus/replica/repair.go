@@ -50,6 +50,8 @@ type repairState struct {
 	attempts  int
 	unhelpful string
 	setbacks  setbacks
+	// snapshots counts those that this repair has asked for.
+	snapshots int
 	// pullTook is how long the last page of this repair took to come.
 	pullTook time.Duration
 	// restUntil holds back the next attempt. Entries from the coordinator go on meanwhile.
@@ -89,7 +91,7 @@ func (p *repo) review() {
 	}
 	stale := p.stale()
 	if !stale {
-		p.repair.setbacks, p.repair.pullTook = setbacks{}, 0
+		p.repair.setbacks, p.repair.pullTook, p.repair.snapshots = setbacks{}, 0, 0
 	}
 	if p.repair.queued && !stale {
 		p.repair.queued = false
@@ -308,6 +310,7 @@ var errUnsound = errors.New("the snapshot does not match its digest, or is behin
 
 func (p *repo) snapshot(source string, sources int) {
 	p.repair.chase = nil
+	p.repair.snapshots++
 	mine := p.yielding(source)
 	yields := mine != p.row
 	var state *pb.State

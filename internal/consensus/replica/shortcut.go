@@ -30,5 +30,5 @@ func (p *repo) startsBySnapshot(pulled *pb.Pulled) bool {
 		return slices.ContainsFunc(packed.Entry.Pushes, func(v *pb.Voted) bool { return v.Push.Pack.GetStaged() })
 	}
 	long, sources := uint64(len(pulled.Entries)) < pulled.Published.Position || slices.ContainsFunc(pulled.Entries, hasLargePush), p.others()
-	return long && p.repair.attempts < len(sources) && p.identified(p.nextSource(sources))
+	return long && p.repair.snapshots < len(sources) && p.identified(p.nextSource(sources))
 }
