@@ -10,23 +10,59 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 
 [Known issues](../README.md#known-issues) says what to do meanwhile.
 
+- [A commit deep in a deleted branch can land again if dates are wrong](bugs/delete-trusts-dates-of-deep-commits.md)
 - [A cursor of the cluster's feed can get 410 before it is older than history](bugs/feed-cursor-expires-early.md)
+- [A date in the future that an earlier release stored still stops a branch's landings](bugs/stored-future-date-stops-landings.md)
 - [A handover can give one position to two pushes](bugs/handover-repeats-a-position.md)
+- [A key that was used before finalizing does not outlast a switch](bugs/copy3-upgrade-forgets-keys.md)
+- [A keyed retry is judged afresh while two replicas' histories are short](bugs/short-history-forgets-keys.md)
+- [A replica that has trailed a storm cannot take over at once](bugs/record-k20-slow-node-trails-landings.md)
+- [Beside a rebuilt control, a restart waits for a member that is long dead](bugs/core2-rebuilt-control-believes-no-note.md)
+- [Commits from the future can outnumber a branch's names](bugs/future-dates-beyond-the-names.md)
+- [Git can take a node a quarter past its memory budget](bugs/git-passes-a-full-budget.md)
+- [No webhook hears of a repository that a forced switch has lost whole](bugs/copy3-forced-switch-hides-lost-repository-from-webhook.md)
+- [With a node's cache full too, a stalled clone holds up equal ones](bugs/full-node-cache-ties-equal-clones.md)
+- [With landing on, every deleted branch is remembered for good](bugs/landing2-deleted-branches-kept-for-good.md)
+- [With trusted disks, nodes wait ten seconds for a disk that was emptied](bugs/trusted-disks-wait-for-an-emptied-one.md)
 
 ### Fixed
 
+- [--follow printed the failures of its daily run once, and then called itself up to date](bugs/tools2-follow-hides-failures-of-its-sweep.md)
 - [--shallow-exclude sent excluded commits when dates were equal](bugs/clients-shallow-exclude-equal-dates.md)
 - [257 repositories with failing calls stopped the cluster's webhook for all](bugs/failing-calls-stop-cluster-webhook.md)
+- [`control restore` and `nodes trust` undo a reopening's jump](bugs/trust-forgets-reopening.md)
+- [`control restore` made a revoked token work again](bugs/restore-revives-revoked-token.md)
+- [`control set` failed against a gateway of the release before](bugs/record-control-set-fails-in-upgrade.md)
+- [`drain` and `remove` retired a node that kept the only copy of a push](bugs/drain-remove-ignore-leftovers.md)
+- [`Expect: 100-continue` ended a follower's gateway](bugs/review-follower-dies-of-100-continue.md)
+- [`export` called the only copy of the latest pushes behind](bugs/export-judged-by-other-history.md)
+- [`export` failed on a read-only disk, and tidied a writable one](bugs/storage-export-needs-writable-disk.md)
+- [`nodes trust` exits 0 and does nothing for a node that has just started](bugs/trust-before-first-report.md)
+- [`nodes unpin` lifted the pin of another repository](bugs/unpin-lifts-another-pin.md)
+- [`renew --authority switch` is refused when it is run again after an interruption](bugs/authority-switch-not-repeatable.md)
+- [`renew` brought back the folders of retired processes](bugs/renew-revives-retired.md)
+- [`repo erase` missed a stage at the former primary](bugs/tools2-erase-misses-former-primarys-stage.md)
+- [`repo restore --position` took an older state in place of one that had expired](bugs/restore-to-position-skips-expired-state.md)
+- [`repo restore` rewinds the branches, and then says that nothing was restored](bugs/rollback-applied-told-nothing-restored.md)
+- [`restore --force` deletes a repository with a push that no backup has](bugs/restore-deletes-past-a-push.md)
+- [`verify` called sound replicas on full disks damaged](bugs/storage-verify-calls-full-disk-damaged.md)
+- [A backup and a follower called themselves up to date beside a group that was down](bugs/operator-follow-current-beside-outage.md)
 - [A backup exited 1 when a repository was deleted just before its fetch](bugs/backup-fails-beside-delete.md)
+- [A backup kept a pack that lacked an object, and called it sound](bugs/packs-backup-keeps-wrong-object.md)
+- [A backup let the pushes expire that a forced switch had lost](bugs/tools2-backup-forgets-pushes-of-lost-primary.md)
 - [A backup of the other cluster erased a key's removal from the folder](bugs/backup-forgets-key-removal.md)
 - [A backup stayed with a gateway that was stopping](bugs/backup-sticks-to-stopping-gateway.md)
+- [A backup that was reported saved could not be restored with Git 2.39](bugs/packs-saved-backup-cannot-be-restored.md)
 - [A backup that was taken during a sliced import fails its first restore](bugs/restore-of-backup-with-slices.md)
+- [A backup through a follower left out what the follower did not list](bugs/tools2-backup-at-follower-misses-repositories.md)
 - [A backup whose references had very long names could not be restored](bugs/restore-fails-on-long-names.md)
+- [A backup without lent.json deleted a purged fork's base](bugs/operator-paused-run-loses-fork.md)
 - [A bundle whose chains of deltas pass `max_delta_depth` cannot be restored](bugs/restore-over-max-delta-depth.md)
 - [A clone in progress kept a secret through an erase](bugs/secret-outlives-erase.md)
 - [A clone of over 650,000 objects could not be made without Git](bugs/large-clone-needs-git.md)
 - [A clone over SSH got its whole pack and then failed](bugs/ssh-clone-fails-after-its-pack.md)
 - [A clone under way was sent a tag after its erasure](bugs/erase-misses-included-tag.md)
+- [A clone with `--shallow-since` held every commit, outside the budget](bugs/fetch2-shallow-since-holds-history.md)
 - [A cluster's token was shown to the forge](bugs/rights-forge-is-shown-token.md)
 - [A commit that an earlier release forced off before landing was on could land again](bugs/forced-off-under-a-release.md)
 - [A commit that lost to a forced update got 404](bugs/forge-lost-race-is-404.md)
@@ -49,11 +85,31 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A delete and an undelete hid a reopening from the repository's webhook](bugs/undelete-hides-reopening-from-webhook.md)
 - [A deleted repository that was restored by name is deleted by the next restore](bugs/restored-by-name-deleted-again.md)
 - [A disk that had just caught up could leave a repository out of a listing](bugs/listing-by-disk-that-caught-up.md)
+- [A disk that hung outside the log was never called slow](bugs/record-k23-frozen-node-not-called-slow.md)
+- [A doubling refused requests with every node up](bugs/core-k18-doubling-refuses-requests.md)
+- [A doubling told the feed's readers of a reopening](bugs/core2-doubling-fakes-a-reopening.md)
 - [A drain did not end if a node had lost only its link to control](bugs/core-home-cut-from-control.md)
 - [A failback forgets which commits landings left out](bugs/failback-forgets-skips.md)
+- [A failed claim stopped a move whose home had lost its disk](bugs/failed-claim-stops-abdicated-move.md)
 - [A failover and a failback bring back a purged repository](bugs/standby-revives-purged.md)
+- [A fetch of 300 KB put a former file of 900 MB on the heap](bugs/storage-fetch-holds-former-file.md)
+- [A fetch that was held open at a follower outlived a revocation](bugs/regions-held-request-outlives-revocation.md)
 - [A fetch with both --shallow-since and --shallow-exclude got excluded commits](bugs/shallow-since-with-exclude.md)
 - [A few characters of old encodings were converted differently from Git](bugs/encodings-differ-from-git.md)
+- [A follower delivered a cut archive as if it were whole](bugs/review-follower-ends-cut-archive-properly.md)
+- [A follower followed its primary back to a snapshot, and kept nothing](bugs/regions2-put-back-primary-empties-follower.md)
+- [A follower gave readers commits that had been deleted long ago](bugs/switch-follower-restarts-readers-grace.md)
+- [A follower kept using a gateway that was cut off from its nodes](bugs/regions-follower-keeps-cut-off-gateway.md)
+- [A follower lacked a commit that had just been forced away](bugs/regions-k1-not-our-ref.md)
+- [A follower listed position 0 while it copied a prune](bugs/switch-prune-lists-position-zero.md)
+- [A follower named the object format of a purged repository](bugs/regions-k1-old-object-format.md)
+- [A follower never caught up with a backlog over the limit of one pack](bugs/regions-backlog-over-pack-limit.md)
+- [A follower purged a repository that its reopened primary had lost](bugs/regions-reopened-primary-drops-pushes.md)
+- [A follower said that a repository was blocked while it copied it](bugs/regions-k1-never-blocked-is-blocked.md)
+- [A follower sent one purge twice](bugs/regions-passed-purge-applies-twice.md)
+- [A follower that was a term ahead of its new primary threw pushes away](bugs/regions-ahead-follower-drops-pushes.md)
+- [A follower's gateways never finished copying many rights](bugs/regions2-gateways-livelock-copying-rights.md)
+- [A forced failback replayed history to the cluster's webhook](bugs/copy3-forced-failback-replays-webhook-history.md)
 - [A forge that hung stopped all TLS handshakes from one address](bugs/review-forge-holds-handshakes.md)
 - [A forge's yes of over 16 KiB gave 503 for good](bugs/forge-long-answer-is-503.md)
 - [A fork of a parent with a damaged index never got its third copy](bugs/storage-fork-of-damaged-parent-stays-stale.md)
@@ -61,9 +117,16 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A fork sent every version of a large file whole](bugs/fork-sends-big-file-whole.md)
 - [A fork's fork was repaired with the same damaged file](bugs/storage-repair-links-damage-again.md)
 - [A fork's links to a damaged pack kept the room that a repair needed](bugs/fork-keeps-room-from-repair.md)
+- [A fork's repack held a whole large file on the heap](bugs/storage-fork-repack-holds-large-file.md)
+- [A fork's set-aside copy outlived the prune of another fork](bugs/orphan-outlives-another-forks-prune.md)
+- [A former primary acknowledged writes after it had compared its repositories](bugs/switch-late-write-in-no-unsent-fork.md)
+- [A former primary sent a new webhook its whole history](bugs/regions-follower-replays-webhook-history.md)
+- [A full disk and a node with broken links stopped three sound replicas](bugs/record-full-and-half-cut-of-five.md)
 - [A full quota in etcd stopped every change in control for good](bugs/etcd-quota.md)
 - [A gateway kept an outdated list of older commits, and a valid push was refused on every try](bugs/clients-stale-haves.md)
 - [A gateway served a stale read of what it had itself blocked](bugs/gateway-serves-withdrawn-stale-read.md)
+- [A gateway that had missed a doubling needed control](bugs/core-gateway-missed-doubling.md)
+- [A gateway that had only a cluster's first map could miss a revocation](bugs/first-map-has-no-voters.md)
 - [A gateway that was cut off honoured revoked tokens](bugs/cut-off-gateway-honours-revoked.md)
 - [A gateway went on listing pushes that the cluster had lost](bugs/gateway-lists-lost-pushes.md)
 - [A gateway whose list of nodes control has lost can confirm stale rights](bugs/lost-node-list-confirms-rights.md)
@@ -72,19 +135,29 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A graceful stop cut off the end of an SSH clone on a slow link](bugs/stop-cuts-ssh-clone.md)
 - [A hidden default branch was named to readers](bugs/rights-hidden-default-branch-named.md)
 - [A hung disk under XFS hung the clones that its node had taken up](bugs/core2-hung-disk-hangs-clones.md)
+- [A hung spool kept a thread and a pack for each abandoned fetch](bugs/gateway2-hung-spool-keeps-abandoned-fetches.md)
 - [A keyed landing that lacked its commit got 400 when it was sent again](bugs/keyed-landing-forgets-refusal.md)
+- [A keyed retry applied twice across a planned switch](bugs/switch-k51-keyed-retry-applies-twice.md)
+- [A killed run's bundle was listed on a base that lacked what it needed](bugs/operator-killed-run-breaks-fork-state.md)
 - [A landing brought back a forced-off secret after a restore, in a fork, or once landing was turned on](bugs/user-restore-forgets-forced-off.md)
+- [A landing dropped a change to a file with `-diff`](bugs/forge-landing-drops-change-to-no-diff-file.md)
 - [A landing from before the upgrade was refused for the quota when it was sent again](bugs/earlier-landing-over-quota.md)
 - [A landing from far behind held up its branch](bugs/far-landing-holds-its-branch.md)
 - [A landing over the quota was told that the webhook did not answer](bugs/over-quota-landing-asks-webhook-blind.md)
 - [A landing that had been skipped, and was sent again, undid a revert](bugs/clients-skipped-landing-returns.md)
 - [A landing that was left out got a later landing's answer when it was sent again](bugs/skip-answer-overwritten.md)
 - [A landing that was sent again was refused for the quota that it had filled](bugs/resent-landing-over-quota.md)
+- [A large fetch had deltas before their bases, and Git 2.39 refused it](bugs/clients-fetch-duplicate-base.md)
 - [A late answer from control closed every group of a new cluster](bugs/late-answer-closes-new-cluster.md)
+- [A late withdrawal dropped a newer note](bugs/core-k9-withdrawal-drops-new-note.md)
 - [A leaked admin token could read the key that was to replace its own](bugs/snapshot-shows-new-signing-key.md)
 - [A learner took the word of a member that had gone back with it](bugs/put-back-learner-loses-push.md)
 - [A library that sent a push twice was told only of the second send](bugs/refused-copy-from-library.md)
+- [A link into a missing volume ended the node](bugs/outside-linked-volume.md)
 - [A live repository stayed marked as deleted in the backup](bugs/live-repo-stays-marked-deleted.md)
+- [A long chain's states were listed without their base](bugs/operator-long-chain-loses-states.md)
+- [A long fast-forward had every replica hold the history in between](bugs/storage2-far-fast-forward-holds-history.md)
+- [A lost folder of a backup was forgotten in silence if its repository was then deleted](bugs/backup3-follow-forgets-lost-folder.md)
 - [A machine that is put back revives a revoked token while the only other holder is down](bugs/old-machine-revives-token.md)
 - [A machine that was put back took control's memory with it](bugs/core-machine-put-back.md)
 - [A machine that went back to before its node joined a group lost a push](bugs/put-back-after-move-loses-push.md)
@@ -92,43 +165,77 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A malformed request used up its key](bugs/forge-malformed-uses-key.md)
 - [A member of control that was stuck counted as up](bugs/stuck-control-looks-healthy.md)
 - [A merge that brought nothing replaced an annotated tag](bugs/merge-strips-tag.md)
+- [A message that was overtaken hid a holder's last write from the gateway](bugs/overtaken-watermark-hides-write.md)
 - [A move to a disk that was too small was retried without end](bugs/move-retries-small-disk.md)
+- [A name that never crossed began again at position 1](bugs/regions-positions-restart-after-switch.md)
+- [A nearly full disk stopped the prune of a fork that would have freed it](bugs/storage-full-disk-stops-fork-erase.md)
+- [A new follower removed a running one with the same URLs](bugs/regions-second-follower-removes-first.md)
 - [A node coordinated a group in which its disk did not vote](bugs/node-leads-from-another-disk.md)
 - [A node never left a group whose members answered slowly](bugs/slow-members-stall-a-leave.md)
 - [A node that crashes just after its move has ended waits for a long-dead member](bugs/restart-after-move-beside-dead-node.md)
 - [A node that lagged during a family's restore kept its objects twice](bugs/lagging-node-keeps-two-copies.md)
+- [A node whose state disk hung was called healthy](bugs/core2-stalled-state-disk-stops-moves.md)
 - [A node with a few inodes left died as it started](bugs/no-inodes-start-dies.md)
 - [A node wrote in a folder of a newer format before it refused it](bugs/repair3-map-copy-in-newer-folder.md)
+- [A note that found no room was reported as stored](bugs/core-full-state-disk-loses-notes.md)
 - [A panic in a router's event could leave other requests waiting for ever](bugs/panic-in-an-event.md)
 - [A partial listing ends early](bugs/partial-listing-ends-early.md)
+- [A planned switch beside one group's outage stopped both regions](bugs/switch-promote-beside-outage-stops-all.md)
+- [A planned switch dropped the calls that a webhook was owed](bugs/switch-k51-owed-calls-dropped.md)
+- [A planned switch undid a change of the cluster's webhooks](bugs/regions-switch-undoes-rights-change.md)
+- [A position fell across a planned switch](bugs/regions-k1-position-falls.md)
 - [A pre-receive webhook's second page skipped commits, so a secret got in](bugs/inspection-page-skips-secret.md)
+- [A prefix follower told Git LFS that other repositories did not exist](bugs/regions-cache-has-no-lfs.md)
+- [A primary that was paused across a forced promotion served its old state](bugs/regions-k2-paused-primary.md)
+- [A primary that was put back confused a follower's keys](bugs/copy3-put-back-primary-confuses-keys.md)
+- [A primary that was put back still overwrote an earlier release's copy](bugs/copy3-put-back-primary-empties-old-copy.md)
+- [A promoted region's unfinished copy emptied another's whole one](bugs/regions-unfinished-copy-empties-follower.md)
+- [A promotion at a follower without control stopped its primary](bugs/regions-promote-without-control-stops-all.md)
+- [A proxy's 404 was taken to mean that a repository was gone](bugs/operator-proxy-404-skips-saves.md)
+- [A prune beside a large push had sound replicas set aside](bugs/packs-prune-marks-sound-replicas-damaged.md)
+- [A prune failed large pushes in flight with a false `no quorum`](bugs/storage-prune-fails-large-push.md)
+- [A prune stored every version of a large file whole](bugs/storage-prune-multiplies-large-file.md)
+- [A prune that never crossed made sound replicas look damaged](bugs/regions-uncrossed-prune-fails-verify.md)
+- [A purge left an earlier release's copy in an unsent fork](bugs/copy3-purge-keeps-old-copy-as-unsent.md)
+- [A purge that got 412 destroyed the repository's stage](bugs/tools2-refused-purge-destroys-stage.md)
 - [A purge that was refused could have given up a push's objects](bugs/failed-purge-gives-up-objects.md)
 - [A purged repository returns in silence if an earlier release marked it](bugs/old-mark-revives-purged.md)
 - [A push just before a forced restore left the repository blocked](bugs/forced-restore-beside-push-stays-blocked.md)
+- [A push over SSH that was refused halfway left a reader on its channel](bugs/refused-ssh-push-leaves-a-reader.md)
 - [A push that a wrong `nodes trust` lost was not kept, once the trusted nodes had left its group](bugs/overruled-push-dropped-after-move.md)
 - [A push that applied was told stale info](bugs/applied-push-told-stale.md)
 - [A push that began before a reopening could be submitted twice](bugs/push-across-a-reopening-runs-twice.md)
+- [A push that claimed the largest length got no answer](bugs/clients-huge-length-panics.md)
 - [A push under refs/quorate/slices/ is left out of the repository's feed](bugs/slice-name-evades-feed.md)
 - [A push waited for minutes behind a far landing, to be told `busy`](bugs/push-waits-out-a-long-run.md)
 - [A read that a reopening overtakes is told a position of the next lineage](bugs/read-across-reopening-gets-wrong-position.md)
+- [A read that waited in the kernel could stop the whole node](bugs/hidden-read-stops-the-node.md)
 - [A reader could learn of deleted commits through its haves](bugs/haves-of-deleted-commits.md)
 - [A reader of the cluster's feed kept undone pushes until the repository's next event](bugs/feed-silent-about-reopening.md)
 - [A recovery that control has forgotten never ends](bugs/forgotten-recovery-never-ends.md)
+- [A refill of a pack of 274 KB wrote 8 GB of scratch files](bugs/packs3-refill-writes-gigabytes-for-small-pack.md)
 - [A refusal named whatever step had run out of time](bugs/refusals-named-a-chance-cause.md)
 - [A refusal took longer for a deleted object than for an unknown one](bugs/refusal-is-slower-for-stored.md)
 - [A relative's purge destroyed a fork's only copy of an overruled push](bugs/purge-destroys-overruled-fork.md)
 - [A removed node came back after a restore](bugs/repair3-removed-node-returns.md)
+- [A removed primary came back as a second one](bugs/regions-removed-primary-serves-again.md)
 - [A reopening after a forgotten one hid lost pushes from the backup](bugs/second-reopening-hides-loss-from-backup.md)
 - [A repair dropped the commits that only the history kept](bugs/storage-repair-forgets-history.md)
+- [A replica behind a slow link never caught up](bugs/core2-slow-link-never-catches-up.md)
 - [A replica that was overruled could not take a long history](bugs/overruled-replica-with-long-history.md)
 - [A replica was shown as current before that was on its disk](bugs/current-before-durable.md)
 - [A replica whose Git had given up on a read was asked again](bugs/costly-read-is-repeated.md)
 - [A repository that is larger than its disk's free space is never repaired](bugs/aside-copy-blocks-repair.md)
+- [A repository that was deleted during its first save failed every later run](bugs/operator-half-saved-then-deleted.md)
 - [A repository with more tips than one fetch request holds is never backed up](bugs/backup-over-fetch-request-limit.md)
 - [A repository's first .mailmap could take a day to show](bugs/first-mailmap-stays-unseen.md)
 - [A repository's waiting tasks kept its reads from starting](bugs/review-held-no-quorum.md)
 - [A repository's webhook gets no sign of a reopening whose survivor missed a restore](bugs/reopening-unsignalled.md)
+- [A restart during the founding closed every group](bugs/core-founding-on-stopped-nodes.md)
 - [A restart of a dead node's replacement can stall the replacement](bugs/restart-while-joining-beside-dead-node.md)
+- [A restart of a log shipper ended the process](bugs/review-closed-log-pipe-ends-process.md)
+- [A restart waited for a member that had died silently seconds before](bugs/core-silent-death-unnoticed.md)
+- [A restarted --follow checked no file for up to a day](bugs/operator-restarted-follow-checks-nothing.md)
 - [A restarted node stays out of a group for long after a slow network has recovered](bugs/lost-question-waits-for-round-trips.md)
 - [A restarted node waited for a disk that `status` did not name](bugs/wait-that-status-does-not-name.md)
 - [A restarted node waited for ever for a peer whose disk hung](bugs/hung-disk-blocks-restart.md)
@@ -144,6 +251,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A restore made an unwatched branch the default, and a secret landed on it](bugs/restored-default-branch-unwatched.md)
 - [A restore or an import could undo an admin's change of settings](bugs/restore-undoes-concurrent-settings.md)
 - [A restore over a purged name renumbered its earlier events](bugs/restore-renumbers-events.md)
+- [A restore said nothing of a repository that --follow could not save](bugs/tools2-follow-never-lists-unsaved-repository.md)
 - [A restore that found equal references did not bring what was forced off](bugs/equal-refs-restore-forgets-forced-off.md)
 - [A restore that has only deletions skips the backup's rights](bugs/deletions-only-restore-skips-rights.md)
 - [A restore that was interrupted just after its create lost stale_reads](bugs/resumed-restore-loses-stale-reads.md)
@@ -152,33 +260,46 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A restore to a time took the oldest position left, after history was raised](bugs/restore-time-after-raising-history.md)
 - [A restore to a time took the wrong state](bugs/user-restore-to-shown-time.md)
 - [A restore to a time was refused in a restored repository](bugs/time-restore-refused-after-restore.md)
+- [A restore took a repository that was not selected](bugs/operator-restore-picks-unselected.md)
 - [A restore without `--force` brings back a repository that is purged while it runs](bugs/restore-revives-purged-meanwhile.md)
 - [A restore, a delete or turning it off dropped a repository's waiting post-receive events](bugs/operator-restore-drops-hook-events.md)
 - [A restored cluster confirms the export of a replica that lacks acknowledged pushes](bugs/export-confirmed-by-other-history.md)
 - [A restored repository used its positions again](bugs/user-positions-restart-after-restore.md)
 - [A restored repository's positions fell](bugs/positions-fall-after-restore.md)
 - [A resumed restore leaves the slices' prefix in `hidden_from_fetch`](bugs/slices-prefix-stays-hidden.md)
+- [A returning primary refused the word of a region that it had never heard of](bugs/switch-newer-primary-is-a-stranger.md)
 - [A returning replica stayed stale for long while it replayed landings from far behind](bugs/slow-replay-keeps-replica-stale.md)
 - [A returning replica trailed a storm of landings that filled the cores](bugs/replica-trails-a-landing-storm.md)
 - [A revocation did not wait for a gateway that control does not know](bugs/roll-call-misses-gateway.md)
 - [A revocation that most nodes missed was lost along with control and the gateways' state](bugs/revocation-on-too-few-nodes.md)
 - [A revoked admin token could end a recovery of control](bugs/revoked-token-ends-recovery.md)
+- [A rewrite of many branches hung, and held up `main`](bugs/forge-history-rewrite-hangs.md)
 - [A rolling restart refused a large push](bugs/core2-large-push-two-restarts.md)
+- [A run that met one lost file of a fork deleted the fork's base](bugs/packs-expiry-takes-damaged-forks-base.md)
 - [A second `ssh-key remove` said "not found" while a gateway could still accept the key](bugs/ssh-key-remove-again.md)
 - [A second grant to an SSH key removed the first granter](bugs/rights-ssh-key-loses-issuer.md)
+- [A second unsent fork overwrote the first](bugs/switch-unsent-fork-overwritten.md)
+- [A secret that was forced off beside many tags could land again](bugs/forge-mirror-push-forgets-forced-off.md)
 - [A set-aside disk was deleted although it was ahead of the cluster](bugs/expired-disk-was-ahead.md)
+- [A shallow clone got too little if the excluded branch moved](bugs/packs-shallow-exclude-moves.md)
 - [A shallow clone's fetch from a fork had the node list every object](bugs/shallow-fetch-lists-all-objects.md)
 - [A signed commit on one that had landed put that one on the branch twice](bugs/signed-lands-twice.md)
 - [A slow control could found an etcd of its own](bugs/founder-starts-on-an-old-token.md)
 - [A slow replica made a fetch fail with `not our ref`](bugs/slow-replica-makes-want-unknown.md)
+- [A small commit with no length was always told `busy`](bugs/review-chunked-commit-always-busy.md)
 - [A sound fork kept the room that its parent's repair needed](bugs/sound-fork-keeps-room-from-repair.md)
+- [A stalled clone held up equal clones when the spool was full](bugs/review-stalled-clone-holds-equal-clones.md)
 - [A stalled disk froze a node that was checking a large push](bugs/storage-k30-stall-freezes-node.md)
 - [A stalled log stopped a gateway](bugs/review-stalled-log.md)
 - [A step in the manual made the next backup delete the live bundles](bugs/operator-old-generation-destroys-states.md)
 - [A stopping gateway does not wait for a client that is busy](bugs/stop-cuts-conversations.md)
 - [A stopping gateway waited for a push, and failed it by refusing its webhook's reads](bugs/stop-refuses-inspection.md)
+- [A strict landing dropped a change that differed only in white space](bugs/forge-strict-landing-drops-change.md)
+- [A switch during an upgrade dropped calls of the cluster's webhook](bugs/copy3-unfinalized-switch-drops-cluster-calls.md)
+- [A token could not list its own repositories](bugs/forge-list-refuses-own-glob.md)
 - [A valid request with from was refused beside a prune](bugs/forge-from-beside-prune.md)
 - [A webhook declined a push's copy, and then agreed to the first send](bugs/webhook-declines-copy.md)
+- [A webhook's large backlog called off every planned switch](bugs/switch3-webhook-that-is-off-stops-every-switch.md)
 - [A webhook's token read a blocked repository](bugs/rights-inspection-reads-blocked.md)
 - [A webhook's yes counted for a repository that was made again](bugs/approval-outlives-generation.md)
 - [A write that a reopening overtook was told a position of the next lineage](bugs/write-across-reopening-gets-wrong-position.md)
@@ -190,7 +311,10 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Adding a machine undid the edits of cluster.json](bugs/init-undoes-own-certificate.md)
 - [After `control restore`, a lone survivor could not be reopened](bugs/reopen-after-restore-waits.md)
 - [After `control restore`, an empty node confirmed a revoked token](bugs/empty-node-revives-token.md)
+- [After a delete, commits that were never on the branch could not land](bugs/landing3-delete-refuses-newer-commits.md)
 - [After a disk replacement, a waiting node spun, and `nodes trust` was refused](bugs/trust-refused-while-node-spins.md)
+- [After a failback, a backup marked a repository as deleted that nobody had deleted](bugs/regions2-failback-marks-uncrossed-repository-deleted.md)
+- [After a failback, a key answered for a write that had been taken back](bugs/regions-failback-key-answers-lost-write.md)
 - [After a failback, a keyed retry at another gateway is told a wrong position](bugs/keyed-retry-old-offset.md)
 - [After a failback, a restore to a time gives the state from before the failover](bugs/time-during-failover.md)
 - [After a failback, a restore to the other cluster's position gives a wrong state](bugs/foreign-position-wrong-state.md)
@@ -204,29 +328,43 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [After a reopening, `repo restore --position` went back past a failback](bugs/position-crosses-jump-after-reopening.md)
 - [After a reopening, three sound nodes refused for 49 s after a power cut](bugs/restart-is-quadratic-after-disk-replacement.md)
 - [After a restore in slices, sound commits were too old to land](bugs/sliced-restore-refuses-landings.md)
+- [After a run was killed in its expiry, later runs missed the bundles that it had removed](bugs/packs-killed-expiry-fails-later-runs.md)
 - [After an undelete, a repository's feed had none of its earlier pushes](bugs/undelete-hides-events.md)
 - [After an upgrade, a restore to an expired time pushes a purged predecessor's contents](bugs/expired-time-takes-old-generation.md)
+- [After one reopening, every old disk was set aside for good](bugs/core2-second-reopening-starts-empty.md)
 - [All replicas stayed stale after one with a longer history was overruled](bugs/stale-for-good-after-overruling.md)
 - [Among merge bases of one date, `compare` chose another than Git](bugs/merge-base-among-equal-dates.md)
+- [An advertisement named commits that had been forced off a second time](bugs/forge-k28-same-commits-forced-off-twice.md)
+- [An amended copy of a commit had its landing acknowledged and dropped](bugs/forge-amended-copy-swallows-landing.md)
 - [An API body that took over 30 s to arrive got 400](bugs/slow-api-body-gets-400.md)
+- [An earlier release's backup deleted the bundles that a fork needed](bugs/operator-earlier-tool-destroys-fork.md)
+- [An early answer of the primary's ended a follower's gateway](bugs/review-follower-reads-reused-body.md)
 - [An empty folder's answer ended the wait for its volume](bugs/core-old-disk-late-mount.md)
 - [An empty new value deleted the reference](bugs/user-api-empty-new-deletes.md)
+- [An empty replica replayed a long history if it had found no peer at first](bugs/empty-replica-replays-after-a-lonely-start.md)
+- [An empty SHA-256 repository was imported as SHA-1](bugs/operator-import-empty-sha256.md)
+- [An entry whose pack was lost on two of five blocked its repository](bugs/core-k10-unadoptable-entry-on-two.md)
 - [An erased tag could reach a client in a pack that was made for another](bugs/erase-misses-tag-in-shared-pack.md)
 - [An erasure could pass without asking every node](bugs/erase-old-list-of-nodes.md)
 - [An expired cursor of the cluster's feed skipped events, and got no 410](bugs/expired-cursor-skips-silently.md)
+- [An export confirmed a copy that had not finished](bugs/tools2-export-confirms-unfinished-copy.md)
 - [An export misses that its stopped neighbours are ahead, after an undelete](bugs/export-behind-across-undelete.md)
 - [An import after a restore undid people's pushes](bugs/user-import-after-restore.md)
 - [An import by an earlier release shows what its source hid, and could not be mended once people had pushed](bugs/earlier-imports-show-hidden.md)
 - [An import chooses badly among a linked repository's names](bugs/import-picks-wrong-name.md)
+- [An import left out a repository inside another's folder](bugs/tools2-import-skips-nested-repositories.md)
+- [An import left out the references in a folder that it could not read](bugs/tools2-import-skips-unreadable-refs.md)
 - [An import left out the repositories behind a link](bugs/user-import-skips-linked-folder.md)
 - [An import made two repositories of one that had a second name](bugs/import-alias-link.md)
 - [An import or a restore pushes into a repository that was purged and made anew meanwhile](bugs/transfer-writes-to-later-generation.md)
 - [An import undoes a default branch that is set while it runs](bugs/import-undoes-concurrent-head.md)
 - [An old landing that was sent again after a prune was refused for the quota](bugs/old-pruned-landing-over-quota.md)
 - [An older key signed pre-receive webhooks' tokens](bugs/webhook-token-keeps-old-key.md)
+- [An outage of a follower's control stopped its reads](bugs/regions-control-outage-stops-reads.md)
 - [An overload changes coordinators with no fault](bugs/overload-changes-coordinators.md)
 - [An undelete forgot idempotency keys](bugs/undelete-forgets-keys.md)
 - [An upgrade announced a reopening that had not happened](bugs/upgrade-announces-false-reopening.md)
+- [Behind a proxy, pushes that began just after a gateway's machine died hung for 16 minutes](bugs/proxy-hangs-on-dead-machine.md)
 - [Behind Caddy 2.6.2, a gateway's death gave a cut archive as a whole one, and hung a push](bugs/caddy-hides-cut-answer.md)
 - [Behind Caddy or Traefik, a gateway's death failed half of the requests that were sent after it](bugs/proxies-fail-after-gateway-dies.md)
 - [Behind Caddy, a short pause of the only ready gateway failed requests with 504](bugs/caddy-read-fails-on-short-pause.md)
@@ -234,16 +372,16 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Behind Caddy, an early refusal of a large body was often a broken connection](bugs/caddy-loses-early-answer.md)
 - [Behind Caddy, pushes got 502 after a gateway's machine had come back](bugs/proxy-dead-kept-connections.md)
 - [Behind Caddy, the first write that was given to a dead gateway got 502](bugs/caddy-first-post-to-dead-gateway.md)
-- [Behind a proxy, pushes that began just after a gateway's machine died hung for 16 minutes](bugs/proxy-hangs-on-dead-machine.md)
-- [Behind nginx, API requests failed while one gateway was down or stopping](bugs/nginx-fails-api-requests.md)
-- [Behind nginx, a DELETE that applied was answered 404](bugs/clients2-nginx-repeats-delete.md)
 - [Behind nginx, a dead gateway machine stalled every push](bugs/clients2-nginx-dead-machine.md)
+- [Behind nginx, a DELETE that applied was answered 404](bugs/clients2-nginx-repeats-delete.md)
 - [Behind nginx, a gateway that was cut off from the nodes failed a command now and then](bugs/nginx-keeps-cut-off-gateway.md)
 - [Behind nginx, a gateway that was stopping never drained](bugs/nginx-stop-never-drains.md)
+- [Behind nginx, API requests failed while one gateway was down or stopping](bugs/nginx-fails-api-requests.md)
 - [Behind nginx, one hung gateway of two hung every push and fetch](bugs/nginx-hung-gateway.md)
-- [CI left tests out, and passed when it skipped a check](bugs/ci-could-not-fail.md)
 - [Caddy and Traefik sent a write twice if it had an Idempotency-Key and no body](bugs/caddy-repeats-keyed-delete.md)
+- [CI left tests out, and passed when it skipped a check](bugs/ci-could-not-fail.md)
 - [Commands failed at random while one gateway stopped](bugs/commands-fail-on-stopping-gateway.md)
+- [Commits from the future stopped every landing once they were forced off](bugs/forge-future-dates-stop-all-landings.md)
 - [Contents that Git could not afford made a repository unclonable](bugs/contents-make-a-repository-unclonable.md)
 - [Control forgot a disk that was still a member](bugs/core-real-volume-forgotten.md)
 - [Control had no majority for good after two members returned to their earlier folders](bugs/old-controls-cannot-follow-a-new-one.md)
@@ -253,23 +391,44 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Damage that a snapshot met was ignored](bugs/storage-damage-met-by-snapshot-is-ignored.md)
 - [Damage to the bundles of earlier states was never reported](bugs/operator-kept-bundles-unchecked.md)
 - [Deleted and purged names slowed the scrub for good](bugs/storage-scrub-slowed-by-purged-names.md)
+- [Disks that filled under a push were called "not answering"](bugs/record-k13-inodes-told-not-answering.md)
 - [During a forced restore, any admin's update passed every rule](bugs/operator-restore-lifts-rules.md)
+- [Each fork copied the files that a small push had edited](bugs/storage-fork-copies-edited-files.md)
 - [Erase exited 0 for a folder that it had not searched](bugs/user-erase-searches-no-backup.md)
 - [Erase missed the stages of unused names and of relatives](bugs/erase-misses-stages.md)
+- [Every shallow clone by libgit2 failed](bugs/clients-libgit2-shallow-fails.md)
 - [Fetches from a damaged pack of over 256 MB failed unnoticed](bugs/storage-k9-large-pack-fetch.md)
+- [Fetches with extreme arguments were refused, where stock Git serves them](bugs/clients-extreme-fetch-arguments.md)
+- [Finalizing took point-in-time restores from a region that had once been promoted](bugs/copy3-finalize-resets-repositories.md)
 - [Going from five replicas to three could keep a dead member](bugs/shrink-keeps-dead-member.md)
 - [HAProxy and Caddy served no stale read in an outage](bugs/clients2-proxy-blocks-stale-reads.md)
 - [Hiding some tags kept the others from a clone of one branch](bugs/hidden-tags-hide-others.md)
 - [In an overload, one paused node of three gave `no quorum`](bugs/stress-k40-pause-in-overload.md)
 - [JGit's forbidden push was told `outcome unknown`, which showed that a hidden reference exists](bugs/forbidden-push-is-unknown.md)
 - [JGit's push outside its prefixes was told `outcome unknown`](bugs/jgit-narrow-push-is-unknown.md)
+- [Lag and health were better than the truth](bugs/switch-follower-current-beside-outage.md)
 - [Landings that were refused for the quota filled the nodes' disks](bugs/refused-landings-fill-disks.md)
+- [Libgit2 could not take a large fetch](bugs/clients-libgit2-fetch-fails.md)
+- [Listings that clients gave up on stayed in memory, uncounted](bugs/review-abandoned-listings-pass-cache-limit.md)
+- [nginx and HAProxy refused a long token](bugs/proxies-refuse-long-token.md)
+- [nginx, Caddy and Traefik ran out of ports at a few hundred requests a second](bugs/proxies-run-out-of-ports.md)
+- [No command could correct a follower's address of its primary](bugs/regions-primary-address-never-arrives.md)
 - [No import could follow a source whose HEAD names a branch that it has deleted](bugs/user-reimport-after-head-renamed.md)
+- [Nodes that had not all doubled served nothing without control](bugs/core2-half-doubled-without-control.md)
 - [Nodes that wait after a restart were called busy](bugs/waiting-nodes-called-busy.md)
+- [Old versions of pruned bundles stayed in a bucket for good](bugs/operator-pruned-versions-stay.md)
 - [Once a skip was forgotten, a merge brought the reverted change back](bugs/forgotten-skip-returns.md)
+- [One bad bit gave false 404s and wrong reads](bugs/storage2-one-bit-gives-false-404-and-wrong-reads.md)
+- [One bad bit in an index gave a shallow fetch a wrong history](bugs/storage-index-bit-misleads-shallow-fetch.md)
+- [One bad bit in an index had a node send another object](bugs/storage-index-bit-sends-other-object.md)
+- [One bad bit of an index made a merge drop a change](bugs/storage2-index-bit-makes-merge-drop-change.md)
+- [One bad bit on one replica lost a file on all three](bugs/packs-index-bit-spreads-to-all-replicas.md)
+- [One bad byte in a fork's manifest cost it its earlier states](bugs/operator-fork-bit-drops-earlier-states.md)
+- [One damaged replica made the API commit a wrong merge](bugs/storage2-damaged-replica-commits-wrong-merge.md)
 - [One dead HTTP/2 connection to a webhook failed every call](bugs/webhook-dead-connection.md)
-- [One flipped bit in FORMAT or OWNER kept a node down, with a false reason](bugs/stamp-bit-stops-node.md)
+- [One family's check held up every repository in --follow](bugs/operator-follow-held-by-one-family.md)
 - [One flipped bit in a manifest restored an empty repository](bugs/operator-manifest-bit-restores-empty.md)
+- [One flipped bit in FORMAT or OWNER kept a node down, with a false reason](bugs/stamp-bit-stops-node.md)
 - [One flipped bit in one control's database spreads to the whole cluster](bugs/control-bit-spreads.md)
 - [One gateway's word gave up nodes that were running](bugs/one-gateway-calls-nodes-down.md)
 - [One group without a quorum stops the backup of every repository, and the restore of any](bugs/one-group-stops-backup-and-restore.md)
@@ -278,11 +437,13 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [One repository's rebased branches stalled the cluster's feed for all](bugs/forge-feed-stalled-by-rebases.md)
 - [One repository's slow reads took every place for reads on a node](bugs/review-held-neighbours.md)
 - [One slow clock made every replica drop a new event, and the commit that it forced away](bugs/slow-clock-ends-history.md)
+- [One stalled connection stopped a repository's copy for good](bugs/regions-stalled-pack-hangs-copy.md)
 - [One very large push took a small node's peers down, and stopped other repositories](bugs/largest-push-takes-peers-down.md)
 - [One wrong clock in control let a machine that was put back lose a push](bugs/clock-revives-absence.md)
 - [Past capacity, requests timed out and were not told `busy`](bugs/overload-ends-in-timeouts.md)
 - [Positions fall when a backup of another cluster is restored over a repository](bugs/positions-fall-after-failback.md)
 - [Positions fall when a reopening's survivor is a machine that missed a failback](bugs/positions-fall-when-machine-missed-failback.md)
+- [Positions fell after a forced failback](bugs/regions-forced-failback-no-reset.md)
 - [Positions fell after a restore, a reopening and a second restore within 13 days](bugs/positions-fall-after-restore-and-reopening.md)
 - [Positions fell at a failback after a handover that forgot two reopenings](bugs/failback-does-not-jump-after-handover.md)
 - [Positions fell at a second failover](bugs/positions-fall-at-second-failover.md)
@@ -291,16 +452,21 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Protocol 2 opened with an object format that the repository no longer had](bugs/stress-clone-told-old-format.md)
 - [Purging an old tombstone marks another cluster's live repository as deleted](bugs/old-tombstone-deletes-live-repo.md)
 - [Pushes could use up a disk's inodes](bugs/core2-no-inodes.md)
+- [Pushes that had no quorum used up the memory of those that had](bugs/record-k17-sound-repositories-told-busy.md)
 - [Removing a node ended the wait for it](bugs/core-remove-ends-the-wait.md)
+- [Reopening a follower silenced the primary's webhook](bugs/regions-follower-reopening-mutes-webhook.md)
 - [Restoring an old snapshot of control deleted repositories](bugs/operator-old-snapshot-destroys.md)
-- [SSH could not reach a forge's name with a space](bugs/user-ssh-name-with-space.md)
 - [Slices showed hidden history to every reader](bugs/user-import-slices-show-hidden.md)
+- [Small edits of a large file took a repository to six times its quota](bugs/storage-small-edits-pass-quota.md)
+- [SSH could not reach a forge's name with a space](bugs/user-ssh-name-with-space.md)
 - [Status called a large fleet healthy from a sample](bugs/status-sample.md)
 - [Status counted repositories that served as unavailable](bugs/status-counts-serving-groups.md)
 - [Status misreported the drain of a node that was cut off](bugs/drain-of-cut-off-node-misreported.md)
 - [Stock Git's memory is outside the node's budget](bugs/git-outside-the-budget.md)
-- [The API answered HEAD with 405](bugs/api-refuses-head.md)
 - [The answer to a leaked admin token left its holder admin](bugs/leak-outlives-retire.md)
+- [The API answered HEAD with 405](bugs/api-refuses-head.md)
+- [The API's bodies were outside the memory budget](bugs/review-api-bodies-outside-budget.md)
+- [The body of an HTTP/1.0 request was served as another request](bugs/clients-http10-chunked-stays-open.md)
 - [The check of a huge push could pause a node with its disk](bugs/huge-check-pauses-with-disk.md)
 - [The cluster's feed skipped new pushes after a handover that forgot a reopening](bugs/feed-skips-after-handover.md)
 - [The cluster's feed skipped pushes after a reopening](bugs/forge-feed-skips-after-reopen.md)
@@ -310,6 +476,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [The drain of a running node with a broken disk never ended](bugs/drain-of-broken-disk-never-ends.md)
 - [The events of a restore's slices named hidden commits](bugs/restore-slices-show-hidden.md)
 - [The first backup after a failback deleted the standby's earlier states](bugs/failback-expires-states.md)
+- [The first push after a switch could not be undone by its time](bugs/regions2-first-push-after-switch-cannot-be-undone-by-time.md)
 - [The folder beneath a mount point was filled, and then hidden](bugs/core-k3-late-volumes.md)
 - [The gateway that turned stale reads off still serves one](bugs/stale-read-after-turning-off.md)
 - [The history checker passed "not found" for an acknowledged commit](bugs/checker-passes-not-found.md)
@@ -317,6 +484,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [The refusal of a forced-off commit advised a command that brought it back](bugs/clients2-advice-returns-secret.md)
 - [The refusal of a push's copy hid that the push applied](bugs/refused-copy-of-applied-push.md)
 - [The restart of one control of three failed a revocation](bugs/control-restart-fails-revocation.md)
+- [The run that asked for a lost manifest deleted the pool that it named](bugs/operator-pool-dropped-with-lost-manifest.md)
 - [The scrub deleted replaced packs that a reader still held](bugs/scrub-sweeps-held-packs.md)
 - [The status page and `quorate status` said untrue things](bugs/status-wrong-statements.md)
 - [The supplied nginx sent a write to control twice](bugs/nginx-repeats-control-write.md)
@@ -329,10 +497,13 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Turning the cluster's webhook off lost the last moment's events](bugs/cluster-webhook-off-loses-events.md)
 - [Two backups to one folder could destroy each other's work](bugs/backups-without-a-lock.md)
 - [Two forks that named each other as parent stalled a refill](bugs/stress-fork-cycle-stalls-repair.md)
+- [Two nodes with broken links stopped three sound ones](bugs/record-two-half-cut-nodes-of-five.md)
 - [Two pages differed on when a new webhook holds](bugs/push-escapes-new-cluster-webhook.md)
 - [Two stale replicas of five were given a group after a restore](bugs/repair3-two-of-five-recalled.md)
+- [Two stalled disks of five stopped three sound replicas](bugs/record-two-stalled-disks-of-five.md)
 - [Two wrong clocks ended an idempotency key early](bugs/two-clocks-end-a-key.md)
 - [Volumes that were all mounted late founded a new cluster](bugs/all-volumes-late-new-cluster.md)
+- [With `http.userAgent` set, a push that applied was told that it had not](bugs/clients-copy-under-other-agent.md)
 - [With `push.negotiate`, a valid landing got `missing necessary object`](bugs/negotiated-landing-missing-object.md)
 - [With an etcd of the operator's own, a machine that was put back lost a push](bugs/own-etcd-put-back-loses-push.md)
 - [With any three nodes down, every change of rights failed](bugs/three-nodes-down-fail-changes-of-rights.md)
@@ -340,25 +511,12 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [With control down, a first restore blocked its repository and then failed](bugs/restore-without-control-blocks.md)
 - [With five replicas, a reboot during the refill of two disks stalls it](bugs/two-refills-deadlock.md)
 - [With its last megabyte gone, a node settled no entry and took no purge](bugs/last-megabyte.md)
+- [With landing on, each delete of a branch read 16,384 commits](bugs/landing3-each-delete-reads-16384-commits.md)
 - [With lowered limits, a cluster cannot restore its own backup](bugs/restore-over-max-updates.md)
 - [With read-only settings, volumes that were all late founded a new cluster](bugs/all-volumes-late-with-read-only-settings.md)
 - [With two full disks of three, a refusal takes seconds](bugs/refusals-with-full-disks-are-slow.md)
 - [With two full disks, a push could get no answer for as long as they stayed full](bugs/push-hangs-beside-two-full-disks.md)
 - [With wrong dates, a landing's outcome depended on what a replica had cached](bugs/wrong-dates-split-a-landings-vote.md)
-- [`control restore` and `nodes trust` undo a reopening's jump](bugs/trust-forgets-reopening.md)
-- [`control restore` made a revoked token work again](bugs/restore-revives-revoked-token.md)
-- [`drain` and `remove` retired a node that kept the only copy of a push](bugs/drain-remove-ignore-leftovers.md)
-- [`export` called the only copy of the latest pushes behind](bugs/export-judged-by-other-history.md)
-- [`export` failed on a read-only disk, and tidied a writable one](bugs/storage-export-needs-writable-disk.md)
-- [`nodes trust` exits 0 and does nothing for a node that has just started](bugs/trust-before-first-report.md)
-- [`nodes unpin` lifted the pin of another repository](bugs/unpin-lifts-another-pin.md)
-- [`renew --authority switch` is refused when it is run again after an interruption](bugs/authority-switch-not-repeatable.md)
-- [`renew` brought back the folders of retired processes](bugs/renew-revives-retired.md)
-- [`repo restore --position` took an older state in place of one that had expired](bugs/restore-to-position-skips-expired-state.md)
-- [`repo restore` rewinds the branches, and then says that nothing was restored](bugs/rollback-applied-told-nothing-restored.md)
-- [`restore --force` deletes a repository with a push that no backup has](bugs/restore-deletes-past-a-push.md)
-- [nginx and HAProxy refused a long token](bugs/proxies-refuse-long-token.md)
-- [nginx, Caddy and Traefik ran out of ports at a few hundred requests a second](bugs/proxies-run-out-of-ports.md)
 
 ### Limits
 
