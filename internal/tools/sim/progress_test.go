@@ -245,9 +245,9 @@ func (s *scene) oldDiskAfterAReopening() {
 func (s *scene) slowPages() {
 	s.create(s.a)
 	s.jam(traffic{to: s.c, kind: records}, traffic{to: s.c, kind: runs})
+	s.storms = []*storm{{traffic: traffic{kind: kind[*pb.Message_Pulled]()}, least: 5 * time.Second, delay: moment}}
 	s.accepted(s.pushX(s.g1, nil))
 	s.jams = nil
-	s.storms = []*storm{{traffic: traffic{kind: kind[*pb.Message_Pulled]()}, least: 5 * time.Second, delay: moment}}
 	s.wait(30 * time.Second)
 	s.storms = nil
 	require.Equal(s.t, s.r.head().Position, s.c.disk.copyOf(s.r.name).position())
