@@ -41,7 +41,7 @@ func (t traffic) matches(from, to *machine, m *pb.Message) bool {
 type storm struct {
 	traffic
 	loss float64
-	// A message takes least, and up to delay more.
+	// A message takes least, and up to delay more. No round trip shows least, as the median of many peers would not.
 	least, delay time.Duration
 }
 
@@ -106,6 +106,11 @@ func (p *process) send(name string, m *pb.Message) {
 		m = p.recode(m)
 	}
 	watermark, sentAt, report := p.watermark(), p.now, p.report()
+	for _, s := range p.storms {
+		if s.least > 0 && s.matches(p.machine, to, m) {
+			sentAt += s.least
+		}
+	}
 	if p.set == nil && m.To == pb.Role_WITNESS { // The disk has not been examined.
 		watermark = nil
 	}
