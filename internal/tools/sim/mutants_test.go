@@ -81,7 +81,7 @@ var mutants = []mutant{
 	{"rule 15 does not wait for durably", "consensus/replica/promise.go", "p.replica.Store.Sync,", "func() error { return nil },"},
 	{"rule 15 lists without raising the promise", "consensus/replica/replica.go", "g := r.group(m.Group); g.obeys(req) {", "g := r.group(m.Group); true {"},
 	{"rule 15 counts the learners", "protocol/config.go", "(!IsJoint(c) || IsMajority(c.Next, yes))", "(!IsMoving(c) || IsMajority(Target(c), yes))"},
-	{"rule 15 has a lone member wait for a learner", "consensus/coordinator/acks.go", "{ return hasMajority(p.acks, members) }", "{ return hasMajority(p.acks, members) && len(p.acks) >= min(len(p.term.nodes), 2) }"},
+	{"rule 15 has a lone member wait for a learner", "consensus/coordinator/acks.go", "{ return isQuorum(p.term.config, p.acks) }", "{ return isQuorum(p.term.config, p.acks) && len(p.acks) >= min(len(p.term.nodes), 2) }"},
 	{"rule 15 deletes on the map's word", "consensus/replica/leave.go", "if held && config ==", "if config =="},
 	{"rule 15 deletes on one member's word", "consensus/replica/leave.go", "protocol.HasMajority(config, func", "slices.ContainsFunc(config.Members, func"},
 	{"rule 15 takes a member that is behind for a holder", "consensus/replica/leave.go", "own.GetPosition() < s.Position ||", ""},
