@@ -17,6 +17,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A key that was used before finalizing does not outlast a switch](bugs/copy3-upgrade-forgets-keys.md)
 - [A keyed retry is judged afresh while two replicas' histories are short](bugs/short-history-forgets-keys.md)
 - [A replica that has trailed a storm cannot take over at once](bugs/record-k20-slow-node-trails-landings.md)
+- [An idle gateway tells a large commit `busy` on every retry](bugs/browse4-large-commit-always-busy.md)
 - [Beside a rebuilt control, a restart waits for a member that is long dead](bugs/core2-rebuilt-control-believes-no-note.md)
 - [Commits from the future can outnumber a branch's names](bugs/future-dates-beyond-the-names.md)
 - [Git can take a node a quarter past its memory budget](bugs/git-passes-a-full-budget.md)
