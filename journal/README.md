@@ -181,6 +181,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A note that found no room was reported as stored](bugs/core-full-state-disk-loses-notes.md)
 - [A panic in a router's event could leave other requests waiting for ever](bugs/panic-in-an-event.md)
 - [A partial listing ends early](bugs/partial-listing-ends-early.md)
+- [A paused planner wrote a checkpoint from a history that control had lost](bugs/checkpoint-of-a-lost-history.md)
 - [A planned switch beside one group's outage stopped both regions](bugs/switch-promote-beside-outage-stops-all.md)
 - [A planned switch dropped the calls that a webhook was owed](bugs/switch-k51-owed-calls-dropped.md)
 - [A planned switch undid a change of the cluster's webhooks](bugs/regions-switch-undoes-rights-change.md)

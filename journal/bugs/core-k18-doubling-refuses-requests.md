@@ -8,7 +8,7 @@ State: fixed. Found by the independent test of the core.
 
 **Fix.** For 30 s after it has noticed a doubling, a gateway gives up no read or push for want of a quorum. Streams are not covered, so a clone or a large push that is under way may still fail.
 
-**What failed.** At first a push was still refused if its ballot ran out of time at a coordinator. It is now submitted again.
+**What failed.** At first a push was still refused if its ballot ran out of time at a coordinator. It is now submitted again. On a machine with five times more work than cores, three of 10,187 requests were still refused, at the doubling to 131,072 groups. We did not find out whether that had outlasted the 30 s.
 
 **Cost.** A real outage in those 30 s is reported only after them.
 

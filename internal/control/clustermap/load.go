@@ -20,7 +20,11 @@ type Loaded struct {
 
 // Current is the condition that no row has changed since.
 func (at Loaded) Current() []etcd.Cmp {
-	return []etcd.Cmp{etcd.Compare(etcd.ModRevision(HeadKey), "<", at.revision+1)}
+	conditions := Unchanged(HeadKey, at.head.revision)
+	if at.head.revision > 0 { // A revision alone may be of a history that control has since lost.
+		conditions = append(conditions, etcd.Compare(etcd.Value(HeadKey), "=", at.head.value))
+	}
+	return conditions
 }
 
 // Load returns every row. It reads the checkpoint and the rows that have changed since.
