@@ -1,10 +1,12 @@
 package upgrade_test
 
 import (
+	_ "embed"
 	"fmt"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -17,34 +19,71 @@ import (
 	"google.golang.org/protobuf/types/descriptorpb"
 
 	_ "quorate/internal/node" // For its messages.
+	"quorate/internal/protocol"
 	"quorate/test/harness"
 )
 
-// buildEarlier builds the commit that rolls-from names, and testdata/schema within it. It returns the folder of the two commands.
-var buildEarlier = sync.OnceValues(func() (string, error) {
-	dir := filepath.Join(filepath.Dir(harness.Binary), "earlier")
+// rollsFrom names the releases from which an upgrade rolls, one for each level from protocol.OldestLevel on.
+//
+//go:embed rolls-from
+var rollsFrom string
+
+// earlierBuild is a released commit, which is built when a test first needs it.
+type earlierBuild struct {
+	commit string
+	build  func() (dir string, err error)
+}
+
+var earlierBuilds = func() (all []earlierBuild) {
+	for commit := range strings.FieldsSeq(rollsFrom) {
+		all = append(all, earlierBuild{commit, sync.OnceValues(func() (string, error) { return build(commit) })})
+	}
+	return all
+}()
+
+// build builds a commit, and testdata/schema within it. It returns the folder of the two commands.
+func build(commit string) (string, error) {
+	dir := filepath.Join(filepath.Dir(harness.Binary), commit)
 	out, err := exec.Command("bash", "-euo", "pipefail", "-c", `
 		mkdir -p "$0/source"
-		git -C ../.. archive "$(<rolls-from)" go.mod go.sum cmd internal | tar --extract --directory "$0/source"
+		git -C ../.. archive "$1" go.mod go.sum cmd internal | tar --extract --directory "$0/source"
 		cp -r testdata/schema "$0/source/cmd"
-		CGO_ENABLED=0 go build -C "$0/source" -buildvcs=false -ldflags=-w -o "$0" ./cmd/quorate ./cmd/schema`, dir).CombinedOutput()
+		CGO_ENABLED=0 go build -C "$0/source" -buildvcs=false -ldflags=-w -o "$0" ./cmd/quorate ./cmd/schema`, dir, commit).CombinedOutput()
 	if err != nil {
-		return "", fmt.Errorf("building the commit in rolls-from, which needs the project's history: %w\n%s", err, out)
+		return "", fmt.Errorf("building %s, which needs the project's history: %w\n%s", commit, err, out)
 	}
 	return dir, nil
-})
+}
 
-func earlier(t *testing.T, command string) string {
-	dir, err := buildEarlier()
+func (r earlierBuild) command(t *testing.T, name string) string {
+	dir, err := r.build()
 	require.NoError(t, err)
-	return filepath.Join(dir, command)
+	return filepath.Join(dir, name)
+}
+
+// earlier returns the program of the release that has a level.
+func earlier(t *testing.T, level int) string {
+	return earlierBuilds[level-protocol.OldestLevel].command(t, "quorate")
+}
+
+func withEachRelease(t *testing.T, test func(*testing.T, earlierBuild)) {
+	for _, r := range earlierBuilds {
+		t.Run(r.commit[:8], func(t *testing.T) {
+			t.Parallel()
+			test(t, r)
+		})
+	}
 }
 
 // An older build keeps the fields that it does not know, and encodes them last. Votes, entries and control's rows are
 // hashed and compared by their bytes. So in those a new field needs a higher number than all the earlier ones.
 func TestTheEarlierBuildEncodesThisOnesMessagesAlike(t *testing.T) {
 	t.Parallel()
-	encoded, err := exec.Command(earlier(t, "schema")).Output()
+	withEachRelease(t, compareSchema)
+}
+
+func compareSchema(t *testing.T, r earlierBuild) {
+	encoded, err := exec.Command(r.command(t, "schema")).Output()
 	require.NoError(t, err)
 	var set descriptorpb.FileDescriptorSet
 	require.NoError(t, proto.Unmarshal(encoded, &set))

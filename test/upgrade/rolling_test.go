@@ -140,7 +140,11 @@ func (s *site) awaitSavedLevel(names ...string) {
 
 func TestAnUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	t.Parallel()
-	old := earlier(t, "quorate")
+	withEachRelease(t, rollForwardAndBack)
+}
+
+func rollForwardAndBack(t *testing.T, from earlierBuild) {
+	old := from.command(t, "quorate")
 	s := newSite(t, old)
 	oldLevel := s.level()
 	bots := trial.Storm(true).(*bench.Monorepo)

@@ -7,12 +7,13 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/protocol"
 	"quorate/test/harness"
 )
 
 func TestNoLandingIsAcknowledgedWithoutItsChangeDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, earlier(t, "quorate"))
+	s := newSite(t, earlier(t, protocol.RegionsLevel))
 	s.Stop("gateway1")
 	s.StartWith(harness.Binary, "gateway1")
 	s.AwaitHealth()
