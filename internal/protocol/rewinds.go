@@ -15,6 +15,8 @@ const (
 	MaxRewound = 1024
 	// maxRewoundInAll counts those from the future too. It lets a branch's Rewinds fit a page of the API.
 	maxRewoundInAll = 16 * MaxRewound
+	// maxDateRanges bounds each set of Dates that a branch stores.
+	maxDateRanges = 32
 )
 
 // Move is an update that may take commits off a branch on which commits may land.
@@ -42,6 +44,7 @@ func JoinRewinds(before, more *pb.Rewinds) *pb.Rewinds {
 		}
 	}
 	joined := &pb.Rewinds{Ref: more.Ref, WholeFrom: max(before.GetWholeFrom(), more.WholeFrom)}
+	joined.Unnamed, joined.Descendants = Dates(before.GetUnnamed()).Union(more.Unnamed), Dates(before.GetDescendants()).Union(more.Descendants)
 	joined.Skips, joined.SkipsWholeFrom = before.GetSkips(), before.GetSkipsWholeFrom()
 	if all := slices.Concat(joined.Skips, lackedSkips(before, more)); len(all) <= MaxSkips {
 		joined.Skips = all
@@ -56,16 +59,33 @@ func JoinRewinds(before, more *pb.Rewinds) *pb.Rewinds {
 	return joined
 }
 
-// AddRewinds is JoinRewinds for what a push stores, which has a limit. Commits that are dated
-// after the push keep their names, as to doubt their dates would stop every landing until then.
+// HasRanges reports whether r has ranges of dates, which need TenthLevel.
+func HasRanges(r *pb.Rewinds) bool { return len(r.Unnamed)+len(r.Descendants) > 0 }
+
+// AreValidRewinds reports whether r has the form that the functions here rely on.
+func AreValidRewinds(r *pb.Rewinds) bool {
+	isValid := func(d Dates) bool { return d.IsValid() && len(d) <= 2*maxDateRanges }
+	return len(r.Commits) == len(r.Dates) && isValid(r.Unnamed) && isValid(r.Descendants)
+}
+
+// AddRewinds is JoinRewinds for what a push stores, which has a limit. A date
+// after the push never goes into WholeFrom, where it would stop every landing until then.
 func AddRewinds(before, more *pb.Rewinds, push *pb.Push) *pb.Rewinds {
-	r, keep := JoinRewinds(before, more), MaxRewound
-	for _, date := range r.Dates {
-		if date > push.TimeMs/1000 && push.Rules.GetVersion() >= ProofsLevel {
-			keep = min(keep+1, maxRewoundInAll)
-		}
+	r, now, future := JoinRewinds(before, more), push.TimeMs/1000, 0
+	for future < len(r.Dates) && r.Dates[future] > now && push.Rules.GetVersion() >= ProofsLevel {
+		future++
 	}
-	if len(r.Commits) > keep {
+	if push.Rules.GetVersion() < TenthLevel {
+		r.Unnamed, r.Descendants = nil, nil
+	} else {
+		unnamed := Dates(r.Unnamed).Widen(maxDateRanges, now)
+		for ; MaxRewound+future > maxRewoundInAll; future-- { // The furthest off go first.
+			unnamed = unnamed.Union(Dates{r.Dates[0], r.Dates[0]}).Widen(maxDateRanges, now)
+			r.Commits, r.Dates = r.Commits[1:], r.Dates[1:]
+		}
+		r.Unnamed, r.Descendants = unnamed, Dates(r.Descendants).Widen(maxDateRanges, now)
+	}
+	if keep := min(MaxRewound+future, maxRewoundInAll); len(r.Commits) > keep {
 		r.WholeFrom = max(r.WholeFrom, r.Dates[keep]+1)
 		r.Commits, r.Dates = r.Commits[:keep], r.Dates[:keep]
 	}
@@ -78,13 +98,21 @@ func HasRewinds(stored, more *pb.Rewinds) bool {
 	if joined.WholeFrom != stored.WholeFrom || !HasSkipsOf(stored, joined) {
 		return false
 	}
+	if !Dates(stored.Unnamed).Covers(more.Unnamed) || !Dates(stored.Descendants).Covers(more.Descendants) {
+		return false
+	}
 	for i, id := range more.Commits {
-		forgotten := len(stored.Commits) >= MaxRewound && more.Dates[i] < stored.WholeFrom
+		forgotten := len(stored.Commits) >= MaxRewound && MayLackName(stored, more.Dates[i])
 		if !forgotten && !slices.Contains(stored.Commits, id) {
 			return false
 		}
 	}
 	return true
+}
+
+// MayLackName reports whether a commit of some date may have been forced off without r naming it or any commit below it.
+func MayLackName(r *pb.Rewinds, date int64) bool {
+	return date < r.WholeFrom || Dates(r.Unnamed).Has(date)
 }
 
 // HasSkipsOf reports whether r stops every landing that other's skips do.

@@ -13,7 +13,7 @@ import (
 func decodeRewinds(stored *pb.Ref) (*pb.Rewinds, error) {
 	rewinds := &pb.Rewinds{}
 	// A set takes a value of some lengths for an id and a peeled id.
-	if err := rewinds.UnmarshalVT(slices.Concat(stored.Id, stored.Peeled)); err != nil || len(rewinds.Commits) != len(rewinds.Dates) {
+	if err := rewinds.UnmarshalVT(slices.Concat(stored.Id, stored.Peeled)); err != nil || !protocol.AreValidRewinds(rewinds) {
 		return nil, fmt.Errorf("%w: what was forced off %s cannot be read", git.ErrDamaged, stored.Name)
 	}
 	return rewinds, nil

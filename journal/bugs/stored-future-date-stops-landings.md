@@ -6,6 +6,10 @@ State: open.
 
 **How it shows.** On a branch from which a release before level 9 forced more commits from the future than it named, every landing is too old to tell until their date. Plain pushes work.
 
-**Why it stays.** The record has neither the names of those commits nor the time of the push. Any lower date could let one of them back.
+**Why it stays.** The record has neither the names of those commits nor the time of the push. No rule can both keep them off and let others land.
+Take any commit dated before the stored date. Had it lain among the unnamed ones, the record would differ only in the first bytes of the ids above it, from which nothing can be read.
+The commits themselves may be pruned, and replicas differ in which unreachable ones they hold.
+
+**What was done.** From level 10 the refusal gives the date and advises a plain push. It used to advise a rebase, which could not help.
 
 **Test.** `TestADateInTheFutureThatEarlierRulesStoredStopsNoLanding` is expected to fail.

@@ -3,6 +3,7 @@ package types
 import (
 	"fmt"
 
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
@@ -21,7 +22,7 @@ func DecodeRewinds(pages ...RewindsPage) (all []*pb.Rewinds, _ error) {
 	for _, page := range pages {
 		for i, data := range page.Rewinds {
 			rewinds := &pb.Rewinds{}
-			if err := rewinds.UnmarshalVT(data); err != nil || len(rewinds.Commits) != len(rewinds.Dates) {
+			if err := rewinds.UnmarshalVT(data); err != nil || !protocol.AreValidRewinds(rewinds) {
 				return nil, fmt.Errorf("rewinds[%d] is not one that was listed", i)
 			}
 			all = append(all, rewinds)

@@ -30,7 +30,7 @@ func MayRewind(meta *pb.Meta, push *pb.Push, u *pb.Update) bool {
 func bringsSoundRewinds(push *pb.Push) bool {
 	last := ""
 	for _, r := range push.Rewinds {
-		if r.Ref <= last || !strings.HasPrefix(r.Ref, Branches) || r.Ref != Branches && !git.ValidRefName(r.Ref) || len(r.Commits) != len(r.Dates) {
+		if r.Ref <= last || !strings.HasPrefix(r.Ref, Branches) || r.Ref != Branches && !git.ValidRefName(r.Ref) || !protocol.AreValidRewinds(r) {
 			return false
 		}
 		last = r.Ref

@@ -10,10 +10,11 @@ import (
 
 	"quorate/internal/base/loop"
 	"quorate/internal/git"
+	"quorate/internal/protocol"
 )
 
 const (
-	// nearCommits is how much of its history the delete of a branch reads, unless it reads all.
+	// nearCommits is how much of its history the delete of a branch can name, unless it reads all.
 	nearCommits = 256
 	// maxSeparateReads is how many commits are read for one move after another. All the history of the other moves is then read, once.
 	maxSeparateReads = 1 << 17
@@ -30,25 +31,27 @@ type Move struct {
 	Past, Future int
 	// Whole has a delete read all of its history.
 	Whole bool
-	// Sample is how many commits below From a delete reads in any case. Those that it does not read are taken to be no newer than any of these.
+	// Sample is how many commits below From a delete reads in any case. Version 9 takes those that it does not read to be no newer than these.
 	Sample int
 }
 
 // Loss is what a move takes off its branch. Where dates are wrong it may have some commits that stay.
 //
-// Every commit that is taken off is listed, or is dated before WholeFrom, or is dated in the future and descends from one of those.
-// For the commits that a delete does not read, that rests on their dates: see Move.Sample.
+// It accounts for every commit that is taken off, as a pb.Rewinds does.
 type Loss struct {
-	Listed    []git.ID
-	WholeFrom int64
+	Listed               []git.ID
+	WholeFrom            int64
+	Unnamed, Descendants protocol.Dates
 	// Partial says that some commit is not listed.
 	Partial bool
 }
 
 // Losses returns the loss of each move, which is nil for a fast-forward. Now is in seconds.
 // It reads the history a few times at most, however many moves there are.
-func Losses(source git.Source, moves []Move, now int64) ([]*Loss, error) {
-	g := subgraph{source: source, now: now, places: map[git.ID]int32{}, unreadDates: map[Move]int64{}}
+//
+// Dating is nil under version 9 of the rules, which guesses at the dates of unread commits and has no ranges of dates.
+func Losses(source git.Source, dating *Dating, moves []Move, now int64) ([]*Loss, error) {
+	g := subgraph{source: source, dating: dating, now: now, places: map[git.ID]int32{}, unreadDates: map[Move]int64{}}
 	var forced []int
 	for i, m := range moves {
 		if forward, err := g.readMove(m); err != nil {
@@ -68,7 +71,12 @@ func Losses(source git.Source, moves []Move, now int64) ([]*Loss, error) {
 			p.moves = append(p.moves, moves[i])
 		}
 		p.mark(childrenFirst)
-		for bit, loss := range p.collect(newestFirst) {
+		if dating == nil {
+			p.collectVersion9(newestFirst)
+		} else if err := p.collect(newestFirst); err != nil {
+			return nil, err
+		}
+		for bit, loss := range p.losses {
 			losses[batch[bit]] = loss
 		}
 	}
@@ -86,6 +94,7 @@ func isParent(source git.Source, parent, child git.ID) (bool, error) {
 // subgraph is the commits that have been read, and their parents.
 type subgraph struct {
 	source   git.Source
+	dating   *Dating
 	places   map[git.ID]int32
 	vertices []vertex
 	now      int64
@@ -179,6 +188,12 @@ func (g *subgraph) readDelete(m Move) error {
 	if m.Whole || oldest > g.now { // A date in the future cannot stand for the rest.
 		g.unread = append(g.unread, m.From)
 		return nil
+	}
+	if g.dating != nil { // More are read only to name those from the future.
+		dates, err := g.dating.Of(m.From)
+		if _, future := dates.Split(g.now); len(future) == 0 {
+			return err
+		}
 	}
 	g.unreadDates[m] = oldest
 	return g.readAncestors(from, nearCommits)
@@ -285,6 +300,12 @@ func (p *pass) mark(childrenFirst []int32) {
 			vertices[parent].to |= v.to
 		}
 	}
+	p.losses = make([]*Loss, len(p.moves))
+	for bit, m := range p.moves {
+		if vertices[p.graph.places[m.From]].lost()&(1<<bit) != 0 {
+			p.losses[bit] = &Loss{}
+		}
+	}
 }
 
 // quota counts the listed commits of one kind, for each move.
@@ -326,16 +347,62 @@ func (p *pass) lowest(v *vertex) (ofAll, ofFuture uint64) {
 	return ofAll, ofFuture
 }
 
-// collect lists the newest commits of each loss, and leaves the rest to their dates. A date in the future would stop every
-// landing until then. So it lists the lowest of each run of such commits, without which the others cannot come back.
-func (p *pass) collect(newestFirst []int32) []*Loss {
-	p.losses = make([]*Loss, len(p.moves))
-	for bit, m := range p.moves {
-		if p.graph.vertices[p.graph.places[m.From]].lost()&(1<<bit) != 0 {
-			p.losses[bit] = &Loss{}
+func newQuotas() (past, future quota) {
+	return quota{limit: func(m Move) int { return m.Past }}, quota{limit: func(m Move) int { return m.Future }}
+}
+
+// sharedDates is one set for all the moves of a pass that need it, so that a commit costs the same however many lose it.
+type sharedDates struct {
+	dates protocol.Dates
+	moves uint64
+}
+
+func (p *pass) share(s *sharedDates, moves uint64, dates protocol.Dates) {
+	s.dates, s.moves = s.dates.Union(dates).Widen(dateRanges, p.graph.now), s.moves|moves
+}
+
+// collect lists the newest commits of each loss, and notes the dates of the rest. New commits will have the dates that are yet to come.
+// So it also lists the lowest of each run of commits from the future, without which the others cannot come back.
+func (p *pass) collect(newestFirst []int32) error {
+	past, future := newQuotas()
+	lowest := future
+	var unnamed, descendants sharedDates
+	var dated uint64
+	for _, place := range newestFirst {
+		switch v := &p.graph.vertices[place]; {
+		case v.lost() == 0:
+		case !v.read:
+			dates, err := p.graph.dating.Of(v.id)
+			if err != nil {
+				return err
+			}
+			before, after := dates.Split(p.graph.now)
+			if len(before) > 0 {
+				p.doubt(v.lost(), before[len(before)-1])
+			}
+			if len(after) > 0 {
+				p.share(&unnamed, v.lost(), after)
+			}
+		case v.time <= p.graph.now:
+			unlisted := p.list(v, v.lost(), &past)
+			p.doubt(unlisted&^dated, v.time)
+			dated |= unlisted
+		default:
+			_, ofFuture := p.lowest(v)
+			if unlisted := p.list(v, ofFuture, &lowest); unlisted != 0 {
+				p.share(&unnamed, unlisted, protocol.Dates{v.time, v.time})
+			}
+			p.share(&descendants, p.list(v, v.lost()&^ofFuture, &future), protocol.Dates{v.time, v.time})
 		}
 	}
-	past, future := quota{limit: func(m Move) int { return m.Past }}, quota{limit: func(m Move) int { return m.Future }}
+	p.each(unnamed.moves, func(_ int, loss *Loss) { loss.Unnamed, loss.Partial = unnamed.dates, true })
+	p.each(descendants.moves, func(_ int, loss *Loss) { loss.Descendants, loss.Partial = descendants.dates, true })
+	return nil
+}
+
+// collectVersion9 must not change, as stored entries may name that version.
+func (p *pass) collectVersion9(newestFirst []int32) {
+	past, future := newQuotas()
 	roots, runs := future, future
 	var dated, unread, partial uint64
 	for _, place := range newestFirst {
@@ -354,11 +421,12 @@ func (p *pass) collect(newestFirst []int32) []*Loss {
 		dated |= byDate
 	}
 	p.each(unread, func(bit int, _ *Loss) { p.doubt(1<<bit, p.graph.unreadDates[p.moves[bit]]) })
-	p.each(partial|dated|unread, func(_ int, loss *Loss) { loss.Partial = true })
-	return p.losses
+	p.each(partial, func(_ int, loss *Loss) { loss.Partial = true })
 }
 
 // doubt has the losses of some moves cover every date up to one.
 func (p *pass) doubt(moves uint64, date int64) {
-	p.each(moves, func(_ int, loss *Loss) { loss.WholeFrom = max(loss.WholeFrom, min(date, math.MaxInt64-1)+1) })
+	p.each(moves, func(_ int, loss *Loss) {
+		loss.WholeFrom, loss.Partial = max(loss.WholeFrom, min(date, math.MaxInt64-1)+1), true
+	})
 }

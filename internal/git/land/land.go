@@ -89,6 +89,9 @@ type Landing struct {
 	known map[git.ID]past
 	// proofBytes is what isReplay has read, which has one budget for the landing.
 	proofBytes int
+	// traced has the commits that mayBuildOnForcedOff has cleared, and tracedReads counts those that it has read.
+	traced      map[git.ID]bool
+	tracedReads int
 }
 
 // Result is what a landing did.

@@ -1,10 +1,7 @@
 package land
 
 import (
-	"cmp"
 	"encoding/binary"
-	"math"
-	"slices"
 
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
@@ -15,8 +12,9 @@ import (
 func rewindID(id git.ID) uint64 { return binary.BigEndian.Uint64(id.Bytes()) }
 
 // Rewind returns, for each of a push's moves, its branch's rewinds with what it takes off, or nil if that is nothing.
-func Rewind(source git.Source, push *pb.Push, moves []protocol.Move) ([]*pb.Rewinds, error) {
-	losses, err := lossesOf(source, push, moves)
+func Rewind(dating *graph.Dating, push *pb.Push, moves []protocol.Move) ([]*pb.Rewinds, error) {
+	source := dating.Source
+	losses, err := lossesOf(dating, push, moves)
 	if err != nil {
 		return nil, err
 	}
@@ -25,7 +23,7 @@ func Rewind(source git.Source, push *pb.Push, moves []protocol.Move) ([]*pb.Rewi
 		if loss == nil {
 			continue
 		}
-		more := &pb.Rewinds{Ref: moves[i].Ref, WholeFrom: loss.WholeFrom}
+		more := &pb.Rewinds{Ref: moves[i].Ref, WholeFrom: loss.WholeFrom, Unnamed: loss.Unnamed, Descendants: loss.Descendants}
 		for _, id := range loss.Listed {
 			header, err := git.ReadBrief(source, id)
 			if err != nil {
@@ -43,17 +41,20 @@ func Rewind(source git.Source, push *pb.Push, moves []protocol.Move) ([]*pb.Rewi
 	return all, nil
 }
 
-func lossesOf(source git.Source, push *pb.Push, moves []protocol.Move) (losses []*graph.Loss, err error) {
+func lossesOf(dating *graph.Dating, push *pb.Push, moves []protocol.Move) (losses []*graph.Loss, err error) {
 	asked := make([]graph.Move, len(moves))
 	for i, m := range moves {
 		asked[i] = graph.Move{From: git.IDOf(m.Old), To: git.IDOf(m.New), Past: m.Past, Future: m.Future, Whole: m.Whole, Sample: m.Sample}
 	}
-	if push.Rules.GetVersion() >= protocol.ProofsLevel {
-		return graph.Losses(source, asked, push.TimeMs/1000)
+	switch version := push.Rules.GetVersion(); {
+	case version >= protocol.TenthLevel:
+		return graph.Losses(dating.Source, dating, asked, push.TimeMs/1000)
+	case version == protocol.ProofsLevel:
+		return graph.Losses(dating.Source, nil, asked, push.TimeMs/1000)
 	}
 	losses = make([]*graph.Loss, len(moves))
 	for i := 0; i < len(moves) && err == nil; i++ {
-		losses[i], err = lossVersion8(source, asked[i])
+		losses[i], err = lossVersion8(dating.Source, asked[i])
 	}
 	return losses, err
 }
@@ -76,71 +77,4 @@ func lossVersion8(source git.Source, m graph.Move) (*graph.Loss, error) {
 		loss.WholeFrom = nodes[len(nodes)-1].Time() + 1
 	}
 	return loss, err
-}
-
-func (l *Landing) wasForcedOff(c commit) bool {
-	return slices.Contains(l.Rewinds.GetCommits(), rewindID(c.id))
-}
-
-// dropFrom returns the commit from which to rebase, so as to be rid of c and of all that went with it. A copy of any would pass.
-// So would the one that a pull with --rebase makes of a commit that landed under another id.
-func (l *Landing) dropFrom(c commit, firsts []commit) git.ID {
-	if i := slices.IndexFunc(firsts, func(c commit) bool { return l.wasForcedOff(c) || l.wasLeftOut(c) }); i >= 0 {
-		return firsts[i].id
-	}
-	return c.id
-}
-
-// checkRewound refuses a commit, which the branch does not reach, if it once did or may have. Firsts are the push's first parents, newest first.
-func (l *Landing) checkRewound(c commit, firsts []commit) error {
-	switch {
-	case l.Rewinds == nil:
-		return nil
-	case l.wasForcedOff(c):
-		return conflict("%s was forced off the branch: git rebase --onto the branch from %s, and land again", c.id, l.dropFrom(c, firsts))
-	case l.dateOnBranch(c) < l.Rewinds.WholeFrom:
-		return conflict("%s is too old to tell whether it was forced off the branch: if it belongs there, git rebase --force-rebase, and land again", c.id)
-	default:
-		return nil
-	}
-}
-
-// dateOnBranch returns the date under which c would have been forced off. A replay has the date of its landing.
-func (l *Landing) dateOnBranch(c commit) int64 {
-	date := c.Time()
-	if known := l.known[c.id]; known.answer == nil && l.Version >= protocol.ProofsLevel {
-		for _, row := range known.rows {
-			date = min(date, row.Date)
-		}
-	}
-	return date
-}
-
-// refuseRewound is checkRewound for all that a fast-forward adds to tip. Firsts are its first parents.
-func (l *Landing) refuseRewound(line *graph.Line, firsts []commit, tip git.ID) error {
-	if l.Rewinds == nil {
-		return nil
-	}
-	commits := firsts
-	if !isLinear(firsts) {
-		nodes, _, err := graph.Difference(l.Objects, []git.ID{firsts[0].id}, []git.ID{tip}, math.MaxInt)
-		if err != nil {
-			return err
-		}
-		commits = nil
-		for _, node := range nodes {
-			commits = append(commits, commit{node.ID, node.CommitHeader})
-		}
-	}
-	if err := l.recall(line, tip, commits...); err != nil {
-		return err
-	}
-	for _, c := range slices.Backward(commits) {
-		if refusal := l.checkRewound(c, firsts); refusal != nil {
-			if reached, err := l.reaches(tip, c.id); !reached {
-				return cmp.Or(err, refusal)
-			}
-		}
-	}
-	return nil
 }

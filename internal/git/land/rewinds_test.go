@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/git/graph"
 	"quorate/internal/git/land"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -136,28 +137,60 @@ func TestACommitFromTheFutureStaysOffWhenItsReplayIsForgotten(t *testing.T) {
 
 func TestACommitFromTheFutureStaysOffWhenTheFirstOfItsRunIsPushedBack(t *testing.T) {
 	t.Parallel()
-	b, _ := diverged(t)
-	clean, first := b.tip, b.bury(b.tip, 1, tooLate)
-	secret := b.dated(b.commit(first, files{"secret": "hunter2\n"}), future)
-	b.push(b.bury(secret, 2*protocol.MaxRewound, tooLate))
-	b.push(clean)
-	b.push(first)
-	knownissue.Expect(t, "future-dates-beyond-the-names", "landed again", b.staysOff(secret))
+	for _, forcedUnder := range []uint32{protocol.ProofsLevel, protocol.RulesVersion} {
+		b, _ := diverged(t)
+		clean, first := b.tip, b.bury(b.tip, 1, tooLate)
+		secret := b.dated(b.commit(first, files{"secret": "hunter2\n"}), future)
+		b.version = forcedUnder
+		b.push(b.bury(secret, 2*protocol.MaxRewound, tooLate))
+		b.push(clean)
+		b.version = 0
+		b.push(first)
+		require.NoError(t, b.staysOff(secret))
+		b.land(b.commit(first, files{"new": "1\n"}))
+	}
 }
 
 func TestMoreCommitsFromTheFutureThanABranchNamesStopNoLanding(t *testing.T) {
 	t.Parallel()
 	b, _ := diverged(t)
 	clean := b.tip
-	for range 17 {
-		b.push(b.bury(clean, protocol.MaxRewound, tooLate))
+	var firsts []git.ID
+	var saved []*pb.Rewinds
+	for i := range 17 {
+		firsts = append(firsts, b.bury(clean, 1, tooLate))
+		b.push(b.bury(firsts[i], protocol.MaxRewound-1, tooLate))
 		b.push(clean)
+		saved = append(saved, b.rewinds)
 	}
-	var broken error
-	if _, refusal := b.try(b.commit(clean, files{"new": "1\n"})); refusal != "" {
-		broken = errors.New(refusal)
+	for i, first := range firsts {
+		require.NoError(t, b.staysOff(first))
+		require.True(t, protocol.HasRewinds(b.rewinds, saved[i]), "a restore has nothing to add")
 	}
-	knownissue.Expect(t, "future-dates-beyond-the-names", "too old to tell", broken)
+	b.land(b.commit(clean, files{"new": "1\n"}))
+}
+
+func TestLandingsGoOnWhenTheDatesOfUnnamedCommitsCome(t *testing.T) {
+	t.Parallel()
+	b, _ := diverged(t)
+	clean, start := b.tip, int(b.now())
+	b.push(b.bury(clean, 3*protocol.MaxRewound, func(now int) int { return landingTime - protocol.MaxRewound + now - start }))
+	b.push(clean)
+	for range 3 {
+		b.land(b.dated(b.commit(b.tip, files{b.tip.String(): "1\n"}), landingTime))
+	}
+}
+
+func TestALandingThatCannotTraceItsBaseIsRefused(t *testing.T) {
+	t.Parallel()
+	b, _ := diverged(t)
+	clean, stopped := b.tip, func(int) int { return future }
+	below := b.bury(clean, 12_000, stopped)
+	secret := b.dated(b.commit(below, files{"secret": "hunter2\n"}), future)
+	b.push(b.bury(secret, protocol.MaxRewound, tooLate))
+	b.push(clean)
+	b.push(below)
+	b.refuses(secret, "to tell whether "+secret.String()+" is one")
 }
 
 func TestADateInTheFutureThatEarlierRulesStoredStopsNoLanding(t *testing.T) {
@@ -171,7 +204,7 @@ func TestADateInTheFutureThatEarlierRulesStoredStopsNoLanding(t *testing.T) {
 	if _, refusal := b.try(b.commit(clean, files{"new": "1\n"})); refusal != "" {
 		broken = errors.New(refusal)
 	}
-	knownissue.Expect(t, "stored-future-date-stops-landings", "too old to tell", broken)
+	knownissue.Expect(t, "stored-future-date-stops-landings", "as is any commit dated before 2084-", broken)
 }
 
 // readCounter counts the objects that are read.
@@ -198,7 +231,7 @@ func TestARewriteOfManyBranchesReadsTheirHistoryAFewTimes(t *testing.T) {
 		}
 	}
 	source := &readCounter{Source: &b.store.Source}
-	all, err := land.Rewind(source, &pb.Push{TimeMs: b.now() * 1000, Rules: b.rules()}, moves)
+	all, err := land.Rewind(&graph.Dating{Source: source}, &pb.Push{TimeMs: b.now() * 1000, Rules: b.rules()}, moves)
 	require.NoError(t, err)
 	require.Greater(t, source.reads, 2*commits)
 	require.Less(t, source.reads, 15*commits)

@@ -1788,8 +1788,13 @@ type Rewinds struct {
 	Skips []*Skip `protobuf:"bytes,20,rep,name=skips,proto3" json:"skips,omitempty"`
 	// Unless it is empty, the skips of landings on this tip or an earlier one may have been forgotten.
 	SkipsWholeFrom []byte `protobuf:"bytes,21,opt,name=skips_whole_from,json=skipsWholeFrom,proto3" json:"skips_whole_from,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From version 10 of the rules, these two protocol.Dates do for dates in the future what whole_from does for the past.
+	// Commits with a date in unnamed may have been left out.
+	Unnamed []int64 `protobuf:"varint,22,rep,packed,name=unnamed,proto3" json:"unnamed,omitempty"`
+	// A commit with a date in descendants may have been left out, if one of its parents was taken off too and has such a date.
+	Descendants   []int64 `protobuf:"varint,23,rep,packed,name=descendants,proto3" json:"descendants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rewinds) Reset() {
@@ -1860,6 +1865,20 @@ func (x *Rewinds) GetSkips() []*Skip {
 func (x *Rewinds) GetSkipsWholeFrom() []byte {
 	if x != nil {
 		return x.SkipsWholeFrom
+	}
+	return nil
+}
+
+func (x *Rewinds) GetUnnamed() []int64 {
+	if x != nil {
+		return x.Unnamed
+	}
+	return nil
+}
+
+func (x *Rewinds) GetDescendants() []int64 {
+	if x != nil {
+		return x.Descendants
 	}
 	return nil
 }
@@ -3529,7 +3548,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x03Ref\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
-	"\x06peeled\x18\x03 \x01(\fR\x06peeled\"\xc2\x01\n" +
+	"\x06peeled\x18\x03 \x01(\fR\x06peeled\"\xfe\x01\n" +
 	"\aRewinds\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x18\n" +
 	"\acommits\x18\x02 \x03(\x06R\acommits\x12\x14\n" +
@@ -3537,7 +3556,9 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"whole_from\x18\x04 \x01(\x03R\twholeFrom\x12,\n" +
 	"\x05skips\x18\x14 \x03(\v2\x16.quorate.protocol.SkipR\x05skips\x12(\n" +
-	"\x10skips_whole_from\x18\x15 \x01(\fR\x0eskipsWholeFrom\"B\n" +
+	"\x10skips_whole_from\x18\x15 \x01(\fR\x0eskipsWholeFrom\x12\x18\n" +
+	"\aunnamed\x18\x16 \x03(\x03R\aunnamed\x12 \n" +
+	"\vdescendants\x18\x17 \x03(\x03R\vdescendants\"B\n" +
 	"\x04Skip\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\x06R\x06commit\x12\x10\n" +
 	"\x03old\x18\x02 \x01(\fR\x03old\x12\x10\n" +

@@ -580,6 +580,18 @@ func (m *Rewinds) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 21:
 			m.SkipsWholeFrom = r.Bytes()
+		case 22:
+			outer := r.EnterList(0)
+			for r.More() {
+				m.Unnamed = append(m.Unnamed, int64(r.Varint()))
+			}
+			r.Leave(outer)
+		case 23:
+			outer := r.EnterList(0)
+			for r.More() {
+				m.Descendants = append(m.Descendants, int64(r.Varint()))
+			}
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -527,6 +527,16 @@ func (m *Rewinds) CloneVT() *Rewinds {
 		copy(tmpBytes, rhs)
 		r.SkipsWholeFrom = tmpBytes
 	}
+	if rhs := m.Unnamed; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Unnamed = tmpContainer
+	}
+	if rhs := m.Descendants; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Descendants = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1874,6 +1884,24 @@ func (this *Rewinds) EqualVT(that *Rewinds) bool {
 	}
 	if string(this.SkipsWholeFrom) != string(that.SkipsWholeFrom) {
 		return false
+	}
+	if len(this.Unnamed) != len(that.Unnamed) {
+		return false
+	}
+	for i, vx := range this.Unnamed {
+		vy := that.Unnamed[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Descendants) != len(that.Descendants) {
+		return false
+	}
+	for i, vx := range this.Descendants {
+		vy := that.Descendants[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4050,6 +4078,52 @@ func (m *Rewinds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Descendants) > 0 {
+		var pksize2 int
+		for _, num := range m.Descendants {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.Descendants {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xba
+	}
+	if len(m.Unnamed) > 0 {
+		var pksize4 int
+		for _, num := range m.Unnamed {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num1 := range m.Unnamed {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
+	}
 	if len(m.SkipsWholeFrom) > 0 {
 		i -= len(m.SkipsWholeFrom)
 		copy(dAtA[i:], m.SkipsWholeFrom)
@@ -4079,23 +4153,23 @@ func (m *Rewinds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 	}
 	if len(m.Dates) > 0 {
-		var pksize2 int
+		var pksize6 int
 		for _, num := range m.Dates {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize6
+		j5 := i
 		for _, num1 := range m.Dates {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j5++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j5] = uint8(num)
+			j5++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -6167,6 +6241,20 @@ func (m *Rewinds) SizeVT() (n int) {
 	l = len(m.SkipsWholeFrom)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Unnamed) > 0 {
+		l = 0
+		for _, e := range m.Unnamed {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.Descendants) > 0 {
+		l = 0
+		for _, e := range m.Descendants {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n

@@ -1,0 +1,76 @@
+package land_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/internal/git/graph"
+	"quorate/internal/git/land"
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
+)
+
+// Any part of a history with random dates and merges is forced off, with little room for names. Any part of that is pushed back.
+func TestWhateverTheClocksSayNoCommitThatWasForcedOffLands(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			b, _ := diverged(t)
+			all, tree, clock := []git.ID{b.tip}, b.header(b.tip).Tree, 0
+			for i := range 400 {
+				if random.IntN(1+int(seed%4)*15) == 0 {
+					clock = []int{0, landingTime - 1000, landingTime - 200, landingTime + 1000, future, math.MaxInt64 - 399}[random.IntN(6)]
+				}
+				parents := []git.ID{all[i]}
+				if i > 0 && random.IntN(8) == 0 {
+					parents = append(parents, all[random.IntN(i)])
+				}
+				all = append(all, b.add(gittest.Commit(tree, clock+i, "more", parents...)))
+			}
+			kept := random.IntN(100)
+			move := protocol.Move{Update: &pb.Update{Old: all[400].Bytes()}, Past: 1 + random.IntN(8), Future: 1 + random.IntN(8), Sample: 32}
+			if seed%3 == 0 {
+				move.New = all[kept].Bytes()
+			}
+			push := &pb.Push{TimeMs: (landingTime - random.Int64N(1000)) * 1000, Rules: b.rules()}
+			rewinds, err := land.Rewind(&graph.Dating{Source: b.store}, push, []protocol.Move{move})
+			require.NoError(t, err)
+			b.rewinds = rewinds[0]
+			require.True(t, protocol.AreValidRewinds(b.rewinds))
+			for i := kept; i < 400; i++ {
+				b.tip = all[i]
+				require.NoError(t, b.staysOff(all[i+1]), "commit %d", i+1)
+			}
+		})
+	}
+}
+
+func TestADeleteThatMayBeDeferredReadsNoLongHistory(t *testing.T) {
+	t.Parallel()
+	b, _ := diverged(t)
+	deep := b.bury(b.tip, 1, func(int) int { return future })
+	middle := b.bury(deep, 20_000, onTime)
+	top := b.bury(middle, 20_000, onTime)
+	source := &readCounter{Source: b.store}
+	of := func(id git.ID, mayDefer bool) (protocol.Dates, error) {
+		source.reads = 0
+		return (&graph.Dating{Source: source, Cache: b.graph, MayDefer: mayDefer}).Of(id)
+	}
+	_, err := of(top, true)
+	require.ErrorIs(t, err, git.ErrUnindexed)
+	require.Less(t, source.reads, 5000)
+	dates, err := of(top, false)
+	require.NoError(t, err)
+	require.True(t, dates.Has(future) && dates.Has(b.header(middle).Time()) && !dates.Has(landingTime), dates)
+	_, err = of(middle, true)
+	require.NoError(t, err)
+	require.Less(t, source.reads, 100)
+}
