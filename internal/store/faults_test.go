@@ -294,14 +294,17 @@ func TestADamagedDatabaseIsReported(t *testing.T) {
 }
 
 // copyFrom brings a snapshot and its objects from another node, as repair does.
-func (n *node) copyFrom(source *node) {
+func (n *node) copyFrom(source *node) { require.NoError(n.t, n.Install(demo, n.importFrom(source))) }
+
+// importFrom copies the objects of a source's snapshot, and returns that.
+func (n *node) importFrom(source *node) *pb.Snapshot {
 	v := source.view(demo)
 	snapshot := snapshotOf(n.t, v, n.row(demo).State.Position)
 	var data strings.Builder
 	mine := n.view(demo).state
 	require.NoError(n.t, v.WritePack(n.t.Context(), &data, must(v.state.tips()), must(sift(mine.source(), must(mine.tips()), true))))
 	require.NoError(n.t, n.Import(n.t.Context(), demo, v.state.storageID(), v.state.meta().Format, strings.NewReader(data.String())))
-	require.NoError(n.t, n.Install(demo, snapshot))
+	return snapshot
 }
 
 func TestADamagedRepositoryIsFoundAloneAndReplaced(t *testing.T) {

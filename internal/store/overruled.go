@@ -2,10 +2,13 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"slices"
 
 	"quorate/internal/base/loop"
 	"quorate/internal/protocol/pb"
+	"quorate/internal/store/db"
 )
 
 // The members go on without an entry that was committed only after a fault that the protocol cannot mask, such as an
@@ -32,12 +35,43 @@ func acceptsAPush(entry *pb.Entry) bool {
 	return slices.ContainsFunc(entry.Pushes, func(v *pb.Voted) bool { return v.Outcome.Verdict == pb.Verdict_ACCEPTED })
 }
 
-// following returns the snapshot's entry in the place of the recorded one, or nil.
-func (c *change) following(snapshot *pb.Snapshot) *pb.Entry {
-	if i := slices.IndexFunc(snapshot.Entries, func(e *pb.Entry) bool { return e.Position == c.row.State.Position+1 }); i >= 0 {
-		return snapshot.Entries[i]
+// keepIfLeftOut is for a snapshot of another state. Once its history no longer reaches back to the published entry, nothing shows
+// that it includes that. After an operator's word it may not, so the published references are then kept too, unless they have been purged.
+func (c *change) keepIfLeftOut(snapshot *pb.Snapshot) error {
+	published := c.row.State
+	successor, err := c.entryAt(snapshot, published.Position+1)
+	if err != nil {
+		return err
 	}
-	return nil
+	if bytes.Equal(successor.GetParent(), published.Id) || snapshot.State.GetMeta().GetStorageId() != c.storageID() {
+		return c.keepIfOverruled(successor)
+	}
+	ours, ourErr := c.entryAt(nil, published.Position)
+	theirs, theirErr := c.entryAt(snapshot, snapshot.State.GetPosition())
+	// Of two histories, one has ended before the word. An entry that has been trimmed may be of any time.
+	if err := errors.Join(ourErr, theirErr); err != nil || !c.s.options.TrustedSince(max(min(ours.GetTimeMs(), theirs.GetTimeMs()), 1)) {
+		return cmp.Or(err, c.keepIfOverruled(successor))
+	}
+	return (&View{s: c.s, r: c.r, state: c.was}).keepOverruled(published.Id)
+}
+
+// entryAt returns the entry that a snapshot brings for a position, or else the stored one, or nil.
+func (c *change) entryAt(snapshot *pb.Snapshot, position uint64) (*pb.Entry, error) {
+	if i := slices.IndexFunc(snapshot.GetEntries(), func(e *pb.Entry) bool { return e.Position == position }); i >= 0 {
+		return snapshot.Entries[i], nil
+	}
+	var stored db.StoredEntry
+	if position > c.row.State.Position { // AddHistory has stored the beginning of a long snapshot.
+		_, err := c.s.db.Get(c.r.keys.Numbered(db.EntryPart, position), &stored)
+		return stored.Entry, err
+	}
+	err := (&View{s: c.s, r: c.r, state: c.was}).kept(position-1, func(kept *db.StoredEntry) bool {
+		if kept.Entry.Position == position {
+			stored.Entry = kept.Entry
+		}
+		return false
+	})
+	return stored.Entry, err
 }
 
 // Overruled implements repair.Disk.

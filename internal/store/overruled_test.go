@@ -79,3 +79,42 @@ func TestARecordedEntryFromBeforeAnOperatorsWordOutlastsAMove(t *testing.T) {
 	requireFsck(t, kept[0].Path)
 	require.Contains(t, client.Git("ls-remote", kept[0].Path), lost.String())
 }
+
+func TestReferencesThatASnapshotMayLeaveOutAreKeptAfterAnOperatorsWord(t *testing.T) {
+	for name, c := range map[string]struct{ trusted, trimmed, long, kept bool }{
+		"its history is trimmed":   {trusted: true, trimmed: true, kept: true},
+		"nobody has given a word":  {trimmed: true},
+		"its history reaches back": {trusted: true},
+		"and comes in pages":       {trusted: true, long: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			peer, client := started(t, Options{})
+			n := newNode(t, Options{TrustedSince: func(int64) bool { return c.trusted }})
+			n.copyFrom(peer)
+			base := client.Git("rev-parse", "HEAD")
+			own := client.Commit("acknowledged", "new", "content")
+			if c.trimmed {
+				n.runHead(demo, client).commit()
+			}
+			client.Git("reset", "--hard", base)
+			peer.grow(demo, client, 3)
+
+			snapshot := n.importFrom(peer)
+			if c.long {
+				require.NoError(t, n.AddHistory(demo, snapshot.Entries[:1]))
+			}
+			if c.trimmed || c.long {
+				snapshot.Entries = snapshot.Entries[1:]
+			}
+			require.NoError(t, n.Install(demo, snapshot))
+			kept := n.Quarantine().Overruled()
+			if !c.kept {
+				require.Empty(t, kept)
+				return
+			}
+			require.Len(t, kept, 1)
+			requireFsck(t, kept[0].Path)
+			require.Contains(t, client.Git("ls-remote", kept[0].Path), own.String()+"\trefs/heads/main")
+		})
+	}
+}

@@ -89,7 +89,7 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 			return err
 		}
 		if !bytes.Equal(state.Id, old.State.Id) {
-			if err := c.keepIfOverruled(c.following(snapshot)); err != nil {
+			if err := c.keepIfLeftOut(snapshot); err != nil {
 				return err
 			}
 		}
