@@ -45,8 +45,10 @@ func Reopened(c *pb.Config, version uint64, survivors []*pb.Member, applied [][]
 
 // HandedOver returns the Reopening of a group that goes to its holders after its configuration was forgotten. Pushes may
 // be lost, and a reopening forgotten. The lineage stays, as a new one would discard what the holders have recorded.
-func HandedOver(c *pb.Config, timeline uint64, now time.Time) *pb.Reopening {
+// If they have recorded anything, the last position before each reset is in doubt.
+func HandedOver(c *pb.Config, recorded bool, timeline uint64, now time.Time) *pb.Reopening {
 	r := nextReopening(c, timeline, now)
+	r.Resets[len(r.Resets)-1].AfterDoubt = recorded
 	r.Handovers++
 	return r
 }
@@ -104,6 +106,7 @@ func ResetAfter(c *pb.Config, s *pb.State) *pb.Reset {
 	}
 	reset.Position, reset.TimeMs = timelines.last().Offset+s.GetPosition(), r.TimesMs[len(r.TimesMs)-1]
 	for _, planned := range missed {
+		reset.AfterDoubt = reset.AfterDoubt || planned.AfterDoubt
 		if planned.Position > reset.Position+1 {
 			reset.Position = planned.Position
 		} else { // The clock is behind, so it does not show how far the lost history went.

@@ -108,7 +108,7 @@ func TestPositionsRiseThoughTheMapForgetsEveryReopening(t *testing.T) {
 			s.reopen(time.Now().Add(time.Duration(i)*time.Minute), len(s.states))
 		}
 		was, rank := s.shown(), ReopeningRank(s.config)
-		s.config = &pb.Config{Reopening: HandedOver(&pb.Config{}, rand.Uint64(), clock)}
+		s.config = &pb.Config{Reopening: HandedOver(&pb.Config{}, false, rand.Uint64(), clock)}
 		require.True(t, OwesReset(s.config, s.state().Position, s.state().Reopening))
 		s.commit()
 		require.Greater(t, s.shown(), was)

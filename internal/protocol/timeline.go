@@ -87,15 +87,21 @@ func (ts Timelines) Shown(index uint64) Position {
 }
 
 // IndexOf returns the number of the last entry that a position includes. It reports false for a position between
-// two timelines or before the first. The last timeline has no end.
+// two timelines or before the first, and for one that is in doubt. The last timeline has no end.
 func (ts Timelines) IndexOf(shown Position) (uint64, bool) {
 	for i, t := range slices.Backward(ts) {
 		if shown >= StartOf(t) {
 			index := uint64(shown) - t.Offset
-			return index, i == len(ts)-1 || index < ts[i+1].First
+			return index, i == len(ts)-1 || index < ts[i+1].First && !ts.InDoubt(index)
 		}
 	}
 	return 0, shown == 0
+}
+
+// InDoubt reports whether a client may have seen another entry at the position of the one with a number.
+// The position of the reset that follows names the same state, and no other.
+func (ts Timelines) InDoubt(index uint64) bool {
+	return index > 0 && slices.ContainsFunc(ts, func(t *pb.Timeline) bool { return t.AfterDoubt && t.First == index+1 })
 }
 
 // After returns the first timeline that began after a position, or nil.
@@ -125,7 +131,9 @@ func beginTimeline(s *pb.State, reset *pb.Reset, reopened bool) {
 	}
 	last := s.Position - 1
 	begun := &pb.Timeline{Id: reset.Id, First: s.Position, Offset: max(earlier.last().Offset+last+1, reset.Position) - last, Reopened: reopened}
+	begun.AfterDoubt = reset.AfterDoubt
 	if earlier.last().First == s.Position { // It has no entry yet.
+		begun.AfterDoubt = begun.AfterDoubt || earlier.last().AfterDoubt
 		begun.Reopened, earlier = cmp.Or(reopened, earlier.last().Reopened), earlier[:len(earlier)-1]
 	}
 	s.Timelines = append(slices.Clip(earlier[max(len(earlier)+1-MaxTimelines, 0):]), begun)

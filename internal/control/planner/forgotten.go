@@ -53,7 +53,8 @@ func (f *fleet) recalled(c *pb.Config, promisers []promiser) *pb.Config {
 		next.Version = max(next.Version, p.Version+versionGap)
 	}
 	if handover {
-		next.Reopening = protocol.HandedOver(c, rand.Uint64(), time.Now())
+		recorded := slices.ContainsFunc(promisers, promiser.GetRecorded) && f.view.Cluster().Level >= protocol.TenthLevel
+		next.Reopening = protocol.HandedOver(c, recorded, rand.Uint64(), time.Now())
 	}
 	return next
 }

@@ -34,6 +34,7 @@ func TestAGroupWithForgottenMovesGoesOnlyToThoseThatHoldIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPaper(t, 3, 1)
+			p.write(p.view.Finalize(protocol.NewestLevel))
 			p.add()
 			p.add()
 			p.edit(t, "node1", func(n *clustermap.Node) { n.State = clustermap.State_DRAINING })
@@ -56,6 +57,7 @@ func TestAGroupWithForgottenMovesGoesOnlyToThoseThatHoldIt(t *testing.T) {
 			require.Len(t, rows, 1)
 			require.ElementsMatch(t, c.want, protocol.NodesOf(rows[0].Config))
 			require.Greater(t, rows[0].Version, left.Version)
+			require.Equal(t, c.promises["node5"] == recorded, protocol.ResetAfter(rows[0].Config, &pb.State{Position: 1}).GetAfterDoubt())
 			p.settle()
 			require.Zero(t, p.held("node1"), "the group moves again")
 		})

@@ -57,7 +57,9 @@ func (s *Server) listEvents(c *call) error {
 		// A slice names a commit that only a hidden reference may reach, and its event outlives it.
 		return strings.HasPrefix(u.Ref, types.SliceRefs) || protocol.HidesFromReaders(state.Meta.Settings, types.UnescapeRef(u.Ref))
 	}
-	room := func() bool { return next < state.Position && len(page.Events) < limit && updates < pageUpdates }
+	room := func() bool { // No page ends at a position that would be refused as a cursor.
+		return next < state.Position && (len(page.Events) < limit && updates < pageUpdates || place.Timelines.InDoubt(next))
+	}
 	for room() {
 		reading, err := router.Entries(c.Context(), s.Cluster, place, next, min(uint64(limit), state.Position-next))
 		if errors.Is(err, router.ErrTrimmed) {
@@ -97,13 +99,14 @@ func (s *Server) listEvents(c *call) error {
 
 // abandoned answers a cursor that is not of the repository's history.
 func abandoned(place router.Place, cursor protocol.Position) error {
-	switch next := place.Timelines.After(cursor); {
+	next := place.Timelines.After(cursor)
+	switch {
 	case next == nil:
 		return problem(http.StatusGone, "the cursor is past the repository's position, which is %d", place.Shown())
 	case !next.Reopened: // It is another cluster's, from before a restore.
 		return errCursor
 	}
-	e := problem(http.StatusGone, "the repository was reopened from one replica, and pushes may be lost: list the references, and resume from there")
+	e := problem(http.StatusGone, "the repository was reopened or handed over at position %d, and pushes may be lost: list the references, and resume from there", protocol.StartOf(next))
 	e.Resume = new(uint64(place.Shown()))
 	return e
 }

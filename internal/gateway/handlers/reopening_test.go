@@ -20,8 +20,12 @@ import (
 
 // reopen takes a repository back to one of its entries, and commits the reset.
 func (w *world) reopen(repo string, survived int) {
-	before, h := w.groups.Config(w.groups.Group(repo)), w.repos[repo]
-	config := protocol.Reopened(before, before.Version+1, before.Members, nil, 0xabc, time.Now())
+	before := w.groups.Config(w.groups.Group(repo))
+	w.reset(repo, survived, protocol.Reopened(before, before.Version+1, before.Members, nil, 0xabc, time.Now()))
+}
+
+func (w *world) reset(repo string, survived int, config *pb.Config) {
+	h := w.repos[repo]
 	w.groups.Learn(config)
 	entry, state := protocol.NextEntryWith(h.states[survived], protocol.ResetAfter(config, h.states[survived]), nil, 0)
 	w.put(repo, &history{append(h.states[:survived+1:survived+1], state), append(h.entries[:survived:survived], entry)})
@@ -83,6 +87,27 @@ func TestOnlyACursorOfAnAbandonedTimelineIsGone(t *testing.T) {
 		require.Equal(t, page.Position, *ask[types.Error](w, fmt.Sprint("GET repos/a/-/events?after=", lost), "", http.StatusGone).Resume)
 	}
 	require.Equal(t, []types.Event{pushed}, w.events(reset.Position).Events)
+}
+
+func TestACursorThatAHandoverMayHaveGivenToAnotherPushIsGone(t *testing.T) {
+	for recorded, status := range map[bool]int{false: http.StatusOK, true: http.StatusGone} {
+		w := newWorld(t, 3)
+		w.put("a", newHistory(6))
+		config := w.groups.Config(w.groups.Group("a")).CloneVT()
+		config.Version, config.Reopening = config.Version+1, protocol.HandedOver(config, recorded, 0xabc, time.Now())
+		w.reset("a", 4, config)
+		w.repos["a"].push(1)
+		ask[map[string]any](w, "GET repos/a/-/events?after=4", "", status)
+
+		var paged []types.Event
+		for page := (types.EventPage{Position: 1}); page.Next < page.Position; {
+			page = ask[types.EventPage](w, fmt.Sprint("GET repos/a/-/events?limit=1&after=", page.Next), "", http.StatusOK)
+			paged = append(paged, page.Events...)
+		}
+		require.Len(t, paged, 5)
+		require.Equal(t, w.events(0).Events, paged, "a reader that comes afterwards is never refused")
+		require.Equal(t, paged[4:], w.events(paged[3].Position).Events, "the reset's position names the state that survived")
+	}
 }
 
 func TestEventsKeepTheirPositionsThroughMoreResetsThanAStateKeeps(t *testing.T) {

@@ -1560,7 +1560,9 @@ type Timeline struct {
 	// Clients see an entry's number plus this.
 	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// Whether a reopening or a handover began it, rather than a restore.
-	Reopened      bool `protobuf:"varint,4,opt,name=reopened,proto3" json:"reopened,omitempty"`
+	Reopened bool `protobuf:"varint,4,opt,name=reopened,proto3" json:"reopened,omitempty"`
+	// As in its Reset.
+	AfterDoubt    bool `protobuf:"varint,5,opt,name=after_doubt,json=afterDoubt,proto3" json:"after_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1623,6 +1625,13 @@ func (x *Timeline) GetReopened() bool {
 	return false
 }
 
+func (x *Timeline) GetAfterDoubt() bool {
+	if x != nil {
+		return x.AfterDoubt
+	}
+	return false
+}
+
 // Reset begins a timeline. What clients saw before it may have been undone, so their positions jump past all that they saw.
 type Reset struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1635,7 +1644,9 @@ type Reset struct {
 	// The timelines of a repository that has stored none, as an earlier release worked them out from the map.
 	Inherited []*Timeline `protobuf:"bytes,6,rep,name=inherited,proto3" json:"inherited,omitempty"`
 	// Set by a gateway: it is for a change of the primary region, and its write is neither a restore nor the end of a copy.
-	Promotion     bool `protobuf:"varint,7,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	Promotion bool `protobuf:"varint,7,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	// The entry before it may have been adopted after a handover, at a position that lost members had given to another.
+	AfterDoubt    bool `protobuf:"varint,8,opt,name=after_doubt,json=afterDoubt,proto3" json:"after_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1708,6 +1719,13 @@ func (x *Reset) GetInherited() []*Timeline {
 func (x *Reset) GetPromotion() bool {
 	if x != nil {
 		return x.Promotion
+	}
+	return false
+}
+
+func (x *Reset) GetAfterDoubt() bool {
+	if x != nil {
+		return x.AfterDoubt
 	}
 	return false
 }
@@ -3530,12 +3548,14 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x0erewinds_digest\x18\x14 \x01(\fR\rrewindsDigest\x123\n" +
 	"\bconsumed\x18( \x01(\v2\x17.quorate.protocol.TallyR\bconsumed\x128\n" +
 	"\ttimelines\x18\x1e \x03(\v2\x1a.quorate.protocol.TimelineR\ttimelines\x12\x1c\n" +
-	"\treopening\x18\x1f \x01(\x06R\treopening\"d\n" +
+	"\treopening\x18\x1f \x01(\x06R\treopening\"\x85\x01\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x1a\n" +
-	"\breopened\x18\x04 \x01(\bR\breopened\"\xc4\x01\n" +
+	"\breopened\x18\x04 \x01(\bR\breopened\x12\x1f\n" +
+	"\vafter_doubt\x18\x05 \x01(\bR\n" +
+	"afterDoubt\"\xe5\x01\n" +
 	"\x05Reset\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x17\n" +
@@ -3544,7 +3564,9 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"generation\x18\x05 \x01(\x04R\n" +
 	"generation\x128\n" +
 	"\tinherited\x18\x06 \x03(\v2\x1a.quorate.protocol.TimelineR\tinherited\x12\x1c\n" +
-	"\tpromotion\x18\a \x01(\bR\tpromotion\"A\n" +
+	"\tpromotion\x18\a \x01(\bR\tpromotion\x12\x1f\n" +
+	"\vafter_doubt\x18\b \x01(\bR\n" +
+	"afterDoubt\"A\n" +
 	"\x03Ref\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +

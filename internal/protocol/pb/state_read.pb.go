@@ -487,6 +487,8 @@ func (m *Timeline) ReadFields(r *protoread.Reader) {
 			m.Offset = r.Varint()
 		case 4:
 			m.Reopened = r.Varint() != 0
+		case 5:
+			m.AfterDoubt = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -519,6 +521,8 @@ func (m *Reset) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 7:
 			m.Promotion = r.Varint() != 0
+		case 8:
+			m.AfterDoubt = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

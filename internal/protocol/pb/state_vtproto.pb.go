@@ -432,6 +432,7 @@ func (m *Timeline) CloneVT() *Timeline {
 	r.First = m.First
 	r.Offset = m.Offset
 	r.Reopened = m.Reopened
+	r.AfterDoubt = m.AfterDoubt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -453,6 +454,7 @@ func (m *Reset) CloneVT() *Reset {
 	r.TimeMs = m.TimeMs
 	r.Generation = m.Generation
 	r.Promotion = m.Promotion
+	r.AfterDoubt = m.AfterDoubt
 	if rhs := m.Inherited; rhs != nil {
 		tmpContainer := make([]*Timeline, len(rhs))
 		for k, v := range rhs {
@@ -1752,6 +1754,9 @@ func (this *Timeline) EqualVT(that *Timeline) bool {
 	if this.Reopened != that.Reopened {
 		return false
 	}
+	if this.AfterDoubt != that.AfterDoubt {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1798,6 +1803,9 @@ func (this *Reset) EqualVT(that *Reset) bool {
 		}
 	}
 	if this.Promotion != that.Promotion {
+		return false
+	}
+	if this.AfterDoubt != that.AfterDoubt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3889,6 +3897,16 @@ func (m *Timeline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AfterDoubt {
+		i--
+		if m.AfterDoubt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Reopened {
 		i--
 		if m.Reopened {
@@ -3947,6 +3965,16 @@ func (m *Reset) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AfterDoubt {
+		i--
+		if m.AfterDoubt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Promotion {
 		i--
@@ -6152,6 +6180,9 @@ func (m *Timeline) SizeVT() (n int) {
 	if m.Reopened {
 		n += 2
 	}
+	if m.AfterDoubt {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6181,6 +6212,9 @@ func (m *Reset) SizeVT() (n int) {
 		}
 	}
 	if m.Promotion {
+		n += 2
+	}
+	if m.AfterDoubt {
 		n += 2
 	}
 	n += len(m.unknownFields)

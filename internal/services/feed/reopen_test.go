@@ -56,7 +56,7 @@ func TestAHandoverThatForgetsAReopeningHidesNoLaterEvent(t *testing.T) {
 				c.edit(func() {
 					ahead.positions["a"] = 0
 					next := c.groups.Config(0).CloneVT()
-					next.Version, next.Reopening = next.Version+1, protocol.HandedOver(next, 7, time.UnixMicro(floor))
+					next.Version, next.Reopening = next.Version+1, protocol.HandedOver(next, false, 7, time.UnixMicro(floor))
 					c.groups.Learn(next)
 					c.reset("a", floor)
 				})

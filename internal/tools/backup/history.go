@@ -128,6 +128,9 @@ func (r remote) positionAt(ctx context.Context, there types.Description, at time
 	}
 	// The map may have forgotten a reopening that the history shows. A reset with no jump only repeats one of an earlier release.
 	if mayHaveLost(there, at, later) || later != nil && later.Reopened && later.Position > position+1 {
+		if later != nil && later.Reopened { // Its position names the same state, and a handover cannot have repeated it.
+			position = later.Position
+		}
 		return 0, &gapError{"a reopening may have lost pushes of that time", position, since}
 	}
 	if raisedBetween(there, position, nextPush) { // A restore raises the positions before it changes any reference.

@@ -31,6 +31,8 @@ type repo struct {
 	reopenedAt uint64
 	// salvaged is the next entry, if it had been committed and a survivor had recorded it. It needs no second commit.
 	salvaged *pb.Entry
+	// repeated is a position that a handover has given to a second entry.
+	repeated protocol.Position
 	// chosen is the next entry, if the operator chose to apply it. Discarded holds the ids of the others that survivors had recorded.
 	chosen    *pb.Entry
 	discarded map[string]bool

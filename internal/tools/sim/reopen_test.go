@@ -229,3 +229,19 @@ func (s *scene) reopeningAfterAMissedHandover() {
 	s.jams = nil
 	s.until(func() bool { return s.counts["resets"] == 2 })
 }
+
+// C stands for holders that are no majority of the group's last members.
+func (s *scene) rivalAtAHandover() {
+	s.refuseBehindC()
+	lost := s.loseAAndB()
+	s.startWithControl(s.c)
+	old := s.control.config(0)
+	holders := s.survivors(old, lost)
+	s.r.cutBackTo(holders, s.choose(lost, always))
+	s.control.down = 0
+	s.control.publish(&pb.Config{Version: old.Version + 1, Members: holders, Reopening: protocol.HandedOver(old, true, 1, origin.Add(s.now))})
+	s.c.process.learn(s.control.configs())
+	s.until(func() bool { return s.counts["resets"] > 0 })
+	require.NotZero(s.t, s.r.repeated, "the recorded push has its rival's position")
+	s.declareLost(lost)
+}

@@ -37,11 +37,12 @@ func (w *world) handOver(old *pb.Config) {
 	}
 	w.counts["handovers"]++
 	next := old.CloneVT()
-	next.Version, next.Reopening = old.Version+1, protocol.HandedOver(old, w.rng.Uint64(), w.reopeningClock())
+	next.Version, next.Reopening = old.Version+1, protocol.HandedOver(old, true, w.rng.Uint64(), w.reopeningClock())
 	w.control.publish(next)
 }
 
 // checkShown demands that a committed state and its reset have positions past those of every earlier state, lost or not.
+// Only an entry that is adopted after a handover may have a lost one's, which must then be refused as a cursor.
 func (r *repo) checkShown(state *pb.State, e *pb.Entry) {
 	shown := protocol.Shown(state)
 	least := shown
@@ -49,7 +50,14 @@ func (r *repo) checkShown(state *pb.State, e *pb.Entry) {
 		least--
 		r.w.counts["resets"]++
 	}
-	if salvaged := e == r.salvaged; least <= r.shown && !salvaged || shown != protocol.ShownEntry(e) {
+	if _, accepted := protocol.TimelinesOf(state).IndexOf(r.repeated); accepted && r.repeated > 0 {
+		r.w.failf("rule 17: position %d of %s has named two entries, and is still a cursor", r.repeated, r.name)
+	}
+	config := r.w.control.config(r.group)
+	if salvaged := e == r.salvaged; least <= r.shown && !salvaged && config.GetReopening().GetHandovers() > 0 && config.Lineage == 0 &&
+		protocol.OwesReset(config, state.Position, state.Reopening) {
+		r.repeated = shown
+	} else if least <= r.shown && !salvaged || shown != protocol.ShownEntry(e) {
 		r.w.failf("rule 17: entry %d of %s is shown at position %d, but clients may have seen %d", e.Position, r.name, least, r.shown)
 	}
 	r.shown = max(r.shown, shown)

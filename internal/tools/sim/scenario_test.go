@@ -71,6 +71,7 @@ func TestScenarios(t *testing.T) {
 		{"it discards nothing of the new lineage", (*scene).recordedAfterTheReopening},
 		{"a read waits for the reset", (*scene).readBeforeTheReset},
 		{"an idle repository is reset after a handover", (*scene).idleAfterAHandover},
+		{"a position that a handover may have repeated is no cursor", (*scene).rivalAtAHandover},
 		{"positions rise past a reset that the survivor missed, with no clock", (*scene).reopeningAfterAMissedHandover},
 		{"a replica catches up with a parent before it votes on a fork", (*scene).forkOfAStaleParent},
 		{"a push that has won is not confined again", (*scene).forkWithAShortHistory},
