@@ -17,7 +17,7 @@ If every merged topic began before the base, the work grew with the square of th
 
 This fix counts the commits that the index lacks, and not time, so a large landing never gives way. Its warm-up is no run, and keeps no result.
 
-**What is left.** To find its base with no index, a landing still reads the commits' headers once in its turn, which took 0.47 s for 40,000. A push that contains merges walks them a few times, index or not.
+**What is left.** To find its base with no index, a landing still reads the commits' headers once in its turn, which took 0.47 s for 40,000. A push that contains merges [walks them a few times](far-merge-holds-its-branch.md), index or not.
 
 **Cost.** About 40 bytes a commit in each replica's database, and a comparison of each commit's trees in the background.
 

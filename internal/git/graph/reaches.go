@@ -1,7 +1,9 @@
 package graph
 
 import (
+	"cmp"
 	"container/heap"
+	"math"
 
 	"quorate/internal/base/loop"
 	"quorate/internal/git"
@@ -16,6 +18,21 @@ func Reaches(source git.Source, tip, ancestor git.ID) (bool, error) {
 	return (&search{source: source}).reaches(tip, ancestor)
 }
 
+// ReachesWithin is Reaches, but looks only at the newest commits that tip reaches, up to a limit.
+func ReachesWithin(source git.Source, tip, ancestor git.ID, limit int) (bool, error) {
+	return (&search{source: source, maxShown: limit}).reaches(tip, ancestor)
+}
+
+// LeadsOn is Reaches for a head that may be far behind tip, which it finds out without going there.
+// Only if the commits between the two are dated before tip's own ancestors is their number limited.
+func LeadsOn(source git.Source, head, tip git.ID, limit int) (bool, error) {
+	const maxHidden = 1000
+	if reached, err := (&search{source: source, maxHidden: maxHidden}).reaches(head, tip); reached || err != nil {
+		return reached, err
+	}
+	return ReachesWithin(source, head, tip, limit)
+}
+
 // search goes as a Walk does. Of the commits that it has passed it keeps only the ids of merges, and of a few others.
 type search struct {
 	source git.Source
@@ -24,6 +41,8 @@ type search struct {
 	// passed says whether a commit was hidden.
 	passed       map[git.ID]bool
 	shown, reads int
+	// It reports false once it has passed more commits of a kind than these, unless they are zero. With maxShown it hides none.
+	maxShown, maxHidden int
 }
 
 // waiting is a queued commit, with the number of forgotten ones that have led to it.
@@ -42,14 +61,21 @@ func (s *search) reaches(tip, ancestor git.ID) (bool, error) {
 	}
 	s.queued, s.passed = map[git.ID]waiting{}, map[git.ID]bool{}
 	// No path from tip to ancestor leads through what ancestor reaches.
-	if err := s.add(ancestor, true, 0); err != nil {
-		return false, err
+	if s.maxShown == 0 {
+		if err := s.add(ancestor, true, 0); err != nil {
+			return false, err
+		}
 	}
 	if err := s.add(tip, false, 0); err != nil {
 		return false, err
 	}
-	for s.shown > 0 {
+	for shown, hidden := cmp.Or(s.maxShown, math.MaxInt), cmp.Or(s.maxHidden, math.MaxInt); s.shown > 0 && min(shown, hidden) >= 0; {
 		node, run := s.pop()
+		if node.Hidden {
+			hidden--
+		} else {
+			shown--
+		}
 		for parent := range node.Parents() {
 			if parent == ancestor {
 				return true, nil

@@ -164,6 +164,14 @@ func (l *Landing) land(line *graph.Line, head, tip git.ID) (Result, error) {
 		return Result{}, err
 	}
 	branch := &upstream{landing: l, line: line, head: head, tip: tip}
+	if l.Version >= protocol.TenthLevel {
+		if fork, err := findFork(line, chain, head); err != nil {
+			return Result{}, err
+		} else if fork.IsZero() {
+			return l.landFromAfar(branch)
+		}
+		chain = offLine(line, chain)
+	}
 	commits, err := unreached(line, chain, func(id git.ID) (bool, error) { return branch.reaches(chain, id) })
 	if err == nil {
 		err = l.recall(line, tip, commits...)
@@ -176,13 +184,7 @@ func (l *Landing) land(line *graph.Line, head, tip git.ID) (Result, error) {
 		return Result{}, err
 	}
 	if forward {
-		err := l.refuseRewound(line, commits, tip)
-		if err == nil && isLinear(commits) {
-			err = l.refuseLeftOut(commits)
-		} else if err == nil {
-			err = l.refuseRepeated(line, head, tip)
-		}
-		return Result{Tip: head}, err
+		return l.fastForward(line, commits, tip)
 	}
 	branch.firsts = commits
 	branch.fork, err = findFork(line, chain, head)
@@ -201,6 +203,44 @@ func (l *Landing) land(line *graph.Line, head, tip git.ID) (Result, error) {
 	default:
 		return l.rebase(branch, commits)
 	}
+}
+
+// fastForward lands a head that reaches tip. Firsts are its first parents, newest first, at least as far as tip does not reach them.
+func (l *Landing) fastForward(line *graph.Line, firsts []commit, tip git.ID) (Result, error) {
+	err := l.refuseRewound(line, firsts, tip)
+	if err == nil && isLinear(firsts) {
+		err = l.refuseLeftOut(firsts)
+	} else if err == nil {
+		err = l.refuseRepeated(line, firsts[0].id, tip)
+	}
+	return Result{Tip: firsts[0].id}, err
+}
+
+// landFromAfar deals with a head whose first parents do not meet the branch within the limits, so that nothing can be replayed.
+// It has the branch's turn, and so does not look for where they do.
+func (l *Landing) landFromAfar(branch *upstream) (Result, error) {
+	var firsts []commit
+	for id := branch.head; !id.IsZero() && len(firsts) <= MaxCommits; {
+		c, err := l.readCommit(id)
+		if err != nil {
+			return Result{}, err
+		}
+		firsts, id = append(firsts, c), c.FirstParent()
+	}
+	if forward, err := graph.LeadsOn(l.Objects, branch.head, branch.tip, MaxBehind); err != nil {
+		return Result{}, err
+	} else if forward {
+		return l.fastForward(branch.line, firsts, branch.tip)
+	}
+	if !l.Objects.Fresh(branch.head) {
+		if reached, err := graph.ReachesWithin(l.Objects, branch.tip, branch.head, MaxBehind); err != nil {
+			return Result{}, err
+		} else if reached {
+			return branch.reachedBefore()
+		}
+	}
+	return Result{}, conflict("%s has more than %d commits, which land only by fast-forward, or shares no history with the branch, "+
+		"or its base is too old to tell what has landed since (over %d commits): git pull --rebase, and land again", branch.head, MaxCommits, MaxBehind)
 }
 
 // descend returns head and its first-parent ancestors, as far as they are

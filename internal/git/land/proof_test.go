@@ -76,3 +76,15 @@ func TestACommitThatEarlierRulesLeftOutWronglyIsNotSaidToHaveLanded(t *testing.T
 	b.refuses(mine, "may lack its change")
 	b.refuses(b.commit(mine, files{"next": "1\n"}), "may lack its change")
 }
+
+func TestOnceLandingIsStrictARowForALikePatchAcknowledgesNothing(t *testing.T) {
+	b := newBranch(t, git.SHA1, files{"f": blocks("off", "off")})
+	alike, same := b.commit(b.tip, files{"f": blocks("off", "on")}), b.commit(b.tip, files{"f": blocks("on", "off")})
+	b.push(b.commit(b.tip, files{"f": blocks("on", "off")}))
+	b.land(alike)
+	first := b.land(same)
+	b.push(b.revert(b.tip))
+	b.settings.LandingStrict = true
+	b.refuses(alike, "may lack its change")
+	require.Equal(t, first.Landed.New, b.land(same).LandedBefore.New)
+}

@@ -1,0 +1,18 @@
+# A landing that merges a very old commit holds up its branch
+
+State: open. It is fixed for a landing whose own base is beyond the limit.
+
+**Found by** a check of what was left of [an earlier bug](far-landing-holds-its-branch.md), on a branch of 400,000 commits and a very busy machine.
+
+**How it showed.** One commit on a base 399,990 behind was refused after 41 s, and a small landing waited as long. A merge from 40,000 behind held one for 2.5 s.
+
+**Cause.** To learn which of a push's first parents the branch reaches, a landing made a binary search, with a walk down to the base at each step. It looked at the limit only afterwards.
+
+**Fix.** From level 10 it first looks for its base within the limit. Beyond it, only a fast-forward or a repeat can succeed, and a bounded walk decides each.
+
+**Cost.** A commit that the branch has had for over 50,000 commits, and that no landing brought, is refused rather than said to have landed. So is a fast-forward of over 50,000 commits with old dates.
+
+**What is open.** A landing with merges that can succeed reads, a few times and in its turn, all that the branch has gained since the oldest base of any of its commits. It must, to find earlier replays of those commits.
+A limit would refuse fast-forwards that land today. To give up the turn meanwhile was tried for the earlier bug, and undone.
+
+**Test.** `TestALandingFromBeyondTheLimitDoesNotWalkToItsBase`, whose last step is expected to fail.
