@@ -21,7 +21,9 @@ type cluster struct {
 	// mapIsCurrent is set once control has been read since the start, which mapWanted asks for.
 	mapIsCurrent atomic.Bool
 	mapWanted    chan struct{}
-	voids        *batch[*pb.Void]
+	// readAfterLoss names the loss from which control was recovering when it was last read.
+	readAfterLoss atomic.Uint64
+	voids         *batch[*pb.Void]
 }
 
 // recoveryOptions keeps no note on a disk that had been replaced. It may have been away together with the state folder.
@@ -83,8 +85,18 @@ func (c *cluster) Trusted() int64 {
 // mayVoid reports whether control has so many members that a write can outlast any one of them being put back.
 func (c *cluster) mayVoid() bool { return len(c.cfg.Controls) >= 3 }
 
-func (c *cluster) KnowsVoids() bool {
-	knows := !c.mayVoid() || c.mapIsCurrent.Load()
+func (c *cluster) Loss() uint64 { return lossIn(c.control.View()) }
+
+// lossIn names a loss by the version of its row, which every further one revises.
+func lossIn(view *clustermap.View) uint64 {
+	if !view.Recovery().GetWaiting() {
+		return 0
+	}
+	return view.Row(clustermap.RecoveryRow).Version
+}
+
+func (c *cluster) KnowsVoids(since uint64) bool {
+	knows := !c.mayVoid() || c.mapIsCurrent.Load() || since != 0 && since == c.readAfterLoss.Load()
 	if !knows {
 		wake.Signal(c.mapWanted)
 	}
@@ -97,7 +109,7 @@ func (c *cluster) Voids(node string, disk uint64) uint64 {
 
 func (c *cluster) Void(void *pb.Void) { c.voids.add(void) }
 
-// readMap reads control once, when a note is first to be believed.
+// readMap reads control when a note is first to be believed, and again for as long as control is recovering.
 func (c *cluster) readMap(ctx context.Context) {
 	select {
 	case <-c.mapWanted:
@@ -106,11 +118,25 @@ func (c *cluster) readMap(ctx context.Context) {
 	for err := ctx.Err(); err == nil; err = wake.After(ctx, reportRetryGap) {
 		attempt, cancel := c.forControl(ctx)
 		view, err := c.control.Fresh(attempt)
-		if cancel(); err == nil && !view.Recovery().GetWaiting() {
-			c.mapIsCurrent.Store(true)
+		if cancel(); err != nil {
+			continue
+		}
+		loss := lossIn(view)
+		if c.mapIsCurrent.Store(loss == 0); c.readAfterLoss.Swap(loss) != loss || loss == 0 {
 			c.withRecovery((*recovery.Recovery).Review)
+		}
+		if loss == 0 {
 			return
 		}
+	}
+}
+
+// followLosses has the notes renewed whenever control has lost data.
+func (c *cluster) followLosses(ctx context.Context) {
+	var seen uint64
+	for c.control.Await(ctx, func(view *clustermap.View) bool { return lossIn(view) != seen }) == nil {
+		seen = c.Loss()
+		c.withRecovery((*recovery.Recovery).Review)
 	}
 }
 

@@ -1,13 +1,15 @@
-# Beside a rebuilt control, a restart waits for a member that is long dead
+# Beside a rebuilt control, a restart waited for a member that was long dead
 
-State: open. Found by the second independent test of the core.
+State: fixed. Found by the second independent test of the core.
 
-**How it shows.** A node dies, and all of control is then rebuilt from empty folders. Another node that is restarted waits for the dead one.
+**How it showed.** A node dies, and all of control is then rebuilt from empty folders. Another node that was restarted waited for the dead one.
 
 **Cause.** A note is believed only once control has been read, since its declarer may have voided it there. A control that has lost data has all such voids again only when every node has been heard from.
 
-**Left to try.** Nothing has been tried in code. Believing the note is unsafe if the restarted machine was put back together with its saved map. Voids would have to be kept on the nodes as well.
+**Fix.** A node that sees control recovering declares its absences again, and each note names the loss that it follows. Any void of such a note is in the present control, so it is believed.
 
-**Cost.** None, as nothing was changed.
+**What failed, or was set aside.** Believing every note once the nodes that are up have been heard is unsafe: the restarted machine may have been put back together with its saved map. One of the scenarios shows that.
 
-**Test.** `TestARestartBesideARebuiltControlDoesWithoutADeadMember`, which is expected to fail.
+**Cost.** Each node renews its notes once for each loss. One that was down throughout the rebuild has not, and still waits.
+
+**Test.** `TestARestartBesideARebuiltControlDoesWithoutADeadMember`, and two scenarios of the simulator, each with a mutant.

@@ -43,6 +43,8 @@ type absences struct {
 	nextTurnAt time.Time
 	// keeperChanges counts the changes to what the keepers are taken to have, other than their answers.
 	keeperChanges uint64
+	// loss is the last Cluster.Loss that the node has seen. No note from before it is believed until control has recovered.
+	loss uint64
 	// serial is that of the last declaration or withdrawal.
 	serial *pb.Serial
 	// stopped, once set, is called when no declaration is on its way.
@@ -118,8 +120,8 @@ func (r *Recovery) keeper(absent, member protocol.Peer) *keeper {
 }
 
 // readNotes takes up the absences of which a member keeps this node's notes, and sorts all its notes by group.
-func (r *Recovery) readNotes(member protocol.Peer, notes []*pb.Note) map[uint32][]*pb.Note {
-	byGroup := map[uint32][]*pb.Note{}
+func (r *Recovery) readNotes(member protocol.Peer, notes []*pb.Note) map[uint32][]groupNote {
+	byGroup := map[uint32][]groupNote{}
 	for _, n := range notes {
 		if p := pairOf(n); p.by == r.self && r.sharedWith()[p.absent] != nil && r.sharedWith()[member] != nil {
 			if k := r.keeper(p.absent, member); k == nil || k.unasked || k.voids < n.Voids {
@@ -127,7 +129,7 @@ func (r *Recovery) readNotes(member protocol.Peer, notes []*pb.Note) map[uint32]
 			}
 		}
 		for _, g := range n.Groups {
-			byGroup[g.Group] = append(byGroup[g.Group], n)
+			byGroup[g.Group] = append(byGroup[g.Group], groupNote{n, g.AfterLoss})
 		}
 	}
 	return byGroup
@@ -170,6 +172,12 @@ func (r *Recovery) declareAgainTo(member protocol.Peer) {
 func (r *Recovery) reviewAbsences() (unfinished bool) {
 	now, shared := r.Env.Now(), r.sharedWith()
 	maps.DeleteFunc(r.down, func(member protocol.Peer, _ *outage) bool { return shared[member] == nil || r.isUp(member) })
+	if loss := r.Cluster.Loss(); loss != 0 && loss != r.loss {
+		r.loss = loss
+		for _, member := range r.membersInOrder() {
+			r.declareAgainTo(member)
+		}
+	}
 	for _, member := range inOrder(r.absent) {
 		unfinished = r.reviewKeepers(member, r.absent[member]) || unfinished
 	}
@@ -277,7 +285,7 @@ func (r *Recovery) notesDue(absent protocol.Peer, groups []uint32, voids uint64)
 		config := r.Map.Config(group)
 		for _, member := range r.keepersFor(absent, config) {
 			if k := r.keeper(absent, member); k == nil || k.id == 0 || k.voids < voids || k.noted[group] != config.Version {
-				due[member] = append(due[member], &pb.NotedGroup{Group: group, Version: config.Version, Joint: protocol.IsJoint(config)})
+				due[member] = append(due[member], &pb.NotedGroup{Group: group, Version: config.Version, Joint: protocol.IsJoint(config), AfterLoss: r.loss})
 			}
 		}
 	}

@@ -84,8 +84,11 @@ type Cluster interface {
 	Recovered()
 	// Voids returns the count in a node's Void for a disk.
 	Voids(node string, disk uint64) uint64
-	// KnowsVoids reports whether the map has every Void from before this node's start. If not, it has control read, and a review follows.
-	KnowsVoids() bool
+	// Loss names the loss of data from which control is recovering, or is zero. A review follows when it changes.
+	Loss() uint64
+	// KnowsVoids reports whether the map has every Void from before this node's start, or at least those since a Loss.
+	// If not, it has control read, and a review follows.
+	KnowsVoids(since uint64) bool
 	// Void asks, perhaps repeatedly, for a Void of this node's. Recovery.Voided follows once no one machine can take it back.
 	Void(*pb.Void)
 }

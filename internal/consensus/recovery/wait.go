@@ -40,7 +40,13 @@ type answer struct {
 	// waits says that the member may have lost a promise itself, and lacks that it may have lost only entries.
 	waits, lacks bool
 	// notes has those that it keeps for the group, and that name this node.
-	notes []*pb.Note
+	notes []groupNote
+}
+
+// groupNote is a note as it stands for one group.
+type groupNote struct {
+	*pb.Note
+	afterLoss uint64
 }
 
 func (r *Recovery) peer(member protocol.Peer) *peer {
@@ -175,10 +181,9 @@ func (r *Recovery) mayLackPromises(group uint32) bool {
 
 // isNoted reports whether enough of a side's answers show that one member has declared another absent.
 func (r *Recovery) isNoted(p pair, s side, config *pb.Config) bool {
-	sure, voids := r.Cluster.KnowsVoids(), r.Cluster.Voids(p.by.Node, p.absent.Disk)
-	return sure && !r.IsOld() && s.enough(func(keeper protocol.Peer) bool {
-		return r.answered(keeper, config) && slices.ContainsFunc(r.peer(keeper).answers[config.Group].notes, func(n *pb.Note) bool {
-			return pairOf(n) == p && n.Voids >= voids
+	return !r.IsOld() && s.enough(func(keeper protocol.Peer) bool {
+		return r.answered(keeper, config) && slices.ContainsFunc(r.peer(keeper).answers[config.Group].notes, func(n groupNote) bool {
+			return pairOf(n.Note) == p && r.Cluster.KnowsVoids(n.afterLoss) && n.Voids >= r.Cluster.Voids(p.by.Node, p.absent.Disk)
 		})
 	})
 }

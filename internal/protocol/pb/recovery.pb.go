@@ -97,10 +97,12 @@ func (x *Note) GetGroups() []*NotedGroup {
 
 // NotedGroup names the configuration in which a note was taken.
 type NotedGroup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Joint         bool                   `protobuf:"varint,3,opt,name=joint,proto3" json:"joint,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Joint   bool                   `protobuf:"varint,3,opt,name=joint,proto3" json:"joint,omitempty"`
+	// Names the loss of data from which control was recovering, as the declarer knew. That cannot have lost a Void of this note.
+	AfterLoss     uint64 `protobuf:"varint,4,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *NotedGroup) GetJoint() bool {
 		return x.Joint
 	}
 	return false
+}
+
+func (x *NotedGroup) GetAfterLoss() uint64 {
+	if x != nil {
+		return x.AfterLoss
+	}
+	return 0
 }
 
 // Notes is a node's file of them.
@@ -513,12 +522,14 @@ const file_internal_protocol_pb_recovery_proto_rawDesc = "" +
 	"\x02by\x18\x01 \x01(\v2\x18.quorate.protocol.MemberR\x02by\x120\n" +
 	"\x06absent\x18\x02 \x01(\v2\x18.quorate.protocol.MemberR\x06absent\x12\x14\n" +
 	"\x05voids\x18\x03 \x01(\x04R\x05voids\x124\n" +
-	"\x06groups\x18\x04 \x03(\v2\x1c.quorate.protocol.NotedGroupR\x06groups\"R\n" +
+	"\x06groups\x18\x04 \x03(\v2\x1c.quorate.protocol.NotedGroupR\x06groups\"q\n" +
 	"\n" +
 	"NotedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05joint\x18\x03 \x01(\bR\x05joint\"\x85\x01\n" +
+	"\x05joint\x18\x03 \x01(\bR\x05joint\x12\x1d\n" +
+	"\n" +
+	"after_loss\x18\x04 \x01(\x04R\tafterLoss\"\x85\x01\n" +
 	"\x05Notes\x12,\n" +
 	"\x05notes\x18\x01 \x03(\v2\x16.quorate.protocol.NoteR\x05notes\x12\x14\n" +
 	"\x05disks\x18\x02 \x03(\x06R\x05disks\x12\x19\n" +

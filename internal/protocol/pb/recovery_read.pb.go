@@ -59,6 +59,8 @@ func (m *NotedGroup) ReadFields(r *protoread.Reader) {
 			m.Version = r.Varint()
 		case 3:
 			m.Joint = r.Varint() != 0
+		case 4:
+			m.AfterLoss = r.Varint()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -52,6 +52,7 @@ func (m *NotedGroup) CloneVT() *NotedGroup {
 	r.Group = m.Group
 	r.Version = m.Version
 	r.Joint = m.Joint
+	r.AfterLoss = m.AfterLoss
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -243,6 +244,9 @@ func (this *NotedGroup) EqualVT(that *NotedGroup) bool {
 		return false
 	}
 	if this.Joint != that.Joint {
+		return false
+	}
+	if this.AfterLoss != that.AfterLoss {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -521,6 +525,11 @@ func (m *NotedGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AfterLoss != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterLoss))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Joint {
 		i--
@@ -900,6 +909,9 @@ func (m *NotedGroup) SizeVT() (n int) {
 	}
 	if m.Joint {
 		n += 2
+	}
+	if m.AfterLoss != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterLoss))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/recovery"
 	"quorate/internal/consensus/router"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -34,8 +35,10 @@ func TestScenariosOfAbsences(t *testing.T) {
 		{"no disk is trusted that a gateway knows to be old", (*scene).gatewayRemembers},
 	})
 	playAll(t, []scenario{
-		{"a voided note excuses nobody", func(s *scene) { s.voidedNote(true) }},
-		{"nor does any note until control has been read", func(s *scene) { s.voidedNote(false) }},
+		{"a voided note excuses nobody", func(s *scene) { s.voidedNote(func([maxMachines]record) { s.startWithControl(s.a) }) }},
+		{"nor does any note until control has been read", (*scene).voidInAnUnreadControl},
+		{"nor one from before control lost its data", (*scene).voidThatControlLost},
+		{"a note is renewed once control has lost its data", (*scene).restartBesideARebuiltControl},
 		{"a node that returns assumes that the member which it did without keeps a note", (*scene).returnsBesideAKeeper},
 		{"a note does not outlast its declarer's leaving", (*scene).declarerLeavesAndReturns},
 	})
@@ -304,7 +307,7 @@ func (s *scene) keeperOnASpareMachine() {
 }
 
 // A and C take a push after voiding B's notes. Then A goes back in time, and B returns in C's place.
-func (s *scene) voidedNote(controlUp bool) {
+func (s *scene) voidedNote(startA func(saved [maxMachines]record)) {
 	s.killCForLong()
 	s.b.process.kill()
 	s.a.disk.syncTo(len(s.a.disk.images) - 1)
@@ -317,15 +320,40 @@ func (s *scene) voidedNote(controlUp bool) {
 	s.control.records[s.a.index].watermark = records[s.a.index].watermark // The last report was before the push.
 	s.jam(traffic{kind: kind[*pb.Message_Recall]()})
 	s.startWithControl(s.b)
-	s.startWithControl(s.a)
-	if !controlUp { // As if every peer had vouched for the disk.
-		s.a.savedRecords, s.a.process.mapIsCurrent = saved, false
-		s.wait(3 * time.Second)
-		require.True(s.t, s.a.process.set.Recovery.Waits(0))
-	}
+	startA(saved)
 	s.withControl(3 * time.Second)
 	require.True(s.t, s.a.process.set.Recovery.Waits(0))
 	s.refusesRival()
+	s.c.start()
+}
+
+func (s *scene) voidInAnUnreadControl() {
+	s.voidedNote(func(saved [maxMachines]record) { // As if every peer had vouched for the disk.
+		s.startWithControl(s.a)
+		s.a.savedRecords, s.a.process.mapIsCurrent = saved, false
+		s.wait(3 * time.Second)
+		require.True(s.t, s.a.process.set.Recovery.Waits(0))
+	})
+}
+
+func (s *scene) voidThatControlLost() {
+	s.voidedNote(func(saved [maxMachines]record) {
+		s.a.savedRecords, s.control.records[s.a.index].voids, s.control.loss = saved, nil, 1
+		s.startWithControl(s.a)
+	})
+	s.control.loss = 0
+}
+
+func (s *scene) restartBesideARebuiltControl() {
+	s.killCForLong()
+	s.control.loss = 1
+	s.a.process.withRecovery((*recovery.Recovery).Review)
+	s.wait(time.Second)
+	s.a.process.kill()
+	s.startWithControl(s.a)
+	s.withControl(3 * time.Second)
+	s.takesPush()
+	s.control.loss = 0
 	s.c.start()
 }
 

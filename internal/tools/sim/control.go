@@ -24,6 +24,8 @@ type control struct {
 	// lone says that it has one member. Otherwise it has three, and short counts the faults that keep one of them down.
 	lone  bool
 	short int
+	// loss names a loss of its voids, until every node has been heard from again.
+	loss uint64
 	// past has what it knew before each report that is not on every member.
 	past [][maxMachines]record
 	// oldMap is what it shows after it has gone back in time, until the processes' copies have brought the map back.

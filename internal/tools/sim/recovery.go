@@ -38,7 +38,11 @@ func (c cluster) Voids(node string, disk uint64) uint64 {
 	return c.savedRecords[c.named[node].index].voids[disk]
 }
 
-func (c cluster) KnowsVoids() bool { return c.mapIsCurrent || c.control.lone }
+func (c cluster) Loss() uint64 { return c.control.loss }
+
+func (c cluster) KnowsVoids(since uint64) bool {
+	return c.control.lone || c.mapIsCurrent && (c.control.loss == 0 || c.control.loss == since)
+}
 
 // Void may reach control though its answer is lost.
 func (c cluster) Void(void *pb.Void) {

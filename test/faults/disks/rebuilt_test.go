@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/tools/knownissue"
 	"quorate/test/faults/trial"
 	"quorate/test/harness"
 )
@@ -41,5 +40,5 @@ func TestARestartBesideARebuiltControlDoesWithoutADeadMember(t *testing.T) {
 	for began := time.Now(); err != nil && time.Since(began) < 5*time.Second; time.Sleep(time.Second) {
 		_, err = work.Try(nil, "push", "origin", "main")
 	}
-	knownissue.Expect(t, "core2-rebuilt-control-believes-no-note", "no quorum", err)
+	require.NoError(t, err)
 }
