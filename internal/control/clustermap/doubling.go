@@ -3,11 +3,13 @@ package clustermap
 import (
 	"context"
 	"iter"
+	"slices"
 	"strconv"
 
 	etcd "go.etcd.io/etcd/client/v3"
 
 	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
 )
 
 // DoublingsRow has no contents. Its version counts how often the groups have been doubled, so no clock and no old snapshot can lower that.
@@ -95,7 +97,6 @@ func (c *Client) DoubleGroups(ctx context.Context, from uint32) error {
 }
 
 // HearOfDoubling takes a node's word that the groups have been doubled so often, as control may be down. It does not block.
-// The new halves get the configurations that this client knows. Those are true of both halves, however old they are.
 func (c *Client) HearOfDoubling(doublings uint32) {
 	if c.View().doublings >= doublings || c.doubling.Swap(true) {
 		return
@@ -106,9 +107,20 @@ func (c *Client) HearOfDoubling(doublings uint32) {
 			if v.doublings >= doublings {
 				return v, nil
 			}
-			return v.With(append(v.unprepared(), &Row{Key: DoublingsRow, Version: uint64(v.doublings) + 1}))
+			return v.With(v.nextDoubling())
 		})
 	}()
+}
+
+// nextDoubling returns the rows that follow from word of the next doubling. A configuration from before it is true of both halves,
+// however old. A later one is not, and a control that is being restored shows those first. So there are then no rows.
+// Nor are there any for pins and heat, whose versions do not show which they are.
+func (v *View) nextDoubling() []*Row {
+	if slices.ContainsFunc(v.Configs(), func(c *pb.Config) bool { return c.Version >= protocol.LeastVersionAfter(v.doublings+1) }) {
+		return nil
+	}
+	halves := slices.DeleteFunc(v.unprepared(), func(row *Row) bool { return row.Config == nil })
+	return append(halves, &Row{Key: DoublingsRow, Version: uint64(v.doublings) + 1})
 }
 
 // DoubleMap gives Map all the groups that the view has. A node calls it while its roles are stopped. Other processes need not call it.

@@ -47,3 +47,18 @@ func TestADoublingTakesEffectWithItsLastRow(t *testing.T) {
 	require.True(t, late.Learn(lowerHalf))
 	require.Equal(t, []uint32{1}, late.GroupsOf("node1"))
 }
+
+func TestWordOfADoublingMakesUpNoConfiguration(t *testing.T) {
+	whole := &pb.Config{Version: 7, Members: []*pb.Member{{Node: "node1", Disk: 1}}}
+	before := viewOf([]*Row{
+		{Key: ClusterRow, Version: 1, Cluster: &Cluster{Groups: 1}}, GroupRow(whole), {Key: PinRows + "0", Version: 1, Pin: &Pin{Repo: "a"}},
+	})
+	after, _ := before.With(before.nextDoubling())
+	require.Len(t, after.Configs(), 2)
+	require.Equal(t, whole.Members, after.Config(1).Members)
+	require.Nil(t, after.Row(PinRows+"1"))
+
+	moved := GroupRow(after.Successor(whole, []*pb.Member{{Node: "node2", Disk: 2}}, nil))
+	halfRestored, _ := before.With([]*Row{moved})
+	require.Empty(t, halfRestored.nextDoubling(), "only the lower half has moved")
+}
