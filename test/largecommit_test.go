@@ -2,6 +2,7 @@ package test
 
 import (
 	"crypto/rand"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
-	"quorate/internal/tools/knownissue"
 	"quorate/test/harness"
 )
 
@@ -25,10 +25,18 @@ func TestAnIdleGatewayTakesALargeCommit(t *testing.T) {
 	require.NoError(t, os.WriteFile(file, append([]byte("memory_bytes = '256MiB'\n"), settings...), 0o600))
 	c.Up()
 
-	noise := make([]byte, 8<<20)
-	_, _ = rand.Read(noise)
-	_, err = c.API.CreateCommit(t.Context(), "app", types.CommitRequest{
-		Branch: "large", Old: new(strings.Repeat("0", 40)), Orphan: true, Message: "noise", Changes: []types.Change{{Path: "noise", ContentBase64: &noise}},
-	})
-	knownissue.Expect(t, "browse4-large-commit-always-busy", "used up this server's room", err)
+	commit := func(branch string, bytes int) error {
+		noise := make([]byte, bytes)
+		_, _ = rand.Read(noise)
+		_, err := c.API.CreateCommit(t.Context(), "app", types.CommitRequest{
+			Branch: branch, Old: new(strings.Repeat("0", 40)), Orphan: true, Message: "noise", Changes: []types.Change{{Path: "noise", ContentBase64: &noise}},
+		})
+		return err
+	}
+	require.NoError(t, commit("large", 8<<20))
+
+	var refusal *types.Error
+	require.ErrorAs(t, commit("larger", 12<<20), &refusal, "its body fits, but not with its pack")
+	require.Equal(t, http.StatusRequestEntityTooLarge, refusal.Status)
+	require.Contains(t, refusal.Message, "limits.request_memory_bytes")
 }

@@ -73,6 +73,8 @@ type poll struct {
 	ask     func(ctx context.Context, node string) (*pb.Reading, error)
 	// suspect is told of a node whose result another contradicts and none confirms.
 	suspect func(node string)
+	// discard is told that the question will be put again, and that no answer so far will be used.
+	discard func()
 }
 
 func (p poll) run(ctx context.Context) (*pb.Reading, error) {
@@ -95,6 +97,7 @@ func (p poll) run(ctx context.Context) (*pb.Reading, error) {
 		case !p.raced(results):
 			return nil, whyUndecided(results)
 		}
+		p.discard()
 		atOnce = len(nodes) // Those that start together are the likeliest to see one state.
 	}
 	return nil, errMoving

@@ -79,7 +79,7 @@ func TestAResultNeedsTwoReplicas(t *testing.T) {
 				var suspects []string
 				byNode := map[string]replica{}
 				p := poll{
-					config: &pb.Config{}, suspect: func(node string) { suspects = append(suspects, node) },
+					config: &pb.Config{}, discard: func() {}, suspect: func(node string) { suspects = append(suspects, node) },
 					ask: func(ctx context.Context, node string) (*pb.Reading, error) { return byNode[node](ctx) },
 				}
 				for i, r := range test.replicas {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"io"
+	"slices"
 
 	"quorate/internal/base/admission"
 	"quorate/internal/gateway/refs"
@@ -68,7 +69,7 @@ func (b Browser) Browse(ctx context.Context, repo string, q *pb.Browse, held *ad
 	defer record.Start(request.Read).Stop()
 	question := reads.Question{From: refs.Source(place), Generation: reading.State.Meta.Generation, Subject: record.Subject, Body: encoded}
 	if makesCommit(q) {
-		reading, err = b.compute(ctx, question, take)
+		reading, err = b.compute(ctx, question, held)
 		return reading, nil, err
 	}
 	reading, body, err := b.Streams.Browse(ctx, question, b.Answers, take)
@@ -80,19 +81,21 @@ func (b Browser) Browse(ctx context.Context, repo string, q *pb.Browse, held *ad
 }
 
 // compute returns the answer on which replicas agree.
-func (b Browser) compute(ctx context.Context, question reads.Question, take func(bytes int64) error) (*pb.Reading, error) {
-	repo := question.From.Repo
+func (b Browser) compute(ctx context.Context, question reads.Question, held *admission.Reservation) (*pb.Reading, error) {
+	repo, kept := question.From.Repo, newPolled(held)
 	return poll{
-		config: b.Repos.ConfigOf(repo), current: question.From.Nodes,
+		config: b.Repos.ConfigOf(repo), current: question.From.Nodes, discard: kept.discard,
 		suspect: func(node string) { b.Suspect(repo, node) },
 		ask: func(ctx context.Context, node string) (*pb.Reading, error) {
 			own := question
 			own.From.Nodes = []string{node}
-			reading, body, err := b.Streams.Browse(ctx, own, b.Answers, take)
-			if err == nil {
-				_ = body.Close() // It only reads.
-			}
-			return reading, err
+			return kept.read(slices.Contains(question.From.Nodes, node), func(take func(bytes int64) error) (*pb.Reading, error) {
+				reading, body, err := b.Streams.Browse(ctx, own, b.Answers, take)
+				if err == nil {
+					_ = body.Close() // It only reads.
+				}
+				return reading, err
+			})
 		},
 	}.run(ctx)
 }

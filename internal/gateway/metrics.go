@@ -24,6 +24,13 @@ func NewBudget(kind string, limit int64) *admission.Budget {
 	return admission.NewBudget(limit, heldBytes.WithLabelValues(kind), busyRefusals)
 }
 
+// NewMemoryBudget returns the budget of all requests' memory.
+func NewMemoryBudget(limit int64) *admission.Budget {
+	budget := NewBudget("memory", limit)
+	budget.TooLarge = OverLimit("the memory that this request needs at this gateway, in bytes, is", "request_memory_bytes", limit)
+	return budget
+}
+
 // NewGate returns a gate whose refusals count with the budgets'.
 func NewGate(o admission.GateOptions) *admission.Gate {
 	o.Refusals = busyRefusals

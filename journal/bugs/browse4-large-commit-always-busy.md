@@ -1,13 +1,15 @@
 # An idle gateway tells a large commit `busy` on every retry
 
-State: open. Found by the independent test of the fixes to the gateway.
+State: fixed. Found by the independent test of the fixes to the gateway.
 
-**How it shows.** With `memory_bytes` of 256 MiB, `POST commits` with a file of 6 to 12 MB that does not compress gets 503 every time. `5331d214` did so from 7 MB, so [computing each commit twice](storage2-damaged-replica-commits-wrong-merge.md) has made it worse.
+**How it showed.** With `memory_bytes` of 256 MiB, `POST commits` with a file of 6 to 12 MB that does not compress got 503 every time. `5331d214` did so from 7 MB, so [computing each commit twice](storage2-damaged-replica-commits-wrong-merge.md) had made it worse.
 
-**Cause.** By reading, 413 allows only for the body. The request also pays for each replica's pack, under a second reservation that counts the first as another request's.
+**Cause.** 413 allowed only for the body. The request also paid twice for each replica's pack, under a second reservation that counted the first as another request's.
+And the budget said `busy` to whatever did not fit, even if it never could.
 
-**Left to try.** One reservation for a request, one pack kept, and 413 if the request alone cannot fit.
+**Fix.** A call of the API has one reservation. The replicas' answers are decoded one at a time, and share one pack.
+The budget itself refuses a request that would not fit alone, and names the limit. That also covers a large answer to a read, and a push or fetch with very many references.
 
-**Cost.** None, as nothing was changed.
+**Cost.** An API read now counts in its client's share as well as its repository's.
 
-**Test.** `TestAnIdleGatewayTakesALargeCommit`, which is expected to fail.
+**Tests.** `TestAnIdleGatewayTakesALargeCommit`, `TestAPollKeepsOnePackHoweverManyReplicasAnswer`.

@@ -14,6 +14,9 @@ var errNoRoom = fmt.Errorf("%w: requests in progress have used up this server's 
 // a storm on one takes half, and storms on many still leave room for the quiet.
 // A client must also leave free a quarter of what its other requests hold, so it cannot use up a repository's share, or the rest.
 type Budget struct {
+	// TooLarge, unless nil, refuses a request that would not fit even alone. ErrBusy would have it sent again for ever.
+	TooLarge error
+
 	limit    int64
 	gauge    prometheus.Gauge
 	refusals prometheus.Counter
@@ -46,15 +49,18 @@ func (b *Budget) Used() int64 {
 	return b.used
 }
 
-// Reservation is one request's share of a Budget.
+// Reservation is one request's share of a Budget. It is for one goroutine at a time.
 type Reservation struct {
 	budget       *Budget
 	repo, holder string
 	bytes        int64
 }
 
-// Take adds to the reservation, or returns ErrBusy.
+// Take adds to the reservation, or returns ErrBusy or the budget's TooLarge.
 func (r *Reservation) Take(bytes int64) error {
+	if r.bytes+bytes > r.budget.limit && r.budget.TooLarge != nil {
+		return r.budget.TooLarge
+	}
 	if !r.takeWithin(bytes, r.budget.limit) {
 		r.budget.refusals.Inc()
 		return errNoRoom
@@ -81,10 +87,16 @@ func (r *Reservation) takeWithin(bytes, limit int64) bool {
 }
 
 // Release gives back all that the reservation holds.
-func (r *Reservation) Release() {
+func (r *Reservation) Release() { r.ShrinkTo(0) }
+
+// Bytes returns what the reservation holds.
+func (r *Reservation) Bytes() int64 { return r.bytes }
+
+// ShrinkTo gives back what the reservation holds beyond so many bytes.
+func (r *Reservation) ShrinkTo(bytes int64) {
 	r.budget.mu.Lock()
 	defer r.budget.mu.Unlock()
-	r.change(-r.bytes)
+	r.change(min(bytes-r.bytes, 0))
 }
 
 func (r *Reservation) change(bytes int64) {

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"quorate/internal/api/types"
-	"quorate/internal/base/admission"
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/router"
 	"quorate/internal/git"
@@ -57,10 +56,8 @@ func (s *Server) advance(c *call, update *pb.Update, q *pb.Browse) (advanced, er
 	if policy.AsLanding(push) != nil {
 		return advanced{}, invalid("name the branch itself: only git push can land")
 	}
-	held := s.Memory.For(c.repo)
-	defer held.Release()
 	var answer router.Answer
-	switch pack, position, why := s.compute(c, push, q, &held); {
+	switch pack, position, why := s.compute(c, push, q); {
 	case why != nil:
 		answer, err = s.refuse(c, push, why)
 	case !bytes.Equal(update.New, update.Old):
@@ -77,7 +74,7 @@ func (s *Server) advance(c *call, update *pb.Update, q *pb.Browse) (advanced, er
 }
 
 // compute fills in the new value of a push's one update. It returns the pack, and a position at which the branch had its old value.
-func (s *Server) compute(c *call, push *pb.Push, q *pb.Browse, held *admission.Reservation) (pack []byte, position uint64, _ error) {
+func (s *Server) compute(c *call, push *pb.Push, q *pb.Browse) (pack []byte, position uint64, _ error) {
 	update := push.Updates[0]
 	state, err := s.checkBranch(c, push)
 	if err == nil {
@@ -86,7 +83,7 @@ func (s *Server) compute(c *call, push *pb.Push, q *pb.Browse, held *admission.R
 	if err != nil {
 		return nil, 0, err
 	}
-	a, err := s.browse(c, q, held)
+	a, err := s.browse(c, q)
 	a.close()
 	c.w.Header().Del(types.PositionHeader) // It is from before the write.
 	switch {

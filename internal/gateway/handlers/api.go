@@ -162,7 +162,8 @@ func (s *Server) serve(c *call) (err error) {
 	c.admitted = rightsCheck{s.Access, chosen.scope, time.Now()}
 	held := s.memoryFor(c, chosen)
 	defer held.Release()
-	if err := s.receive(c, chosen, &held); err != nil {
+	c.held = &held
+	if err := s.receive(c, chosen); err != nil {
 		return err
 	}
 	if answered, err := s.inRegion(c, chosen); answered {

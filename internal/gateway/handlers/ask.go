@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"quorate/internal/api/types"
-	"quorate/internal/base/admission"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git/browse"
@@ -39,11 +38,11 @@ func (a answer) close() {
 
 // ask has a current replica answer a question, and calls use with the answer unless that is a failure.
 func (s *Server) ask(c *call, q *pb.Browse, use func(answer) error) error {
-	held := s.Memory.For(c.repo)
-	defer held.Release()
-	a, err := s.browse(c, q, &held)
+	before := c.held.Bytes()
+	a, err := s.browse(c, q)
 	defer a.close()
 	if s.copyEnds(c, err) {
+		c.held.ShrinkTo(before)
 		return s.ask(c, q, use)
 	} else if err != nil {
 		return err
@@ -54,15 +53,15 @@ func (s *Server) ask(c *call, q *pb.Browse, use func(answer) error) error {
 	return use(a)
 }
 
-func (s *Server) browse(c *call, q *pb.Browse, held *admission.Reservation) (answer, error) {
-	if err := held.Take(gateway.SessionBytes); err != nil {
+func (s *Server) browse(c *call, q *pb.Browse) (answer, error) {
+	if err := c.held.Take(gateway.SessionBytes); err != nil {
 		return answer{}, err
 	}
 	q.SeeHidden = c.admin()
 	if c.token.InspectsPush {
 		q.Push = c.token.ID
 	}
-	reading, body, err := s.Repos.Browse(c.Context(), c.repo, q, held, c.readable)
+	reading, body, err := s.Repos.Browse(c.Context(), c.repo, q, c.held, c.readable)
 	if errors.Is(err, reads.ErrGeneration) {
 		err = errNoRepo
 	} else if errors.Is(err, reads.ErrGitStopped) || errors.Is(err, reads.ErrTooCostly) {

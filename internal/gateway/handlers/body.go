@@ -25,7 +25,7 @@ const (
 	bodyStepBytes, bodyStepTime = 64 << 10, 30 * time.Second
 )
 
-// memoryFor returns the reservation for a call's body. A repository's admins have a share of their own, so they can block one whose clients have used up theirs.
+// memoryFor returns the reservation for a call. A repository's admins have a share of their own, so they can block one whose clients have used up theirs.
 func (s *Server) memoryFor(c *call, r route) admission.Reservation {
 	if r.scope == auth.Admin {
 		return s.Memory.ForHolder("admins of "+c.repo, c.token.Holder())
@@ -33,8 +33,8 @@ func (s *Server) memoryFor(c *call, r route) admission.Reservation {
 	return s.Memory.ForHolder(c.repo, c.token.Holder())
 }
 
-// receive reads the body into c.body, and counts it in held. It then checks the caller's rights again.
-func (s *Server) receive(c *call, r route, held *admission.Reservation) error {
+// receive reads the body into c.body, and counts it in c.held. It then checks the caller's rights again.
+func (s *Server) receive(c *call, r route) error {
 	if c.ContentLength == 0 {
 		return nil
 	}
@@ -45,7 +45,7 @@ func (s *Server) receive(c *call, r route, held *admission.Reservation) error {
 	if fits := s.Memory.Limit() / bodyCopies; fits < limit && c.ContentLength <= limit { // To say busy would have it sent again for ever.
 		limit, why = fits, ", which is all that this gateway's limits.request_memory_bytes allows"
 	}
-	text, err := c.readBody(limit, held)
+	text, err := c.readBody(limit)
 	switch _, large := errors.AsType[*http.MaxBytesError](err); {
 	case large:
 		return problem(http.StatusRequestEntityTooLarge, "the body is larger than %d bytes%s", limit, why)
@@ -61,18 +61,18 @@ func (s *Server) receive(c *call, r route, held *admission.Reservation) error {
 }
 
 // readBody pays for a known length at once, so that a body which is let in is not refused halfway.
-func (c *call) readBody(limit int64, held *admission.Reservation) ([]byte, error) {
+func (c *call) readBody(limit int64) ([]byte, error) {
 	if c.ContentLength > limit {
 		return nil, &http.MaxBytesError{Limit: limit}
 	}
 	known := max(c.ContentLength, 0)
-	if err := held.Take(bodyCopies * known); err != nil {
+	if err := c.held.Take(bodyCopies * known); err != nil {
 		return nil, err
 	}
 	c.invited = true
 	text := bytes.NewBuffer(make([]byte, 0, known+bytes.MinRead))
 	deadlines, record := http.NewResponseController(c.w), request.From(c.Context())
-	from := &metered{from: http.MaxBytesReader(c.w, c.Body, limit), record: record, held: held, paid: known > 0}
+	from := &metered{from: http.MaxBytesReader(c.w, c.Body, limit), record: record, held: c.held, paid: known > 0}
 	for {
 		_ = deadlines.SetReadDeadline(time.Now().Add(record.ReadTime(bodyStepTime)))
 		n, err := text.ReadFrom(io.LimitReader(from, bodyStepBytes))

@@ -8,7 +8,6 @@ import (
 	"net/http"
 
 	"quorate/internal/api/types"
-	"quorate/internal/base/admission"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/protocol/pb"
@@ -58,9 +57,8 @@ func hashOfBringing(from string, updates []*pb.Update) []byte {
 
 // bring makes one attempt of writeFrom. It leaves the key unused if an object is missing.
 func (s *Server) bring(source, target *call, push *pb.Push) (router.Answer, error) {
-	held := s.Memory.For(target.repo)
-	defer held.Release()
-	pack, err := s.packFrom(source, target, push.Updates, &held)
+	defer target.held.ShrinkTo(target.held.Bytes())
+	pack, err := s.packFrom(source, target, push.Updates)
 	if err != nil {
 		return s.refuse(target, push, err)
 	}
@@ -68,7 +66,7 @@ func (s *Server) bring(source, target *call, push *pb.Push) (router.Answer, erro
 }
 
 // packFrom returns what the updates' new values reach in the source, less most of what the target has.
-func (s *Server) packFrom(source, target *call, updates []*pb.Update, held *admission.Reservation) ([]byte, error) {
+func (s *Server) packFrom(source, target *call, updates []*pb.Update) ([]byte, error) {
 	wanted := gateway.Transfer{From: source.repo, To: target.repo, SeeHidden: source.admin(), UseHidden: target.admin()}
 	for _, u := range updates {
 		if len(u.New) == 0 {
@@ -79,7 +77,7 @@ func (s *Server) packFrom(source, target *call, updates []*pb.Update, held *admi
 			Revs: [][]byte{hex.AppendEncode(nil, u.New)}, Limit: offeredCommits, SeeHidden: wanted.SeeHidden,
 			What: &pb.Browse_Log_{Log: &pb.Browse_Log{}},
 		}
-		reading, _, err := s.Repos.Browse(source.Context(), source.repo, q, held, source.readable)
+		reading, _, err := s.Repos.Browse(source.Context(), source.repo, q, target.held, source.readable)
 		if err != nil {
 			return nil, err
 		}
@@ -94,7 +92,7 @@ func (s *Server) packFrom(source, target *call, updates []*pb.Update, held *admi
 	if len(wanted.Wants) == 0 {
 		return nil, nil
 	}
-	pack, err := s.Repos.Transfer(source.Context(), wanted, held)
+	pack, err := s.Repos.Transfer(source.Context(), wanted, target.held)
 	if errors.Is(err, gateway.ErrTransferTooLarge) {
 		return nil, problem(http.StatusUnprocessableEntity, "%v", err)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
+	"quorate/internal/base/admission"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
@@ -31,6 +32,8 @@ type call struct {
 	// body is the JSON text, once it has arrived. Invited says that reading it has begun.
 	body    []byte
 	invited bool
+	// held is all the memory that the call counts for. A second reservation would compete with it.
+	held *admission.Reservation
 }
 
 // admin reports whether the caller may see and write what settings keep from others.
@@ -70,6 +73,10 @@ func (c *call) fail(err error) {
 		e.Status = http.StatusGatewayTimeout
 	case errors.Is(err, auth.ErrNotFound):
 		e.Status = http.StatusNotFound
+	case errors.Is(err, gateway.ErrOverLimit) && c.ContentLength == 0:
+		e.Status = http.StatusUnprocessableEntity
+	case errors.Is(err, gateway.ErrOverLimit):
+		e.Status = http.StatusRequestEntityTooLarge
 	}
 	if e.Status == http.StatusServiceUnavailable && clustermap.MayHaveWritten(c.Context()) {
 		e = problem(http.StatusGatewayTimeout, "outcome unknown, as control may store all or part of the change; send it again: %s", e.Message)

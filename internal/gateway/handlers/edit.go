@@ -137,8 +137,6 @@ func (c *call) parseMerge(request types.MergeRequest) (*pb.Update, *pb.Browse, e
 
 // tryMerge answers a dry run, to which a conflict is no error.
 func (s *Server) tryMerge(c *call, update *pb.Update, q *pb.Browse) error {
-	held := s.Memory.For(c.repo)
-	defer held.Release()
 	var value []byte
 	if !strings.HasPrefix(update.Ref, "refs/heads/") { // Only a branch is sure to name a commit.
 		var err error
@@ -148,7 +146,7 @@ func (s *Server) tryMerge(c *call, update *pb.Update, q *pb.Browse) error {
 			q.Revs[0] = hex.AppendEncode(nil, value)
 		}
 	}
-	a, err := s.browse(c, q, &held)
+	a, err := s.browse(c, q)
 	a.close()
 	switch {
 	case err != nil:

@@ -119,7 +119,7 @@ func assemble(o options) *parts {
 			Lines: o.Log.Handler(), Later: o.LogLater, Activity: &activity.Tally{Since: time.Now()}, Tracer: o.Tracer, Proxies: o.Config.Proxies(),
 			RequestTime: limits.RequestTime.Duration,
 		},
-		memory:     gateway.NewBudget("memory", requestBytes),
+		memory:     gateway.NewMemoryBudget(requestBytes),
 		spool:      gateway.NewBudget("spool", int64(limits.SpoolBytes)),
 		advertiser: advertise.New(repos, limits.RaceWait.Duration),
 	}
