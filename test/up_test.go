@@ -96,7 +96,7 @@ func TestUpAgainStartsOnlyWhatIsNotRunning(t *testing.T) {
 	c.TryUp("--controls=3").Fails(t, "cannot change")
 
 	c.Quorate("nodes", "drain", "node4")
-	harness.Eventually(t, func() error { return c.API.RemoveNodes(t.Context(), types.NodesRequest{Nodes: []string{"node4"}}) })
+	harness.Eventually(t, func() error { return c.API.RemoveNodes(t.Context(), types.RemoveRequest{Nodes: []string{"node4"}}) })
 	require.Eventually(t, func() bool { return c.PID("node4") == 0 }, harness.Timeout, 10*time.Millisecond)
 	c.Up()
 	require.Zero(t, c.PID("node4"))

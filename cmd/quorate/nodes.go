@@ -175,10 +175,13 @@ func (c *nodesUndrain) Run(s *session) error {
 	return s.done(s.UndrainNodes(s.ctx, types.NodesRequest{Nodes: c.Nodes}), "Taking groups again: "+report.Few(c.Nodes))
 }
 
-type nodesRemove struct{ nodeNames }
+type nodesRemove struct {
+	nodeNames
+	Wiped bool `help:"Say that their disks have been wiped or destroyed, now or since an earlier removal. Until then repo erase names them."`
+}
 
 func (c *nodesRemove) Run(s *session) error {
-	return s.done(s.RemoveNodes(s.ctx, types.NodesRequest{Nodes: c.Nodes}), "Removed: "+report.Few(c.Nodes))
+	return s.done(s.RemoveNodes(s.ctx, types.RemoveRequest{Nodes: c.Nodes, Wiped: c.Wiped}), "Removed: "+report.Few(c.Nodes))
 }
 
 type nodesTrust struct {

@@ -185,7 +185,7 @@ func (c *repoErase) Run(s *session) error {
 		if len(copies) == 0 {
 			fmt.Fprintln(w, "The objects are gone from every replica of", c.Name)
 		}
-		fmt.Fprintln(w, "Not searched: clones, other repositories, backups not given with --backup, and disks that have left the cluster. Change the secret too.")
+		fmt.Fprintln(w, "Not searched: clones, other repositories, backups not given with --backup, and disks that nodes have had replaced. Change the secret too.")
 	}))
 }
 

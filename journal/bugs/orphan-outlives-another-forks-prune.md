@@ -8,7 +8,7 @@ State: fixed.
 
 **Fix.** A copy has a file that names those relatives, and the node asks after them too.
 
-A copy that an earlier release set aside is still only named. Nor does `erase` reach a node that has been removed from the cluster.
+A copy that an earlier release set aside is still only named. So is [a node that has been removed](erase-passes-over-removed-node.md).
 
 **Cost.** None.
 

@@ -7,7 +7,7 @@ State: fixed.
 **Cause.** A switch keeps the generation and raises the position, so the new history seemed to include the saved one.
 
 **Fix.** A description has `inherited_through`, the last position that the region took over. A chain that is past it stays for good, as after a reopening.
-Only the last switch is known, so a second one before the next run hides the first.
+That told only of the last switch, so [a second one hid the first](backup-second-switch-hides-first.md).
 
 **Cost.** Such a repository is saved afresh.
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/git/gittest"
 	"quorate/internal/tools/relay"
 	"quorate/test/harness"
 )
@@ -36,13 +37,58 @@ func TestABackupGoesByThePrimaryAndKeepsWhatAForcedSwitchLost(t *testing.T) {
 	result.OK(t)
 	require.Contains(t, result.Stderr, "app: the cluster may have lost pushes")
 	require.NotContains(t, result.Stderr, "quiet")
+	require.Contains(t, savedHeads(t, work, dir), lost.String())
+}
+
+func savedHeads(t *testing.T, work *gittest.Repo, dir string) (saved string) {
 	bundles, err := filepath.Glob(filepath.Join(dir, "app.git", "*.bundle"))
 	require.NoError(t, err)
-	saved := ""
 	for _, file := range bundles {
 		saved += work.Git("bundle", "list-heads", file)
 	}
-	require.Contains(t, saved, lost.String())
+	return saved
+}
+
+func TestASecondSwitchHidesNoLostPushFromABackup(t *testing.T) {
+	t.Parallel()
+	east, dir := start(t, "--gateways=1"), t.TempDir()
+	west := follow(t, east, &relay.Link{}, "--gateways=1")
+	work, whole := east.NewRepo("app"), east.NewRepo("whole")
+	push := func(at *harness.Cluster, message string) {
+		for repo, from := range map[string]*gittest.Repo{"app": work, "whole": whole} {
+			from.Commit(message)
+			from.Git("push", at.Remote(0, repo), "main")
+		}
+	}
+	push(east, "crossed")
+	awaitSameList(t, east, west, "")
+	west.Stop("gateway1")
+	lost := work.Commit("lost")
+	work.Git("push", "origin", "main")
+	east.Quorate("backup", dir)
+	east.Stop("gateway1")
+	west.Start("gateway1")
+	awaitGateway(t, west)
+	west.Quorate("promote", "--accept-loss")
+	work.Git("reset", "--hard", "HEAD~")
+	push(west, "later")
+	east.Start("gateway1")
+	awaitSameList(t, west, east, "whole")
+	east.Quorate("status", "--wait=2m")
+	east.Quorate("promote")
+
+	result := east.Try("backup", dir, "--full", "--keep=0s")
+	result.OK(t)
+	require.Contains(t, savedHeads(t, work, dir), lost.String())
+	require.Contains(t, result.Stderr, "app: the cluster may have lost pushes")
+	require.NotContains(t, result.Stderr, "whole")
+
+	push(east, "unsaved")
+	west.Quorate("status", "--wait=2m")
+	west.Quorate("promote")
+	result = west.Try("backup", dir)
+	result.OK(t)
+	require.NotContains(t, result.Stderr, "lost pushes", "a planned switch ends no chain")
 }
 
 func TestABackupTakesNoRepositoryForDeletedThatNeverCrossed(t *testing.T) {

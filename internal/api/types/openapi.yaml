@@ -599,7 +599,7 @@ paths:
       operationId: removeNodes
       summary: Take out nodes that are empty or down. 409 if that is not safe.
       x-scope: admin
-      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NodesRequest"}}}}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RemoveRequest"}}}}
       responses: *done
   /nodes/pin:
     post:
@@ -817,6 +817,13 @@ components:
       properties:
         rewinds: {type: array, description: "One for each branch, in a form that only Quorate reads.", items: {type: string, format: byte}}
         next: {type: string, description: "If there may be more, the next page's after."}
+    Timeline:
+      type: object
+      additionalProperties: false
+      required: [id, through]
+      properties:
+        id: {type: string}
+        through: {type: integer, format: int64, minimum: 0, x-go-type: uint64, description: The last of its positions that the history includes.}
     Description:
       allOf:
         - $ref: "#/components/schemas/Summary"
@@ -827,6 +834,7 @@ components:
             pruned: {$ref: "#/components/schemas/Time"}
             promoted: {$ref: "#/components/schemas/Time"}
             inherited_through: {type: integer, format: int64, minimum: 0, x-go-type: uint64, description: "After a switch of regions, the last position that this primary took over. It lacks any later one that another showed before."}
+            timelines: {type: array, items: {$ref: "#/components/schemas/Timeline"}, description: "The last 16 runs of positions that its history includes, in whichever region, oldest first. Each reset begins one."}
             uncrossed: {type: boolean, description: "Nobody deleted it. This region dropped it after a forced switch, as the new primary had never had it."}
             position_offset: {type: integer, format: int64, minimum: 0, x-go-type: uint64, description: "What restores have added to its position, and reopenings beyond 2⁴⁰ each."}
             raised_after: {type: array, items: {type: integer, format: int64, minimum: 0, x-go-type: uint64}, description: "The positions after which a restore made them jump, oldest first. The last 32 are kept."}
@@ -895,6 +903,7 @@ components:
       properties:
         node: {type: string}
         replica: {type: boolean}
+        removed: {type: boolean, description: "It has been removed from the cluster, and nobody has said that its disk was wiped. It counts as down."}
         state: {type: string, enum: [erased, erasing, stale, down], x-go-type: string}
         objects: {type: array, description: Those asked about that it holds., items: {$ref: "#/components/schemas/ID"}}
         quarantined: {type: array, description: Folders within its data folder that have a copy which was set aside., items: {type: string}}
@@ -1595,6 +1604,13 @@ components:
       required: [nodes]
       properties:
         nodes: {$ref: "#/components/schemas/Names"}
+    RemoveRequest:
+      type: object
+      additionalProperties: false
+      required: [nodes]
+      properties:
+        nodes: {$ref: "#/components/schemas/Names"}
+        wiped: {type: boolean, description: "Their disks have been wiped or destroyed, so an erasure need not name them. It may be said of nodes that were removed earlier."}
     TrustRequest:
       type: object
       additionalProperties: false

@@ -278,6 +278,9 @@ type Description struct {
 	// Settings An answer has every setting, and a request has those to change.
 	Settings Settings `json:"settings"`
 
+	// Timelines The last 16 runs of positions that its history includes, in whichever region, oldest first. Each reset begins one.
+	Timelines []Timeline `json:"timelines,omitempty"`
+
 	// Uncrossed Nobody deleted it. This region dropped it after a forced switch, as the new primary had never had it.
 	Uncrossed bool `json:"uncrossed,omitempty"`
 
@@ -568,8 +571,11 @@ type NodeRemains struct {
 
 	// Quarantined Folders within its data folder that have a copy which was set aside.
 	Quarantined []string `json:"quarantined,omitempty"`
-	Replica     bool     `json:"replica"`
-	State       string   `json:"state"`
+
+	// Removed It has been removed from the cluster, and nobody has said that its disk was wiped. It counts as down.
+	Removed bool   `json:"removed,omitempty"`
+	Replica bool   `json:"replica"`
+	State   string `json:"state"`
 }
 
 // NodeStatus defines model for NodeStatus.
@@ -845,6 +851,14 @@ type RegionStatus struct {
 // Remains defines model for Remains.
 type Remains struct {
 	Nodes []NodeRemains `json:"nodes"`
+}
+
+// RemoveRequest defines model for RemoveRequest.
+type RemoveRequest struct {
+	Nodes Names `json:"nodes"`
+
+	// Wiped Their disks have been wiped or destroyed, so an erasure need not name them. It may be said of nodes that were removed earlier.
+	Wiped bool `json:"wiped,omitempty"`
 }
 
 // ReopenRequest defines model for ReopenRequest.
@@ -1141,6 +1155,14 @@ type Summary struct {
 
 // Time defines model for Time.
 type Time = time.Time
+
+// Timeline defines model for Timeline.
+type Timeline struct {
+	ID string `json:"id"`
+
+	// Through The last of its positions that the history includes.
+	Through uint64 `json:"through"`
+}
 
 // Token defines model for Token.
 type Token = auth.Token

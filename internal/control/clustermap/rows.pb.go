@@ -458,7 +458,9 @@ type Node struct {
 	// When that was last said.
 	TrustedMs int64 `protobuf:"varint,41,opt,name=trusted_ms,json=trustedMs,proto3" json:"trusted_ms,omitempty"`
 	// It has ended its notes about these disks, as a member that keeps one was down (rule 20).
-	Voids         []*pb.Void `protobuf:"bytes,42,rep,name=voids,proto3" json:"voids,omitempty"`
+	Voids []*pb.Void `protobuf:"bytes,42,rep,name=voids,proto3" json:"voids,omitempty"`
+	// It has been removed, and an operator has said that its disk holds nothing any more. From level 10.
+	Wiped         bool `protobuf:"varint,50,opt,name=wiped,proto3" json:"wiped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +570,13 @@ func (x *Node) GetVoids() []*pb.Void {
 		return x.Voids
 	}
 	return nil
+}
+
+func (x *Node) GetWiped() bool {
+	if x != nil {
+		return x.Wiped
+	}
+	return false
 }
 
 // FormerDisk may only have been unmounted. If it comes back intact, it is a member again.
@@ -1446,7 +1455,7 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\vmount_inode\x18\x15 \x01(\x04R\n" +
 	"mountInode\x12!\n" +
 	"\fmount_starts\x18\x16 \x01(\x03R\vmountStarts\x12\x18\n" +
-	"\aversion\x18\x17 \x01(\tR\aversionJ\x04\b\b\x10\t\"\x9d\x03\n" +
+	"\aversion\x18\x17 \x01(\tR\aversionJ\x04\b\b\x10\t\"\xb3\x03\n" +
 	"\x04Node\x12)\n" +
 	"\x04info\x18\x01 \x01(\v2\x15.quorate.control.InfoR\x04info\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.quorate.control.StateR\x05state\x12\x12\n" +
@@ -1459,7 +1468,8 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\atrusted\x18( \x01(\v2\x1b.quorate.protocol.WatermarkR\atrusted\x12\x1d\n" +
 	"\n" +
 	"trusted_ms\x18) \x01(\x03R\ttrustedMs\x12,\n" +
-	"\x05voids\x18* \x03(\v2\x16.quorate.protocol.VoidR\x05voids\"\x9d\x01\n" +
+	"\x05voids\x18* \x03(\v2\x16.quorate.protocol.VoidR\x05voids\x12\x14\n" +
+	"\x05wiped\x182 \x01(\bR\x05wiped\"\x9d\x01\n" +
 	"\n" +
 	"FormerDisk\x129\n" +
 	"\twatermark\x18\x01 \x01(\v2\x1b.quorate.protocol.WatermarkR\twatermark\x12\x1e\n" +

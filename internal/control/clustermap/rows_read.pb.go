@@ -197,6 +197,8 @@ func (m *Node) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			item.ReadFields(r)
 			r.Leave(outer)
+		case 50:
+			m.Wiped = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -124,6 +124,7 @@ func (m *Node) CloneVT() *Node {
 	r.DrainBeganMs = m.DrainBeganMs
 	r.DrainGroups = m.DrainGroups
 	r.TrustedMs = m.TrustedMs
+	r.Wiped = m.Wiped
 	if rhs := m.Dead; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -695,6 +696,9 @@ func (this *Node) EqualVT(that *Node) bool {
 				return false
 			}
 		}
+	}
+	if this.Wiped != that.Wiped {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1530,6 +1534,18 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Wiped {
+		i--
+		if m.Wiped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.Voids) > 0 {
 		for iNdEx := len(m.Voids) - 1; iNdEx >= 0; iNdEx-- {
@@ -2729,6 +2745,9 @@ func (m *Node) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Wiped {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/control/placement"
+	"quorate/internal/protocol"
 	pb "quorate/internal/protocol/pb"
 )
 
@@ -132,7 +134,9 @@ func (a *Admin) Drain(ctx context.Context, names []string) error {
 // Undrain lets nodes that were drained or removed take groups again.
 func (a *Admin) Undrain(ctx context.Context, names []string) error {
 	return a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) {
-		return v.EditNodes(names, func(n *clustermap.Node) { n.State, n.DrainBeganMs, n.DrainGroups = clustermap.State_ACTIVE, 0, 0 })
+		return v.EditNodes(names, func(n *clustermap.Node) {
+			n.State, n.DrainBeganMs, n.DrainGroups, n.Wiped = clustermap.State_ACTIVE, 0, 0, false
+		})
 	})
 }
 
@@ -164,6 +168,28 @@ func (a *Admin) Remove(ctx context.Context, names []string) error {
 			return nil, fmt.Errorf("%w: %d groups would lose their majority; if the nodes are gone for good, run `quorate control reopen NODE...` first", clustermap.ErrRefused, n)
 		}
 		return rows, nil
+	})
+}
+
+// RemoveWiped is Remove, with the operator's word that the nodes' disks hold nothing any more. Until that, every erasure names them.
+func (a *Admin) RemoveWiped(ctx context.Context, names []string) error {
+	switch view, err := a.Fresh(ctx); {
+	case err != nil:
+		return err
+	case view.Cluster().Level < protocol.TenthLevel: // The earlier release would take a node back, and leave the word standing.
+		return fmt.Errorf("%w: the earlier release cannot record that a disk was wiped; run `quorate control finalize` first", clustermap.ErrRefused)
+	}
+	if up := slices.Sorted(maps.Keys(a.running(ctx, names))); len(up) > 0 {
+		return fmt.Errorf("%w: these nodes are up, so their disks have not been wiped: %s", clustermap.ErrRefused, report.Few(up))
+	}
+	if err := a.Remove(ctx, names); err != nil {
+		return err
+	}
+	return a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) {
+		if slices.ContainsFunc(names, func(name string) bool { return v.Node(name).GetState() != clustermap.State_REMOVED }) {
+			return nil, fmt.Errorf("%w: one of these nodes has been undrained meanwhile", clustermap.ErrRefused)
+		}
+		return v.EditNodes(names, func(n *clustermap.Node) { n.Wiped = true })
 	})
 }
 

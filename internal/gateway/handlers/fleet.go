@@ -42,7 +42,19 @@ func (s *Server) listDrains(c *call) error {
 
 func (s *Server) drainNodes(c *call) error   { return changeNodes(c, s.Admin().Drain) }
 func (s *Server) undrainNodes(c *call) error { return changeNodes(c, s.Admin().Undrain) }
-func (s *Server) removeNodes(c *call) error  { return changeNodes(c, s.Admin().Remove) }
+
+func (s *Server) removeNodes(c *call) error {
+	switch request, err := decode[types.RemoveRequest](c); {
+	case err != nil:
+		return err
+	case len(request.Nodes) == 0:
+		return errNoNode
+	case request.Wiped:
+		return c.done(s.Admin().RemoveWiped(c.Context(), request.Nodes))
+	default:
+		return c.done(s.Admin().Remove(c.Context(), request.Nodes))
+	}
+}
 
 var errNoNode = invalid("name at least one node")
 

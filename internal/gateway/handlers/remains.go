@@ -18,6 +18,7 @@ import (
 )
 
 // showRemains asks every node, as one that has left the group may have set a copy aside.
+// A removed node cannot be asked, and may have left with anything, so it counts as down until its disk has been wiped.
 func (s *Server) showRemains(c *call) error {
 	now, _, err := s.state(c.Context(), c.repo)
 	if err != nil || now.GetMeta().GetGeneration() == 0 {
@@ -33,7 +34,7 @@ func (s *Server) showRemains(c *call) error {
 	}
 	for {
 		view := s.Control.View()
-		found, newest := s.askRemains(c, view.Nodes(), now, objects)
+		found, newest := s.askRemains(c, slices.DeleteFunc(view.AllNodes(), (*clustermap.Node).GetWiped), now, objects)
 		if newest <= view.NodesVersion() {
 			return reply(c, http.StatusOK, types.Remains{Nodes: found})
 		}
@@ -56,7 +57,9 @@ func (s *Server) askRemains(c *call, nodes []*clustermap.Node, now *pb.State, ob
 		asking.Go(func() error {
 			name := node.Info.Name
 			found[i] = types.NodeRemains{Node: name, Replica: slices.Contains(members, name), State: types.Down}
-			if r, err := s.Inspect.Remains(c.Context(), name, c.repo, now, objects); err == nil {
+			if node.State == clustermap.State_REMOVED {
+				found[i].Removed, found[i].Replica = true, false
+			} else if r, err := s.Inspect.Remains(c.Context(), name, c.repo, now, objects); err == nil {
 				describeRemains(&found[i], r.Remains, now)
 				versions[i] = r.NodesVersion
 			}

@@ -1,6 +1,7 @@
 package handlers
 
 import (
+	"strconv"
 	"time"
 
 	"quorate/internal/api/types"
@@ -18,6 +19,9 @@ func describeResets(d *types.Description, config *pb.Config, state *pb.State) er
 	d.Handovers = config.GetReopening().GetHandovers()
 	for _, ms := range config.GetReopening().GetTimesMs() {
 		d.Reopened = append(d.Reopened, time.UnixMilli(ms).UTC())
+	}
+	for _, a := range protocol.PastOf(state) {
+		d.Timelines = append(d.Timelines, types.Timeline{ID: strconv.FormatUint(a.Timeline, 16), Through: a.Position})
 	}
 	timelines := protocol.TimelinesOf(state)
 	for _, t := range timelines[1:] {

@@ -119,6 +119,9 @@ func (t *Transfer) awaitErasure(ctx context.Context, e Erasure) (types.Remains, 
 
 func onNode(n types.NodeRemains) (copies []Copy) {
 	switch {
+	case n.Removed:
+		return []Copy{{n.Node, fmt.Sprintf("it was removed, and its disk may have the objects: wipe that and run `quorate nodes remove %s --wiped`, "+
+			"or run `quorate nodes undrain %[1]s` and start it, and it erases whatever it has", n.Node)}}
 	case n.State == types.Down:
 		return []Copy{{n.Node, "it does not answer; it erases whatever it has when it returns"}}
 	case n.State != types.Erased:

@@ -51,11 +51,27 @@ func (m manifest) follows(last manifest) bool {
 	if slices.ContainsFunc(m.Reopened, func(at time.Time) bool { return !slices.ContainsFunc(last.Reopened, at.Equal) }) {
 		return false
 	}
-	// So does a forced switch of regions. Earlier releases did not record what was inherited, but each switch changes the offset too.
-	if m.InheritedThrough != last.InheritedThrough && m.PositionOffset != last.PositionOffset && m.InheritedThrough < last.Position {
+	return !m.lostInSwitch(last) && m.series() == last.series() && (m.Position > last.Position || m.Version == last.Version)
+}
+
+// lostInSwitch reports whether regions have been switched since last, and nothing shows that all of last crossed each time.
+// A forced switch, too, keeps the series and raises the position.
+func (m manifest) lostInSwitch(last manifest) bool {
+	// Earlier releases did not record what was inherited, but each switch changes the offset too.
+	switch switched := m.InheritedThrough != last.InheritedThrough || !m.Promoted.Equal(last.Promoted); {
+	case !switched, m.PositionOffset == last.PositionOffset, m.InheritedThrough == last.Position:
+		return false
+	case m.InheritedThrough < last.Position:
+		return true
+	case len(m.Timelines) == 0: // A gateway of an earlier release tells only of the last switch.
 		return false
 	}
-	return m.series() == last.series() && (m.Position > last.Position || m.Version == last.Version)
+	i := slices.IndexFunc(m.Timelines, func(t types.Timeline) bool { return t.Through >= last.Position })
+	if n := len(last.Timelines); i >= 0 && n > 0 {
+		return m.Timelines[i].ID != last.Timelines[n-1].ID
+	}
+	// A manifest of an earlier release names no timeline, so its position may lie between two. None lies before timeline zero.
+	return i < 0 || m.Timelines[i].Through != last.Position && m.Timelines[i].ID != "0"
 }
 
 // stored is a file that a manifest names.

@@ -103,7 +103,7 @@ func (c *Client) PinRepo(ctx context.Context, body types.PinRequest, headers ...
 }
 
 // RemoveNodes calls POST /nodes/remove. Take out nodes that are empty or down. 409 if that is not safe.
-func (c *Client) RemoveNodes(ctx context.Context, body types.NodesRequest, headers ...Header) error {
+func (c *Client) RemoveNodes(ctx context.Context, body types.RemoveRequest, headers ...Header) error {
 	r := call{method: "POST", path: expand("/nodes/remove"), headers: headers, body: body}
 	return c.do(ctx, r)
 }
