@@ -9,8 +9,7 @@ State: fixed.
 **Fix.** Git unbundles the chain and walks each state once, and the manifest keeps the verdict. An ordinary run does so before it lists a new state, and for every kept state that has no verdict. So does a dry run.
 `restore` also reads the bundles with a delta before its base that two releases saved, by way of `git unpack-objects`, and a run that meets one starts a chain that stock Git can read.
 
-**What is left.** A state that `--quick` or `--follow` saves has no verdict until the next ordinary run, which `--follow` makes daily.
-A check of the new pack alone was considered: a thin pack cannot be hashed without its bases, and what it rightly leaves out may be anywhere in the history.
+`--quick` and `--follow` got the same check [later](backup-lists-unchecked-states.md).
 
 **Cost.** An ordinary run unbundles each repository that has changed, in `$TMPDIR`. The first run after the upgrade does so for every kept chain. The time was not measured.
 

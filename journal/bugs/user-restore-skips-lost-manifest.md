@@ -10,7 +10,7 @@ State: fixed.
 
 If the list itself is lost, a restore brings back what is there, and exits 1. It used to say nothing.
 
-**What is left.** A backup from before the checksums never had a list, and its restore only says so. A backup run that comes after the loss of both the list and a deleted repository's folder writes a list without it.
+**What is left.** A backup from before the checksums never had a list, and its restore only says so. A backup run after the loss of the list has [a record of its own](backup-lost-catalog-hides-lost-folder.md).
 
 **Test.** `TestNothingIsLeftOutInSilence/lost-files` and `forgotten`, and `TestAnErrorIsNoAnswer/lost-catalog`.
 

@@ -30,6 +30,7 @@ func TestAnErrorIsNoAnswer(t *testing.T) {
 		"proxy":        aProxysNotFoundSkipsNoSave,
 		"lost-catalog": aRestoreMissesItsCatalog,
 		"lost-folder":  aLostFolderIsNamedThoughItsRepositoryIsDeleted,
+		"lost-both":    aLostCatalogHidesNoLostFolder,
 		"lost-answer":  aLostAnswerFailsNoRun,
 		"undated":      aFailedLookAtAFileSkipsNoDate,
 	})
@@ -42,6 +43,7 @@ func TestFollowing(t *testing.T) {
 		"failed-check":   aFailedCheckIsMadeAgain,
 		"earlier-damage": aDamagedEarlierStateIsReported,
 		"unsaved":        aRepositoryThatCannotBeSavedIsListed,
+		"lost-catalog":   followingReportsALostCatalog,
 		"held-family":    aFamilyHoldsUpNoOther,
 	})
 }
@@ -109,6 +111,28 @@ func aLostFolderIsNamedThoughItsRepositoryIsDeleted(f family) {
 	unsaved.save()
 }
 
+func aLostCatalogHidesNoLostFolder(f family) {
+	f.push(parent, "only")
+	f.save()
+	f.c.Quorate("repo", "delete", f.name)
+	f.lose(filepath.Join(f.dir, "@repositories.json"))
+	require.NoError(f, os.RemoveAll(f.file(parent, "")))
+	f.c.Quorate("repo", "create", f.name+"-other")
+	require.Error(f, f.run(backup.Options{}, killAt(nth(3, matching("^PUT @repositories")))))
+	require.ErrorContains(f, f.dryRun(), "cannot show that no repository is missing", "the run that wrote the list again did not end")
+	require.ErrorContains(f, f.trySave(), "undelete any that you need: "+f.name)
+	f.save()
+	require.NoError(f, f.dryRun())
+}
+
+func followingReportsALostCatalog(f family) {
+	f.save()
+	f.lose(filepath.Join(f.dir, "@repositories.json"))
+	stop := f.follow(nil)
+	f.awaitSweep()
+	require.ErrorContains(f, stop(), "check that none is missing")
+}
+
 func aLostAnswerFailsNoRun(f family) {
 	for _, file := range []string{"@repositories", "@retention"} {
 		require.NoError(f, f.run(backup.Options{Keep: new(time.Hour)}, loseAnswerAt(nth(1, matching("^PUT "+file)))))
@@ -124,11 +148,13 @@ func aFailedLookAtAFileSkipsNoDate(f family) {
 }
 
 // follow starts a run, and returns what stops it. The run must end well, unless the test takes its outcome from that.
-func (f family) follow(fault fault) (stop func() error) {
+func (f family) follow(fault fault) (stop func() error) { return f.followWith(f.transfer(fault)) }
+
+func (f family) followWith(t *backup.Transfer) (stop func() error) {
 	ctx, cancel := context.WithCancel(f.Context())
 	ended := make(chan error, 1)
 	go func() {
-		err := outcome(f.transfer(fault).Follow(ctx, f.dir, backup.Options{Prefix: f.name}))
+		err := outcome(t.Follow(ctx, f.dir, backup.Options{Prefix: f.name}))
 		if ctx.Err() == nil {
 			f.Errorf("the run has ended by itself: %v", err)
 		}

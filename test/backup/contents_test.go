@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,12 +18,16 @@ import (
 	"quorate/internal/git/pack"
 	"quorate/internal/git/wire"
 	"quorate/internal/tools/backup"
+	"quorate/test/harness"
 )
 
 func TestABundleIsJudgedByItsObjects(t *testing.T) {
 	t.Parallel()
 	runAll(t, map[string]func(family){
 		"wrong-pack":        aPackThatLacksAnObjectIsNotSaved,
+		"quick-wrong-pack":  aQuickRunListsNoPackThatLacksAnObject,
+		"follow-wrong-pack": followingListsNoPackThatLacksAnObject,
+		"quick-on-damage":   aQuickRunBuildsOnNoDamagedBundle,
 		"saved-wrong-pack":  aSavedBundleThatLacksAnObjectIsNamed,
 		"delta-before-base": aDeltaBeforeItsBaseIsRestored,
 	})
@@ -58,18 +63,95 @@ func (f family) wrongPack() []byte {
 	return f.work.Pipe([]byte(f.work.Git("rev-parse", "HEAD", "HEAD^{tree}", "HEAD:first")+"\n"), "pack-objects", "--stdout", "--quiet")
 }
 
+// sending returns a transfer whose fetches get the pack that wrong returns, unless that is nil.
+func (f family) sending(wrong func() []byte) *backup.Transfer {
+	return f.through(func(w http.ResponseWriter, _ *http.Request, body string) bool {
+		if !strings.Contains(body, "want ") {
+			return false
+		}
+		sent := wrong()
+		if sent != nil {
+			fmt.Fprintf(w, "%s%04x\x01%s%s", wire.Append(nil, "packfile"), len(sent)+5, sent, wire.FlushPacket)
+		}
+		return sent != nil
+	})
+}
+
+func aQuickRunListsNoPackThatLacksAnObject(f family) {
+	first := f.push(parent, "first")
+	f.save()
+	f.push(parent, "second")
+	wrong := f.wrongPack()
+	t := f.sending(func() []byte { return wrong })
+	require.ErrorContains(f, outcome(t.Backup(f.Context(), f.dir, backup.Options{Prefix: f.name, Mode: backup.Quick})), "lacks objects")
+	require.Contains(f, f.states(), "latest"+first)
+}
+
+func followingListsNoPackThatLacksAnObject(f family) {
+	wrong, reads := make(chan []byte, 1), atomic.Int64{}
+	t := f.sending(func() []byte {
+		select {
+		case sent := <-wrong:
+			return sent
+		default:
+			return nil
+		}
+	})
+	isFirst := matching(`^GET .*-001-.*bundle`)
+	t.WrapBucket = fault(func(request string, do func() error) error {
+		if isFirst(request) {
+			reads.Add(1)
+		}
+		return do()
+	}).wrap
+	f.push(parent, "first")
+	stop := f.followWith(t)
+	f.awaitSweep()
+	awaitStates := func(n int) {
+		require.Eventually(f, func() bool { return len(f.manifest(f.file(parent, "manifest.json")).Bundles) == n }, harness.Timeout, 20*time.Millisecond)
+	}
+	for i, file := range []string{"second", "third"} {
+		f.push(parent, file)
+		awaitStates(2 + i)
+	}
+	before := reads.Load()
+	f.push(parent, "fourth")
+	awaitStates(4)
+	require.Equal(f, before, reads.Load(), "a busy repository's chain is not read for each state")
+
+	last := f.work.Commit("last", "last", "last").String()
+	wrong <- f.wrongPack()
+	f.work.Git("push", "origin", "HEAD:main")
+	awaitStates(5)
+	require.NoError(f, stop())
+	require.Empty(f, wrong)
+	require.Contains(f, f.states(), "latest"+last)
+}
+
+func aQuickRunBuildsOnNoDamagedBundle(f family) {
+	f.work.Commit("heavy", "heavy", noise(10_000))
+	f.push(parent, "first")
+	f.save()
+	f.damage(f.glob(f.file(parent, "*.bundle"))[0])
+	for _, member := range []string{fork, parent} {
+		var pushed string
+		if member == fork {
+			pushed = f.fork(fork)
+		} else {
+			pushed = f.push(parent, "second")
+		}
+		require.NoError(f, f.run(backup.Options{Mode: backup.Quick}, nil))
+		latest := f.file(member, "manifest.json")
+		require.Contains(f, f.fetch(latest, f.manifest(latest)), pushed)
+	}
+}
+
 func aPackThatLacksAnObjectIsNotSaved(f family) {
 	first := f.push(parent, "first")
 	f.save()
 	second := f.push(parent, "second")
 	wrong := f.wrongPack()
-	t := f.through(func(w http.ResponseWriter, _ *http.Request, body string) bool {
-		fetches := strings.Contains(body, "want ")
-		if fetches {
-			fmt.Fprintf(w, "%s%04x\x01%s%s", wire.Append(nil, "packfile"), len(wrong)+5, wrong, wire.FlushPacket)
-		}
-		return fetches
-	})
+	t := f.sending(func() []byte { return wrong })
 	require.ErrorContains(f, outcome(t.Backup(f.Context(), f.dir, backup.Options{Prefix: f.name})), "lacks objects")
 	require.Contains(f, f.states(), "latest"+first)
 	f.save()

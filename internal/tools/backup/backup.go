@@ -18,7 +18,7 @@ type Mode int
 const (
 	// Checked builds on bundles that match their checksums.
 	Checked Mode = iota
-	// Quick builds on bundles that have the right size.
+	// Quick checks only the sizes of the bundles that it does not build on.
 	Quick
 	// Full builds on none.
 	Full
@@ -26,7 +26,7 @@ const (
 	trusting
 )
 
-// verifies reports whether Git reads the states that it has not read before.
+// verifies reports whether a run reads all that the backup has, and not only the chains that it adds to.
 func (m Mode) verifies() bool { return m == Checked || m == Full }
 
 // Options say what a backup saves, and how.
@@ -47,6 +47,7 @@ type saver struct {
 	follows   bool
 	// claims keeps this run's own jobs out of each other's folders.
 	claims locks
+	recent recentChains
 	sharing
 }
 
@@ -97,14 +98,15 @@ func (s *saver) claimTop(ctx context.Context, do func(folder) error) error {
 // saveAll saves, checks and expires every repository that the cluster or the backup has.
 func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 	s.folder.checked.Clear()
-	var all catalog
+	var enlisted catalogFile
 	err := s.claimTop(ctx, func(f folder) (err error) {
-		all, err = s.enlist(f, listed)
+		enlisted, err = s.enlist(f, listed)
 		return err
 	})
 	if err != nil {
 		return Report{}, err
 	}
+	all := enlisted.Repos
 	s.addMembers(all.names("")...)
 	names := all.names(s.Prefix)
 	accessErr := retry(ctx, func() error { // Its failure must not cost the repositories their backup.
@@ -151,7 +153,10 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 			report.Failed = append(report.Failed, Failure{wholeCluster, failure.Error()})
 		}
 	}
-	return report, s.amendCatalog(amended)
+	if enlisted.Rebuilt {
+		report.Failed = append(report.Failed, reportRebuilt(all, listed))
+	}
+	return report, s.amendCatalog(amended, enlisted.Rebuilt)
 }
 
 // visited is what became of one repository.
@@ -186,7 +191,8 @@ func (s *saver) visit(ctx context.Context, name string, mode Mode) (v visited, e
 
 func (s *saver) update(ctx context.Context, f folder, name string, mode Mode, family lockKind) (v visited, _ error) {
 	if mode != trusting {
-		if err := f.finishFirstSave(name); err != nil {
+		s.recent.take(name).remove() // It may have been purged or pruned.
+		if err := f.finishFirstSave(ctx, name); err != nil {
 			return v, err
 		}
 	}

@@ -125,8 +125,8 @@ type loan struct {
 }
 
 // borrow returns a loan whose commits the fork has too, or the zero loan. The caller holds the family's lock.
-func (s *saver) borrow(ctx context.Context, fork remote, now types.Description) (loan, error) {
-	offer, lender, err := s.offerTo(ctx, now)
+func (s *saver) borrow(ctx context.Context, fork remote, now types.Description, mode Mode) (loan, error) {
+	offer, lender, err := s.offerTo(ctx, now, mode)
 	if err != nil || len(offer.commits) == 0 {
 		return loan{}, err
 	}
@@ -141,7 +141,7 @@ func (s *saver) borrow(ctx context.Context, fork remote, now types.Description) 
 }
 
 // offerTo returns what a fork could borrow, and from which repository.
-func (s *saver) offerTo(ctx context.Context, fork types.Description) (offer loan, from string, _ error) {
+func (s *saver) offerTo(ctx context.Context, fork types.Description, mode Mode) (offer loan, from string, _ error) {
 	if fork.ForkOf == "" || !s.mayShare(ctx) {
 		return loan{}, "", nil
 	}
@@ -153,7 +153,7 @@ func (s *saver) offerTo(ctx context.Context, fork types.Description) (offer loan
 		m, err := f.manifest(lender.Name)
 		current := manifest{Description: lender}.follows(m) && m.Pruned.Equal(lender.Pruned) && m.Deleted.IsZero()
 		if err == nil && current && m.ObjectFormat == fork.ObjectFormat && len(m.Bundles) > 0 && m.flaw() == nil {
-			offer, err = f.lend(m, fork.Name, s.Mode)
+			offer, err = f.lend(m, fork.Name, mode)
 		}
 		return err
 	})

@@ -4,6 +4,7 @@ package backup
 // whether a folder was lost, a copy was cut short, or the run that was to save it never finished.
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"strings"
 
 	"quorate/internal/base/bucket"
+	"quorate/internal/base/report"
 	"quorate/internal/protocol"
 )
 
@@ -23,6 +25,8 @@ type catalogFile struct {
 	Repos catalog `json:"repositories"`
 	// KeepSeconds is the retention, in case its own file is lost.
 	KeepSeconds int64 `json:"keep_seconds,omitempty"`
+	// Rebuilt says that the file was lost, and that no run has ended by saying so yet.
+	Rebuilt bool `json:"rebuilt,omitempty"`
 }
 
 // catalog has an entry for each repository that a backup has or should have.
@@ -63,18 +67,61 @@ func (f folder) catalogFile() (catalogFile, error) {
 
 var errNoCatalog = errors.New("the backup has no " + catalogName + ", so it cannot show that no repository is missing")
 
-// requireCatalog fails if a backup with some repositories has lost its catalog. That came with the checksums, so older backups never had one.
-func (t *Transfer) requireCatalog(f folder, repos []string) error {
-	if saved, err := f.catalogFile(); err != nil || saved.Layout != 0 {
-		return err
+// hadCatalog reports whether a backup that has none has lost it. It came with the checksums, and a run writes it before these other files.
+func (f folder) hadCatalog() (bool, error) {
+	if text, err := f.readFile(accessName); err != nil && !isLoss(err) || bytes.HasPrefix(text, []byte(checksumStart)) {
+		return err == nil, err
 	}
-	for _, name := range repos {
-		if m, err := f.manifest(name); err != nil || m.Layout != uncheckedLayout {
-			return fmt.Errorf("%w: check that, and run quorate backup to write the file again", errNoCatalog)
+	repos, err := f.withFolders(catalog{})
+	for _, name := range repos.names("") {
+		var m manifest
+		if err := readJSON(f, fileOf(name, manifestName), &m); err != nil && !isLoss(err) {
+			return false, err
+		} else if m.Name == name && m.Layout > uncheckedLayout { // Another name is that of a backup inside this one.
+			return true, nil
 		}
 	}
-	t.note(wholeCluster, "%v", errNoCatalog)
-	return nil
+	return false, err
+}
+
+// requireCatalog fails if a backup has lost its catalog.
+func (t *Transfer) requireCatalog(f folder) error {
+	saved, err := f.catalogFile()
+	lost := saved.Rebuilt
+	if err == nil && saved.Layout == 0 {
+		if lost, err = f.hadCatalog(); err == nil && !lost {
+			t.note(wholeCluster, "%v", errNoCatalog)
+		}
+	}
+	if lost {
+		return fmt.Errorf("%w: check that, and run quorate backup to write the file again", errNoCatalog)
+	}
+	return err
+}
+
+// openCatalog reads the catalog for a change. If there is none it writes one, which remembers a loss until reportRebuilt.
+func (s *saver) openCatalog(f folder) (catalogFile, error) {
+	saved, err := f.catalogFile()
+	missing := err == nil && saved.Layout == 0
+	if missing {
+		if saved.Rebuilt, err = f.hadCatalog(); err == nil {
+			saved.Repos, err = f.withFolders(saved.Repos)
+		}
+	}
+	if err == nil && missing {
+		err = s.putCatalog(f, saved.Repos, saved.Rebuilt)
+	}
+	return saved, err
+}
+
+// reportRebuilt is the failure of the first run that ends after the catalog was lost. Nothing else remembers a lost folder whose repository is gone.
+func reportRebuilt(all catalog, listed listing) Failure {
+	text := "it was lost, and has been written again from the folders that are there: check that none is missing, as later runs will not look for it"
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(listed.deleted)), func(name string) bool { return all[name].hasFolder })
+	if len(names) > 0 {
+		text += ". These deleted repositories have no folder, so undelete any that you need: " + report.Few(names)
+	}
+	return Failure{catalogName, text}
 }
 
 // catalog includes the folders that the file does not list, as earlier releases wrote none.
@@ -83,7 +130,10 @@ func (f folder) catalog() (catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	all := saved.Repos
+	return f.withFolders(saved.Repos)
+}
+
+func (f folder) withFolders(all catalog) (catalog, error) {
 	names, err := f.folders()
 	for _, name := range names {
 		if entry, listed := all[name]; listed || !f.isForeign(name) {
@@ -104,10 +154,10 @@ func (f folder) isForeign(name string) bool {
 }
 
 // putCatalog leaves out the folders with invalid names, which fail only for as long as they are there.
-func (s *saver) putCatalog(f folder, all catalog) error {
+func (s *saver) putCatalog(f folder, all catalog, rebuilt bool) error {
 	all = maps.Clone(all)
 	maps.DeleteFunc(all, func(name string, _ catalogEntry) bool { return protocol.ValidRepoName(name) != nil })
-	return putJSON(f, catalogName, &catalogFile{Repos: all, KeepSeconds: int64(s.retention.Seconds())})
+	return putJSON(f, catalogName, &catalogFile{Repos: all, KeepSeconds: int64(s.retention.Seconds()), Rebuilt: rebuilt})
 }
 
 func (c catalog) names(prefix string) []string {
@@ -115,10 +165,14 @@ func (c catalog) names(prefix string) []string {
 }
 
 // enlist brings the catalog up to date with a cluster's repositories.
-func (s *saver) enlist(f folder, listed listing) (catalog, error) {
-	all, err := f.catalog()
+func (s *saver) enlist(f folder, listed listing) (catalogFile, error) {
+	saved, err := s.openCatalog(f)
 	if err != nil {
-		return nil, err
+		return saved, err
+	}
+	all, err := f.withFolders(saved.Repos)
+	if err != nil {
+		return saved, err
 	}
 	for name := range listed.deleted {
 		if entry := all[name]; entry.hasFolder || entry.Unsaved {
@@ -129,15 +183,17 @@ func (s *saver) enlist(f folder, listed listing) (catalog, error) {
 		entry, known := all[name]
 		all[name] = catalogEntry{Unsaved: entry.Unsaved || !known || entry.Deleted && !entry.hasFolder}
 	}
-	return all, s.putCatalog(f, all)
+	saved.Repos = all
+	return saved, s.putCatalog(f, all, saved.Rebuilt)
 }
 
-func (s *saver) amendCatalog(entries catalog) error {
-	if len(entries) == 0 {
+// amendCatalog also clears Rebuilt, if that has been reported.
+func (s *saver) amendCatalog(entries catalog, reported bool) error {
+	if len(entries) == 0 && !reported {
 		return nil
 	}
 	return s.claimTop(s.folder.ctx, func(f folder) error {
-		before, err := f.catalogFile()
+		before, err := s.openCatalog(f)
 		if err != nil {
 			return err
 		}
@@ -146,10 +202,10 @@ func (s *saver) amendCatalog(entries catalog) error {
 			all.amend(name, entry)
 		}
 		maps.DeleteFunc(all, func(_ string, entry catalogEntry) bool { return entry.forgotten })
-		if maps.Equal(all, before.Repos) {
+		if maps.Equal(all, before.Repos) && !reported {
 			return nil
 		}
-		return s.putCatalog(f, all)
+		return s.putCatalog(f, all, before.Rebuilt && !reported)
 	})
 }
 

@@ -4,6 +4,7 @@ package backup
 // To tell the two apart, that run writes the manifest under another name before the bundle appears. The next run finishes its work.
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -18,7 +19,7 @@ func holdsStates(file bucket.Info) bool {
 }
 
 // finishFirstSave puts a draft in place if the folder has its bundle and nothing else, and then removes it.
-func (f folder) finishFirstSave(repo string) error {
+func (f folder) finishFirstSave(ctx context.Context, repo string) error {
 	listing, err := f.list(repo + repoSuffix)
 	if err != nil || !slices.ContainsFunc(listing, isNamed(draftName)) {
 		return err
@@ -26,7 +27,7 @@ func (f folder) finishFirstSave(repo string) error {
 	draft, err := f.readManifest(repo, draftName)
 	listing = slices.DeleteFunc(listing, func(file bucket.Info) bool { return !holdsStates(file) })
 	if len(listing) == 1 && len(draft.Bundles) > 0 && listing[0].Name == draft.lastBundle().File {
-		err = f.putManifest(draft, manifestName)
+		err = f.finishDraft(ctx, draft)
 	} else if isLoss(err) {
 		err = nil
 	}
@@ -34,6 +35,15 @@ func (f folder) finishFirstSave(repo string) error {
 		return err
 	}
 	return f.remove(draftName)
+}
+
+// finishDraft lists the state with Git's verdict. If that is against it, it may still be all that is left, and the checks that follow name it.
+func (f folder) finishDraft(ctx context.Context, draft manifest) error {
+	draft, err := f.verify(ctx, draft)
+	if err != nil && !isLoss(err) {
+		return err
+	}
+	return f.putManifest(draft, manifestName)
 }
 
 func isNamed(name string) func(bucket.Info) bool {

@@ -79,8 +79,14 @@ func (t *Transfer) Follow(ctx context.Context, location string, options Options)
 		return Report{}, err
 	}
 	defer s.folder.Close()
+	defer s.recent.trim(0)
 	s.follows = true
-	all, err := s.folder.catalog()
+	var all catalog
+	err = s.claimTop(running, func(f folder) error { // Its saves may come before its first ordinary run.
+		enlisted, err := s.enlist(f, listing{})
+		all = enlisted.Repos
+		return err
+	})
 	if err != nil {
 		return Report{}, err
 	}
@@ -263,6 +269,7 @@ func (f *follower) record(ctx context.Context) {
 	var said string
 	for cataloged := time.Now(); wake.After(ctx, checkpointGap) == nil; {
 		p, due := f.feed.Progress(), time.Since(cataloged) >= catalogGap
+		f.recent.trim(recentFor)
 		var err error
 		access, err = f.saveAccess(ctx, access)
 		if due || f.isUrgent() {
@@ -329,7 +336,7 @@ func (f *follower) saveCatalog() error {
 	entries := maps.Clone(f.entries)
 	f.urgent = false
 	f.mu.Unlock()
-	if err := f.amendCatalog(entries); err != nil {
+	if err := f.amendCatalog(entries, false); err != nil {
 		return err
 	}
 	f.mu.Lock()

@@ -49,15 +49,23 @@ func exists(dir, name string) bool {
 
 // withScratch calls use with an empty bare repository, which it then removes.
 func withScratch(format git.Format, head string, use func(local) error) error {
-	dir, err := os.MkdirTemp("", "quorate-scratch-")
+	scratch, err := newScratch(format, head)
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir)
-	if err := stock.Init(dir, format, head); err != nil {
-		return err
+	defer os.RemoveAll(scratch.Dir)
+	return use(scratch)
+}
+
+func newScratch(format git.Format, head string) (local, error) {
+	dir, err := os.MkdirTemp("", "quorate-scratch-")
+	if err != nil {
+		return local{}, err
 	}
-	return use(openLocal(dir))
+	if err := stock.Init(dir, format, head); err != nil {
+		return local{}, errors.Join(err, os.RemoveAll(dir))
+	}
+	return openLocal(dir), nil
 }
 
 // contents is what a repository is to be made like.

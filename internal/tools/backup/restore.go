@@ -74,7 +74,7 @@ func (t *Transfer) Restore(ctx context.Context, dir string, selection Selection)
 	served, err := t.eachSaved(ctx, f, deleted, selection.step)
 	report.Changed, report.Failed = report.Changed+served.Changed, append(report.Failed, served.Failed...)
 	if len(selection.Names) == 0 {
-		if err := retry(ctx, func() error { return t.requireCatalog(f, slices.Concat(names, deleted)) }); err != nil {
+		if err := retry(ctx, func() error { return t.requireCatalog(f) }); err != nil {
 			report.Failed = append(report.Failed, Failure{wholeCluster, err.Error()})
 		}
 	}

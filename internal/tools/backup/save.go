@@ -77,26 +77,57 @@ func (s *saver) save(ctx context.Context, f folder, now types.Description, mode 
 	if mends && family == shared && s.hasForks(now.Name) {
 		return false, errLends
 	}
-	if err := s.addBundle(ctx, f, &m, last.Generation == 0); err != nil {
+	if err := s.addBundle(ctx, f, &m, plannedBundle{first: last.Generation == 0, mode: mode}); err != nil {
 		return false, err
 	}
-	return s.commit(ctx, f, last, m, mode, mends)
+	m, unverified := s.verifyNext(ctx, f, m, mode)
+	if damage := cmp.Or(m.flaw(), unverified); isLoss(damage) {
+		if err := f.withdraw(last, m); err != nil {
+			return false, err
+		} else if mode == trusting {
+			return false, errNoIncrement
+		} else if mode == Quick { // The sizes did not show the damage.
+			return s.save(ctx, f, now, Checked, family)
+		}
+		return false, fmt.Errorf("%w: %w", damage, errTransient)
+	}
+	// If Git could not run, as in a full $TMPDIR, the state is still better than none. Every save fails until it has its verdict.
+	return true, cmp.Or(s.commit(ctx, f, last, m, mends), unverified)
 }
 
-// isOutdated reports whether a manifest has no checksum, or would let in a release that knows nothing of its forks.
+// isOutdated reports whether a manifest lacks a checksum or a verdict, or would let in a release that knows nothing of its forks.
 func (s *saver) isOutdated(m manifest) bool {
-	return m.Layout == uncheckedLayout || m.Layout == wholeLayout && s.hasForks(m.Name)
+	return m.Layout == uncheckedLayout || m.awaitsVerdict() || m.Layout == wholeLayout && s.hasForks(m.Name)
 }
 
-// commit has m take the place of last. A run that follows the feed leaves the new state to its next daily check,
-// as reading the whole chain would hold up the repository's next state.
-func (s *saver) commit(ctx context.Context, f folder, last, m manifest, mode Mode, mends bool) (changed bool, err error) {
-	var unverified error // A state that could not be read back is still better than none.
-	if mode.verifies() && !s.follows && len(m.Bundles) > 0 && !slices.Contains(last.files(), m.lastBundle().stored) {
-		if m, unverified = f.verify(ctx, m); m.lastBundle().Verdict == incomplete {
-			return false, errors.Join(fmt.Errorf("the cluster has sent a pack that lacks objects: %w", errTransient), f.remove(m.lastBundle().File))
+// verifyNext is verify for a chain that is about to be listed.
+func (s *saver) verifyNext(ctx context.Context, f folder, m manifest, mode Mode) (manifest, error) {
+	scratch := s.recent.take(m.Name)
+	if mode == trusting {
+		defer s.recent.keep(m.Name, scratch)
+	} else {
+		defer scratch.remove()
+	}
+	return f.verifyIn(ctx, m, scratch)
+}
+
+// withdraw removes the bundle that m would have added, and has last record what Git found. It fails if that bundle itself is at fault.
+func (f folder) withdraw(last, m manifest) error {
+	if added := m.lastBundle(); !slices.Contains(last.files(), added.stored) {
+		if err := f.remove(added.File); err != nil {
+			return err
+		} else if added.Verdict == incomplete {
+			return fmt.Errorf("the cluster has sent a pack that lacks objects: %w", errTransient)
 		}
 	}
+	if last.takeVerdicts(m); last.flaw() == nil {
+		return nil
+	}
+	return f.putManifest(last, manifestName)
+}
+
+// commit has m take the place of last.
+func (s *saver) commit(ctx context.Context, f folder, last, m manifest, mends bool) (err error) {
 	if mends && len(m.own()) == 1 && m.lastBundle().Position == m.Position {
 		err = s.mend(ctx, f, last, m)
 	} else if err = s.setAside(f, last, m); err == nil {
@@ -105,7 +136,7 @@ func (s *saver) commit(ctx context.Context, f folder, last, m manifest, mode Mod
 	if err == nil && last.Generation == 0 {
 		err = f.remove(draftName)
 	}
-	return true, cmp.Or(err, unverified, m.flaw())
+	return err
 }
 
 // mend puts m in place, whose one bundle has the same state as a damaged one, so that no state is lost.
@@ -156,8 +187,8 @@ func (m manifest) extends(last manifest) bool {
 		len(m.Bundles) >= len(last.Bundles) && slices.EqualFunc(m.Bundles[:len(last.Bundles)], last.Bundles, same)
 }
 
-// addBundle makes m's bundles lead to the present references. First says that the folder has no manifest.
-func (s *saver) addBundle(ctx context.Context, f folder, m *manifest, first bool) error {
+// addBundle makes m's bundles lead to the present references.
+func (s *saver) addBundle(ctx context.Context, f folder, m *manifest, next plannedBundle) error {
 	r, err := s.remote(m.Name, m.ObjectFormat)
 	if err != nil {
 		return err
@@ -173,7 +204,7 @@ func (s *saver) addBundle(ctx context.Context, f folder, m *manifest, first bool
 	if m.Landings, err = r.saveLandings(ctx, f, m.Landings); err != nil {
 		return err
 	}
-	next := plannedBundle{bundle: bundle{stamp: listed}, first: first}
+	next.stamp = listed
 	before, changed, err := f.refsAndChanges(*m)
 	switch {
 	case err == nil && maps.Equal(all, before) && !m.stamp().Saved.IsZero():
@@ -204,7 +235,10 @@ func (s *saver) addBundle(ctx context.Context, f folder, m *manifest, first bool
 type plannedBundle struct {
 	bundle
 	header bundleHeader
-	first  bool
+	// first says that the folder has no manifest.
+	first bool
+	// mode is that of the save, which may check the bundles that it borrows more closely than the run's does.
+	mode Mode
 }
 
 // fetchBundle adds the bundle that takes m from one set of references to another.
@@ -212,7 +246,10 @@ func (s *saver) fetchBundle(ctx context.Context, f folder, r remote, m *manifest
 	// A bundle may require only commits, which only branches are sure to name.
 	held, haves := before.ids(""), before.ids(branches)
 	if len(m.Bundles) == 0 {
-		l, err := s.borrow(ctx, r, m.Description)
+		if !next.mode.verifies() {
+			next.mode = s.Mode
+		}
+		l, err := s.borrow(ctx, r, m.Description, next.mode)
 		if err != nil {
 			return err
 		}

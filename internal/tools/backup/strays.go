@@ -264,6 +264,10 @@ func (a *adoption) keep(base manifest, fitted []bundle) error {
 	if fitted[0].Saved.Before(m.Pruned) || len(base.own()) > 0 && base.precedesPruneOf(m) {
 		m.Pruned = time.Time{}
 	}
+	m, err := a.verify(a.ctx, m) // A run may have been killed before it could.
+	if err != nil && !isLoss(err) {
+		return err
+	}
 	series, _, _ := strings.Cut(fitted[0].File, "-")
 	if series == m.series() {
 		return a.keepUntilExpiry(m)

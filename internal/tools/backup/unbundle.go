@@ -13,7 +13,10 @@ import (
 
 // withUnbundled calls use with a temporary repository that has the objects of m's bundles.
 func (f folder) withUnbundled(ctx context.Context, m manifest, format git.Format, use func(local) error) error {
-	return f.withBase(ctx, m, format, func(scratch local) error {
+	return withScratch(format, branches+"main", func(scratch local) error {
+		if err := f.unbundleBase(ctx, m, scratch); err != nil {
+			return err
+		}
 		if err := f.unbundle(ctx, m.Name, scratch, m.Bundles[len(m.base()):]...); err != nil {
 			return err
 		}
@@ -21,18 +24,13 @@ func (f folder) withUnbundled(ctx context.Context, m manifest, format git.Format
 	})
 }
 
-// withBase is withUnbundled for only the base.
-func (f folder) withBase(ctx context.Context, m manifest, format git.Format, use func(local) error) error {
-	return withScratch(format, branches+"main", func(scratch local) error {
-		label := ""
-		for _, b := range m.base() {
-			label += fileOf(m.Name, b.File) + b.SHA256
-		}
-		if err := f.lastBase.fill(ctx, scratch, label, func() error { return f.unbundle(ctx, m.Name, scratch, m.base()...) }); err != nil {
-			return err
-		}
-		return use(scratch)
-	})
+// unbundleBase gives an empty scratch repository the objects of m's base.
+func (f folder) unbundleBase(ctx context.Context, m manifest, scratch local) error {
+	label := ""
+	for _, b := range m.base() {
+		label += fileOf(m.Name, b.File) + b.SHA256
+	}
+	return f.lastBase.fill(ctx, scratch, label, func() error { return f.unbundle(ctx, m.Name, scratch, m.base()...) })
 }
 
 func (f folder) unbundle(ctx context.Context, repo string, into local, bundles ...bundle) (err error) {

@@ -55,24 +55,39 @@ func (m manifest) awaitsVerdict() bool {
 
 // verify returns m with a verdict on each state, up to the first that is incomplete. An error says that it could not tell.
 func (f folder) verify(ctx context.Context, m manifest) (manifest, error) {
+	var scratch unbundled
+	defer scratch.remove()
+	return f.verifyIn(ctx, m, &scratch)
+}
+
+// verifyIn goes on from what scratch has, if m starts with that. It leaves scratch with the bundles that it says it has.
+func (f folder) verifyIn(ctx context.Context, m manifest, scratch *unbundled) (manifest, error) {
+	if !scratch.starts(m) {
+		scratch.remove()
+	}
 	format, err := parseFormat(m.ObjectFormat)
 	if err != nil || !m.awaitsVerdict() {
 		return m, err
 	}
 	m.Bundles = slices.Clone(m.Bundles)
-	at := len(m.base())
-	err = f.withBase(ctx, m, format, func(scratch local) (err error) {
-		for ; at < len(m.Bundles); at++ {
-			b := &m.Bundles[at]
-			if err = f.unbundle(ctx, m.Name, scratch, *b); err == nil && !b.Base && b.Verdict == "" {
-				b.Verdict, err = f.judge(ctx, m.Name, scratch, m.Bundles[:at+1])
-			}
-			if err != nil {
-				break
-			}
+	at := len(scratch.bundles)
+	if at == 0 {
+		if scratch.local, err = newScratch(format, branches+"main"); err == nil {
+			at, err = len(m.base()), f.unbundleBase(ctx, m, scratch.local)
 		}
-		return err
-	})
+	}
+	for err == nil && at < len(m.Bundles) {
+		b := &m.Bundles[at]
+		if err = f.unbundle(ctx, m.Name, scratch.local, *b); err == nil && !b.Base && b.Verdict == "" {
+			b.Verdict, err = f.judge(ctx, m.Name, scratch.local, m.Bundles[:at+1])
+		}
+		if err == nil {
+			at++
+		}
+	}
+	if scratch.bundles = m.Bundles; err != nil {
+		scratch.remove()
+	}
 	if errors.Is(err, errIncomplete) {
 		m.Bundles[at].Verdict, err = incomplete, nil
 	}
@@ -134,7 +149,14 @@ func (s *saver) verifyKept(ctx context.Context, repo string) (failures error) {
 	return failures
 }
 
-// recordVerdicts copies those of verified to a manifest, as far as that still has the same bundles.
+// takeVerdicts copies those of verified, as far as m has the same bundles.
+func (m manifest) takeVerdicts(verified manifest) {
+	for i := 0; i < min(len(m.Bundles), len(verified.Bundles)) && m.Bundles[i].stored == verified.Bundles[i].stored; i++ {
+		m.Bundles[i].Verdict = verified.Bundles[i].Verdict
+	}
+}
+
+// recordVerdicts does that for a manifest's file.
 func (s *saver) recordVerdicts(ctx context.Context, verified manifest, name string) error {
 	defer s.lockFamily(ctx, verified.Name, shared)()
 	return s.claim(ctx, verified.Name+repoSuffix, func(f folder) error {
@@ -142,9 +164,7 @@ func (s *saver) recordVerdicts(ctx context.Context, verified manifest, name stri
 		if err != nil {
 			return err
 		}
-		for i := 0; i < min(len(m.Bundles), len(verified.Bundles)) && m.Bundles[i].stored == verified.Bundles[i].stored; i++ {
-			m.Bundles[i].Verdict = verified.Bundles[i].Verdict
-		}
+		m.takeVerdicts(verified)
 		// Earlier releases put strays after a base that they guessed. Such a bundle becomes a stray again, for adoptStrays to place.
 		if i := m.firstWith(incomplete); i >= 0 && expires(name) && m.Bundles[i].HeaderSHA256 == "" && m.Bundles[i].mayBeAdopted() {
 			m.Bundles = m.Bundles[:i]
