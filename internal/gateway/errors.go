@@ -29,7 +29,7 @@ var (
 	ErrWebhookFailed = errors.New("pre-receive webhook did not answer, so the push is refused")
 	// ErrClientGone is in the error of a read or write that the client's connection failed.
 	ErrClientGone = errors.New("the client's connection broke")
-	ErrUnknown    = errors.New("outcome unknown: the quorum was lost during this push, which applies whole or not at all, perhaps later; push again to settle it, as a fetch alone does not")
+	ErrUnknown    = errors.New("outcome unknown: the replicas have not confirmed this push, which applies whole or not at all, perhaps later; push again to settle it, as a fetch alone does not")
 )
 
 // OverLimit is the refusal that names a limit.

@@ -58,7 +58,7 @@ func (r *repo) hold(first *push) {
 	}
 	b := &ballot{repo: r, pushes: r.chain(first), before: r.coordinator.arrivals, openedAt: now}
 	for _, p := range b.pushes {
-		p.stage = voting
+		p.stage, p.ballot = voting, b
 	}
 	b.poll = poll{repo: r.name, question: b.question, heard: b.heard, expired: b.expired, deadline: later(first.deadline, now.Add(minBallot))}
 	if r.phase == presumed || r.isQuiet(first) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
@@ -87,4 +88,26 @@ func TestAChainIsAsLongAsTheReplicasAreQuick(t *testing.T) {
 		b.acceptRun()
 		require.Len(t, b.running(), want)
 	}
+}
+
+func TestAResolveIsToldOfARunThatIsGettingFurther(t *testing.T) {
+	b := newBench()
+	resolve := func(id string, epoch *pb.Epoch) *pb.Refusal {
+		before := len(b.sent)
+		asked := &pb.Message_Resolve{Resolve: &pb.Resolve{Id: []byte(id), Epoch: epoch}}
+		b.term.coordinator.Receive(protocol.Peer{Node: "gateway"}, &pb.Message{Repo: "demo", Epoch: b.term.epoch, Body: asked})
+		require.Len(t, b.sent, before+1)
+		require.Equal(t, pb.Why_BUSY, b.sent[before].GetRefusal().GetWhy())
+		return b.sent[before].GetRefusal()
+	}
+	b.submit(pushTo("long", "main"))
+	require.False(t, resolve("long", b.term.epoch).Running)
+	b.pass(time.Minute, "a", "b", "c")
+	require.True(t, resolve("long", b.term.epoch).Running)
+	b.vote(pb.Verdict_ACCEPTED)
+	b.pass(time.Second)
+	require.False(t, resolve("long", b.term.epoch).Running, "the disks may be full")
+	b.pass(time.Minute, "b", "c")
+	require.True(t, resolve("long", b.term.epoch).Running)
+	require.True(t, resolve("earlier", &pb.Epoch{}).Running, "its fence waits for that entry")
 }

@@ -171,6 +171,9 @@ func (p *poll) stillRunning(node string) {
 	}
 }
 
+// isRunning reports whether a member has lately said that its run is getting further.
+func (p *poll) isRunning(now time.Time) bool { return now.Sub(p.runningAt) <= runningLasts }
+
 // outlasted reports whether a run has been given all the time that it may have.
 func (p *poll) outlasted() bool {
 	return !p.runningSince.IsZero() && p.term.env.Now().Sub(p.runningSince) >= maxRunning
@@ -209,7 +212,7 @@ func (p *poll) late() {
 			return
 		}
 	}
-	if p.resend > stuckAfter && now.Sub(p.runningAt) > runningLasts {
+	if p.resend > stuckAfter && !p.isRunning(now) {
 		p.giveWay()
 	}
 	p.awaitBetterAcks()

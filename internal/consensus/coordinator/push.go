@@ -41,6 +41,8 @@ type push struct {
 	// hadTurn is set once its turn has come.
 	hadTurn bool
 	stage   stage
+	// ballot is the last that it was in.
+	ballot *ballot
 }
 
 // stage is how far a push has come.

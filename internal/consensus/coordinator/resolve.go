@@ -18,11 +18,11 @@ func (c *Coordinator) resolve(req request) {
 	}
 	r := t.repo(req.Repo)
 	sameEpoch := protocol.CompareEpochs(asked.Epoch, t.epoch) == 0
+	if p := r.pending[string(asked.Id)]; p != nil || !sameEpoch && !r.fenced && r.awaitsRun(nil) {
+		c.answer(req, nil, &pb.Message_Refusal{Refusal: &pb.Refusal{Why: pb.Why_BUSY, Detail: "the push is in progress", Running: r.awaitsRun(p)}})
+		return
+	}
 	if sameEpoch {
-		if r.pending[string(asked.Id)] != nil {
-			c.refuse(req, pb.Why_BUSY, "the push is in progress")
-			return
-		}
 		if len(t.banned) >= maxBanned {
 			t.end(pb.Why_NOT_COORDINATOR)
 			c.refuse(req, pb.Why_NOT_COORDINATOR, "")
@@ -34,6 +34,14 @@ func (c *Coordinator) resolve(req request) {
 		t.banned[string(asked.Id)] = true
 	}
 	r.wait(waiter{asker: req, met: func() bool { return sameEpoch || r.fenced }, done: func() { r.answerPosition(req) }})
+}
+
+// awaitsRun reports whether a run that is getting further holds up p's ballot or, if p is nil or has its votes, the entry in flight.
+func (r *repo) awaitsRun(p *push) bool {
+	if p != nil && p.stage == voting && p.ballot.winner == nil {
+		return p.ballot.poll.isRunning(r.env.Now())
+	}
+	return r.proposal != nil && r.proposal.poll.isRunning(r.env.Now())
 }
 
 // advance commits up to a position that some replica has recorded, so that

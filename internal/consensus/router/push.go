@@ -71,8 +71,12 @@ type submission struct {
 	giveUpAt time.Time
 	// pausedBefore is for how long this process had been paused, in all, when it was sent.
 	pausedBefore time.Duration
-	resolving    bool
-	closed       bool
+	// running is the coordinator's last word on whether the replicas' run is getting further.
+	running bool
+	// lackedMajority is set if its coordinator gave up for want of one, and not for a successor.
+	lackedMajority bool
+	resolving      bool
+	closed         bool
 }
 
 // Push applies push at most once, and calls done with its answer.
@@ -145,6 +149,8 @@ func (p *pendingPush) attempt() {
 		switch left := p.deadline.Sub(p.client.now()); {
 		case p.last != nil && p.reopened():
 			p.last.unknown(errReopened)
+		case left <= 0 && r != nil && p.last != nil && !p.last.lackedMajority && !p.client.isUnwell(p.group.id):
+			p.refuse(p.client.timedOut(p.group.id, errInterrupted))
 		case left <= 0:
 			p.refuse(p.client.timedOut(p.group.id, errNoMajority))
 		case r == nil:
@@ -178,7 +184,9 @@ func (p *pendingPush) submit(r *route, timeout time.Duration) {
 
 // heard takes the coordinator's own answer to the submission.
 func (s *submission) heard(m *pb.Message) {
-	switch refusal := m.GetRefusal(); refusal.GetWhy() {
+	refusal := m.GetRefusal()
+	s.lackedMajority = refusal.GetWhy() == pb.Why_NO_QUORUM || refusal.GetWhy() == pb.Why_UNCERTAIN && m.Epoch == nil
+	switch refusal.GetWhy() {
 	case pb.Why_WHY_NONE:
 		s.decided(m.GetResult())
 	case pb.Why_UNCERTAIN:
@@ -216,12 +224,17 @@ func (s *submission) close() {
 	s.client.calls.Close(&s.call)
 }
 
-// void follows proof that the submission never applied and never will. A push that was still being run when
-// its time was up gets enough to be submitted again, once, so that a change of coordinator does not pass for a lost quorum.
+// void follows proof that the submission never applied and never will. If its run was getting further, the push's time starts again:
+// a loaded group can change coordinators several times in one long run. Any other that a coordinator has kept
+// past its deadline is submitted only once more, as the replicas may be unable to record it.
 func (s *submission) void() {
 	s.close()
-	if p := s.push; p.overran && !p.reprieved {
-		p.reprieved, p.deadline = true, s.client.now().Add(overrunGrace)
+	switch p, now := s.push, s.client.now(); {
+	case now.After(p.limit):
+	case s.running:
+		p.overran, p.deadline = false, now.Add(protocol.TimeoutOf(p.push))
+	case p.overran && !p.reprieved:
+		p.reprieved, p.deadline = true, now.Add(overrunGrace)
 	}
 	s.push.later(s.push.attempt)
 }

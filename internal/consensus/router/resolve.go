@@ -27,10 +27,14 @@ func (s *submission) resolve() {
 		return
 	}
 	if s.client.now().After(s.push.limit) {
-		s.unknown(noQuorum("the replicas are still at work on the push"))
+		s.unknown(errOverrun)
 		return
 	}
 	s.push.noteLate()
+	// Sound replicas may take all of a large push's time to record and publish it, and can tell nothing meanwhile.
+	if soonest := s.client.now().Add(resolveTimeout); soonest.Before(s.push.deadline) && !s.client.isUnwell(s.push.group.id) {
+		s.giveUpAt = soonest
+	}
 	excused := s.client.isQueued(s.push.group.id) || s.push.group.awaitsFailover() || s.client.awaitsDoubling()
 	if overdue := s.client.now().Sub(s.giveUpAt); overdue > queueGrace || overdue > 0 && !excused {
 		s.unknown(noQuorum("the replicas stopped answering while the push was in flight"))
@@ -48,7 +52,7 @@ func (s *submission) resolve() {
 			case answer.GetFenced() != nil:
 				s.find(answer.GetFenced().Position)
 			case answer.GetRefusal().GetWhy() == pb.Why_BUSY:
-				s.giveUpAt = s.client.now().Add(resolveTimeout)
+				s.giveUpAt, s.running = s.client.now().Add(resolveTimeout), answer.GetRefusal().Running
 				s.push.overran = s.push.overran || s.client.now().After(s.push.deadline)
 				s.client.env.After(suspectAfter/2, s.resolve)
 			default:

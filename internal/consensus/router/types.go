@@ -155,10 +155,12 @@ var (
 	// ErrNoAnswer says that a node is down or silent.
 	ErrNoAnswer = errors.New("the node is not answering")
 	// ErrNoQuorum is in every failure for want of a majority of a repository's replicas.
-	ErrNoQuorum   = errors.New("no quorum")
-	errNoMajority = noQuorum("a majority of this repository's replicas is not answering; try again later")
-	errReopened   = noQuorum("the repository was reopened from a survivor while the push was in flight")
-	errBacklog    = fmt.Errorf("%w: this repository's nodes have more work than they can do now; try again shortly", admission.ErrBusy)
+	ErrNoQuorum    = errors.New("no quorum")
+	errNoMajority  = noQuorum("a majority of this repository's replicas is not answering; try again later")
+	errReopened    = noQuorum("the repository was reopened from a survivor while the push was in flight")
+	errBacklog     = fmt.Errorf("%w: this repository's nodes have more work than they can do now; try again shortly", admission.ErrBusy)
+	errInterrupted = fmt.Errorf("%w: the repository's coordinator kept changing during the push; try again shortly", admission.ErrBusy)
+	errOverrun     = fmt.Errorf("%w: the replicas are still at work on the push", admission.ErrBusy)
 	// ErrReopened says that a read began before a reopening or a handover, and ended after it.
 	ErrReopened = noQuorum("the repository's group was reopened during the request; try again")
 	// ErrUnsupported says that every replica that is up runs a version that is too old for the read.

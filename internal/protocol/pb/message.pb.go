@@ -1046,7 +1046,9 @@ type Refusal struct {
 	// With ABSTAIN: the replica's word does not count for this coordinator, and may for another (rule 20).
 	Excludes bool `protobuf:"varint,5,opt,name=excludes,proto3" json:"excludes,omitempty"`
 	// With OUTDATED, how often the groups have been doubled, if the asker counts others.
-	Doublings     uint32 `protobuf:"varint,6,opt,name=doublings,proto3" json:"doublings,omitempty"`
+	Doublings uint32 `protobuf:"varint,6,opt,name=doublings,proto3" json:"doublings,omitempty"`
+	// With BUSY, to a resolve: replicas say that the run which it waits for is getting further.
+	Running       bool `protobuf:"varint,7,opt,name=running,proto3" json:"running,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1121,6 +1123,13 @@ func (x *Refusal) GetDoublings() uint32 {
 		return x.Doublings
 	}
 	return 0
+}
+
+func (x *Refusal) GetRunning() bool {
+	if x != nil {
+		return x.Running
+	}
+	return false
 }
 
 // Done is a plain yes.
@@ -4929,14 +4938,15 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\bwithdraw\x18k \x01(\v2\x1a.quorate.protocol.WithdrawH\x00R\bwithdraw\x122\n" +
 	"\x06untold\x18l \x01(\v2\x18.quorate.protocol.UntoldH\x00R\x06untold\x123\n" +
 	"\x06silent\x18\x8e\x01 \x01(\v2\x18.quorate.protocol.MemberH\x00R\x06silentB\x06\n" +
-	"\x04body\"\xd4\x01\n" +
+	"\x04body\"\xee\x01\n" +
 	"\aRefusal\x12'\n" +
 	"\x03why\x18\x01 \x01(\x0e2\x15.quorate.protocol.WhyR\x03why\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x120\n" +
 	"\x06config\x18\x03 \x01(\v2\x18.quorate.protocol.ConfigR\x06config\x12\x1c\n" +
 	"\tunindexed\x18\x04 \x03(\fR\tunindexed\x12\x1a\n" +
 	"\bexcludes\x18\x05 \x01(\bR\bexcludes\x12\x1c\n" +
-	"\tdoublings\x18\x06 \x01(\rR\tdoublings\"\"\n" +
+	"\tdoublings\x18\x06 \x01(\rR\tdoublings\x12\x18\n" +
+	"\arunning\x18\a \x01(\bR\arunning\"\"\n" +
 	"\x04Done\x12\x1a\n" +
 	"\bexcluded\x18\x01 \x03(\tR\bexcluded\"p\n" +
 	"\x05Probe\x12\x1f\n" +

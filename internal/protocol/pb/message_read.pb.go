@@ -675,6 +675,8 @@ func (m *Refusal) ReadFields(r *protoread.Reader) {
 			m.Excludes = r.Varint() != 0
 		case 6:
 			m.Doublings = uint32(r.Varint())
+		case 7:
+			m.Running = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

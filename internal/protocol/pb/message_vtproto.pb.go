@@ -476,6 +476,7 @@ func (m *Refusal) CloneVT() *Refusal {
 	r.Config = m.Config.CloneVT()
 	r.Excludes = m.Excludes
 	r.Doublings = m.Doublings
+	r.Running = m.Running
 	if rhs := m.Unindexed; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -3254,6 +3255,9 @@ func (this *Refusal) EqualVT(that *Refusal) bool {
 		return false
 	}
 	if this.Doublings != that.Doublings {
+		return false
+	}
+	if this.Running != that.Running {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6552,6 +6556,16 @@ func (m *Refusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Running {
+		i--
+		if m.Running {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Doublings != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doublings))
@@ -10881,6 +10895,9 @@ func (m *Refusal) SizeVT() (n int) {
 	}
 	if m.Doublings != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doublings))
+	}
+	if m.Running {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

@@ -11,7 +11,7 @@ import (
 // The failures that an outage may explain. The history checker judges only answers, so any other failure is caught here.
 var (
 	Refused     = regexp.MustCompile(`no quorum|waited too long for its turn`)
-	NoQuorum    = regexp.MustCompile(Refused.String() + `|outcome unknown: the quorum was lost`)
+	NoQuorum    = regexp.MustCompile(Refused.String() + `|outcome unknown: the (replicas have not confirmed|quorum was lost)`)
 	GatewayGone = regexp.MustCompile(`connection refused|connection reset|broken pipe|EOF`)
 )
 
