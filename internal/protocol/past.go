@@ -18,6 +18,9 @@ import (
 // maxPast keeps a copy's entries small. A follower that has missed more resets keeps pushes that did cross.
 const maxPast = 16
 
+// MaxEarlier is how many promotions Origin.Earlier reaches back.
+const MaxEarlier = 4
+
 // Past is the last timelines that led to a state, oldest first.
 type Past []*pb.Ancestor
 

@@ -1,11 +1,16 @@
-# A key that was used before finalizing does not outlast a switch
+# A key that was used before finalizing did not outlast a switch
 
-State: open.
+State: fixed.
 
-**Found by** the independent test of the fixes to copying. Under the previous release, a keyed commit was followed by a switch and a failback, and a retry still got the first answer. After `control finalize`, the same retry applied again.
+**Found by** the independent test of the fixes to copying. Under the release of level 8, a keyed commit was followed by a switch and a failback, and a retry still got the first answer. After `control finalize`, the same retry applied again.
 
-**Cause.** A key now answers only if the repository's past includes its write. The previous release recorded no past, and carried no keys.
+**Cause.** From level 9, a key answers only if the repository's past includes its write. The release of level 8 recorded no past.
 
-**Not fixed.** Honouring such keys would bring back [a success for a write that was lost](regions-failback-key-answers-lost-write.md), as a replica cannot tell the two cases apart. It ends 24 hours after finalizing.
+**Fix.** From level 10, a key from level 8 also answers if the replica's own history shows that its write crossed. The first copy after the write names the position or the digest
+from which the successor went on, and the present state must still descend from that. It is the proof by which that release spared an unsent fork.
 
-**Test.** `TestAKeyOutlastsAFailbackByAnEarlierRelease`, which is expected to fail.
+**Wrong guess.** That a replica cannot tell this from [a write that was lost](regions-failback-key-answers-lost-write.md). The state cannot, but the entries can.
+
+**Cost.** Such a retry reads the entries from its first write to the switch.
+
+**Tests.** `TestAKeyOutlastsAFailbackByAnEarlierRelease`.

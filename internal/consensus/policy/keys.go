@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 
 	"quorate/internal/protocol"
@@ -33,20 +34,63 @@ func KeptFromMs(entry *pb.Entry) int64 {
 	return from
 }
 
+// History is the entries that led to a state.
+type History interface {
+	Entries(after uint64, each func(*pb.Entry) bool) error
+}
+
 // Repeat answers a push whose key was last used by first, at position. It
 // returns nil if first is nil, or if the key has ended and the push is a new one.
-func Repeat(state *pb.State, push *pb.Push, first *pb.Voted, position uint64) *pb.Outcome {
-	switch {
-	case first == nil || position < state.Born && !outlivesUndelete(state, push, first.Push) ||
-		earliestMs(push)-latestMs(first.Push) > protocol.KeyLifetime.Milliseconds():
-		return nil
-	case push.Rules.GetVersion() >= protocol.ProofsLevel && !protocol.IsInHistory(state, first, position):
-		return nil // A switch of regions has taken the write back, or came before it had crossed.
-	case !sameRequest(first.Push, push):
-		return reject(pb.Verdict_INVALID, "", "the idempotency key was used for another request")
-	default:
-		return &pb.Outcome{Verdict: pb.Verdict_REPEATED, First: first.Outcome, FirstPosition: position, FirstShown: first.CarriedFrom.GetPosition()}
+func Repeat(state *pb.State, history History, push *pb.Push, first *pb.Voted, position uint64) (*pb.Outcome, error) {
+	if first == nil || position < state.Born && !outlivesUndelete(state, push, first.Push) ||
+		earliestMs(push)-latestMs(first.Push) > protocol.KeyLifetime.Milliseconds() {
+		return nil, nil
 	}
+	if kept, err := outlivesSwitches(state, history, push, first, position); !kept || err != nil {
+		return nil, err
+	}
+	if !sameRequest(first.Push, push) {
+		return reject(pb.Verdict_INVALID, "", "the idempotency key was used for another request"), nil
+	}
+	return &pb.Outcome{Verdict: pb.Verdict_REPEATED, First: first.Outcome, FirstPosition: position, FirstShown: first.CarriedFrom.GetPosition()}, nil
+}
+
+// outlivesSwitches reports false if a switch of regions has taken the first write back, or came before it had crossed.
+func outlivesSwitches(state *pb.State, history History, push *pb.Push, first *pb.Voted, position uint64) (bool, error) {
+	switch version := push.Rules.GetVersion(); {
+	case version < protocol.ProofsLevel || protocol.IsInHistory(state, first, position):
+		return true, nil
+	case version < protocol.TenthLevel || first.CarriedFrom != nil || first.Push.Rules.GetVersion() >= protocol.ProofsLevel:
+		return false, nil
+	}
+	return crossedWithoutPast(state, history, position)
+}
+
+// crossedWithoutPast reports whether one of this cluster's entries outlived a switch that recorded no past, as none did before ProofsLevel.
+// The first whole copy after the entry shows where the successor went on: by its position or, once that has jumped, by its digest.
+func crossedWithoutPast(state *pb.State, history History, position uint64) (bool, error) {
+	var from, through uint64
+	var copied *pb.Origin
+	digests := map[uint64]bool{}
+	err := history.Entries(position-1, func(e *pb.Entry) bool {
+		if len(e.Pushes) > 0 && e.Pushes[0].Outcome.Meta.GetOrigin().GetFollows() {
+			copied = e.Pushes[0].Outcome.Meta.Origin
+		} else if copied == nil {
+			through = uint64(protocol.ShownAt(state, e.Position))
+			from, digests[protocol.ShortID(e.Digest)] = cmp.Or(from, through), true
+		}
+		return len(copied.GetDigest()) == 0
+	})
+	if err != nil || len(copied.GetDigest()) == 0 || copied.Shown < from {
+		return false, err
+	}
+	crossed := protocol.ShortID(copied.Digest)
+	if copied.Shown > through && len(copied.Earlier) > 0 {
+		crossed = copied.Earlier[0]
+	}
+	now := state.Meta.GetOrigin() // A third region may have gone on without that successor.
+	handedDown := protocol.ShortID(now.GetDigest()) == crossed || slices.Contains(now.GetEarlier(), crossed) || len(now.GetEarlier()) == protocol.MaxEarlier
+	return digests[crossed] && handedDown, nil
 }
 
 // outlivesUndelete reports whether first, which is from an earlier generation, was made to the contents that the repository

@@ -158,7 +158,8 @@ func TestOneWrongClockEndsNoKey(t *testing.T) {
 			return push
 		}
 		first := &pb.Voted{Push: at(test.first), Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED}}
-		o := policy.Repeat(&pb.State{}, at(test.retry), first, 1)
+		o, err := policy.Repeat(&pb.State{}, nil, at(test.retry), first, 1)
+		require.NoError(t, err)
 		require.Equal(t, test.repeated, o.GetVerdict() == pb.Verdict_REPEATED, name)
 		require.Equal(t, nowMs, policy.KeptFromMs(&pb.Entry{TimeMs: nowMs + test.first[1], Pushes: []*pb.Voted{first}}), name)
 	}
@@ -173,7 +174,11 @@ func TestOneSlowClockDoesNotAgeAnEntry(t *testing.T) {
 
 func TestAKeyIsForOneRequestWhateverTheToken(t *testing.T) {
 	first := &pb.Voted{Push: pushOf(pb.Op_OP_UPDATE, 1, "refs/heads/main a b")}
-	verdict := func(push *pb.Push) pb.Verdict { return policy.Repeat(&pb.State{}, push, first, 1).Verdict }
+	verdict := func(push *pb.Push) pb.Verdict {
+		o, err := policy.Repeat(&pb.State{}, nil, push, first, 1)
+		require.NoError(t, err)
+		return o.Verdict
+	}
 	require.Equal(t, pb.Verdict_REPEATED, verdict(pushOf(pb.Op_OP_PUSH, 2, "refs/heads/main a b")))
 	require.Equal(t, pb.Verdict_INVALID, verdict(pushOf(pb.Op_OP_PUSH, 1, "refs/heads/main a b")))
 	require.Equal(t, pb.Verdict_INVALID, verdict(pushOf(pb.Op_OP_UPDATE, 2, "refs/heads/main a c")))

@@ -179,7 +179,7 @@ func (e *evaluator) repeated(push *pb.Push) (*pb.Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	return policy.Repeat(e.state, push, first, position), nil
+	return policy.Repeat(e.state, e.view, push, first, position)
 }
 
 // land replays a push on its branch, as earlier landings of the chain left it.

@@ -3,7 +3,7 @@ package region
 import (
 	"bytes"
 	"context"
-	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +13,6 @@ import (
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
-	"quorate/internal/tools/knownissue"
 )
 
 func applied(s *pb.State, push *pb.Push) *pb.State {
@@ -182,14 +181,40 @@ func TestACarriedKeyCountsOnlyWhileTheHistoryHasItsWrite(t *testing.T) {
 	require.False(t, counts(2), "the primary has another write there")
 }
 
+// entries is a policy.History.
+type entries []*pb.Entry
+
+func (all entries) Entries(after uint64, each func(*pb.Entry) bool) error {
+	slices.Values(all[after:])(each)
+	return nil
+}
+
 func TestAKeyOutlastsAFailbackByAnEarlierRelease(t *testing.T) {
-	state := adoptedIn(pushed(created(nil, 2), "one"), 3)
-	push := &pb.Push{Key: "key", Rules: &pb.Rules{Version: protocol.ProofsLevel}}
-	require.NotNil(t, policy.Repeat(state, push, &pb.Voted{Push: push}, 2))
-	state.Meta.Origin.Past = nil
-	var forgotten error
-	if policy.Repeat(state, push, &pb.Voted{Push: push}, 2) == nil {
-		forgotten = errors.New("the key counts as unused")
+	before := pushed(created(nil, 2), "before")
+	keyed := pushed(before, "keyed")
+	later := pushed(keyed, "later")
+	goesOn := func(from *pb.State) *pb.State { return pushed(adoptedIn(copyAt("west", "east", from, 1), 2), "x") }
+	for name, c := range map[string]struct {
+		copies  []*pb.State
+		answers bool
+	}{
+		"all crossed":                    {[]*pb.State{goesOn(later)}, true},
+		"only a later write was lost":    {[]*pb.State{goesOn(keyed)}, true},
+		"the successor never wrote":      {[]*pb.State{copyAt("west", "east", keyed, 1)}, true},
+		"lost":                           {[]*pb.State{goesOn(before)}, false},
+		"lost, and the successor rested": {[]*pb.State{copyAt("west", "east", before, 1)}, false},
+		"lost by a third region":         {[]*pb.State{goesOn(later), goesOn(before)}, false},
+	} {
+		state, history := later, entries{{}, {}, {Position: 3, Digest: keyed.Digest}, {Position: 4, Digest: later.Digest}}
+		for _, source := range c.copies {
+			meta := copyAt("east", "west", source, 2).Meta
+			meta.Origin.Past = nil
+			state = applied(state, &pb.Push{Meta: meta})
+			history = append(history, &pb.Entry{Position: state.Position, Pushes: []*pb.Voted{{Outcome: &pb.Outcome{Meta: meta}}}})
+		}
+		at := func(level uint32) *pb.Push { return &pb.Push{Key: "key", Rules: &pb.Rules{Version: level}} }
+		outcome, err := policy.Repeat(adoptedIn(state, 3), history, at(protocol.TenthLevel), &pb.Voted{Push: at(protocol.RegionsLevel)}, 3)
+		require.NoError(t, err)
+		require.Equal(t, c.answers, outcome.GetVerdict() == pb.Verdict_REPEATED, name)
 	}
-	knownissue.Expect(t, "copy3-upgrade-forgets-keys", "counts as unused", forgotten)
 }

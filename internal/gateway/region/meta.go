@@ -73,10 +73,9 @@ func (c *copying) beforePrune(meta *pb.Meta) *pb.Meta {
 
 // handedDown returns the Origin.Earlier of a copy whose source has an origin.
 func handedDown(source *pb.Origin) []uint64 {
-	const most = 4
 	earlier := source.GetEarlier()
 	if !source.GetFollows() && len(source.GetDigest()) > 0 {
 		earlier = append([]uint64{protocol.ShortID(source.Digest)}, earlier...)
 	}
-	return earlier[:min(len(earlier), most)]
+	return earlier[:min(len(earlier), protocol.MaxEarlier)]
 }
