@@ -57,6 +57,8 @@ type ClientOptions struct {
 	Address func(node string) string
 	// Up, unless nil, reports whether a node is answering heartbeats.
 	Up func(node string) bool
+	// Reachable is nil but in tests, which know whether they have cut a node off. One that they have not is never taken for silent.
+	Reachable func(node string) bool
 	// MaxRedial, unless zero, replaces maxRedial.
 	MaxRedial time.Duration
 	// KeepAlive ends even unwatched calls once their node has been silent for keepAliveAfter, and then misses a ping.
@@ -81,7 +83,7 @@ type connection struct {
 }
 
 // ping lets one answer do for all the calls that share the connection.
-func (c *connection) ping(ctx context.Context, empty *streamspb.Empty, _ ...grpc.CallOption) (*streamspb.Empty, error) {
+func (c *connection) ping(ctx context.Context, empty *streamspb.Empty) (*streamspb.Empty, error) {
 	if time.Since(time.UnixMilli(c.pongMs.Load())).Abs() < PingTimeout/8 {
 		return empty, nil
 	}
@@ -140,7 +142,13 @@ func (c *Client) Open(ctx context.Context, node string, window Window) (*Session
 	}
 	s := &Session{node: node, Conn: conn}
 	s.Ctx, s.Cancel = context.WithCancelCause(ctx)
-	Watch(s.Ctx, conn.ping, PingTimeout, func() {
+	ping := func(ctx context.Context, empty *streamspb.Empty, _ ...grpc.CallOption) (*streamspb.Empty, error) {
+		if c.opts.Reachable != nil && c.opts.Reachable(node) {
+			return empty, nil
+		}
+		return conn.ping(ctx, empty)
+	}
+	Watch(s.Ctx, ping, PingTimeout, func() {
 		s.Cancel(ErrSilent)
 		c.disconnect(to, conn)
 	})

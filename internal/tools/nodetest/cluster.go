@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -68,6 +69,7 @@ type Node struct {
 	Stalled atomic.Bool
 	// The node stops sending, without closing anything, once Sent reaches Allowance.
 	Sent, Allowance atomic.Int64
+	wasCut          atomic.Bool
 }
 
 // Damaged implements views.Replica.
@@ -100,6 +102,7 @@ type meteredConn struct {
 func (c *meteredConn) Write(p []byte) (int, error) {
 	if c.cut.Load() || c.node.Sent.Load() >= c.node.Allowance.Load() {
 		c.cut.Store(true)
+		c.node.wasCut.Store(true)
 		return len(p), nil
 	}
 	c.node.Sent.Add(int64(len(p)))
@@ -111,8 +114,11 @@ func New(t *testing.T, format git.Format, serve func(*Node) streams.Service) *Cl
 	c := &Cluster{T: t, Work: gittest.New(t, format), Config: &pb.Config{}}
 	ca := authtest.NewCA(t)
 	var addresses sync.Map
+	reachable := func(name string) bool {
+		return !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.Name == name && n.wasCut.Load() })
+	}
 	client := func(name string, role auth.Role) *streams.Client {
-		client := streams.NewClient(streams.ClientOptions{TLS: ca.TLS(name, role), Address: func(node string) string {
+		client := streams.NewClient(streams.ClientOptions{TLS: ca.TLS(name, role), Reachable: reachable, Address: func(node string) string {
 			address, _ := addresses.Load(node)
 			return address.(string)
 		}})
