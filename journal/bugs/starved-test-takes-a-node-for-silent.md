@@ -13,4 +13,6 @@ CI's log does not name the lost attempt's error, so this rests on the equal symp
 
 **Fix.** In the tests of services, only a node that the test has cut off is pinged. That covers every test which counts attempts or expects one replica's answer.
 
+**Afterwards** the loop passed with stops of 0.3 and 0.7 s. With 1.1 s one read took over 50 s and still lost an attempt, presumably to gRPC's keep-alive of 15 s.
+
 **Cost.** None. The programs are unchanged.
