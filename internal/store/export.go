@@ -56,7 +56,7 @@ func Export(dir, repo, out string) (Exported, error) {
 	if err := v.downTo(space.None).layOut(out, v.writeRefs, copyFile); err != nil {
 		return Exported{}, err
 	}
-	if err := renamePacks(out, v.state.format()); err != nil {
+	if err := s.tidyPacks(out, v.state.format()); err != nil {
 		return Exported{}, err
 	}
 	if protocol.IsFork(v.state.meta()) { // Even without links, as a repair may have brought a relative's object as a delta's base.
@@ -104,8 +104,9 @@ func (s *Store) dropUnreached(dir string) error {
 	return stock.Run(stock.Git{Dir: dir}.Command(s.ctx, "repack", "-a", "-d", "--quiet"))
 }
 
-// renamePacks names each pack by its checksum, as Git does. Git's maintenance never removes one with a shorter name.
-func renamePacks(dir string, format git.Format) error {
+// tidyPacks puts each pack's bases before their deltas, and names it by its checksum as Git does.
+// Git's maintenance never removes one with a shorter name.
+func (s *Store) tidyPacks(dir string, format git.Format) error {
 	folder := filepath.Join(dir, "objects", "pack")
 	files, err := os.ReadDir(folder)
 	if err != nil {
@@ -117,6 +118,9 @@ func renamePacks(dir string, format git.Format) error {
 			continue
 		}
 		base := filepath.Join(folder, name)
+		if err := s.putBasesFirst(base, format); err != nil && !errors.Is(err, git.ErrDamaged) { // A damaged one stays as it is, and is reported later.
+			return err
+		}
 		p, err := pack.Open(base+objects.PackExt, format)
 		if err != nil {
 			return err
@@ -128,4 +132,34 @@ func renamePacks(dir string, format git.Format) error {
 		}
 	}
 	return nil
+}
+
+// putBasesFirst writes an exported pack again if a delta comes before its base, as in that of a large push.
+func (s *Store) putBasesFirst(base string, format git.Format) error {
+	p, err := pack.Open(base+objects.PackExt, format)
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	if late, err := p.HasLateBase(); !late {
+		return err
+	}
+	ids, err := p.IDs()
+	if err != nil {
+		return err
+	}
+	scratch, err := os.MkdirTemp(filepath.Dir(base), "tmp-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	source := &pack.Source{ObjectFormat: format, Files: []*pack.File{p}, Cache: pack.NewCache(privateCacheBytes), Scratch: pack.Scratch{Dir: scratch}}
+	made := filepath.Join(scratch, "pack")
+	if err := objects.WritePack(s.disk, made, source, ids); err != nil {
+		return err
+	}
+	if err := objects.Link(base, base, func(old, _ string) error { return os.Remove(old) }); err != nil {
+		return err
+	}
+	return objects.Link(made, base, os.Rename)
 }
