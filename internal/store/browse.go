@@ -58,10 +58,9 @@ func (v *View) browsable(seeHidden bool) *browse.Repo {
 	repo := &browse.Repo{
 		Source: v.source(), Refs: v, Head: v.state.headBranch, StoresUnreadable: protocol.StoresUnreadable(v.state.meta()),
 		Cache: v.s.browsing, Name: fmt.Sprint(v.r.name, " ", v.state.storageID(), " ", graphFile),
-		CommitGraph:   func() []byte { return v.readCommitGraph(graphFile) },
-		SharedGitDir:  v.sharedGitDir,
-		VerifyIndexes: func() error { return v.state.published().VerifyIndexes() },
-		VerifyPacks:   v.VerifyPacks,
+		CommitGraph:  func() []byte { return v.readCommitGraph(graphFile) },
+		SharedGitDir: v.sharedGitDir,
+		VerifyPacks:  v.VerifyPacks,
 		GitDir: func() (string, browse.Dir, error) {
 			dir, err := v.GitDirOfObjects()
 			if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,16 +14,19 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/fetch"
 	"quorate/internal/git/gittest"
+	"quorate/internal/git/pack"
 	"quorate/internal/protocol/pb"
 )
 
 // flipKind makes a commit's entry in demo's one pack a blob's.
-func flipKind(n *node, id git.ID) {
+func flipKind(n *node, id git.ID) { alterEntry(n, id, func(entry []byte) { entry[0] ^= 0x20 }) }
+
+func alterEntry(n *node, id git.ID, alter func(entry []byte)) {
 	const idsAt, idBytes = 8 + 256*4, 20
 	index, path := must(os.ReadFile(n.glob("packs/*/*.idx")[0])), n.glob("packs/*/*.pack")[0]
 	count, number := int(binary.BigEndian.Uint32(index[idsAt-4:])), bytes.Index(index[idsAt:], id.Bytes())/idBytes
 	data := must(os.ReadFile(path))
-	data[binary.BigEndian.Uint32(index[idsAt+count*(idBytes+4)+4*number:])] ^= 0x20
+	alter(data[binary.BigEndian.Uint32(index[idsAt+count*(idBytes+4)+4*number:]):])
 	require.NoError(n.t, os.WriteFile(path, data, 0o600))
 }
 
@@ -35,44 +39,24 @@ func TestDamageThatAReadCouldPassOverIsReported(t *testing.T) {
 		client.Commit("more", "text", fmt.Sprint("a line\n", i, "\n"))
 	}
 	tip, older, text, other := client.ID("main"), client.ID("main~2"), client.ID("main:text"), client.ID("main:many/1")
-	ask := func(q *pb.Browse, path string, revs ...string) func(*View) error {
-		q.Path, q.Limit = []byte(path), 10
-		for _, rev := range revs {
-			q.Revs = append(q.Revs, []byte(rev))
-		}
-		return func(v *View) error {
-			answer, err := v.BrowseLarge(v.s.ctx, q)
-			if err != nil {
-				return err
-			}
-			defer answer.Close()
-			if answer.Body != nil {
-				return answer.Body(v.s.ctx, io.Discard)
-			}
-			if answer.Failure != pb.Browsed_NONE {
-				return fmt.Errorf("refused: %s", answer.Reason)
-			}
-			return nil
-		}
-	}
 	kindOf := func(id git.ID) func(*node) { return func(n *node) { flipKind(n, id) } }
 	tipsID := func(n *node) { flip(n.t, n.glob("packs/*/*.idx")[0], at(string(tip.Bytes()[10:]))) }
-	refs := ask(&pb.Browse{What: &pb.Browse_Refs_{Refs: &pb.Browse_Refs{}}}, "")
+	refs := askLarge(&pb.Browse{What: &pb.Browse_Refs_{Refs: &pb.Browse_Refs{}}}, "")
 	for name, test := range map[string]struct {
 		read   func(*View) error
 		damage func(*node)
 		// warm has the read done once before the damage.
 		warm bool
 	}{
-		"a file by its commit's id": {ask(&pb.Browse{What: &pb.Browse_Raw_{}}, "version", root.String()), kindOf(tip), false},
+		"a file by its commit's id": {askLarge(&pb.Browse{What: &pb.Browse_Raw_{}}, "version", root.String()), kindOf(tip), false},
 		"references, by a kind":     {refs, kindOf(tip), false},
 		"references, by an id":      {refs, tipsID, false},
-		"blame":                     {ask(&pb.Browse{What: &pb.Browse_Blame_{}}, "text", "main"), kindOf(older), true},
+		"blame":                     {askLarge(&pb.Browse{What: &pb.Browse_Blame_{}}, "text", "main"), kindOf(older), true},
 		"an archive": {
-			ask(&pb.Browse{What: &pb.Browse_Archive_{Archive: &pb.Browse_Archive{Format: "tar"}}}, "version", "main"), kindOf(older), true,
+			askLarge(&pb.Browse{What: &pb.Browse_Archive_{Archive: &pb.Browse_Archive{Format: "tar"}}}, "version", "main"), kindOf(older), true,
 		},
 		"a patch": {
-			ask(&pb.Browse{What: &pb.Browse_Compare_{Compare: &pb.Browse_Compare{Patches: true}}}, "", "main"),
+			askLarge(&pb.Browse{What: &pb.Browse_Compare_{Compare: &pb.Browse_Compare{Patches: true}}}, "", "main"),
 			func(n *node) { gittest.Misdirect(n.t, n.glob("packs/*/*.idx")[0], text, other) }, true,
 		},
 		"a shallow fetch": {func(v *View) error {
@@ -88,6 +72,79 @@ func TestDamageThatAReadCouldPassOverIsReported(t *testing.T) {
 			if test.warm {
 				require.NoError(t, test.read(n.view(demo)))
 			}
+			test.damage(n)
+			require.ErrorIs(t, test.read(n.view(demo)), git.ErrDamaged)
+		})
+	}
+}
+
+func askLarge(q *pb.Browse, path string, revs ...string) func(*View) error {
+	q.Path, q.Limit = []byte(path), 10
+	for _, rev := range revs {
+		q.Revs = append(q.Revs, []byte(rev))
+	}
+	return func(v *View) error {
+		answer, err := v.BrowseLarge(v.s.ctx, q)
+		if err != nil {
+			return err
+		}
+		defer answer.Close()
+		if answer.Body != nil {
+			return answer.Body(v.s.ctx, io.Discard)
+		}
+		if answer.Failure != pb.Browsed_NONE {
+			return fmt.Errorf("refused: %s", answer.Reason)
+		}
+		return nil
+	}
+}
+
+func TestAnEntryThatBecomesAnotherValidOneMisleadsNoRead(t *testing.T) {
+	t.Parallel()
+	client := gittest.New(t, git.SHA1)
+	lines := func(word string) string { return strings.Repeat(word+" line\n", 20) }
+	client.Commit("root", "large", noise(8<<20), "base", lines("right"), "decoy", lines("wrong"), "old", lines("moved"))
+	client.Git("mv", "old", "new")
+	client.Commit("rename", "new", lines("moved")+"more\n")
+	tip := client.Commit("delta", "text", lines("right")+"more\n")
+	text, base, decoy, old := client.ID("main:text"), client.ID("main:base"), client.ID("main:decoy"), client.ID("main~2:old")
+
+	// Only text is a delta, and it names its base by id.
+	var others []string
+	for line := range strings.Lines(client.Git("rev-list", "--objects", "--no-object-names", "main") + "\n") {
+		if !strings.HasPrefix(line, text.String()) {
+			others = append(others, line)
+		}
+	}
+	whole := client.Pipe([]byte(strings.Join(others, "")), "pack-objects", "--stdout", "--window=0", "--compression=0")
+	delta := append([]byte{0xdc, 1, 0xe1, 1, 0x90, 220, 5}, "more\n"...) // Sizes of 220 and 225, a copy of all, and five new bytes.
+	data := append(pack.AppendHeader(nil, len(others)+1), whole[pack.HeaderBytes:len(whole)-git.SHA1.Size()]...)
+	data = append(pack.AppendEntry(data, git.None, base, uint64(len(delta))), pack.Deflate(delta)...)
+	sum := git.SHA1.Checksum()
+	sum.Write(data)
+	data = sum.Sum(data)
+
+	otherBase := func(n *node) { alterEntry(n, text, func(entry []byte) { copy(entry[1:], decoy.Bytes()) }) }
+	otherSize := func(n *node) { alterEntry(n, old, func(entry []byte) { entry[1] ^= 0x40 }) }
+	patchOf := func(rev string) func(*View) error {
+		return askLarge(&pb.Browse{What: &pb.Browse_Compare_{Compare: &pb.Browse_Compare{Patches: true}}}, "", client.ID(rev).String())
+	}
+	for name, test := range map[string]struct {
+		read   func(*View) error
+		damage func(*node)
+	}{
+		"a patch":             {patchOf("main"), otherBase},
+		"an archive":          {askLarge(&pb.Browse{What: &pb.Browse_Archive_{Archive: &pb.Browse_Archive{Format: "tar"}}}, "text", "main"), otherBase},
+		"a rename in a patch": {patchOf("main~"), otherSize},
+		"a rename in a blame": {askLarge(&pb.Browse{What: &pb.Browse_Blame_{}}, "new", "main"), otherSize},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNode(t, Options{})
+			n.create(demo, git.SHA1)
+			n.stage(demo, tip, data).commit()
+			n.restart()
+			flip(t, n.glob("packs/*/*.pack")[0], middle)
+			require.NoError(t, test.read(n.view(demo)), "it does not hash all of a large pack")
 			test.damage(n)
 			require.ErrorIs(t, test.read(n.view(demo)), git.ErrDamaged)
 		})

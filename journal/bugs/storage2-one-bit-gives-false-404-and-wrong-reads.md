@@ -14,6 +14,6 @@ The indexes are checked again after Git has read them. An archive with `export-s
 
 **Cost.** A read that runs Git hashes the indexes, and such an archive the packs, unless they have over 32 MiB and passed lately. A read of which Git complains always hashes both.
 
-**What remains.** Git does not hash files. So damage that turns a pack's entry into another valid one, or hits a large index that passed lately, can still mislead a patch, a blame, an archive or a dry run. It cannot reach a commit.
+**What remained.** [Damage that Git does not notice](valid-looking-damage-misleads-git.md).
 
 **Test.** `TestDamageThatAReadCouldPassOverIsReported`.

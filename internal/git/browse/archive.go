@@ -103,10 +103,13 @@ func (r *reader) prepareArchive(rev object, p path, question *pb.Browse) error {
 func (r *reader) writeArchive(ctx context.Context, g stock.Git, args []string, w io.Writer) error {
 	ctx, cancel := jobs.WithTimeout(ctx, ArchiveTimeout)
 	defer cancel()
-	cmd := g.Command(ctx, args...)
-	cmd.Stdout = &bounded{w, MaxArchiveBytes}
+	cmd, out := r.traced(g.Command(ctx, args...)), &bounded{w, MaxArchiveBytes}
+	cmd.Stdout = out
 	err := stock.RunNice(cmd)
-	return cmp.Or(r.heedComplaints(ctx, cmd), err)
+	if cmd.Complained || MaxArchiveBytes-out.room > bigFileBytes { // Git believes the size of a file that it streams.
+		return cmp.Or(r.verifyFiles(ctx), err)
+	}
+	return r.unlessMisled(ctx, err)
 }
 
 type bounded struct {

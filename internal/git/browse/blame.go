@@ -49,6 +49,15 @@ func (r *reader) blame(rev object, p path, page page) error {
 	if err != nil {
 		return err
 	}
+	verified := git.IDSet{}
+	for _, run := range b.runs {
+		if _, done := verified[run.commit]; !done {
+			verified[run.commit] = struct{}{}
+			if err := r.verifyOrigin(run.commit, run.OriginalPath); err != nil {
+				return err
+			}
+		}
+	}
 	return r.listRuns(joinRuns(b.runs))
 }
 

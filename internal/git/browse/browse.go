@@ -20,6 +20,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/mailmap"
 	"quorate/internal/git/pack"
+	"quorate/internal/git/stock"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -69,8 +70,8 @@ type Repo struct {
 	GitDir func() (path string, dir Dir, err error)
 	// SharedGitDir is GitDir for reading only. The folder may be older than Source, but has all that needs reach.
 	SharedGitDir func(needs []git.ID) (path string, dir Dir, err error)
-	// VerifyIndexes checks the indexes of Source's packs, and VerifyPacks the packs too. Both trust a recent check of a large file.
-	VerifyIndexes, VerifyPacks func() error
+	// VerifyPacks checks Source's packs and their indexes. It trusts a recent check of a large file.
+	VerifyPacks func() error
 
 	effort Effort
 }
@@ -80,6 +81,8 @@ type Dir interface {
 	io.Closer
 	// VerifyFiles checks all its packs and indexes.
 	VerifyFiles(context.Context) error
+	// VerifyUnpacked checks all its indexes, and at least those entries.
+	VerifyUnpacked(context.Context, *stock.Unpacked) error
 }
 
 // Answer is the answer to a question. It does not depend on its Repo staying open, and must be closed.
@@ -143,6 +146,8 @@ type reader struct {
 	packs Dir
 	// verified says that all the files of packs have been checked.
 	verified bool
+	// unpacked is what Git has read of packs since the last check, or nil if it has not run since.
+	unpacked *stock.Unpacked
 	workTree workTree
 	mailmap  mailmap.Map
 	// listed has the places of the commits in Browsed.Commits, and listedBytes their size.
@@ -201,7 +206,7 @@ func (r *reader) maxSteps() int {
 
 func (r *reader) answer(q *pb.Browse) error {
 	defer r.chargeIndex()
-	err := r.unlessMisled(r.dispatch(q))
+	err := r.unlessMisled(r.ctx, r.dispatch(q))
 	if f, ok := errors.AsType[*failure](err); ok {
 		r.Browsed = &pb.Browsed{Failure: f.kind, Reason: f.reason, Conflicts: f.conflicts, Resolved: r.Resolved}
 		return nil

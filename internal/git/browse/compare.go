@@ -77,9 +77,13 @@ func (r *reader) changedFiles(before, after git.ID) (files []*pb.Browsed_File, e
 	return files, err
 }
 
-// checkChanges refuses two trees that differ in more than Git should be given.
+// checkChanges refuses two trees that differ in more than Git should be given, or in files whose sizes would mislead it.
 func (r *reader) checkChanges(before, after git.ID) error {
-	return (&changeWalk{r: r, each: func([]byte, version, version) error { return nil }}).visit(before, after, nil)
+	candidates, err := r.candidatesBetween(before, after)
+	if err != nil {
+		return err
+	}
+	return r.verifySizes(candidates)
 }
 
 // keepTrees is keepMade for two trees. The caller drops their lengths, even after an error.

@@ -124,12 +124,13 @@ func (f *fixture) open() {
 		}
 		return path, soundDir{}, nil
 	}
-	sound := func() error { return nil }
-	f.repo.VerifyIndexes, f.repo.VerifyPacks = sound, sound
+	f.repo.VerifyPacks = func() error { return nil }
 }
 
 // soundDir has no damage. The store's tests have folders that do.
 type soundDir struct{}
+
+func (soundDir) VerifyUnpacked(context.Context, *stock.Unpacked) error { return nil }
 
 func (soundDir) Close() error                      { return nil }
 func (soundDir) VerifyFiles(context.Context) error { return nil }

@@ -19,6 +19,9 @@ func (r *reader) diff(before, after git.ID, page page, patches bool) error {
 	if err := r.useAttributes(after, before); err != nil {
 		return err
 	}
+	if err := r.checkChanges(before, after); err != nil {
+		return err
+	}
 	if before.IsZero() {
 		before, _ = r.Format().Hash(git.Tree, nil) // Git knows the empty tree without storing it.
 	}
@@ -26,7 +29,7 @@ func (r *reader) diff(before, after git.ID, page page, patches bool) error {
 	if patches {
 		args = append(args, "--patch")
 	}
-	return r.readGit(nil, func(out *bufio.Reader) error {
+	err := r.readGit(nil, func(out *bufio.Reader) error {
 		files, err := r.readRaw(out)
 		if err != nil {
 			return err
@@ -45,6 +48,22 @@ func (r *reader) diff(before, after git.ID, page page, patches bool) error {
 		r.setFiles(files, page)
 		return nil
 	}, append(args, before.String(), after.String())...)
+	if err != nil {
+		return err
+	}
+	return r.verifyBinaries(r.Comparison.Files)
+}
+
+// verifyBinaries checks the files that Git has called binary for their size.
+func (r *reader) verifyBinaries(files []*pb.Browsed_File) (err error) {
+	for _, f := range files {
+		for _, side := range []version{{object{id: git.IDOf(f.OldId)}, f.OldMode}, {object{id: git.IDOf(f.Id)}, f.Mode}} {
+			if err == nil && f.Binary && side.isFile() {
+				_, err = r.sizeOver(side.id, bigFileBytes)
+			}
+		}
+	}
+	return err
 }
 
 // readRaw reads the records of git diff --raw -z, and the NUL that parts them from any patches.

@@ -246,5 +246,5 @@ func (r *reader) listObjects(tips []git.ID, each func(git.ID) (more bool)) error
 		}
 		return lines.Err()
 	}, "rev-list", "--objects", "--no-object-names", "--use-bitmap-index", "--stdin")
-	return lister.unlessMisled(err)
+	return lister.unlessMisled(r.ctx, err)
 }

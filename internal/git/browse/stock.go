@@ -2,12 +2,12 @@ package browse
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"time"
 
@@ -18,6 +18,9 @@ import (
 
 // GitTimeout bounds one run of stock Git, other than for an archive.
 const GitTimeout = time.Minute
+
+// A file of over bigFileBytes is streamed, and is binary to a diff.
+const bigFileBytes = 32 << 20
 
 // git returns a way to run stock Git on the repository's objects. It knows no references but those of showRefs, so none can leak.
 func (r *reader) git() (stock.Git, error) {
@@ -37,12 +40,14 @@ func (r *reader) git() (stock.Git, error) {
 	return stock.Git{
 		// One line of .gitattributes can have Git make gigabytes of a small file.
 		Dir: dir, Env: []string{"GIT_LITERAL_PATHSPECS=1", "GIT_ALLOC_LIMIT=1g"},
-		// A larger file is streamed, and is binary to a diff.
-		Config: []string{"core.fsync=none", "core.bigFileThreshold=32m"},
+		Config: []string{"core.fsync=none", "core.bigFileThreshold=" + strconv.Itoa(bigFileBytes)},
 	}, err
 }
 
 func (r *reader) openDir(open func() (string, Dir, error)) error {
+	if err := r.unlessMisled(r.ctx, nil); err != nil {
+		return err
+	}
 	objects, packs, err := open()
 	if err != nil {
 		return err
@@ -83,7 +88,7 @@ func (r *reader) readGit(input io.Reader, read func(*bufio.Reader) error, args .
 	ctx, cancel := jobs.WithTimeout(r.ctx, GitTimeout)
 	defer cancel()
 	output, printed := io.Pipe()
-	cmd := g.Command(ctx, args...)
+	cmd := r.traced(g.Command(ctx, args...))
 	cmd.Stdin, cmd.Stdout = input, printed
 	if r.gitBytes > 0 {
 		cmd.Limits.MemoryBytes = r.gitBytes + itemBytes*stock.SizeOf(r.dir).Objects
@@ -115,23 +120,4 @@ func (r *reader) readGit(input io.Reader, read func(*bufio.Reader) error, args .
 	default:
 		return running
 	}
-}
-
-// heedComplaints returns an error if damage is why Git reported one. Git may go on without an object that it
-// cannot read, and exit with 0. It also complains of some contents that are just as they were pushed.
-func (r *reader) heedComplaints(ctx context.Context, cmd *stock.Cmd) error {
-	if !cmd.Complained || r.verified {
-		return nil
-	}
-	err := r.packs.VerifyFiles(ctx)
-	r.verified = err == nil
-	return err
-}
-
-// unlessMisled passes on how some work ended, unless Git has read a damaged index for it. A shared folder's were checked some time ago.
-func (r *reader) unlessMisled(err error) error {
-	if r.packs == nil {
-		return err
-	}
-	return cmp.Or(r.repo.VerifyIndexes(), err)
 }

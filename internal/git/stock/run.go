@@ -28,6 +28,8 @@ type Cmd struct {
 	Limits Limits
 	// Complained says, after the run, that Git printed an error. Its status may be 0 even so.
 	Complained bool
+	// Unpacked, unless nil, gains the entries that Git unpacks.
+	Unpacked *Unpacked
 	// ctx, unless nil, may have a job, which the process then belongs to.
 	ctx context.Context
 }
@@ -72,6 +74,13 @@ func (c *Cmd) execute(nice bool, stderr *tail) error {
 			return finish(err)
 		}
 		outputs, *to = append(outputs, o), o.gitsEnd
+	}
+	if c.Unpacked != nil {
+		o, err := newOutput(c.Unpacked)
+		if err != nil {
+			return finish(err)
+		}
+		outputs, c.ExtraFiles, c.Env = append(outputs, o), []*os.File{o.gitsEnd}, append(c.Env, "GIT_TRACE_PACK_ACCESS=3", "GIT_TRACE_BARE=1")
 	}
 	if err := c.Start(); err != nil {
 		return finish(err)

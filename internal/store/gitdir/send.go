@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"quorate/internal/base/jobs"
+	"quorate/internal/git"
 	"quorate/internal/git/pack"
 	"quorate/internal/git/stock"
 	"quorate/internal/store/objects"
@@ -22,6 +24,10 @@ const (
 	// Checking entries is given up at this share of the packs' size, where it has cost less than their checksums do.
 	entryCheckShare = 16
 	baseCacheBytes  = 8 << 20
+	// A pack of up to smallPackBytes is hashed in about the time that Git takes to start.
+	smallPackBytes = 4 << 20
+	// To inflate a byte takes about as long as to hash inflationCost of them.
+	inflationCost = 4
 )
 
 // SendPack calls write, which has Git write a pack of the folder's objects to out. If it returns nil, the
@@ -37,7 +43,7 @@ func (d *Dir) SendPack(ctx context.Context, out io.Writer, write func(io.Writer)
 	_ = copying.Close()
 	vouched := <-checked == nil
 	if err == nil {
-		err = d.verifyFiles(ctx, !vouched)
+		err = d.verifyFiles(ctx, func(string) bool { return vouched })
 	}
 	if err != nil { // A reader that has been passed damaged bytes may be why it ended.
 		d.Distrust()
@@ -69,15 +75,46 @@ func (d *Dir) verifyEntries(copied io.Reader) error {
 }
 
 // VerifyIndexes checks the files from which Git has learned what to pack.
-func (d *Dir) VerifyIndexes(ctx context.Context) error { return d.verifyFiles(ctx, false) }
+func (d *Dir) VerifyIndexes(ctx context.Context) error {
+	return d.verifyFiles(ctx, func(string) bool { return true })
+}
 
 // VerifyFiles checks the packs too.
-func (d *Dir) VerifyFiles(ctx context.Context) error { return d.verifyFiles(ctx, true) }
+func (d *Dir) VerifyFiles(ctx context.Context) error {
+	return d.verifyFiles(ctx, func(string) bool { return false })
+}
 
-// verifyFiles checks the checksums of all indexes, and optionally of the packs.
-func (d *Dir) verifyFiles(ctx context.Context, packs bool) error {
+// VerifyUnpacked is VerifyFiles, but of a large pack it checks only what Git has unpacked, if that is little.
+func (d *Dir) VerifyUnpacked(ctx context.Context, unpacked *stock.Unpacked) error {
+	return d.verifyFiles(ctx, func(path string) bool {
+		offsets, known := unpacked.In(filepath.Base(path))
+		info, err := os.Stat(path)
+		if err != nil || !known || info.Size() <= smallPackBytes {
+			return false
+		}
+		return len(offsets) == 0 || d.verifyOffsets(ctx, path, offsets, uint64(info.Size())/inflationCost) == nil
+	})
+}
+
+func (d *Dir) verifyOffsets(ctx context.Context, path string, offsets []int, budget uint64) error {
+	file, err := pack.Open(path, d.Format)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.VerifyEntries(offsets, func(bytes uint64) error {
+		if bytes > budget {
+			return git.ErrLarge
+		}
+		budget -= bytes
+		return jobs.Yield(ctx)
+	})
+}
+
+// verifyFiles checks the checksums of all indexes, and of each pack that is not vouched for.
+func (d *Dir) verifyFiles(ctx context.Context, vouched func(path string) bool) error {
 	return filepath.WalkDir(filepath.Join(d.Path, "objects"), func(path string, entry fs.DirEntry, err error) error {
-		if err := cmp.Or(err, ctx.Err()); err != nil || entry.IsDir() || !packs && filepath.Ext(path) == objects.PackExt {
+		if err := cmp.Or(err, ctx.Err()); err != nil || entry.IsDir() || filepath.Ext(path) == objects.PackExt && vouched(path) {
 			return err
 		}
 		file, err := os.Open(path)
