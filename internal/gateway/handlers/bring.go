@@ -77,10 +77,13 @@ func (s *Server) packFrom(source, target *call, updates []*pb.Update) ([]byte, e
 			Revs: [][]byte{hex.AppendEncode(nil, u.New)}, Limit: offeredCommits, SeeHidden: wanted.SeeHidden,
 			What: &pb.Browse_Log_{Log: &pb.Browse_Log{}},
 		}
-		reading, _, err := s.Repos.Browse(source.Context(), source.repo, q, target.held, source.readable)
+		before := target.held.Bytes()
+		reading, body, err := s.Repos.Browse(source.Context(), source.repo, q, target.held, source.readable)
 		if err != nil {
 			return nil, err
 		}
+		answer{body: body}.close()
+		target.held.ShrinkTo(before) // Only the ids are kept.
 		if b := reading.Browsed; b.Failure != pb.Browsed_NONE {
 			return nil, problem(failureOf(b).Status, "%s: %s", source.repo, b.Reason)
 		}

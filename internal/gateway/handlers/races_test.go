@@ -30,6 +30,8 @@ type moving struct {
 	verdicts []pb.Verdict
 	browsed  *pb.Browsed
 	packs    int
+	// open counts the bodies of answers that are not closed.
+	open int
 }
 
 var (
@@ -45,7 +47,18 @@ func (m *moving) Refs(_ context.Context, _, name, _ string, _ int, _ bool) (*pb.
 }
 
 func (m *moving) Browse(context.Context, string, *pb.Browse, *admission.Reservation, func(*pb.State) error) (*pb.Reading, io.ReadCloser, error) {
-	return &pb.Reading{State: existing, Browsed: m.browsed}, nil, nil
+	m.open++
+	return &pb.Reading{State: existing, Browsed: m.browsed}, countedBody{http.NoBody, &m.open}, nil
+}
+
+type countedBody struct {
+	io.Reader
+	open *int
+}
+
+func (b countedBody) Close() error {
+	*b.open--
+	return nil
 }
 
 func (m *moving) Transfer(context.Context, gateway.Transfer, *admission.Reservation) ([]byte, error) {
@@ -67,6 +80,7 @@ func (m *moving) post(t *testing.T, endpoint, body string, status int) string {
 	memory := admission.NewBudget(1<<20, prometheus.NewGauge(prometheus.GaugeOpts{}), prometheus.NewCounter(prometheus.CounterOpts{}))
 	New(Options{Access: access, Repos: m, Map: protocol.NewMap(1), Memory: memory}).ServeHTTP(recorder, request)
 	require.Equal(t, status, recorder.Code, recorder.Body.String())
+	require.Zero(t, m.open, "an answer keeps its room in the spool")
 	return recorder.Body.String()
 }
 
