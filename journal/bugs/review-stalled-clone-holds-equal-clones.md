@@ -6,7 +6,7 @@ State: fixed.
 
 **Cause.** An answer that does not fit goes at the speed of its slowest reader, and kept all that had joined.
 
-**Fix.** It keeps one. The others have sent their clients nothing yet, and each asks the node for a stream of its own. [A node's own cache](full-node-cache-ties-equal-clones.md) still has the fault.
+**Fix.** It keeps one. The others have sent their clients nothing yet, and each asks the node for a stream of its own. [A node's own cache](full-node-cache-ties-equal-clones.md) had the same fault.
 
 **Cost.** Such a pack crosses from the node once for each client.
 

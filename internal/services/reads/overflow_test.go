@@ -3,6 +3,8 @@ package reads
 import (
 	"context"
 	"io"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/services/reads/spool"
+	"quorate/internal/services/streams/streamspb"
 	"quorate/internal/tools/nodetest"
 )
 
@@ -49,4 +52,55 @@ func TestAStalledCloneHoldsUpNoEqualOneWhenTheSpoolIsFull(t *testing.T) {
 		require.NoError(t, err)
 		c.Work.Pipe(data, "unpack-objects", "-n")
 	}
+}
+
+// stalledStream takes a pack's key, and then nothing until its context ends.
+type stalledStream struct{ packStream }
+
+func (s *stalledStream) Send(chunk *streamspb.Chunk) error {
+	if len(chunk.Data) == len(spool.Key{}) {
+		return nil
+	}
+	<-s.ctx.Done()
+	return s.ctx.Err()
+}
+
+// waitedOn tells when something first waits for a context, once it is armed.
+type waitedOn struct {
+	context.Context
+	armed *atomic.Bool
+	tell  func()
+}
+
+func (w waitedOn) Done() <-chan struct{} {
+	if w.armed.Load() {
+		w.tell()
+	}
+	return w.Context.Done()
+}
+
+func TestAStalledCloneHoldsUpNoEqualOneWhenTheNodesCacheIsFull(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	tip := c.Commit(1 << 20)
+	c.Push(nodetest.Main, c.A)
+	service, request := c.services[c.A], c.fetchOf(cloneOf(tip), "a").request()
+	var stalling sync.WaitGroup
+	defer stalling.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+
+	// The cache turns out to be full only when the second clone has joined the first.
+	begun, begin := context.WithCancel(ctx)
+	joined, join := context.WithCancel(ctx)
+	service.packs.Take = func(uint64) error {
+		begin()
+		<-joined.Done()
+		return io.ErrShortWrite
+	}
+	stalling.Go(func() { _ = service.Pack(&stalledStream{packStream{ctx: ctx, request: request, afterKey: func() {}}}) })
+	<-begun.Done()
+	var asked atomic.Bool
+	require.NoError(t, service.Pack(&packStream{ctx: waitedOn{ctx, &asked, join}, request: request, afterKey: func() { asked.Store(true) }}))
+	require.NoError(t, ctx.Err())
 }

@@ -90,14 +90,24 @@ func (s *Service) Pack(stream grpc.BidiStreamingServer[readspb.FetchRequest, str
 		cacheHits.Inc()
 		return nil // The gateway has that pack already.
 	}
-	r, w := s.packs.OpenSince(request.At.Repo, key, position)
-	defer r.Close()
-	if w == nil {
+	serve := func(key spool.Key) error {
+		r, w := s.packs.OpenSince(request.At.Repo, key, position)
+		defer r.Close()
+		if w != nil {
+			s.produce(spec, w, func(ctx context.Context) error { return s.makePack(ctx, request, w) })
+			return send(stream.Context(), r, stream.Send)
+		}
+		// Another's pack is sent only once it is whole. One that overflows goes at that other's speed, and no second pack could go on from its bytes.
+		if err := r.AwaitWhole(stream.Context()); err != nil {
+			return err
+		}
 		cacheHits.Inc()
-	} else {
-		s.produce(spec, w, func(ctx context.Context) error { return s.makePack(ctx, request, w) })
+		return send(stream.Context(), r, stream.Send)
 	}
-	return send(stream.Context(), r, stream.Send)
+	if err := serve(key); !errors.Is(err, spool.ErrTaken) {
+		return err
+	}
+	return serve(spool.Key{})
 }
 
 // keyOf hashes all that a pack depends on. That is not the position, so it is still shared while pushes land.

@@ -40,6 +40,20 @@ func (r *Reader) Await(ctx context.Context) error {
 	return a.err
 }
 
+// AwaitWhole is Await for a reader that never takes over an answer which has overflowed, as another is reading it already.
+func (r *Reader) AwaitWhole(ctx context.Context) error {
+	if err := r.Await(ctx); err != nil {
+		return err
+	}
+	a := r.answer
+	a.spool.mu.Lock()
+	defer a.spool.mu.Unlock()
+	if a.overflowed {
+		return ErrTaken
+	}
+	return nil
+}
+
 // Each calls send with the pieces of the answer, in buffer, following it as it grows.
 func (r *Reader) Each(ctx context.Context, buffer []byte, send func([]byte) error) error {
 	for {

@@ -2,17 +2,13 @@ package spool
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	"errors"
-	"io"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"quorate/internal/tools/knownissue"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -130,20 +126,5 @@ func TestAHungDiskHoldsFewWritersAndOtherAnswersPassIt(t *testing.T) {
 		got, err := consume(t, r, 0)
 		require.NoError(t, err)
 		require.Equal(t, data, got)
-	})
-}
-
-func TestAStalledReaderHoldsUpNoOtherThatHasBegunToRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := testSpool(t, 0)
-		stalled, w := s.Open("repo", Key{1})
-		defer stalled.Close()
-		other, _ := s.Open("repo", Key{1})
-		defer other.Close()
-		go produce(w, make([]byte, 1<<20), nil)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		_, err := io.ReadAll(other.Stream(ctx))
-		knownissue.Expect(t, "full-node-cache-ties-equal-clones", "deadline exceeded", err)
 	})
 }
