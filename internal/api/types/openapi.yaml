@@ -856,7 +856,7 @@ components:
       required: [node, state, position, digest]
       properties:
         node: {type: string}
-        state: {type: string, enum: [current, stale, down, damaged, unchecked], x-go-type: string, description: Only verify finds one damaged or leaves it unchecked.}
+        state: {type: string, enum: [current, stale, down, damaged, incomplete, unchecked], x-go-type: string, description: Only verify gives the last three. An incomplete replica is sound but has a gap in its history.}
         position: {$ref: "#/components/schemas/Count"}
         digest: {type: string, description: "Empty without admin scope, if the repository is blocked or has hidden_from_fetch."}
     Finding:

@@ -12,13 +12,14 @@ func (r Repo) Converged() bool {
 	})
 }
 
-// The states of a Replica. Only verify finds one damaged, or fails to check it.
+// The states of a Replica. Only verify finds one damaged or incomplete, or fails to check it.
 const (
-	Current   = "current"
-	Stale     = "stale"
-	Down      = "down"
-	Damaged   = "damaged"
-	Unchecked = "unchecked"
+	Current    = "current"
+	Stale      = "stale"
+	Down       = "down"
+	Damaged    = "damaged"
+	Unchecked  = "unchecked"
+	Incomplete = "incomplete"
 )
 
 // GatewayPackIdle is how long a gateway keeps a pack that nobody reads. An erasure has to wait that out.

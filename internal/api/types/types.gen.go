@@ -939,7 +939,7 @@ type Replica struct {
 	Node     string `json:"node"`
 	Position Count  `json:"position"`
 
-	// State Only verify finds one damaged or leaves it unchecked.
+	// State Only verify gives the last three. An incomplete replica is sound but has a gap in its history.
 	State string `json:"state"`
 }
 

@@ -152,7 +152,10 @@ func (w *world) ListRepos(_ context.Context, node string, l inspect.Listing) (pa
 func (w *world) Verify(_ context.Context, node string, repos []inspect.Target) (found []inspect.Verified, _ error) {
 	for _, source := range repos {
 		repo := source.Repo
-		found = append(found, inspect.Verified{Repo: repo, State: w.held[node][repo], Fault: w.fault[node], Unchecked: w.fault[node] == "no memory"})
+		found = append(found, inspect.Verified{
+			Repo: repo, State: w.held[node][repo], Fault: w.fault[node],
+			Unchecked: w.fault[node] == "no memory", Gap: w.fault[node] == "a gap",
+		})
 	}
 	return found, nil
 }
@@ -281,6 +284,7 @@ func TestVerifyComparesEachReplicaAtItsOwnPosition(t *testing.T) {
 		"another digest":      {altered, "", types.Damaged},
 		"unsound":             {h.states[3], "a blob is missing", types.Damaged},
 		"unchecked":           {h.states[3], "no memory", types.Unchecked},
+		"with a gap":          {h.states[3], "a gap", types.Incomplete},
 	} {
 		w := newWorld(t, 3)
 		w.put("a", h)

@@ -148,7 +148,7 @@ func (s *Server) compare(ctx context.Context, node string, found inspect.Verifie
 	switch {
 	case found.Unchecked:
 		return finding(types.Unchecked, found.Fault)
-	case found.Fault != "":
+	case found.Fault != "" && !found.Gap:
 		return finding(types.Damaged, found.Fault)
 	case position < committed.Position:
 		return finding(types.Stale, fmt.Sprintf("it is behind position %d", shown(committed)))
@@ -164,6 +164,9 @@ func (s *Server) compare(ctx context.Context, node string, found inspect.Verifie
 	// The id seals the digest, which the node has just recomputed from its references.
 	if !protocol.IsSealed(found.State) || !bytes.Equal(found.State.Id, id) {
 		return finding(types.Damaged, "it differs from the others")
+	}
+	if found.Gap {
+		return finding(types.Incomplete, found.Fault)
 	}
 	return finding(types.Current, "")
 }

@@ -30,6 +30,8 @@ type Verified struct {
 	Fault string
 	// Unchecked says that the fault is only why the check could not be finished.
 	Unchecked bool
+	// Gap says that it is only a gap in the history.
+	Gap bool
 }
 
 // Listing selects repositories of one node.
@@ -89,7 +91,7 @@ func (c *Client) Verify(ctx context.Context, node string, repos []Target) (found
 		}
 		return streams.Each(stream.Recv, func(page *inspectpb.Repos) error {
 			for _, r := range page.Items {
-				found = append(found, Verified{r.Name, r.State, r.Fault, r.Unchecked})
+				found = append(found, Verified{r.Name, r.State, r.Fault, r.Unchecked, r.Gap})
 			}
 			return nil
 		})

@@ -55,6 +55,20 @@ func TestVerifyVisitsEveryRepositoryAndReportsTheUnsound(t *testing.T) {
 	require.True(t, c.A.Reported.Load())
 }
 
+func TestVerifyTellsAGapFromDamage(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	lacking := c.Commit(1).Bytes()
+	for _, update := range []*pb.Update{{Ref: "refs/heads/gone", New: lacking}, {Ref: "refs/heads/gone", Old: lacking}} {
+		c.Publish(nodetest.Repo, &pb.Push{Updates: []*pb.Update{update}}, &pb.Outcome{}, nil, c.Nodes[:1])
+	}
+	found, err := c.client.Verify(t.Context(), "a", []Target{{Repo: nodetest.Repo}})
+	require.NoError(t, err)
+	require.Contains(t, found[0].Fault, "has a gap")
+	require.True(t, found[0].Gap)
+	require.False(t, c.A.Reported.Load())
+}
+
 func TestListRepos(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)

@@ -16,6 +16,7 @@ import (
 	"quorate/internal/services/reads/views"
 	"quorate/internal/services/streams"
 	"quorate/internal/services/streams/streamspb"
+	"quorate/internal/store"
 )
 
 const verifyWorkers = 4
@@ -58,7 +59,7 @@ func (s *Service) Verify(request *inspectpb.VerifyRequest, stream grpc.ServerStr
 				state, err := s.Views.Verify(ctx, repo)
 				r.State = state
 				if err != nil {
-					r.Fault, r.Unchecked = err.Error(), !views.IsFinding(err)
+					r.Fault, r.Unchecked, r.Gap = err.Error(), !views.IsFinding(err), errors.Is(err, store.ErrGap)
 					s.Views.Log.Warn("verification failed", "repo", repo, "error", err)
 				}
 				return ctx.Err()

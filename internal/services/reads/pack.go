@@ -88,7 +88,7 @@ func (s *Service) Pack(stream grpc.BidiStreamingServer[readspb.FetchRequest, str
 	}
 	if _, err := stream.Recv(); err != nil {
 		cacheHits.Inc()
-		return nil // The gateway has that pack already.
+		return nil //nolint:nilerr // The gateway has hung up, as it has that pack already.
 	}
 	serve := func(key spool.Key) error {
 		r, w := s.packs.OpenSince(request.At.Repo, key, position)

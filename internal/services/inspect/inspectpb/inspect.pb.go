@@ -145,7 +145,9 @@ type Repo struct {
 	// An entry that is recorded but not published may create or delete it.
 	Changing bool `protobuf:"varint,4,opt,name=changing,proto3" json:"changing,omitempty"`
 	// The fault is why the check could not be finished, and says nothing of the replica's data.
-	Unchecked     bool `protobuf:"varint,5,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	Unchecked bool `protobuf:"varint,5,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	// The fault is only a gap in the history of a sound replica.
+	Gap           bool `protobuf:"varint,6,opt,name=gap,proto3" json:"gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,13 @@ func (x *Repo) GetChanging() bool {
 func (x *Repo) GetUnchecked() bool {
 	if x != nil {
 		return x.Unchecked
+	}
+	return false
+}
+
+func (x *Repo) GetGap() bool {
+	if x != nil {
+		return x.Gap
 	}
 	return false
 }
@@ -602,13 +611,14 @@ const file_internal_services_inspect_inspectpb_inspect_proto_rawDesc = "" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"\x99\x01\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xab\x01\n" +
 	"\x04Repo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05state\x18\x02 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x14\n" +
 	"\x05fault\x18\x03 \x01(\tR\x05fault\x12\x1a\n" +
 	"\bchanging\x18\x04 \x01(\bR\bchanging\x12\x1c\n" +
-	"\tunchecked\x18\x05 \x01(\bR\tunchecked\"\x9a\x01\n" +
+	"\tunchecked\x18\x05 \x01(\bR\tunchecked\x12\x10\n" +
+	"\x03gap\x18\x06 \x01(\bR\x03gap\"\x9a\x01\n" +
 	"\x05Repos\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.quorate.inspect.RepoR\x05items\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x04R\x04disk\x12\x16\n" +

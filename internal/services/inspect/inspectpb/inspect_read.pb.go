@@ -77,6 +77,8 @@ func (m *Repo) ReadFields(r *protoread.Reader) {
 			m.Changing = r.Varint() != 0
 		case 5:
 			m.Unchecked = r.Varint() != 0
+		case 6:
+			m.Gap = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -76,6 +76,7 @@ func (m *Repo) CloneVT() *Repo {
 	r.Fault = m.Fault
 	r.Changing = m.Changing
 	r.Unchecked = m.Unchecked
+	r.Gap = m.Gap
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.State }); ok {
 			r.State = vtpb.CloneVT()
@@ -357,6 +358,9 @@ func (this *Repo) EqualVT(that *Repo) bool {
 		return false
 	}
 	if this.Unchecked != that.Unchecked {
+		return false
+	}
+	if this.Gap != that.Gap {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -732,6 +736,16 @@ func (m *Repo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Gap {
+		i--
+		if m.Gap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Unchecked {
 		i--
@@ -1288,6 +1302,9 @@ func (m *Repo) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Unchecked {
+		n += 2
+	}
+	if m.Gap {
 		n += 2
 	}
 	n += len(m.unknownFields)
