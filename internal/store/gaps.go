@@ -63,7 +63,13 @@ func (s *Store) MendGapsWith(extend func(repo string) error, ask func(repo strin
 		}
 		return failure
 	}
-	s.serve(historyTask, workers, func(name string) error { return errors.Join(extend(name), mend(name)) })
+	s.serve(historyTask, workers, func(name string) error {
+		err := extend(name)
+		if err == nil {
+			err = s.confirmHistory(name)
+		}
+		return errors.Join(err, mend(name))
+	})
 }
 
 // gapsOf finds none in a diverged replica, as the end of its repair plans the task again.

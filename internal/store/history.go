@@ -90,28 +90,6 @@ func (v *View) entry(position uint64) (found *db.StoredEntry, err error) {
 	return found, err
 }
 
-// Keyed implements replica.View.
-func (v *View) Keyed(key string) (*pb.Voted, uint64, error) {
-	for _, logged := range slices.Backward(v.state.newest) {
-		if voted := protocol.KeyedIn(logged.Entry, key); voted != nil {
-			return voted, logged.Entry.Position, nil
-		}
-	}
-	var position uint64
-	err := v.s.db.Between(v.r.keys.Keyed(key, 0), v.r.keys.Keyed(key, v.state.row.State.Position+1), func(found, _ []byte) error {
-		position = db.NumberOfKey(found)
-		return nil
-	})
-	if err != nil || position == 0 {
-		return nil, 0, err
-	}
-	stored, err := v.entry(position)
-	if voted := protocol.KeyedIn(stored.GetEntry(), key); voted != nil {
-		return voted, position, nil
-	}
-	return nil, 0, err
-}
-
 // Pack implements replica.View.
 func (v *View) Pack(position uint64, push *pb.Push) ([]byte, error) {
 	var address uint64
@@ -169,6 +147,7 @@ func (s *Store) trim(name string) error {
 func (c *change) trim(old []*pb.Entry) error {
 	keys, last := c.r.keys, old[len(old)-1].Position
 	c.batch.DeleteRange(keys.Numbered(db.EntryPart, old[0].Position), keys.Numbered(db.EntryPart, last+1))
+	c.batch.Delete(keys.Part(db.KeysFromPart))
 	for _, entry := range old {
 		c.dropKeys(entry)
 	}

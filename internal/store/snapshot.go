@@ -58,7 +58,7 @@ func (s *Store) AddHistory(repo string, entries []*pb.Entry) error {
 			return fmt.Errorf("entry %d is not past position %d", entries[0].Position, at)
 		}
 		c.ensureListed()
-		return c.addHistory(entries[0].Position-1, entries[0].Parent, entries)
+		return errors.Join(c.keepKeysFrom(), c.addHistory(entries[0].Position-1, entries[0].Parent, entries))
 	})
 }
 
@@ -131,6 +131,9 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 		if err := errors.Join(c.dropPublished(state.Position, old.State.Position), c.addHistory(position, id, snapshot.Entries)); err != nil {
 			return err
 		}
+		if err := c.setKeysFrom(snapshot, position+1); err != nil {
+			return err
+		}
 		if bytes.Equal(state.Id, old.State.Id) {
 			c.setRow(&pb.Row{State: state, Recorded: old.Recorded}, c.recordedPacks, c.recordedChecks)
 		} else {
@@ -184,6 +187,7 @@ func (c *change) addHistory(position uint64, id []byte, entries []*pb.Entry) err
 		lower, upper, stale := keys.Part(db.EntryPart), keys.Numbered(db.EntryPart, position+1), false
 		_, err := c.s.db.Get(keys.Numbered(db.EntryPart, position), &before)
 		if err == nil && !bytes.Equal(id, before.Entry.GetId()) { // Spare the copy of an idle repository a range deletion.
+			stale = len(c.newest) > 0 // The database may lack those yet.
 			err = c.s.db.Between(lower, upper, func(_, _ []byte) error { stale = true; return db.ErrStop })
 		}
 		if err != nil {

@@ -14,7 +14,7 @@ Changes and set-aside repositories are dated by the later. Until another node ha
 
 After each snapshot, the chore `history` asks the other replicas for the entries before its first, and takes those that chain up to it and are young enough. It then fetches what they forced away.
 
-**Limits.** The chore follows the install, so a key can be missing for that long, or while the one replica that has it is down. That matters only if two replicas are short at once.
+**Limits.** The chore follows the install, so a key can be missing for that long, or while the one replica that has it is down. The replica [abstains](short-history-forgets-keys.md) meanwhile.
 A history that an earlier release trimmed early stays short on that replica, but its copies are completed. A whole disk is set aside before the node has heard anyone, and is dated by its own clock. It still goes only once a quorum has all that it held.
 A cluster of one node has one clock.
 

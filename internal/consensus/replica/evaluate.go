@@ -176,7 +176,9 @@ func (e *evaluator) repeated(push *pb.Push) (*pb.Outcome, error) {
 		return nil, nil
 	}
 	first, position, err := e.view.Keyed(push.Key)
-	if err != nil {
+	if errors.Is(err, ErrShortHistory) && e.won != nil { // A majority has found the key unused.
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	return policy.Repeat(e.state, e.view, push, first, position)

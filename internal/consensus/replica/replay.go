@@ -186,7 +186,7 @@ func (r *replay) end(err error) {
 		o.checked = make([]Checked, len(r.packs))
 	case errors.Is(err, ErrNoPack) && !o.committed && o.asker.Message != nil:
 		p.replica.refuse(o.takeAsker(), pb.Why_NEED_PACKS)
-	case unvoted && (errors.Is(err, errOutvoted) || errors.Is(err, errLacking) || errors.Is(err, git.ErrUnindexed)):
+	case unvoted && (errors.Is(err, errOutvoted) || errors.Is(err, errLacking) || errors.Is(err, git.ErrUnindexed) || errors.Is(err, ErrShortHistory)):
 		// One vote against one blames nobody. If a majority has agreed meanwhile, the entry is run again.
 		if o.unvoted() {
 			p.acknowledge(o.takeAsker(), false)

@@ -93,7 +93,7 @@ type View interface {
 	Retention() time.Duration
 	// MarkForced returns copies of published entries, with Voted.Forced set. It may leave out some at the end, but never the first.
 	MarkForced([]*pb.Entry) []*pb.Entry
-	// Keyed returns the newest published push with that key and its position, or nil.
+	// Keyed returns the newest published push with that key and its position, or nil. It may fail with ErrShortHistory.
 	Keyed(key string) (*pb.Voted, uint64, error)
 	// Pack returns the inline pack of a push in the recorded or a published
 	// entry at position, or ErrNoPack.
@@ -170,6 +170,8 @@ type Peers interface {
 var (
 	// ErrTrimmed says that history does not reach back that far.
 	ErrTrimmed = errors.New("history does not reach that position")
+	// ErrShortHistory says that a key may be in an entry which the replica has yet to copy.
+	ErrShortHistory = errors.New("the history is too short to show that a key is unused")
 	// ErrNoPack says that the store does not have a push's pack.
 	ErrNoPack = errors.New("pack is not here")
 	// ErrRecheck says that Record or Publish found objects pruned since the check.

@@ -98,7 +98,7 @@ func (p *repo) trialFailed(err error) {
 	switch {
 	case errors.Is(err, git.ErrDamaged):
 		p.markDiverged(err.Error())
-	case errors.Is(err, git.ErrUnindexed):
+	case errors.Is(err, ErrShortHistory), errors.Is(err, git.ErrUnindexed):
 	case err != nil && !errors.Is(err, errTouched) && !errors.Is(err, errMarkedDiverged) && !errors.Is(err, ErrNoPack):
 		p.replica.failed("run", p.name, err)
 	}

@@ -1184,7 +1184,9 @@ type Origin struct {
 	// If not zero, the first position that the repository's post-receive webhook had yet to take.
 	OwedFrom uint64 `protobuf:"varint,12,opt,name=owed_from,json=owedFrom,proto3" json:"owed_from,omitempty"`
 	// What this cluster's entries up to that number carry no longer counts, as a primary has used their positions again.
-	VoidThrough   uint64 `protobuf:"varint,20,opt,name=void_through,json=voidThrough,proto3" json:"void_through,omitempty"`
+	VoidThrough uint64 `protobuf:"varint,20,opt,name=void_through,json=voidThrough,proto3" json:"void_through,omitempty"`
+	// Once it no longer follows: this cluster's own purged_ms at that time, if that was later.
+	OwnPurgedMs   int64 `protobuf:"varint,21,opt,name=own_purged_ms,json=ownPurgedMs,proto3" json:"own_purged_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1306,6 +1308,13 @@ func (x *Origin) GetOwedFrom() uint64 {
 func (x *Origin) GetVoidThrough() uint64 {
 	if x != nil {
 		return x.VoidThrough
+	}
+	return 0
+}
+
+func (x *Origin) GetOwnPurgedMs() int64 {
+	if x != nil {
+		return x.OwnPurgedMs
 	}
 	return 0
 }
@@ -3354,7 +3363,9 @@ type Snapshot struct {
 	// The Consumed rows are copied apart. These are only the ones that must take the place of a replica's own, by their numbers.
 	Consumed map[uint64]*Consumed `protobuf:"bytes,21,rep,name=consumed,proto3" json:"consumed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// All the objects of a small repository, as a batch of the store's. Those of any other are stored before the snapshot is.
-	Objects       []byte `protobuf:"bytes,22,opt,name=objects,proto3" json:"objects,omitempty"`
+	Objects []byte `protobuf:"bytes,22,opt,name=objects,proto3" json:"objects,omitempty"`
+	// No entry before this position has an idempotency key that is still honoured. Earlier releases do not say.
+	KeysFrom      uint64 `protobuf:"varint,23,opt,name=keys_from,json=keysFrom,proto3" json:"keys_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3429,6 +3440,13 @@ func (x *Snapshot) GetObjects() []byte {
 		return x.Objects
 	}
 	return nil
+}
+
+func (x *Snapshot) GetKeysFrom() uint64 {
+	if x != nil {
+		return x.KeysFrom
+	}
+	return 0
 }
 
 var File_internal_protocol_pb_state_proto protoreflect.FileDescriptor
@@ -3514,7 +3532,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\afork_of\x18P \x01(\tR\x06forkOf\x12#\n" +
 	"\rfork_position\x18Q \x01(\x04R\fforkPosition\x12\x15\n" +
 	"\x05stage\x18\x8c\x01 \x01(\tR\x05stage\x121\n" +
-	"\x06origin\x18\x96\x01 \x01(\v2\x18.quorate.protocol.OriginR\x06origin\"\xef\x02\n" +
+	"\x06origin\x18\x96\x01 \x01(\v2\x18.quorate.protocol.OriginR\x06origin\"\x93\x03\n" +
 	"\x06Origin\x12\x18\n" +
 	"\afollows\x18\x01 \x01(\bR\afollows\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x0e\n" +
@@ -3530,7 +3548,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	" \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\x12\x1b\n" +
 	"\tpurged_ms\x18\v \x01(\x03R\bpurgedMs\x12\x1b\n" +
 	"\towed_from\x18\f \x01(\x04R\bowedFrom\x12!\n" +
-	"\fvoid_through\x18\x14 \x01(\x04R\vvoidThrough\"Z\n" +
+	"\fvoid_through\x18\x14 \x01(\x04R\vvoidThrough\x12\"\n" +
+	"\rown_purged_ms\x18\x15 \x01(\x03R\vownPurgedMs\"Z\n" +
 	"\bAncestor\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
@@ -3710,14 +3729,15 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x03Row\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x126\n" +
 	"\brecorded\x18\x02 \x01(\v2\x1a.quorate.protocol.RecordedR\brecorded\x12\x1a\n" +
-	"\bdiverged\x18\x03 \x01(\bR\bdiverged\"\x85\x03\n" +
+	"\bdiverged\x18\x03 \x01(\bR\bdiverged\"\xa2\x03\n" +
 	"\bSnapshot\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12)\n" +
 	"\x04refs\x18\x02 \x03(\v2\x15.quorate.protocol.RefR\x04refs\x121\n" +
 	"\aentries\x18\x03 \x03(\v2\x17.quorate.protocol.EntryR\aentries\x123\n" +
 	"\arewinds\x18\x14 \x03(\v2\x19.quorate.protocol.RewindsR\arewinds\x12D\n" +
 	"\bconsumed\x18\x15 \x03(\v2(.quorate.protocol.Snapshot.ConsumedEntryR\bconsumed\x12\x18\n" +
-	"\aobjects\x18\x16 \x01(\fR\aobjects\x1aW\n" +
+	"\aobjects\x18\x16 \x01(\fR\aobjects\x12\x1b\n" +
+	"\tkeys_from\x18\x17 \x01(\x04R\bkeysFrom\x1aW\n" +
 	"\rConsumedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.quorate.protocol.ConsumedR\x05value:\x028\x01*$\n" +

@@ -374,6 +374,8 @@ func (m *Origin) ReadFields(r *protoread.Reader) {
 			m.OwedFrom = r.Varint()
 		case 20:
 			m.VoidThrough = r.Varint()
+		case 21:
+			m.OwnPurgedMs = int64(r.Varint())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -1251,6 +1253,8 @@ func (m *Snapshot) ReadFields(r *protoread.Reader) {
 			m.Consumed[key] = value
 		case 22:
 			m.Objects = r.Bytes()
+		case 23:
+			m.KeysFrom = r.Varint()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -305,6 +305,7 @@ func (m *Origin) CloneVT() *Origin {
 	r.PurgedMs = m.PurgedMs
 	r.OwedFrom = m.OwedFrom
 	r.VoidThrough = m.VoidThrough
+	r.OwnPurgedMs = m.OwnPurgedMs
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1057,6 +1058,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	}
 	r := new(Snapshot)
 	r.State = m.State.CloneVT()
+	r.KeysFrom = m.KeysFrom
 	if rhs := m.Refs; rhs != nil {
 		tmpContainer := make([]*Ref, len(rhs))
 		for k, v := range rhs {
@@ -1617,6 +1619,9 @@ func (this *Origin) EqualVT(that *Origin) bool {
 		return false
 	}
 	if this.VoidThrough != that.VoidThrough {
+		return false
+	}
+	if this.OwnPurgedMs != that.OwnPurgedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2701,6 +2706,9 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 	if string(this.Objects) != string(that.Objects) {
 		return false
 	}
+	if this.KeysFrom != that.KeysFrom {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3565,6 +3573,13 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OwnPurgedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnPurgedMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.VoidThrough != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VoidThrough))
@@ -5612,6 +5627,13 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeysFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeysFrom))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.Objects) > 0 {
 		i -= len(m.Objects)
 		copy(dAtA[i:], m.Objects)
@@ -6072,6 +6094,9 @@ func (m *Origin) SizeVT() (n int) {
 	}
 	if m.VoidThrough != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VoidThrough))
+	}
+	if m.OwnPurgedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwnPurgedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6881,6 +6906,9 @@ func (m *Snapshot) SizeVT() (n int) {
 	l = len(m.Objects)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeysFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeysFrom))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -39,7 +39,7 @@ func sendSnapshot(snapshot *pb.Snapshot, send func(*pb.Snapshot) error) error {
 			return err
 		}
 	}
-	return send(&pb.Snapshot{Refs: refs, State: snapshot.State})
+	return send(&pb.Snapshot{Refs: refs, State: snapshot.State, KeysFrom: snapshot.KeysFrom})
 }
 
 // history gathers a snapshot's entries: the chain since the last gap.
@@ -68,7 +68,7 @@ func receiveSnapshot(next func() (*pb.Snapshot, error), h *history) (*pb.Snapsho
 	whole := &pb.Snapshot{}
 	if err := streams.Each(next, func(part *pb.Snapshot) (err error) {
 		whole.State, whole.Refs = cmp.Or(part.State, whole.State), append(whole.Refs, part.Refs...)
-		whole.Rewinds = append(whole.Rewinds, part.Rewinds...)
+		whole.Rewinds, whole.KeysFrom = append(whole.Rewinds, part.Rewinds...), part.KeysFrom
 		for i := 0; err == nil && i < len(part.Entries); i++ {
 			err = h.add(whole.State, part.Entries[i])
 			whole.Entries = h.chain

@@ -81,6 +81,9 @@ func (s *Service) snapshot(at *streamspb.At, send func(*pb.Snapshot) error) erro
 		if err := sendRewinds(view, send); err != nil {
 			return err
 		}
+		if snapshot.KeysFrom, err = view.KeysFrom(); err != nil { // Read last, so that it covers a trim meanwhile.
+			return err
+		}
 		return sendSnapshot(snapshot, send)
 	})
 }

@@ -42,6 +42,7 @@ const (
 	ConsumedPart = 10
 	// LandingsPart has the keys of Segment and Covered.
 	LandingsPart = 11
+	KeysFromPart = 12 // → StoredKeysFrom
 )
 
 // keyRoom is the memory with which a key begins. It is a constant, so a key that is only passed to a batch or a read stays on the stack.

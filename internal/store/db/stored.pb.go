@@ -130,6 +130,70 @@ func (x *StoredEntry) GetPacks() []uint64 {
 	return nil
 }
 
+// StoredKeysFrom says how far back a copied history must reach to have every idempotency key.
+type StoredKeysFrom struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No earlier entry has a key that is still honoured.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// When the history was copied. All that it lacks is older.
+	TimeMs int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The source ran an earlier release, which does not say what it has trimmed. So the entries from position on may be long gone.
+	Unconfirmed   bool `protobuf:"varint,3,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredKeysFrom) Reset() {
+	*x = StoredKeysFrom{}
+	mi := &file_internal_store_db_stored_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredKeysFrom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredKeysFrom) ProtoMessage() {}
+
+func (x *StoredKeysFrom) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_db_stored_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredKeysFrom.ProtoReflect.Descriptor instead.
+func (*StoredKeysFrom) Descriptor() ([]byte, []int) {
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoredKeysFrom) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *StoredKeysFrom) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *StoredKeysFrom) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
 // StoredPack is a pack in a repository's folder.
 type StoredPack struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -163,7 +227,7 @@ type StoredPack struct {
 
 func (x *StoredPack) Reset() {
 	*x = StoredPack{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[2]
+	mi := &file_internal_store_db_stored_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -175,7 +239,7 @@ func (x *StoredPack) String() string {
 func (*StoredPack) ProtoMessage() {}
 
 func (x *StoredPack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[2]
+	mi := &file_internal_store_db_stored_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -188,7 +252,7 @@ func (x *StoredPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPack.ProtoReflect.Descriptor instead.
 func (*StoredPack) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{2}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredPack) GetName() string {
@@ -308,7 +372,7 @@ type StoredIndex struct {
 
 func (x *StoredIndex) Reset() {
 	*x = StoredIndex{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[3]
+	mi := &file_internal_store_db_stored_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +384,7 @@ func (x *StoredIndex) String() string {
 func (*StoredIndex) ProtoMessage() {}
 
 func (x *StoredIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[3]
+	mi := &file_internal_store_db_stored_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +397,7 @@ func (x *StoredIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredIndex.ProtoReflect.Descriptor instead.
 func (*StoredIndex) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{3}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoredIndex) GetOffset() uint64 {
@@ -372,7 +436,7 @@ type StoredAncestors struct {
 
 func (x *StoredAncestors) Reset() {
 	*x = StoredAncestors{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[4]
+	mi := &file_internal_store_db_stored_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +448,7 @@ func (x *StoredAncestors) String() string {
 func (*StoredAncestors) ProtoMessage() {}
 
 func (x *StoredAncestors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[4]
+	mi := &file_internal_store_db_stored_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +461,7 @@ func (x *StoredAncestors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredAncestors.ProtoReflect.Descriptor instead.
 func (*StoredAncestors) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{4}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredAncestors) GetBranch() []byte {
@@ -437,7 +501,7 @@ type StoredPacks struct {
 
 func (x *StoredPacks) Reset() {
 	*x = StoredPacks{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[5]
+	mi := &file_internal_store_db_stored_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +513,7 @@ func (x *StoredPacks) String() string {
 func (*StoredPacks) ProtoMessage() {}
 
 func (x *StoredPacks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[5]
+	mi := &file_internal_store_db_stored_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +526,7 @@ func (x *StoredPacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPacks.ProtoReflect.Descriptor instead.
 func (*StoredPacks) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{5}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredPacks) GetPacks() []*StoredPack {
@@ -491,7 +555,7 @@ type StoredPurge struct {
 
 func (x *StoredPurge) Reset() {
 	*x = StoredPurge{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[6]
+	mi := &file_internal_store_db_stored_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +567,7 @@ func (x *StoredPurge) String() string {
 func (*StoredPurge) ProtoMessage() {}
 
 func (x *StoredPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[6]
+	mi := &file_internal_store_db_stored_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +580,7 @@ func (x *StoredPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurge.ProtoReflect.Descriptor instead.
 func (*StoredPurge) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{6}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredPurge) GetPrune() bool {
@@ -564,7 +628,7 @@ type StoredScrub struct {
 
 func (x *StoredScrub) Reset() {
 	*x = StoredScrub{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[7]
+	mi := &file_internal_store_db_stored_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +640,7 @@ func (x *StoredScrub) String() string {
 func (*StoredScrub) ProtoMessage() {}
 
 func (x *StoredScrub) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[7]
+	mi := &file_internal_store_db_stored_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +653,7 @@ func (x *StoredScrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredScrub.ProtoReflect.Descriptor instead.
 func (*StoredScrub) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{7}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredScrub) GetAfter() string {
@@ -612,7 +676,7 @@ type StoredHorizon struct {
 
 func (x *StoredHorizon) Reset() {
 	*x = StoredHorizon{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[8]
+	mi := &file_internal_store_db_stored_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +688,7 @@ func (x *StoredHorizon) String() string {
 func (*StoredHorizon) ProtoMessage() {}
 
 func (x *StoredHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[8]
+	mi := &file_internal_store_db_stored_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +701,7 @@ func (x *StoredHorizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredHorizon.ProtoReflect.Descriptor instead.
 func (*StoredHorizon) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{8}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredHorizon) GetHistoryMs() int64 {
@@ -664,7 +728,7 @@ type StoredDoublings struct {
 
 func (x *StoredDoublings) Reset() {
 	*x = StoredDoublings{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[9]
+	mi := &file_internal_store_db_stored_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +740,7 @@ func (x *StoredDoublings) String() string {
 func (*StoredDoublings) ProtoMessage() {}
 
 func (x *StoredDoublings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[9]
+	mi := &file_internal_store_db_stored_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +753,7 @@ func (x *StoredDoublings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDoublings.ProtoReflect.Descriptor instead.
 func (*StoredDoublings) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{9}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredDoublings) GetCount() uint32 {
@@ -709,7 +773,11 @@ const file_internal_store_db_stored_proto_rawDesc = "" +
 	"\x05packs\x18\x02 \x03(\x04R\x05packs\"R\n" +
 	"\vStoredEntry\x12-\n" +
 	"\x05entry\x18\x01 \x01(\v2\x17.quorate.protocol.EntryR\x05entry\x12\x14\n" +
-	"\x05packs\x18\x02 \x03(\x04R\x05packs\"\xe8\x03\n" +
+	"\x05packs\x18\x02 \x03(\x04R\x05packs\"g\n" +
+	"\x0eStoredKeysFrom\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12 \n" +
+	"\vunconfirmed\x18\x03 \x01(\bR\vunconfirmed\"\xe8\x03\n" +
 	"\n" +
 	"StoredPack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
@@ -771,28 +839,29 @@ func file_internal_store_db_stored_proto_rawDescGZIP() []byte {
 	return file_internal_store_db_stored_proto_rawDescData
 }
 
-var file_internal_store_db_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_store_db_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_store_db_stored_proto_goTypes = []any{
 	(*StoredRow)(nil),       // 0: quorate.store.db.StoredRow
 	(*StoredEntry)(nil),     // 1: quorate.store.db.StoredEntry
-	(*StoredPack)(nil),      // 2: quorate.store.db.StoredPack
-	(*StoredIndex)(nil),     // 3: quorate.store.db.StoredIndex
-	(*StoredAncestors)(nil), // 4: quorate.store.db.StoredAncestors
-	(*StoredPacks)(nil),     // 5: quorate.store.db.StoredPacks
-	(*StoredPurge)(nil),     // 6: quorate.store.db.StoredPurge
-	(*StoredScrub)(nil),     // 7: quorate.store.db.StoredScrub
-	(*StoredHorizon)(nil),   // 8: quorate.store.db.StoredHorizon
-	(*StoredDoublings)(nil), // 9: quorate.store.db.StoredDoublings
-	(*pb.Row)(nil),          // 10: quorate.protocol.Row
-	(*pb.Entry)(nil),        // 11: quorate.protocol.Entry
-	(pb.ObjectFormat)(0),    // 12: quorate.protocol.ObjectFormat
+	(*StoredKeysFrom)(nil),  // 2: quorate.store.db.StoredKeysFrom
+	(*StoredPack)(nil),      // 3: quorate.store.db.StoredPack
+	(*StoredIndex)(nil),     // 4: quorate.store.db.StoredIndex
+	(*StoredAncestors)(nil), // 5: quorate.store.db.StoredAncestors
+	(*StoredPacks)(nil),     // 6: quorate.store.db.StoredPacks
+	(*StoredPurge)(nil),     // 7: quorate.store.db.StoredPurge
+	(*StoredScrub)(nil),     // 8: quorate.store.db.StoredScrub
+	(*StoredHorizon)(nil),   // 9: quorate.store.db.StoredHorizon
+	(*StoredDoublings)(nil), // 10: quorate.store.db.StoredDoublings
+	(*pb.Row)(nil),          // 11: quorate.protocol.Row
+	(*pb.Entry)(nil),        // 12: quorate.protocol.Entry
+	(pb.ObjectFormat)(0),    // 13: quorate.protocol.ObjectFormat
 }
 var file_internal_store_db_stored_proto_depIdxs = []int32{
-	10, // 0: quorate.store.db.StoredRow.row:type_name -> quorate.protocol.Row
-	11, // 1: quorate.store.db.StoredEntry.entry:type_name -> quorate.protocol.Entry
-	12, // 2: quorate.store.db.StoredPack.format:type_name -> quorate.protocol.ObjectFormat
-	3,  // 3: quorate.store.db.StoredPack.indexes:type_name -> quorate.store.db.StoredIndex
-	2,  // 4: quorate.store.db.StoredPacks.packs:type_name -> quorate.store.db.StoredPack
+	11, // 0: quorate.store.db.StoredRow.row:type_name -> quorate.protocol.Row
+	12, // 1: quorate.store.db.StoredEntry.entry:type_name -> quorate.protocol.Entry
+	13, // 2: quorate.store.db.StoredPack.format:type_name -> quorate.protocol.ObjectFormat
+	4,  // 3: quorate.store.db.StoredPack.indexes:type_name -> quorate.store.db.StoredIndex
+	3,  // 4: quorate.store.db.StoredPacks.packs:type_name -> quorate.store.db.StoredPack
 	5,  // [5:5] is the sub-list for method output_type
 	5,  // [5:5] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
@@ -811,7 +880,7 @@ func file_internal_store_db_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_db_stored_proto_rawDesc), len(file_internal_store_db_stored_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -63,6 +63,27 @@ func (m *StoredEntry) ReadFields(r *protoread.Reader) {
 	}
 }
 
+func (m *StoredKeysFrom) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *StoredKeysFrom) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Position = r.Varint()
+		case 2:
+			m.TimeMs = int64(r.Varint())
+		case 3:
+			m.Unconfirmed = r.Varint() != 0
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
 func (m *StoredPack) UnmarshalVT(data []byte) error {
 	r := protoread.New(data)
 	m.ReadFields(&r)

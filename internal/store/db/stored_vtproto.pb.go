@@ -75,6 +75,25 @@ func (m *StoredEntry) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *StoredKeysFrom) CloneVT() *StoredKeysFrom {
+	if m == nil {
+		return (*StoredKeysFrom)(nil)
+	}
+	r := new(StoredKeysFrom)
+	r.Position = m.Position
+	r.TimeMs = m.TimeMs
+	r.Unconfirmed = m.Unconfirmed
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *StoredKeysFrom) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *StoredPack) CloneVT() *StoredPack {
 	if m == nil {
 		return (*StoredPack)(nil)
@@ -326,6 +345,31 @@ func (this *StoredEntry) EqualVT(that *StoredEntry) bool {
 
 func (this *StoredEntry) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*StoredEntry)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *StoredKeysFrom) EqualVT(that *StoredKeysFrom) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Position != that.Position {
+		return false
+	}
+	if this.TimeMs != that.TimeMs {
+		return false
+	}
+	if this.Unconfirmed != that.Unconfirmed {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *StoredKeysFrom) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*StoredKeysFrom)
 	if !ok {
 		return false
 	}
@@ -741,6 +785,59 @@ func (m *StoredEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *StoredKeysFrom) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *StoredKeysFrom) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StoredKeysFrom) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unconfirmed {
+		i--
+		if m.Unconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.TimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Position != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Position))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1307,6 +1404,25 @@ func (m *StoredEntry) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *StoredKeysFrom) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Position != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Position))
+	}
+	if m.TimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
+	}
+	if m.Unconfirmed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
