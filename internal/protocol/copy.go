@@ -19,6 +19,16 @@ func IsPartlyCopied(s *pb.State) bool {
 	return Follows(s) && IsUnfinished(s.Meta) && len(s.Meta.Origin.Digest) == 0
 }
 
+// PrunedMs returns the time of the last prune in a repository's history, or zero. Meta.PurgedMs also counts one of this cluster's that never crossed.
+func PrunedMs(meta *pb.Meta) int64 {
+	origin := meta.GetOrigin()
+	recorded := origin.GetPurgedMs() != 0 || len(origin.GetPast()) > 0 // No copy had either before ProofsLevel.
+	if meta.GetPurgedMs() != 0 && (origin.GetFollows() && recorded || origin.GetOwnPurgedMs() == meta.PurgedMs) {
+		return origin.PurgedMs
+	}
+	return meta.GetPurgedMs()
+}
+
 // LongAgoMs is the Update.replaced_ms of a value that readers may no longer fetch.
 const LongAgoMs = 1
 

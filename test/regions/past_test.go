@@ -2,7 +2,6 @@ package regions_test
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -23,7 +22,6 @@ import (
 	"quorate/internal/git/gittest"
 	"quorate/internal/services/feed"
 	"quorate/internal/tools/client"
-	"quorate/internal/tools/knownissue"
 	"quorate/internal/tools/relay"
 	"quorate/test/harness"
 )
@@ -218,20 +216,16 @@ func TestAFollowerCallsNoWebhookAndAForcedFailbackResets(t *testing.T) {
 	a.Quorate("repo", "restore", "app", "--position", fmt.Sprint(shown)) // That history is its own.
 
 	b.Up()
-	harness.Eventually(t, func() error {
-		list, err := b.API.ListUnsent(t.Context())
-		if !slices.ContainsFunc(list.Unsent, func(fork types.Unsent) bool { return fork.Repository == "gone" }) {
-			return errors.Join(err, errors.New("the former primary has not compared it yet"))
-		}
-		return nil
-	})
-	hooks.mu.Lock()
-	defer hooks.mu.Unlock()
-	var untold error
-	if !slices.Contains(hooks.heard["/all/gone"], "list") {
-		untold = errors.New("the webhook is not told of a repository that was lost whole")
-	}
-	knownissue.Expect(t, "copy3-forced-switch-hides-lost-repository-from-webhook", "lost whole", untold)
+	hooks.await(t, "/all/gone", "main", "list")
+	a.REST(a.Token, 0).Call("GET repos/gone/-/refs", "").Is(404)
+	b.Quorate("status", "--wait", harness.Timeout.String())
+	require.Contains(t, b.Quorate("regions", "unsent"), "gone~unsent@")
+	described, err := a.API.Describe(t.Context(), "gone", types.DescribeRepoParams{Deleted: true})
+	require.NoError(t, err)
+	require.True(t, described.Uncrossed, "a backup must not take it for purged")
+	a.Quorate("repo", "create", "gone")
+	work.Git("push", a.Remote(0, "gone"), "main:refs/heads/again")
+	hooks.await(t, "/all/gone", "main", "list", "again")
 }
 
 func TestAFormerPrimaryKeepsWhatNeverCrossedAndForgetsItsKeys(t *testing.T) {

@@ -36,8 +36,8 @@ func (s *Server) describeRepo(c *call) error {
 	d.InheritedThrough = origin.GetShown()
 	// Such a tombstone stands for no entry of a primary, and has had no write but its adoption.
 	d.Uncrossed = d.Purged && origin.GetHeldAt() != 0 && origin.Position == 0 && state.Position == origin.HeldAt+1
-	if state.Meta.PurgedMs != 0 {
-		d.Pruned = time.UnixMilli(state.Meta.PurgedMs).UTC()
+	if ms := protocol.PrunedMs(state.Meta); ms != 0 {
+		d.Pruned = time.UnixMilli(ms).UTC()
 	}
 	if origin := state.Meta.Origin; origin.GetTerm() != 0 && !origin.Follows {
 		d.Promoted = time.UnixMilli(int64(origin.Term)).UTC()

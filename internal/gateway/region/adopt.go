@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/offloop"
+	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -83,6 +84,21 @@ func (r *Region) adopt(ctx context.Context, repo string, least protocol.Position
 	return unused, err
 }
 
+// resetPast gives a repository a reset past what another region has of it. A name whose creation never crossed first gets a tombstone to hold that.
+func (r *Region) resetPast(ctx context.Context, theirs *regionpb.Summary) error {
+	repo, least := theirs.Repo, protocol.Position(theirs.Shown)
+	unused, err := r.adopt(ctx, repo, least)
+	c := &copying{Region: r, ctx: ctx, repo: repo, standing: r.standing.Load()}
+	if !unused || err != nil || theirs.Origin.GetTerm() >= r.termFor(c.standing, repo) {
+		return err
+	}
+	tombstone := &pb.Meta{Generation: theirs.Generation, DeletedMs: time.Now().UnixMilli(), Origin: &pb.Origin{Follows: true}}
+	if err = c.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: tombstone}, nil); err == nil || errors.Is(err, errMoved) {
+		_, err = r.adopt(ctx, repo, least)
+	}
+	return err
+}
+
 func (r *Region) hasAdopted(s *standing, repo string, state *pb.State) bool {
 	return !protocol.Follows(state) && state.GetMeta().GetOrigin().GetTerm() >= r.termFor(s, repo)
 }
@@ -98,6 +114,9 @@ func adopted(state *pb.State, term uint64) *pb.Meta {
 		}
 	}
 	origin := meta.Origin
+	if pruned := protocol.PrunedMs(state.Meta); pruned != meta.PurgedMs {
+		origin.PurgedMs, origin.OwnPurgedMs = pruned, meta.PurgedMs
+	}
 	origin.Follows, origin.Term, origin.CrossedIn, origin.HeldAt = false, term, origin.Term, state.Position
 	if meta.Delivered = state.Position; origin.OwedFrom != 0 { // See protocol.OwedFrom.
 		meta.Delivered, meta.Owed = state.Position-1, true

@@ -216,7 +216,7 @@ func (c *copying) copyEarlier() (err error) {
 		c.source = last.Earlier[i]
 		if c.source.Summary.Generation = last.Summary.Generation; c.source.State.Meta == nil {
 			c.source.State.Meta = c.local.Meta.CloneVT()
-			c.source.State.Meta.PurgedMs = copiedPrune(c.local)
+			c.source.State.Meta.PurgedMs = protocol.PrunedMs(c.local.Meta)
 		}
 		err = c.copyState()
 	}

@@ -218,3 +218,17 @@ func TestAKeyOutlastsAFailbackByAnEarlierRelease(t *testing.T) {
 		require.Equal(t, c.answers, outcome.GetVerdict() == pb.Verdict_REPEATED, name)
 	}
 }
+
+func TestAPruneThatNeverCrossedIsNoneOfTheHistorysAfterAFailback(t *testing.T) {
+	source := pushed(created(nil, 2), "one")
+	east := copyAt("east", "west", source, 1)
+	east.Meta.PurgedMs = 9
+	for term := range uint64(3) {
+		require.Zero(t, protocol.PrunedMs(east.Meta))
+		require.False(t, attempt("west", source, "east", east, term+1).owesPrune())
+		east = adoptedIn(east, term+2)
+	}
+	east.Meta.PurgedMs++
+	require.EqualValues(t, 10, protocol.PrunedMs(east.Meta))
+	require.True(t, attempt("west", source, "east", east, 4).owesPrune())
+}

@@ -15,7 +15,7 @@ func (c *copying) meta() *pb.Meta {
 	meta := c.source.State.Meta.CloneVT()
 	origin := &pb.Origin{
 		Follows: true, Term: c.standing.Term, Id: from.Id, Position: from.Position, Shown: from.Shown, Digest: from.Digest,
-		Earlier: handedDown(meta.GetOrigin()), Past: c.past.Through(from.Shown), PurgedMs: meta.GetPurgedMs(), VoidThrough: c.voidThrough,
+		Earlier: handedDown(meta.GetOrigin()), Past: c.past.Through(from.Shown), PurgedMs: protocol.PrunedMs(meta), VoidThrough: c.voidThrough,
 	}
 	if c.owedFrom <= from.Shown {
 		origin.OwedFrom = c.owedFrom
@@ -49,24 +49,16 @@ func (c *copying) unfinished() *pb.Meta {
 	return meta
 }
 
-// copiedPrune returns the time of the primary's last prune that a repository has had.
-func copiedPrune(local *pb.State) int64 {
-	if protocol.Follows(local) {
-		return cmp.Or(local.Meta.Origin.PurgedMs, local.Meta.PurgedMs)
-	}
-	return local.Meta.PurgedMs
-}
-
 // owesPrune reports whether the primary has destroyed unreachable objects since the copy did.
 func (c *copying) owesPrune() bool {
-	theirs := c.source.State.Meta
-	return theirs.GetPurgedMs() != 0 && theirs.StorageId == c.local.GetMeta().GetStorageId() && theirs.PurgedMs != copiedPrune(c.local)
+	theirs := protocol.PrunedMs(c.source.State.Meta)
+	return theirs != 0 && c.source.State.Meta.StorageId == c.local.GetMeta().GetStorageId() && theirs != protocol.PrunedMs(c.local.Meta)
 }
 
 // beforePrune keeps a write from beginning the prune, which must come after the references have moved. With no id, the copy is still due.
 func (c *copying) beforePrune(meta *pb.Meta) *pb.Meta {
 	if c.owesPrune() {
-		meta.PurgedMs, meta.Origin.PurgedMs, meta.Origin.Id = c.local.Meta.PurgedMs, copiedPrune(c.local), nil
+		meta.PurgedMs, meta.Origin.PurgedMs, meta.Origin.Id = c.local.Meta.PurgedMs, protocol.PrunedMs(c.local.Meta), nil
 	}
 	return meta
 }

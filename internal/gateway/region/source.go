@@ -61,7 +61,7 @@ func (r *Region) answerChanges(ctx context.Context, q *regionpb.ChangesRequest) 
 	}
 	if have.Shown > answer.Summary.Shown && r.Leads() && (!protocol.SameDigest(have.Digest, state.GetDigest()) || r.hasAdopted(r.standing.Load(), repo, state)) {
 		// Pushes have been lost, or webhooks would ignore the next. The reset tells them now, as the repository may never have another write.
-		if _, err := r.adopt(ctx, repo, protocol.Position(have.Shown)); err != nil {
+		if err := r.resetPast(ctx, have); err != nil {
 			return nil, err
 		}
 	}
