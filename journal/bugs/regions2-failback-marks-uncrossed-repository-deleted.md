@@ -6,7 +6,7 @@ State: fixed.
 
 **Cause.** The former primary drops such a repository with a tombstone, which looked like that of a purge.
 
-**Fix.** Its description says `uncrossed`, and the backup leaves the repository as it is. A restore needs `--force` for it.
+**Fix.** Its description says `uncrossed`, and the backup leaves the repository as it is. A restore needs no `--force` for it.
 
 **What is left.** The mark is worked out and not stored, so any write to the tombstone after its adoption ends it. That errs towards a real purge.
 

@@ -114,6 +114,7 @@ func TestABackupTakesNoRepositoryForDeletedThatNeverCrossed(t *testing.T) {
 	result := east.Try("restore", dir, "--force", "--dry-run")
 	require.Contains(t, result.OK(t), "Would restore: 1.")
 	require.Contains(t, result.Stderr, "uncrossed: would create it")
+	east.Quorate("restore", dir, "uncrossed")
 }
 
 func awaitGateway(t *testing.T, c *harness.Cluster) {

@@ -124,7 +124,7 @@ func (r restorer) run(ctx context.Context) (changed bool, _ error) {
 	there, err := r.to.Client.Describe(ctx, r.to.name, types.DescribeRepoParams{Secrets: true, Deleted: true})
 	r.to.generation = there.Generation
 	switch {
-	case absent(err), there.Purged && r.to.Force:
+	case absent(err), there.Uncrossed, there.Purged && r.to.Force:
 		return r.replace(ctx, goal, types.Description{Version: there.Version}, fmt.Sprintf("create it, with %d references", len(goal)))
 	case err != nil:
 		return false, err
