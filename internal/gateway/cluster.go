@@ -74,7 +74,7 @@ func (c Cluster) Submit(ctx context.Context, repo string, push *pb.Push, pack []
 }
 
 func (c Cluster) enter(ctx context.Context, r *request.Request, repo string, begun bool) (*admission.Permit, error) {
-	call := admission.Call{Repo: repo, Subject: r.Subject, Push: r.Operation.Writes(), Begun: begun || r.Spent(request.Locate) > 0}
+	call := admission.Call{Repo: repo, Subject: r.Subject, Push: r.Operation.Writes(), Admin: r.Admin, Begun: begun || r.Spent(request.Locate) > 0}
 	if r.Operation != request.API { // It may follow a feed for days.
 		call.Waited = r.Spent(request.Queue)
 	}

@@ -17,11 +17,10 @@ import (
 )
 
 const (
-	// A gateway may have calmCalls in progress, which is enough for the largest batches. In an overload a command begins
-	// only below overloadCalls, which shortens the waits, and goes on below begunCalls (journal/serving-an-overload.md).
+	// A gateway may have calmCalls in progress, which is enough for the largest batches. In a heavy overload a command begins
+	// only below overloadCalls, which shortens the waits, and goes on below twice that (journal/serving-an-overload.md).
 	// Below a backlog of fullBacklog, all grow as that shrinks. But the backlog is known late, so they stop at maxCalls.
 	calmCalls, overloadCalls, maxCalls = 512, 128, 1024
-	begunCalls                         = 256
 	fullBacklog                        = 10 * time.Millisecond
 	// The first in line asks for its backlog again after backlogLasts.
 	backlogLasts = time.Millisecond
@@ -100,6 +99,8 @@ type Call struct {
 	Repo, Subject string
 	// Push says that it is a step of a write.
 	Push bool
+	// Admin says that it administers the repository, which may be what ends a flood there.
+	Admin bool
 	// Begun says that its command has already cost something, which a refusal would waste.
 	Begun bool
 	// Waited is how long the earlier calls of its request have waited, which counts toward its own limit.
@@ -291,7 +292,12 @@ func (g *Gate) look(now time.Duration) {
 // shed refuses the calls that have waited for too long. It may also cut a long line, which is left from before the overload was known.
 // Serving that would keep everybody waiting for seconds more.
 func (g *Gate) shed(now time.Duration, cut bool) {
-	for _, p := range slices.Collect(g.waiting.All) {
+	waiting := slices.Collect(g.waiting.All)
+	for _, p := range waiting { // A flood's first command in a repository seems quiet, until its next ones come.
+		p.used = g.usage.besides(p.call, 1)
+		p.line.rerank(p, rankOf(p.call, p.used))
+	}
+	for _, p := range waiting {
 		waited := now - p.since + p.call.Waited
 		if waited >= 2*g.MaxWait || !p.call.Begun && (waited >= g.MaxWait || cut && g.isInExcess(p.call, p.used, p.backlog)) {
 			g.countRefusal()
@@ -322,7 +328,8 @@ func (g *Gate) isInExcess(c Call, used float64, backlog time.Duration) bool {
 	if !g.hasRoom(c, backlog) {
 		ahead += g.line.ahead(rank)
 	}
-	return ahead > g.MaxWaiting+maxCalls || !c.Begun && float64(ahead) >= g.usage.longestLine(used)
+	spared := c.Begun || g.waiting.Len() < g.MaxWaiting/2 && g.usage.isQuiet(used)
+	return ahead > g.MaxWaiting+maxCalls || !spared && float64(ahead) >= g.usage.longestLine(used)
 }
 
 func (g *Gate) countRefusal() {
@@ -333,10 +340,11 @@ func (g *Gate) countRefusal() {
 // hasRoom goes by the repository's own backlog, so that calls to idle nodes pass those that wait for busy ones.
 func (g *Gate) hasRoom(c Call, backlog time.Duration) bool {
 	calls, most := time.Duration(g.working.Len()), time.Duration(calmCalls)
-	if g.detector.overloaded && c.Begun {
-		most = begunCalls
-	} else if g.detector.overloaded {
-		most = overloadCalls
+	if g.detector.overloaded {
+		most -= time.Duration(g.detector.severity * (calmCalls - overloadCalls))
+	}
+	if c.Begun {
+		most = min(2*most, calmCalls)
 	}
 	return calls < most || calls < maxCalls && calls*backlog < most*fullBacklog
 }

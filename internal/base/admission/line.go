@@ -17,15 +17,25 @@ type line struct {
 func (l *line) len() int { return l.byAge.Len() }
 
 func (l *line) add(p *Permit) {
-	const numberBits = 56
 	p.line = l
 	age := p.number
 	if p.call.Begun {
 		age -= 2 * int64(l.len()) // A lead without a bound would leave new commands none of these turns.
 	}
 	l.byAge.Set(&p.byAge, p, time.Duration(age))
+	l.addByRank(p)
+}
+
+func (l *line) addByRank(p *Permit) {
+	const numberBits = 56
 	l.byRank.Set(&p.byRank, p, time.Duration(int64(p.rank)<<numberBits|p.number))
 	l.ofRank[p.rank]++
+}
+
+func (l *line) rerank(p *Permit, rank int) {
+	l.ofRank[p.rank]--
+	p.rank = rank
+	l.addByRank(p)
 }
 
 func (l *line) remove(p *Permit) {

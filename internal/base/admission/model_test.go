@@ -24,6 +24,8 @@ type model struct {
 	crowds      []*crowd
 	// perStep is how many calls the cluster serves in a step, and credit what is left of that.
 	perStep, credit float64
+	// A refusal costs as much as refusalCost calls. The calls in progress share one round, which costs roundCost more.
+	refusalCost, roundCost float64
 	// paused stops the gateway and the cluster, but not the clients.
 	paused bool
 	// Calls to the stalled repository get no answer, and those to the remote one are answered by other nodes.
@@ -34,8 +36,8 @@ type model struct {
 // crowd is some clients, and what became of their commands.
 type crowd struct {
 	Call
-	// repos, unless zero, spreads the commands over that many repositories.
-	repos int
+	// repos, unless zero, spreads the commands over that many repositories. Subjects does likewise.
+	repos, subjects int
 	// uneven has their shares follow Zipf's law.
 	uneven bool
 	// rate is in commands a second. A closed crowd instead begins one whenever one ends.
@@ -106,6 +108,9 @@ func (m *model) work() {
 			} else if c.repos > 0 {
 				call.Repo += strconv.Itoa(m.rng.IntN(c.repos))
 			}
+			if c.subjects > 0 {
+				call.Subject += strconv.Itoa(m.rng.IntN(c.subjects))
+			}
 			c.open++
 			m.enter(&command{crowd: c, call: call, dueAt: c.unsent[0]})
 		}
@@ -129,7 +134,8 @@ func (m *model) work() {
 	if m.stalled == "" {
 		answered, m.stuck = append(answered, m.stuck...), nil
 	}
-	for m.credit = min(m.credit, 1) + m.perStep; m.credit >= 1 && len(m.sent) > 0; m.credit-- {
+	batch := float64(max(len(m.sent), 1))
+	for m.credit = min(m.credit, 1) + m.perStep*batch/(batch+m.roundCost); m.credit >= 1 && len(m.sent) > 0; m.credit-- {
 		answered, m.sent = append(answered, m.sent[0]), m.sent[1:]
 	}
 	for _, c := range answered {
@@ -149,6 +155,7 @@ func (m *model) enter(c *command) {
 	case c.call.Begun:
 		m.refuseLate(c)
 	default:
+		m.credit -= m.refusalCost
 		m.end(c, &c.crowd.refused)
 	}
 }

@@ -17,6 +17,8 @@ const (
 	mostCalls = 4
 	// An overload is over once easingLooks in a row find that fewer than one new command in refusedOf was refused.
 	easingLooks, refusedOf = 2, 10
+	// An overload is heavy once heavyShare of the new commands are refused.
+	heavyShare = 0.6
 	// What piles up in a stall may wait in the clients, so that the line does not shrink at first.
 	// At four fifths of the capacity, working it off takes gracePerStall times as long as the stall.
 	gracePerStall, maxGrace = 4, 30 * time.Second
@@ -29,6 +31,9 @@ const (
 // detector decides whether a gateway is overloaded. It reads no clock.
 type detector struct {
 	overloaded bool
+	// severity follows the share of refusals, and is 1 in a heavy overload. The gate tightens no further than that:
+	// fewer calls make smaller batches, and so would keep up an overload under a load that a calm gateway serves.
+	severity float64
 	// These count the new commands and the ended calls since the last look.
 	admitted, refused, ended int
 	// late says that a tick since then was over lookGap late.
@@ -79,6 +84,7 @@ func (d *detector) look(now time.Duration, s sight) {
 	d.starving = streak(d.starving, d.late)
 	d.easing = streak(d.easing, d.overloaded && d.refused*refusedOf <= d.admitted+d.refused)
 	d.overloaded = d.standing >= standingLooks || d.overloaded && d.easing < easingLooks
+	d.severity = min(float64(d.refused)/float64(max(d.admitted+d.refused, 1))/heavyShare, 1)
 	d.admitted, d.refused, d.ended, d.late = 0, 0, 0, false
 	d.lookedAt, d.waiting = now, s.waiting
 }

@@ -14,34 +14,66 @@ const (
 	pushCost = 3
 	// All usage is halved each halfLife. With a shorter memory, chance would hide who is quiet.
 	halfLife = 4 * time.Second
-	// A refused command counts as leastCalls while its usage is below quietUsage, and there are under maxRefusedKeys.
-	leastCalls, quietUsage, maxRefusedKeys = 2, 40, 1 << 18
+	// A refused command counts as leastCalls while its counts are below mostRefused, and there are under maxRefusedKeys.
+	leastCalls, mostRefused, maxRefusedKeys = 2, 40, 1 << 18
+	// A subject's count over all repositories weighs only up to busySubject, where it makes the usage four times as high.
+	// A forge has one subject for many quiet repositories.
+	busySubject = 256
+	// A command is quiet up to quietUsage, which is that of one earlier read by a busy subject, if the usual asker has quietFactor times as much.
+	quietUsage, quietFactor = 12, 4
+	// A subject's usage as an admin rises by one for each adminCalls. So an operator is quiet, and a script that floods is not.
+	adminCalls = 64
 )
 
-var seed = maphash.MakeSeed()
+var seed, subjectSeed = maphash.MakeSeed(), maphash.MakeSeed()
 
-// usage counts the calls that were lately let in, for each repository and for each subject within it.
-// Pushes and reads count apart, so no flood of reads takes a push's turn.
+// usage counts the calls that were lately let in: for each repository, for each subject within it, and for each subject in all.
+// Pushes and reads count apart, so no flood of reads takes a push's turn. An admin's calls count only for their subject.
 type usage struct {
 	// counts is by hashes, so the collector has nothing to scan.
 	counts map[uint64]float64
-	// The usual usage is the geometric mean of what new commands had as they were let in, over the last two looks or so.
-	// It must not follow a hiccup, in which only the quiet are let in.
-	doublings, commands float64
-	halvedAt            time.Duration
+	// admitted is the usual usage of the new commands that were let in, and asked that of all new commands.
+	admitted, asked usual
+	halvedAt        time.Duration
 }
 
-func usageKeys(c Call) (repo, subject uint64) {
-	if repo = maphash.String(seed, c.Repo); c.Push {
+// usual is a geometric mean over the last two looks or so. It must not follow a hiccup, in which only the quiet are let in.
+type usual struct{ doublings, commands float64 }
+
+func (m *usual) add(used float64) {
+	m.doublings, m.commands = m.doublings+math.Log2(used), m.commands+1
+}
+func (m *usual) mean() float64 { return math.Exp2(m.doublings / (1 + m.commands)) }
+
+func usageKeys(c Call) (repo, within, subject uint64) {
+	repo, subject = maphash.String(seed, c.Repo), maphash.String(subjectSeed, c.Subject)
+	if c.Admin {
+		repo, subject = ^subject, ^subject
+	} else if c.Push {
 		repo = ^repo
 	}
-	return repo, maphash.Comparable(seed, [2]uint64{repo, maphash.String(seed, c.Subject)})
+	return repo, maphash.Comparable(seed, [2]uint64{repo, subject}), subject
 }
 
-// of returns a call's usage, which is at least 1. Its repository's count weighs as much as its subject's.
-func (u *usage) of(c Call) float64 {
-	repo, subject := usageKeys(c)
-	return math.Sqrt((1 + u.counts[repo]) * (1 + u.counts[subject]))
+func costOf(c Call) float64 {
+	if c.Push {
+		return pushCost
+	}
+	return 1
+}
+
+// of returns a call's usage, which is at least 1.
+func (u *usage) of(c Call) float64 { return u.besides(c, 0) }
+
+// besides leaves out so many calls like c. Its repository's count weighs as much as its subject's there.
+// What the subject asks elsewhere weighs little, but tells a flood's first command in each repository from somebody else's.
+func (u *usage) besides(c Call, calls float64) float64 {
+	count := func(key uint64) float64 { return 1 + max(u.counts[key]-calls*costOf(c), 0) }
+	repo, within, subject := usageKeys(c)
+	if c.Admin {
+		return 1 + count(within)/adminCalls
+	}
+	return math.Sqrt(count(repo) * count(within) * math.Sqrt(min(count(subject), busySubject)))
 }
 
 // rankOf is lower for a call that should go sooner.
@@ -53,44 +85,60 @@ func rankOf(c Call, used float64) int {
 	return rank
 }
 
+// isQuiet reports whether a command with that usage is no part of an overload.
+// It goes by all who ask, since in a heavy one only the quiet are let in, and would seem usual.
+func (u *usage) isQuiet(used float64) bool {
+	return used <= min(quietUsage, u.asked.mean()/quietFactor)
+}
+
 // longestLine returns how many calls may go before a new command with that usage in an overload.
 // So the busiest askers keep the line short by themselves, and a quiet one is let in even while a hiccup has made it long.
 func (u *usage) longestLine(used float64) float64 {
-	quietness := math.Exp2(u.doublings/(1+u.commands)) / used
+	quietness := u.admitted.mean() / used
 	return shortLine * max(quietness*quietness, 0.25)
 }
 
 func (u *usage) charge(c Call) {
 	if !c.Begun {
-		u.doublings, u.commands = u.doublings+math.Log2(u.of(c)), u.commands+1
+		used := u.of(c)
+		u.admitted.add(used)
+		u.asked.add(used)
 	}
-	u.add(c, 1)
+	u.add(c, 1, math.Inf(1))
 }
 
-// chargeRefused counts a refused command, up to a small usage. Among thousands of repositories a fair share is a few commands,
+// chargeRefused counts a refused command, up to a small count. Among thousands of repositories a fair share is a few commands,
 // so what was let in cannot tell a quiet one from one that asks for far more.
 func (u *usage) chargeRefused(c Call, used float64) {
-	if used < quietUsage && len(u.counts) < maxRefusedKeys {
-		u.add(c, leastCalls)
+	u.asked.add(used)
+	if len(u.counts) < maxRefusedKeys {
+		u.add(c, leastCalls, mostRefused)
 	}
 }
 
-func (u *usage) add(c Call, calls float64) {
-	if c.Push {
-		calls *= pushCost
+// add counts calls, but for a repository's count that has reached most.
+func (u *usage) add(c Call, calls, most float64) {
+	calls *= costOf(c)
+	repo, within, subject := usageKeys(c)
+	if u.counts[repo]*u.counts[within] < most*most {
+		u.counts[repo] += calls
+		u.counts[within] += calls
 	}
-	repo, subject := usageKeys(c)
-	u.counts[repo] += calls
 	u.counts[subject] += calls
 }
 
 // fade is called at each look.
 func (u *usage) fade(now time.Duration) {
-	u.doublings, u.commands = u.doublings/2, u.commands/2
-	if now-u.halvedAt < halfLife {
+	due := now-u.halvedAt >= halfLife
+	for _, m := range []*usual{&u.admitted, &u.asked} {
+		if m.doublings, m.commands = m.doublings/2, m.commands/2; due {
+			m.doublings = max(m.doublings-m.commands, 0)
+		}
+	}
+	if !due {
 		return
 	}
-	u.doublings, u.halvedAt = max(u.doublings-u.commands, 0), now
+	u.halvedAt = now
 	for key, count := range u.counts {
 		if count < 1 {
 			delete(u.counts, key)

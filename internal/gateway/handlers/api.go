@@ -159,6 +159,7 @@ func (s *Server) serve(c *call) (err error) {
 	if err := c.need(cmp.Or(c.repo, auth.Everything), chosen.scope); err != nil {
 		return err
 	}
+	request.From(c.Context()).Admin = chosen.scope == auth.Admin
 	c.admitted = rightsCheck{s.Access, chosen.scope, time.Now()}
 	held := s.memoryFor(c, chosen)
 	defer held.Release()

@@ -97,7 +97,7 @@ func (l *Log) Begin(ctx context.Context, operation Operation, transport, remote 
 func (l *Log) BeginPart(ctx context.Context, operation Operation, repo string) (context.Context, *Request) {
 	whole := From(ctx)
 	ctx, r := l.Begin(ctx, operation, whole.Transport, whole.Remote)
-	r.ID, r.Repo, r.Subject, r.proxy = whole.ID, repo, whole.Subject, whole.proxy
+	r.ID, r.Repo, r.Subject, r.Admin, r.proxy = whole.ID, repo, whole.Subject, whole.Admin, whole.proxy
 	return ctx, r
 }
 

@@ -108,6 +108,8 @@ type Request struct {
 	Repo, Subject     string
 	// Call is the method and path of a request that is not Git's.
 	Call string
+	// Admin says that it is a call which only an admin may make.
+	Admin bool
 	// Large says that a push's pack is too large for a message.
 	Large bool
 	// SendsPack says that the answer ends a fetch.

@@ -1,0 +1,86 @@
+package admission
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/tools/knownissue"
+)
+
+// newCostlyModel is slower times as slow as the plain model, and pays for refusals and small batches about as a real cluster does.
+// It also returns how many commands a calm gateway then serves in a second.
+func newCostlyModel(slower float64, crowds ...*crowd) (_ *model, perSecond float64) {
+	m := newModel(crowds...)
+	m.perStep, m.refusalCost, m.roundCost = m.perStep/slower, 2.0/14, 64
+	return m, capacity / slower * calmCalls / (calmCalls + m.roundCost)
+}
+
+func TestAnOverloadEndsUnderAnyLoadThatWasServedBeforeIt(t *testing.T) {
+	for _, share := range []float64{0.85, 0.98} {
+		for _, repos := range []int{1, 2000} {
+			load := &crowd{repos: repos, uneven: true, connections: 8000}
+			m, perSecond := newCostlyModel(2, load)
+			load.rate = share * perSecond
+			m.run(5 * time.Second)
+			require.Zero(t, load.failed())
+			load.rate = 3 * perSecond
+			m.run(5 * time.Second)
+			require.True(t, m.Overloaded())
+			load.rate = share * perSecond
+			m.run(2 * time.Second)
+			m.run(5 * time.Second)
+			require.Zero(t, load.failed(), "at %v of the capacity, in %d repositories", share, repos)
+		}
+	}
+}
+
+// floodBeside runs ten times the capacity over 2,000 repositories, beside a thirtieth of it by others.
+func floodBeside(others *crowd, slower float64) {
+	flood := &crowd{Call: Call{Repo: "r", Subject: "bots"}, repos: 2000, uneven: true, connections: 16_000}
+	m, perSecond := newCostlyModel(slower, flood, others)
+	flood.rate, others.rate = 10*perSecond, perSecond/30
+	m.run(10 * time.Second)
+}
+
+func TestQuietCommandsPassAFloodFromItsStart(t *testing.T) {
+	for name, c := range map[string]struct {
+		quiet  crowd
+		slower float64
+	}{
+		"of the flood's subject": {crowd{Call: Call{Repo: "quiet", Subject: "bots"}, repos: 5000}, 2},
+		"of other subjects":      {crowd{Call: Call{Repo: "quiet"}, repos: 5000, subjects: 300}, 10},
+		"of an admin":            {crowd{Call: Call{Repo: "r1", Subject: "bots", Admin: true}}, 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			floodBeside(&c.quiet, c.slower)
+			require.Positive(t, c.quiet.served)
+			require.Zero(t, c.quiet.failed())
+		})
+	}
+}
+
+func TestAFloodOfAnAdminsCallsIsRefusedLikeAnyOther(t *testing.T) {
+	flood := &crowd{Call: Call{Subject: "forge", Admin: true}, repos: 100_000, rate: 3 * capacity, connections: 4096}
+	quiet := &crowd{Call: Call{Repo: "quiet", Subject: "forge"}, repos: 5000, rate: capacity / 30}
+	m := newModel(flood, quiet)
+	m.run(3 * time.Second)
+	require.Positive(t, flood.refused)
+	require.Zero(t, quiet.failed())
+	require.Less(t, m.waiting.Len(), 2*shortLine)
+}
+
+// The flood's first commands in its many repositories are more than the refusals leave time for, and nothing tells them from the quiet ones.
+func TestQuietCommandsPassAWideFloodOfTheirOwnSubjectInASmallCluster(t *testing.T) {
+	quiet := &crowd{Call: Call{Repo: "quiet", Subject: "bots"}, repos: 5000}
+	floodBeside(quiet, 10)
+	require.Positive(t, quiet.served)
+	var broken error
+	if quiet.failed() > 0 {
+		broken = fmt.Errorf("%d quiet commands were refused", quiet.failed())
+	}
+	knownissue.Expect(t, "overload-wide-flood-hides-quiet-commands", "quiet commands were refused", broken)
+}
