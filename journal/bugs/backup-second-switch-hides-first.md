@@ -3,6 +3,7 @@
 State: fixed.
 
 **Found by** the fix for [one switch](tools2-backup-forgets-pushes-of-lost-primary.md). A forced switch, a push and a failback between two runs were enough.
+An independent test of regions found the same with one switch between the runs, if a planned one before them had inherited the same position.
 
 **Cause.** A description told only what the last switch had inherited, and that was past the saved position.
 

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -26,13 +27,14 @@ import (
 func TestAnErrorIsNoAnswer(t *testing.T) {
 	t.Parallel()
 	runAll(t, map[string]func(family){
-		"selection":    aFailedReadSelectsNothing,
-		"proxy":        aProxysNotFoundSkipsNoSave,
-		"lost-catalog": aRestoreMissesItsCatalog,
-		"lost-folder":  aLostFolderIsNamedThoughItsRepositoryIsDeleted,
-		"lost-both":    aLostCatalogHidesNoLostFolder,
-		"lost-answer":  aLostAnswerFailsNoRun,
-		"undated":      aFailedLookAtAFileSkipsNoDate,
+		"selection":     aFailedReadSelectsNothing,
+		"proxy":         aProxysNotFoundSkipsNoSave,
+		"lost-catalog":  aRestoreMissesItsCatalog,
+		"lost-folder":   aLostFolderIsNamedThoughItsRepositoryIsDeleted,
+		"lost-both":     aLostCatalogHidesNoLostFolder,
+		"foreign-prune": aPruneThatASwitchBringsDestroysNoLaterState,
+		"lost-answer":   aLostAnswerFailsNoRun,
+		"undated":       aFailedLookAtAFileSkipsNoDate,
 	})
 }
 
@@ -131,6 +133,25 @@ func followingReportsALostCatalog(f family) {
 	stop := f.follow(nil)
 	f.awaitSweep()
 	require.ErrorContains(f, stop(), "check that none is missing")
+}
+
+// A former primary of an earlier release shows such a prune once it leads again, if that never crossed.
+func aPruneThatASwitchBringsDestroysNoLaterState(f family) {
+	f.push(parent, "first")
+	f.save()
+	pruned := time.Now()
+	later := f.push(parent, "later")
+	f.save()
+	f.work.Git("reset", "--hard", "HEAD~")
+	f.push(parent, "forced")
+	now, err := f.c.API.Describe(f.Context(), f.name, types.DescribeRepoParams{Secrets: true})
+	require.NoError(f, err)
+	now.Pruned, now.Promoted, now.InheritedThrough = pruned, time.Now(), now.Position
+	t := f.through(func(w http.ResponseWriter, r *http.Request, _ string) bool {
+		return r.URL.Query().Has("secrets") && json.NewEncoder(w).Encode(now) == nil
+	})
+	require.NoError(f, outcome(t.Backup(f.Context(), f.dir, backup.Options{Prefix: f.name})))
+	require.Contains(f, f.states(), later)
 }
 
 func aLostAnswerFailsNoRun(f family) {

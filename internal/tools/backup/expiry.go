@@ -94,6 +94,11 @@ func (f folder) removeExpired(chains map[string]manifest) error {
 // precedesPruneOf reports whether m's chain began before the last prune that another manifest knows of. Another generation
 // may be another cluster's, which never heard of that prune, so there only the clocks can tell.
 func (m manifest) precedesPruneOf(other manifest) bool {
+	// A former primary may bring a prune that never crossed. It was no part of a history that was saved after it, and did not know of it.
+	isCopy := other.InheritedThrough != 0 && other.Promoted.IsZero()
+	if m.Generation == other.Generation && (isCopy || other.switchedSince(m)) && m.stamp().Saved.After(other.Pruned) {
+		return false
+	}
 	began := m.Empty.Saved
 	if own := m.own(); len(own) > 0 {
 		began = own[0].Saved

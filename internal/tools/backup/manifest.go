@@ -54,12 +54,16 @@ func (m manifest) follows(last manifest) bool {
 	return !m.lostInSwitch(last) && m.series() == last.series() && (m.Position > last.Position || m.Version == last.Version)
 }
 
+func (m manifest) switchedSince(last manifest) bool {
+	return m.InheritedThrough != last.InheritedThrough || !m.Promoted.Equal(last.Promoted)
+}
+
 // lostInSwitch reports whether regions have been switched since last, and nothing shows that all of last crossed each time.
 // A forced switch, too, keeps the series and raises the position.
 func (m manifest) lostInSwitch(last manifest) bool {
 	// Earlier releases did not record what was inherited, but each switch changes the offset too.
-	switch switched := m.InheritedThrough != last.InheritedThrough || !m.Promoted.Equal(last.Promoted); {
-	case !switched, m.PositionOffset == last.PositionOffset, m.InheritedThrough == last.Position:
+	switch {
+	case !m.switchedSince(last), m.PositionOffset == last.PositionOffset, m.InheritedThrough == last.Position:
 		return false
 	case m.InheritedThrough < last.Position:
 		return true
