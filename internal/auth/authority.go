@@ -31,7 +31,7 @@ type Authority struct{ pair tls.Certificate }
 // NewAuthority returns the files of a new certificate authority.
 func NewAuthority() (KeyPair, error) {
 	return certify(&x509.Certificate{
-		Subject:  pkix.Name{CommonName: "Quorate CA " + rand.Text()[:8]},
+		Subject:  pkix.Name{CommonName: authorityName + rand.Text()[:8]},
 		NotAfter: time.Now().Add(authorityLife),
 		KeyUsage: x509.KeyUsageCertSign,
 		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,

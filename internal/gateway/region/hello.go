@@ -75,6 +75,7 @@ func (r *Region) answerHello(secret string, theirs *regionpb.Hello) (*regionpb.H
 	}
 	if from := r.memberWith(secret); from != "" {
 		r.takeHello(from, theirs, time.Now())
+		r.takeAuthorities(from, theirs.Authorities)
 		return r.hello(r.standing.Load()), nil
 	}
 	ours := r.hello(r.standing.Load())
@@ -103,6 +104,9 @@ func (r *Region) hello(s *standing) *regionpb.Hello {
 	}
 	h.Primary, _ = json.Marshal(s.members[primary]) // Strings and numbers always encode.
 	h.Progress, _ = json.Marshal(r.progress(s))
+	if trusted := r.newAuthorities.Load(); trusted != nil {
+		h.Authorities = *trusted
+	}
 	own := r.recentOutage()
 	h.GroupsDown, h.Groups = own.down, own.groups
 	return h

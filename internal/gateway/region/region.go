@@ -94,6 +94,8 @@ type Region struct {
 	addresses addresses
 	counted   atomic.Pointer[outage]
 	crew      atomic.Pointer[crew]
+	// newAuthorities is nil unless this region's row is behind them.
+	newAuthorities atomic.Pointer[[]byte]
 	// wanted has the repositories that readers await, and copying the families whose large packs are on their way.
 	wanted, copying tally
 	// claimed has the next post made early.
@@ -149,6 +151,7 @@ func (r *Region) Run() {
 	running.Store(r)
 	go r.watch()
 	go r.maintain()
+	go r.watchAuthorities()
 	for {
 		s, err := r.await(r.life, func(s *standing) bool { return !s.leads() && !s.Fencing })
 		if err != nil || r.life.Err() != nil {

@@ -43,8 +43,10 @@ type Hello struct {
 	// The sender's gateway may have missed a promotion of its own region.
 	InDoubt bool `protobuf:"varint,9,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// How many groups the sender has, and how many of them have too few nodes answering.
-	Groups        uint32 `protobuf:"varint,10,opt,name=groups,proto3" json:"groups,omitempty"`
-	GroupsDown    uint32 `protobuf:"varint,11,opt,name=groups_down,json=groupsDown,proto3" json:"groups_down,omitempty"`
+	Groups     uint32 `protobuf:"varint,10,opt,name=groups,proto3" json:"groups,omitempty"`
+	GroupsDown uint32 `protobuf:"varint,11,opt,name=groups_down,json=groupsDown,proto3" json:"groups_down,omitempty"`
+	// The authorities that a follower's gateway trusts, in PEM, if its row of the table of members is behind them.
+	Authorities   []byte `protobuf:"bytes,20,opt,name=authorities,proto3" json:"authorities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *Hello) GetGroupsDown() uint32 {
 		return x.GroupsDown
 	}
 	return 0
+}
+
+func (x *Hello) GetAuthorities() []byte {
+	if x != nil {
+		return x.Authorities
+	}
+	return nil
 }
 
 // Yield has the term that the successor is to begin. In a question, zero asks the primary to give up its term, and any other only whether it has.
@@ -1251,7 +1260,7 @@ var File_internal_gateway_region_regionpb_link_proto protoreflect.FileDescriptor
 
 const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\n" +
-	"+internal/gateway/region/regionpb/link.proto\x12\x0equorate.region\x1a internal/protocol/pb/state.proto\"\x95\x02\n" +
+	"+internal/gateway/region/regionpb/link.proto\x12\x0equorate.region\x1a internal/protocol/pb/state.proto\"\xb7\x02\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1a\n" +
@@ -1265,7 +1274,8 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x06groups\x18\n" +
 	" \x01(\rR\x06groups\x12\x1f\n" +
 	"\vgroups_down\x18\v \x01(\rR\n" +
-	"groupsDown\"\x1b\n" +
+	"groupsDown\x12 \n" +
+	"\vauthorities\x18\x14 \x01(\fR\vauthorities\"\x1b\n" +
 	"\x05Yield\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"E\n" +
 	"\x06Rights\x12'\n" +

@@ -51,6 +51,11 @@ func (m *Hello) CloneVT() *Hello {
 		}
 		r.Macs = tmpContainer
 	}
+	if rhs := m.Authorities; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Authorities = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -594,6 +599,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.GroupsDown != that.GroupsDown {
+		return false
+	}
+	if string(this.Authorities) != string(that.Authorities) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1324,6 +1332,15 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Authorities) > 0 {
+		i -= len(m.Authorities)
+		copy(dAtA[i:], m.Authorities)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Authorities)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.GroupsDown != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupsDown))
@@ -2637,6 +2654,10 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.GroupsDown != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupsDown))
+	}
+	l = len(m.Authorities)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -1,0 +1,63 @@
+package regions_test
+
+import (
+	"errors"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/test/harness"
+)
+
+// startWithHTTPS starts a cluster from init, and returns what restarts one of its processes.
+func startWithHTTPS(t *testing.T, flags ...string) (_ *harness.Cluster, restart func(role string)) {
+	c := harness.Prepare(t)
+	c.Quorate(append([]string{"init", "127.0.0.1", "--replicas=1", "--groups=16", "--root", t.TempDir(), "--port", strconv.Itoa(c.Port)}, flags...)...)
+	start := func(role string) (stop func()) {
+		process := harness.Command(t.Context(), role, "--config", filepath.Join(c.Dir, "config", "127.0.0.1", role+"1", "config.toml"))
+		require.NoError(t, process.Start())
+		stop = func() {
+			_ = process.Process.Kill() // It may have ended already.
+			_ = process.Wait()
+		}
+		t.Cleanup(stop)
+		return stop
+	}
+	stops := map[string]func(){"control": start("control"), "node": start("node"), "gateway": start("gateway")}
+	c.Quorate("control", "found")
+	c.Quorate("status", "--wait=2m")
+	return c, func(role string) {
+		stops[role]()
+		stops[role] = start(role)
+	}
+}
+
+func TestRegionsLearnEachOthersNewAuthorities(t *testing.T) {
+	t.Parallel()
+	east, restartEast := startWithHTTPS(t)
+	west, restartWest := startWithHTTPS(t, "--follow", east.Dir)
+	east.Quorate("repo", "create", "app")
+	await := func(c *harness.Cluster, args ...string) {
+		harness.Eventually(t, func() error {
+			if result := c.Try(args...); result.Code != 0 {
+				return errors.New(result.Stderr)
+			}
+			return nil
+		})
+	}
+	east.Quorate("renew", "--authority=add")
+	restartEast("control")
+	east.Quorate("renew", "--authority=switch")
+	restartWest("gateway")
+	await(west, "repo", "events", "app")
+	east.Quorate("renew", "--authority=drop")
+
+	west.Quorate("renew", "--authority=add")
+	restartWest("control")
+	west.Quorate("renew", "--authority=switch")
+	restartEast("gateway")
+	await(west, "promote")
+	await(east, "repo", "events", "app")
+}
