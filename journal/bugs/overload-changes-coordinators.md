@@ -35,4 +35,4 @@ That is too rare to prove a gain. Before, ten of the claims were on a node that 
 **The last cause.** A node that was silent for 500 ms counted as down even while its peers queued for longer. It is now allowed twice their backlog for that too.
 That [slows the failover](stress-k40-pause-in-overload.md) from a real pause only once they queue for over 250 ms. The test is `TestANodeThatFallsSilentAsAnOverloadBeginsIsNotSoonDown`.
 
-**Cost.** A node that stalls or pauses while it or most others have a backlog is avoided later, by twice those backlogs.
+**Cost.** A node that stalls or pauses while it or most others have a backlog is avoided later: by twice those backlogs, or at most a second if it is silent.

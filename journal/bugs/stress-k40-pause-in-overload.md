@@ -1,6 +1,6 @@
 # In an overload, one paused node of three gave `no quorum`
 
-State: fixed. It had five causes, and the last was too rare for the runs since to prove that no other is left.
+State: fixed. The false `no quorum` had five causes, and the slow failover another.
 
 **Found by** [the fault runs](../fault-runs.md), and given a script by the independent stress test: two clusters on two cores, 1,000 clients pushing to each,
 and one node at a time paused for 7 s. Up to some hundreds of pushes were told `no quorum`, and some that their outcome was unknown.
@@ -30,9 +30,15 @@ But probes had been seen to take 750 ms while pings took 56 ms, and slow probes 
 was answered while their running mean was over 300 ms. Test: `TestAQueueThatOnlyProbesShowIsNotCalledNoQuorum`.
 The script then passed four runs of four, each of six pauses, with its clients on two cores of a busy machine. No gateway's log had a `no quorum`.
 
-**What is left.** A failover can outlast a pause of 7 s, so that requests fail with `busy` or time out. A second node that [gets no core](overload-changes-coordinators.md) for long enough counts as down.
+**The slow failover.** Eighteen more pauses gave no `no quorum`, but pushes still timed out. A build that logged each verdict showed that members took 2 to 4.5 s to give up the paused node.
+They allowed it twice its own backlog and twice the others', though messages pass a backlog. Now a node is overdue at most a second beyond its round trips. It counts as down no sooner than before, so this costs no quorum.
+In the twelve pauses whose logs were then read, members took 1.1 to 2.2 s, and no client of the 24 in all lost a push that it had sent. Test: `TestNoOverloadExcusesASilenceOfAllAPushsTime`.
 
-**Not changed.** The heartbeat's patience. Less would change coordinators in an overload with no fault.
+**Two more wrong guesses.** Less patience was thought to change coordinators in an overload with no fault. In those logs no running node was overdue by that bound.
+And most of the script's timeouts, "not sent", come with no pause too: its clients wait for one of a repository's 64 writers. With `--writers 1000` there were none.
+
+**What is left.** An overloaded cluster that loses a node tells more pushes `busy`. A second node that [gets no core](overload-changes-coordinators.md) for long enough counts as down.
+A process that wakes takes its own pause for a round trip, and so for some seconds is slow to call a peer down, though not to call it overdue.
 
 **Cost.** A push whose group is overloaded or failing over may hear later that it failed. While one node is silent, one busy node is enough to hold calls at the gate.
 The mean is over all groups, so while a gateway's probes are slow, a group whose nodes answer pings but cannot form a quorum is called `busy` too.

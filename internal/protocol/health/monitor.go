@@ -50,6 +50,9 @@ const (
 	slowPingGap = time.Second
 	// lateFor covers several of those pings.
 	lateFor = 3 * slowPingGap
+	// Messages pass a backlog, so however long that is, a node is overdue after maxBusySilence beyond its round trips.
+	// Its groups' pushes need the rest of their time for the next coordinator.
+	maxBusySilence = time.Second
 	// Finding the medians walks all nodes, so that is done the less often the more there are.
 	// Among more than fewNodes, one node's change is no reason to do it sooner.
 	mediansGapPerNode, fewNodes = 100 * time.Microsecond, 32
@@ -203,7 +206,7 @@ func (m *Monitor) Observe(now time.Duration, name string, took time.Duration, re
 	trips := &n.series[roundTrip]
 	v := Verdict{
 		Stalled: m.stalled(n), PingAfter: Tick + n.meanRoundTrip,
-		OverdueAfter: m.settings.OverdueAfter + max(trips.estimate, n.meanRoundTrip+n.patience()),
+		OverdueAfter: m.settings.OverdueAfter + max(trips.estimate, n.meanRoundTrip+min(n.patience(), maxBusySilence)),
 		DownAfter:    max(m.settings.DownAfter, 4*trips.yardstick, 4*m.medians[roundTrip], 2*n.othersOverload),
 	}
 	m.classify(now, n, &v)
@@ -323,7 +326,7 @@ func (m *Monitor) Health(now time.Duration, name string) protocol.Health {
 	case n.slow != protocol.Steady && now < n.lateUntil:
 		return n.slow
 	// Pings go by the verdict on its last sample, and the overload may have shown only since.
-	case n.liveness == Overdue && now-n.sampledAt >= 2*n.othersOverload || m.stalled(n):
+	case n.liveness == Overdue && now-n.sampledAt >= min(2*n.othersOverload, maxBusySilence) || m.stalled(n):
 		return protocol.Overdue
 	case n.slow != protocol.Steady || n.report.Repairing || now < n.steadyAt:
 		return protocol.Recovering

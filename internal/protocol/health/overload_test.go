@@ -71,3 +71,20 @@ func TestANodeThatFallsSilentAsAnOverloadBeginsIsNotSoonDown(t *testing.T) {
 	m.Observe(0, "a", time.Millisecond, Report{Backlog: time.Second})
 	require.GreaterOrEqual(t, m.Observe(0, "b", time.Millisecond, Report{}).DownAfter, time.Second)
 }
+
+// These are the figures of a real overload, in which the group of a paused coordinator waited for over four seconds.
+func TestNoOverloadExcusesASilenceOfAllAPushsTime(t *testing.T) {
+	const backlog, roundTrip, silence = 1800 * time.Millisecond, 400 * time.Millisecond, 1500 * time.Millisecond
+	m := New(Defaults())
+	var v Verdict
+	var now time.Duration
+	for ; now < maxAge; now += window {
+		m.Observe(now, "b", roundTrip, Report{Backlog: backlog})
+		v = m.Observe(now, "a", roundTrip, Report{Backlog: backlog})
+	}
+	s := Silence{countedAt: now}
+	for end := now + silence; now < end; now += Tick {
+		m.SetLiveness(now, "a", s.Count(now, &v))
+	}
+	require.Equal(t, protocol.Overdue, m.Health(now, "a"), "its groups move, but it still counts as up")
+}
