@@ -17,6 +17,6 @@ The default branch is not spared: a state does not say which release created it,
 
 **Cost.** A commit that is in progress at the upgrade needs `git rebase --force-rebase` before it lands. Each landing on such a repository is a few bytes larger. The cluster's row has one more field.
 
-**Limits.** Until the last node is upgraded, landings go by the earlier release's rules. The dates are the commits' own, and control's clock at the upgrade: if that was ahead, landings on those repositories are refused for as long.
+**Limits.** Until a level is finalized, landings go by the rules of the one before. Every level from which an upgrade rolls has this fix. The dates are the commits' own, and control's clock at the upgrade: if that was ahead, landings on those repositories are refused for as long, or until the next level is finalized (`TestFinalizingEndsTheDoubtThatAFastClockHasLeft`).
 
 **Test.** `TestWhatAReleaseForcedOffBeforeLandingWasOnStaysOff`. `TestAReleasedClusterOpensWhole` now dates the commit that it lands after the upgrade, where it had a fixed date of 2023.

@@ -10,5 +10,6 @@ State: open. It is fixed for `verify`, the scrub, long listings of references an
 
 **What is open.** The records take disk space without a bound, and the node that receives a snapshot in a refill or a move has them all in memory, as it has all references.
 To fold old ones into one date needs a rule that all replicas apply alike, and a way to say so to followers and backups. It would also refuse old commits on every new branch. That has not been tried.
+To drop them would let their commits land again. A receiver installs them with the references in one atomic write, so it would need to store them ahead under keys of their own.
 
 **Tests.** `TestTheRecordsOfDeletedBranchesAreNotAllInMemoryAtOnce`, and `TestTheReceiverOfASnapshotHoldsFewRecordsOfDeletedBranches`, which is expected to fail.

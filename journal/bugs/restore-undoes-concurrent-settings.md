@@ -10,6 +10,6 @@ State: fixed. A lead of the independent test of the operator's tools, reproduced
 
 **Test.** `TestARestoreToAPointTakesTheRightState/settings-meanwhile`. No test races an import.
 
-**Left.** An earlier release's gateway ignores the header. The fingerprint has no secrets, which [took a fix of its own](restore-undoes-webhook-secret.md).
+**Left.** Nothing in an upgrade: the gateways of `5331d214` and `b598997d` both answer a stale fingerprint with 412. The fingerprint has no secrets, which [took a fix of its own](restore-undoes-webhook-secret.md).
 
 **Cost.** The API has one more header. A command reads and writes the settings again if they change meanwhile. Nothing was measured.

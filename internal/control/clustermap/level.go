@@ -20,8 +20,9 @@ func (c *Client) Level() uint32 { return c.View().Cluster().GetLevel() }
 // Finalize returns the row that raises the cluster to a level.
 func (v *View) Finalize(level uint32) *Row {
 	return v.EditCluster(func(c *Cluster) {
-		if c.Level < watchingLevel && level >= watchingLevel {
-			c.WatchedSinceMs = time.Now().UnixMilli()
+		// A time that is yet to come is from a clock that was ahead, and stops every landing until then.
+		if now := time.Now().UnixMilli(); c.Level < watchingLevel && level >= watchingLevel || c.WatchedSinceMs > now {
+			c.WatchedSinceMs = now
 		}
 		c.Level = level
 	})

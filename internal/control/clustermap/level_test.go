@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -45,4 +46,15 @@ func TestRowsKeepWhatALaterReleaseHasAdded(t *testing.T) {
 	for _, row := range saved.all() {
 		require.Contains(t, encode(row), string(added), row.Key)
 	}
+}
+
+func TestFinalizingEndsTheDoubtThatAFastClockHasLeft(t *testing.T) {
+	view, now := viewOf(frozenRows()), time.Now()
+	finalized := func(since time.Time) int64 {
+		stored, _ := view.With([]*Row{view.EditCluster(func(c *Cluster) { c.Level, c.WatchedSinceMs = protocol.OldestLevel, since.UnixMilli() })})
+		return stored.Finalize(protocol.NewestLevel).Cluster.WatchedSinceMs
+	}
+	require.Equal(t, now.Add(-time.Hour).UnixMilli(), finalized(now.Add(-time.Hour)))
+	lowered := time.UnixMilli(finalized(now.AddDate(10, 0, 0)))
+	require.WithinRange(t, lowered, now.Truncate(time.Second), time.Now())
 }
