@@ -693,8 +693,10 @@ type Open struct {
 	// Where to begin if the disk has no mark for the links. Only the first session of a cursor has it.
 	Start *Place `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	// The least time between two batches, unless the first has used up the credit.
-	GapMs         uint32 `protobuf:"varint,4,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
-	Shard         *Shard `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	GapMs uint32 `protobuf:"varint,4,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
+	Shard *Shard `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	// A place up to which other disks have delivered all that this one logged, or else an empty one. Earlier releases leave it unset, and get no batch in doubt.
+	Covered       *Place `protobuf:"bytes,6,opt,name=covered,proto3" json:"covered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +766,13 @@ func (x *Open) GetShard() *Shard {
 	return nil
 }
 
+func (x *Open) GetCovered() *Place {
+	if x != nil {
+		return x.Covered
+	}
+	return nil
+}
+
 // Ack says that the holder of one page's cursor has every event that the disk had published at a place.
 type Ack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -826,7 +835,9 @@ type Batch struct {
 	// Only the first batch has this: the place that its changes follow.
 	At *Place `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
 	// In the first batch: the disk knows nothing of the cursor, and starts with what it still keeps.
-	Unmarked      bool `protobuf:"varint,4,opt,name=unmarked,proto3" json:"unmarked,omitempty"`
+	Unmarked bool `protobuf:"varint,4,opt,name=unmarked,proto3" json:"unmarked,omitempty"`
+	// The disk has no mark for the cursor, and may have trimmed one. The batch has only the place where its log now starts, and ends the stream.
+	InDoubt       bool `protobuf:"varint,5,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -885,6 +896,13 @@ func (x *Batch) GetAt() *Place {
 func (x *Batch) GetUnmarked() bool {
 	if x != nil {
 		return x.Unmarked
+	}
+	return false
+}
+
+func (x *Batch) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
 	}
 	return false
 }
@@ -1292,21 +1310,23 @@ const file_internal_protocol_feedpb_feed_proto_rawDesc = "" +
 	"\rFollowRequest\x12&\n" +
 	"\x04open\x18\x01 \x01(\v2\x12.quorate.feed.OpenR\x04open\x12#\n" +
 	"\x03ack\x18\x02 \x01(\v2\x11.quorate.feed.AckR\x03ack\x12\x16\n" +
-	"\x06credit\x18\x03 \x01(\rR\x06credit\"\xb1\x01\n" +
+	"\x06credit\x18\x03 \x01(\rR\x06credit\"\xe0\x01\n" +
 	"\x04Open\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12(\n" +
 	"\x05links\x18\x02 \x03(\v2\x12.quorate.feed.LinkR\x05links\x12)\n" +
 	"\x05start\x18\x03 \x01(\v2\x13.quorate.feed.PlaceR\x05start\x12\x15\n" +
 	"\x06gap_ms\x18\x04 \x01(\rR\x05gapMs\x12)\n" +
-	"\x05shard\x18\x05 \x01(\v2\x13.quorate.feed.ShardR\x05shard\">\n" +
+	"\x05shard\x18\x05 \x01(\v2\x13.quorate.feed.ShardR\x05shard\x12-\n" +
+	"\acovered\x18\x06 \x01(\v2\x13.quorate.feed.PlaceR\acovered\">\n" +
 	"\x03Ack\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\x04R\x04page\x12#\n" +
-	"\x02at\x18\x02 \x01(\v2\x13.quorate.feed.PlaceR\x02at\"\x8c\x01\n" +
+	"\x02at\x18\x02 \x01(\v2\x13.quorate.feed.PlaceR\x02at\"\xa7\x01\n" +
 	"\x05Batch\x12.\n" +
 	"\achanges\x18\x01 \x03(\v2\x14.quorate.feed.ChangeR\achanges\x12\x12\n" +
 	"\x04full\x18\x02 \x01(\bR\x04full\x12#\n" +
 	"\x02at\x18\x03 \x01(\v2\x13.quorate.feed.PlaceR\x02at\x12\x1a\n" +
-	"\bunmarked\x18\x04 \x01(\bR\bunmarked\"M\n" +
+	"\bunmarked\x18\x04 \x01(\bR\bunmarked\x12\x19\n" +
+	"\bin_doubt\x18\x05 \x01(\bR\ainDoubt\"M\n" +
 	"\x10PositionsRequest\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.quorate.feed.PlaceR\x02at\x12\x14\n" +
 	"\x05repos\x18\x02 \x03(\tR\x05repos\",\n" +
@@ -1381,28 +1401,29 @@ var file_internal_protocol_feedpb_feed_proto_depIdxs = []int32{
 	2,  // 6: quorate.feed.Open.links:type_name -> quorate.feed.Link
 	3,  // 7: quorate.feed.Open.start:type_name -> quorate.feed.Place
 	1,  // 8: quorate.feed.Open.shard:type_name -> quorate.feed.Shard
-	3,  // 9: quorate.feed.Ack.at:type_name -> quorate.feed.Place
-	4,  // 10: quorate.feed.Batch.changes:type_name -> quorate.feed.Change
-	3,  // 11: quorate.feed.Batch.at:type_name -> quorate.feed.Place
-	3,  // 12: quorate.feed.PositionsRequest.at:type_name -> quorate.feed.Place
-	15, // 13: quorate.feed.EntriesRequest.spans:type_name -> quorate.feed.Span
-	18, // 14: quorate.feed.History.entries:type_name -> quorate.protocol.Entry
-	16, // 15: quorate.feed.HistoryList.histories:type_name -> quorate.feed.History
-	6,  // 16: quorate.feed.Feed.Read:input_type -> quorate.feed.ReadRequest
-	3,  // 17: quorate.feed.Feed.End:input_type -> quorate.feed.Place
-	8,  // 18: quorate.feed.Feed.Follow:input_type -> quorate.feed.FollowRequest
-	12, // 19: quorate.feed.Feed.Positions:input_type -> quorate.feed.PositionsRequest
-	14, // 20: quorate.feed.Feed.Entries:input_type -> quorate.feed.EntriesRequest
-	7,  // 21: quorate.feed.Feed.Read:output_type -> quorate.feed.Page
-	3,  // 22: quorate.feed.Feed.End:output_type -> quorate.feed.Place
-	11, // 23: quorate.feed.Feed.Follow:output_type -> quorate.feed.Batch
-	13, // 24: quorate.feed.Feed.Positions:output_type -> quorate.feed.PositionList
-	17, // 25: quorate.feed.Feed.Entries:output_type -> quorate.feed.HistoryList
-	21, // [21:26] is the sub-list for method output_type
-	16, // [16:21] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	3,  // 9: quorate.feed.Open.covered:type_name -> quorate.feed.Place
+	3,  // 10: quorate.feed.Ack.at:type_name -> quorate.feed.Place
+	4,  // 11: quorate.feed.Batch.changes:type_name -> quorate.feed.Change
+	3,  // 12: quorate.feed.Batch.at:type_name -> quorate.feed.Place
+	3,  // 13: quorate.feed.PositionsRequest.at:type_name -> quorate.feed.Place
+	15, // 14: quorate.feed.EntriesRequest.spans:type_name -> quorate.feed.Span
+	18, // 15: quorate.feed.History.entries:type_name -> quorate.protocol.Entry
+	16, // 16: quorate.feed.HistoryList.histories:type_name -> quorate.feed.History
+	6,  // 17: quorate.feed.Feed.Read:input_type -> quorate.feed.ReadRequest
+	3,  // 18: quorate.feed.Feed.End:input_type -> quorate.feed.Place
+	8,  // 19: quorate.feed.Feed.Follow:input_type -> quorate.feed.FollowRequest
+	12, // 20: quorate.feed.Feed.Positions:input_type -> quorate.feed.PositionsRequest
+	14, // 21: quorate.feed.Feed.Entries:input_type -> quorate.feed.EntriesRequest
+	7,  // 22: quorate.feed.Feed.Read:output_type -> quorate.feed.Page
+	3,  // 23: quorate.feed.Feed.End:output_type -> quorate.feed.Place
+	11, // 24: quorate.feed.Feed.Follow:output_type -> quorate.feed.Batch
+	13, // 25: quorate.feed.Feed.Positions:output_type -> quorate.feed.PositionList
+	17, // 26: quorate.feed.Feed.Entries:output_type -> quorate.feed.HistoryList
+	22, // [22:27] is the sub-list for method output_type
+	17, // [17:22] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_feedpb_feed_proto_init() }

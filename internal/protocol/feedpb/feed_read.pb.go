@@ -283,6 +283,13 @@ func (m *Open) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			m.Shard.ReadFields(r)
 			r.Leave(outer)
+		case 6:
+			if m.Covered == nil {
+				m.Covered = new(Place)
+			}
+			outer := r.Enter()
+			m.Covered.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -340,6 +347,8 @@ func (m *Batch) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 4:
 			m.Unmarked = r.Varint() != 0
+		case 5:
+			m.InDoubt = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -237,6 +237,7 @@ func (m *Open) CloneVT() *Open {
 	r.Start = m.Start.CloneVT()
 	r.GapMs = m.GapMs
 	r.Shard = m.Shard.CloneVT()
+	r.Covered = m.Covered.CloneVT()
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -281,6 +282,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.Full = m.Full
 	r.At = m.At.CloneVT()
 	r.Unmarked = m.Unmarked
+	r.InDoubt = m.InDoubt
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -779,6 +781,9 @@ func (this *Open) EqualVT(that *Open) bool {
 	if !this.Shard.EqualVT(that.Shard) {
 		return false
 	}
+	if !this.Covered.EqualVT(that.Covered) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -841,6 +846,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if this.Unmarked != that.Unmarked {
+		return false
+	}
+	if this.InDoubt != that.InDoubt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1658,6 +1666,16 @@ func (m *Open) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Covered != nil {
+		size, err := m.Covered.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.Shard != nil {
 		size, err := m.Shard.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1781,6 +1799,16 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InDoubt {
+		i--
+		if m.InDoubt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Unmarked {
 		i--
@@ -2419,6 +2447,10 @@ func (m *Open) SizeVT() (n int) {
 		l = m.Shard.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Covered != nil {
+		l = m.Covered.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2460,6 +2492,9 @@ func (m *Batch) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Unmarked {
+		n += 2
+	}
+	if m.InDoubt {
 		n += 2
 	}
 	n += len(m.unknownFields)

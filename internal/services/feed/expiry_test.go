@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/protocol/feedpb"
-	"quorate/internal/tools/knownissue"
 )
 
 func TestAClockThatWasAheadExpiresNoYoungCursor(t *testing.T) {
@@ -20,9 +19,50 @@ func TestAClockThatWasAheadExpiresNoYoungCursor(t *testing.T) {
 		c.catchUp()
 		pass(2 * idleTime)
 		c.start(d)
-		_, err := c.page(c.cursor, 100)
-		knownissue.Expect(t, "feed-cursor-expires-early", "no longer kept", err)
+		c.push("a")
+		c.requireAll()
+
+		c.catchUp()
+		pass(2 * idleTime)
+		c.disks[1].kill(false)
+		c.push("a")
+		page, err := c.page(c.cursor, 100)
+		require.NoError(c, err)
+		require.Len(c, page.Events, 1)
+		require.False(c, page.Incomplete, "the disk counts again")
 	})
+}
+
+func TestADiskInDoubtHidesNoEventThatItHasTrimmed(t *testing.T) {
+	for _, othersLag := range []bool{false, true} {
+		withGroup(t, 0, func(c *client) {
+			c.catchUp()
+			pass(2 * idleTime)
+			d, repos := c.disks[0], []string{"a", "b", "c"}
+			publish := func(on ...*stubDisk) {
+				for _, d := range on {
+					for _, repo := range repos {
+						d.publish(repo, 1, 0)
+						c.committed[repo], d.unsettled = 1, nil
+					}
+				}
+			}
+			c.edit(func() {
+				publish(d)
+				d.marks, d.trimmed = nil, &feedpb.Trimmed{Sequence: d.last(), TimeMs: time.Now().UnixMilli()}
+				c.disks[1].unsettled = repos // It made the majority, and the third has not heard.
+			})
+			for i := 0; othersLag && i < 3; i++ {
+				c.catchUp()
+			}
+			c.edit(func() { publish(c.disks[1:]...) })
+			for range repos {
+				c.read(1)
+				pass(10 * disksGap)
+			}
+			c.requireAll()
+		})
+	}
 }
 
 func TestADiskThatNeverHadAMarkDoesNotSaveAnExpiredCursor(t *testing.T) {

@@ -75,6 +75,8 @@ type stubDisk struct {
 	run    atomic.Pointer[stubRun]
 	// stalled keeps changes from ever becoming durable.
 	stalled atomic.Bool
+	// unsettled has the repositories with an entry that is only recorded.
+	unsettled []string
 }
 
 // stubRun is one run of a node.
@@ -115,6 +117,11 @@ func (f *fleet) newDisk() *stubDisk {
 func (f *fleet) options(d *stubDisk) Options {
 	return Options{
 		Self: d.Peer, Log: d, Cluster: f, Map: f.groups, Nodes: f.call, ClusterID: f.id, Disks: f.peers, EveryDisk: f.everyDisk,
+		Unsettled: func() []string {
+			d.RLock()
+			defer d.RUnlock()
+			return slices.Clone(d.unsettled)
+		},
 		Reopenings: func() (uint64, uint32) {
 			doublings := f.doublings.Load()
 			return f.reopenings.Load() << doublings, doublings

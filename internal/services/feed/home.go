@@ -39,7 +39,7 @@ func (s *Service) Read(ctx context.Context, request *feedpb.ReadRequest) (*feedp
 		}
 	}
 	if request.ToEnd && session.ends == nil {
-		session.ends = s.ends(ctx, true)
+		session.ends = s.logEnds(ctx, true)
 	}
 	var unsettled []string
 	for _, end := range session.ends {
@@ -67,7 +67,7 @@ func (s *Service) startSession(ctx context.Context, text string, shard *feedpb.S
 	case err != nil:
 		return nil, err
 	case text == Now:
-		from.places = s.ends(ctx, false)
+		from.places = s.logEnds(ctx, false)
 		if len(from.places) == 0 {
 			return nil, errNoDisk
 		}
@@ -88,15 +88,15 @@ func (s *Service) issued(c cursor) bool {
 }
 
 // ends returns the end of each log that answers. Any other is read from its start, and its peers keep that from the reader.
-func (s *Service) ends(ctx context.Context, withUnsettled bool) map[uint64]*feedpb.Place {
+func (o *Options) logEnds(ctx context.Context, withUnsettled bool) map[uint64]*feedpb.Place {
 	var mu sync.Mutex
 	ends := map[uint64]*feedpb.Place{}
 	var calls errgroup.Group
 	calls.SetLimit(parallelEnds)
-	for _, peer := range s.Disks() {
+	for _, peer := range o.Disks() {
 		calls.Go(func() error {
 			request := &feedpb.Place{Disk: peer.Disk, WantsUnsettled: withUnsettled}
-			if end, err := ask(ctx, s.Nodes, peer.Node, nodeTimeout, feedpb.FeedClient.End, request); err == nil {
+			if end, err := ask(ctx, o.Nodes, peer.Node, nodeTimeout, feedpb.FeedClient.End, request); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				ends[peer.Disk] = end

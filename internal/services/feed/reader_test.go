@@ -323,8 +323,9 @@ func TestACursorWhoseMarksAreTrimmedHasExpired(t *testing.T) {
 		c.catchUp()
 		c.push("a")
 		pass(2 * idleTime)
-		d := c.disks[0]
-		c.edit(func() { d.marks, d.trimmed = nil, &feedpb.Trimmed{Sequence: 1, TimeMs: d.log[0].TimeMs} })
+		for _, d := range c.disks[:2] {
+			c.edit(func() { d.marks, d.trimmed = nil, &feedpb.Trimmed{Sequence: 1, TimeMs: d.log[0].TimeMs} })
+		}
 		_, err := c.page(c.cursor, 100)
 		require.ErrorIs(c, err, ErrExpired)
 		c.cursor = Now

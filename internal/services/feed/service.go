@@ -107,6 +107,8 @@ func (s *Service) Follow(stream feedpb.Feed_FollowServer) error {
 	first, err := s.resume(request.Open)
 	if err != nil {
 		return err
+	} else if first.InDoubt {
+		return stream.Send(first)
 	}
 	ctx, stop := context.WithCancel(stream.Context())
 	defer stop()
@@ -144,7 +146,11 @@ func (s *Service) resume(open *feedpb.Open) (*feedpb.Batch, error) {
 	case start.GetSequence() > 0 && (start.Run == 0 || start.Run == s.run):
 		first.At.Sequence, first.At.Partial = start.Sequence, start.Partial
 	case start == nil && slices.ContainsFunc(open.Links, func(l *feedpb.Link) bool { return l.BeganMs <= trimmed.TimeMs }):
-		return nil, errTrimmed // The disk may have had a mark.
+		if open.Covered == nil {
+			return nil, errTrimmed // The disk may have had a mark.
+		} else if first.InDoubt = !open.Covered.EqualVT(first.At); first.InDoubt {
+			return first, nil
+		}
 	default:
 		first.Unmarked = true
 	}

@@ -60,6 +60,7 @@ type session struct {
 	reopenings uint64
 	doublings  uint32
 	news       chan struct{}
+	covering   covering
 
 	mu sync.Mutex
 	// links is replaced, and never changed.
@@ -69,6 +70,8 @@ type session struct {
 	ready   map[*source]bool
 	// awaited has the disks that should send a batch without delay. A page waits for them, so that a near disk cannot starve the others.
 	awaited map[protocol.Peer]bool
+	// inDoubt has the disks that are left out, as they may have trimmed the reader's mark.
+	inDoubt map[protocol.Peer]bool
 	expired error
 }
 
@@ -81,8 +84,10 @@ type source struct {
 	at      *feedpb.Place
 	changes []*feedpb.Change
 	full    bool
-	// unmarked is set if the disk knew nothing of the cursor.
-	unmarked bool
+	// unmarked is set if the disk knew nothing of the cursor, and skipped if it had trimmed its log by then.
+	unmarked, skipped bool
+	// doubtsBefore is where its log starts, if that is all that the disk has said.
+	doubtsBefore *feedpb.Place
 	// window counts the changes past the place that the disk has had credit for.
 	window    int
 	restUntil time.Time
@@ -94,7 +99,7 @@ func newSession(options *Options, from cursor, limit int) *session {
 		Options: options, shard: from.Shard, links: withNewLink(from.Links, time.Now()), news: make(chan struct{}, 1),
 		window: windowFor(limit, disks), gap: min(time.Duration(disks)*gapPerDisk, maxGap),
 		followed: map[protocol.Peer]context.CancelFunc{}, watched: map[protocol.Peer]bool{}, sources: map[protocol.Peer]*source{},
-		ready: map[*source]bool{}, awaited: map[protocol.Peer]bool{},
+		ready: map[*source]bool{}, awaited: map[protocol.Peer]bool{}, inDoubt: map[protocol.Peer]bool{},
 		checked: len(from.Links) == 0 && len(from.places) == 0,
 	}
 	reopenings, doublings := options.Reopenings()
@@ -245,9 +250,12 @@ func (s *session) awaitBatches(ctx context.Context) {
 func (s *session) check() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.expired != nil {
+	switch {
+	case s.expired != nil:
 		return s.expired
-	} else if len(s.sources) == 0 {
+	case s.isBeyondCover():
+		return errTrimmed
+	case len(s.sources) == 0:
 		return errNoDisk
 	}
 	// If every disk has been replaced since the cursor, the new ones have logged each repository as they copied it.
@@ -302,9 +310,11 @@ func (s *session) change(edit func()) {
 
 // follow keeps a stream open to a disk until ctx ends. Each stream goes on from the disk's own mark, and never from the stream before.
 func (s *session) follow(ctx context.Context, peer protocol.Peer, watch bool) {
+	defer s.change(func() { delete(s.inDoubt, peer) })
+	covered := new(feedpb.Place)
 	for rest := time.Duration(0); wake.After(ctx, rest) == nil; rest = min(2*rest+MaxRedial/32, MaxRedial) {
 		src := &source{Peer: peer, window: s.window}
-		err := s.Nodes(ctx, peer.Node, watch, func(ctx context.Context, stub feedpb.FeedClient) error { return s.receive(ctx, stub, src) })
+		err := s.Nodes(ctx, peer.Node, watch, func(ctx context.Context, stub feedpb.FeedClient) error { return s.receive(ctx, stub, src, covered) })
 		s.change(func() {
 			if s.sources[peer] == src {
 				delete(s.sources, peer)
@@ -316,17 +326,20 @@ func (s *session) follow(ctx context.Context, peer protocol.Peer, watch bool) {
 				s.expired = err
 			}
 		})
+		if src.doubtsBefore != nil && s.awaitCover(ctx) == nil {
+			covered, rest = src.doubtsBefore, 0
+		}
 	}
 }
 
-func (s *session) receive(ctx context.Context, stub feedpb.FeedClient, src *source) (err error) {
+func (s *session) receive(ctx context.Context, stub feedpb.FeedClient, src *source, covered *feedpb.Place) (err error) {
 	ctx, src.drop = context.WithCancel(ctx)
 	defer src.drop()
 	if src.stream, err = stub.Follow(ctx); err != nil {
 		return err
 	}
 	s.mu.Lock()
-	open := &feedpb.Open{Disk: src.Disk, Links: s.links, Shard: s.shard, Start: s.starts[src.Disk], GapMs: uint32(s.gap.Milliseconds())}
+	open := &feedpb.Open{Disk: src.Disk, Links: s.links, Shard: s.shard, Start: s.starts[src.Disk], GapMs: uint32(s.gap.Milliseconds()), Covered: covered}
 	s.mu.Unlock()
 	if s.starts != nil && open.Start == nil {
 		open.Start = &feedpb.Place{}
@@ -334,8 +347,12 @@ func (s *session) receive(ctx context.Context, stub feedpb.FeedClient, src *sour
 	_ = src.stream.Send(&feedpb.FollowRequest{Open: open, Credit: uint32(src.window)}) // Recv has the error.
 	return streams.Each(src.stream.Recv, func(batch *feedpb.Batch) error {
 		s.change(func() {
-			if batch.At != nil {
-				src.at, src.unmarked, s.sources[src.Peer] = batch.At, batch.Unmarked, src
+			if batch.InDoubt {
+				src.doubtsBefore, s.inDoubt[src.Peer] = batch.At, true
+			} else if batch.At != nil {
+				src.at, src.unmarked, src.skipped = batch.At, batch.Unmarked, batch.Unmarked && batch.At.Sequence > 0
+				s.sources[src.Peer] = src
+				delete(s.inDoubt, src.Peer)
 			}
 			if src.changes, src.full = append(src.changes, batch.Changes...), batch.Full; len(src.changes) > 0 {
 				s.ready[src] = true
