@@ -2,11 +2,14 @@ package regions_test
 
 import (
 	"math"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/api/types"
 	"quorate/internal/tools/relay"
 	"quorate/test/harness"
 )
@@ -33,4 +36,23 @@ func TestLagAndHealthAreNeverBetterThanTheTruth(t *testing.T) {
 	a.Up()
 	require.Contains(t, a.Try("status").Stdout, "an unknown time behind")
 	require.Equal(t, math.Inf(1), a.Metric("quorate_follower_lag_seconds", "gateway1"))
+}
+
+func TestAPrimaryYieldsToNoFollowerThatItCannotReach(t *testing.T) {
+	t.Parallel()
+	a, b, back := start(t, small...), prepare(t), new(relay.Link)
+	b.Up(slices.Concat([]string{"--controls=1", "--groups=64", "--follow", a.Dir}, through(t, back, "--own-url", b, 1), small)...)
+	heal := back.Hold()
+	defer heal()
+	awaitStatus(t, a, "the primary cannot reach it")
+	harness.Eventually(t, func() error {
+		_, err := b.API.PromoteRegion(t.Context(), types.PromoteRequest{})
+		require.Error(t, err)
+		if strings.Contains(err.Error(), "could not follow it") {
+			return nil
+		}
+		return err
+	})
+	heal()
+	promote(t, b)
 }

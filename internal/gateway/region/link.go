@@ -100,7 +100,7 @@ type primary struct {
 func (p primary) RoundTrip(request *http.Request) (response *http.Response, err error) {
 	for range maxTries {
 		var a *address
-		if a, err = p.reach(request.Context()); err != nil {
+		if a, err = p.reachRegion(request.Context(), p.standing.Primary, p.key); err != nil {
 			break
 		}
 		var sent bool
@@ -128,14 +128,14 @@ func cutOff(ctx context.Context, cause error) error {
 	return fmt.Errorf("%w: %s", errCutOff, cause.Error())
 }
 
-// reach returns an address that works. It fails only after a greeting of its own, so a link that has healed is used at once.
-func (p primary) reach(ctx context.Context) (a *address, failure error) {
+// reachRegion returns an address that works. It fails only after a greeting of its own, so a link that has healed is used at once.
+func (r *Region) reachRegion(ctx context.Context, region, key string) (a *address, failure error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*lookLasts)
 	defer cancel()
 	began := time.Now()
-	_, err := p.await(ctx, func(*standing) bool {
-		if a = p.addresses.choose(p.standing.Primary, p.key); a == nil {
-			failure = p.addresses.failure(p.standing.Primary, began)
+	_, err := r.await(ctx, func(*standing) bool {
+		if a = r.addresses.choose(region, key); a == nil {
+			failure = r.addresses.failure(region, began)
 		}
 		return a != nil || failure != nil
 	})

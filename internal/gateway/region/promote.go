@@ -66,7 +66,7 @@ func (r *Region) switchOver(ctx context.Context, s *standing, patience time.Dura
 		_, err := r.await(ctx, until)
 		return err == nil
 	}
-	if _, err := (primary{Region: r, standing: s}).reach(ctx); err != nil {
+	if _, err := r.reachRegion(ctx, s.Primary, ""); err != nil {
 		return fmt.Errorf("the primary, %s, cannot be reached: %w", s.Primary, err)
 	}
 	ready := func(now *standing) bool {
@@ -162,6 +162,11 @@ func (r *Region) takeOver(ctx context.Context, s *standing, next uint64) error {
 func (r *Region) yield(ctx context.Context, to string, term uint64, begins bool) (*regionpb.Yield, error) {
 	if !mayLead(r.standing.Load().members[to]) {
 		return nil, conflict("%s cannot be the primary", to)
+	}
+	if s := r.standing.Load(); begins && s.leads() {
+		if _, err := r.reachRegion(ctx, to, ""); err != nil {
+			return nil, conflict("the primary cannot reach %s, and so could not follow it: %v. See `quorate regions address --help`", to, err)
+		}
 	}
 	if err := r.hearEveryGateway(ctx); err != nil { // Writes must not stop for a switch that cannot go on.
 		return nil, err

@@ -86,6 +86,9 @@ func (r *Region) regions(s *standing) (all []types.RegionStatus) {
 		case s.leads():
 			said := r.addresses.lastWordOf(m.Name)
 			status.Progress, status.Refuses = said.progressIn(s.Term), said.refuses()
+			if err := r.addresses.failure(m.Name, started); err != nil && status.Progress.Error == "" {
+				status.Progress.Error = "the primary cannot reach it, so it cannot take over in a planned switch: " + err.Error()
+			}
 		}
 		all = append(all, status)
 	}
