@@ -99,3 +99,6 @@ func BacklogOf(nodes []string, load Load) time.Duration {
 	slices.Sort(backlogs)
 	return backlogs[len(backlogs)/2]
 }
+
+// MaxCatchUp is how much longer a request waits for a replica that a majority needs, while that gets further in catching up.
+const MaxCatchUp = time.Minute

@@ -1,13 +1,15 @@
-# A replica that has trailed a storm cannot take over at once
+# Requests were refused while a replica that had trailed a storm caught up
 
-State: open. Found by the independent check of clients' records.
+State: fixed. Found by the independent check of clients' records.
 
-**How it shows.** A node runs a thirtieth of the time through 160 s of landings, and then at full speed. Another is killed, and landings are refused until the first has caught up.
+**How it showed.** A node runs a thirtieth of the time through 160 s of landings, and then at full speed. Another is killed. Until the first had caught up, landings and reads were told `no quorum` or `busy`.
 
-**Cause.** No storm is slowed for a node that is lastingly slow. The replica must redo every landing that it missed, and a push waits four seconds for it.
+**Cause.** No storm is slowed for a node that is lastingly slow. The replica must redo every landing that it missed, and a push waited four seconds for it, and a read eight.
 
-**Left to try.** Nothing has been tried in code. To slow the storm would let one slow node set the pace. A replica that is catching up could say that it is getting further, so that pushes wait and are not refused, but those behind them would then be told `busy`.
+**Fix.** A replica that a majority may need says that it is catching up, for as long as its position rises. The coordinator then waits as for a long run. The pushes in its queues, and the reads that wait for the entry in flight, get up to a minute more.
 
-**Cost.** None, as nothing was changed.
+**What failed, or was set aside.** To slow the storm would let one slow node set the pace.
 
-**Test.** `TestAReplicaThatHasTrailedForLongMakesAQuorumAtOnce`, which is expected to fail.
+**Cost.** Those requests are slow where they were refused, and hold their memory meanwhile. A replica that needs a snapshot says nothing, like a disk that is being refilled.
+
+**Test.** `TestAPushWaitsForAReplicaThatHasTrailedForLong`, and two scenarios of the simulator, with a mutant for each of the three waits.

@@ -52,7 +52,7 @@ type castVote struct {
 func (r *repo) hold(first *push) {
 	protocol.Assert(first.stage == queued && first.blocked == 0, "a push is voted on in its turn, and in one ballot")
 	now := r.env.Now()
-	if !now.Before(first.deadline) {
+	if !now.Before(r.deadlineOf(first)) {
 		r.finish(first, overdue())
 		return
 	}
@@ -60,7 +60,7 @@ func (r *repo) hold(first *push) {
 	for _, p := range b.pushes {
 		p.stage, p.ballot = voting, b
 	}
-	b.poll = poll{repo: r.name, question: b.question, heard: b.heard, expired: b.expired, deadline: later(first.deadline, now.Add(minBallot))}
+	b.poll = poll{repo: r.name, question: b.question, heard: b.heard, expired: b.expired, deadline: later(r.deadlineOf(first), now.Add(minBallot))}
 	if r.phase == presumed || r.isQuiet(first) {
 		b.askOwnFirst()
 	} else {

@@ -70,7 +70,7 @@ func (r *repo) presumeOrSettle() {
 		own.close()
 		row := m.GetSettled().GetRow()
 		if row == nil || row.Diverged || row.Recorded != nil || !protocol.IsSealed(row.State) || row.State.GetPosition() != *first.seenAt ||
-			m.GetSettled().MayHaveHeld != nil || r.term.owesReset(row.State) || !r.env.Now().Before(first.deadline) {
+			m.GetSettled().MayHaveHeld != nil || r.term.owesReset(row.State) || !r.env.Now().Before(r.deadlineOf(first)) {
 			r.settle()
 			return true
 		}

@@ -118,7 +118,7 @@ func (p *poll) receive(from protocol.Peer, m *pb.Message) {
 		t.passResetsOn()
 		t.end(pb.Why_NOT_COORDINATOR)
 	case m.GetRefusal().GetWhy() == pb.Why_RUNNING:
-		p.stillRunning(from.Node)
+		p.stillRunning(from.Node, m.GetRefusal().CatchingUp)
 	case m.GetDone() != nil && p.startAfresh():
 	case protocol.HasMember(t.config, from):
 		p.inFlight = without(p.inFlight, from.Node)
@@ -157,7 +157,7 @@ func (p *poll) endTerm() {
 }
 
 // stillRunning gives more time to a member whose run is long, but is getting further.
-func (p *poll) stillRunning(node string) {
+func (p *poll) stillRunning(node string, catchingUp bool) {
 	now := p.term.env.Now()
 	if !slices.Contains(p.awaited, node) {
 		return
@@ -168,6 +168,9 @@ func (p *poll) stillRunning(node string) {
 	p.runningAt = now
 	if !p.outlasted() {
 		p.deadline = later(p.deadline, now.Add(runningLasts))
+	}
+	if r := p.term.repos[p.repo]; r != nil && catchingUp && p.resend > firstResend { // The others have made no majority.
+		r.catchingUpAt = now
 	}
 }
 

@@ -108,6 +108,11 @@ func overdue() protocol.Body {
 	return protocol.Refuse(pb.Why_BUSY, "the push waited too long for its turn")
 }
 
+// deadlineOf returns until when a push may wait for its turn. That is put off while all wait for a replica to catch up, which is no load.
+func (r *repo) deadlineOf(p *push) time.Time {
+	return p.deadline.Add(min(max(r.catchingUpAt.Add(2*runningLasts).Sub(p.deadline), 0), protocol.MaxCatchUp))
+}
+
 // refuseOverdueLater ends the waits that pass their deadline, as a run ahead of them may take minutes.
 func (r *repo) refuseOverdueLater() {
 	if r.watching {
@@ -120,7 +125,7 @@ func (r *repo) refuseOverdueLater() {
 		for _, p := range r.pending {
 			switch {
 			case p.stage != queued || p.blocked == 0:
-			case r.env.Now().Before(p.deadline):
+			case r.env.Now().Before(r.deadlineOf(p)):
 				r.refuseOverdueLater()
 			default:
 				late = append(late, p)

@@ -41,6 +41,8 @@ type repo struct {
 	pendingBytes int
 	// watching is set while a look for pushes that have waited too long is due.
 	watching bool
+	// catchingUpAt is when a replica that a majority needs last said that it is catching up.
+	catchingUpAt time.Time
 	// accepted holds the ballots that wait for the next entry.
 	accepted []*ballot
 	// proposal is the entry in flight.

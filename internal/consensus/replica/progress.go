@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/consensus/repair"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -23,6 +24,8 @@ type progress struct {
 	// lookedUp is set by the runs at each lookup of an object, and cleared by the events.
 	lookedUp atomic.Bool
 	seenAt   time.Time
+	// publishedAt is when the position last rose.
+	publishedAt time.Time
 }
 
 // reportRunning answers a repeated request about a push that is still being run, if the runs are getting further.
@@ -34,6 +37,16 @@ func (p *repo) reportRunning(req request, push *pb.Push) {
 	if push.Rules.GetVersion() >= 3 && now.Sub(p.progress.seenAt) < progressLasts {
 		p.group.longRunAt = now
 		p.replica.refuse(req, pb.Why_RUNNING)
+	}
+}
+
+// reportCatchingUp tells whoever waits for a position that the replica is on its way there, if a majority may need it.
+func (p *repo) reportCatchingUp(req request, position uint64) {
+	if position <= p.published()+liveLag || p.env.Now().Sub(p.progress.publishedAt) >= progressLasts {
+		return
+	}
+	if urgency := p.urgency(); urgency == repair.Awaited || urgency == repair.Scarce {
+		p.replica.answer(req, &pb.Message_Refusal{Refusal: &pb.Refusal{Why: pb.Why_RUNNING, CatchingUp: true}})
 	}
 }
 

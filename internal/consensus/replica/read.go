@@ -30,6 +30,7 @@ type query struct {
 func (p *repo) probe(req request, probe *pb.Probe) {
 	switch {
 	case probe.Min > 0:
+		p.reportCatchingUp(req, probe.Min)
 		(&query{repo: p, req: req, read: probe.Piggyback}).serveAt(probe.Min)
 	case probe.Piggyback == nil || p.published() == 0 || p.row.Recorded != nil && p.undecided(req) == 0 || p.stale():
 		p.answerProbe(req, nil)

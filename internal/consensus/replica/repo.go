@@ -132,7 +132,10 @@ func (p *repo) published() uint64 { return p.row.GetState().GetPosition() }
 
 // setRow takes note of a finished write, and wakes those who waited for it.
 func (p *repo) setRow(row *pb.Row) {
-	p.row, p.changedAt = row, p.env.Now()
+	if p.changedAt = p.env.Now(); p.row != nil && row.State.GetPosition() > p.published() {
+		p.progress.publishedAt = p.changedAt
+	}
+	p.row = row
 	p.replica.Recovery.Published(p.name, p.published())
 	if row.Recorded != nil {
 		p.watch()

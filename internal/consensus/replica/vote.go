@@ -42,6 +42,7 @@ type run struct {
 func (p *repo) vote(req request, asked *pb.Run) {
 	p.learn(asked.Position, asked.Id, req.from.Node)
 	p.want()
+	p.reportCatchingUp(req, asked.Position)
 	// A ballot that asks again waits for the run in progress. Another ballot of the same push may differ in position and in company.
 	if same := p.runs[string(asked.Pushes[0].Id)]; same != nil && same.verdicts == nil && same.asker.Id == req.Id {
 		same.asker = req

@@ -65,6 +65,8 @@ type probe struct {
 	// awaited is the position that would end the probe, once a majority has answered.
 	awaited   uint64
 	advancing bool
+	// catchingUpAt is when a replica last said that it is on its way to that position.
+	catchingUpAt time.Time
 	// split is set once two replicas have shown different entries at one position, and outvoted lists those that a majority contradicts.
 	split    bool
 	outvoted []string
@@ -210,6 +212,9 @@ func (p *probe) question(position uint64, piggyback *pb.Read) *pb.Message {
 
 func (p *probe) heard(from protocol.Peer, m *pb.Message) {
 	answer := m.GetProbeReply()
+	if m.GetRefusal().GetCatchingUp() {
+		p.catchingUpAt = p.client.now()
+	}
 	if answer == nil || !protocol.HasMember(p.config, from) {
 		if m.GetRefusal().GetWhy() == pb.Why_ABSTAIN {
 			p.client.noteAbstention(p.group, from)
@@ -297,7 +302,7 @@ func (p *probe) late() {
 	hopeless := (g.lost || p.client.stranded > maxStranded) && !reachable && !p.quorate && p.client.now().Sub(p.began) >= probeGap
 	now := p.client.now()
 	if p.quorate && reachable {
-		now = now.Add(-failoverGrace)
+		now = now.Add(-failoverGrace - min(max(p.catchingUpAt.Sub(p.began), 0), protocol.MaxCatchUp))
 	}
 	for ; len(p.waiting) > 0; p.waiting = p.waiting[1:] {
 		if hopeless {

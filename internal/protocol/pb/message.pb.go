@@ -1048,7 +1048,9 @@ type Refusal struct {
 	// With OUTDATED, how often the groups have been doubled, if the asker counts others.
 	Doublings uint32 `protobuf:"varint,6,opt,name=doublings,proto3" json:"doublings,omitempty"`
 	// With BUSY, to a resolve: replicas say that the run which it waits for is getting further.
-	Running       bool `protobuf:"varint,7,opt,name=running,proto3" json:"running,omitempty"`
+	Running bool `protobuf:"varint,7,opt,name=running,proto3" json:"running,omitempty"`
+	// With RUNNING: what the replica is running is entries that it has missed.
+	CatchingUp    bool `protobuf:"varint,8,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1128,6 +1130,13 @@ func (x *Refusal) GetDoublings() uint32 {
 func (x *Refusal) GetRunning() bool {
 	if x != nil {
 		return x.Running
+	}
+	return false
+}
+
+func (x *Refusal) GetCatchingUp() bool {
+	if x != nil {
+		return x.CatchingUp
 	}
 	return false
 }
@@ -4938,7 +4947,7 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\bwithdraw\x18k \x01(\v2\x1a.quorate.protocol.WithdrawH\x00R\bwithdraw\x122\n" +
 	"\x06untold\x18l \x01(\v2\x18.quorate.protocol.UntoldH\x00R\x06untold\x123\n" +
 	"\x06silent\x18\x8e\x01 \x01(\v2\x18.quorate.protocol.MemberH\x00R\x06silentB\x06\n" +
-	"\x04body\"\xee\x01\n" +
+	"\x04body\"\x8f\x02\n" +
 	"\aRefusal\x12'\n" +
 	"\x03why\x18\x01 \x01(\x0e2\x15.quorate.protocol.WhyR\x03why\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x120\n" +
@@ -4946,7 +4955,9 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\tunindexed\x18\x04 \x03(\fR\tunindexed\x12\x1a\n" +
 	"\bexcludes\x18\x05 \x01(\bR\bexcludes\x12\x1c\n" +
 	"\tdoublings\x18\x06 \x01(\rR\tdoublings\x12\x18\n" +
-	"\arunning\x18\a \x01(\bR\arunning\"\"\n" +
+	"\arunning\x18\a \x01(\bR\arunning\x12\x1f\n" +
+	"\vcatching_up\x18\b \x01(\bR\n" +
+	"catchingUp\"\"\n" +
 	"\x04Done\x12\x1a\n" +
 	"\bexcluded\x18\x01 \x03(\tR\bexcluded\"p\n" +
 	"\x05Probe\x12\x1f\n" +

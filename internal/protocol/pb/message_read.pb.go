@@ -677,6 +677,8 @@ func (m *Refusal) ReadFields(r *protoread.Reader) {
 			m.Doublings = uint32(r.Varint())
 		case 7:
 			m.Running = r.Varint() != 0
+		case 8:
+			m.CatchingUp = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

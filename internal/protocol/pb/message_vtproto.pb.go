@@ -477,6 +477,7 @@ func (m *Refusal) CloneVT() *Refusal {
 	r.Excludes = m.Excludes
 	r.Doublings = m.Doublings
 	r.Running = m.Running
+	r.CatchingUp = m.CatchingUp
 	if rhs := m.Unindexed; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -3258,6 +3259,9 @@ func (this *Refusal) EqualVT(that *Refusal) bool {
 		return false
 	}
 	if this.Running != that.Running {
+		return false
+	}
+	if this.CatchingUp != that.CatchingUp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6556,6 +6560,16 @@ func (m *Refusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CatchingUp {
+		i--
+		if m.CatchingUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Running {
 		i--
@@ -10897,6 +10911,9 @@ func (m *Refusal) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doublings))
 	}
 	if m.Running {
+		n += 2
+	}
+	if m.CatchingUp {
 		n += 2
 	}
 	n += len(m.unknownFields)

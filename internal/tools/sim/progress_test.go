@@ -82,6 +82,8 @@ func TestScenariosOfProgress(t *testing.T) {
 		{"so are disks that are too full to elect a coordinator", (*scene).fullUnderAClaim},
 		{"an old disk from after the last reopening keeps its data", (*scene).oldDiskAfterAReopening},
 		{"a replica catches up though every page takes seconds", (*scene).slowPages},
+		{"requests wait for a trailing replica when a member dies", func(s *scene) { s.deathBesideATrailingReplica(s.b, s.a) }},
+		{"and when the coordinator does", func(s *scene) { s.deathBesideATrailingReplica(s.a, s.b) }},
 		{"a failed claim does not stop the move of a home that has lost its disk", (*scene).failedClaimBesideANewHome},
 	})
 	playWithEither(t, []scenario{

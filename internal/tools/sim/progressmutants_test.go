@@ -5,6 +5,9 @@ package sim
 var progressMutants = []mutant{
 	{"rule 2 passes over one holder of a lost pack", "consensus/coordinator/settle.go", "if !bytes.Equal(recorded.Id, passed.id) {", "if !bytes.Equal(recorded.Id, passed.id) || passed.holders != nil {"},
 	{"rule 13 gives every page two seconds", "consensus/replica/repair.go", "+2*p.repair.pullTook", ""},
+	{"rule 13 catches up in silence", "consensus/replica/stream.go", "p.reportCatchingUp(req, e.Position-1)", ""},
+	{"rule 13 lets the queue expire meanwhile", "consensus/coordinator/poll.go", "r.catchingUpAt = now", "_ = r"},
+	{"rule 13 lets reads expire meanwhile", "consensus/router/locate.go", "p.catchingUpAt = p.client.now()", ""},
 	{"rule 16 passes on a watermark that was overtaken", "protocol/watermark.go", "return known", "return heard"},
 	{"rule 17 sets aside an old disk from after the reopening", "consensus/witness/verdict.go", " && !e.followsReopenings()", ""},
 	{"rule 17 takes a repeated position as a cursor", "protocol/reset.go", "reset.AfterDoubt || planned.AfterDoubt", "false"},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,7 +9,6 @@ import (
 
 	"quorate/internal/consensus/router"
 	"quorate/internal/protocol/pb"
-	"quorate/internal/tools/knownissue"
 )
 
 // Deciding a landing again would cost what it did live, and a snapshot more, so in a storm the replica would never gain.
@@ -101,7 +101,7 @@ func TestAnEmptyReplicaTakesASnapshotUnlessOnePageOfEntriesIsAll(t *testing.T) {
 	}
 }
 
-func TestAReplicaThatHasTrailedForLongMakesAQuorumAtOnce(t *testing.T) {
+func TestAPushWaitsForAReplicaThatHasTrailedForLong(t *testing.T) {
 	s := newScene(t)
 	s.create(s.a)
 	s.jam(traffic{to: s.c, kind: runs}, traffic{to: s.c, kind: records}, traffic{to: s.c, kind: kind[*pb.Message_Pulled]()})
@@ -115,5 +115,33 @@ func TestAReplicaThatHasTrailedForLongMakesAQuorumAtOnce(t *testing.T) {
 	answer := s.pushX(s.g1, nil)
 	s.wait(time.Minute)
 	require.Equal(t, s.r.head().Position, s.c.disk.copyOf(s.r.name).position())
-	knownissue.Expect(t, "record-k20-slow-node-trails-landings", "no quorum", answer.Err)
+	s.accepted(answer)
+}
+
+// C needs 20 s to catch up when another member dies, with an entry in flight.
+func (s *scene) deathBesideATrailingReplica(dying, staying *machine) {
+	s.create(s.a)
+	s.jam(traffic{to: s.c, kind: runs}, traffic{to: s.c, kind: records}, traffic{to: s.c, kind: kind[*pb.Message_Pulled]()})
+	tip := s.r.child(nil)
+	for range 50 {
+		s.accepted(s.push(s.g1, pushOf(update(refX, nil, tip)), tip))
+		s.accepted(s.push(s.g1, pushOf(update(refX, tip, nil))))
+	}
+	s.wait(time.Second)
+	s.twoRounds = true
+	s.jam(traffic{to: s.a, kind: kind[*pb.Message_Done]()})
+	inFlight := s.push(s.g1, pushOf(update(refX, nil, tip)), tip)
+	s.until(func() bool { return staying.disk.copyOf(s.r.name).row.Recorded != nil })
+	dying.process.kill()
+	s.jams, s.runsTake = nil, 200*time.Millisecond
+	queued, read := s.push(s.g1, pushOf(update(refX, tip, nil))), errors.New("no answer")
+	s.wait(time.Second)
+	gateway := s.g1.process
+	gateway.clientLoop.Do(func() { gateway.client.Locate(s.r.name, nil, func(_ router.Place, err error) { read = err }) })
+	s.wait(time.Minute)
+	s.accepted(inFlight)
+	require.NoError(s.t, queued.Err)
+	require.NoError(s.t, read)
+	s.runsTake = 0
+	dying.start()
 }
