@@ -142,8 +142,8 @@ func (l *Link) reconcile(ctx context.Context, known *View) (Loaded, error) {
 			return at, errors.New("control belongs to another cluster than the saved map does")
 		}
 		newer := slices.DeleteFunc(known.newerThan(at.View), func(row *Row) bool { return row.Key == RecoveryRow })
-		// Control could never end a recovery that it has forgotten.
-		forgotten := known.Recovery().GetWaiting() && known.Row(RecoveryRow).Version > at.View.Row(RecoveryRow).GetVersion()
+		// Control could never end a recovery that it has forgotten, nor write what was planned after one.
+		forgotten := known.Row(RecoveryRow).GetVersion() > at.View.Row(RecoveryRow).GetVersion()
 		if len(newer) == 0 && !forgotten {
 			return at, nil
 		}

@@ -11,15 +11,17 @@ import (
 func TestARecoveryThatControlHasForgottenBeginsAgain(t *testing.T) {
 	t.Parallel()
 	c := startEtcd(t)()
-	view, err := c.Fresh(t.Context())
-	require.NoError(t, err)
-	begun := Revise(RecoveryRow, view.Row(RecoveryRow))
-	begun.Recovery = &Recovery{Waiting: true}
+	for _, waiting := range []bool{false, true} {
+		view, err := c.Fresh(t.Context())
+		require.NoError(t, err)
+		begun := Revise(RecoveryRow, view.Row(RecoveryRow))
+		begun.Recovery = &Recovery{Waiting: waiting}
 
-	at, err := c.link.reconcile(t.Context(), viewOf(append(view.all(), begun)))
-	require.NoError(t, err)
-	require.True(t, at.View.Recovery().GetWaiting())
-	require.Greater(t, at.View.Row(RecoveryRow).Version, begun.Version)
+		at, err := c.link.reconcile(t.Context(), viewOf(append(view.all(), begun)))
+		require.NoError(t, err)
+		require.True(t, at.View.Recovery().GetWaiting())
+		require.Greater(t, at.View.Row(RecoveryRow).Version, begun.Version)
+	}
 }
 
 // There is no planner, so control has no digest, as in the middle of a drain.
