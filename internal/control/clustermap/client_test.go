@@ -29,7 +29,7 @@ func placed(nodes, groups int) *View {
 	for n := range nodes {
 		m := &pb.Member{Node: fmt.Sprint("node", n+1), Disk: uint64(n+1) * 0x9e3779b97f4a7c15}
 		members = append(members, m)
-		rows = append(rows, &Row{Key: NodeRows + m.Node, Version: 1, Node: &Node{Info: &Info{Name: m.Node}, Disk: m.Disk}})
+		rows = append(rows, &Row{Key: NodeRows + m.Node, Version: 1, Node: &Node{Info: &Info{Name: m.Node, Machine: m.Node}, Disk: m.Disk}})
 	}
 	for g := range groups {
 		rows = append(rows, GroupRow(&pb.Config{

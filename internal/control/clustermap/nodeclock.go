@@ -13,7 +13,7 @@ import (
 // clockNodes is how many clocks a node compares, with its own.
 const clockNodes = 5
 
-// NodeClock bounds the time by several nodes' clocks, so that no one wrong clock makes a node delete anything early.
+// NodeClock bounds the time by several machines' clocks, so that no one wrong clock makes a node delete anything early.
 // Its zero value has compared nothing.
 type NodeClock struct{ last atomic.Pointer[medians] }
 
@@ -54,11 +54,8 @@ func (c *NodeClock) Follow(ctx context.Context, client *Client, self string, ask
 func (c *NodeClock) compare(ctx context.Context, view *View, self string, ask askTables) {
 	ctx, cancel := context.WithTimeout(ctx, tablesLease)
 	defer cancel()
-	// It asks those that follow it, so that each node is asked by few.
-	nodes := view.Nodes()
-	next := slices.IndexFunc(nodes, func(n *Node) bool { return n.Info.Name == self }) + 1
-	others := slices.DeleteFunc(slices.Concat(nodes[next:], nodes[:next]), func(n *Node) bool { return n.Info.Name == self })
-	times := make([]time.Time, min(len(others), clockNodes-1))
+	others := view.otherClocks(self)
+	times := make([]time.Time, len(others))
 	_, digest := view.tables()
 	var asking sync.WaitGroup
 	for i := range times {
@@ -76,4 +73,18 @@ func (c *NodeClock) compare(ctx context.Context, view *View, self string, ask as
 		slices.SortFunc(times, time.Time.Compare)
 		c.last.Store(&medians{at, times[(len(times)-1)/2], times[len(times)/2]})
 	}
+}
+
+// otherClocks returns a node of each of the next few machines, as the nodes of one machine have one clock.
+// Each machine is then asked by few.
+func (v *View) otherClocks(self string) (others []*Node) {
+	nodes := v.Nodes()
+	next := slices.IndexFunc(nodes, func(n *Node) bool { return n.Info.Name == self }) + 1
+	machines := []string{v.Node(self).GetInfo().GetMachine()}
+	for _, n := range slices.Concat(nodes[next:], nodes[:next]) {
+		if len(machines) < clockNodes && !slices.Contains(machines, n.Info.Machine) {
+			others, machines = append(others, n), append(machines, n.Info.Machine)
+		}
+	}
+	return others
 }

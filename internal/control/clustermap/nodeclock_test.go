@@ -1,6 +1,8 @@
 package clustermap
 
 import (
+	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -42,4 +44,24 @@ func TestANodeThatHearsNoOtherClockKnowsOfNoTimeThatHasCome(t *testing.T) {
 	clock.compare(t.Context(), view, view.Nodes()[0].Info.Name, relay.Ask)
 	earliest, _ := clock.Bounds()
 	require.Zero(t, earliest)
+}
+
+func TestTheNodesOfOneMachineHaveOneClock(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	var rows []*Row
+	for n := range 12 {
+		info := &Info{Name: fmt.Sprint("node", n+1), Machine: fmt.Sprint("db", n/4+1)}
+		rows = append(rows, &Row{Key: NodeRows + info.Name, Version: 1, Node: &Node{Info: info}})
+	}
+	view := viewOf(rows)
+	var clock NodeClock
+	clock.compare(t.Context(), view, "node1", func(_ context.Context, node string, _ uint64, _ []byte) ([]byte, error) {
+		if view.Node(node).Info.Machine == "db1" {
+			return frame(clockAt(0)), nil
+		}
+		return frame(clockAt(-day)), nil
+	})
+	earliest, _ := clock.Bounds()
+	require.WithinDuration(t, time.Now().Add(-day), earliest, time.Minute)
 }
