@@ -1,6 +1,10 @@
 package protocol
 
-import "quorate/internal/protocol/pb"
+import (
+	"time"
+
+	"quorate/internal/protocol/pb"
+)
 
 // A repository's group is a remainder, so when N groups are doubled, those of group g go to g or to g+N (rule 22).
 // Both halves begin with the configuration and the promises of the whole, as if they had always been two groups that were claimed together.
@@ -12,6 +16,9 @@ import "quorate/internal/protocol/pb"
 
 // doublingShift leaves versions exact as JSON numbers.
 const doublingShift = 48
+
+// DoublingGrace is how long requests wait after a doubling, at which every node restarts.
+const DoublingGrace = 30 * time.Second
 
 // LeastVersionAfter returns the least version of a configuration that is issued after so many doublings.
 func LeastVersionAfter(doublings uint32) uint64 { return uint64(doublings) << doublingShift }

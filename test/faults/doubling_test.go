@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/api/types"
 	"quorate/internal/config"
@@ -107,4 +111,30 @@ func TestProcessesThatMissedADoublingLearnOfItWithoutControl(t *testing.T) {
 	c.Up()
 	c.AwaitHealth()
 	c.RequireIdenticalDisks(moved)
+}
+
+func TestListingsAndTheFeedWaitOutADoubling(t *testing.T) {
+	c := trial.New(t, "--groups=1")
+	c.NewRepo("repo")
+	c.Stop(trial.Nodes...) // As if they were slow to restart.
+	doubleUnchecked(c, 1)
+	var asking errgroup.Group
+	for _, path := range []string{"repos", "events"} {
+		asking.Go(func() error {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, c.URLs[0]+types.Prefix+path, nil)
+			if err != nil {
+				return err
+			}
+			request.SetBasicAuth("", c.Token)
+			answer, err := http.DefaultClient.Do(request)
+			if err != nil {
+				return err
+			}
+			assert.Equal(t, http.StatusOK, answer.StatusCode, path)
+			return answer.Body.Close()
+		})
+	}
+	time.Sleep(time.Second) // A refusal would come at once.
+	c.Start(trial.Nodes...)
+	require.NoError(t, asking.Wait())
 }

@@ -1,9 +1,10 @@
 package router
 
-import "time"
+import (
+	"time"
 
-// doublingGrace is how long requests wait after a doubling, at which every node restarts (rule 22).
-const doublingGrace = 30 * time.Second
+	"quorate/internal/protocol"
+)
 
 // doubling is the last that a client has noticed.
 type doubling struct {
@@ -20,5 +21,5 @@ func (c *Client) noteDoubling() {
 // awaitsDoubling reports whether nodes that do not answer may only be restarting for one.
 func (c *Client) awaitsDoubling() bool {
 	c.noteDoubling()
-	return !c.doubling.at.IsZero() && c.env.Now().Sub(c.doubling.at) < doublingGrace
+	return !c.doubling.at.IsZero() && c.env.Now().Sub(c.doubling.at) < protocol.DoublingGrace
 }

@@ -320,7 +320,7 @@ func TestRequestsWaitOutADoubling(t *testing.T) {
 	s.Locate("read", nil, func(_ Place, err error) { errs = append(errs, err) })
 	s.located.put(s.now, "r", knownPosition{position: 1})
 	s.Push("r", &pb.Push{}, nil, func(a Answer) { errs = append(errs, a.Err) })
-	s.pass(doublingGrace - time.Second)
+	s.pass(protocol.DoublingGrace - time.Second)
 	require.Empty(t, errs)
 	s.pass(2 * resolveTimeout)
 	require.Len(t, errs, 2)

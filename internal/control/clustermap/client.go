@@ -93,6 +93,8 @@ type Client struct {
 	unsaved rowQueue
 	// doubling is set while HearOfDoubling is at work.
 	doubling atomic.Bool
+	// doubledAt is when the client last learned of a doubling.
+	doubledAt atomic.Pointer[time.Time]
 	// saveFailed says that the last attempt to save failed.
 	saveFailed atomic.Bool
 	// copied holds, in a node, rows that are in view and not yet in the file of KeepCopy.
@@ -369,6 +371,9 @@ func (c *Client) save(view *View, changed []*Row) {
 
 func (c *Client) install(view *View, taken []*Row) {
 	groups := c.Map()
+	if groups != nil && view.doublings > c.View().doublings {
+		c.doubledAt.Store(new(time.Now()))
+	}
 	if groups == nil && view.Cluster() != nil {
 		groups, taken = protocol.NewMap(view.Cluster().Groups), view.all()
 	}

@@ -5,15 +5,20 @@ import (
 	"iter"
 	"slices"
 	"strconv"
+	"time"
 
 	etcd "go.etcd.io/etcd/client/v3"
 
+	"quorate/internal/base/wake"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
 // DoublingsRow has no contents. Its version counts how often the groups have been doubled, so no clock and no old snapshot can lower that.
 const DoublingsRow = "doublings"
+
+// doublingGap spaces the attempts of a request that waits out a doubling.
+const doublingGap = 500 * time.Millisecond
 
 // Doublings returns how often the groups have been doubled.
 func (v *View) Doublings() uint32 { return v.doublings }
@@ -121,6 +126,23 @@ func (v *View) nextDoubling() []*Row {
 	}
 	halves := slices.DeleteFunc(v.unprepared(), func(row *Row) bool { return row.Config == nil })
 	return append(halves, &Row{Key: DoublingsRow, Version: uint64(v.doublings) + 1})
+}
+
+// AwaitsDoubling is for a request that too few nodes have answered. If they may only be restarting for a doubling, it pauses and reports true.
+func (c *Client) AwaitsDoubling(ctx context.Context) bool {
+	if c == nil {
+		return false
+	}
+	asking, cancel := context.WithTimeout(ctx, doublingGap)
+	defer cancel()
+	found, _, err := c.link.Get(asking, etcd.OpGet(RowKeys+DoublingsRow)) // The nodes may have heard of it first.
+	coming := false
+	if err == nil {
+		rows, _ := parseRows(found[0]) // A damaged row shows nothing.
+		coming = viewOf(rows).doublings > c.View().doublings
+	}
+	at := c.doubledAt.Load()
+	return (coming || at != nil && time.Since(*at) < protocol.DoublingGrace) && wake.After(ctx, doublingGap) == nil
 }
 
 // DoubleMap gives Map all the groups that the view has. A node calls it while its roles are stopped. Other processes need not call it.

@@ -3,6 +3,7 @@ package handlers
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -106,6 +107,19 @@ func (s *Server) EachRepo(ctx context.Context, each func(string, protocol.Positi
 // listPage calls each for the repositories of one page. It returns the name that the next page follows, if there is one.
 // A partial page leaves out those that have no quorum.
 func (s *Server) listPage(ctx context.Context, listing inspect.Listing, partial bool, each func(string, *pb.State)) (next string, _ error) {
+	return outwaitDoubling(ctx, s, func() (string, error) { return s.tryPage(ctx, listing, partial, each) })
+}
+
+// outwaitDoubling is for a request that goes to the nodes by streams, which end when those restart.
+func outwaitDoubling[T any](ctx context.Context, s *Server, try func() (T, error)) (T, error) {
+	for {
+		if answer, err := try(); !errors.Is(err, router.ErrNoQuorum) || !s.Control.AwaitsDoubling(ctx) {
+			return answer, err
+		}
+	}
+}
+
+func (s *Server) tryPage(ctx context.Context, listing inspect.Listing, partial bool, each func(string, *pb.State)) (next string, _ error) {
 	timeout := listTimeout + time.Duration(s.Map.Groups())*listTimeoutPerGroup
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
