@@ -159,6 +159,9 @@ func (n *node) witnesses() []string {
 
 // keepDisk starts the disk under its id. If only peers have vouched for it, control has its say later.
 func (n *node) keepDisk(e witness.Evidence) error {
+	if e.FollowsReopenings() { // Its copies are of the present lineages, so none is given up without the members' word.
+		n.heeded.Store(&witness.Heeded{Reopenings: e.Record.Reopenings, Doublings: e.Record.Doublings})
+	}
 	if !e.ControlUp && n.unconfirmed.GetDisk() != e.Own.Disk {
 		n.unconfirmed = e.Own
 		// A full disk writes nothing, so its own watermark goes on saying as much.
@@ -205,16 +208,24 @@ func (p *process) info() *clustermap.Info {
 
 // reopeningsHeeded lets control add the node to reopened groups only once it holds nothing of their earlier lineages.
 func (n *node) reopeningsHeeded() uint64 {
-	if view := n.control.View(); view.Reopenings() > n.heeded.Load() && n.roles.Load().Left(view.Reopened()) {
-		n.heeded.Store(view.Reopenings())
+	if view := n.control.View(); n.heededOf(view) < view.Reopenings() && n.roles.Load().Left(view.Reopened()) {
+		n.heeded.Store(&witness.Heeded{Reopenings: view.Reopenings(), Doublings: view.Doublings()})
 	}
-	return n.heeded.Load()
+	return n.heededOf(n.control.View())
 }
 
-// noteHeeded lets a later copy of the data folder show that it is from after those reopenings. It needs reporting.
-func (n *node) noteHeeded(reopenings uint64) {
-	if reopenings > n.notedReopenings && store.WriteHeeded(n.cfg.Data, witness.Heeded{Reopenings: reopenings, From: n.store.Watermark()}) == nil {
-		n.notedReopenings = reopenings
+// heededOf counts the reopenings that the node has heeded as a view does.
+func (n *node) heededOf(view *clustermap.View) uint64 {
+	if h := n.heeded.Load(); h != nil {
+		return h.Reopenings << view.Doublings() >> h.Doublings
+	}
+	return 0
+}
+
+// noteHeeded lets the data folder, or a later copy of it, show that it is from after those reopenings. It needs reporting.
+func (n *node) noteHeeded() {
+	if h := n.heeded.Load(); h != n.noted && store.WriteHeeded(n.cfg.Data, witness.Heeded{Reopenings: h.Reopenings, Doublings: h.Doublings, From: n.store.Watermark()}) == nil {
+		n.noted = h
 	}
 }
 
@@ -223,7 +234,7 @@ func (n *node) reopened(group uint32) bool { return n.control.Map().Config(group
 // superseded holds until the node has left the reopened groups that it is not in.
 func (n *node) superseded(group uint32) bool {
 	view := n.control.View() // Not the map, which may know of a reopening that reopeningsHeeded does not.
-	return view.Config(group).Lineage > 0 && n.heeded.Load() < view.Reopenings()
+	return view.Config(group).Lineage > 0 && n.heededOf(view) < view.Reopenings()
 }
 
 // final reports whether control's answer to a report ends the node's run.

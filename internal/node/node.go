@@ -62,6 +62,7 @@ var (
 
 // process is what lasts as long as the process.
 type process struct {
+	waivers waivers
 	cfg     *config.Node
 	log     *slog.Logger
 	tls     *tls.Config
@@ -112,10 +113,10 @@ type node struct {
 	// roles is nil until the disk has been examined. The node answers nothing but Recall before.
 	roles atomic.Pointer[roles.Set]
 	reads atomic.Pointer[reads.Service]
-	// heeded is the last result of reopeningsHeeded.
-	heeded atomic.Uint64
-	// notedReopenings is the last that this run has noted in the data folder.
-	notedReopenings uint64
+	// heeded, unless it is nil, counts the reopenings of whose earlier lineages the node holds nothing.
+	heeded atomic.Pointer[witness.Heeded]
+	// noted is the last of those that this run has written in the data folder.
+	noted *witness.Heeded
 }
 
 // Run runs a node until ctx ends.

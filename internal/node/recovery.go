@@ -21,6 +21,8 @@ type cluster struct {
 	// mapIsCurrent is set once control has been read since the start, which mapWanted asks for.
 	mapIsCurrent atomic.Bool
 	mapWanted    chan struct{}
+	// waived is signalled while control has yet to hear of a waiver.
+	waived chan struct{}
 	// readAfterLoss names the loss from which control was recovering when it was last read.
 	readAfterLoss atomic.Uint64
 	voids         *batch[*pb.Void]
@@ -30,6 +32,7 @@ type cluster struct {
 func (n *node) recoveryOptions() (recovery.Options, error) {
 	n.cluster = &cluster{
 		node: n, trustedAtStart: n.control.View().Node(n.cfg.Name).GetTrustedMs(), mapWanted: make(chan struct{}, 1), voids: newBatch[*pb.Void](),
+		waived: make(chan struct{}, 1),
 	}
 	err := n.notes.startOn(n.store.Watermark().Disk, n.returned)
 	saved := n.notes.read()

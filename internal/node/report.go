@@ -60,7 +60,7 @@ func (n *node) report(ctx context.Context, urgent bool) error {
 	}
 	footprint, usage := n.footprint(ctx), n.usage()
 	usage.Footprint = footprint
-	n.noteHeeded(usage.Reopenings)
+	n.noteHeeded()
 	if !urgent && n.control.MaySkipReport(n.store.Watermark(), usage) {
 		return nil
 	}
@@ -108,15 +108,4 @@ func (n *node) logWait() bool {
 		})
 	}
 	return len(awaited) > 0
-}
-
-// trustedSince is store.Options.TrustedSince. A wrong clock costs a needless copy, or that of a push which the operator has given up.
-// The word for any node counts, since the trusted one may have left the repository's group, or the cluster, by now.
-func (n *node) trustedSince(timeMs int64) bool {
-	for _, row := range n.control.View().Under(clustermap.NodeRows) {
-		if row.Node.TrustedMs >= timeMs {
-			return true
-		}
-	}
-	return false
 }

@@ -42,6 +42,7 @@ func (n *node) doTasks(ctx context.Context, set *roles.Set, moved *batch[*pb.Con
 	tasks.Go(func() { n.keepTelling(ctx, moved) })
 	tasks.Go(func() { n.cluster.readMap(ctx) })
 	tasks.Go(func() { n.cluster.followLosses(ctx) })
+	tasks.Go(func() { n.cluster.keepRecordingWaivers(ctx) })
 	tasks.Go(func() { n.cluster.keepVoiding(ctx) })
 	tasks.Go(func() { n.clock.Follow(ctx, n.control, n.cfg.Name, inspect.NewClient(peers).Tables) })
 	tasks.Go(func() { n.control.CompleteTables(ctx, protocol.Peer{Node: n.cfg.Name, Disk: n.store.Watermark().Disk}) })

@@ -12,14 +12,14 @@ import (
 
 const (
 	heededFile = "REOPENINGS"
-	heededLine = "%d from " + unconfirmedLine
+	heededLine = "%d after %d doublings from " + unconfirmedLine
 )
 
 // ReadHeeded returns what WriteHeeded last wrote. A file that is missing or damaged proves nothing.
 func ReadHeeded(dir string) witness.Heeded {
 	text, _ := os.ReadFile(filepath.Join(dir, heededFile))
 	h := witness.Heeded{From: &pb.Watermark{}}
-	_, _ = fmt.Sscanf(string(text), heededLine, &h.Reopenings, &h.From.Disk, &h.From.Starts, &h.From.Writes) // A failure shows below.
+	_, _ = fmt.Sscanf(string(text), heededLine, &h.Reopenings, &h.Doublings, &h.From.Disk, &h.From.Starts, &h.From.Writes) // A failure shows below.
 	if !bytes.Equal(text, heededText(h)) {
 		return witness.Heeded{}
 	}
@@ -32,5 +32,5 @@ func WriteHeeded(dir string, h witness.Heeded) error {
 }
 
 func heededText(h witness.Heeded) []byte {
-	return withChecksum(fmt.Appendf(nil, heededLine, h.Reopenings, h.From.Disk, h.From.Starts, h.From.Writes))
+	return withChecksum(fmt.Appendf(nil, heededLine, h.Reopenings, h.Doublings, h.From.Disk, h.From.Starts, h.From.Writes))
 }

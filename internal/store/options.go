@@ -48,7 +48,7 @@ type Options struct {
 	Reopened func(group uint32) bool
 	// Superseded reports whether what the store holds of a group may be from before the group's last reopening.
 	Superseded func(group uint32) bool
-	// TrustedSince reports whether an operator has vouched for the disk of any node since about some time.
+	// TrustedSince reports whether an operator has vouched for the disk of any node, or one has been trusted by default, since about some time.
 	TrustedSince func(timeMs int64) bool
 	// Signing has the keys that landings name.
 	Signing *signing.Ring

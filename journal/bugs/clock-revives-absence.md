@@ -25,4 +25,4 @@ The first draft read the term just before etcd had noted it, and so sometimes sk
 
 **Cost.** A second election at a start of control, and one connection to each member at a node's start.
 
-**Not seen.** By reasoning, a wrong clock beside a machine that is put back could still let the lost history win that election. No push is lost, but control must then be [emptied and rebuilt](../../docs/placement.md#when-control-is-lost).
+**Closed since.** A wrong clock beside a machine that is put back can still let the lost history win that election. A leader that commits nothing now stands aside, and then rejoins afresh. `TestALostHistoryWithAFastClockDoesNotStopControl` shows that control recovers by itself.

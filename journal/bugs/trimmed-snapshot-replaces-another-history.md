@@ -8,7 +8,7 @@ State: fixed. Found by reading the design of [suspected replicas](../suspected-r
 
 **Fix.** Two histories can only come of an operator's word. So after one, a replica keeps its references under `aside/` before it installs a snapshot that does not reach back to them, and `status` names the copy.
 
-**What failed, or was set aside.** Asking a majority proves nothing here, as no member has the entry any more. Having the one node that is ahead of a majority give way is wrong too: beside a disk that was put back and a member that was long away, it is the only true copy. So the higher position still wins, and an operator merges the other. With `--trust-disks` no word is recorded, and no copy is kept.
+**What failed, or was set aside.** Asking a majority proves nothing here, as no member has the entry any more. Having the one node that is ahead of a majority give way is wrong too: beside a disk that was put back and a member that was long away, it is the only true copy. So the higher position still wins, and an operator merges the other.
 
 **Cost.** In a cluster that has had a `nodes trust`, a node that returns after more than `history` may keep copies from which nothing is missing.
 

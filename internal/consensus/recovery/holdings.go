@@ -128,6 +128,9 @@ func (r *Recovery) reviewLacking() {
 	for _, member := range inOrder(r.lacking) {
 		theirs := r.lacking[member]
 		if r.isWaived(member) {
+			if len(theirs.groups) > 0 {
+				r.waive(member)
+			}
 			clear(theirs.groups)
 		}
 		switch {
@@ -261,6 +264,7 @@ func (r *Recovery) learn(configs []*pb.Config) {
 
 func (r *Recovery) takeHoldings(member protocol.Peer, answer *pb.Holdings, ahead []*pb.Held) *holdings {
 	r.learn(answer.Configs)
+	r.Cluster.Waived(answer.WaivedMs)
 	theirs := newHoldings(r.Env.Now())
 	for _, promise := range answer.Promises {
 		if r.isMember(r.Map.Config(promise.Group)) {
@@ -283,7 +287,7 @@ func (r *Recovery) takeHoldings(member protocol.Peer, answer *pb.Holdings, ahead
 
 // listHoldings answers a peer, even while this node waits itself. Otherwise the nodes of a cluster that starts would wait for ever.
 func (r *Recovery) listHoldings(asker protocol.Peer, question *pb.AskHoldings, answer func(protocol.Body)) {
-	holdings := &pb.Holdings{Disk: r.self.Disk, Declared: r.confirm(asker, question.Declaration)}
+	holdings := &pb.Holdings{Disk: r.self.Disk, Declared: r.confirm(asker, question.Declaration), WaivedMs: r.Cluster.Waived(0)}
 	r.learn(question.Configs)
 	if question.Restarted != nil {
 		r.heardOfRestart(asker, question)

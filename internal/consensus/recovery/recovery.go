@@ -78,6 +78,10 @@ type Cluster interface {
 	Trusted() int64
 	// TrustDisks reports whether the operator has said that no disk is ever put back.
 	TrustDisks() bool
+	// Waive says that the node has done without a member on that ground. What that member held may then be overruled.
+	Waive()
+	// Waived takes the time of the last such waiver that a peer knows of, and returns the last that this node does.
+	Waived(heardMs int64) int64
 	// IsOld reports whether some process has shown that this node's disk is an old copy.
 	IsOld() bool
 	// Recovered says that the disk has got back whatever it may have lost.

@@ -143,6 +143,9 @@ func (r *Recovery) endWait(group uint32) bool {
 	case slices.ContainsFunc(sidesOf(config), func(s side) bool { return len(r.awaitedOn(s, config)) > 0 }):
 		return false
 	default:
+		for _, s := range sidesOf(config) {
+			r.waive(r.neededOn(s, config)...)
+		}
 		r.assumeNotes(config)
 		r.counts[group] = true
 	}
@@ -155,6 +158,15 @@ func (r *Recovery) endWait(group uint32) bool {
 
 // awaitedOn returns the members for which the node waits on one side of a group.
 func (r *Recovery) awaitedOn(s side, config *pb.Config) []protocol.Peer {
+	needed := r.neededOn(s, config)
+	if s.enough(func(member protocol.Peer) bool { return r.answered(member, config) }) {
+		return slices.DeleteFunc(needed, r.isWaived)
+	}
+	return needed
+}
+
+// neededOn is awaitedOn with the members that are waived.
+func (r *Recovery) neededOn(s side, config *pb.Config) []protocol.Peer {
 	answered := func(member protocol.Peer) bool { return r.answered(member, config) }
 	counts := func(m *pb.Member) bool {
 		said := r.peer(peerOf(m)).answers[config.Group]
@@ -168,7 +180,7 @@ func (r *Recovery) awaitedOn(s side, config *pb.Config) []protocol.Peer {
 		return silent
 	}
 	return slices.DeleteFunc(silent, func(member protocol.Peer) bool {
-		return r.isWaived(member) || s.has(r.self) && r.isAway(member) && (r.isNoted(pair{r.self, member}, s, config) || r.isNoted(pair{member, r.self}, s, config))
+		return s.has(r.self) && r.isAway(member) && (r.isNoted(pair{r.self, member}, s, config) || r.isNoted(pair{member, r.self}, s, config))
 	})
 }
 
@@ -192,6 +204,13 @@ func (r *Recovery) isNoted(p pair, s side, config *pb.Config) bool {
 func (r *Recovery) isWaived(member protocol.Peer) bool {
 	trusted := r.Cluster.Trusted() != 0 || r.Cluster.TrustDisks() && r.Env.Now().Sub(r.startedAt) >= patientFor
 	return r.isAway(member) && (r.Cluster.GivenUp(member) || trusted && !r.IsOld())
+}
+
+// waive has it recorded that the node does without some members on the ground that disks are trusted. An operator's word is on record already.
+func (r *Recovery) waive(members ...protocol.Peer) {
+	if r.Cluster.TrustDisks() && slices.ContainsFunc(members, func(member protocol.Peer) bool { return !r.Cluster.GivenUp(member) }) {
+		r.Cluster.Waive()
+	}
 }
 
 // IsOld reports whether the disk is known to be an old copy, and has yet to get back what it lost.

@@ -45,6 +45,7 @@ func (r *Recovery) reviewKeepers(absent protocol.Peer, a *absence) (unfinished b
 		word := r.Cluster.Trusted()
 		if !k.waived && (word != k.trusted && word != 0 || r.Cluster.TrustDisks() || r.Cluster.GivenUp(member)) {
 			k.waived = true
+			r.waive(member)
 			r.keeperChanges++
 			r.fenceOff(r.coordinators())
 		}

@@ -146,7 +146,8 @@ func (p *repo) startRepair() {
 	switch {
 	case !p.isRepairable():
 		p.replica.repairs.Remove(p.name)
-	case len(sources) == 0:
+	// Only its peers' answers tell a restarted node whether a recorded entry that loses must be kept.
+	case len(sources) == 0, p.row.Recorded != nil && p.replica.Recovery.Waits(p.group.id):
 		p.fruitless("", 1)
 		p.replica.repairs.Remove(p.name)
 	case (p.row.Diverged && !p.awaitsPurge() || p.repair.needSnapshot) && p.identified(p.nextSource(sources)):

@@ -25,6 +25,8 @@ type Record struct {
 	Reopened bool
 	// Reopenings counts them. It is zero while one is about to go on without this node.
 	Reopenings uint64
+	// Doublings counts those of the groups, each of which doubles Reopenings too.
+	Doublings uint32
 	// Failed lists the former disks that the node found damaged, or put back in time.
 	Failed []uint64
 }
@@ -69,12 +71,15 @@ func (r Record) Disproves(watermark *pb.Watermark) bool {
 // Heeded says that a disk, from a watermark on, holds nothing that so many reopenings gave up (rule 17).
 type Heeded struct {
 	Reopenings uint64
-	From       *pb.Watermark
+	// Doublings is as in the Record of that time.
+	Doublings uint32
+	From      *pb.Watermark
 }
 
-// followsReopenings reports whether the disk, even if it is an old copy, is from after the last reopening.
-func (e Evidence) followsReopenings() bool {
-	return e.Record.Reopenings > 0 && e.Heeded.Reopenings == e.Record.Reopenings && e.Own.GetDisk() == e.Heeded.From.GetDisk() && !Behind(e.Own, e.Heeded.From)
+// FollowsReopenings reports whether the disk, even if it is an old copy, is from after the last reopening.
+func (e Evidence) FollowsReopenings() bool {
+	h, r := e.Heeded, e.Record
+	return r.Reopenings > 0 && h.Reopenings<<r.Doublings == r.Reopenings<<h.Doublings && e.Own.GetDisk() == h.From.GetDisk() && !Behind(e.Own, h.From)
 }
 
 // Evidence is all that a starting node knows of its disk.
@@ -149,7 +154,7 @@ func Decide(e Evidence) Verdict {
 	switch {
 	case disk == 0:
 		return Renew
-	case (old && !e.followsReopenings() || unusable) && e.Record.Reopened:
+	case (old && !e.FollowsReopenings() || unusable) && e.Record.Reopened:
 		return Quarantine
 	case old || unusable:
 		return Renew

@@ -49,7 +49,7 @@ func (v *View) GivesUp(disk protocol.Peer) bool {
 }
 
 func (v *View) recordOf(node *Node, report *Report) witness.Record {
-	r := witness.Record{Replaced: node.GetDead(), Reopened: node.GetLost() || v.Reopenings() > 0}
+	r := witness.Record{Replaced: node.GetDead(), Reopened: node.GetLost() || v.Reopenings() > 0, Doublings: v.doublings}
 	if !node.GetLost() {
 		r.Reopenings = v.Reopenings()
 	}

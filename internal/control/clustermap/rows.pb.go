@@ -460,7 +460,9 @@ type Node struct {
 	// It has ended its notes about these disks, as a member that keeps one was down (rule 20).
 	Voids []*pb.Void `protobuf:"bytes,42,rep,name=voids,proto3" json:"voids,omitempty"`
 	// It has been removed, and an operator has said that its disk holds nothing any more. From level 10.
-	Wiped         bool `protobuf:"varint,50,opt,name=wiped,proto3" json:"wiped,omitempty"`
+	Wiped bool `protobuf:"varint,50,opt,name=wiped,proto3" json:"wiped,omitempty"`
+	// When it last did without a member because disks are trusted.
+	WaivedMs      int64 `protobuf:"varint,60,opt,name=waived_ms,json=waivedMs,proto3" json:"waived_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +579,13 @@ func (x *Node) GetWiped() bool {
 		return x.Wiped
 	}
 	return false
+}
+
+func (x *Node) GetWaivedMs() int64 {
+	if x != nil {
+		return x.WaivedMs
+	}
+	return 0
 }
 
 // FormerDisk may only have been unmounted. If it comes back intact, it is a member again.
@@ -1455,7 +1464,7 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\vmount_inode\x18\x15 \x01(\x04R\n" +
 	"mountInode\x12!\n" +
 	"\fmount_starts\x18\x16 \x01(\x03R\vmountStarts\x12\x18\n" +
-	"\aversion\x18\x17 \x01(\tR\aversionJ\x04\b\b\x10\t\"\xb3\x03\n" +
+	"\aversion\x18\x17 \x01(\tR\aversionJ\x04\b\b\x10\t\"\xd0\x03\n" +
 	"\x04Node\x12)\n" +
 	"\x04info\x18\x01 \x01(\v2\x15.quorate.control.InfoR\x04info\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.quorate.control.StateR\x05state\x12\x12\n" +
@@ -1469,7 +1478,8 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\n" +
 	"trusted_ms\x18) \x01(\x03R\ttrustedMs\x12,\n" +
 	"\x05voids\x18* \x03(\v2\x16.quorate.protocol.VoidR\x05voids\x12\x14\n" +
-	"\x05wiped\x182 \x01(\bR\x05wiped\"\x9d\x01\n" +
+	"\x05wiped\x182 \x01(\bR\x05wiped\x12\x1b\n" +
+	"\twaived_ms\x18< \x01(\x03R\bwaivedMs\"\x9d\x01\n" +
 	"\n" +
 	"FormerDisk\x129\n" +
 	"\twatermark\x18\x01 \x01(\v2\x1b.quorate.protocol.WatermarkR\twatermark\x12\x1e\n" +

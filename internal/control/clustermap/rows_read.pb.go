@@ -199,6 +199,8 @@ func (m *Node) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 50:
 			m.Wiped = r.Varint() != 0
+		case 60:
+			m.WaivedMs = int64(r.Varint())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

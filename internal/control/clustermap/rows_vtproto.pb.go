@@ -125,6 +125,7 @@ func (m *Node) CloneVT() *Node {
 	r.DrainGroups = m.DrainGroups
 	r.TrustedMs = m.TrustedMs
 	r.Wiped = m.Wiped
+	r.WaivedMs = m.WaivedMs
 	if rhs := m.Dead; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -698,6 +699,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		}
 	}
 	if this.Wiped != that.Wiped {
+		return false
+	}
+	if this.WaivedMs != that.WaivedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1534,6 +1538,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WaivedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaivedMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Wiped {
 		i--
@@ -2748,6 +2759,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.Wiped {
 		n += 3
+	}
+	if m.WaivedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaivedMs))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -36,6 +36,21 @@ func onlyVoidsDiffer(old, node *Node) bool {
 
 // Void raises a node's counts (rule 20). It succeeds only once more than a majority of control's members have them.
 func (c *Client) Void(ctx context.Context, node string, voids []*pb.Void) error {
+	err := c.EditOwnRow(ctx, node, func(n *Node) {
+		for _, void := range voids {
+			if VoidsOf(n, void.Disk) < void.Count {
+				n.Voids = append(slices.DeleteFunc(n.Voids, func(old *pb.Void) bool { return old.Disk == void.Disk }), void)
+			}
+		}
+	})
+	if err == nil && !c.hasSpread(ctx) {
+		err = fmt.Errorf("%w: too few of its members answer", ErrUnavailable)
+	}
+	return err
+}
+
+// EditOwnRow is for a node that changes its row.
+func (c *Client) EditOwnRow(ctx context.Context, node string, edit func(*Node)) error {
 	// A zone's return may have hundreds of nodes do this at once, so each reads only its own row.
 	ownRow := func(ctx context.Context) (*View, error) {
 		s, err := c.readNode(ctx, node)
@@ -45,19 +60,7 @@ func (c *Client) Void(ctx context.Context, node string, voids []*pb.Void) error 
 		c.publish(s.row)
 		return viewOf([]*Row{s.row}), nil
 	}
-	err := c.amend(ctx, ownRow, func(v *View) ([]*Row, error) {
-		return v.EditNodes([]string{node}, func(n *Node) {
-			for _, void := range voids {
-				if VoidsOf(n, void.Disk) < void.Count {
-					n.Voids = append(slices.DeleteFunc(n.Voids, func(old *pb.Void) bool { return old.Disk == void.Disk }), void)
-				}
-			}
-		})
-	})
-	if err == nil && !c.hasSpread(ctx) {
-		err = fmt.Errorf("%w: too few of its members answer", ErrUnavailable)
-	}
-	return err
+	return c.amend(ctx, ownRow, func(v *View) ([]*Row, error) { return v.EditNodes([]string{node}, edit) })
 }
 
 // hasSpread reports whether more than a majority of control's members have all that control had when it was called.

@@ -4732,7 +4732,9 @@ type Holdings struct {
 	// For an asker that has restarted: the notes by it or about it, each with those of the groups in which it holds.
 	Notes []*Note `protobuf:"bytes,6,rep,name=notes,proto3" json:"notes,omitempty"`
 	// The declaration that the question named still stands.
-	Declared      bool `protobuf:"varint,7,opt,name=declared,proto3" json:"declared,omitempty"`
+	Declared bool `protobuf:"varint,7,opt,name=declared,proto3" json:"declared,omitempty"`
+	// When a node last did without a member on trust in a disk, as far as this one knows.
+	WaivedMs      int64 `protobuf:"varint,20,opt,name=waived_ms,json=waivedMs,proto3" json:"waived_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4821,6 +4823,13 @@ func (x *Holdings) GetDeclared() bool {
 		return x.Declared
 	}
 	return false
+}
+
+func (x *Holdings) GetWaivedMs() int64 {
+	if x != nil {
+		return x.WaivedMs
+	}
+	return 0
 }
 
 // Relay carries a message between a gateway and a coordinator that it cannot reach.
@@ -5213,7 +5222,7 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"recordedIn\"S\n" +
 	"\fGroupPromise\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12-\n" +
-	"\x05epoch\x18\x02 \x01(\v2\x17.quorate.protocol.EpochR\x05epoch\"\xbe\x02\n" +
+	"\x05epoch\x18\x02 \x01(\v2\x17.quorate.protocol.EpochR\x05epoch\"\xdb\x02\n" +
 	"\bHoldings\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x18\n" +
 	"\awaiting\x18\x0f \x03(\rR\awaiting\x12\x18\n" +
@@ -5222,7 +5231,8 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\bpromises\x18\x03 \x03(\v2\x1e.quorate.protocol.GroupPromiseR\bpromises\x122\n" +
 	"\aconfigs\x18\x04 \x03(\v2\x18.quorate.protocol.ConfigR\aconfigs\x12,\n" +
 	"\x05notes\x18\x06 \x03(\v2\x16.quorate.protocol.NoteR\x05notes\x12\x1a\n" +
-	"\bdeclared\x18\a \x01(\bR\bdeclared\"n\n" +
+	"\bdeclared\x18\a \x01(\bR\bdeclared\x12\x1b\n" +
+	"\twaived_ms\x18\x14 \x01(\x03R\bwaivedMs\"n\n" +
 	"\x05Relay\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1c\n" +
 	"\tforwarded\x18\x02 \x01(\bR\tforwarded\x123\n" +

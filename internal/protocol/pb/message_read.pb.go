@@ -2222,6 +2222,8 @@ func (m *Holdings) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 7:
 			m.Declared = r.Varint() != 0
+		case 20:
+			m.WaivedMs = int64(r.Varint())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -1941,6 +1941,7 @@ func (m *Holdings) CloneVT() *Holdings {
 	r := new(Holdings)
 	r.Disk = m.Disk
 	r.Declared = m.Declared
+	r.WaivedMs = m.WaivedMs
 	if rhs := m.Waiting; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -5446,6 +5447,9 @@ func (this *Holdings) EqualVT(that *Holdings) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.WaivedMs != that.WaivedMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -10116,6 +10120,13 @@ func (m *Holdings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaivedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaivedMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Lacking) > 0 {
 		var pksize2 int
 		for _, num := range m.Lacking {
@@ -12333,6 +12344,9 @@ func (m *Holdings) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.WaivedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaivedMs))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -9,7 +9,7 @@ var progressMutants = []mutant{
 	{"rule 13 lets the queue expire meanwhile", "consensus/coordinator/poll.go", "r.catchingUpAt = now", "_ = r"},
 	{"rule 13 lets reads expire meanwhile", "consensus/router/locate.go", "p.catchingUpAt = p.client.now()", ""},
 	{"rule 16 passes on a watermark that was overtaken", "protocol/watermark.go", "return known", "return heard"},
-	{"rule 17 sets aside an old disk from after the reopening", "consensus/witness/verdict.go", " && !e.followsReopenings()", ""},
+	{"rule 17 sets aside an old disk from after the reopening", "consensus/witness/verdict.go", " && !e.FollowsReopenings()", ""},
 	{"rule 17 takes a repeated position as a cursor", "protocol/reset.go", "reset.AfterDoubt || planned.AfterDoubt", "false"},
 	{"rule 20 lets a late withdrawal drop a note", "consensus/recovery/notes.go", "precedes(withdrawal.Serial, r.declared[p])", "false"},
 	{"rule 20 calls a note stored that was removed", "consensus/recovery/notes.go", "(keeps || ", "(keeps && false || "},

@@ -38,6 +38,9 @@ func (c cluster) Voids(node string, disk uint64) uint64 {
 	return c.savedRecords[c.named[node].index].voids[disk]
 }
 
+func (c cluster) Waive()             { c.counts["waivers of trusted disks"]++ }
+func (c cluster) Waived(int64) int64 { return 0 }
+
 func (c cluster) Loss() uint64 { return c.control.loss }
 
 func (c cluster) KnowsVoids(since uint64) bool {

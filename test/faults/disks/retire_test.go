@@ -1,20 +1,27 @@
 package disks_test
 
 import (
+	"errors"
 	"os"
 	"regexp"
 	"testing"
+
+	"quorate/test/faults/trial"
+	"quorate/test/harness"
 
 	"github.com/stretchr/testify/require"
 )
 
 // mistrust has node1 and node3 go on without the endangered push, and lets the spares take groups.
 func mistrust(t *testing.T, spares ...string) endangered {
-	e := endanger(t, spares...)
+	return endanger(t, spares...).mistrust(spares...)
+}
+
+func (e endangered) mistrust(spares ...string) endangered {
 	e.Quorate("nodes", "trust", "node1", "node3", "--accept-loss")
 	e.work.Git("reset", "--hard", e.base)
 	e.work.Commit("rival")
-	eventuallyPush(t, e.work)
+	eventuallyPush(e.T, e.work)
 	e.Quorate(append([]string{"nodes", "undrain"}, spares...)...)
 	return e
 }
@@ -47,4 +54,22 @@ func TestAnOverruledPushIsKeptThoughTheTrustedNodesHaveLeft(t *testing.T) {
 	e.Quorate("nodes", "drain", "node1", "node3")
 	restart(e.Trial, "node2")
 	e.awaitOverruled()
+}
+
+func TestAFormerMemberNamesALostPushOfAGroupThatWasOnceReopened(t *testing.T) {
+	c := withSpares(t, "node4")
+	c.Kill("node2", "node3")
+	harness.Eventually(t, func() error { // Control must have seen that they are down.
+		if result := c.Try("control", "reopen", "node2", "node3", "--accept-loss"); result.Code != 0 {
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
+	c.Up()
+	c.AwaitHealth()
+
+	e := endangerIn(c, func(c *trial.Trial) { forgetIn(c, trial.Gateways...) }).mistrust("node4")
+	e.Quorate("nodes", "drain", "node2")
+	restart(c, "node2")
+	awaitProblem(c, "repo on node2")
 }

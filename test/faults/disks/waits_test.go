@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/control/clustermap"
 	"quorate/internal/git/gittest"
 	"quorate/test/faults/trial"
 	"quorate/test/harness"
@@ -29,13 +30,22 @@ func endanger(t *testing.T, spares ...string) endangered {
 	return endangerWith(t, func(c *trial.Trial) { forgetIn(c, trial.Gateways...) }, spares...)
 }
 
-// endangerWith has control down while node1 and node2 take the push, and calls meanwhile once they are down too.
 func endangerWith(t *testing.T, meanwhile func(*trial.Trial), spares ...string) endangered {
+	return endangerIn(withSpares(t, spares...), meanwhile)
+}
+
+func withSpares(t *testing.T, spares ...string) *trial.Trial {
 	c := trial.New(t, fmt.Sprint("--nodes=", len(trial.Nodes)+len(spares)))
 	if len(spares) > 0 {
 		c.Quorate(append([]string{"nodes", "drain"}, spares...)...)
 		c.AwaitHealth()
 	}
+	return c
+}
+
+// endangerIn has control down while node1 and node2 take the push, and calls meanwhile once they are down too.
+func endangerIn(c *trial.Trial, meanwhile func(*trial.Trial)) endangered {
+	t := c.T
 	e := endangered{Trial: c, work: c.NewRepo("repo")}
 	e.base = e.work.Commit("A").String()
 	e.work.Git("push", "origin", "main")
@@ -115,7 +125,8 @@ func TestAPushSurvivesAWholeMachineBeingPutBack(t *testing.T) {
 }
 
 // goOnWithoutControl2 has the other two go on from before writes that it has committed. Silence kills or pauses it.
-func goOnWithoutControl2(c *trial.Trial, silence func(...string)) {
+// Its clock is so far ahead at those writes.
+func goOnWithoutControl2(c *trial.Trial, silence func(...string), ahead time.Duration) {
 	t := c.T
 	write := func() {
 		require.Eventually(t, func() bool { return c.Try("token", "rotate").Code == 0 }, harness.Timeout, time.Millisecond)
@@ -124,6 +135,9 @@ func goOnWithoutControl2(c *trial.Trial, silence func(...string)) {
 	c.Stop("control1")
 	data, snapshot := filepath.Join(c.Dir, "control1"), t.TempDir()
 	require.NoError(t, os.CopyFS(snapshot, os.DirFS(data)))
+	if ahead > 0 {
+		restartAhead(c, "control2", ahead)
+	}
 	c.Start("control1")
 	for range 30 {
 		write()
@@ -138,7 +152,7 @@ func goOnWithoutControl2(c *trial.Trial, silence func(...string)) {
 
 func TestAControlThatIsStuckIsNotHealthy(t *testing.T) {
 	c := trial.New(t, "--controls", "3")
-	goOnWithoutControl2(c, c.Pause)
+	goOnWithoutControl2(c, c.Pause, 0)
 	c.Resume("control2")
 	harness.Eventually(t, func() error {
 		healthy := c.Try("status").Code == 0
@@ -153,7 +167,7 @@ func TestAControlThatIsStuckIsNotHealthy(t *testing.T) {
 
 func TestAControlThatHasMoreThanTheOthersWentOnWithRejoins(t *testing.T) {
 	c := trial.New(t, "--controls", "3")
-	goOnWithoutControl2(c, c.Kill)
+	goOnWithoutControl2(c, c.Kill, 0)
 	restart(c, "control2")
 	awaitLog(c, "control2", "joining the others afresh")
 	c.AwaitHealth()
@@ -180,6 +194,39 @@ func TestPushesThatAWrongTrustLostAreKeptAndNamed(t *testing.T) {
 	rescue.Git("fsck", "--full")
 	require.NoError(t, os.RemoveAll(kept[1]))
 	e.AwaitHealth()
+}
+
+func TestAPushThatATrustedDiskLostIsKeptAndNamed(t *testing.T) {
+	c := trial.New(t, "--trust-disks")
+	work := c.NewRepo("repo")
+	base := work.Commit("A").String()
+	work.Git("push", "origin", "main")
+	c.Converge("repo")
+	c.Kill("control1", "node3")
+	putBack := snapshotMachine(c, "node1")
+	lost := work.Commit("B").String()
+	eventuallyPush(t, work)
+	c.Kill("node1", "node2")
+	putBack()
+	forgetIn(c, trial.Gateways...)
+	restart(c, "control1", "node1", "node3")
+	awaitLog(c, "node1", "msg=serving")
+	awaitLog(c, "node3", "msg=serving")
+	c.Kill("control1") // Only its peers can tell node2 that they have done without it.
+
+	work.Git("reset", "--hard", base)
+	work.Commit("rival")
+	eventuallyPush(t, work)
+	restart(c, "node2")
+	awaitLog(c, "node2", "kept pushes that may have been acknowledged")
+	restart(c, "control1")
+	kept := regexp.MustCompile(`repo on node2, in (\S+)`).FindStringSubmatch(awaitProblem(c, "pushes that the cluster went on without"))
+	require.NotNil(t, kept)
+	require.Contains(t, work.Git("ls-remote", kept[1]), lost)
+	require.Eventually(t, func() bool {
+		saved, err := clustermap.ReadCopy(filepath.Join(c.Dir, "state", "node2", "map"))
+		return err == nil && saved.Node("node1").GetWaivedMs()+saved.Node("node3").GetWaivedMs() > 0
+	}, harness.Timeout, 10*time.Millisecond, "a node that was only cut off must learn of the waiver too")
 }
 
 func TestARestartDuringARefillNeedsNoOperator(t *testing.T) {
