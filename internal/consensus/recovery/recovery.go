@@ -78,7 +78,7 @@ type Cluster interface {
 	Trusted() int64
 	// TrustDisks reports whether the operator has said that no disk is ever put back.
 	TrustDisks() bool
-	// Waive says that the node has done without a member on that ground. What that member held may then be overruled.
+	// Waive says that the node has done without a member on one of those grounds. What that member held may then be overruled.
 	Waive()
 	// Waived takes the time of the last such waiver that a peer knows of, and returns the last that this node does.
 	Waived(heardMs int64) int64

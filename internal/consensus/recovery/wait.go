@@ -206,9 +206,9 @@ func (r *Recovery) isWaived(member protocol.Peer) bool {
 	return r.isAway(member) && (r.Cluster.GivenUp(member) || trusted && !r.IsOld())
 }
 
-// waive has it recorded that the node does without some members on the ground that disks are trusted. An operator's word is on record already.
+// waive has it recorded that the node does without some members on trust in its disk. An operator's word has a time too, but by another clock.
 func (r *Recovery) waive(members ...protocol.Peer) {
-	if r.Cluster.TrustDisks() && slices.ContainsFunc(members, func(member protocol.Peer) bool { return !r.Cluster.GivenUp(member) }) {
+	if slices.ContainsFunc(members, func(member protocol.Peer) bool { return !r.Cluster.GivenUp(member) }) {
 		r.Cluster.Waive()
 	}
 }

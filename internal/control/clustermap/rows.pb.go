@@ -461,7 +461,7 @@ type Node struct {
 	Voids []*pb.Void `protobuf:"bytes,42,rep,name=voids,proto3" json:"voids,omitempty"`
 	// It has been removed, and an operator has said that its disk holds nothing any more. From level 10.
 	Wiped bool `protobuf:"varint,50,opt,name=wiped,proto3" json:"wiped,omitempty"`
-	// When it last did without a member because disks are trusted.
+	// When it last did without a member on trust in its disk.
 	WaivedMs      int64 `protobuf:"varint,60,opt,name=waived_ms,json=waivedMs,proto3" json:"waived_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
