@@ -311,7 +311,8 @@ func (v *View) eachFormerValue(each func(replacedBy *pb.Entry, id git.ID, held b
 // lastPurge returns the position of the last kept entry that purged unreachable objects, or that
 // made the repository again after it was purged whole, or zero. What earlier entries name is destroyed.
 func (v *View) lastPurge() (position uint64, err error) {
-	if v.state.meta().GetPurgedMs() == 0 && !purge.DestroyedAStorageID(v.state.row.State) {
+	// A copy of another region's repository comes back from a purge in the same generation, so its state shows no sign of that.
+	if meta := v.state.meta(); meta.GetPurgedMs() == 0 && meta.GetOrigin() == nil && !purge.DestroyedAStorageID(v.state.row.State) {
 		return 0, nil
 	}
 	err = v.kept(0, func(stored *db.StoredEntry) bool {
