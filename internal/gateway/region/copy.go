@@ -84,8 +84,7 @@ func (r *Region) copyOnce(ctx context.Context, repo string) (err error) {
 	if c.standing, err = r.mayCopy(); err != nil {
 		return err
 	}
-	q := &regionpb.ChangesRequest{Have: summarize(repo, c.local), Past: protocol.PastOf(c.local).Moved(c.standing.Self, c.standing.Primary)}
-	if err := r.ask(ctx, c.standing, "changes", repo, q, c.source); err != nil {
+	if err := c.askChanges(c.local, c.source); err != nil {
 		return err
 	}
 	if err := r.matchRights(ctx, c.source.Rights); err != nil || c.source.State == nil {
@@ -101,6 +100,12 @@ func (r *Region) copyOnce(ctx context.Context, repo string) (err error) {
 		}
 	}
 	return nil
+}
+
+// askChanges asks the primary what has changed since a state of this region's.
+func (c *copying) askChanges(since *pb.State, answer *regionpb.Changes) error {
+	q := &regionpb.ChangesRequest{Have: summarize(c.repo, since), Past: protocol.PastOf(since).Moved(c.standing.Self, c.standing.Primary)}
+	return c.ask(c.ctx, c.standing, "changes", c.repo, q, answer)
 }
 
 // commit makes a verbatim write, if the repository is still as this attempt knows it.

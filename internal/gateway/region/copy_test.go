@@ -31,6 +31,10 @@ func pushed(s *pb.State, branches ...string) *pb.State {
 	return s
 }
 
+func deleted(s *pb.State, branch string) *pb.State {
+	return applied(s, &pb.Push{Updates: []*pb.Update{{Ref: protocol.Branches + branch, Old: bytes.Repeat([]byte{1}, 20)}}})
+}
+
 func adoptedIn(s *pb.State, term uint64) *pb.State {
 	return applied(s, &pb.Push{Meta: adopted(s, term), NewTimeline: &pb.Reset{Id: term, Position: 1000 * term}})
 }
@@ -63,6 +67,12 @@ func TestOnlyProofSparesAnUnsentFork(t *testing.T) {
 	inPrune.Meta.Origin.Id = nil
 	earlierRelease := north.CloneVT()
 	earlierRelease.Meta.Origin.Past = nil
+	switched := adoptedIn(west(one), 2)
+	mistake, idle := pushed(switched, "mistake"), applied(switched, new(pb.Push))
+	undone := deleted(mistake, "mistake")
+	goesOn := func(self, primary string, s *pb.State, term uint64) *pb.State {
+		return pushed(adoptedIn(copyAt(self, primary, s, term-1), term), self)
+	}
 	for name, c := range map[string]struct {
 		*copying
 		unsent bool
@@ -76,6 +86,15 @@ func TestOnlyProofSparesAnUnsentFork(t *testing.T) {
 		"on its way to what the primary has": {attempt("north", unfinished("north", two), "east", three, 1), false},
 		"purged after a failback":            {attempt("north", earlierRelease, "east", applied(two, &pb.Push{Meta: &pb.Meta{Generation: 2}}), 3), false},
 		"behind, by an earlier release":      {attempt("north", earlierRelease, "east", created(three, 4), 1), false},
+
+		"only a reset is lost":            {attempt("west", switched, "east", pushed(adoptedIn(one, 3), "x"), 3), false},
+		"no update is lost":               {attempt("west", idle, "east", goesOn("east", "west", switched, 3), 3), false},
+		"none is lost, and a term missed": {attempt("west", idle, "north", goesOn("north", "east", goesOn("east", "west", switched, 3), 4), 4), false},
+
+		"back at an earlier switch":                       {attempt("west", undone, "east", goesOn("east", "west", mistake, 3), 3), true},
+		"back at the switch, and reopened":                {attempt("north", copyAt("north", "west", undone, 2), "west", reopened(mistake), 2), true},
+		"its last branch is deleted":                      {attempt("east", deleted(one, "one"), "west", switched, 2), true},
+		"reopened before a switch, by an earlier release": {attempt("north", earlierRelease, "west", goesOn("west", "east", reopened(one), 2), 2), true},
 
 		"ahead of the successor":              {attempt("north", north, "west", pushed(adoptedIn(west(one), 2), "x", "y"), 2), true},
 		"a term ahead":                        {attempt("north", copyAt("north", "west", pushed(adoptedIn(west(one), 2), "x"), 2), "east", one, 3), true},
@@ -117,7 +136,7 @@ func TestAnUnsentForkIsTakenUpOnlyForItsOwnReferences(t *testing.T) {
 		c.Region, c.ctx = &Region{Parts: Parts{Cluster: cluster}}, t.Context()
 		fork, err := c.unsentFork()
 		require.NoError(t, err)
-		cluster.of[fork.repo] = &pb.State{Position: 1, Meta: c.unsentMeta(0)}
+		cluster.of[fork.repo] = &pb.State{Position: 1, Meta: c.unsentMeta(0, 0)}
 		return fork.repo
 	}
 	require.Equal(t, []string{"app~unsent@2", "app~unsent@3", "app~unsent@2"}, []string{begin("one"), begin("other"), begin("one")})

@@ -1,7 +1,6 @@
 package region
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -21,43 +20,6 @@ const unsentKey = "unsent"
 
 // maxNamedEntries is how many of a fork's last entries the list has.
 const maxNamedEntries = 1000
-
-// hasUnsent reports whether the repository has references that the primary may never have had, or may have lost.
-// It says no only with proof that the primary's history includes them.
-func (c *copying) hasUnsent() bool {
-	local, source := c.local, c.source.Summary
-	switch {
-	case local.GetMeta().GetStorageId() == 0 || protocol.SameDigest(local.Digest, nil):
-		return false
-	case protocol.SameDigest(local.Digest, source.Digest) || protocol.SameDigest(local.Digest, source.Origin.GetDigest()),
-		slices.Contains(source.Origin.GetEarlier(), protocol.ShortID(local.Digest)): // Any entries that never crossed left them alone.
-		return false
-	case c.source.Found, c.source.Delta && local.Meta.StorageId == source.StorageId: // The primary has found the very entry.
-		return false
-	case source.Generation == 0 || c.source.Disowned:
-		return true
-	}
-	past := protocol.PastOf(local)
-	if protocol.Follows(local) {
-		past = local.Meta.Origin.Past // An unfinished copy may have any of the references that it was to get.
-	}
-	if len(past) == 0 {
-		return !c.includesEarlierCopy(local.Meta.Origin)
-	}
-	return !c.past.Includes(past[len(past)-1])
-}
-
-// includesEarlierCopy is the proof for a copy that an earlier release made. It has no past, but names the term whose primary showed it.
-func (c *copying) includesEarlierCopy(copied *pb.Origin) bool {
-	source := c.source.Summary
-	if hasCrossed(source, copied.Term, copied.Shown) && copied.Term != c.standing.Term {
-		return true
-	}
-	// A primary of that release looks for no entry, so the position must be of its own history, and of the same term or generation.
-	index, inTimeline := protocol.TimelinesOf(c.source.State).IndexOf(protocol.Position(copied.Shown))
-	return inTimeline && copied.Shown <= source.Shown && (index == 0 || protocol.OwnPlace(c.source.State, index) != nil) &&
-		(copied.Term == c.standing.Term || source.Generation == c.local.Meta.Generation && index > 0)
-}
 
 // unsentFork returns the first such fork, from the repository's position up, that is free or was begun for these very references.
 func (c *copying) unsentFork() (_ *copying, err error) {
@@ -88,13 +50,18 @@ func (c *copying) keepUnsent() error {
 	if err != nil {
 		return err
 	}
+	crossed, err := c.lastCrossed()
+	if err != nil {
+		return err
+	}
 	if _, err := c.control.Board(c.ctx, board, map[string][]byte{unsentKey: []byte("true")}); err != nil {
 		return err
 	}
-	for updates := protocol.UpdatesBetween(slices.Collect(kept.refs), slices.Collect(have.refs)); len(updates) > 0; {
+	updates := protocol.UpdatesBetween(slices.Collect(kept.refs), slices.Collect(have.refs))
+	for len(updates) > 0 || !protocol.Exists(fork.local) {
 		push := &pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: fork.local.GetMeta()}
 		if push.Meta.GetStorageId() == 0 {
-			push.Op, push.Meta = pb.Op_OP_CREATE, c.unsentMeta(push.Meta.GetGeneration())
+			push.Op, push.Meta = pb.Op_OP_CREATE, c.unsentMeta(push.Meta.GetGeneration(), crossed)
 		}
 		push.Updates, _ = gateway.OneEntryOf(&c.config.Limits, updates)
 		if err := fork.commit(push, nil); err != nil {
@@ -107,15 +74,9 @@ func (c *copying) keepUnsent() error {
 }
 
 // unsentMeta returns the Meta of such a fork. Its Origin has the digest that it keeps and, as HeldAt, the parent's last entry that is known to have crossed.
-func (c *copying) unsentMeta(lastGeneration uint64) *pb.Meta {
+func (c *copying) unsentMeta(lastGeneration, crossed uint64) *pb.Meta {
 	parent, own := c.local.Meta, protocol.OwnSettings(c.local.Meta)
 	generation := nextTerm(lastGeneration) | 1 // A fork's is odd.
-	crossed := parent.Origin.GetHeldAt()
-	if o := c.source.Summary.Origin; o.GetPosition() > 0 && o.Position < c.local.Position {
-		if next, err := router.Entry(c.ctx, c.Cluster, c.place, o.Position+1); err == nil && bytes.Equal(next.Parent, o.Id) {
-			crossed = o.Position
-		}
-	}
 	head := parent.Head
 	if protocol.IsUnfinished(parent) {
 		head = protocol.Branches + "main"
@@ -123,7 +84,7 @@ func (c *copying) unsentMeta(lastGeneration uint64) *pb.Meta {
 	return &pb.Meta{
 		Generation: generation, StorageId: generation, Format: parent.Format, Head: head, ForkOf: c.repo, ForkPosition: c.local.Position,
 		Settings: &pb.Settings{ReadOnly: true, Blocked: own.Blocked, Hidden: own.Hidden, HiddenFromFetch: own.HiddenFromFetch},
-		Origin:   &pb.Origin{Term: c.standing.Term, HeldAt: crossed, Digest: c.local.Digest},
+		Origin:   &pb.Origin{Term: c.standing.Term, CrossedIn: parent.Origin.GetTerm(), HeldAt: crossed, Digest: c.local.Digest},
 	}
 }
 
@@ -142,7 +103,7 @@ func (r *Region) Unsent(ctx context.Context) (all []types.Unsent, err error) {
 		}
 	}
 	for i := 0; i < len(all) && err == nil; i++ {
-		all[i].Events, err = r.eventsBetween(ctx, all[i].Repository, metas[i].Origin.GetHeldAt(), metas[i].ForkPosition)
+		all[i].Events, err = r.unsentEvents(ctx, all[i].Repository, metas[i])
 	}
 	if len(all) == 0 && r.HasOthers() {
 		_, _ = r.control.Board(ctx, board, map[string][]byte{unsentKey: nil}) // The status only goes on pointing here.
@@ -150,18 +111,33 @@ func (r *Region) Unsent(ctx context.Context) (all []types.Unsent, err error) {
 	return all, err
 }
 
-func (r *Region) eventsBetween(ctx context.Context, repo string, after, through uint64) ([]types.Event, error) {
-	events := []types.Event{}
+// unsentEvents returns the events of a repository that one of its forks keeps. Pushes that another region took show as copies.
+func (r *Region) unsentEvents(ctx context.Context, repo string, fork *pb.Meta) ([]types.Event, error) {
 	_, place, err := router.Current(ctx, r.Cluster, repo)
-	through = min(through, place.Position)
+	if err != nil {
+		return nil, err
+	}
+	events := []types.Event{}
+	err = r.eachNamedEntry(ctx, place, fork.Origin.GetHeldAt(), min(fork.ForkPosition, place.Position), func(entry *pb.Entry) {
+		events = append(events, types.EventsOf(entry, true)...)
+	})
+	withCopies := fork.Origin.GetCrossedIn() != 0 // Earlier releases did not record which of those had crossed.
+	return slices.DeleteFunc(events, func(e types.Event) bool {
+		return e.IsReset() || e.Op == types.Copy && (!withCopies || len(e.Updates) == 0)
+	}), err
+}
+
+// eachNamedEntry calls each, in order, for those of the last maxNamedEntries in a range that the history still has.
+func (r *Region) eachNamedEntry(ctx context.Context, place router.Place, after, through uint64, each func(*pb.Entry)) (err error) {
 	for after = max(after, through-min(through, maxNamedEntries)); err == nil && after < through; {
 		var entries []*pb.Entry
 		if entries, err = router.StoredEntries(ctx, r.Cluster, place, after, through-after); errors.Is(err, router.ErrTrimmed) {
 			after, err = router.LastTrimmed(ctx, r.Cluster, place, after)
 		}
 		for _, entry := range entries {
-			events, after = append(events, types.EventsOf(entry, true)...), entry.Position
+			each(entry)
+			after = entry.Position
 		}
 	}
-	return slices.DeleteFunc(events, func(e types.Event) bool { return e.Op == types.Copy || e.IsReset() }), err
+	return err
 }

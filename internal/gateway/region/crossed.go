@@ -1,0 +1,114 @@
+package region
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sort"
+
+	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
+)
+
+// This file has the proofs that the primary's history includes what a follower has.
+
+// hasUnsent reports whether the repository has references that the primary may never have had, or may have lost.
+// It says no only with proof that the primary's history includes them.
+func (c *copying) hasUnsent() bool {
+	local, source := c.local, c.source.Summary
+	switch {
+	case local.GetMeta().GetStorageId() == 0:
+		return false
+	case protocol.SameDigest(local.Digest, nil) && (protocol.IsUnfinished(local.Meta) || local.Meta.StorageId != source.StorageId):
+		return false // Otherwise it may have deleted the references that the primary has.
+	case c.wentOnFrom(summarize(c.repo, local).Id) || c.hadSinceParting(local.Digest):
+		return false
+	case c.source.Found, c.source.Delta && local.Meta.StorageId == source.StorageId: // The primary has found the very entry.
+		return false
+	}
+	return source.Generation == 0 || c.source.Disowned || !c.includes(local)
+}
+
+// wentOnFrom reports whether an id is that of the last state that crossed to the primary.
+func (c *copying) wentOnFrom(id []byte) bool {
+	return len(id) > 0 && bytes.Equal(id, c.source.Summary.Origin.GetId())
+}
+
+// hadSinceParting reports whether the primary's history is known to have some references where it parts from this region's, or later.
+// Then whatever never crossed has left them as the primary had them. A switch that both histories have proves nothing,
+// as the references may have left its digest by pushes that crossed, and come back by one that did not.
+func (c *copying) hadSinceParting(digest []byte) bool {
+	ours, theirs := c.local.Meta.Origin, c.source.Summary.Origin
+	if protocol.SameDigest(digest, c.source.Summary.Digest) || ours.GetTerm() < theirs.GetTerm() && bytes.Equal(digest, theirs.Digest) {
+		return true
+	}
+	switchesWithIt := func(origin *pb.Origin) int {
+		return len(slices.DeleteFunc(slices.Clone(handedDown(origin)), func(id uint64) bool { return id != protocol.ShortID(digest) }))
+	}
+	return len(handedDown(ours)) < protocol.MaxEarlier && switchesWithIt(theirs) > switchesWithIt(ours) // A full list may have dropped that switch.
+}
+
+// includes reports whether the primary's history includes the position of a state that this region has had.
+func (c *copying) includes(state *pb.State) bool {
+	past := protocol.PastOf(state)
+	if protocol.Follows(state) {
+		past = state.Meta.Origin.Past // An unfinished copy may have any of the references that it was to get.
+	}
+	if len(past) == 0 {
+		return c.includesEarlierCopy(state.Meta)
+	}
+	return c.past.Includes(past[len(past)-1])
+}
+
+// includesEarlierCopy is the proof for a copy that an earlier release made. It has no past, but names the term whose primary showed it.
+func (c *copying) includesEarlierCopy(meta *pb.Meta) bool {
+	source, copied := c.source.Summary, meta.Origin
+	if c.copiedFurther(copied) {
+		return true
+	}
+	// A primary of that release looks for no entry, so the position must be of its own history, and of the same term or generation.
+	index, inTimeline := protocol.TimelinesOf(c.source.State).IndexOf(protocol.Position(copied.Shown))
+	return inTimeline && copied.Shown <= source.Shown && (index == 0 || protocol.OwnPlace(c.source.State, index) != nil) &&
+		(copied.Term == c.standing.Term || source.Generation == meta.Generation && index > 0)
+}
+
+// copiedFurther reports whether the primary, as a follower, got at least as far in the same timeline as a copy.
+// Another offset means a reset between the two, which may be that of a reopening.
+func (c *copying) copiedFurther(copied *pb.Origin) bool {
+	source := c.source.Summary
+	return copied.Term != c.standing.Term && hasCrossed(source, copied.Term, copied.Shown) &&
+		source.Origin.Shown-source.Origin.Position == copied.Shown-copied.Position
+}
+
+// lastCrossed returns the last of the repository's entries that the primary's history is known to include, or zero if the list has none.
+func (c *copying) lastCrossed() (last uint64, _ error) {
+	var doubted []*pb.State
+	err := c.eachNamedEntry(c.ctx, c.place, 0, c.local.Position, func(entry *pb.Entry) {
+		then := &pb.State{Position: entry.Position, Id: entry.Id, Digest: entry.Digest}
+		if len(entry.Pushes) > 0 {
+			then.Meta = entry.Pushes[0].Outcome.Meta
+		}
+		have, own := summarize(c.repo, then), protocol.OwnPlace(c.local, entry.Position)
+		switch {
+		case c.wentOnFrom(have.Id), own != nil && c.past.Includes(own):
+			last = entry.Position
+		case c.source.Disowned:
+			if isWholeCopy(have) {
+				doubted = append(doubted, then.CloneVT())
+			}
+		case isWholeCopy(have) && (c.includes(then) || c.copiedFurther(have.Origin)):
+			last = entry.Position
+		}
+	})
+	// A primary that has used positions again must be asked where that began.
+	owned := sort.Search(len(doubted), func(i int) bool {
+		answer := new(regionpb.Changes)
+		err = cmp.Or(err, c.askChanges(doubted[i], answer))
+		return answer.Disowned
+	})
+	if owned > 0 {
+		last = max(last, doubted[owned-1].Position)
+	}
+	return last, err
+}
