@@ -8,7 +8,7 @@ State: fixed.
 
 **Fix.** Its description says `uncrossed`, and the backup leaves the repository as it is. A restore needs no `--force` for it.
 
-**What is left.** The mark is worked out and not stored, so any write to the tombstone after its adoption ends it. That errs towards a real purge.
+At first the mark was worked out and not stored, so the next switch ended it, as a later independent test of regions showed. From level 10 it is stored in the tombstone, and crosses with it. An older tombstone still errs towards a real purge.
 
 **Cost.** None.
 

@@ -110,11 +110,17 @@ func TestABackupTakesNoRepositoryForDeletedThatNeverCrossed(t *testing.T) {
 	east.NewRepo("purged")
 	east.Quorate("backup", dir)
 	east.Quorate("repo", "purge", "purged", "--yes")
-	east.Quorate("backup", dir)
-	result := east.Try("restore", dir, "--force", "--dry-run")
-	require.Contains(t, result.OK(t), "Would restore: 1.")
-	require.Contains(t, result.Stderr, "uncrossed: would create it")
-	east.Quorate("restore", dir, "uncrossed")
+	requireKept := func(primary *harness.Cluster) {
+		primary.Quorate("backup", dir)
+		result := primary.Try("restore", dir, "--force", "--dry-run")
+		require.Contains(t, result.OK(t), "Would restore: 1.")
+		require.Contains(t, result.Stderr, "uncrossed: would create it")
+	}
+	requireKept(east)
+	west.Quorate("status", "--wait=2m")
+	west.Quorate("promote")
+	requireKept(west)
+	west.Quorate("restore", dir, "uncrossed")
 }
 
 func awaitGateway(t *testing.T, c *harness.Cluster) {

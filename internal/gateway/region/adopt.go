@@ -92,7 +92,8 @@ func (r *Region) resetPast(ctx context.Context, theirs *regionpb.Summary) error 
 	if !unused || err != nil || theirs.Origin.GetTerm() >= r.termFor(c.standing, repo) {
 		return err
 	}
-	tombstone := &pb.Meta{Generation: theirs.Generation, DeletedMs: time.Now().UnixMilli(), Origin: &pb.Origin{Follows: true}}
+	tombstone := r.uncrossed(theirs.Generation, time.Now().UnixMilli())
+	tombstone.Origin = &pb.Origin{Follows: true}
 	if err = c.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: tombstone}, nil); err == nil || errors.Is(err, errMoved) {
 		_, err = r.adopt(ctx, repo, least)
 	}

@@ -21,7 +21,7 @@ func (c *copying) meta() *pb.Meta {
 		origin.OwedFrom = c.owedFrom
 	}
 	if from.Generation == 0 { // The primary has never had the name.
-		meta = &pb.Meta{Generation: local.GetGeneration(), DeletedMs: cmp.Or(local.GetDeletedMs(), time.Now().UnixMilli())}
+		meta = c.uncrossed(local.GetGeneration(), cmp.Or(local.GetDeletedMs(), time.Now().UnixMilli()))
 		origin = &pb.Origin{Follows: true, Term: origin.Term}
 	}
 	meta.Origin, meta.Delivered, meta.Owed, meta.ExpiredBy, meta.ForkPosition = origin, 0, false, nil, 0
@@ -36,6 +36,11 @@ func (c *copying) meta() *pb.Meta {
 		meta.PurgedMs = local.GetPurgedMs()
 	}
 	return meta
+}
+
+// uncrossed returns the tombstone of a repository that the primary has never had.
+func (r *Region) uncrossed(generation uint64, deletedMs int64) *pb.Meta {
+	return &pb.Meta{Generation: generation, DeletedMs: deletedMs, Uncrossed: r.control.Level() >= protocol.TenthLevel}
 }
 
 // unfinished returns the Meta for references that the primary never had. If the region is promoted meanwhile, the repository stays blocked.

@@ -1012,7 +1012,9 @@ type Meta struct {
 	// Set only in a stage. It stands for what the stage is filled from, and what it started with.
 	Stage string `protobuf:"bytes,140,opt,name=stage,proto3" json:"stage,omitempty"`
 	// Set once the repository has been copied from another cluster. It outlasts a purge.
-	Origin        *Origin `protobuf:"bytes,150,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin *Origin `protobuf:"bytes,150,opt,name=origin,proto3" json:"origin,omitempty"`
+	// In a tombstone: nobody deleted the repository, but a primary that had never had it took over. From level 10.
+	Uncrossed     bool `protobuf:"varint,170,opt,name=uncrossed,proto3" json:"uncrossed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1157,6 +1159,13 @@ func (x *Meta) GetOrigin() *Origin {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *Meta) GetUncrossed() bool {
+	if x != nil {
+		return x.Uncrossed
+	}
+	return false
 }
 
 // Origin names the last state of a repository that crossed from another cluster.
@@ -3510,7 +3519,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\vquota_bytes\x183 \x01(\x04R\n" +
 	"quotaBytes\x128\n" +
 	"\tsuspended\x18< \x01(\v2\x1a.quorate.protocol.SettingsR\tsuspended\x12\x1b\n" +
-	"\traised_to\x18= \x01(\x04R\braisedTo\"\xd1\x04\n" +
+	"\traised_to\x18= \x01(\x04R\braisedTo\"\xf0\x04\n" +
 	"\x04Meta\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -3532,7 +3541,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\afork_of\x18P \x01(\tR\x06forkOf\x12#\n" +
 	"\rfork_position\x18Q \x01(\x04R\fforkPosition\x12\x15\n" +
 	"\x05stage\x18\x8c\x01 \x01(\tR\x05stage\x121\n" +
-	"\x06origin\x18\x96\x01 \x01(\v2\x18.quorate.protocol.OriginR\x06origin\"\x93\x03\n" +
+	"\x06origin\x18\x96\x01 \x01(\v2\x18.quorate.protocol.OriginR\x06origin\x12\x1d\n" +
+	"\tuncrossed\x18\xaa\x01 \x01(\bR\tuncrossed\"\x93\x03\n" +
 	"\x06Origin\x12\x18\n" +
 	"\afollows\x18\x01 \x01(\bR\afollows\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x0e\n" +

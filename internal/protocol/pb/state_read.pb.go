@@ -324,6 +324,8 @@ func (m *Meta) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			m.Origin.ReadFields(r)
 			r.Leave(outer)
+		case 170:
+			m.Uncrossed = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -268,6 +268,7 @@ func (m *Meta) CloneVT() *Meta {
 	r.ForkPosition = m.ForkPosition
 	r.Stage = m.Stage
 	r.Origin = m.Origin.CloneVT()
+	r.Uncrossed = m.Uncrossed
 	if rhs := m.EarlierOffsets; rhs != nil {
 		tmpContainer := make([]*EarlierOffset, len(rhs))
 		for k, v := range rhs {
@@ -1544,6 +1545,9 @@ func (this *Meta) EqualVT(that *Meta) bool {
 		return false
 	}
 	if !this.Origin.EqualVT(that.Origin) {
+		return false
+	}
+	if this.Uncrossed != that.Uncrossed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3412,6 +3416,18 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Uncrossed {
+		i--
+		if m.Uncrossed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Origin != nil {
 		size, err := m.Origin.MarshalToSizedBufferVT(dAtA[:i])
@@ -6040,6 +6056,9 @@ func (m *Meta) SizeVT() (n int) {
 	if m.Origin != nil {
 		l = m.Origin.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Uncrossed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
