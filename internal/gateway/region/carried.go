@@ -27,7 +27,7 @@ func (r *Region) lastKnown(ctx context.Context, now contents, past protocol.Past
 
 // firstCarried returns the first page for a copy that is compared whole, or nil if no entry is young enough.
 func (r *Region) firstCarried(ctx context.Context, now contents, past protocol.Past) (*regionpb.Entries, error) {
-	after, err := r.lastKnown(ctx, now, past, protocol.KeyLifetime+time.Hour) // The clocks may differ.
+	after, err := r.lastKnown(ctx, now, past, keyAge)
 	if owedFrom := uint64(protocol.OwedFrom(now.state)); owedFrom != 0 && err == nil {
 		after, err = router.SearchEntries(ctx, r.Cluster, now.place, after, func(entry *pb.Entry) bool {
 			reached := protocol.ReachedBy(now.state, entry)

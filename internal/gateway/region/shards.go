@@ -47,6 +47,8 @@ type shardPost struct {
 	changes.Progress
 	// Drained says that it has all that a primary which has yielded ever acknowledged.
 	Drained bool `json:"drained,omitempty"`
+	// HasKeys says that none of its copies lacks idempotency keys, as those from before an upgrade do.
+	HasKeys bool `json:"has_keys,omitempty"`
 }
 
 // crew is what the board showed last.
@@ -165,7 +167,9 @@ func (f *following) posts() map[string][]byte {
 		if progress.Checkpoint.Cursor == "" { // It may not have begun to run.
 			progress = sh.from
 		}
-		posts[key], _ = json.Marshal(shardPost{f.standing.Term, f.reopenings, progress, drains && progress.CaughtUp(sh.drainsSince)})
+		hasKeys, fetching := sh.keys.state() // Read last, as the page that shows the shard caught up may have begun the fetching.
+		progress.Comparing = progress.Comparing || fetching
+		posts[key], _ = json.Marshal(shardPost{f.standing.Term, f.reopenings, progress, drains && progress.CaughtUp(sh.drainsSince), hasKeys})
 	}
 	return posts
 }
@@ -219,13 +223,18 @@ func hasShardsOver(posted map[string]clustermap.Post, count int) bool {
 
 // postOf returns this term's post of a shard or, until it has one, of the shard that it was split from.
 func (f *following) postOf(posted map[string]clustermap.Post, index, count int) shardPost {
-	for ; count > 0; count /= 2 {
+	first := shardPost{Progress: changes.Progress{Comparing: true}, HasKeys: true}
+	for found := false; count > 0; count /= 2 {
 		var post shardPost
-		if json.Unmarshal(posted[shardKey(index%count, count)].Value, &post) == nil && post.Term == f.standing.Term && post.Reopenings == f.reopenings {
+		switch {
+		case json.Unmarshal(posted[shardKey(index%count, count)].Value, &post) != nil:
+		case post.Term == f.standing.Term && post.Reopenings == f.reopenings:
 			return post
+		case !found:
+			first.HasKeys, found = post.HasKeys, true
 		}
 	}
-	return shardPost{Progress: changes.Progress{Comparing: true}}
+	return first
 }
 
 func (f *following) takeShards(ctx context.Context, c *crew) {
@@ -235,7 +244,7 @@ func (f *following) takeShards(ctx context.Context, c *crew) {
 		if key := shardKey(i, len(c.owners)); owner == f.config.Name {
 			if f.shards[key] = had[key]; had[key] == nil {
 				scope := &regionpb.Scope{Shard: uint32(i), Shards: uint32(len(c.owners)), Prefixes: f.standing.members[f.standing.Self].Prefixes}
-				f.shards[key] = f.startShard(ctx, scope, c.shards[i].Progress)
+				f.shards[key] = f.startShard(ctx, scope, c.shards[i])
 			}
 			delete(had, key)
 		}
@@ -254,18 +263,24 @@ type shard struct {
 	// toEnd is set before drainsSince, so every read that begins after that time goes to the feed's end.
 	toEnd       atomic.Bool
 	drainsSince time.Time
+	keys        earlierKeys
 }
 
-func (f *following) startShard(ctx context.Context, scope *regionpb.Scope, from changes.Progress) *shard {
+func (f *following) startShard(ctx context.Context, scope *regionpb.Scope, post shardPost) *shard {
+	from := post.Progress
 	from.Asked = time.Time{} // It is by another machine's clock.
 	sh := &shard{from: from, Follower: changes.Follower{
 		Sync: f.sync, Wants: func(string) bool { return true }, Parallel: parallelCopies, SweepEvery: sweepEvery,
 		Sweep:  func(ctx context.Context, differs func(string)) error { return f.sweep(ctx, f.standing, scope, differs) },
 		Copied: func(changedAt time.Time) { copySeconds.Observe(time.Since(changedAt).Seconds()) },
 	}}
+	sh.keys.has = post.HasKeys
 	sh.Read = func(ctx context.Context, cursor string, wait time.Duration) (types.FeedPage, error) {
 		q, answer := &regionpb.FeedRequest{Scope: scope, Cursor: cursor, WaitMs: uint32(wait.Milliseconds()), ToEnd: sh.toEnd.Load()}, new(regionpb.FeedPage)
 		err := f.ask(ctx, f.standing, "feed", fmt.Sprint(scope.Shard), q, answer)
+		if err == nil && mayLead(f.standing.members[f.standing.Self]) {
+			sh.keys.note(answer.SendsKeys && f.control.Level() >= protocol.TenthLevel, func() error { return f.fetchKeys(ctx, scope) })
+		}
 		page := types.FeedPage{Cursor: answer.Cursor, More: answer.More, Incomplete: answer.Incomplete}
 		for i := range min(len(answer.Repos), len(answer.TimesMs)) {
 			page.Events = append(page.Events, types.FeedEvent{Repository: answer.Repos[i], Event: types.Event{Time: time.UnixMilli(answer.TimesMs[i])}})

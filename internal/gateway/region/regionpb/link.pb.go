@@ -665,8 +665,10 @@ type Entries struct {
 	After   uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	Through uint64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
 	// What the follower has.
-	Past          []*pb.Ancestor `protobuf:"bytes,4,rep,name=past,proto3" json:"past,omitempty"`
-	Entries       []*pb.Entry    `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
+	Past    []*pb.Ancestor `protobuf:"bytes,4,rep,name=past,proto3" json:"past,omitempty"`
+	Entries []*pb.Entry    `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
+	// In an answer to "keys": the primary's state, whose past is then in the place of the follower's.
+	Summary       *Summary `protobuf:"bytes,6,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,6 +734,13 @@ func (x *Entries) GetPast() []*pb.Ancestor {
 func (x *Entries) GetEntries() []*pb.Entry {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *Entries) GetSummary() *Summary {
+	if x != nil {
+		return x.Summary
 	}
 	return nil
 }
@@ -1073,7 +1082,9 @@ type FeedPage struct {
 	Cursor  string   `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	More    bool     `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	// Some group has not been heard, so the page does not show that the reader is up to date.
-	Incomplete    bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// The primary answers the question "keys". Earlier releases do not.
+	SendsKeys     bool `protobuf:"varint,6,opt,name=sends_keys,json=sendsKeys,proto3" json:"sends_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1139,6 +1150,13 @@ func (x *FeedPage) GetMore() bool {
 func (x *FeedPage) GetIncomplete() bool {
 	if x != nil {
 		return x.Incomplete
+	}
+	return false
+}
+
+func (x *FeedPage) GetSendsKeys() bool {
+	if x != nil {
+		return x.SendsKeys
 	}
 	return false
 }
@@ -1317,13 +1335,14 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\breplaced\x18\f \x03(\v2\x18.quorate.protocol.UpdateR\breplaced\x121\n" +
 	"\acarried\x18\r \x01(\v2\x17.quorate.region.EntriesR\acarried\x12\x1a\n" +
 	"\bdisowned\x18\x0e \x01(\bR\bdisowned\x12\x14\n" +
-	"\x05found\x18\x0f \x01(\bR\x05found\"\xb0\x01\n" +
+	"\x05found\x18\x0f \x01(\bR\x05found\"\xe3\x01\n" +
 	"\aEntries\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12.\n" +
 	"\x04past\x18\x04 \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\x121\n" +
-	"\aentries\x18\x05 \x03(\v2\x17.quorate.protocol.EntryR\aentries\"B\n" +
+	"\aentries\x18\x05 \x03(\v2\x17.quorate.protocol.EntryR\aentries\x121\n" +
+	"\asummary\x18\x06 \x01(\v2\x17.quorate.region.SummaryR\asummary\"B\n" +
 	"\aBacklog\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\tR\n" +
@@ -1350,7 +1369,7 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x05scope\x18\x01 \x01(\v2\x15.quorate.region.ScopeR\x05scope\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x15\n" +
-	"\x06to_end\x18\x04 \x01(\bR\x05toEnd\"\x87\x01\n" +
+	"\x06to_end\x18\x04 \x01(\bR\x05toEnd\"\xa6\x01\n" +
 	"\bFeedPage\x12\x14\n" +
 	"\x05repos\x18\x01 \x03(\tR\x05repos\x12\x19\n" +
 	"\btimes_ms\x18\x02 \x03(\x03R\atimesMs\x12\x16\n" +
@@ -1358,7 +1377,9 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
-	"incomplete\"j\n" +
+	"incomplete\x12\x1d\n" +
+	"\n" +
+	"sends_keys\x18\x06 \x01(\bR\tsendsKeys\"j\n" +
 	"\vListRequest\x12+\n" +
 	"\x05scope\x18\x01 \x01(\v2\x15.quorate.region.ScopeR\x05scope\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x18\n" +
@@ -1422,15 +1443,16 @@ var file_internal_gateway_region_regionpb_link_proto_depIdxs = []int32{
 	7,  // 12: quorate.region.Changes.carried:type_name -> quorate.region.Entries
 	17, // 13: quorate.region.Entries.past:type_name -> quorate.protocol.Ancestor
 	23, // 14: quorate.region.Entries.entries:type_name -> quorate.protocol.Entry
-	20, // 15: quorate.region.Rows.rows:type_name -> quorate.protocol.Consumed
-	11, // 16: quorate.region.FeedRequest.scope:type_name -> quorate.region.Scope
-	11, // 17: quorate.region.ListRequest.scope:type_name -> quorate.region.Scope
-	4,  // 18: quorate.region.ListPage.repos:type_name -> quorate.region.Summary
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 15: quorate.region.Entries.summary:type_name -> quorate.region.Summary
+	20, // 16: quorate.region.Rows.rows:type_name -> quorate.protocol.Consumed
+	11, // 17: quorate.region.FeedRequest.scope:type_name -> quorate.region.Scope
+	11, // 18: quorate.region.ListRequest.scope:type_name -> quorate.region.Scope
+	4,  // 19: quorate.region.ListPage.repos:type_name -> quorate.region.Summary
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_region_regionpb_link_proto_init() }

@@ -319,6 +319,7 @@ func (m *Entries) CloneVT() *Entries {
 	r.Repo = m.Repo
 	r.After = m.After
 	r.Through = m.Through
+	r.Summary = m.Summary.CloneVT()
 	if rhs := m.Past; rhs != nil {
 		tmpContainer := make([]*pb.Ancestor, len(rhs))
 		for k, v := range rhs {
@@ -492,6 +493,7 @@ func (m *FeedPage) CloneVT() *FeedPage {
 	r.Cursor = m.Cursor
 	r.More = m.More
 	r.Incomplete = m.Incomplete
+	r.SendsKeys = m.SendsKeys
 	if rhs := m.Repos; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1019,6 +1021,9 @@ func (this *Entries) EqualVT(that *Entries) bool {
 			}
 		}
 	}
+	if !this.Summary.EqualVT(that.Summary) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1230,6 +1235,9 @@ func (this *FeedPage) EqualVT(that *FeedPage) bool {
 		return false
 	}
 	if this.Incomplete != that.Incomplete {
+		return false
+	}
+	if this.SendsKeys != that.SendsKeys {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2029,6 +2037,16 @@ func (m *Entries) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Summary != nil {
+		size, err := m.Summary.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Entries[iNdEx]).(interface {
@@ -2437,6 +2455,16 @@ func (m *FeedPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SendsKeys {
+		i--
+		if m.SendsKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Incomplete {
 		i--
@@ -2946,6 +2974,10 @@ func (m *Entries) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Summary != nil {
+		l = m.Summary.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3105,6 +3137,9 @@ func (m *FeedPage) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Incomplete {
+		n += 2
+	}
+	if m.SendsKeys {
 		n += 2
 	}
 	n += len(m.unknownFields)
