@@ -14,7 +14,7 @@ Nor does such a limit bound several processes together. That takes a cgroup, whi
 **Fix.** The node [makes clones and merges itself](../reachability-indexes.md), and can repack and scrub without Git. So it can afford to stop one.
 Every 10 ms it adds up its Gits' anonymous memory. It stops the largest if they do not fit beside its live heap, and otherwise lowers its collector's limit by as much.
 
-**Left.** Gits may always have a quarter of the budget, so a node whose heap is nearly full can pass it by that much. A node that gets no core for long may act late.
+**Left.** Gits could always have a quarter of the budget, which is [fixed since](git-passes-a-full-budget.md). A node that gets no core for long may act late.
 A blame, patch, merge or archive that does not fit fails, with an error that names `memory_bytes`. No run in a container with a memory limit was made.
 
 **Tests.** `TestGitStaysWithinItsNodesBudget`, `TestGitsTogetherStayWithinTheirContainer` and `TestARepackWithoutGitKeepsWhatIsReachedAndNoBaseThatIsNot`.

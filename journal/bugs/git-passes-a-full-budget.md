@@ -1,13 +1,16 @@
 # Git can take a node a quarter past its memory budget
 
-State: open.
+State: fixed.
 
 **Found by** a reading of [the limit on Git's memory](git-outside-the-budget.md).
 
-**Cause.** A node's Gits may always have a quarter of its budget, however full its heap is.
+**Cause.** A node's Gits could always have a quarter of its budget, however full its heap was. Without that floor an overload would have told each patch that its contents are too costly, which is final.
 
-**Fix.** None yet. Without that floor, a node with a full heap would stop every Git, and fail each blame, patch and archive. To reserve the quarter would take it from every node's caches.
+**Fix.** The floor is gone. A Git of under a quarter that has to be stopped counts as `busy`, so the read goes to another replica, and a client may try again. Maintenance and clones do without Git, as before.
+A refusal also starts a collection, as the heap's measure may be from before an overload ended.
 
-**Cost.** None.
+**Not taken.** To reserve the quarter would take it from every node's caches.
 
-**Tests.** `TestChildrenGetNoRoomBesideAHeapThatFillsTheBudget`, which is expected to fail.
+**Cost.** A node whose live heap is over about three quarters of its budget runs no Git. No such node was tried on real processes.
+
+**Tests.** `TestChildrenGetNoRoomBesideAHeapThatFillsTheBudget`, `TestAGitThatOthersCrowdOutIsToldBusy`.

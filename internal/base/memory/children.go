@@ -1,12 +1,19 @@
 package memory
 
 import (
+	"runtime"
 	"runtime/debug"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 )
 
-// leastForChildren is theirs however much the process holds, so that an overload does not fail every small one.
-const leastForChildren Share = 250
+// Children is what a process with full caches leaves for child processes. Only work in progress takes it from them.
+const Children Share = 250
+
+// remeasuring bounds the collections that refusals start.
+var remeasuring = rate.Sometimes{Interval: 5 * time.Second}
 
 // guided is set if GuideCollector has taken charge.
 var guided atomic.Bool
@@ -17,7 +24,9 @@ func MakeRoomForChildren(bytes int64) (fits bool) {
 	tuning.Lock()
 	defer tuning.Unlock()
 	needed := outsideHeap() + total("/gc/heap/live:bytes")*(100+minGCPercent)/100
-	if bytes > max(leastForChildren.Bytes(), Budget()-needed) {
+	if bytes > max(0, Budget()-needed) {
+		// The live heap is that of the last collection, and a process that has fallen idle since may not make another for long.
+		remeasuring.Do(func() { go runtime.GC() })
 		return false
 	}
 	if limit := max(needed, Budget()-bytes); guided.Load() && limit < total("/gc/gomemlimit:bytes") {

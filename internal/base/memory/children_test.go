@@ -1,22 +1,19 @@
 package memory
 
 import (
-	"fmt"
 	"runtime"
 	"testing"
+	"time"
 
-	"quorate/internal/tools/knownissue"
+	"github.com/stretchr/testify/require"
 )
 
 func TestChildrenGetNoRoomBesideAHeapThatFillsTheBudget(t *testing.T) {
 	defer SetBudget(Budget())
-	heap := make([]byte, 64<<20)
+	heap := make([]byte, 256<<20)
 	SetBudget(int64(len(heap)))
 	runtime.GC()
-	var broken error
-	if asked := Budget() / 5; MakeRoomForChildren(asked) {
-		broken = fmt.Errorf("they may take %d bytes past the budget", asked)
-	}
-	knownissue.Expect(t, "git-passes-a-full-budget", "past the budget", broken)
+	require.False(t, MakeRoomForChildren(Budget()/5))
 	runtime.KeepAlive(heap)
+	require.Eventually(t, func() bool { return MakeRoomForChildren(Budget() / 5) }, time.Minute, 50*time.Millisecond, "the heap is garbage now")
 }

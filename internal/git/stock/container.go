@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"quorate/internal/base/admission"
 	"quorate/internal/base/memory"
 )
 
@@ -86,7 +87,11 @@ func (c *container) watch() {
 // crowding returns an error if there is no room for Gits that hold so many bytes, in all and at most.
 func (c *container) crowding(total, most uint64) error {
 	if !memory.MakeRoomForChildren(int64(total)) {
-		return fmt.Errorf("%w: the node's memory_bytes is only %d MiB", ErrOverLimit, memory.Budget()>>20)
+		err := fmt.Errorf("%w: the node's memory_bytes is only %d MiB", ErrOverLimit, memory.Budget()>>20)
+		if int64(most) <= memory.Children.Bytes() { // It would fit but for other work, so a client is to try again.
+			err = fmt.Errorf("%w, and it is %w", err, admission.ErrBusy)
+		}
+		return err
 	}
 	// To stop a small one would save nothing, and a process that is near the limit by itself could run no Git at all.
 	if spare := c.limitBytes / sparePart; spare > 0 && most > spare/sparePart && heldBytes(os.Getpid())+total > c.limitBytes-spare {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/base/admission"
+	"quorate/internal/base/memory"
 	"quorate/internal/git"
 )
 
@@ -52,4 +54,13 @@ func TestGitsTogetherStayWithinTheirContainer(t *testing.T) {
 	}
 	go func() { _, _ = io.Copy(io.Discard, unread) }()
 	require.NoError(t, <-ended)
+}
+
+func TestAGitThatOthersCrowdOutIsToldBusy(t *testing.T) {
+	all := uint64(memory.Budget())
+	crowded, tooLarge := new(container).crowding(all, all/10), new(container).crowding(all, all)
+	require.ErrorIs(t, crowded, admission.ErrBusy)
+	require.ErrorIs(t, crowded, ErrOverLimit, "maintenance does without Git")
+	require.ErrorIs(t, tooLarge, ErrOverLimit)
+	require.NotErrorIs(t, tooLarge, admission.ErrBusy)
 }
