@@ -33,11 +33,11 @@ type heldPush struct {
 // Hold keeps a push's staged pack, and lets questions that name the push's id see its objects, until release is called.
 // Inline is its pack, unless that is staged.
 func (s *Store) Hold(repo string, push *pb.Push, inline []byte) (release func()) {
-	key := heldKey{repo, string(push.Id)}
-	s.held.Store(key, heldPush{push, inline})
+	key, held := heldKey{repo, string(push.Id)}, &heldPush{push, inline}
+	s.held.Store(key, held)
 	releasePack := s.staged.Hold(repo, push.Pack)
 	return func() {
-		s.held.Delete(key)
+		s.held.CompareAndDelete(key, held) // A gateway may hold it again before its broken stream is noticed.
 		releasePack()
 	}
 }
@@ -46,7 +46,7 @@ func (s *Store) Hold(repo string, push *pb.Push, inline []byte) (release func())
 // A *git.Rejection or a *git.Missing is the fault of the push.
 func (v *View) addPush(repo *browse.Repo, id string, small bool) error {
 	value, found := v.s.held.Load(heldKey{v.r.name, id})
-	held, _ := value.(heldPush)
+	held, _ := value.(*heldPush)
 	switch {
 	case small && (!found || held.Pack.GetStaged() || protocol.Confines(v.state.meta(), held.Push)):
 		return git.ErrLarge

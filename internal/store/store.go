@@ -97,7 +97,7 @@ type Store struct {
 	graph      *graph.Cache
 	sharedDirs sharedDirs
 	browsing   *browse.Cache
-	// held maps a heldKey to a heldPush.
+	// held maps a heldKey to a *heldPush.
 	held sync.Map
 
 	// ctx ends at Close.

@@ -46,9 +46,9 @@ func (m *moving) Refs(_ context.Context, _, name, _ string, _ int, _ bool) (*pb.
 	return existing, []*pb.Ref{ref}, nil
 }
 
-func (m *moving) Browse(context.Context, string, *pb.Browse, *admission.Reservation, func(*pb.State) error) (*pb.Reading, io.ReadCloser, error) {
+func (m *moving) Browse(_ context.Context, _ string, _ *pb.Browse, held *admission.Reservation, _ func(*pb.State) error) (*pb.Reading, io.ReadCloser, error) {
 	m.open++
-	return &pb.Reading{State: existing, Browsed: m.browsed}, countedBody{http.NoBody, &m.open}, nil
+	return &pb.Reading{State: existing, Browsed: m.browsed}, countedBody{http.NoBody, &m.open}, held.Take(int64(m.browsed.SizeVT()))
 }
 
 type countedBody struct {
@@ -105,6 +105,16 @@ func TestBringingACommitOutlastsAPrune(t *testing.T) {
 	require.Equal(t, 2, m.packs)
 	m.verdicts = []pb.Verdict{missing, missing, missing}
 	m.post(t, "refs", body, http.StatusServiceUnavailable)
+}
+
+func TestBringingManyCommitsHoldsOneLogAtATime(t *testing.T) {
+	var updates []string
+	for i := range maxBroughtRefs {
+		updates = append(updates, fmt.Sprintf(`{"ref": "refs/pull/%d/head", "new": "%x"}`, i, newValue))
+	}
+	log := &pb.Browsed{Objects: []*pb.Browsed_Object{{Id: newValue, Data: make([]byte, 100<<10)}}}
+	m := &moving{browsed: log, verdicts: []pb.Verdict{pb.Verdict_ACCEPTED}}
+	m.post(t, "refs", `{"from": "app~ada", "updates": [`+strings.Join(updates, ",")+`]}`, http.StatusOK)
 }
 
 func TestAnEmptyNewValueDeletesNothing(t *testing.T) {
