@@ -10,7 +10,7 @@ State: fixed.
 
 **Cost.** Where dates are wrong, up to 32 commits are read again for each path that joins another.
 
-**What remains.** A merge's id is not charged to the budget. Nor are the commits that a forced push takes off a watched branch, which are all held while it is checked.
+**What remains.** A merge's id is not charged to the budget. Nor are [the commits that a forced push takes off](forced-push-holds-history.md) a watched branch, which are all held while it is checked.
 On an overloaded machine this push was refused with `no quorum` in one run before the fix and in one after it. That was [another bug](overload-long-push-told-no-quorum.md).
 
 **Tests.** `TestReachesHoldsLittleOfTheHistoryInBetween` and `TestReachesIsExactOverLongRunsWithAnyDates`.
