@@ -36,14 +36,15 @@ func acceptsAPush(entry *pb.Entry) bool {
 }
 
 // keepIfLeftOut is for a snapshot of another state. Once its history no longer reaches back to the published entry, nothing shows
-// that it includes that. After an operator's word it may not, so the published references are then kept too, unless they have been purged.
+// that it includes that. After an operator's word it may not, so the published references are then kept too.
+// Another storage id does not show that they were purged: the other history may have created the name itself.
 func (c *change) keepIfLeftOut(snapshot *pb.Snapshot) error {
 	published := c.row.State
 	successor, err := c.entryAt(snapshot, published.Position+1)
 	if err != nil {
 		return err
 	}
-	if bytes.Equal(successor.GetParent(), published.Id) || snapshot.State.GetMeta().GetStorageId() != c.storageID() {
+	if bytes.Equal(successor.GetParent(), published.Id) {
 		return c.keepIfOverruled(successor)
 	}
 	ours, ourErr := c.entryAt(nil, published.Position)

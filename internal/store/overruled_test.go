@@ -118,3 +118,16 @@ func TestReferencesThatASnapshotMayLeaveOutAreKeptAfterAnOperatorsWord(t *testin
 		})
 	}
 }
+
+func TestARepositoryThatAnotherHistoryCreatedAgainIsKeptAfterAnOperatorsWord(t *testing.T) {
+	n, client := started(t, Options{TrustedSince: func(int64) bool { return true }})
+	other := n.row(demo).State.CloneVT()
+	other.Position, other.Id, other.Digest = other.Position+2, []byte("another history"), nil
+	other.Meta.StorageId++
+	require.NoError(t, n.Install(demo, &pb.Snapshot{State: other}))
+	kept := n.Quarantine().Overruled()
+	require.Len(t, kept, 1)
+	require.NoError(t, n.purge())
+	requireFsck(t, kept[0].Path)
+	require.Contains(t, client.Git("ls-remote", kept[0].Path), client.Git("rev-parse", "HEAD"))
+}

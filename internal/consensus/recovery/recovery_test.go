@@ -28,6 +28,8 @@ type plainCluster struct{ Cluster }
 func (plainCluster) DiskOf(node string) (uint64, time.Duration) { return uint64(node[0]-'a') + 1, 0 }
 func (plainCluster) GivenUp(protocol.Peer) bool                 { return false }
 func (plainCluster) Recovered()                                 {}
+func (plainCluster) Loss() uint64                               { return 0 }
+func (plainCluster) Waived(int64) int64                         { return 0 }
 func (plainCluster) Trusted() int64                             { return 0 }
 func (plainCluster) TrustDisks() bool                           { return false }
 
