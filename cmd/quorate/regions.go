@@ -3,12 +3,14 @@ package main
 import (
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"strings"
 
 	"github.com/alecthomas/kong"
 
 	"quorate/internal/api/types"
+	"quorate/internal/tools/client"
 )
 
 // followFlags converts to provision.Follow.
@@ -31,7 +33,9 @@ func (*promoteCommand) Help() string {
 
 func (c *promoteCommand) Run(s *session) error {
 	status, err := s.GetStatus(s.ctx)
-	if err != nil {
+	if client.Status(err) == http.StatusUnauthorized { // A rotation at the primary ends this folder's token. The promotion also takes the cluster's key.
+		fmt.Fprintf(os.Stderr, "The status needs a token that works, such as the one in the primary's cluster.json: %v\n", err)
+	} else if err != nil {
 		return err
 	}
 	for _, region := range status.Regions {

@@ -2,12 +2,16 @@ package regions_test
 
 import (
 	"errors"
+	"net/http"
 	"path/filepath"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/tools/client"
+	"quorate/internal/tools/relay"
 	"quorate/test/harness"
 )
 
@@ -60,4 +64,22 @@ func TestRegionsLearnEachOthersNewAuthorities(t *testing.T) {
 	restartEast("gateway")
 	await(west, "promote")
 	await(east, "repo", "events", "app")
+}
+
+func TestAFollowerWhoseTokenWasRetiredCanBePromoted(t *testing.T) {
+	t.Parallel()
+	east := start(t, small...)
+	west := follow(t, east, &relay.Link{}, small...)
+	first, err := east.API.OwnToken(t.Context())
+	require.NoError(t, err)
+	east.Quorate("token", "rotate")
+	east.Quorate("token", "retire", first.Key)
+	require.Eventually(t, func() bool {
+		_, err := west.API.GetStatus(t.Context())
+		return client.Status(err) == http.StatusUnauthorized
+	}, harness.Timeout, 50*time.Millisecond)
+	killAll(east)
+	result := west.Try("promote", "--accept-loss")
+	require.Contains(t, result.OK(t), "This cluster is the primary")
+	require.Contains(t, result.Stderr, "token")
 }
