@@ -48,6 +48,7 @@ func TestRestoreToAPointInTime(t *testing.T) {
 		"a-push-meanwhile":   aPushMeanwhileIsKept,
 		"trimmed":            backupsServeWhereHistoryEnds,
 		"pruned":             aPruneEndsHistoryAndEarlierBackups,
+		"over-quota":         noQuotaStopsIt,
 		"an-earlier-release": undatedBundlesGoByTheirFiles,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -231,6 +232,18 @@ func aPruneEndsHistoryAndEarlierBackups(l timeline) {
 	l.from.Quorate("repo", "prune", l.repo, "--yes")
 	l.save()
 	require.Len(l, l.bundles(), 1)
+}
+
+func noQuotaStopsIt(l timeline) {
+	l.source.Commit("to be sent again", "file", noise(10))
+	l.push("trunk")
+	l.save()
+	good := l.now()
+	l.push("trunk~:refs/heads/trunk")
+	l.from.Quorate("repo", "erase", l.repo, l.source.ID("trunk").String(), "--yes")
+	l.from.Quorate("repo", "settings", l.repo, "--quota", "1")
+	l.restore(good.at(), "--backup", l.dir).OK(l)
+	require.Equal(l, good.listing, l.refs())
 }
 
 func undatedBundlesGoByTheirFiles(l timeline) {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/crypto/ssh"
 
@@ -115,7 +116,11 @@ func TestANewClusterGetsTheOldOnesKeysRevocationsAndWebhooks(t *testing.T) {
 
 	to.Quorate("restore", dir, "--dry-run")
 	require.NotContains(t, to.Quorate("ssh-key", "list"), kept)
-	to.Quorate("restore", dir, "app")
+	var hooks atomic.Value
+	backups{T: t, to: to}.interrupting("/replace", func() {
+		hooks.Store(to.Try("webhooks").Stdout)
+	}, "restore", dir, "app").OK(t)
+	assert.Contains(t, hooks.Load(), hook.URL+"/pre", "a push could escape the webhook as the repository appears")
 	require.Zero(t, asked.Load())
 	access := func(c *harness.Cluster) types.Access {
 		return harness.Decode[types.Access](c.REST(c.Token, 0).Call("GET access", "").Is(http.StatusOK))
