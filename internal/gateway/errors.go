@@ -22,6 +22,8 @@ var (
 	ErrBlocked      = errors.New("this repository is blocked")
 	ErrOverLimit    = errors.New("over the limit")
 	ErrStopping     = fmt.Errorf("%w: this gateway is stopping, try again shortly", admission.ErrBusy)
+	// ErrNeverFits is for a request that needs more memory than this gateway has. Another may have more.
+	ErrNeverFits = errors.New("too large for this gateway")
 	// ErrCopying is for a follower's read that has met a copy between two of the primary's states.
 	ErrCopying = fmt.Errorf("%w: this follower is still copying the repository, try again shortly", admission.ErrBusy)
 	ErrOverdue = fmt.Errorf("%w: the request was not served within limits.request_time", admission.ErrBusy)

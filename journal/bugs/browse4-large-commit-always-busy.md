@@ -10,6 +10,8 @@ And the budget said `busy` to whatever did not fit, even if it never could.
 **Fix.** A call of the API has one reservation. The replicas' answers are decoded one at a time, and share one pack.
 The budget itself refuses a request that would not fit alone, and names the limit. That also covers a large answer to a read, and a push or fetch with very many references.
 
+**What failed.** At first such a push was rejected as invalid, even if it might be the copy of one that a larger gateway had applied. A possible copy is now told `outcome unknown`.
+
 **Cost.** An API read now counts in its client's share as well as its repository's.
 
-**Tests.** `TestAnIdleGatewayTakesALargeCommit`, `TestAPollKeepsOnePackHoweverManyReplicasAnswer`.
+**Tests.** `TestAnIdleGatewayTakesALargeCommit`, `TestAPollKeepsOnePackHoweverManyReplicasAnswer`, `TestAPushThatCanNeverFitIsToldSoUnlessItMayBeACopy`.

@@ -168,7 +168,7 @@ func failed(err error) router.Answer {
 	if rejection, ok := errors.AsType[*git.Rejection](err); ok {
 		return decided(&pb.Outcome{Verdict: rejection.Verdict, Reason: rejection.Reason}, 0)
 	}
-	if gateway.ClientsFault(err) {
+	if gateway.ClientsFault(err) && !errors.Is(err, gateway.ErrNeverFits) { // An earlier send may have applied through a larger one.
 		return decided(&pb.Outcome{Verdict: pb.Verdict_INVALID, Reason: err.Error()}, 0)
 	}
 	return router.Answer{Status: router.Refused, Err: err}
