@@ -1,6 +1,6 @@
 # In an overload, one paused node of three gave `no quorum`
 
-State: fixed. The false `no quorum` had five causes, and the slow failover another.
+State: fixed, as far as its causes are known. The false `no quorum` had five causes, and the slow failover another.
 
 **Found by** [the fault runs](../fault-runs.md), and given a script by the independent stress test: two clusters on two cores, 1,000 clients pushing to each,
 and one node at a time paused for 7 s. Up to some hundreds of pushes were told `no quorum`, and some that their outcome was unknown.
@@ -32,10 +32,17 @@ The script then passed four runs of four, each of six pauses, with its clients o
 
 **The slow failover.** Eighteen more pauses gave no `no quorum`, but pushes still timed out. A build that logged each verdict showed that members took 2 to 4.5 s to give up the paused node.
 They allowed it twice its own backlog and twice the others', though messages pass a backlog. Now a node is overdue at most a second beyond its round trips. It counts as down no sooner than before, so this costs no quorum.
-In the twelve pauses whose logs were then read, members took 1.1 to 2.2 s, and no client of the 24 in all lost a push that it had sent. Test: `TestNoOverloadExcusesASilenceOfAllAPushsTime`.
+In the twelve pauses whose logs were then read, members took 1.1 to 2.2 s, and in all 24 no push that had been sent timed out. Test: `TestNoOverloadExcusesASilenceOfAllAPushsTime`.
 
 **Two more wrong guesses.** Less patience was thought to change coordinators in an overload with no fault. In those logs no running node was overdue by that bound.
 And most of the script's timeouts, "not sent", come with no pause too: its clients wait for one of a repository's 64 writers. With `--writers 1000` there were none.
+
+**Seen once more, with no pause.** In one overload, ten pushes were told `no quorum` while no node was down. That build did not log why, and 68 overloads with one that did never showed it.
+The machine's disk was shared with other tests, and may have stalled. Tests with a made-up clock then showed three more ways to those words. All are closed, but none is known to be the cause:
+
+- A queue was looked for only when a call was late, and a queue puts that off by up to two of a read's three seconds. One that ended meanwhile was never seen.
+- A queue was remembered for five seconds of wall time, while deadlines leave out a gateway's own pauses. Test of both: `TestAQueueThatEndsBeforeACallIsLateIsRemembered`.
+- A read that waits eight seconds for a recorded entry forgot a queue of its first three, and said that the majority which had answered it was not answering. Test: `TestAReadThatWaitsForARecordedEntryEndsWithItsTrueCause`.
 
 **What is left.** An overloaded cluster that loses a node tells more pushes `busy`. A second node that [gets no core](overload-changes-coordinators.md) for long enough counts as down.
 A process that wakes takes its own pause for a round trip, and so for some seconds is slow to call a peer down, though not to call it overdue.

@@ -43,6 +43,9 @@ type Call struct {
 // ID is what the call's messages must carry.
 func (c *Call) ID() uint64 { return c.id }
 
+// Excused returns for how long backlogs have prolonged the call's last wait.
+func (c *Call) Excused() time.Duration { return c.excused }
+
 // Table holds the open calls of one Env. It keeps no timer for a call that has ended.
 type Table struct {
 	env    protocol.Env

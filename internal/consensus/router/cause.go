@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/consensus/call"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -74,7 +75,14 @@ func notAgreed(obstacle string) error {
 // The queues of processes that get no processor are in the kernel, and show only in the round trips.
 func (c *Client) noteQueue(group uint32) {
 	if _, nodes := c.cluster.ConfigAndNodes(group); max(protocol.BacklogOf(nodes, c.env), c.env.RoundTrip()) > longQueue {
-		c.group(group).queuedAt = c.env.Now()
+		c.group(group).queuedAt = c.now()
+	}
+}
+
+// noteWait is noteQueue as a call falls due. A queue puts that off, and may have ended meanwhile.
+func (c *Client) noteWait(group uint32, late *call.Call) {
+	if c.noteQueue(group); late.Excused() > 2*longQueue {
+		c.group(group).queuedAt = c.now()
 	}
 }
 
@@ -82,7 +90,7 @@ func (c *Client) noteQueue(group uint32) {
 // Probes also wait where pings do not and no backlog is measured, as behind other messages or for a repository to be loaded.
 func (c *Client) isQueued(group uint32) bool {
 	c.noteQueue(group)
-	now := c.env.Now()
+	now := c.now()
 	return protocol.Reachable(c.cluster.Config(group), c.env) && min(now.Sub(c.group(group).queuedAt), now.Sub(c.slowProbesAt)) < resolveTimeout
 }
 
@@ -106,7 +114,7 @@ func (c *Client) exhausted(p *patience, group uint32, now time.Time, otherwise e
 	case overdue < readGrace && c.isQueued(group):
 		p.queued = true
 		return nil
-	case p.queued:
+	case p.queued, c.group(group).queuedAt.After(p.deadline.Add(-readTimeout)):
 		return errBacklog
 	}
 	return c.timedOut(group, otherwise)

@@ -47,7 +47,7 @@ type Client struct {
 	strandedBytes int
 	// roundTrip is a running mean of the time that a majority takes to answer a probe.
 	roundTrip time.Duration
-	// slowProbesAt is when a probe was last answered while that mean was over longQueue.
+	// slowProbesAt is when a probe was last answered while that mean was over longQueue, by now.
 	slowProbesAt time.Time
 }
 
@@ -103,7 +103,7 @@ func (c *Client) slowAfter(calm time.Duration) time.Duration {
 func (c *Client) observe(roundTrip time.Duration) {
 	c.roundTrip += (min(max(roundTrip, 0), 2*c.roundTrip+10*time.Millisecond) - c.roundTrip) / 16
 	if c.roundTrip > longQueue {
-		c.slowProbesAt = c.env.Now()
+		c.slowProbesAt = c.now()
 	}
 }
 

@@ -39,7 +39,7 @@ type group struct {
 	// lost is set once a read has waited in vain for a majority to be up. Later
 	// ones are refused sooner, or they would crowd out other groups' work.
 	lost bool
-	// queuedAt is when a late call last found a long queue on the way to a majority, or a failover held up by one.
+	// queuedAt is when a late call last found a long queue on the way to a majority, or a failover held up by one. It is by Client.now.
 	queuedAt time.Time
 	// abstaining has the members whose last answer declined to say how far they are, as after a restart (rule 20).
 	abstaining []protocol.Peer
@@ -208,7 +208,7 @@ func (s *search) loyal(config *pb.Config) {
 	s.group.loyalAt = s.client.env.Now()
 	// Members are that patient only after an overload. Their backlog need not show it, as the group's work waits here.
 	if !s.ended && s.client.now().Sub(s.began) > longQueue {
-		s.group.queuedAt = s.group.loyalAt
+		s.group.queuedAt = s.client.now()
 	}
 	if r := s.group.knownRoute(); r != nil && !s.afresh || s.ended {
 		s.end(r)

@@ -294,21 +294,22 @@ func (p *probe) advance() {
 func (p *probe) late() {
 	p.healths.measure(p.client.env, p.call.Among)
 	p.group = p.client.cluster.Group(p.repo) // The groups may have been doubled.
-	p.client.noteQueue(p.group)
+	p.client.noteWait(p.group, &p.call)
 	// A newer configuration may have a majority.
 	g, reachable := p.client.group(p.group), p.outdated() || protocol.Reachable(p.config, p.client.env)
 	// The failure detector lags behind a quorum that returns, so the probe itself must have gone unanswered.
 	p.strand(!reachable)
 	hopeless := (g.lost || p.client.stranded > maxStranded) && !reachable && !p.quorate && p.client.now().Sub(p.began) >= probeGap
-	now := p.client.now()
+	now, otherwise := p.client.now(), errNoMajority
 	if p.quorate && reachable {
+		otherwise = errUncommitted
 		now = now.Add(-failoverGrace - min(max(p.catchingUpAt.Sub(p.began), 0), protocol.MaxCatchUp))
 	}
 	for ; len(p.waiting) > 0; p.waiting = p.waiting[1:] {
 		if hopeless {
 			p.waiting[0].patience = patience{}
 		}
-		err := p.client.exhausted(&p.waiting[0].patience, g.id, now, errNoMajority)
+		err := p.client.exhausted(&p.waiting[0].patience, g.id, now, otherwise)
 		if err == nil {
 			break
 		}

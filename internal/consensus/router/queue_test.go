@@ -63,6 +63,37 @@ func TestAQueueThatHasJustEndedIsNotCalledNoQuorum(t *testing.T) {
 	}
 }
 
+func TestAQueueThatEndsBeforeACallIsLateIsRemembered(t *testing.T) {
+	for _, pause := range []time.Duration{0, time.Minute} {
+		s := newStage(1)
+		s.backlogs = map[string]time.Duration{"a": time.Second, "b": time.Second}
+		errs := s.unanswered()
+		s.pass(readTimeout - time.Second)
+		s.backlogs, s.now = nil, s.now.Add(pause)
+		s.pass(readTimeout + readGrace)
+		require.Len(t, *errs, 3)
+		for _, err := range *errs {
+			require.ErrorIs(t, err, admission.ErrBusy, "after a pause of the gateway for %v", pause)
+		}
+	}
+}
+
+func TestAReadThatWaitsForARecordedEntryEndsWithItsTrueCause(t *testing.T) {
+	for backlog, want := range map[time.Duration]string{0: "has not committed", time.Second: "busy"} {
+		s := newStage(1)
+		s.backlogs = map[string]time.Duration{"a": backlog, "b": backlog}
+		var failure error
+		s.Locate("r", nil, func(_ Place, err error) { failure = err })
+		for _, m := range s.sent[:2] {
+			s.Receive(protocol.Peer{Node: m.to, Disk: 1}, protocol.AnswerTo(m.Message, &pb.Message_ProbeReply{ProbeReply: &pb.ProbeReply{Position: 1, Recorded: true}}))
+		}
+		s.pass(2 * time.Second)
+		s.backlogs = nil
+		s.pass(readTimeout + readGrace)
+		require.ErrorContains(t, failure, want)
+	}
+}
+
 func TestAPushThatExpiredInAPauseOfTheMachineIsSubmittedAgain(t *testing.T) {
 	for _, pause := range []time.Duration{0, time.Minute} {
 		s := newStage(1)

@@ -53,7 +53,7 @@ func (r *reading) late() {
 		r.request = r.request.CloneVT()
 		r.request.Group = group
 	}
-	r.client.noteQueue(r.request.Group)
+	r.client.noteWait(r.request.Group, &r.call)
 	r.next()
 }
 

@@ -17,6 +17,7 @@ import (
 func (s *submission) suspect() {
 	if !s.resolving {
 		resolves.Inc()
+		s.client.noteWait(s.push.group.id, &s.call)
 		s.resolving, s.giveUpAt = true, s.client.now().Add(resolveTimeout)
 		s.resolve()
 	}
