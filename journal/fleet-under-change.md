@@ -87,5 +87,5 @@ Runs of 20 s, in this order. All refusals were a gateway's `busy`, and in each r
 
 - The busiest repository's generator did not end in time in most runs, even with a quicker check. So its waits are missing, its history is unchecked, and in later runs it may have sent nothing. We did not find out why.
 - A starved gateway refuses requests that another could serve, before generators leave it.
-- A returning node waits for its turn though one of its groups has a slow member.
+- A returning node waited for its turn though one of its groups had a silent member. That is [fixed](bugs/overload-returning-zone-waits-beside-silent-node.md).
 - Nodes call each other slow 400 times a second in a calm fleet.

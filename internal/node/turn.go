@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -12,8 +14,12 @@ import (
 	"quorate/internal/protocol/pb"
 )
 
-// knockTimeout lets TCP send a lost SYN again.
-const knockTimeout = 2 * time.Second
+const (
+	// knockTimeout lets TCP send a lost SYN again.
+	knockTimeout = 2 * time.Second
+	// A peer that takes hangUpTimeout over so little cannot help a push in time.
+	hangUpTimeout = time.Second
+)
 
 // awaitTurn holds back a node that starts together with many others, while its groups serve without it. It gives up its place if ctx ends.
 func (p *process) awaitTurn(ctx context.Context) {
@@ -38,9 +44,8 @@ func isNeeded(ctx context.Context, groups *protocol.Map, self string, address fu
 	var knocking sync.WaitGroup
 	for peer := range groups.Shared(self) {
 		knocking.Go(func() {
-			if conn, err := (&net.Dialer{Timeout: knockTimeout}).DialContext(ctx, "tcp", address(peer)); err == nil {
+			if knock(ctx, address(peer)) {
 				listening.Store(peer, true)
-				conn.Close()
 			}
 		})
 	}
@@ -51,4 +56,19 @@ func isNeeded(ctx context.Context, groups *protocol.Map, self string, address fu
 			return listens
 		})
 	})
+}
+
+// knock reports whether a peer hangs up on a caller that says nothing. That it connects shows too little: the kernel does that for a paused or starved process too.
+func knock(ctx context.Context, address string) bool {
+	conn, err := (&net.Dialer{Timeout: knockTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok || errors.Join(tcp.SetDeadline(time.Now().Add(hangUpTimeout)), tcp.CloseWrite()) != nil {
+		return false
+	}
+	_, err = io.Copy(io.Discard, tcp)
+	return err == nil
 }
