@@ -106,7 +106,7 @@ var mutants = []mutant{
 	{"rule 16 takes any unnamed folder", "consensus/witness/verdict.go", "disk == 0 || record.Knows(disk)", "true"},
 	{"rule 16 takes no former disk back", "consensus/witness/verdict.go", "return heeded >= reopenings || !named", "return named && !named && heeded >= reopenings"},
 	{"rule 17 takes any former disk back", "consensus/witness/verdict.go", "return heeded >= reopenings || !named", "return true || !named"},
-	{"rule 17 keeps a lost disk as a head start", "consensus/witness/verdict.go", "(old && !e.followsReopenings() || unusable) && e.Record.Reopened", "false"},
+	{"rule 17 keeps a lost disk as a head start", "consensus/witness/verdict.go", "(old && !e.FollowsReopenings() || unusable) && e.Record.Reopened", "false"},
 	{"rule 17 does not wait for a node to leave", "consensus/roles/roles.go", " != 0) && left", " != 0) || left"},
 	{"rule 17 applies what nobody chose", "consensus/coordinator/settle.go", "case protocol.Discards(r.term.config, orphan):", "case false:"},
 	{"rule 17 discards what was chosen", "protocol/recorded.go", "return bytes.Equal(id, recorded.Entry.Id)", "return bytes.Equal(id, nil)"},
