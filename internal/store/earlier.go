@@ -46,7 +46,7 @@ func (v *View) lastLacked() (position uint64, id []byte, err error) {
 
 // ExtendHistory puts entries before a repository's first, for as long as earlier, which is a peer's View.Earlier, has any that are young enough.
 // It reports whether the history is then known to be whole.
-func (s *Store) ExtendHistory(repo string, earlier func(last uint64) ([]*pb.Entry, error)) (whole bool, _ error) {
+func (s *Store) ExtendHistory(repo string, earlier func(last uint64) (*pb.Snapshot, error)) (whole bool, _ error) {
 	for {
 		v, err := s.Read(repo)
 		if err != nil {
@@ -57,10 +57,11 @@ func (s *Store) ExtendHistory(repo string, earlier func(last uint64) ([]*pb.Entr
 		if err != nil || last == 0 {
 			return err == nil, err
 		}
-		page, err := earlier(last)
+		theirs, err := earlier(last)
 		if err != nil {
 			return false, err
 		}
+		page := theirs.Entries
 		from := len(page)
 		for parent := id; from > 0 && bytes.Equal(page[from-1].Id, parent); from-- { // The peer may be of another history.
 			parent = page[from-1].Parent
@@ -69,10 +70,13 @@ func (s *Store) ExtendHistory(repo string, earlier func(last uint64) ([]*pb.Entr
 		// As in a trim, an entry goes only if none before it is young.
 		young := slices.IndexFunc(chain, func(entry *pb.Entry) bool { return !s.leftHistory(entry) })
 		if young < 0 {
-			return len(chain) > 0, nil
+			if len(chain) > 0 || theirs.KeysFrom > last {
+				err = s.noteKeysEnded(repo, id)
+			}
+			return len(chain) > 0 && err == nil, err
 		}
-		if err := s.prepend(repo, chain[young:]); err != nil || young > 0 {
-			return err == nil, err
+		if err := s.prepend(repo, chain[young:]); err != nil {
+			return false, err
 		}
 	}
 }

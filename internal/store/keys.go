@@ -4,6 +4,7 @@ package store
 // One that was copied may not, so a copy records how far back it must reach, and calls no key unused until it does.
 
 import (
+	"bytes"
 	"slices"
 
 	"quorate/internal/consensus/policy"
@@ -115,6 +116,17 @@ func (s *Store) confirmHistory(repo string) error {
 	return s.update(repo, lazily, func(c *change) error {
 		from, err := (&View{s: s, r: c.r, state: c.was}).shortOf()
 		if from.GetUnconfirmed() && !s.keeper.queues[historyTask].Has(repo) { // Otherwise it is of a later copy.
+			c.batch.Delete(c.r.keys.Part(db.KeysFromPart))
+		}
+		return err
+	})
+}
+
+// noteKeysEnded takes a peer's proof that no key is honoured up to the entry with an id, which comes just before the first that is kept.
+func (s *Store) noteKeysEnded(repo string, through []byte) error {
+	return s.update(repo, lazily, func(c *change) error {
+		_, id, err := (&View{s: s, r: c.r, state: c.was}).lastLacked()
+		if err == nil && bytes.Equal(id, through) {
 			c.batch.Delete(c.r.keys.Part(db.KeysFromPart))
 		}
 		return err

@@ -11,10 +11,12 @@ And entries from just before a snapshot, which the database had yet to take, out
 
 **Fix.** A snapshot says from which position entries may have keys that still count. A replica that gets fewer stores that position, and passes it on to its own copies.
 Until its history reaches back that far, or what it lacks is 30 hours old, it abstains on a key that it does not find. It still takes entries that a majority has accepted.
-A source of an earlier release names no position, so its copy abstains until every other replica has given what it has. No level is needed, as earlier releases ignore the record.
+A source of an earlier release names no position, so its copy abstains until every other replica has given what it has, or one of this release names a position. No level is needed, as earlier releases ignore the record.
 
 **Not taken.** Abstaining whenever the task `history` is due. With one node down, a repaired replica would then stop all keyed writes to a repository whose history had merely been trimmed.
 
 **Cost.** One more read of the database for a keyed write. While a majority's histories are short, keyed writes get 503.
+The independent test of this fix showed one such case with no entry lost: in an upgrade, a trimmed history is copied from the earlier release while the third replica is dead.
+That source cannot say whether it trimmed or skipped, and the dead one may have the key. So the copy waits, until the source is upgraded or the third is back or replaced.
 
 **Tests.** `TestAReplicaWhoseHistoryIsStillShortCallsNoKeyUnused`, `TestACopyOfATrimmedHistoryTakesKeys`.

@@ -40,10 +40,9 @@ func MendGaps(c *streams.Client, into *store.Store, others func(repo string) []s
 // extendHistory fails unless the history is whole, or every node has given what it has.
 func (p *peers) extendHistory(repo string, nodes []string) (failures error) {
 	for _, node := range nodes {
-		whole, err := p.store.ExtendHistory(repo, func(last uint64) (page []*pb.Entry, err error) {
+		whole, err := p.store.ExtendHistory(repo, func(last uint64) (page *pb.Snapshot, err error) {
 			err = streams.Call(p.ctx, p.streams, node, streams.Wide, copierpb.NewSourceClient, func(ctx context.Context, stub copierpb.SourceClient) error {
-				earlier, err := stub.Earlier(ctx, &streamspb.At{Repo: repo, Min: last})
-				page = earlier.GetEntries()
+				page, err = stub.Earlier(ctx, &streamspb.At{Repo: repo, Min: last})
 				return err
 			})
 			return page, err

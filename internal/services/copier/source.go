@@ -92,7 +92,9 @@ func (s *Service) snapshot(at *streamspb.At, send func(*pb.Snapshot) error) erro
 func (s *Service) Earlier(_ context.Context, at *streamspb.At) (*pb.Snapshot, error) {
 	page := &pb.Snapshot{}
 	err := s.Views.With(&streamspb.At{Repo: at.Repo}, func(view *store.View) (err error) {
-		page.Entries, err = view.Earlier(at.Min)
+		if page.Entries, err = view.Earlier(at.Min); err == nil {
+			page.KeysFrom, err = view.KeysFrom()
+		}
 		return err
 	})
 	copiedBytes.Add(float64(page.SizeVT()))
