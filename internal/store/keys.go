@@ -94,7 +94,7 @@ func (c *change) keepKeysFrom() error {
 
 // setKeysFrom is for a change that installs a snapshot, with its entries from first on. Either replica's word that a key has ended is enough.
 func (c *change) setKeysFrom(snapshot *pb.Snapshot, first uint64) error {
-	if first <= max(snapshot.KeysFrom, 1) {
+	if first <= max(snapshot.KeysFrom, 1) || snapshot.KeysFrom == 0 && c.wasOnlyTrimmed(snapshot) {
 		c.batch.Delete(c.r.keys.Part(db.KeysFromPart))
 		return nil
 	}
@@ -104,6 +104,15 @@ func (c *change) setKeysFrom(snapshot *pb.Snapshot, first uint64) error {
 	}
 	c.putKeysFrom(&db.StoredKeysFrom{Position: max(own.GetPosition(), snapshot.KeysFrom, 1), Unconfirmed: snapshot.KeysFrom == 0})
 	return err
+}
+
+// wasOnlyTrimmed reports whether an earlier release's snapshot itself shows that it lacks no key. From ProofsLevel no one clock trims a history.
+// So young entries are missing only where a full disk has skipped to a purge or a prune, and that keeps the last of them.
+func (c *change) wasOnlyTrimmed(snapshot *pb.Snapshot) bool {
+	state := snapshot.State
+	keepsNone := len(snapshot.Entries) == 0 && c.was.row.State.GetPosition() < state.GetPosition()
+	neverPurged := state.GetBorn() == 1 && state.GetMeta().GetPurgedMs() == 0
+	return c.s.options.Level() >= protocol.ProofsLevel && (keepsNone || neverPurged)
 }
 
 func (c *change) putKeysFrom(from *db.StoredKeysFrom) {

@@ -50,6 +50,8 @@ type Options struct {
 	Superseded func(group uint32) bool
 	// TrustedSince reports whether an operator has vouched for the disk of any node, or one has been trusted by default, since about some time.
 	TrustedSince func(timeMs int64) bool
+	// Level returns the cluster's. The default is the oldest.
+	Level func() uint32
 	// Signing has the keys that landings name.
 	Signing *signing.Ring
 	// History is how long entries, and the objects that they name, are kept.
@@ -106,6 +108,9 @@ func (o Options) withDefaults() Options {
 	}
 	if o.MemberDown == nil {
 		o.MemberDown = func() bool { return false }
+	}
+	if o.Level == nil {
+		o.Level = func() uint32 { return protocol.OldestLevel }
 	}
 	if o.Reopened == nil {
 		o.Reopened = func(uint32) bool { return false }

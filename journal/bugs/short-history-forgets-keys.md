@@ -16,7 +16,6 @@ A source of an earlier release names no position, so its copy abstains until eve
 **Not taken.** Abstaining whenever the task `history` is due. With one node down, a repaired replica would then stop all keyed writes to a repository whose history had merely been trimmed.
 
 **Cost.** One more read of the database for a keyed write. While a majority's histories are short, keyed writes get 503.
-The independent test of this fix showed one such case with no entry lost: in an upgrade, a trimmed history is copied from the earlier release while the third replica is dead.
-That source cannot say whether it trimmed or skipped, and the dead one may have the key. So the copy waits, until the source is upgraded or the third is back or replaced.
+That can also follow [a copy from the release of level 8](core6-upgrade-move-refuses-keys.md).
 
 **Tests.** `TestAReplicaWhoseHistoryIsStillShortCallsNoKeyUnused`, `TestACopyOfATrimmedHistoryTakesKeys`.
