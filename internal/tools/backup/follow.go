@@ -79,7 +79,10 @@ func (t *Transfer) Follow(ctx context.Context, location string, options Options)
 		return Report{}, err
 	}
 	defer s.folder.Close()
-	defer s.recent.trim(0)
+	if err := s.recent.open(); err != nil {
+		return Report{}, err
+	}
+	defer s.recent.close()
 	s.follows = true
 	var all catalog
 	err = s.claimTop(running, func(f folder) error { // Its saves may come before its first ordinary run.
@@ -269,7 +272,7 @@ func (f *follower) record(ctx context.Context) {
 	var said string
 	for cataloged := time.Now(); wake.After(ctx, checkpointGap) == nil; {
 		p, due := f.feed.Progress(), time.Since(cataloged) >= catalogGap
-		f.recent.trim(recentFor)
+		f.recent.trim()
 		var err error
 		access, err = f.saveAccess(ctx, access)
 		if due || f.isUrgent() {

@@ -5,8 +5,11 @@ package backup
 
 import (
 	"container/list"
+	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -40,10 +43,53 @@ type recentChain struct {
 
 // recentChains has at most one for each repository. They never take more room than they leave free.
 type recentChains struct {
+	// home is their folder, which is locked for as long as the run lives.
+	home *os.File
+
 	mu     sync.Mutex
 	byRepo map[string]*list.Element
 	byAge  list.List
 	bytes  int64
+}
+
+// open makes their folder, and removes those that killed runs have left.
+func (r *recentChains) open() error {
+	const prefix = "quorate-recent-"
+	entries, _ := os.ReadDir(os.TempDir()) // What cannot be listed stays.
+	for _, entry := range entries {
+		if !entry.IsDir() || !strings.HasPrefix(entry.Name(), prefix) {
+			continue
+		}
+		if left, err := lockFolder(filepath.Join(os.TempDir(), entry.Name()), unix.LOCK_NB); err == nil {
+			if chains, _ := left.Readdirnames(1); len(chains) > 0 { // An empty one may be about to be locked.
+				os.RemoveAll(left.Name())
+			}
+			left.Close()
+		}
+	}
+	dir, err := os.MkdirTemp("", prefix)
+	if err == nil {
+		r.byRepo = map[string]*list.Element{}
+		r.home, err = lockFolder(dir, 0)
+	}
+	return err
+}
+
+func lockFolder(dir string, flags int) (*os.File, error) {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(folder.Fd()), unix.LOCK_EX|flags); err != nil {
+		folder.Close()
+		return nil, fmt.Errorf("locking %s: %w", dir, err)
+	}
+	return folder, nil
+}
+
+func (r *recentChains) close() {
+	os.RemoveAll(r.home.Name())
+	r.home.Close()
 }
 
 // take hands a repository's chain over to the caller, or the zero value.
@@ -65,25 +111,28 @@ func (r *recentChains) unlink(e *list.Element) *unbundled {
 
 // keep undoes take. The caller has held the repository's claim since.
 func (r *recentChains) keep(repo string, u *unbundled) {
-	r.mu.Lock()
-	if r.byRepo == nil {
-		r.byRepo = map[string]*list.Element{}
+	dir := filepath.Join(r.home.Name(), filepath.Base(u.Dir))
+	if len(u.bundles) == 0 || dir != u.Dir && os.Rename(u.Dir, dir) != nil { // The next save unbundles it again.
+		u.remove()
+		return
 	}
+	u.Dir = dir
+	r.mu.Lock()
 	r.byRepo[repo] = r.byAge.PushBack(&recentChain{*u, repo, time.Now()})
 	r.bytes += weight(u.bundles)
 	r.mu.Unlock()
-	r.trim(recentFor)
+	r.trim()
 }
 
-// trim removes the chains that have not been used for a time, and the oldest of any that are too many.
-func (r *recentChains) trim(idle time.Duration) {
+// trim removes the chains that have not been used for recentFor, and the oldest of any that are too many.
+func (r *recentChains) trim() {
 	var disk unix.Statfs_t
 	_ = unix.Statfs(os.TempDir(), &disk) // Then nothing counts as free.
 	free := int64(disk.Bavail) * disk.Bsize
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for e := r.byAge.Front(); e != nil; e = r.byAge.Front() {
-		if time.Since(e.Value.(*recentChain).used) < idle && r.byAge.Len() <= maxRecent && r.bytes <= free {
+		if time.Since(e.Value.(*recentChain).used) < recentFor && r.byAge.Len() <= maxRecent && r.bytes <= free {
 			return
 		}
 		oldest := r.unlink(e)
