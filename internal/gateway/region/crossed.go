@@ -53,7 +53,11 @@ func (c *copying) hadSinceParting(digest []byte) bool {
 func (c *copying) includes(state *pb.State) bool {
 	past := protocol.PastOf(state)
 	if protocol.Follows(state) {
-		past = state.Meta.Origin.Past // An unfinished copy may have any of the references that it was to get.
+		ours, theirs := state.Meta.Origin, c.source.Summary.Origin
+		if len(ours.Id) > 0 && len(theirs.GetId()) > 0 && ours.Shown == theirs.Shown { // The last primary may have used that position twice.
+			return c.wentOnFrom(ours.Id)
+		}
+		past = ours.Past // An unfinished copy may have any of the references that it was to get.
 	}
 	if len(past) == 0 {
 		return c.includesEarlierCopy(state.Meta)
