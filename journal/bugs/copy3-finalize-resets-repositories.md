@@ -10,4 +10,4 @@ State: fixed.
 
 **Cost.** None of its own.
 
-**Tests.** `TestAFollowerCallsNoWebhookAndAForcedFailbackResets` for the history. The upgrade was checked only with that independent test's script.
+**Tests.** `TestAFollowerCallsNoWebhookAndAForcedFailbackResets` for the history, and `TestFinalizingResetsNothingInARegionThatWasOncePromoted` for the upgrade.

@@ -10,4 +10,4 @@ State: fixed.
 
 **Cost.** Until then it also has their faults: see [the replay](regions-follower-replays-webhook-history.md).
 
-**Tests.** None of its own, as it takes two regions of the previous release. It was checked with that independent test's script.
+**Tests.** `TestASwitchDuringAnUpgradeDropsNoCallOfTheClustersWebhook`, which showed that [finalizing still dropped them](unsent-finalize-drops-cluster-calls.md).

@@ -56,6 +56,19 @@ func (r *Region) goesOnCalling(s *standing) bool {
 	return !s.leads() && s.Yielded != 0 && r.control.Level() < protocol.ProofsLevel
 }
 
+// CheckFinalize fails while this region has such calls left to make. Once finalized it would make no more, and its successor knows nothing of them.
+func (r *Region) CheckFinalize(ctx context.Context) error {
+	if !r.goesOnCalling(r.standing.Load()) || r.Hooks.Get().PostReceive == nil {
+		return nil
+	}
+	owed, err := r.Hooks.IsOwed(ctx)
+	if owed {
+		return conflict("the cluster's post-receive webhook has yet to take calls from this region's time as the primary. " +
+			"Run this again once it has, or turn it off to give them up")
+	}
+	return err
+}
+
 func (r *Region) answerBacklog(ctx context.Context, answer *regionpb.Backlog) (_ *regionpb.Backlog, err error) {
 	answer.GoesOn = r.goesOnCalling(r.standing.Load())
 	answer.Checkpoint, err = r.Hooks.Backlog(ctx)

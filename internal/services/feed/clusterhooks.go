@@ -103,6 +103,12 @@ func (c *ClusterHooks) Backlog(ctx context.Context) (string, error) {
 	}
 }
 
+// IsOwed reports whether there is any such backlog.
+func (c *ClusterHooks) IsOwed(ctx context.Context) (bool, error) {
+	backlog, err := c.Backlog(ctx)
+	return len(parseCheckpoint(backlog).lags) > 0, err
+}
+
 // TakeOver has the post-receive webhook hear of a backlog, which may be empty, and of what follows.
 // Idle must fail if this region may have taken a write since it became a follower, as the webhook would miss that.
 func (c *ClusterHooks) TakeOver(ctx context.Context, backlog string, idle func() error) error {
