@@ -15,7 +15,7 @@ Full disks report no such run, so they still end a push soon. A push that change
 **Its siblings,** found by reading:
 
 - A new coordinator that was running an adopted entry did not answer resolves, so the push was unknown after five seconds. It now says that it is at work.
-- A push of many references has minutes to be recorded, but was given up after five seconds without news. A replica makes no promise while it records, so a failover then is such a silence. It is now sought until its deadline, while a majority is well.
+- A push of many references has minutes to be recorded, but was given up after five seconds without news. A replica makes no promise while it records, so a failover then is such a silence. It is now sought for 30 s while a majority is well. We first allowed all of its deadline, and the independent test of the core found that a push beside nodes that wait after a restart then took 102 s to fail.
 - Every unknown outcome said that the quorum was lost, even for a long queue or a follower's broken link. It now says that the replicas have not confirmed the push.
 
 **Runs.** Beside 16 busy loops on two cores, two of three such fast-forwards met one change of coordinator, and none met two. With six pauses of a second, of one node at a time, the old build refused the push and the new one accepted it after 91 s.

@@ -57,9 +57,10 @@ func TestAPushThatCoordinatorsKeepDroppingEndsWithItsTrueCause(t *testing.T) {
 }
 
 // A replica promises nothing to a new coordinator while it records an entry, and shows none before it has published it.
-func TestALargePushIsSoughtUntilItsDeadlineWhileAMajorityIsWell(t *testing.T) {
+// But nodes that seem well may also lack a quorum.
+func TestALargePushIsSoughtForHalfAMinuteWhileAMajorityIsWell(t *testing.T) {
 	push := &pb.Push{Updates: make([]*pb.Update, 100_000)}
-	for down, want := range map[bool]time.Duration{false: protocol.TimeoutOf(push), true: resolveTimeout} {
+	for down, want := range map[bool]time.Duration{false: resolveTimeout + queueGrace, true: resolveTimeout} {
 		s := newStage(1)
 		s.group(0).note(&pb.Epoch{Version: 1, Node: "a"})
 		s.located.put(s.now, "r", knownPosition{position: 1})

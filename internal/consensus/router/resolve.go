@@ -32,11 +32,9 @@ func (s *submission) resolve() {
 		return
 	}
 	s.push.noteLate()
-	// Sound replicas may take all of a large push's time to record and publish it, and can tell nothing meanwhile.
-	if soonest := s.client.now().Add(resolveTimeout); soonest.Before(s.push.deadline) && !s.client.isUnwell(s.push.group.id) {
-		s.giveUpAt = soonest
-	}
-	excused := s.client.isQueued(s.push.group.id) || s.push.group.awaitsFailover() || s.client.awaitsDoubling()
+	// Sound replicas take long to record and publish a large push, and can tell nothing meanwhile.
+	inTime := s.client.now().Before(s.push.deadline) && !s.client.isUnwell(s.push.group.id)
+	excused := inTime || s.client.isQueued(s.push.group.id) || s.push.group.awaitsFailover() || s.client.awaitsDoubling()
 	if overdue := s.client.now().Sub(s.giveUpAt); overdue > queueGrace || overdue > 0 && !excused {
 		s.unknown(noQuorum("the replicas stopped answering while the push was in flight"))
 		return
