@@ -40,4 +40,6 @@ A repository has one entry in flight, so small pushes wait while the large entry
 No step is over a fifth of that: the digest, two encodings of the entry, the new leaves, the old values, and the old tags each pass over all the updates.
 The entry could leave out the updates for replicas that have voted, and the run could prepare the leaves. Together they might halve the wait, for a new message and a second way to publish.
 
+The limit of 250,000 updates bounds the wait. At that limit, with landing on and a load of 140 on 32 cores, the slowest small push took 1.6 s beside the creation of branches, and 9.3 s beside their deletion. None failed.
+
 The simulator has only a few references, so it never makes such a push. `TestTurnComesWhenNoEarlierPushConflicts` holds the order against a naive twin instead.

@@ -70,10 +70,11 @@ func gitFetch(x *twins) operation {
 }
 
 func gitDeepen(x *twins, args []string) operation {
-	deepen := fmt.Sprint("--deepen=", x.depth())
+	more := x.depth()
+	deepen := fmt.Sprint("--deepen=", more)
 	return operation{fmt.Sprint(args, deepen), func(s *stage, repo *gittest.Repo) error {
 		flag, depth := deepen, 0
-		if s == x.servers[0] && s.deepensFromEachShallowCommit() {
+		if s == x.servers[0] && more != math.MaxInt32 && s.deepensFromEachShallowCommit() { // To every Git the greatest means --unshallow.
 			flag = s.absolute(deepen, x.author, repo, "main")
 		}
 		if _, err := fmt.Sscanf(flag, "--depth=%d", &depth); err == nil {
