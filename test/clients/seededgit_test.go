@@ -40,7 +40,11 @@ func (x *twins) boundary() []string {
 func gitClone(x *twins) operation {
 	args := append([]string{"clone", "--template=", "--no-checkout", oneOf(x.Rand, "--single-branch", "--no-single-branch", "--no-tags")}, x.boundary()...)
 	if x.partial = x.IntN(3) == 0; x.partial {
-		args = append(args, "--filter="+oneOf(x.Rand, extremeFilters...))
+		filter := oneOf(x.Rand, extremeFilters...)
+		if filter == "object:type=commit" && strings.Contains(x.author.Git("for-each-ref", "--format=%(objecttype) %(type)"), "tree") {
+			filter = "blob:none" // Stock Git leaves out a tree that a tag names, and its clone is then broken.
+		}
+		args = append(args, "--filter="+filter)
 	}
 	return operation{fmt.Sprint(args), func(s *stage, repo *gittest.Repo) error {
 		_, err := repo.Try(nil, append(slices.Clip(args), s.url, ".")...)
