@@ -1,18 +1,17 @@
-# A commit deep in a deleted branch could land again if dates were wrong
+# A commit deep in a deleted branch can land again if dates are wrong
 
-State: fixed for deletes from level 10. An earlier delete's record has nothing from which to tell.
+State: open.
 
 **Found by** the work on [the cost of deletes](landing3-each-delete-reads-16384-commits.md).
 
-**How it showed.** A branch other than the default one, `main` and `master` was deleted, and made anew without a commit that lay beyond its nearest 256. That commit landed if it was dated after the last commits that built on it.
+**How it shows.** A branch other than the default one, `main` and `master` is deleted, and made anew without a commit that lay beyond its nearest 256. That commit lands if it is dated after the last commits that built on it, and brings no refused commit with it. Earlier releases do so beyond 33.
 
-**Cause.** The delete took the commits that it did not read to be no newer than those that it did.
+**Why it stays.** Only the whole history tells its greatest date. To read it makes every delete slow, and to assume the present refuses new work.
 
-**What failed before.** To read the whole history made every delete slow, and to assume the present refused new work.
+**An attempt that was undone.** In `e1a5894f` a delete took eight ranges that covered the dates of its whole history, from a cache in memory. That kept the commits off, but the independent test of storage found two worse bugs:
+- With 700,000 commits, the first delete after a start took 70 to 95 s on a busy machine. A replica that had restarted replayed it with every later entry waiting, so the loss of another node stopped all pushes for half a minute.
+- Ten commits dated 2000 above one from the future made a range cover the present. The new branch then refused every landing.
 
-**Fix.** `graph.Dating` gives eight ranges that cover the dates of a commit's whole history. They follow from its id, so a replica caches them, at every 64th generation, and all vote alike.
+Another attempt should store the ranges with the landing index, defer a delete until a majority has them, and have a replica that missed the vote take the majority's record.
 
-**Cost.** With landing on, the first delete after a node starts reads the whole history: twice, beyond 32,768 commits. Other deletes in that repository wait for it.
-A replica never does that while an entry of one round is in flight. It refuses the entry, which costs an epoch, and the push takes two rounds. The cache takes an eighth of the memory for branches' histories.
-
-**Tests.** `TestADeleteOfAnotherBranchTrustsNoDates`, `TestACommitFromTheFutureDeepInADeletedBranchStaysOff` and `TestADeleteThatMayBeDeferredReadsNoLongHistory`.
+**Tests.** `TestADeleteOfAnotherBranchTrustsNoDates` and `TestACommitFromTheFutureDeepInADeletedBranchStaysOff` are expected to fail.

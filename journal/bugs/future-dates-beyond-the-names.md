@@ -9,12 +9,12 @@ And once a branch had over 16,384 such names, every landing on it was too old to
 
 **Cause.** A record had one date for all that it did not name. Version 9 left future commits out of that date, and relied on the first of their run staying off.
 
-**Fix.** A record accounts for every commit that is taken off: by its name, or by the date that was read from it. Dates in the future go into ranges, which say nothing of the present.
+**Fix.** A record accounts for every commit that is taken off, but for [those that a delete does not read](delete-trusts-dates-of-deep-commits.md): by its name, or by the date that was read from it. Dates in the future go into ranges, which say nothing of the present.
 A landing of a commit with such a date follows its parents through those ranges, and is refused if it meets one that was forced off, or has read 10,000. The refusal says that the branch cannot tell.
 
 **Not taken.** A rule with no dates at all needs every name, or the commits themselves. A delete takes off a whole history, so the names have no bound.
 A prune destroys the commits, which is just when the record matters, and replicas differ in which unreachable ones they hold, so no vote can walk from a former tip.
-A date is a part of its commit, so "none of them has this date" is a proof, however wrong the clock. A date can therefore still get an innocent commit refused, but never lets one back.
+A date is a part of its commit, so "none of them has this date" is a proof, however wrong the clock. A date that has been read can therefore still get an innocent commit refused, but never lets one back.
 
 **A wrong guess.** The first version took every commit that a landing had traced for clear. A doubt about a commit that the branch reaches does not end the landing, so that let some back. The random test found it.
 

@@ -24,8 +24,6 @@ const (
 // What it holds follows from the commits' ids, so it is never out of date.
 type Cache struct {
 	lines *cache.Cache[string, cached]
-	// dates is for Dating.
-	dates *cache.Cache[git.ID, dated]
 	// keptCommits bounds one line between its uses, so that it always fits.
 	keptCommits int
 }
@@ -41,8 +39,7 @@ func NewCache() *Cache {
 	bytes := memory.Ancestry.Bytes()
 	return &Cache{
 		keptCommits: min(MaxLineCommits, int(bytes/2/commitBytes)),
-		dates:       cache.New(cache.Options[git.ID, dated]{Bytes: bytes / 8, Size: func(git.ID, dated) int64 { return datedBytes }}),
-		lines: cache.New(cache.Options[string, cached]{Bytes: bytes - bytes/8, Size: func(branch string, c cached) int64 {
+		lines: cache.New(cache.Options[string, cached]{Bytes: bytes, Size: func(branch string, c cached) int64 {
 			return int64(len(branch) + (c.commits+4)*commitBytes)
 		}}),
 	}

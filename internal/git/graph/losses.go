@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// nearCommits is how much of its history the delete of a branch can name, unless it reads all.
+	// nearCommits is how much of its history the delete of a branch reads, unless it reads all.
 	nearCommits = 256
 	// maxSeparateReads is how many commits are read for one move after another. All the history of the other moves is then read, once.
 	maxSeparateReads = 1 << 17
@@ -22,6 +22,8 @@ const (
 	visitsPerRead = 128
 	// passMoves is how many moves one pass over the commits serves. Each has a bit.
 	passMoves = 64
+	// dateRanges bounds each set of dates in a Loss.
+	dateRanges = 8
 )
 
 // Move takes a branch from one stored commit to another, or deletes it if To is zero.
@@ -31,13 +33,14 @@ type Move struct {
 	Past, Future int
 	// Whole has a delete read all of its history.
 	Whole bool
-	// Sample is how many commits below From a delete reads in any case. Version 9 takes those that it does not read to be no newer than these.
+	// Sample is how many commits below From a delete reads in any case. Those that it does not read are taken to be no newer than any of these.
 	Sample int
 }
 
 // Loss is what a move takes off its branch. Where dates are wrong it may have some commits that stay.
 //
 // It accounts for every commit that is taken off, as a pb.Rewinds does.
+// For the commits that a delete does not read, that rests on their dates: see Move.Sample.
 type Loss struct {
 	Listed               []git.ID
 	WholeFrom            int64
@@ -48,10 +51,8 @@ type Loss struct {
 
 // Losses returns the loss of each move, which is nil for a fast-forward. Now is in seconds.
 // It reads the history a few times at most, however many moves there are.
-//
-// Dating is nil under version 9 of the rules, which guesses at the dates of unread commits and has no ranges of dates.
-func Losses(source git.Source, dating *Dating, moves []Move, now int64) ([]*Loss, error) {
-	g := subgraph{source: source, dating: dating, now: now, places: map[git.ID]int32{}, unreadDates: map[Move]int64{}}
+func Losses(source git.Source, moves []Move, now int64, rulesVersion uint32) ([]*Loss, error) {
+	g := subgraph{source: source, now: now, places: map[git.ID]int32{}, unreadDates: map[Move]int64{}}
 	var forced []int
 	for i, m := range moves {
 		if forward, err := g.readMove(m); err != nil {
@@ -71,10 +72,10 @@ func Losses(source git.Source, dating *Dating, moves []Move, now int64) ([]*Loss
 			p.moves = append(p.moves, moves[i])
 		}
 		p.mark(childrenFirst)
-		if dating == nil {
+		if rulesVersion < protocol.TenthLevel {
 			p.collectVersion9(newestFirst)
-		} else if err := p.collect(newestFirst); err != nil {
-			return nil, err
+		} else {
+			p.collect(newestFirst)
 		}
 		for bit, loss := range p.losses {
 			losses[batch[bit]] = loss
@@ -94,7 +95,6 @@ func isParent(source git.Source, parent, child git.ID) (bool, error) {
 // subgraph is the commits that have been read, and their parents.
 type subgraph struct {
 	source   git.Source
-	dating   *Dating
 	places   map[git.ID]int32
 	vertices []vertex
 	now      int64
@@ -188,12 +188,6 @@ func (g *subgraph) readDelete(m Move) error {
 	if m.Whole || oldest > g.now { // A date in the future cannot stand for the rest.
 		g.unread = append(g.unread, m.From)
 		return nil
-	}
-	if g.dating != nil { // More are read only to name those from the future.
-		dates, err := g.dating.Of(m.From)
-		if _, future := dates.Split(g.now); len(future) == 0 {
-			return err
-		}
 	}
 	g.unreadDates[m] = oldest
 	return g.readAncestors(from, nearCommits)
@@ -363,26 +357,16 @@ func (p *pass) share(s *sharedDates, moves uint64, dates protocol.Dates) {
 
 // collect lists the newest commits of each loss, and notes the dates of the rest. New commits will have the dates that are yet to come.
 // So it also lists the lowest of each run of commits from the future, without which the others cannot come back.
-func (p *pass) collect(newestFirst []int32) error {
+func (p *pass) collect(newestFirst []int32) {
 	past, future := newQuotas()
 	lowest := future
 	var unnamed, descendants sharedDates
-	var dated uint64
+	var dated, unread uint64
 	for _, place := range newestFirst {
 		switch v := &p.graph.vertices[place]; {
 		case v.lost() == 0:
 		case !v.read:
-			dates, err := p.graph.dating.Of(v.id)
-			if err != nil {
-				return err
-			}
-			before, after := dates.Split(p.graph.now)
-			if len(before) > 0 {
-				p.doubt(v.lost(), before[len(before)-1])
-			}
-			if len(after) > 0 {
-				p.share(&unnamed, v.lost(), after)
-			}
+			unread |= v.lost()
 		case v.time <= p.graph.now:
 			unlisted := p.list(v, v.lost(), &past)
 			p.doubt(unlisted&^dated, v.time)
@@ -397,7 +381,7 @@ func (p *pass) collect(newestFirst []int32) error {
 	}
 	p.each(unnamed.moves, func(_ int, loss *Loss) { loss.Unnamed, loss.Partial = unnamed.dates, true })
 	p.each(descendants.moves, func(_ int, loss *Loss) { loss.Descendants, loss.Partial = descendants.dates, true })
-	return nil
+	p.doubtUnread(unread)
 }
 
 // collectVersion9 must not change, as stored entries may name that version.
@@ -420,8 +404,12 @@ func (p *pass) collectVersion9(newestFirst []int32) {
 		p.doubt(byDate&^dated, p.graph.vertices[place].time)
 		dated |= byDate
 	}
-	p.each(unread, func(bit int, _ *Loss) { p.doubt(1<<bit, p.graph.unreadDates[p.moves[bit]]) })
+	p.doubtUnread(unread)
 	p.each(partial, func(_ int, loss *Loss) { loss.Partial = true })
+}
+
+func (p *pass) doubtUnread(moves uint64) {
+	p.each(moves, func(bit int, _ *Loss) { p.doubt(1<<bit, p.graph.unreadDates[p.moves[bit]]) })
 }
 
 // doubt has the losses of some moves cover every date up to one.

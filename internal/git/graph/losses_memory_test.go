@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
+	"quorate/internal/protocol"
 	"quorate/internal/tools/knownissue"
 )
 
@@ -33,7 +34,7 @@ func TestAForcedPushHoldsLittleOfWhatItTakesOff(t *testing.T) {
 			most = max(most, heap()-before)
 		}
 	}
-	_, err := graph.Losses(source, nil, []graph.Move{{From: tip, To: root, Past: 10, Future: 10}}, 2*commits)
+	_, err := graph.Losses(source, []graph.Move{{From: tip, To: root, Past: 10, Future: 10}}, 2*commits, protocol.RulesVersion)
 	require.NoError(t, err)
 	if most > 50*commits {
 		err = fmt.Errorf("it holds %d bytes for each commit", most/commits)

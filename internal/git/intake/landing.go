@@ -99,7 +99,7 @@ func (c *Checked) Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds, c
 
 // Rewind returns, for each move, its branch's rewinds with the commits that it takes off, or nil if it takes none.
 func (c *Checked) Rewind(moves []protocol.Move) ([]*pb.Rewinds, error) {
-	return land.Rewind(&graph.Dating{Source: &c.all, Cache: c.repo.Graph, Repo: c.repo.Name, MayDefer: c.repo.MayDefer}, c.push, moves)
+	return land.Rewind(&c.all, c.push, moves)
 }
 
 // Shrinks reports whether the push takes far more out of its references' history than it puts in.

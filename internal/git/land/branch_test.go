@@ -151,14 +151,9 @@ func (b *branch) pushAt(now int64, name string, to git.ID, others ...*pb.Update)
 	}
 	moves[0].Rewinds = b.rewinds
 	source := &readCounter{Source: &b.store.Source}
-	rewinds, err := land.Rewind(&graph.Dating{Source: source, Cache: b.graph}, push, moves)
+	rewinds, err := land.Rewind(source, push, moves)
 	require.NoError(b.t, err)
 	b.reads = source.reads
-	if to.IsZero() {
-		cold, err := land.Rewind(&graph.Dating{Source: source}, push, moves)
-		require.NoError(b.t, err)
-		require.True(b.t, slices.EqualFunc(cold, rewinds, (*pb.Rewinds).EqualVT), "a replica with nothing cached votes alike")
-	}
 	b.rewinds = cmp.Or(rewinds[0], b.rewinds)
 	b.tip = to
 	return to

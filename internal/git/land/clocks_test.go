@@ -10,7 +10,6 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/git/graph"
 	"quorate/internal/git/land"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -36,12 +35,12 @@ func TestWhateverTheClocksSayNoCommitThatWasForcedOffLands(t *testing.T) {
 				all = append(all, b.add(gittest.Commit(tree, clock+i, "more", parents...)))
 			}
 			kept := random.IntN(100)
-			move := protocol.Move{Update: &pb.Update{Old: all[400].Bytes()}, Past: 1 + random.IntN(8), Future: 1 + random.IntN(8), Sample: 32}
+			move := protocol.Move{Update: &pb.Update{Old: all[400].Bytes()}, Past: 1 + random.IntN(8), Future: 1 + random.IntN(8), Sample: 32, Whole: true}
 			if seed%3 == 0 {
 				move.New = all[kept].Bytes()
 			}
 			push := &pb.Push{TimeMs: (landingTime - random.Int64N(1000)) * 1000, Rules: b.rules()}
-			rewinds, err := land.Rewind(&graph.Dating{Source: b.store}, push, []protocol.Move{move})
+			rewinds, err := land.Rewind(b.store, push, []protocol.Move{move})
 			require.NoError(t, err)
 			b.rewinds = rewinds[0]
 			require.True(t, protocol.AreValidRewinds(b.rewinds))
@@ -51,26 +50,4 @@ func TestWhateverTheClocksSayNoCommitThatWasForcedOffLands(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestADeleteThatMayBeDeferredReadsNoLongHistory(t *testing.T) {
-	t.Parallel()
-	b, _ := diverged(t)
-	deep := b.bury(b.tip, 1, func(int) int { return future })
-	middle := b.bury(deep, 20_000, onTime)
-	top := b.bury(middle, 20_000, onTime)
-	source := &readCounter{Source: b.store}
-	of := func(id git.ID, mayDefer bool) (protocol.Dates, error) {
-		source.reads = 0
-		return (&graph.Dating{Source: source, Cache: b.graph, MayDefer: mayDefer}).Of(id)
-	}
-	_, err := of(top, true)
-	require.ErrorIs(t, err, git.ErrUnindexed)
-	require.Less(t, source.reads, 5000)
-	dates, err := of(top, false)
-	require.NoError(t, err)
-	require.True(t, dates.Has(future) && dates.Has(b.header(middle).Time()) && !dates.Has(landingTime), dates)
-	_, err = of(middle, true)
-	require.NoError(t, err)
-	require.Less(t, source.reads, 100)
 }

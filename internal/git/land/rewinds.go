@@ -12,9 +12,8 @@ import (
 func rewindID(id git.ID) uint64 { return binary.BigEndian.Uint64(id.Bytes()) }
 
 // Rewind returns, for each of a push's moves, its branch's rewinds with what it takes off, or nil if that is nothing.
-func Rewind(dating *graph.Dating, push *pb.Push, moves []protocol.Move) ([]*pb.Rewinds, error) {
-	source := dating.Source
-	losses, err := lossesOf(dating, push, moves)
+func Rewind(source git.Source, push *pb.Push, moves []protocol.Move) ([]*pb.Rewinds, error) {
+	losses, err := lossesOf(source, push, moves)
 	if err != nil {
 		return nil, err
 	}
@@ -41,20 +40,17 @@ func Rewind(dating *graph.Dating, push *pb.Push, moves []protocol.Move) ([]*pb.R
 	return all, nil
 }
 
-func lossesOf(dating *graph.Dating, push *pb.Push, moves []protocol.Move) (losses []*graph.Loss, err error) {
+func lossesOf(source git.Source, push *pb.Push, moves []protocol.Move) (losses []*graph.Loss, err error) {
 	asked := make([]graph.Move, len(moves))
 	for i, m := range moves {
 		asked[i] = graph.Move{From: git.IDOf(m.Old), To: git.IDOf(m.New), Past: m.Past, Future: m.Future, Whole: m.Whole, Sample: m.Sample}
 	}
-	switch version := push.Rules.GetVersion(); {
-	case version >= protocol.TenthLevel:
-		return graph.Losses(dating.Source, dating, asked, push.TimeMs/1000)
-	case version == protocol.ProofsLevel:
-		return graph.Losses(dating.Source, nil, asked, push.TimeMs/1000)
+	if version := push.Rules.GetVersion(); version >= protocol.ProofsLevel {
+		return graph.Losses(source, asked, push.TimeMs/1000, version)
 	}
 	losses = make([]*graph.Loss, len(moves))
 	for i := 0; i < len(moves) && err == nil; i++ {
-		losses[i], err = lossVersion8(dating.Source, asked[i])
+		losses[i], err = lossVersion8(source, asked[i])
 	}
 	return losses, err
 }
