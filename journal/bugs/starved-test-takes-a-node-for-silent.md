@@ -12,6 +12,7 @@ CI's log does not name the lost attempt's error, so this rests on the equal symp
 **Wrong guesses.** The half second that a replica gets to take up a read: these tests allow a minute. A race between Git's end and its deadline: no loop showed one.
 
 **Fix.** In the tests of services, only a node that the test has cut off is pinged. That covers every test which counts attempts or expects one replica's answer.
+`TestASoundNodeAnswersPingsBesideAStreamThatNobodyReads` checks the real pings instead.
 
 **Afterwards** the loop passed with stops of 0.3 and 0.7 s. With 1.1 s one read took over 50 s and still lost an attempt, presumably to gRPC's keep-alive of 15 s.
 

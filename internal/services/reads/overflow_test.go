@@ -65,6 +65,17 @@ func (s *stalledStream) Send(chunk *streamspb.Chunk) error {
 	return s.ctx.Err()
 }
 
+// keptStream keeps a pack's key and then its bytes.
+type keptStream struct {
+	packStream
+	data []byte
+}
+
+func (s *keptStream) Send(chunk *streamspb.Chunk) error {
+	s.data = append(s.data, chunk.Data...)
+	return nil
+}
+
 // waitedOn tells when something first waits for a context, once it is armed.
 type waitedOn struct {
 	context.Context
@@ -101,6 +112,9 @@ func TestAStalledCloneHoldsUpNoEqualOneWhenTheNodesCacheIsFull(t *testing.T) {
 	stalling.Go(func() { _ = service.Pack(&stalledStream{packStream{ctx: ctx, request: request, afterKey: func() {}}}) })
 	<-begun.Done()
 	var asked atomic.Bool
-	require.NoError(t, service.Pack(&packStream{ctx: waitedOn{ctx, &asked, join}, request: request, afterKey: func() { asked.Store(true) }}))
+	second := &keptStream{packStream: packStream{ctx: waitedOn{ctx, &asked, join}, request: request, afterKey: func() { asked.Store(true) }}}
+	require.NoError(t, service.Pack(second))
 	require.NoError(t, ctx.Err())
+	require.Greater(t, len(second.data), 1<<20)
+	c.Work.Pipe(second.data[len(spool.Key{}):], "unpack-objects", "-n")
 }
