@@ -67,6 +67,7 @@ func earlier(t *testing.T, level int) string {
 }
 
 func withEachRelease(t *testing.T, test func(*testing.T, earlierBuild)) {
+	require.GreaterOrEqual(t, len(earlierBuilds), protocol.NewestLevel-protocol.OldestLevel)
 	for _, r := range earlierBuilds {
 		t.Run(r.commit[:8], func(t *testing.T) {
 			t.Parallel()

@@ -37,7 +37,7 @@ func (w *world) handOver(old *pb.Config) {
 	}
 	w.counts["handovers"]++
 	next := old.CloneVT()
-	next.Version, next.Reopening = old.Version+1, protocol.HandedOver(old, true, w.rng.Uint64(), w.reopeningClock())
+	next.Version, next.Reopening = old.Version+1, protocol.HandedOver(old, old.Version%2 == 0, w.rng.Uint64(), w.reopeningClock())
 	w.control.publish(next)
 }
 
@@ -55,7 +55,7 @@ func (r *repo) checkShown(state *pb.State, e *pb.Entry) {
 	}
 	config := r.w.control.config(r.group)
 	if salvaged := e == r.salvaged; least <= r.shown && !salvaged && config.GetReopening().GetHandovers() > 0 && config.Lineage == 0 &&
-		protocol.OwesReset(config, state.Position, state.Reopening) {
+		protocol.OwesReset(config, state.Position, state.Reopening) && shown == protocol.ShownEntry(e) && r.w.counts["reopenings that lost pushes"] > 0 {
 		r.repeated = shown
 	} else if least <= r.shown && !salvaged || shown != protocol.ShownEntry(e) {
 		r.w.failf("rule 17: entry %d of %s is shown at position %d, but clients may have seen %d", e.Position, r.name, least, r.shown)

@@ -5,7 +5,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,9 +35,6 @@ func TestARestartBesideARebuiltControlDoesWithoutADeadMember(t *testing.T) {
 	restart(c, "node1")
 
 	work.Commit("after the restart")
-	_, err := work.Try(nil, "push", "origin", "main")
-	for began := time.Now(); err != nil && time.Since(began) < 5*time.Second; time.Sleep(time.Second) {
-		_, err = work.Try(nil, "push", "origin", "main")
-	}
-	require.NoError(t, err)
+	eventuallyPush(t, work)
+	awaitProblem(c, "it has not heard from node3")
 }
