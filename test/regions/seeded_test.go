@@ -2,27 +2,22 @@ package regions_test
 
 import (
 	"context"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"net/http"
 	"net/http/httptest"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
-	"quorate/internal/base/wake"
-	"quorate/internal/services/feed"
-	"quorate/internal/tools/client"
 	"quorate/internal/tools/relay"
 	"quorate/test/harness"
 )
@@ -32,166 +27,25 @@ var (
 	rounds = flag.Int("rounds", 1, "how often that test takes each kind of step")
 )
 
-// branch is one write of a ledger's. Each makes a branch of its own.
-type branch struct{ repo, ref string }
-
-// ledger has what clients were told at all regions.
-type ledger struct {
-	apis []*client.Client
-
-	mu sync.Mutex
-	// acknowledged has each write's region, and rescued those writes that were then found in an unsent fork.
-	acknowledged map[branch]int
-	rescued      map[branch]bool
-	// missed has the writes that a later read did not show, and that read's region.
-	missed map[branch]int
-	// deposed counts up as another region's forced promotion begins and as it ends. Reads in between may be the old primary's.
-	deposed [3]int
-}
-
-var ledgerRepos = []string{"one", "two", "three"}
-
-func branchesOf(ctx context.Context, api *client.Client, stored, repo string, into map[branch]bool) error {
-	refs, err := client.Collect(api.Refs(ctx, stored, ""))
-	for _, ref := range refs {
-		into[branch{repo, ref.Ref}] = true
-	}
-	return err
-}
-
-// drive writes and reads at one region until ctx ends.
-func (l *ledger) drive(ctx context.Context, region int) {
-	for i := 0; wake.After(ctx, 50*time.Millisecond) == nil; i++ {
-		b := branch{ledgerRepos[i%len(ledgerRepos)], fmt.Sprint("refs/heads/w", region, "-", i)}
-		_, err := l.apis[region].CreateCommit(ctx, b.repo, types.CommitRequest{
-			Branch: strings.TrimPrefix(b.ref, "refs/heads/"), Old: new(strings.Repeat("0", 40)), Orphan: true,
-			Message: b.ref, Changes: []types.Change{{Path: "file", Content: &b.ref}},
-		})
-		l.mu.Lock()
-		if err == nil {
-			l.acknowledged[b] = region
-		}
-		owed, deposed := maps.Clone(l.acknowledged), l.deposed[region]
-		l.mu.Unlock()
-
-		shown := map[branch]bool{}
-		err = branchesOf(ctx, l.apis[region], b.repo, b.repo, shown)
-		l.mu.Lock()
-		for earlier := range owed {
-			if err == nil && earlier.repo == b.repo && !shown[earlier] && deposed%2 == 0 && deposed == l.deposed[region] {
-				l.missed[earlier] = region
-			}
-		}
-		l.mu.Unlock()
-	}
-}
-
-// owed returns the acknowledged writes that have not been rescued.
-func (l *ledger) owed() map[branch]int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	owed := maps.Clone(l.acknowledged)
-	maps.DeleteFunc(owed, func(b branch, _ int) bool { return l.rescued[b] })
-	return owed
-}
-
-// awaitWrites waits until each of some regions has acknowledged two more. The second began after the call.
-func (l *ledger) awaitWrites(t *testing.T, regions ...int) {
-	before := l.owed()
+// reopen gives a small cluster's node, which is down, another disk. Its groups go on from what that has.
+func reopen(t *testing.T, c *harness.Cluster, disk string) {
+	data := filepath.Join(c.Dir, "node1")
+	require.NoError(t, exec.Command("sh", "-ec", `find "$1" -mindepth 1 -delete; cp -a --sparse=always "$0/." "$1"`, disk, data).Run())
+	c.Start("node1")
 	harness.Eventually(t, func() error {
-		var more [3]int
-		for b, region := range l.owed() {
-			if _, had := before[b]; !had {
-				more[region]++
-			}
+		shown, err := c.API.ReopenGroups(t.Context(), types.ReopenRequest{})
+		if err == nil && len(shown.Closed) > 0 {
+			shown, err = c.API.ReopenGroups(t.Context(), types.ReopenRequest{AcceptLoss: true, Listing: shown.Listing, Others: types.Discard})
 		}
-		if i := slices.IndexFunc(regions, func(region int) bool { return more[region] < 2 }); i >= 0 {
-			return fmt.Errorf("region %d takes no writes", regions[i])
+		if err == nil && (!shown.Done || len(shown.Closed) == 0) {
+			err = fmt.Errorf("nothing is reopened: %+v", shown)
 		}
-		return nil
+		return err
 	})
 }
 
-// lacking returns the owed writes that a region does not show.
-func (l *ledger) lacking(t *testing.T, region int) []branch {
-	owed, shown := slices.Collect(maps.Keys(l.owed())), map[branch]bool{}
-	for _, repo := range ledgerRepos {
-		harness.Eventually(t, func() error { return branchesOf(t.Context(), l.apis[region], repo, repo, shown) })
-	}
-	return slices.DeleteFunc(owed, func(b branch) bool { return shown[b] })
-}
-
-// rescue requires that a region's unsent forks have some writes.
-func (l *ledger) rescue(t *testing.T, region int, lost []branch) {
-	list, err := l.apis[region].ListUnsent(t.Context())
-	require.NoError(t, err)
-	kept := map[branch]bool{}
-	for _, unsent := range list.Unsent {
-		require.NoError(t, branchesOf(t.Context(), l.apis[region], unsent.KeptIn, unsent.Repository, kept))
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, b := range lost {
-		require.True(t, kept[b], "%v was acknowledged, and is neither at the primary nor in an unsent fork of a healthy region", b)
-		l.rescued[b] = true
-	}
-}
-
-func (l *ledger) toggleDeposed(by int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.deposed[(by+1)%3]++
-	l.deposed[(by+2)%3]++
-}
-
-// mirror is a post-receive webhook that does as docs/events.md says.
-type mirror struct {
-	// primary is where it lists references: a region that is not being replaced by force.
-	primary atomic.Pointer[client.Client]
-
-	mu       sync.Mutex
-	handled  map[string]uint64
-	branches map[branch]bool
-}
-
-func (m *mirror) ServeHTTP(w http.ResponseWriter, call *http.Request) {
-	var d feed.Delivery
-	err := json.NewDecoder(call.Body).Decode(&d)
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if err == nil && d.LostThrough > m.handled[d.Repository] {
-		maps.DeleteFunc(m.branches, func(b branch, _ bool) bool { return b.repo == d.Repository })
-		err = branchesOf(call.Context(), m.primary.Load(), d.Repository, d.Repository, m.branches)
-	}
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	last := max(m.handled[d.Repository], d.LostThrough)
-	m.handled[d.Repository] = last
-	for _, e := range d.Events {
-		for _, u := range e.Updates {
-			if e.Position > last {
-				m.branches[branch{d.Repository, u.Ref}], m.handled[d.Repository] = true, e.Position
-			}
-		}
-	}
-}
-
-func (m *mirror) awaitTruth(t *testing.T) {
-	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		truth := map[branch]bool{}
-		for _, repo := range ledgerRepos {
-			require.NoError(c, branchesOf(t.Context(), m.primary.Load(), repo, repo, truth))
-		}
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		require.Equal(c, truth, m.branches)
-	}, harness.Timeout, 100*time.Millisecond)
-}
-
-// Only a forced switch takes a write off its branch, and that write is then in an unsent fork. No read misses any other,
-// and the cluster's webhook ends with the true references.
+// Only a purge, a forced switch or a reopening takes a write off its branch. After the last two it is in an unsent fork.
+// No read misses any other write or shows a purged one, and the cluster's webhook ends with the true references.
 func TestThreeRegionsLoseNothingThroughSeededSwitches(t *testing.T) {
 	t.Parallel()
 	first, link := start(t, small...), &relay.Link{Delay: 5 * time.Millisecond}
@@ -199,12 +53,14 @@ func TestThreeRegionsLoseNothingThroughSeededSwitches(t *testing.T) {
 	for _, repo := range ledgerRepos {
 		first.Quorate("repo", "create", repo)
 	}
-	l := &ledger{acknowledged: map[branch]int{}, rescued: map[branch]bool{}, missed: map[branch]int{}}
+	l := &ledger{
+		acknowledged: map[branch]receipt{}, rescued: map[branch]bool{}, purged: map[branch]bool{}, missed: map[branch]int{}, revived: map[branch]int{},
+	}
 	for _, c := range regions {
 		allowWebhooks(t, c)
 		l.apis = append(l.apis, c.API)
 	}
-	m := &mirror{handled: map[string]uint64{}, branches: map[branch]bool{}}
+	m := &mirror{handled: map[string]uint64{}, generations: map[string]uint64{}, branches: map[branch]bool{}}
 	m.primary.Store(first.API)
 	hook := httptest.NewServer(m)
 	defer hook.Close()
@@ -217,7 +73,29 @@ func TestThreeRegionsLoseNothingThroughSeededSwitches(t *testing.T) {
 		clients.Go(func() { l.drive(ctx, region) })
 	}
 
-	primary := 0
+	primary, random := 0, rand.New(rand.NewPCG(*seed, 0))
+	anyRepo := func() string { return ledgerRepos[random.IntN(len(ledgerRepos))] }
+	// loseDisk leaves one follower with the only copy that counts. It compares only after every name is in use again.
+	loseDisk := func(other int, replacement string) {
+		func() {
+			l.writing.Lock()
+			defer l.writing.Unlock()
+			require.Empty(t, l.lacking(t, other))
+			regions[other].Kill("gateway1")
+			regions[primary].Kill("node1")
+		}()
+		reopen(t, regions[primary], replacement)
+		for _, repo := range ledgerRepos {
+			harness.Eventually(t, func() error {
+				_, err := l.apis[primary].Create(t.Context(), repo, types.CreateRequest{})
+				return err
+			})
+		}
+		regions[other].Up()
+		lost := l.lacking(t, other)
+		require.NotEmpty(t, lost)
+		l.rescue(t, other, lost)
+	}
 	steps := map[string]func(other int){
 		"switch": func(other int) {
 			promote(t, regions[other])
@@ -230,15 +108,27 @@ func TestThreeRegionsLoseNothingThroughSeededSwitches(t *testing.T) {
 			heal := link.Hold()
 			defer heal()
 			l.awaitWrites(t, primary)
+			destroyed := l.remake(t, anyRepo(), primary) // Those of them that have crossed come back.
 			m.primary.Store(l.apis[other])
 			regions[other].Quorate("promote", "--accept-loss")
 			link.Break()
 			heal()
 			awaitStatus(t, regions[primary], "this cluster, a follower", "Healthy.")
+			l.mark(l.purged, slices.DeleteFunc(l.lacking(t, other), func(b branch) bool { return !slices.Contains(destroyed, b) }))
 			lost := l.lacking(t, other)
 			require.NotEmpty(t, lost)
 			l.rescue(t, primary, lost)
 			primary = other
+		},
+		"purge":        func(other int) { l.mark(l.purged, l.remake(t, anyRepo(), other, (other+1)%3, (other+2)%3)) },
+		"reopen empty": func(other int) { loseDisk(other, t.TempDir()) },
+		"reopen earlier": func(other int) {
+			earlier := t.TempDir()
+			regions[primary].Kill("node1")
+			require.NoError(t, exec.Command("cp", "-a", "--sparse=always", filepath.Join(regions[primary].Dir, "node1")+"/.", earlier).Run())
+			regions[primary].Up()
+			l.awaitWrites(t, 0, 1, 2)
+			loseDisk(other, earlier)
 		},
 		"restart": func(other int) {
 			link.Break()
@@ -248,14 +138,26 @@ func TestThreeRegionsLoseNothingThroughSeededSwitches(t *testing.T) {
 			regions[primary].Up()
 		},
 	}
-	random, names := rand.New(rand.NewPCG(*seed, 0)), slices.Sorted(maps.Keys(steps))
+	names := slices.Sorted(maps.Keys(steps))
 	for range *rounds {
 		for _, i := range random.Perm(len(names)) {
 			l.awaitWrites(t, 0, 1, 2)
+			l.requireTrueReads(t)
 			other := (primary + 1 + random.IntN(2)) % len(regions)
-			t.Logf("%s: the primary is region %d, and the other %d", names[i], primary, other)
+			t.Logf("%s %s: the primary is region %d, and the other %d", time.Now().Format(time.TimeOnly), names[i], primary, other)
 			steps[names[i]](other)
-			require.Empty(t, l.lacking(t, primary))
+			for region := range regions {
+				require.Empty(t, l.lacking(t, region))
+				if needless := l.rescue(t, region, nil); names[i] != "force" && !strings.HasPrefix(names[i], "reopen") {
+					require.Zero(t, needless, "region %d has unsent forks, though nothing was lost", region)
+				}
+			}
+			l.awaitWrites(t, primary) // A webhook hears of a new repository with its first push.
+			func() {
+				l.writing.Lock()
+				defer l.writing.Unlock()
+				m.awaitTruth(t)
+			}()
 		}
 	}
 	l.awaitWrites(t, 0, 1, 2)
@@ -264,8 +166,10 @@ func TestThreeRegionsLoseNothingThroughSeededSwitches(t *testing.T) {
 	for region := range regions {
 		require.Empty(t, l.lacking(t, region))
 	}
-	maps.DeleteFunc(l.missed, func(b branch, _ int) bool { return l.rescued[b] })
-	require.Empty(t, l.missed, "reads missed acknowledged writes")
+	l.requireTrueReads(t)
+	for _, c := range regions {
+		c.Quorate("verify")
+	}
 	m.awaitTruth(t)
 	t.Logf("%d writes acknowledged, %d of them in unsent forks", len(l.acknowledged), len(l.rescued))
 }
