@@ -19,6 +19,14 @@ func IsPartlyCopied(s *pb.State) bool {
 	return Follows(s) && IsUnfinished(s.Meta) && len(s.Meta.Origin.Digest) == 0
 }
 
+// IsUncrossed reports whether a state is the tombstone of a repository that a forced switch has lost whole.
+// Before level 10 it has no mark. It then stands for no entry of a primary, and has had no write but its adoption.
+func IsUncrossed(s *pb.State) bool {
+	meta := s.GetMeta()
+	origin := meta.GetOrigin()
+	return meta.GetStorageId() == 0 && (meta.GetUncrossed() || origin.GetHeldAt() != 0 && origin.Position == 0 && s.Position == origin.HeldAt+1)
+}
+
 // PrunedMs returns the time of the last prune in a repository's history, or zero. Meta.PurgedMs also counts one of this cluster's that never crossed.
 func PrunedMs(meta *pb.Meta) int64 {
 	origin := meta.GetOrigin()

@@ -2,7 +2,6 @@ package upgrade_test
 
 import (
 	"fmt"
-	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,15 +13,6 @@ import (
 
 func TestKeysFromBeforeAnUpgradeOutlastSwitches(t *testing.T) {
 	t.Parallel()
-	up := func(flags ...string) *harness.Cluster {
-		c := harness.Prepare(t)
-		args := []string{"up", "--detach", "--dir", c.Dir, fmt.Sprint("--port=", c.Port), "--nodes=1", "--replicas=1", "--gateways=1", "--controls=1", "--groups=64"}
-		out, err := exec.Command(earlier(t, protocol.RegionsLevel), append(args, flags...)...).CombinedOutput()
-		require.NoError(t, err, "%s", out)
-		c.Up() // It only reads what runs.
-		t.Cleanup(func() { c.Kill("gateway1") })
-		return c
-	}
 	insist := func(c *harness.Cluster, args ...string) {
 		harness.Eventually(t, func() error {
 			if result := c.Try(args...); result.Code != 0 {
@@ -31,8 +21,8 @@ func TestKeysFromBeforeAnUpgradeOutlastSwitches(t *testing.T) {
 			return nil
 		})
 	}
-	east := up()
-	west := up("--follow", east.Dir)
+	east := startRegion(t, earlier(t, protocol.RegionsLevel))
+	west := startRegion(t, earlier(t, protocol.RegionsLevel), "--follow", east.Dir)
 	east.Quorate("repo", "create", "app")
 	commit := func(key string) string {
 		body := fmt.Sprintf(`{"branch": %q, "old": "%040d", "orphan": true, "message": "m", "changes": [{"path": "file", "content": "text"}]}`, key, 0)

@@ -34,8 +34,7 @@ func (s *Server) describeRepo(c *call) error {
 	}
 	origin := state.Meta.Origin
 	d.InheritedThrough = origin.GetShown()
-	// Before level 10, such a tombstone had no mark. It stands for no entry of a primary, and has had no write but its adoption.
-	d.Uncrossed = d.Purged && (state.Meta.Uncrossed || origin.GetHeldAt() != 0 && origin.Position == 0 && state.Position == origin.HeldAt+1)
+	d.Uncrossed = protocol.IsUncrossed(state)
 	if ms := protocol.PrunedMs(state.Meta); ms != 0 {
 		d.Pruned = time.UnixMilli(ms).UTC()
 	}

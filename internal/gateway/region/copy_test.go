@@ -251,3 +251,13 @@ func TestAPruneThatNeverCrossedIsNoneOfTheHistorysAfterAFailback(t *testing.T) {
 	require.EqualValues(t, 10, protocol.PrunedMs(east.Meta))
 	require.True(t, attempt("west", source, "east", east, 4).owesPrune())
 }
+
+func TestAnUnmarkedTombstoneStaysUncrossedThroughSwitches(t *testing.T) {
+	lost := adoptedIn(applied(nil, &pb.Push{Meta: &pb.Meta{Generation: 2, DeletedMs: 1, Origin: &pb.Origin{Follows: true}}}), 2)
+	purged := applied(created(lost, 4), &pb.Push{Meta: &pb.Meta{Generation: 4, DeletedMs: 1, Origin: lost.Meta.Origin}})
+	for term := uint64(3); term < 6; term++ {
+		lost, purged = adoptedIn(copyAt("east", "west", lost, term-1), term), adoptedIn(copyAt("east", "west", purged, term-1), term)
+		require.True(t, protocol.IsUncrossed(lost))
+		require.False(t, protocol.IsUncrossed(purged))
+	}
+}

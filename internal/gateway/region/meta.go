@@ -20,6 +20,9 @@ func (c *copying) meta() *pb.Meta {
 	if c.owedFrom <= from.Shown {
 		origin.OwedFrom = c.owedFrom
 	}
+	if protocol.IsUncrossed(c.source.State) && !meta.Uncrossed {
+		origin.Position = 0 // Nothing else tells the copy from a purge.
+	}
 	if from.Generation == 0 { // The primary has never had the name.
 		meta = c.uncrossed(local.GetGeneration(), cmp.Or(local.GetDeletedMs(), time.Now().UnixMilli()))
 		origin = &pb.Origin{Follows: true, Term: origin.Term}
