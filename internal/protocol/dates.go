@@ -64,12 +64,3 @@ func (d Dates) Widen(ranges int, present int64) Dates {
 	}
 	return d
 }
-
-// Split returns the dates up to now, and the later ones.
-func (d Dates) Split(now int64) (past, future Dates) {
-	i, _ := slices.BinarySearch(d, now+1)
-	if i%2 == 0 {
-		return d[:i:i], d[i:]
-	}
-	return append(d[:i:i], now), append(Dates{now + 1}, d[i:]...)
-}
