@@ -186,26 +186,31 @@ func (c randomClient) play(t *testing.T, f *forge, seed uint64) {
 	}
 	x.publish()
 	x.clone(c)
-	succeeded := 0
+	acts, succeeded := []func(randomClient, func(*writer, string)) bool{x.fetch, x.push}, [2]bool{}
+	small := func(w *writer, branch string) { w.edits(branch, 1+w.IntN(5)) }
 	for step := range *stepCount {
-		act, bulk := oneOf(x.Rand, x.fetch, x.fetch, x.fetch, x.push), func(w *writer, branch string) { w.edits(branch, 1+w.IntN(5)) }
+		act, bulk := oneOf(x.Rand, 0, 0, 0, 1), small
 		if step == 1 { // The first seeds take each threshold in turn.
-			act, bulk = x.fetch, bulks[seed%uint64(len(bulks))]
+			act, bulk = 0, bulks[seed%uint64(len(bulks))]
 		} else if x.IntN(5) == 0 {
 			bulk = oneOf(x.Rand, bulks[1:]...)
 		}
 		if x.IntN(12) == 0 { // That repacks it.
 			f.For(t).Quorate("repo", "prune", ours.name, "--yes")
 		}
-		done := act(c, bulk)
-		if done {
-			succeeded++
-		}
+		done := acts[act](c, bulk)
+		succeeded[act] = succeeded[act] || done
 		if !done || x.IntN(5) == 0 { // What a failure leaves behind depends on when the client heard of it.
 			x.clone(c)
 		}
 	}
-	require.Positive(t, succeeded)
+	for act, name := range []string{"fetch", "push"} { // A client that always fails does so alike at both servers.
+		for tries := 0; !succeeded[act]; tries++ {
+			require.Less(t, tries, 10, "no %s succeeds", name)
+			x.clone(c)
+			succeeded[act] = acts[act](c, small)
+		}
+	}
 	x.readers = [2]*gittest.Repo{stock.clone("--mirror"), ours.clone("--mirror")}
 	x.compare(true)
 }
