@@ -28,6 +28,7 @@ func TestABundleIsJudgedByItsObjects(t *testing.T) {
 		"quick-wrong-pack":  aQuickRunListsNoPackThatLacksAnObject,
 		"follow-wrong-pack": followingListsNoPackThatLacksAnObject,
 		"quick-on-damage":   aQuickRunBuildsOnNoDamagedBundle,
+		"no-tmpdir":         aStateThatGitCannotCheckIsKeptAndFails,
 		"saved-wrong-pack":  aSavedBundleThatLacksAnObjectIsNamed,
 		"delta-before-base": aDeltaBeforeItsBaseIsRestored,
 	})
@@ -115,6 +116,7 @@ func followingListsNoPackThatLacksAnObject(f family) {
 		awaitStates(2 + i)
 	}
 	before := reads.Load()
+	require.Positive(f, before)
 	f.push(parent, "fourth")
 	awaitStates(4)
 	require.Equal(f, before, reads.Load(), "a busy repository's chain is not read for each state")
@@ -144,6 +146,15 @@ func aQuickRunBuildsOnNoDamagedBundle(f family) {
 		latest := f.file(member, "manifest.json")
 		require.Contains(f, f.fetch(latest, f.manifest(latest)), pushed)
 	}
+}
+
+func aStateThatGitCannotCheckIsKeptAndFails(f family) {
+	pushed := f.push(parent, "first")
+	for range 2 {
+		harness.Run(f, []string{"TMPDIR=" + filepath.Join(f.TempDir(), "gone")}, "backup", f.dir, "--quick", "--prefix", f.name, "--dir", f.c.Dir).Fails(f, "$TMPDIR")
+		require.Contains(f, f.states(), "latest"+pushed)
+	}
+	f.save()
 }
 
 func aPackThatLacksAnObjectIsNotSaved(f family) {

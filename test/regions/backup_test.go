@@ -75,7 +75,7 @@ func TestASecondSwitchHidesNoLostPushFromABackup(t *testing.T) {
 	east.Start("gateway1")
 	awaitSameList(t, west, east, "whole")
 	east.Quorate("status", "--wait=2m")
-	east.Quorate("promote")
+	promote(t, east)
 
 	result := east.Try("backup", dir, "--full", "--keep=0s")
 	result.OK(t)
@@ -85,7 +85,7 @@ func TestASecondSwitchHidesNoLostPushFromABackup(t *testing.T) {
 
 	push(east, "unsaved")
 	west.Quorate("status", "--wait=2m")
-	west.Quorate("promote")
+	promote(t, west)
 	result = west.Try("backup", dir)
 	result.OK(t)
 	require.NotContains(t, result.Stderr, "lost pushes", "a planned switch ends no chain")
@@ -105,7 +105,7 @@ func TestABackupTakesNoRepositoryForDeletedThatNeverCrossed(t *testing.T) {
 	east.Start("gateway1")
 	awaitSameList(t, west, east, "")
 	east.Quorate("status", "--wait=2m")
-	east.Quorate("promote")
+	promote(t, east)
 
 	east.NewRepo("purged")
 	east.Quorate("backup", dir)
@@ -118,7 +118,7 @@ func TestABackupTakesNoRepositoryForDeletedThatNeverCrossed(t *testing.T) {
 	}
 	requireKept(east)
 	west.Quorate("status", "--wait=2m")
-	west.Quorate("promote")
+	promote(t, west)
 	requireKept(west)
 	west.Quorate("restore", dir, "uncrossed")
 }

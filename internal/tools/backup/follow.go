@@ -79,9 +79,7 @@ func (t *Transfer) Follow(ctx context.Context, location string, options Options)
 		return Report{}, err
 	}
 	defer s.folder.Close()
-	if err := s.recent.open(); err != nil {
-		return Report{}, err
-	}
+	s.recent.open()
 	defer s.recent.close()
 	s.follows = true
 	var all catalog

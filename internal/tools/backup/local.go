@@ -57,8 +57,17 @@ func withScratch(format git.Format, head string, use func(local) error) error {
 	return use(scratch)
 }
 
+// tempDir hides the cause of its failure from isLoss, as a $TMPDIR that is missing says nothing of the backup.
+func tempDir(prefix string) (string, error) {
+	dir, err := os.MkdirTemp("", prefix)
+	if err != nil {
+		return "", errors.New("cannot make a folder in $TMPDIR: " + err.Error())
+	}
+	return dir, nil
+}
+
 func newScratch(format git.Format, head string) (local, error) {
-	dir, err := os.MkdirTemp("", "quorate-scratch-")
+	dir, err := tempDir("quorate-scratch-")
 	if err != nil {
 		return local{}, err
 	}

@@ -5,7 +5,6 @@ package backup
 
 import (
 	"container/list"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -52,44 +51,44 @@ type recentChains struct {
 	bytes  int64
 }
 
-// open makes their folder, and removes those that killed runs have left.
-func (r *recentChains) open() error {
+// open makes their folder, and removes those that killed runs have left. Without that folder, no chain is kept.
+func (r *recentChains) open() {
 	const prefix = "quorate-recent-"
 	entries, _ := os.ReadDir(os.TempDir()) // What cannot be listed stays.
 	for _, entry := range entries {
 		if !entry.IsDir() || !strings.HasPrefix(entry.Name(), prefix) {
 			continue
 		}
-		if left, err := lockFolder(filepath.Join(os.TempDir(), entry.Name()), unix.LOCK_NB); err == nil {
+		if left := lockFolder(filepath.Join(os.TempDir(), entry.Name()), unix.LOCK_NB); left != nil {
 			if chains, _ := left.Readdirnames(1); len(chains) > 0 { // An empty one may be about to be locked.
 				os.RemoveAll(left.Name())
 			}
 			left.Close()
 		}
 	}
-	dir, err := os.MkdirTemp("", prefix)
-	if err == nil {
-		r.byRepo = map[string]*list.Element{}
-		r.home, err = lockFolder(dir, 0)
+	if dir, err := tempDir(prefix); err == nil {
+		r.byRepo, r.home = map[string]*list.Element{}, lockFolder(dir, 0)
 	}
-	return err
 }
 
-func lockFolder(dir string, flags int) (*os.File, error) {
+// lockFolder returns nil if it cannot.
+func lockFolder(dir string, flags int) *os.File {
 	folder, err := os.Open(dir)
 	if err != nil {
-		return nil, err
+		return nil
 	}
-	if err := unix.Flock(int(folder.Fd()), unix.LOCK_EX|flags); err != nil {
+	if unix.Flock(int(folder.Fd()), unix.LOCK_EX|flags) != nil {
 		folder.Close()
-		return nil, fmt.Errorf("locking %s: %w", dir, err)
+		return nil
 	}
-	return folder, nil
+	return folder
 }
 
 func (r *recentChains) close() {
-	os.RemoveAll(r.home.Name())
-	r.home.Close()
+	if r.home != nil {
+		os.RemoveAll(r.home.Name())
+		r.home.Close()
+	}
 }
 
 // take hands a repository's chain over to the caller, or the zero value.
@@ -111,8 +110,12 @@ func (r *recentChains) unlink(e *list.Element) *unbundled {
 
 // keep undoes take. The caller has held the repository's claim since.
 func (r *recentChains) keep(repo string, u *unbundled) {
+	if r.home == nil || len(u.bundles) == 0 {
+		u.remove()
+		return
+	}
 	dir := filepath.Join(r.home.Name(), filepath.Base(u.Dir))
-	if len(u.bundles) == 0 || dir != u.Dir && os.Rename(u.Dir, dir) != nil { // The next save unbundles it again.
+	if dir != u.Dir && os.Rename(u.Dir, dir) != nil { // The next save unbundles it again.
 		u.remove()
 		return
 	}

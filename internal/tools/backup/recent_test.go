@@ -13,7 +13,7 @@ func TestARunRemovesTheChainsOfKilledRunsOnly(t *testing.T) {
 	t.Setenv("TMPDIR", t.TempDir())
 	start := func() (*recentChains, string) {
 		r := &recentChains{}
-		require.NoError(t, r.open())
+		r.open()
 		t.Cleanup(r.close)
 		scratch, err := newScratch(git.SHA1, noBranch)
 		require.NoError(t, err)

@@ -68,7 +68,7 @@ func (c *baseCache) fill(ctx context.Context, scratch local, label string, unbun
 	if err := unbundle(); err != nil {
 		return err
 	}
-	dir, err := os.MkdirTemp("", "quorate-base-")
+	dir, err := tempDir("quorate-base-")
 	if err != nil {
 		return err
 	}
