@@ -58,7 +58,7 @@ A promise that still holds goes back into the manual. One that does not is a bug
 | Y8 | Do only current replicas serve reads? | Yes, unless both the repository and the request allow a stale read | `TestStaleReadsNeedTheRepositoryAndTheRequestToAllowThem` | Promise 4 says so |
 | Y12 | Does one repository's load slow another's pushes? | On a full machine it does. It should not fail them: see W2 | As W2 | scheduling.md says so |
 | Y14 | Do quotas apply to an import? | No | By reading | moving.md names only rules and webhooks |
-| Y15 | Does anything but the operator delete a set-aside copy with lost pushes? | **Not settled** | | |
+| Y15 | Does anything but the operator delete a set-aside copy with lost pushes? | No | Those in `store/overruled_test.go` | storage.md has that exception too |
 | Y23 | What is the exception to "rights only grow"? | A backup knows only the removals of its time | As W7 | security.md links to that limit |
 | Y24 | Do idempotency keys outlive an undelete? | [Yes](promises-of-regions-and-feeds.md). Only a purge ends them | `TestAKeyOutlivesAnUndeleteButNotAPurge` | backup.md is corrected |
 | Y25 | Is a position ever used again? | The one known case is [fixed](bugs/handover-repeats-a-position.md) | In that record | See events.md, Positions |
