@@ -21,7 +21,7 @@ A promise that still holds goes back into the manual. One that does not is a bug
 | | Removed keys return with a restore | [No fix is possible](bugs/restore-brings-back-removed-key.md) for a removal after the last backup | `TestANewClusterIsWarnedOfLaterRemovals…` | A limit |
 | | A library's push that applied is told `no quorum` | [Fixed](bugs/refused-copy-from-library.md) for Git and JGit. Another client's copy cannot be told from a first send | `TestALibrarysCopyOfAPushThatApplied…` | A limit |
 | W8 | The word of `nodes trust` holds for one wait only | **Not settled** | | Three limits in guarantees.md |
-| W9 | New limits with no earlier text | A position that named two pushes is [fixed](bugs/handover-repeats-a-position.md). **[The stalled seeds are open](bugs/trusted-disks-wait-for-an-emptied-one.md).** For members that fail together, see Y27. **The other three are not settled**: swapped folders, removing half of the nodes, and a lost state folder | | Limits and known issues |
+| W9 | New limits with no earlier text | A position that may name two pushes is [no longer taken as a cursor](bugs/handover-repeats-a-position.md). **[The stalled seeds are open](bugs/trusted-disks-wait-for-an-emptied-one.md).** For members that fail together, see Y27. **The other three are not settled**: swapped folders, removing half of the nodes, and a lost state folder | | Limits and known issues |
 | W10 | Only a push on another connection may be a second send | It cannot hold, as [JGit's copy has no mark](bugs/refused-copy-from-library.md) | `TestAWebhookThatDeclinesALibrarysCopy…` | Unchanged |
 | W11 | A fork's backup has its whole history, and each bundle lists every reference | [Users gained](backups-in-buckets.md): a family is saved once, and a followed push takes 105 bytes of references in place of 1.2 MB. A fork is still restored without its parent | `TestABackupInAFolder/forks` | Says that too, and to copy a family's folders together |
 | W12 | `repo restore` obeys the quota | It never held: by reading, `29f95cc` has the same exemption. Users gain, as a full quota cannot stop an admin from undoing a push | `TestRestoreToAPointInTime/over-quota` | Says that no quota stops it |
@@ -61,7 +61,7 @@ A promise that still holds goes back into the manual. One that does not is a bug
 | Y15 | Does anything but the operator delete a set-aside copy with lost pushes? | No | Those in `store/overruled_test.go` | storage.md has that exception too |
 | Y23 | What is the exception to "rights only grow"? | A backup knows only the removals of its time | As W7 | security.md links to that limit |
 | Y24 | Do idempotency keys outlive an undelete? | [Yes](promises-of-regions-and-feeds.md). Only a purge ends them | `TestAKeyOutlivesAnUndeleteButNotAPurge` | backup.md is corrected |
-| Y25 | Is a position ever used again? | The one known case is [fixed](bugs/handover-repeats-a-position.md) | In that record | See events.md, Positions |
+| Y25 | Is a position ever used again? | One may be, [at a handover](bugs/handover-repeats-a-position.md). A cursor there now gets 410 | `TestACursorThatAHandoverMayHaveGiven…` | events.md has that exception |
 | Y26 | What does the scope `status` allow? | Also `ok-to-stop`, the progress of drains and the keys that sign commits | By reading | security.md lists them |
 | Y27 | Within what time must two members fail for a restart to wait? | About half a second, and 150 ms more for each other member that failed with the first | `TestRestartsWaitOnlyWhenTheyMust`; the 150 ms by reading | The limit in guarantees.md has both |
 | Y28 | When does an overload begin? | As scheduling.md says: a wait of half of `queue_time` is enough | By reading | configuration.md agrees |
