@@ -8,8 +8,7 @@ State: fixed.
 
 **Fix.** Its description says `uncrossed`, and the backup leaves the repository as it is. A restore needs no `--force` for it.
 
-At first the mark was worked out and not stored, so the next switch ended it, as a later independent test of regions showed. From level 10 it is stored in the tombstone, and crosses with it. An older tombstone still errs towards a real purge.
-So the new primary makes [its own such tombstone](copy3-forced-switch-hides-lost-repository-from-webhook.md) only from level 10. An independent test of the fixes found that an unmarked one brought the bug back.
+At first the mark was worked out and not stored, so the next switch ended it, as a later independent test of regions showed. From level 10 it is stored in the tombstone, and crosses with it. An older tombstone [keeps its shape when it is copied](regions6-unfinalized-tombstone-marks-backup-deleted.md).
 
 **Cost.** None.
 

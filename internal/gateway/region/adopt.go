@@ -93,9 +93,6 @@ func (r *Region) resetPast(ctx context.Context, theirs *regionpb.Summary) error 
 		return err
 	}
 	tombstone := r.uncrossed(theirs.Generation, time.Now().UnixMilli())
-	if !tombstone.Uncrossed { // Once it had crossed without that mark, a backup would take it for a purge.
-		return nil
-	}
 	tombstone.Origin = &pb.Origin{Follows: true}
 	if err = c.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: tombstone}, nil); err == nil || errors.Is(err, errMoved) {
 		_, err = r.adopt(ctx, repo, least)
