@@ -11,18 +11,13 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 [Known issues](../README.md#known-issues) says what to do meanwhile.
 
 - [A commit deep in a deleted branch can land again if dates are wrong](bugs/delete-trusts-dates-of-deep-commits.md)
-- [A cursor of the cluster's feed can get 410 before it is older than history](bugs/feed-cursor-expires-early.md)
 - [A date in the future that an earlier release stored still stops a branch's landings](bugs/stored-future-date-stops-landings.md)
-- [A handover can give one position to two pushes](bugs/handover-repeats-a-position.md)
-- [A key that was used before finalizing does not outlast a switch](bugs/copy3-upgrade-forgets-keys.md)
-- [A keyed retry is judged afresh while two replicas' histories are short](bugs/short-history-forgets-keys.md)
-- [A replica that has trailed a storm cannot take over at once](bugs/record-k20-slow-node-trails-landings.md)
-- [An idle gateway tells a large commit `busy` on every retry](bugs/browse4-large-commit-always-busy.md)
-- [Beside a rebuilt control, a restart waits for a member that is long dead](bugs/core2-rebuilt-control-believes-no-note.md)
-- [Commits from the future can outnumber a branch's names](bugs/future-dates-beyond-the-names.md)
-- [Git can take a node a quarter past its memory budget](bugs/git-passes-a-full-budget.md)
-- [No webhook hears of a repository that a forced switch has lost whole](bugs/copy3-forced-switch-hides-lost-repository-from-webhook.md)
-- [With a node's cache full too, a stalled clone holds up equal ones](bugs/full-node-cache-ties-equal-clones.md)
+- [A flood over many repositories had quiet commands refused, and an admin's](bugs/overload-wide-flood-hides-quiet-commands.md)
+- [A forced push holds all that it takes off, outside the budget](bugs/forced-push-holds-history.md)
+- [A landing that merges a very old commit holds up its branch](bugs/far-merge-holds-its-branch.md)
+- [A switch hides from a follower that its primary was put back](bugs/unsent-put-back-before-switch-makes-no-fork.md)
+- [A switch to a region that runs 5331d214 makes needless unsent forks](bugs/regions5-planned-switch-in-upgrade-makes-unsent-fork.md)
+- [Positions fall if a clock is behind a restore that nothing remembers](bugs/wrong-clock-lets-positions-fall.md)
 - [With landing on, every deleted branch is remembered for good](bugs/landing2-deleted-branches-kept-for-good.md)
 - [With trusted disks, nodes wait ten seconds for a disk that was emptied](bugs/trusted-disks-wait-for-an-emptied-one.md)
 
@@ -31,6 +26,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [--follow printed the failures of its daily run once, and then called itself up to date](bugs/tools2-follow-hides-failures-of-its-sweep.md)
 - [--shallow-exclude sent excluded commits when dates were equal](bugs/clients-shallow-exclude-equal-dates.md)
 - [257 repositories with failing calls stopped the cluster's webhook for all](bugs/failing-calls-stop-cluster-webhook.md)
+- [`backup --quick` and `--follow` listed states that could not be restored](bugs/backup-lists-unchecked-states.md)
 - [`control restore` and `nodes trust` undo a reopening's jump](bugs/trust-forgets-reopening.md)
 - [`control restore` made a revoked token work again](bugs/restore-revives-revoked-token.md)
 - [`control set` failed against a gateway of the release before](bugs/record-control-set-fails-in-upgrade.md)
@@ -40,15 +36,19 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [`export` failed on a read-only disk, and tidied a writable one](bugs/storage-export-needs-writable-disk.md)
 - [`nodes trust` exits 0 and does nothing for a node that has just started](bugs/trust-before-first-report.md)
 - [`nodes unpin` lifted the pin of another repository](bugs/unpin-lifts-another-pin.md)
+- [`regions unsent` listed pushes that had crossed, and not those that were lost](bugs/regions5-unsent-lists-wrong-pushes.md)
 - [`renew --authority switch` is refused when it is run again after an interruption](bugs/authority-switch-not-repeatable.md)
 - [`renew` brought back the folders of retired processes](bugs/renew-revives-retired.md)
+- [`repo erase` exited 0 while a removed node's disk had the secret](bugs/erase-passes-over-removed-node.md)
 - [`repo erase` missed a stage at the former primary](bugs/tools2-erase-misses-former-primarys-stage.md)
 - [`repo restore --position` took an older state in place of one that had expired](bugs/restore-to-position-skips-expired-state.md)
 - [`repo restore` rewinds the branches, and then says that nothing was restored](bugs/rollback-applied-told-nothing-restored.md)
 - [`restore --force` deletes a repository with a push that no backup has](bugs/restore-deletes-past-a-push.md)
+- [`verify` called a sound replica with a gap `damaged`](bugs/verify-calls-a-gap-damaged.md)
 - [`verify` called sound replicas on full disks damaged](bugs/storage-verify-calls-full-disk-damaged.md)
 - [A backup and a follower called themselves up to date beside a group that was down](bugs/operator-follow-current-beside-outage.md)
 - [A backup exited 1 when a repository was deleted just before its fetch](bugs/backup-fails-beside-delete.md)
+- [A backup forgot a deleted repository whose folder was lost with the catalog](bugs/backup-lost-catalog-hides-lost-folder.md)
 - [A backup kept a pack that lacked an object, and called it sound](bugs/packs-backup-keeps-wrong-object.md)
 - [A backup let the pushes expire that a forced switch had lost](bugs/tools2-backup-forgets-pushes-of-lost-primary.md)
 - [A backup of the other cluster erased a key's removal from the folder](bugs/backup-forgets-key-removal.md)
@@ -78,6 +78,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A control that was put back from an old copy of its folder revived a revoked token](bugs/old-control-folder-revives-token.md)
 - [A coordinator that waited after its restart kept the other members from taking over](bugs/waiting-coordinator-keeps-members-loyal.md)
 - [A crash in a repository's first copy could leave a pack that nothing deleted](bugs/first-copy-leaves-stray-pack.md)
+- [A cursor of the cluster's feed got 410 before it was older than history](bugs/feed-cursor-expires-early.md)
 - [A cut-off gateway sent a new admin token to the forge, and told Git 401](bugs/cut-off-gateway-shows-forge-token.md)
 - [A damaged coordinator went unnoticed beside a vote for a missing object](bugs/wrong-coordinator-beside-missing-object.md)
 - [A damaged learner confirmed a damaged member's references](bugs/learner-confirms-references.md)
@@ -87,10 +88,12 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A deleted repository that was restored by name is deleted by the next restore](bugs/restored-by-name-deleted-again.md)
 - [A disk that had just caught up could leave a repository out of a listing](bugs/listing-by-disk-that-caught-up.md)
 - [A disk that hung outside the log was never called slow](bugs/record-k23-frozen-node-not-called-slow.md)
+- [A doubling refused listings, and ended the hold of a push for its webhook](bugs/record5-doubling-refuses-listings-and-inspections.md)
 - [A doubling refused requests with every node up](bugs/core-k18-doubling-refuses-requests.md)
 - [A doubling told the feed's readers of a reopening](bugs/core2-doubling-fakes-a-reopening.md)
 - [A drain did not end if a node had lost only its link to control](bugs/core-home-cut-from-control.md)
 - [A failback forgets which commits landings left out](bugs/failback-forgets-skips.md)
+- [A failback made the backup destroy the states that followed a lost prune](bugs/regions5-failback-destroys-backup-states.md)
 - [A failed claim stopped a move whose home had lost its disk](bugs/failed-claim-stops-abdicated-move.md)
 - [A failover and a failback bring back a purged repository](bugs/standby-revives-purged.md)
 - [A fetch of 300 KB put a former file of 900 MB on the heap](bugs/storage-fetch-holds-former-file.md)
@@ -124,6 +127,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A former primary sent a new webhook its whole history](bugs/regions-follower-replays-webhook-history.md)
 - [A full disk and a node with broken links stopped three sound replicas](bugs/record-full-and-half-cut-of-five.md)
 - [A full quota in etcd stopped every change in control for good](bugs/etcd-quota.md)
+- [A gateway doubled a half-restored map, and repositories were "not found"](bugs/record5-half-restored-map-is-doubled.md)
 - [A gateway kept an outdated list of older commits, and a valid push was refused on every try](bugs/clients-stale-haves.md)
 - [A gateway served a stale read of what it had itself blocked](bugs/gateway-serves-withdrawn-stale-read.md)
 - [A gateway that had missed a doubling needed control](bugs/core-gateway-missed-doubling.md)
@@ -134,11 +138,14 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A gateway with an old list of nodes confirmed stale rights](bugs/old-node-list-confirms-rights.md)
 - [A gateway with an old map gave a wrong list of repositories](bugs/core-listing-old-map.md)
 - [A graceful stop cut off the end of an SSH clone on a slow link](bugs/stop-cuts-ssh-clone.md)
+- [A handover could give one position to two pushes, and a cursor there was taken](bugs/handover-repeats-a-position.md)
 - [A hidden default branch was named to readers](bugs/rights-hidden-default-branch-named.md)
 - [A hung disk under XFS hung the clones that its node had taken up](bugs/core2-hung-disk-hangs-clones.md)
 - [A hung spool kept a thread and a pack for each abandoned fetch](bugs/gateway2-hung-spool-keeps-abandoned-fetches.md)
+- [A key that was used before finalizing did not outlast a switch](bugs/copy3-upgrade-forgets-keys.md)
 - [A keyed landing that lacked its commit got 400 when it was sent again](bugs/keyed-landing-forgets-refusal.md)
 - [A keyed retry applied twice across a planned switch](bugs/switch-k51-keyed-retry-applies-twice.md)
+- [A keyed retry was judged afresh while two replicas' histories were short](bugs/short-history-forgets-keys.md)
 - [A killed run's bundle was listed on a base that lacked what it needed](bugs/operator-killed-run-breaks-fork-state.md)
 - [A landing brought back a forced-off secret after a restore, in a fork, or once landing was turned on](bugs/user-restore-forgets-forced-off.md)
 - [A landing dropped a change to a file with `-diff`](bugs/forge-landing-drops-change-to-no-diff-file.md)
@@ -159,6 +166,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A long chain's states were listed without their base](bugs/operator-long-chain-loses-states.md)
 - [A long fast-forward had every replica hold the history in between](bugs/storage2-far-fast-forward-holds-history.md)
 - [A lost folder of a backup was forgotten in silence if its repository was then deleted](bugs/backup3-follow-forgets-lost-folder.md)
+- [A lost rollback made no unsent fork](bugs/regions5-lost-rollback-makes-no-unsent-fork.md)
 - [A machine that is put back revives a revoked token while the only other holder is down](bugs/old-machine-revives-token.md)
 - [A machine that was put back took control's memory with it](bugs/core-machine-put-back.md)
 - [A machine that went back to before its node joined a group lost a push](bugs/put-back-after-move-loses-push.md)
@@ -191,15 +199,18 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A primary that was paused across a forced promotion served its old state](bugs/regions-k2-paused-primary.md)
 - [A primary that was put back confused a follower's keys](bugs/copy3-put-back-primary-confuses-keys.md)
 - [A primary that was put back still overwrote an earlier release's copy](bugs/copy3-put-back-primary-empties-old-copy.md)
+- [A primary yielded to a follower that it could not reach](bugs/primary-yields-to-unreachable-follower.md)
 - [A promoted region's unfinished copy emptied another's whole one](bugs/regions-unfinished-copy-empties-follower.md)
 - [A promotion at a follower without control stopped its primary](bugs/regions-promote-without-control-stops-all.md)
 - [A proxy's 404 was taken to mean that a repository was gone](bugs/operator-proxy-404-skips-saves.md)
 - [A prune beside a large push had sound replicas set aside](bugs/packs-prune-marks-sound-replicas-damaged.md)
 - [A prune failed large pushes in flight with a false `no quorum`](bugs/storage-prune-fails-large-push.md)
 - [A prune stored every version of a large file whole](bugs/storage-prune-multiplies-large-file.md)
+- [A prune that came with a switch destroyed states that were saved after it](bugs/backup-trusts-prune-that-switch-brings.md)
 - [A prune that never crossed made sound replicas look damaged](bugs/regions-uncrossed-prune-fails-verify.md)
 - [A purge left an earlier release's copy in an unsent fork](bugs/copy3-purge-keeps-old-copy-as-unsent.md)
 - [A purge that got 412 destroyed the repository's stage](bugs/tools2-refused-purge-destroys-stage.md)
+- [A purge that never crossed made sound replicas look damaged](bugs/regions5-uncrossed-purge-fails-verify.md)
 - [A purge that was refused could have given up a push's objects](bugs/failed-purge-gives-up-objects.md)
 - [A purged repository returns in silence if an earlier release marked it](bugs/old-mark-revives-purged.md)
 - [A push just before a forced restore left the repository blocked](bugs/forced-restore-beside-push-stays-blocked.md)
@@ -208,6 +219,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A push that applied was told stale info](bugs/applied-push-told-stale.md)
 - [A push that began before a reopening could be submitted twice](bugs/push-across-a-reopening-runs-twice.md)
 - [A push that claimed the largest length got no answer](bugs/clients-huge-length-panics.md)
+- [A push that ran for long was told `no quorum`](bugs/overload-long-push-told-no-quorum.md)
 - [A push under refs/quorate/slices/ is left out of the repository's feed](bugs/slice-name-evades-feed.md)
 - [A push waited for minutes behind a far landing, to be told `busy`](bugs/push-waits-out-a-long-run.md)
 - [A read that a reopening overtakes is told a position of the next lineage](bugs/read-across-reopening-gets-wrong-position.md)
@@ -223,10 +235,12 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A removed primary came back as a second one](bugs/regions-removed-primary-serves-again.md)
 - [A reopening after a forgotten one hid lost pushes from the backup](bugs/second-reopening-hides-loss-from-backup.md)
 - [A repair dropped the commits that only the history kept](bugs/storage-repair-forgets-history.md)
+- [A repaired replica abstained on keyed writes for 30 hours](bugs/core6-repaired-replica-refuses-keys.md)
 - [A replica behind a slow link never caught up](bugs/core2-slow-link-never-catches-up.md)
 - [A replica that was overruled could not take a long history](bugs/overruled-replica-with-long-history.md)
 - [A replica was shown as current before that was on its disk](bugs/current-before-durable.md)
 - [A replica whose Git had given up on a read was asked again](bugs/costly-read-is-repeated.md)
+- [A repository that another history created again destroyed the first without a copy](bugs/core6-twice-created-repository-destroyed.md)
 - [A repository that is larger than its disk's free space is never repaired](bugs/aside-copy-blocks-repair.md)
 - [A repository that was deleted during its first save failed every later run](bugs/operator-half-saved-then-deleted.md)
 - [A repository with more tips than one fetch request holds is never backed up](bugs/backup-over-fetch-request-limit.md)
@@ -272,6 +286,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A returning primary refused the word of a region that it had never heard of](bugs/switch-newer-primary-is-a-stranger.md)
 - [A returning replica stayed stale for long while it replayed landings from far behind](bugs/slow-replay-keeps-replica-stale.md)
 - [A returning replica trailed a storm of landings that filled the cores](bugs/replica-trails-a-landing-storm.md)
+- [A returning zone stayed away from groups that needed it](bugs/overload-returning-zone-waits-beside-silent-node.md)
 - [A revocation did not wait for a gateway that control does not know](bugs/roll-call-misses-gateway.md)
 - [A revocation that most nodes missed was lost along with control and the gateways' state](bugs/revocation-on-too-few-nodes.md)
 - [A revoked admin token could end a recovery of control](bugs/revoked-token-ends-recovery.md)
@@ -289,10 +304,12 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A slow control could found an etcd of its own](bugs/founder-starts-on-an-old-token.md)
 - [A slow replica made a fetch fail with `not our ref`](bugs/slow-replica-makes-want-unknown.md)
 - [A small commit with no length was always told `busy`](bugs/review-chunked-commit-always-busy.md)
+- [A snapshot whose history was trimmed replaced another history without a copy](bugs/trimmed-snapshot-replaces-another-history.md)
 - [A sound fork kept the room that its parent's repair needed](bugs/sound-fork-keeps-room-from-repair.md)
 - [A stalled clone held up equal clones when the spool was full](bugs/review-stalled-clone-holds-equal-clones.md)
 - [A stalled disk froze a node that was checking a large push](bugs/storage-k30-stall-freezes-node.md)
 - [A stalled log stopped a gateway](bugs/review-stalled-log.md)
+- [A starved test took a sound node for silent](bugs/starved-test-takes-a-node-for-silent.md)
 - [A step in the manual made the next backup delete the live bundles](bugs/operator-old-generation-destroys-states.md)
 - [A stopping gateway does not wait for a client that is busy](bugs/stop-cuts-conversations.md)
 - [A stopping gateway waited for a push, and failed it by refusing its webhook's reads](bugs/stop-refuses-inspection.md)
@@ -315,6 +332,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [After `control restore`, an empty node confirmed a revoked token](bugs/empty-node-revives-token.md)
 - [After a delete, commits that were never on the branch could not land](bugs/landing3-delete-refuses-newer-commits.md)
 - [After a disk replacement, a waiting node spun, and `nodes trust` was refused](bugs/trust-refused-while-node-spins.md)
+- [After a doubling, old disks from after a reopening were set aside](bugs/record5-doubling-voids-heeded-reopenings.md)
 - [After a failback, a backup marked a repository as deleted that nobody had deleted](bugs/regions2-failback-marks-uncrossed-repository-deleted.md)
 - [After a failback, a key answered for a write that had been taken back](bugs/regions-failback-key-answers-lost-write.md)
 - [After a failback, a keyed retry at another gateway is told a wrong position](bugs/keyed-retry-old-offset.md)
@@ -330,10 +348,14 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [After a reopening, `repo restore --position` went back past a failback](bugs/position-crosses-jump-after-reopening.md)
 - [After a reopening, three sound nodes refused for 49 s after a power cut](bugs/restart-is-quadratic-after-disk-replacement.md)
 - [After a restore in slices, sound commits were too old to land](bugs/sliced-restore-refuses-landings.md)
+- [After a rotation of keys, `promote --dir` failed at the follower](bugs/retired-token-stops-promotion.md)
 - [After a run was killed in its expiry, later runs missed the bundles that it had removed](bugs/packs-killed-expiry-fails-later-runs.md)
 - [After an undelete, a repository's feed had none of its earlier pushes](bugs/undelete-hides-events.md)
 - [After an upgrade, a restore to an expired time pushes a purged predecessor's contents](bugs/expired-time-takes-old-generation.md)
+- [After any reopening, a returning node left its groups without asking their members](bugs/record5-old-reopening-hides-lost-push.md)
+- [After control went back to before a finished recovery, no group moved again](bugs/record5-put-back-control-stops-all-moves.md)
 - [After one reopening, every old disk was set aside for good](bugs/core2-second-reopening-starts-empty.md)
+- [After two switches of regions, a backup let the pushes expire that the first had lost](bugs/backup-second-switch-hides-first.md)
 - [All replicas stayed stale after one with a longer history was overruled](bugs/stale-for-good-after-overruling.md)
 - [Among merge bases of one date, `compare` chose another than Git](bugs/merge-base-among-equal-dates.md)
 - [An advertisement named commits that had been forced off a second time](bugs/forge-k28-same-commits-forced-off-twice.md)
@@ -350,7 +372,10 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [An erasure could pass without asking every node](bugs/erase-old-list-of-nodes.md)
 - [An expired cursor of the cluster's feed skipped events, and got no 410](bugs/expired-cursor-skips-silently.md)
 - [An export confirmed a copy that had not finished](bugs/tools2-export-confirms-unfinished-copy.md)
+- [An export had deltas before their bases](bugs/export-puts-delta-before-base.md)
 - [An export misses that its stopped neighbours are ahead, after an undelete](bugs/export-behind-across-undelete.md)
+- [An idle gateway tells a large commit `busy` on every retry](bugs/browse4-large-commit-always-busy.md)
+- [An idle gateway told a `from` of 100 updates `busy` on every retry](bugs/clients5-from-always-busy.md)
 - [An import after a restore undid people's pushes](bugs/user-import-after-restore.md)
 - [An import by an earlier release shows what its source hid, and could not be mended once people had pushed](bugs/earlier-imports-show-hidden.md)
 - [An import chooses badly among a linked repository's names](bugs/import-picks-wrong-name.md)
@@ -364,6 +389,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [An older key signed pre-receive webhooks' tokens](bugs/webhook-token-keeps-old-key.md)
 - [An outage of a follower's control stopped its reads](bugs/regions-control-outage-stops-reads.md)
 - [An overload changes coordinators with no fault](bugs/overload-changes-coordinators.md)
+- [An overload went on under a load that the cluster could serve](bugs/overload-outlasts-its-load.md)
 - [An undelete forgot idempotency keys](bugs/undelete-forgets-keys.md)
 - [An upgrade announced a reopening that had not happened](bugs/upgrade-announces-false-reopening.md)
 - [Behind a proxy, pushes that began just after a gateway's machine died hung for 16 minutes](bugs/proxy-hangs-on-dead-machine.md)
@@ -380,9 +406,11 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Behind nginx, a gateway that was stopping never drained](bugs/nginx-stop-never-drains.md)
 - [Behind nginx, API requests failed while one gateway was down or stopping](bugs/nginx-fails-api-requests.md)
 - [Behind nginx, one hung gateway of two hung every push and fetch](bugs/nginx-hung-gateway.md)
+- [Beside a rebuilt control, a restart waited for a member that was long dead](bugs/core2-rebuilt-control-believes-no-note.md)
 - [Caddy and Traefik sent a write twice if it had an Idempotency-Key and no body](bugs/caddy-repeats-keyed-delete.md)
 - [CI left tests out, and passed when it skipped a check](bugs/ci-could-not-fail.md)
 - [Commands failed at random while one gateway stopped](bugs/commands-fail-on-stopping-gateway.md)
+- [Commits from the future could outnumber a branch's names](bugs/future-dates-beyond-the-names.md)
 - [Commits from the future stopped every landing once they were forced off](bugs/forge-future-dates-stop-all-landings.md)
 - [Contents that Git could not afford made a repository unclonable](bugs/contents-make-a-repository-unclonable.md)
 - [Control forgot a disk that was still a member](bugs/core-real-volume-forgotten.md)
@@ -391,21 +419,26 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Copying an unpublished fork marked the sound source as damaged](bugs/storage-fork-copy-false-damage.md)
 - [Damage just after a large pack's check failed fetches for a while](bugs/checked-pack-is-trusted.md)
 - [Damage that a snapshot met was ignored](bugs/storage-damage-met-by-snapshot-is-ignored.md)
+- [Damage that Git does not notice gave wrong patches, blames and archives](bugs/valid-looking-damage-misleads-git.md)
 - [Damage to the bundles of earlier states was never reported](bugs/operator-kept-bundles-unchecked.md)
 - [Deleted and purged names slowed the scrub for good](bugs/storage-scrub-slowed-by-purged-names.md)
 - [Disks that filled under a push were called "not answering"](bugs/record-k13-inodes-told-not-answering.md)
 - [During a forced restore, any admin's update passed every rule](bugs/operator-restore-lifts-rules.md)
+- [Each `POST refs` with `from` kept a part of the spool](bugs/clients5-from-leaks-spool.md)
 - [Each fork copied the files that a small push had edited](bugs/storage-fork-copies-edited-files.md)
 - [Erase exited 0 for a folder that it had not searched](bugs/user-erase-searches-no-backup.md)
 - [Erase missed the stages of unused names and of relatives](bugs/erase-misses-stages.md)
 - [Every shallow clone by libgit2 failed](bugs/clients-libgit2-shallow-fails.md)
 - [Fetches from a damaged pack of over 256 MB failed unnoticed](bugs/storage-k9-large-pack-fetch.md)
 - [Fetches with extreme arguments were refused, where stock Git serves them](bugs/clients-extreme-fetch-arguments.md)
+- [Finalizing a former primary dropped calls of the cluster's webhook](bugs/unsent-finalize-drops-cluster-calls.md)
 - [Finalizing took point-in-time restores from a region that had once been promoted](bugs/copy3-finalize-resets-repositories.md)
+- [Git can take a node a quarter past its memory budget](bugs/git-passes-a-full-budget.md)
 - [Going from five replicas to three could keep a dead member](bugs/shrink-keeps-dead-member.md)
 - [HAProxy and Caddy served no stale read in an outage](bugs/clients2-proxy-blocks-stale-reads.md)
 - [Hiding some tags kept the others from a clone of one branch](bugs/hidden-tags-hide-others.md)
 - [In an overload, one paused node of three gave `no quorum`](bugs/stress-k40-pause-in-overload.md)
+- [In an upgrade, a group that moved beside a dead node refused keyed writes](bugs/core6-upgrade-move-refuses-keys.md)
 - [JGit's forbidden push was told `outcome unknown`, which showed that a hidden reference exists](bugs/forbidden-push-is-unknown.md)
 - [JGit's push outside its prefixes was told `outcome unknown`](bugs/jgit-narrow-push-is-unknown.md)
 - [Lag and health were better than the truth](bugs/switch-follower-current-beside-outage.md)
@@ -416,6 +449,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [nginx, Caddy and Traefik ran out of ports at a few hundred requests a second](bugs/proxies-run-out-of-ports.md)
 - [No command could correct a follower's address of its primary](bugs/regions-primary-address-never-arrives.md)
 - [No import could follow a source whose HEAD names a branch that it has deleted](bugs/user-reimport-after-head-renamed.md)
+- [No webhook heard of a repository that a forced switch had lost whole](bugs/copy3-forced-switch-hides-lost-repository-from-webhook.md)
 - [Nodes that had not all doubled served nothing without control](bugs/core2-half-doubled-without-control.md)
 - [Nodes that wait after a restart were called busy](bugs/waiting-nodes-called-busy.md)
 - [Old versions of pruned bundles stayed in a bucket for good](bugs/operator-pruned-versions-stay.md)
@@ -457,6 +491,8 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Pushes that had no quorum used up the memory of those that had](bugs/record-k17-sound-repositories-told-busy.md)
 - [Removing a node ended the wait for it](bugs/core-remove-ends-the-wait.md)
 - [Reopening a follower silenced the primary's webhook](bugs/regions-follower-reopening-mutes-webhook.md)
+- [Replacing a region's authority cut the regions apart at a later restart](bugs/regions5-new-authority-cuts-regions-later.md)
+- [Requests were refused while a replica that had trailed a storm caught up](bugs/record-k20-slow-node-trails-landings.md)
 - [Restoring an old snapshot of control deleted repositories](bugs/operator-old-snapshot-destroys.md)
 - [Slices showed hidden history to every reader](bugs/user-import-slices-show-hidden.md)
 - [Small edits of a large file took a repository to six times its quota](bugs/storage-small-edits-pass-quota.md)
@@ -507,6 +543,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Volumes that were all mounted late founded a new cluster](bugs/all-volumes-late-new-cluster.md)
 - [With `http.userAgent` set, a push that applied was told that it had not](bugs/clients-copy-under-other-agent.md)
 - [With `push.negotiate`, a valid landing got `missing necessary object`](bugs/negotiated-landing-missing-object.md)
+- [With a node's cache full too, a stalled clone holds up equal ones](bugs/full-node-cache-ties-equal-clones.md)
 - [With an etcd of the operator's own, a machine that was put back lost a push](bugs/own-etcd-put-back-loses-push.md)
 - [With any three nodes down, every change of rights failed](bugs/three-nodes-down-fail-changes-of-rights.md)
 - [With control and two of four nodes down, gateways refused everything](bugs/half-the-nodes-confirm-no-rights.md)
@@ -516,6 +553,8 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [With landing on, each delete of a branch read 16,384 commits](bugs/landing3-each-delete-reads-16384-commits.md)
 - [With lowered limits, a cluster cannot restore its own backup](bugs/restore-over-max-updates.md)
 - [With read-only settings, volumes that were all late founded a new cluster](bugs/all-volumes-late-with-read-only-settings.md)
+- [With several nodes to a machine, one wrong clock trimmed their history](bugs/record5-one-machines-clock-ends-history.md)
+- [With trusted disks, an acknowledged push that lost was not kept aside](bugs/record5-trusted-disks-drop-recorded-push.md)
 - [With two full disks of three, a refusal takes seconds](bugs/refusals-with-full-disks-are-slow.md)
 - [With two full disks, a push could get no answer for as long as they stayed full](bugs/push-hangs-beside-two-full-disks.md)
 - [With wrong dates, a landing's outcome depended on what a replica had cached](bugs/wrong-dates-split-a-landings-vote.md)
