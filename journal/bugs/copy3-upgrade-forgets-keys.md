@@ -9,7 +9,7 @@ It also carried no keys to followers, so a planned switch within a day after fin
 
 **Fix.** From level 10, a key from level 8 also answers if the replica's own history shows that its write crossed. The first copy after the write names the position or the digest
 from which the successor went on, and the present state must still descend from that. It is the proof by which that release spared an unsent fork.
-And once a follower is at level 10 and its primary runs this release, it fetches the keys of the last 25 hours. A planned switch waits for that.
+And once a follower is at level 10 and its primary runs this release at level 9 or later, it fetches the keys of the last 25 hours. A planned switch waits for that.
 
 **Limit.** A switch at level 8 carries no keys to the successor, as in that release. They answer again only in the region that took the write.
 

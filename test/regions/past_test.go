@@ -2,6 +2,7 @@ package regions_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -218,8 +219,13 @@ func TestAFollowerCallsNoWebhookAndAForcedFailbackResets(t *testing.T) {
 	b.Up()
 	hooks.await(t, "/all/gone", "main", "list")
 	a.REST(a.Token, 0).Call("GET repos/gone/-/refs", "").Is(404)
-	b.Quorate("status", "--wait", harness.Timeout.String())
-	require.Contains(t, b.Quorate("regions", "unsent"), "gone~unsent@")
+	harness.Eventually(t, func() error {
+		list, err := b.API.ListUnsent(t.Context())
+		if !slices.ContainsFunc(list.Unsent, func(fork types.Unsent) bool { return fork.Repository == "gone" }) {
+			return errors.Join(err, errors.New("the former primary has not compared it yet"))
+		}
+		return nil
+	})
 	described, err := a.API.Describe(t.Context(), "gone", types.DescribeRepoParams{Deleted: true})
 	require.NoError(t, err)
 	require.True(t, described.Uncrossed, "a backup must not take it for purged")

@@ -3,13 +3,16 @@ package region
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/api/types"
 	"quorate/internal/base/wake"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/region/regionpb"
@@ -53,27 +56,29 @@ func (k *earlierKeys) note(upgraded bool, fetch func() error) {
 	}
 }
 
-// fetchKeys fails only when ctx ends.
-func (f *following) fetchKeys(ctx context.Context, scope *regionpb.Scope) error {
-	insist := func(work func() error) error {
-		for err := work(); err != nil; err = work() {
-			if wake.After(ctx, absentAfter) != nil {
-				return ctx.Err()
-			}
-			slog.Warn("this follower still lacks idempotency keys from before its upgrade", "error", err)
+// insist repeats work until it succeeds, ctx ends, or the primary turns out to run an earlier release.
+func insist(ctx context.Context, work func() error) error {
+	for err := work(); err != nil; err = work() {
+		if e, refused := errors.AsType[*types.Error](err); refused && e.Status == http.StatusNotFound || wake.After(ctx, absentAfter) != nil {
+			return err
 		}
-		return nil
+		slog.Warn("this follower still lacks idempotency keys from before its upgrade", "error", err)
 	}
+	return nil
+}
+
+// fetchKeys asks the gateway that serves the shard's feed, as that one has said that it sends keys.
+func (f *following) fetchKeys(ctx context.Context, scope *regionpb.Scope) error {
 	var fetches errgroup.Group
 	fetches.SetLimit(parallelCopies)
 	var err error
 	for _, deleted := range []bool{false, true} {
 		for q, more := (&regionpb.ListRequest{Scope: scope, Deleted: deleted}), true; more && err == nil; more = q.After != "" {
 			var page *regionpb.ListPage
-			err = insist(func() (err error) { page, err = f.listPage(ctx, q); return err })
+			err = insist(ctx, func() (err error) { page, err = f.listPage(ctx, q); return err })
 			for _, copied := range page.Repos {
 				left := &regionpb.Entries{Repo: copied.Repo}
-				fetches.Go(func() error { return insist(func() error { return f.fetchKeysOf(ctx, left) }) })
+				fetches.Go(func() error { return insist(ctx, func() error { return f.fetchKeysOf(ctx, scope, left) }) })
 			}
 			q.After = page.Next
 		}
@@ -82,10 +87,10 @@ func (f *following) fetchKeys(ctx context.Context, scope *regionpb.Scope) error 
 }
 
 // fetchKeysOf has a copy carry the entries with keys. Left is those that it has yet to ask for.
-func (f *following) fetchKeysOf(ctx context.Context, left *regionpb.Entries) error {
+func (f *following) fetchKeysOf(ctx context.Context, scope *regionpb.Scope, left *regionpb.Entries) error {
 	for more := true; more; more = left.After < left.Through {
 		page := new(regionpb.Entries)
-		if err := f.ask(ctx, f.standing, "keys", left.Repo, left, page); err != nil {
+		if err := f.ask(ctx, f.standing, "keys", fmt.Sprint(scope.Shard), left, page); err != nil {
 			return err
 		}
 		if err := f.carryKeys(ctx, page); err != nil {

@@ -39,7 +39,8 @@ func (r *Region) answerFeed(ctx context.Context, q *regionpb.FeedRequest) (_ *re
 	if errors.Is(err, feed.ErrExpired) || errors.Is(err, feed.ErrReopened) || errors.Is(err, feed.ErrBadCursor) || errors.Is(err, feed.ErrOtherShard) {
 		return nil, types.Errorf(http.StatusGone, "%v", err)
 	}
-	answer, named := &regionpb.FeedPage{Cursor: page.Cursor, More: page.More, Incomplete: page.Incomplete, SendsKeys: true}, map[string]bool{}
+	answer, named := &regionpb.FeedPage{Cursor: page.Cursor, More: page.More, Incomplete: page.Incomplete}, map[string]bool{}
+	answer.SendsKeys = r.control.Level() >= protocol.ProofsLevel // Until then another gateway may send changes without theirs.
 	for _, e := range page.Events {
 		if !named[e.Repository] && inScope(q.Scope, e.Repository) {
 			named[e.Repository] = true
