@@ -93,6 +93,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A doubling told the feed's readers of a reopening](bugs/core2-doubling-fakes-a-reopening.md)
 - [A drain did not end if a node had lost only its link to control](bugs/core-home-cut-from-control.md)
 - [A failback forgets which commits landings left out](bugs/failback-forgets-skips.md)
+- [A failback made a backup take a lost repository for a deleted one](bugs/regions6-unfinalized-tombstone-marks-backup-deleted.md)
 - [A failback made the backup destroy the states that followed a lost prune](bugs/regions5-failback-destroys-backup-states.md)
 - [A failed claim stopped a move whose home had lost its disk](bugs/failed-claim-stops-abdicated-move.md)
 - [A failover and a failback bring back a purged repository](bugs/standby-revives-purged.md)
@@ -196,6 +197,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A position fell across a planned switch](bugs/regions-k1-position-falls.md)
 - [A pre-receive webhook's second page skipped commits, so a secret got in](bugs/inspection-page-skips-secret.md)
 - [A prefix follower told Git LFS that other repositories did not exist](bugs/regions-cache-has-no-lfs.md)
+- [A primary that was half upgraded or rolled back kept its follower unhealthy](bugs/regions6-primary-rollback-wedges-follower.md)
 - [A primary that was paused across a forced promotion served its old state](bugs/regions-k2-paused-primary.md)
 - [A primary that was put back confused a follower's keys](bugs/copy3-put-back-primary-confuses-keys.md)
 - [A primary that was put back still overwrote an earlier release's copy](bugs/copy3-put-back-primary-empties-old-copy.md)
@@ -460,6 +462,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [One bad bit of an index made a merge drop a change](bugs/storage2-index-bit-makes-merge-drop-change.md)
 - [One bad bit on one replica lost a file on all three](bugs/packs-index-bit-spreads-to-all-replicas.md)
 - [One bad byte in a fork's manifest cost it its earlier states](bugs/operator-fork-bit-drops-earlier-states.md)
+- [One commit from the future, deep in a deleted branch, stopped landings there](bugs/store6-widened-dates-stop-landings-now.md)
 - [One damaged replica made the API commit a wrong merge](bugs/storage2-damaged-replica-commits-wrong-merge.md)
 - [One dead HTTP/2 connection to a webhook failed every call](bugs/webhook-dead-connection.md)
 - [One family's check held up every repository in --follow](bugs/operator-follow-held-by-one-family.md)
@@ -511,6 +514,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [The cluster's feed stood still for a whole `wait` when its node was cut off from its peers](bugs/feed-stays-with-cut-off-node.md)
 - [The cluster's post-receive webhook lost events without a call that said so](bugs/cluster-webhook-loses-events.md)
 - [The copy of a push that had been undone and replaced was told stale info](bugs/copy-told-stale-after-undo.md)
+- [The delete of a branch stalled a replica that had restarted](bugs/store6-delete-stalls-restarted-replica.md)
 - [The drain of a running node with a broken disk never ended](bugs/drain-of-broken-disk-never-ends.md)
 - [The events of a restore's slices named hidden commits](bugs/restore-slices-show-hidden.md)
 - [The first backup after a failback deleted the standby's earlier states](bugs/failback-expires-states.md)
@@ -621,6 +625,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Every request has a deadline](deadlines.md)
 - [Failed fsyncs, damaged packs and full disks](damage-and-space.md)
 - [Fault runs](fault-runs.md)
+- [Five doubts about what regions and feeds promise](promises-of-regions-and-feeds.md)
 - [Folding into thin packs, or into whole ones](thin-folds.md)
 - [Groups are placed by count, and disks are relieved by bytes](placing-by-bytes.md)
 - [How the log writes](log.md)
@@ -642,6 +647,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Placement, and what control stores](placement.md)
 - [Positions are stored, and a reset is an entry](stored-positions.md)
 - [Post-receive webhooks, import and backup](webhooks-and-backup.md)
+- [Promises that the manual had weakened, and its contradictions](weakened-promises.md)
 - [Quotas](quotas.md)
 - [Reading and writing contents without a second copy](read-api.md)
 - [Reading packs by system calls, or mapping them](read-packs.md)
@@ -686,6 +692,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [What an idle fleet costs control](idle-control.md)
 - [What gave at fleet size](fleet.md)
 - [What the fixes cost a push](cost-of-the-fixes.md)
+- [What the fixes of level 9 cost a push](cost-of-level-9.md)
 - [What the store does for a small push, around its check](lean-store.md)
 - [Where a push waits, and what limits a saturated node](where-a-push-waits.md)
 - [Where recent objects live](recent-objects.md)
