@@ -10,6 +10,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 
 [Known issues](../README.md#known-issues) says what to do meanwhile.
 
+- [A clone with `tree:0` gets a few more objects than from stock Git](bugs/tree-filter-sends-extra-objects.md)
 - [A commit deep in a deleted branch can land again if dates are wrong](bugs/delete-trusts-dates-of-deep-commits.md)
 - [A date in the future that an earlier release stored still stops a branch's landings](bugs/stored-future-date-stops-landings.md)
 - [A flood over many repositories had quiet commands refused, and an admin's](bugs/overload-wide-flood-hides-quiet-commands.md)

@@ -59,7 +59,7 @@ func JoinRewinds(before, more *pb.Rewinds) *pb.Rewinds {
 	return joined
 }
 
-// HasRanges reports whether r has ranges of dates, which need TenthLevel.
+// HasRanges reports whether r has ranges of dates, which need DoubtsLevel.
 func HasRanges(r *pb.Rewinds) bool { return len(r.Unnamed)+len(r.Descendants) > 0 }
 
 // AreValidRewinds reports whether r has the form that the functions here rely on.
@@ -75,7 +75,7 @@ func AddRewinds(before, more *pb.Rewinds, push *pb.Push) *pb.Rewinds {
 	for future < len(r.Dates) && r.Dates[future] > now && push.Rules.GetVersion() >= ProofsLevel {
 		future++
 	}
-	if push.Rules.GetVersion() < TenthLevel {
+	if push.Rules.GetVersion() < DoubtsLevel {
 		r.Unnamed, r.Descendants = nil, nil
 	} else {
 		unnamed := Dates(r.Unnamed).Widen(maxDateRanges, now)

@@ -18,12 +18,12 @@ const (
 	RegionsLevel = 8
 	// ProofsLevel has landings and regions skip or overwrite a change only with proof that it is kept.
 	ProofsLevel = 9
-	// TenthLevel has no date decide whether a commit was forced off.
-	TenthLevel = 10
+	// DoubtsLevel records what is in doubt: unnamed commits from the future, a handover's last position, uncrossed repositories and removed disks.
+	DoubtsLevel = 10
 
 	// OldestLevel and NewestLevel bound the levels at which this build works with other processes.
 	OldestLevel = RegionsLevel
-	NewestLevel = TenthLevel
+	NewestLevel = DoubtsLevel
 )
 
 // Versions is the range of levels whose messages a process speaks. Two processes talk if their ranges overlap.

@@ -60,7 +60,7 @@ func outlivesSwitches(state *pb.State, history History, push *pb.Push, first *pb
 	switch version := push.Rules.GetVersion(); {
 	case version < protocol.ProofsLevel || protocol.IsInHistory(state, first, position):
 		return true, nil
-	case version < protocol.TenthLevel || first.CarriedFrom != nil || first.Push.Rules.GetVersion() >= protocol.ProofsLevel:
+	case version < protocol.DoubtsLevel || first.CarriedFrom != nil || first.Push.Rules.GetVersion() >= protocol.ProofsLevel:
 		return false, nil
 	}
 	return crossedWithoutPast(state, history, position)

@@ -176,7 +176,7 @@ func (a *Admin) RemoveWiped(ctx context.Context, names []string) error {
 	switch view, err := a.Fresh(ctx); {
 	case err != nil:
 		return err
-	case view.Cluster().Level < protocol.TenthLevel: // The earlier release would take a node back, and leave the word standing.
+	case view.Cluster().Level < protocol.DoubtsLevel: // The earlier release would take a node back, and leave the word standing.
 		return fmt.Errorf("%w: the earlier release cannot record that a disk was wiped; run `quorate control finalize` first", clustermap.ErrRefused)
 	}
 	if up := slices.Sorted(maps.Keys(a.running(ctx, names))); len(up) > 0 {

@@ -43,7 +43,7 @@ func (c *copying) meta() *pb.Meta {
 
 // uncrossed returns the tombstone of a repository that the primary has never had.
 func (r *Region) uncrossed(generation uint64, deletedMs int64) *pb.Meta {
-	return &pb.Meta{Generation: generation, DeletedMs: deletedMs, Uncrossed: r.control.Level() >= protocol.TenthLevel}
+	return &pb.Meta{Generation: generation, DeletedMs: deletedMs, Uncrossed: r.control.Level() >= protocol.DoubtsLevel}
 }
 
 // unfinished returns the Meta for references that the primary never had. If the region is promoted meanwhile, the repository stays blocked.

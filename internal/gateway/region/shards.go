@@ -279,7 +279,7 @@ func (f *following) startShard(ctx context.Context, scope *regionpb.Scope, post 
 		q, answer := &regionpb.FeedRequest{Scope: scope, Cursor: cursor, WaitMs: uint32(wait.Milliseconds()), ToEnd: sh.toEnd.Load()}, new(regionpb.FeedPage)
 		err := f.ask(ctx, f.standing, "feed", fmt.Sprint(scope.Shard), q, answer)
 		if err == nil && mayLead(f.standing.members[f.standing.Self]) {
-			sh.keys.note(answer.SendsKeys && f.control.Level() >= protocol.TenthLevel, func() error { return f.fetchKeys(ctx, scope) })
+			sh.keys.note(answer.SendsKeys && f.control.Level() >= protocol.DoubtsLevel, func() error { return f.fetchKeys(ctx, scope) })
 		}
 		page := types.FeedPage{Cursor: answer.Cursor, More: answer.More, Incomplete: answer.Incomplete}
 		for i := range min(len(answer.Repos), len(answer.TimesMs)) {

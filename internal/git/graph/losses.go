@@ -72,7 +72,7 @@ func Losses(source git.Source, moves []Move, now int64, rulesVersion uint32) ([]
 			p.moves = append(p.moves, moves[i])
 		}
 		p.mark(childrenFirst)
-		if rulesVersion < protocol.TenthLevel {
+		if rulesVersion < protocol.DoubtsLevel {
 			p.collectVersion9(newestFirst)
 		} else {
 			p.collect(newestFirst)

@@ -39,12 +39,12 @@ func (l *Landing) checkRewound(c commit, firsts []commit) error {
 		return nil
 	case l.wasForcedOff(c):
 		return conflict("%s was forced off the branch: git rebase --onto the branch from %s, and land again", c.id, l.dropFrom(c, firsts))
-	case l.dateOnBranch(c) < l.Rewinds.WholeFrom && l.Rewinds.WholeFrom > l.seconds()+60 && l.Version >= protocol.TenthLevel:
+	case l.dateOnBranch(c) < l.Rewinds.WholeFrom && l.Rewinds.WholeFrom > l.seconds()+60 && l.Version >= protocol.DoubtsLevel:
 		return conflict("%s is too old to tell whether it was forced off the branch, as is any commit dated before %s: %s",
 			c.id, time.Unix(l.Rewinds.WholeFrom, 0).UTC().Format(time.RFC3339), pushPlainly)
 	case l.dateOnBranch(c) < l.Rewinds.WholeFrom:
 		return conflict("%s is too old to tell whether it was forced off the branch: if it belongs there, git rebase --force-rebase, and land again", c.id)
-	case l.Version < protocol.TenthLevel:
+	case l.Version < protocol.DoubtsLevel:
 		return nil
 	}
 	doubted, err := l.mayBeUnnamed(c)

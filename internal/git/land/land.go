@@ -164,7 +164,7 @@ func (l *Landing) land(line *graph.Line, head, tip git.ID) (Result, error) {
 		return Result{}, err
 	}
 	branch := &upstream{landing: l, line: line, head: head, tip: tip}
-	if l.Version >= protocol.TenthLevel {
+	if l.Version >= protocol.DoubtsLevel {
 		if fork, err := findFork(line, chain, head); err != nil {
 			return Result{}, err
 		} else if fork.IsZero() {
