@@ -532,6 +532,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [The status page and `quorate status` said untrue things](bugs/status-wrong-statements.md)
 - [The supplied nginx sent a write to control twice](bugs/nginx-repeats-control-write.md)
 - [The test of allocations measured its own noise](bugs/cost-test-measured-noise.md)
+- [The test of control's full quota failed by chance](bugs/quota-test-races-the-alarm.md)
 - [The test of stalled pushers could take the place that it waited to see taken](bugs/stalled-pushers-test-held-the-last-place.md)
 - [The undo of a restore did not bring back a push that raced with it](bugs/operator-undo-position-misses-push.md)
 - [Three sound members of five refused pushes](bugs/three-of-five-refuse.md)
@@ -693,6 +694,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [What an idle fleet costs control](idle-control.md)
 - [What gave at fleet size](fleet.md)
 - [What the fixes cost a push](cost-of-the-fixes.md)
+- [What the fixes of level 10 cost](cost-of-level-10.md)
 - [What the fixes of level 9 cost a push](cost-of-level-9.md)
 - [What the store does for a small push, around its check](lean-store.md)
 - [Where a push waits, and what limits a saturated node](where-a-push-waits.md)

@@ -10,4 +10,4 @@ State: fixed. It was never released.
 
 **Fix.** That attempt was undone, at the cost that its bug is open again.
 
-**Test.** `TestADeleteInALongHistoryReadsLittleAndRefusesNothingNewer` requires that even the first delete reads little.
+**Test.** None of its own, as the code is gone.

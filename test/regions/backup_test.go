@@ -105,7 +105,8 @@ func TestABackupTakesNoRepositoryForDeletedThatNeverCrossed(t *testing.T) {
 	east.Start("gateway1")
 	awaitSameList(t, west, east, "")
 	east.Quorate("status", "--wait=2m")
-	promote(t, east)
+	west.Quorate("status", "--wait=2m")
+	east.Quorate("promote")
 
 	east.NewRepo("purged")
 	east.Quorate("backup", dir)

@@ -103,12 +103,15 @@ func TestThreeRegionsLoseNothingThroughSeededSwitches(t *testing.T) {
 		},
 		"force": func(other int) {
 			awaitStatus(t, regions[other], "Healthy.") // A repository whose first copy is unfinished would stay blocked.
+			crossed := l.owed()
+			require.Empty(t, l.lacking(t, other))
 			l.toggleDeposed(other)
 			defer l.toggleDeposed(other)
 			heal := link.Hold()
 			defer heal()
 			l.awaitWrites(t, primary)
 			destroyed := l.remake(t, anyRepo(), primary) // Those of them that have crossed come back.
+			destroyed = slices.DeleteFunc(destroyed, func(b branch) bool { _, has := crossed[b]; return has })
 			m.primary.Store(l.apis[other])
 			regions[other].Quorate("promote", "--accept-loss")
 			link.Break()

@@ -160,14 +160,22 @@ func TestAFullQuotaRefusesWritesButEndsNoWatch(t *testing.T) {
 	ctx, l := t.Context(), connect().link
 	conn, err := l.current()
 	require.NoError(t, err)
-	_, err = etcdserverpb.NewMaintenanceClient(conn).Alarm(ctx, &etcdserverpb.AlarmRequest{
-		Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE,
-	})
-	require.NoError(t, err)
-	_, err = l.Txn(ctx, nil, TouchHead())
-	require.ErrorContains(t, err, "space exceeded")
-	_, err = kv(conn).Get(ctx, HeadKey)
-	require.NoError(t, err)
+	alarms := func(action etcdserverpb.AlarmRequest_AlarmAction) int {
+		reply, err := etcdserverpb.NewMaintenanceClient(conn).Alarm(ctx, &etcdserverpb.AlarmRequest{Action: action, Alarm: etcdserverpb.AlarmType_NOSPACE})
+		require.NoError(t, err)
+		return len(reply.Alarms)
+	}
+	for range 3 { // The member has room, so it clears the alarm at its next look. It then rests.
+		alarms(etcdserverpb.AlarmRequest_ACTIVATE)
+		_, writeErr := l.Txn(ctx, nil, TouchHead())
+		_, readErr := kv(conn).Get(ctx, HeadKey)
+		if alarms(etcdserverpb.AlarmRequest_GET) > 0 {
+			require.ErrorContains(t, writeErr, "space exceeded")
+			require.NoError(t, readErr)
+			return
+		}
+	}
+	t.Fatal("the alarm never stood for long enough")
 }
 
 // Or a gateway could serve before its table of revoked tokens is filled.
