@@ -250,6 +250,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A repository's first .mailmap could take a day to show](bugs/first-mailmap-stays-unseen.md)
 - [A repository's waiting tasks kept its reads from starting](bugs/review-held-no-quorum.md)
 - [A repository's webhook gets no sign of a reopening whose survivor missed a restore](bugs/reopening-unsignalled.md)
+- [A request that could never fit fired no alert](bugs/too-large-request-fires-no-alert.md)
 - [A restart during the founding closed every group](bugs/core-founding-on-stopped-nodes.md)
 - [A restart of a dead node's replacement can stall the replacement](bugs/restart-while-joining-beside-dead-node.md)
 - [A restart of a log shipper ended the process](bugs/review-closed-log-pipe-ends-process.md)

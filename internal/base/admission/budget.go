@@ -58,14 +58,14 @@ type Reservation struct {
 
 // Take adds to the reservation, or returns ErrBusy or the budget's TooLarge.
 func (r *Reservation) Take(bytes int64) error {
+	if r.takeWithin(bytes, r.budget.limit) {
+		return nil
+	}
+	r.budget.refusals.Inc() // Either way the operator may need to raise the limit.
 	if r.bytes+bytes > r.budget.limit && r.budget.TooLarge != nil {
 		return r.budget.TooLarge
 	}
-	if !r.takeWithin(bytes, r.budget.limit) {
-		r.budget.refusals.Inc()
-		return errNoRoom
-	}
-	return nil
+	return errNoRoom
 }
 
 // TakeSpare adds to the reservation only if the budget is mostly free. It is for what could do without.
