@@ -20,6 +20,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A switch to a region that runs 5331d214 makes needless unsent forks](bugs/regions5-planned-switch-in-upgrade-makes-unsent-fork.md)
 - [Positions fall if a clock is behind a restore that nothing remembers](bugs/wrong-clock-lets-positions-fall.md)
 - [With landing on, every deleted branch is remembered for good](bugs/landing2-deleted-branches-kept-for-good.md)
+- [With trusted disks, a push is refused beside one full disk](bugs/trusted-disks-refuse-beside-a-full-one.md)
 - [With trusted disks, nodes wait ten seconds for a disk that was emptied](bugs/trusted-disks-wait-for-an-emptied-one.md)
 
 ### Fixed
