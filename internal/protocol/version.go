@@ -20,10 +20,12 @@ const (
 	ProofsLevel = 9
 	// DoubtsLevel records what is in doubt: unnamed commits from the future, a handover's last position, uncrossed repositories and removed disks.
 	DoubtsLevel = 10
+	// LineageLevel has regions and landings go by what a history is known to hold, and not by its positions or dates.
+	LineageLevel = 11
 
 	// OldestLevel and NewestLevel bound the levels at which this build works with other processes.
 	OldestLevel = RegionsLevel
-	NewestLevel = DoubtsLevel
+	NewestLevel = LineageLevel
 )
 
 // Versions is the range of levels whose messages a process speaks. Two processes talk if their ranges overlap.
