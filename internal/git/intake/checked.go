@@ -192,9 +192,9 @@ func (c *Checked) checkEdge(edge iter.Seq2[git.ID, git.Kind]) error {
 
 // checkEdgeOf is checkEdge for an inline pack.
 func (c *Checked) checkEdgeOf(j *job) error {
-	c.edge = slices.Grow(c.edge, min(j.slots.len-j.items.len, maxUnindexed))
-	for i := range j.slots.len {
-		if s := j.slots.at(i); s.borrowed {
+	c.edge = slices.Grow(c.edge, min(j.slots.Len-j.items.Len, maxUnindexed))
+	for i := range j.slots.Len {
+		if s := j.slots.At(i); s.borrowed {
 			c.rely(s.id)
 		}
 	}

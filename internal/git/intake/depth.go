@@ -31,14 +31,14 @@ type change struct{ before, after git.ID }
 
 // folders is the memory of a depthCheck, which a worker keeps for the next.
 type folders struct {
-	pending array[folder]
+	pending pack.Array[folder]
 	// seen has the greatest depth at which each change has been met.
 	seen map[change]uint64
 }
 
 func (f *folders) forget() {
 	const maxReused = 64
-	f.pending.reset()
+	f.pending.Reset()
 	if len(f.seen) > maxReused {
 		f.seen = nil
 	}
@@ -57,7 +57,7 @@ func (j *job) checkDepth(all *pack.Source) error {
 	if !j.limits.version3 {
 		return nil
 	}
-	items := j.items.len - 1
+	items := j.items.Len - 1
 	if items > itemsPerShare {
 		all = new(*all)
 		all.KeepBases = true
@@ -70,7 +70,7 @@ func (j *job) checkDepth(all *pack.Source) error {
 		}
 		defer d.forget()
 		for i := int(share-1) * itemsPerShare; err == nil && i < min(int(share)*itemsPerShare, items); i++ {
-			err = d.checkItem(j.items.at(1 + i))
+			err = d.checkItem(j.items.At(1 + i))
 		}
 		return err
 	})
@@ -87,9 +87,9 @@ func (d *depthCheck) checkItem(it *item) error {
 	if err == nil && !root.after.IsZero() {
 		err = d.meet(folder{change: root})
 	}
-	for err == nil && d.pending.len > 0 {
-		d.pending.len--
-		err = d.enter(*d.pending.at(d.pending.len))
+	for err == nil && d.pending.Len > 0 {
+		d.pending.Len--
+		err = d.enter(*d.pending.At(d.pending.Len))
 	}
 	return err
 }
@@ -120,7 +120,7 @@ func (d *depthCheck) meet(f folder) error {
 	if err := d.spend(folderCostBytes); err != nil {
 		return err
 	}
-	return d.pending.add(d.scratch, f)
+	return d.pending.Add(d.scratch, f)
 }
 
 // enter meets the folders that a tree adds or changes.

@@ -74,8 +74,8 @@ func (m *mask) coverEdge(format git.Format, edge []byte) error {
 }
 
 func (j *job) idsWhere(holds func(*slot) bool) (ids []git.ID) {
-	for i := 1; i < j.slots.len; i++ {
-		if s := j.slots.at(i); holds(s) {
+	for i := 1; i < j.slots.Len; i++ {
+		if s := j.slots.At(i); holds(s) {
 			ids = append(ids, s.id)
 		}
 	}

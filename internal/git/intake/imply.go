@@ -17,8 +17,8 @@ const (
 func (j *job) imply(all *pack.Source) error {
 	im := implier{job: j, all: all, compared: map[git.ID]bool{}}
 	oldest := map[git.ID]git.ID{}          // For a commit, the tree of its first stored first-parent ancestor.
-	for i := j.items.len - 1; i > 0; i-- { // Git sends the oldest commits last.
-		s := j.slot(j.items.at(i).slot)
+	for i := j.items.Len - 1; i > 0; i-- { // Git sends the oldest commits last.
+		s := j.slot(j.items.At(i).slot)
 		if s.kind != git.Commit || im.readBytes > maxImplyBytes {
 			continue
 		}
@@ -78,7 +78,7 @@ func (im *implier) compare(tree, stored git.ID) error {
 		number := im.find(e.ID())
 		if s := im.slot(number); number != 0 && s.kind == e.Kind() && !s.implied {
 			s.implied = true
-			im.slots.put(int(number), s)
+			im.slots.Put(int(number), s)
 		}
 	}
 	for was, now := range im.format.Changes(before, after) {

@@ -61,7 +61,7 @@ func (r Repo) checkInTurn(push *pb.Push, data []byte, earlier *Checked) (_ *Chec
 	if err := j.start(push.GetRules(), data); err != nil {
 		return nil, err
 	}
-	c.objects = make([]object, 0, j.items.len-1)
+	c.objects = make([]object, 0, j.items.Len-1)
 	err = j.runMasked(r.mask, data)
 	if err == nil {
 		err = j.finish(&c.all)

@@ -38,7 +38,7 @@ func (j *job) link(it *item, kind git.Kind, links []fsck.Link) error {
 				return err
 			}
 			s.role, s.linked = s.role|link.Role, true
-			j.slots.put(int(to), s)
+			j.slots.Put(int(to), s)
 		}
 		switch {
 		case kind == git.Commit && link.Kind == git.Commit && it.parent == 0:
@@ -47,7 +47,7 @@ func (j *job) link(it *item, kind git.Kind, links []fsck.Link) error {
 		case kind != git.Tree:
 			it.tree = to
 		case !j.limits.version3:
-			if err := j.nestings.add(j.scratch, nesting{it.slot, to}); err != nil {
+			if err := j.nestings.Add(j.scratch, nesting{it.slot, to}); err != nil {
 				return err
 			}
 		}
@@ -59,8 +59,8 @@ func (j *job) link(it *item, kind git.Kind, links []fsck.Link) error {
 // the pack, and reports whether there were any. The job must then run again, or
 // its verdict would depend on what this replica happens to hold.
 func (j *job) ownsBorrowed() (found bool) {
-	for i := range j.slots.len {
-		if s := j.slots.at(i); s.borrowed && s.item != 0 {
+	for i := range j.slots.Len {
+		if s := j.slots.At(i); s.borrowed && s.item != 0 {
 			if j.own == nil {
 				j.own = map[git.ID]bool{}
 			}
@@ -76,8 +76,8 @@ func (j *job) finish(all *pack.Source) error {
 		return err
 	}
 	outside := 0
-	for i := range j.slots.len {
-		s := j.slots.at(i)
+	for i := range j.slots.Len {
+		s := j.slots.At(i)
 		if s.item == 0 {
 			outside++
 		}
@@ -87,8 +87,8 @@ func (j *job) finish(all *pack.Source) error {
 			}
 		}
 	}
-	for i := 0; outside > implyAboveLinks && i < j.items.len; i++ {
-		if j.items.at(i).wide {
+	for i := 0; outside > implyAboveLinks && i < j.items.Len; i++ {
+		if j.items.At(i).wide {
 			return j.imply(all)
 		}
 	}
@@ -113,26 +113,26 @@ func checkRole(all *pack.Source, s *slot) error {
 // checkOwnDepth is checkDepth before version 3 of the rules. It counts only the folders that the pack changes.
 func (j *job) checkOwnDepth() error {
 	nestings := &j.nestings
-	if uint64(nestings.len) <= uint64(j.limits.treeDepth) {
+	if uint64(nestings.Len) <= uint64(j.limits.treeDepth) {
 		return nil
 	}
 	// A tree's nestings are side by side. Its state is the first of them, plus
 	// one, and once it has been measured its depth, negated.
-	var states array[int32]
-	defer states.reset()
-	if err := states.zeroed(j.scratch, j.slots.len); err != nil {
+	var states pack.Array[int32]
+	defer states.Reset()
+	if err := states.Zeroed(j.scratch, j.slots.Len); err != nil {
 		return err
 	}
-	for i := nestings.len; i > 0; i-- {
-		states.set(int(nestings.at(i-1).outer), int32(i))
+	for i := nestings.Len; i > 0; i-- {
+		states.Set(int(nestings.At(i-1).outer), int32(i))
 	}
-	state := func(tree int32) int32 { return *states.at(int(tree)) }
+	state := func(tree int32) int32 { return *states.At(int(tree)) }
 	var measure func(tree int32, room uint32) bool
 	measure = func(tree int32, room uint32) bool {
 		if first := int(state(tree)) - 1; first >= 0 {
 			deepest := int32(0)
-			for i := first; i < nestings.len; i++ {
-				n := nestings.at(i)
+			for i := first; i < nestings.Len; i++ {
+				n := nestings.At(i)
 				if n.outer != tree {
 					break
 				}
@@ -141,12 +141,12 @@ func (j *job) checkOwnDepth() error {
 				}
 				deepest = min(deepest, state(n.inner))
 			}
-			states.set(int(tree), deepest-1)
+			states.Set(int(tree), deepest-1)
 		}
 		return uint32(-state(tree)) <= room
 	}
-	for i := range nestings.len {
-		if !measure(nestings.at(i).outer, j.limits.treeDepth) {
+	for i := range nestings.Len {
+		if !measure(nestings.At(i).outer, j.limits.treeDepth) {
 			return j.limits.tooDeep()
 		}
 	}
@@ -161,8 +161,8 @@ func (j *job) unreadEdge() iter.Seq2[git.ID, git.Kind] { return j.edgeWith(false
 
 func (j *job) edgeWith(bases bool) iter.Seq2[git.ID, git.Kind] {
 	return func(yield func(git.ID, git.Kind) bool) {
-		for i := 1; i < j.slots.len; i++ {
-			if s := j.slots.at(i); s.item == 0 && (s.borrowed && bases || !s.borrowed && !s.implied) && !yield(s.id, s.kind) {
+		for i := 1; i < j.slots.Len; i++ {
+			if s := j.slots.At(i); s.item == 0 && (s.borrowed && bases || !s.borrowed && !s.implied) && !yield(s.id, s.kind) {
 				return
 			}
 		}

@@ -47,7 +47,7 @@ type base struct {
 // resolve works from each whole object, and then from each base that the
 // repository has, through all the deltas that rest on it.
 func (j *job) resolve() error {
-	err := j.inParallel(j.items.len, func(w *worker, i int32) error {
+	err := j.inParallel(j.items.Len, func(w *worker, i int32) error {
 		if !w.item(i).whole {
 			return nil
 		}
@@ -58,16 +58,16 @@ func (j *job) resolve() error {
 	}
 	// The source is for one goroutine.
 	w := &j.solo
-	for number := 1; number < j.slots.len; number++ {
-		if s := j.slots.at(number); s.deltas != 0 && !j.own[s.id] {
+	for number := 1; number < j.slots.Len; number++ {
+		if s := j.slots.At(number); s.deltas != 0 && !j.own[s.id] {
 			if err := w.borrow(int32(number)); err != nil {
 				return err
 			}
 		}
 	}
 	var missing [][]byte
-	for i := range j.slots.len {
-		if s := j.slots.at(i); s.deltas != 0 && j.own[s.id] {
+	for i := range j.slots.Len {
+		if s := j.slots.At(i); s.deltas != 0 && j.own[s.id] {
 			return git.Invalid("the deltas of object %s form a cycle", s.id)
 		} else if s.deltas != 0 && len(missing) < maxMissing {
 			missing = append(missing, s.id.Append(nil))
@@ -155,7 +155,7 @@ func (w *worker) borrow(number int32) error {
 		w.release(&object)
 		return err
 	}
-	w.slots.put(int(number), s)
+	w.slots.Put(int(number), s)
 	return w.descend(object)
 }
 
@@ -282,11 +282,11 @@ func (w *worker) admit(i int32, object, from *base) error {
 	if err := s.expect(object.kind); err != nil {
 		return err
 	}
-	w.slots.put(int(number), s)
+	w.slots.Put(int(number), s)
 	if err := w.link(it, object.kind, links); err != nil {
 		return err
 	}
-	w.items.put(int(i), it)
+	w.items.Put(int(i), it)
 	return nil
 }
 

@@ -53,7 +53,7 @@ type job struct {
 	data []byte
 	// mapping has data, unless that is on the heap.
 	mapping *pack.Mapping
-	items   array[item]
+	items   pack.Array[item]
 	// kept holds the first entries inflated, in arena if they fit. Nothing may refer to the arena after free.
 	kept  [][]byte
 	arena []byte
@@ -76,7 +76,7 @@ type job struct {
 	// mu guards the rest while workers run.
 	mu sync.Mutex
 	table
-	nestings array[nesting]
+	nestings pack.Array[nesting]
 }
 
 var jobs = sync.Pool{New: func() any { return &job{arena: make([]byte, arenaBytes)} }}
@@ -99,13 +99,21 @@ func (j *job) free() {
 
 // reset forgets all that was learned from the pack.
 func (j *job) reset() {
-	j.items.reset()
-	j.slots.reset()
-	j.buckets.reset()
-	j.nestings.reset()
+	j.items.Reset()
+	j.slots.Reset()
+	j.buckets.Reset()
+	j.nestings.Reset()
 	clear(j.kept)
 	j.kept, j.room = emptied(j.kept), j.arena
 	j.solo = worker{job: j, ctx: j.ctx, links: emptied(j.solo.links), folders: j.solo.folders}
+}
+
+// emptied returns a slice of no length, which has the memory of s if that is little.
+func emptied[T any](s []T) []T {
+	if cap(s) > pack.MaxReused {
+		return nil
+	}
+	return s[:0]
 }
 
 // carve returns that many bytes of the arena, or nil.
@@ -116,14 +124,14 @@ func (j *job) carve(size uint64) (piece []byte) {
 	return piece
 }
 
-// item is array.at for an item.
-func (j *job) item(i int32) *item { return j.items.at(int(i)) }
+// item is Array.At for an item.
+func (j *job) item(i int32) *item { return j.items.At(int(i)) }
 
 // entry returns the header and the zlib stream of an item that scan has accepted.
 func (j *job) entry(i int32) (pack.Entry, []byte) {
 	e, _ := j.mapping.Entry(j.data, j.item(i).offset, j.format)
 	end := len(j.data)
-	if int(i)+1 < j.items.len {
+	if int(i)+1 < j.items.Len {
 		end = j.item(i + 1).offset
 	}
 	return e, j.mapping.Need(j.data[e.Start:end:end])
@@ -171,11 +179,11 @@ func (j *job) scanEntries(count int) error {
 	if count > len(j.data)/minEntryBytes {
 		return git.Invalid("pack is cut short")
 	}
-	if err := cmp.Or(j.items.reserve(j.scratch, count+1), j.slots.reserve(j.scratch, count+8), j.spread(count+8)); err != nil {
+	if err := cmp.Or(j.items.Reserve(j.scratch, count+1), j.slots.Reserve(j.scratch, count+8), j.spread(count+8)); err != nil {
 		return err
 	}
-	j.items.push(item{})
-	j.slots.push(slot{})
+	j.items.Push(item{})
+	j.slots.Push(slot{})
 	j.kept = append(j.kept, nil)
 	s := scanner{job: j, offset: pack.HeaderBytes}
 	for range count {
@@ -226,7 +234,7 @@ func (s *scanner) next() error {
 			return err
 		}
 	}
-	s.items.push(next)
+	s.items.Push(next)
 	s.offset = end
 	return nil
 }
@@ -295,17 +303,17 @@ func (s *scanner) chain(e pack.Entry) (sibling int32, _ error) {
 			return 0, err
 		}
 		base := s.slot(number)
-		sibling, base.deltas = base.deltas, int32(s.items.len)
-		s.slots.put(int(number), base)
+		sibling, base.deltas = base.deltas, int32(s.items.Len)
+		s.slots.Put(int(number), base)
 		return sibling, nil
 	}
-	i, found := sort.Find(s.items.len, func(i int) int { return e.BaseOffset - s.items.at(i).offset })
+	i, found := sort.Find(s.items.Len, func(i int) int { return e.BaseOffset - s.items.At(i).offset })
 	if !found {
 		return 0, corrupt(s.offset, errors.New("no entry is at the offset of its base"))
 	}
-	base := s.items.at(i)
-	sibling, base.deltas = base.deltas, int32(s.items.len)
-	s.items.put(i, base)
+	base := s.items.At(i)
+	sibling, base.deltas = base.deltas, int32(s.items.Len)
+	s.items.Put(i, base)
 	return sibling, nil
 }
 

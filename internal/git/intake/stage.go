@@ -70,8 +70,8 @@ func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err erro
 func (j *job) finishStaged(file *pack.File) error {
 	// Entries of a file are cached by their place, so this never reads the stored object in its stead.
 	alone := pack.Source{ObjectFormat: j.format, Files: []*pack.File{file}, Cache: j.source.Cache, Scratch: j.scratch}
-	for i := 1; i < j.items.len; i++ {
-		id := j.slot(j.items.at(i).slot).id
+	for i := 1; i < j.items.Len; i++ {
+		id := j.slot(j.items.At(i).slot).id
 		_, err := j.sameAsStored(id, func(meter meter) (pack.Loaded, error) {
 			alone.Meter = meter
 			return alone.Load(id)
@@ -93,15 +93,15 @@ func (j *job) finishStaged(file *pack.File) error {
 
 // complete appends the borrowed bases to the pack, and writes its index.
 func (j *job) complete(path string, original origin) error {
-	var places array[pack.Place]
+	var places pack.Array[pack.Place]
 	borrowed := j.idsWhere(func(s *slot) bool { return s.borrowed })
-	if err := places.reserve(j.scratch, j.items.len+len(borrowed)); err != nil {
+	if err := places.Reserve(j.scratch, j.items.Len+len(borrowed)); err != nil {
 		return err
 	}
-	defer places.reset()
-	for i := 1; i < j.items.len; i++ {
-		it := j.items.at(i)
-		places.push(pack.Place{ID: j.slot(it.slot).id, Offset: uint64(it.offset), CRC: it.crc})
+	defer places.Reset()
+	for i := 1; i < j.items.Len; i++ {
+		it := j.items.At(i)
+		places.Push(pack.Place{ID: j.slot(it.slot).id, Offset: uint64(it.offset), CRC: it.crc})
 	}
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
@@ -116,13 +116,13 @@ func (j *job) complete(path string, original origin) error {
 		}
 	}
 	return j.writeFile(pack.Sibling(path, ".idx"), func(out io.Writer) error {
-		return pack.WriteSortedIndex(out, j.format, places.sorted(pack.Place.Compare), checksum)
+		return pack.WriteSortedIndex(out, j.format, places.Sorted(pack.Place.Compare), checksum)
 	})
 }
 
-func (j *job) appendBases(file *os.File, places *array[pack.Place], bases []git.ID) (checksum []byte, err error) {
+func (j *job) appendBases(file *os.File, places *pack.Array[pack.Place], bases []git.ID) (checksum []byte, err error) {
 	out := bufio.NewWriter(j.scratch.Metered(io.NewOffsetWriter(file, int64(len(j.data)))))
-	w := pack.Extend(out, j.format, j.mapping.Need(j.data), places.len, len(bases))
+	w := pack.Extend(out, j.format, j.mapping.Need(j.data), places.Len, len(bases))
 	for _, id := range bases {
 		object, err := j.source.Load(id)
 		if err != nil {
@@ -136,9 +136,9 @@ func (j *job) appendBases(file *os.File, places *array[pack.Place], bases []git.
 		return nil, err
 	}
 	for _, place := range w.Places() {
-		places.push(place)
+		places.Push(place)
 	}
-	_, err = file.WriteAt(pack.AppendHeader(nil, places.len), 0)
+	_, err = file.WriteAt(pack.AppendHeader(nil, places.Len), 0)
 	return checksum, errors.Join(err, out.Flush())
 }
 

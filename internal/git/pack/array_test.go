@@ -1,4 +1,4 @@
-package intake
+package pack
 
 import (
 	"testing"
@@ -6,14 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/base/memory"
-	"quorate/internal/git/pack"
 )
 
 func TestATableIsInAFileOnlyIfNoMemoryCanBeLent(t *testing.T) {
 	inFile := func() bool {
-		var table array[int32]
-		defer table.reset()
-		require.NoError(t, table.zeroed(pack.Scratch{Dir: t.TempDir()}, pack.MaxHeapBytes/2))
+		var table Array[int32]
+		defer table.Reset()
+		require.NoError(t, table.Zeroed(Scratch{Dir: t.TempDir()}, MaxHeapBytes/2))
 		return table.file != nil
 	}
 	require.False(t, inFile())
