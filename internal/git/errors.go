@@ -12,7 +12,7 @@ var (
 	ErrDamaged = errors.New("repository is damaged")
 	// ErrNoSigningKey says that the key which is to sign a commit has not reached this process.
 	ErrNoSigningKey = errors.New("the signing key is not here")
-	// ErrUnindexed says that a landing would have to read a long history, which is being indexed.
+	// ErrUnindexed says that a landing or a delete would have to read a long history, which is being indexed.
 	ErrUnindexed = errors.New("the branch's history is not indexed yet")
 	// ErrLarge says that a fetch is work for stock Git.
 	ErrLarge = errors.New("too large to answer in process")

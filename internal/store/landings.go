@@ -1,7 +1,7 @@
 package store
 
-// This file keeps the index by which a landing from far behind need not read the commits since its base. What it holds follows
-// from the ids of commits, so no write makes it wrong, each replica makes its own, and a gap in it costs only time.
+// This file keeps the index by which a landing from far behind need not read the commits since its base, nor a delete its branch's history.
+// What it holds follows from the ids of commits, so no write makes it wrong, each replica makes its own, and a gap in it costs only time.
 
 import (
 	"context"
@@ -15,9 +15,11 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/land"
+	"quorate/internal/git/pack"
 	"quorate/internal/protocol"
 	"quorate/internal/store/db"
 	"quorate/internal/store/maintenance"
+	"quorate/internal/store/space"
 )
 
 // landingIndexGap spaces the runs for a busy branch. It also lets the database get one run's writes before the next.
@@ -26,7 +28,7 @@ const landingIndexGap = time.Second
 // indexedAheadObjects is the size from which a repository has the index before landing is turned on. A smaller one gets it in a few seconds.
 const indexedAheadObjects = 400_000
 
-// landedBranches is the branches on which landings have been run since they were last indexed.
+// landedBranches is the branches on which landings have been run, or for which a delete has read much, since they were last indexed.
 type landedBranches struct {
 	mu    sync.Mutex
 	names map[string]bool
@@ -74,15 +76,24 @@ func (c *change) dropLandingIndex() {
 // landingIndex implements intake.Index.
 type landingIndex repo
 
-func (x *landingIndex) Segment(top git.ID) (segment *graph.Segment, _ error) {
+func (x *landingIndex) Segment(top git.ID) (*graph.Segment, error) {
+	return readIndexed(x, x.keys.Segment(top.Bytes()), top, graph.DecodeSegment)
+}
+
+func (x *landingIndex) Ceiling(commit git.ID) (*graph.Ceiling, error) {
+	return readIndexed(x, x.keys.Ceiling(commit.Bytes()), commit, graph.DecodeCeiling)
+}
+
+// readIndexed returns what the index has of a commit under a key, or nil.
+func readIndexed[T any](x *landingIndex, key []byte, commit git.ID, decode func(git.ID, []byte) (*T, error)) (found *T, _ error) {
 	loop.Compute()
-	_, err := x.store.db.Value(x.keys.Segment(top.Bytes()), func(value []byte) (err error) {
-		if segment, err = graph.DecodeSegment(top, value); err != nil {
+	_, err := x.store.db.Value(key, func(value []byte) (err error) {
+		if found, err = decode(commit, value); err != nil {
 			return x.store.db.Damaged(err)
 		}
 		return nil
 	})
-	return segment, err
+	return found, err
 }
 
 func (x *landingIndex) Follow(branch string, lagging bool) {
@@ -137,18 +148,26 @@ func (v *View) indexBranches(ctx context.Context) (next error) {
 	return next
 }
 
-// indexBranch stores each segment as soon as it is made, so nearer landings gain first, and a restart loses little.
 func (v *View) indexBranch(ctx context.Context, branch string) (grew bool, _ error) {
 	tip, err := v.Ref(branch)
 	if tip == nil {
 		return false, err
 	}
-	index, source := (*landingIndex)(v.r), v.sourceForAll(ctx)
+	source := v.sourceForAll(ctx)
 	if kind, err := source.Kind(git.IDOf(tip)); kind != git.Commit {
 		return false, err
 	}
+	if grew, err = v.indexSegments(source, branch, git.IDOf(tip)); err != nil {
+		return false, err
+	}
+	return grew, v.indexCeilings(source, git.IDOf(tip))
+}
+
+// indexSegments stores each segment as soon as it is made, so nearer landings gain first, and a restart loses little.
+func (v *View) indexSegments(source *pack.Source, branch string, tip git.ID) (grew bool, _ error) {
+	index := (*landingIndex)(v.r)
 	indexer := land.Indexer{Objects: source, Graph: v.s.graph, Branch: graph.Branch(v.r.name, branch), Index: index.Segment, Covers: index.covers}
-	top, err := indexer.Top(git.IDOf(tip))
+	top, err := indexer.Top(tip)
 	if top.IsZero() {
 		return false, err
 	}
@@ -166,7 +185,24 @@ func (v *View) indexBranch(ctx context.Context, branch string) (grew bool, _ err
 	return true, v.putIndexed(v.r.keys.Covered(top.Bytes()), nil)
 }
 
-func (v *View) putIndexed(key, value []byte) error {
+func (v *View) indexCeilings(source *pack.Source, tip git.ID) error {
+	const perWrite = 1024
+	var pairs [][]byte
+	repo := graph.Repo{Source: source, Scratch: v.s.objects.Scratch[space.Growth], Ceiling: (*landingIndex)(v.r).Ceiling}
+	err := repo.MakeCeilings(tip, time.Now().Unix(), func(commit git.ID, ceiling graph.Ceiling) (err error) {
+		if pairs = append(pairs, v.r.keys.Ceiling(commit.Bytes()), ceiling.Encode()); len(pairs) == 2*perWrite {
+			pairs, err = nil, v.putIndexed(pairs...)
+		}
+		return err
+	})
+	if err != nil || len(pairs) == 0 {
+		return err
+	}
+	return v.putIndexed(pairs...)
+}
+
+// putIndexed stores keys, each of which is followed by its value.
+func (v *View) putIndexed(pairs ...[]byte) error {
 	if err := v.s.space.Admit(0); err != nil {
 		return maintenance.NotYet(maintenance.RetryAfter)
 	}
@@ -174,7 +210,9 @@ func (v *View) putIndexed(key, value []byte) error {
 		if c.indexDrops != v.state.indexDrops {
 			return maintenance.NotYet(landingIndexGap)
 		}
-		c.batch.Set(key, value)
+		for pair := range slices.Chunk(pairs, 2) {
+			c.batch.Set(pair[0], pair[1])
+		}
 		c.indexed = true
 		return nil
 	})

@@ -127,8 +127,8 @@ type checked struct {
 // Signal implements replica.View.
 func (v *View) Signal(lookedUp *atomic.Bool) { v.lookedUp = lookedUp }
 
-// AllowDeferring implements replica.View.
-func (v *View) AllowDeferring() { v.mayDefer = true }
+// AllowDeferring implements replica.View. On a full disk the index does not grow, and a delete may be what frees space.
+func (v *View) AllowDeferring() { v.mayDefer = v.s.space.Admit(0) == nil }
 
 // Expect implements replica.View.
 func (v *View) Expect(pushes []*pb.Push, packs [][]byte) {

@@ -168,8 +168,8 @@ func (l *Line) cutAbove(height int) {
 	l.stops, l.unsettled = l.stops[:height-l.floor+1], min(l.unsettled, height)
 }
 
-func oneIf(isMerge bool) int32 {
-	if isMerge {
+func oneIf(holds bool) int32 {
+	if holds {
 		return 1
 	}
 	return 0

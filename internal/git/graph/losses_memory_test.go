@@ -1,7 +1,6 @@
 package graph_test
 
 import (
-	"fmt"
 	"runtime"
 	"testing"
 
@@ -10,7 +9,6 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
 	"quorate/internal/protocol"
-	"quorate/internal/tools/knownissue"
 )
 
 func TestAForcedPushHoldsLittleOfWhatItTakesOff(t *testing.T) {
@@ -28,16 +26,17 @@ func TestAForcedPushHoldsLittleOfWhatItTakesOff(t *testing.T) {
 		runtime.ReadMemStats(&stats)
 		return int64(stats.HeapAlloc)
 	}
-	before, most := heap(), int64(0)
-	source.onRead = func(id git.ID) {
-		if id == last {
-			most = max(most, heap()-before)
+	for name, to := range map[string]git.ID{"a forced push": root, "a delete": {}} {
+		before, most, measured := heap(), int64(0), false
+		source.onRead = func(id git.ID) {
+			if id == last {
+				most, measured = max(most, heap()-before), true
+			}
 		}
+		move := graph.Move{From: tip, To: to, Past: 10, Future: 10, Whole: true}
+		_, err := graph.Repo{Source: source}.Losses([]graph.Move{move}, 2*commits, protocol.RulesVersion)
+		require.NoError(t, err)
+		require.True(t, measured)
+		require.LessOrEqual(t, most, int64(50*commits), name)
 	}
-	_, err := graph.Losses(source, []graph.Move{{From: tip, To: root, Past: 10, Future: 10}}, 2*commits, protocol.RulesVersion)
-	require.NoError(t, err)
-	if most > 50*commits {
-		err = fmt.Errorf("it holds %d bytes for each commit", most/commits)
-	}
-	knownissue.Expect(t, "forced-push-holds-history", "bytes for each commit", err)
 }

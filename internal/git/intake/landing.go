@@ -20,7 +20,9 @@ const maxSkippedNamed = 20
 type Index interface {
 	// Segment is a graph.Index.
 	Segment(top git.ID) (*graph.Segment, error)
-	// Follow has the index keep up with a branch. Lagging says that a landing has found much of it missing.
+	// Ceiling is graph.Repo's.
+	Ceiling(commit git.ID) (*graph.Ceiling, error)
+	// Follow has the index keep up with a branch. Lagging says that a push has found much of it missing.
 	Follow(branch string, lagging bool)
 }
 
@@ -99,7 +101,18 @@ func (c *Checked) Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds, c
 
 // Rewind returns, for each move, its branch's rewinds with the commits that it takes off, or nil if it takes none.
 func (c *Checked) Rewind(moves []protocol.Move) ([]*pb.Rewinds, error) {
-	return land.Rewind(&c.all, c.push, moves)
+	repo := graph.Repo{Source: &c.all, Scratch: c.all.Scratch}
+	if index := c.repo.Index; index != nil {
+		repo.Ceiling = index.Ceiling
+		repo.Lagging = func(move int) error {
+			index.Follow(moves[move].Ref, true)
+			if c.repo.MayDefer {
+				return git.ErrUnindexed
+			}
+			return nil
+		}
+	}
+	return land.Rewind(repo, c.push, moves)
 }
 
 // Shrinks reports whether the push takes far more out of its references' history than it puts in.

@@ -44,7 +44,7 @@ type branch struct {
 }
 
 func newBranch(t *testing.T, format git.Format, first files) *branch {
-	b := &branch{t: t, store: gittest.NewStore(t, format), graph: graph.NewCache(), index: index{}}
+	b := &branch{t: t, store: gittest.NewStore(t, format), graph: graph.NewCache(), index: index{map[git.ID][]byte{}, map[git.ID][]byte{}}}
 	b.tip = b.commitTree(b.tree(first))
 	return b
 }
@@ -151,7 +151,7 @@ func (b *branch) pushAt(now int64, name string, to git.ID, others ...*pb.Update)
 	}
 	moves[0].Rewinds = b.rewinds
 	source := &readCounter{Source: &b.store.Source}
-	rewinds, err := land.Rewind(source, push, moves)
+	rewinds, err := land.Rewind(graph.Repo{Source: source, Ceiling: b.index.Ceiling}, push, moves)
 	require.NoError(b.t, err)
 	b.reads = source.reads
 	b.rewinds = cmp.Or(rewinds[0], b.rewinds)
@@ -170,8 +170,8 @@ func (b *branch) try(head git.ID) (outcome *pb.Outcome, refusal string) {
 		outcome, err := checked.Land(b.tip.Bytes(), &b.settings, b.rewinds, b.consumed)
 		return checked, outcome, err
 	}
-	_, cold, coldErr := attempt(nil, nil)
-	if len(b.index) > 0 {
+	_, cold, coldErr := attempt(nil, index{})
+	if len(b.index.segments) > 0 {
 		_, indexed, err := attempt(nil, b.index)
 		require.Equal(b.t, coldErr, err)
 		require.True(b.t, cold.EqualVT(indexed))

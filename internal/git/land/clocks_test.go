@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/git/graph"
 	"quorate/internal/git/land"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -18,7 +19,7 @@ import (
 // Any part of a history with random dates and merges is forced off, with little room for names. Any part of that is pushed back.
 func TestWhateverTheClocksSayNoCommitThatWasForcedOffLands(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(24) {
+	for seed := range uint64(48) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -35,12 +36,12 @@ func TestWhateverTheClocksSayNoCommitThatWasForcedOffLands(t *testing.T) {
 				all = append(all, b.add(gittest.Commit(tree, clock+i, "more", parents...)))
 			}
 			kept := random.IntN(100)
-			move := protocol.Move{Update: &pb.Update{Old: all[400].Bytes()}, Past: 1 + random.IntN(8), Future: 1 + random.IntN(8), Sample: 32, Whole: true}
+			move := protocol.Move{Update: &pb.Update{Old: all[400].Bytes()}, Past: 1 + random.IntN(8), Future: 1 + random.IntN(8), Sample: 32, Whole: seed < 24}
 			if seed%3 == 0 {
 				move.New = all[kept].Bytes()
 			}
 			push := &pb.Push{TimeMs: (landingTime - random.Int64N(1000)) * 1000, Rules: b.rules()}
-			rewinds, err := land.Rewind(b.store, push, []protocol.Move{move})
+			rewinds, err := land.Rewind(graph.Repo{Source: b.store}, push, []protocol.Move{move})
 			require.NoError(t, err)
 			b.rewinds = rewinds[0]
 			require.True(t, protocol.AreValidRewinds(b.rewinds))

@@ -9,7 +9,6 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/protocol/pb"
-	"quorate/internal/tools/knownissue"
 )
 
 // remake deletes the branch under a name, and makes it anew at a commit.
@@ -22,6 +21,8 @@ func TestADeleteInALongHistoryReadsLittleAndRefusesNothingNewer(t *testing.T) {
 	t.Parallel()
 	b, _ := diverged(t)
 	base := b.bury(b.tip, 17_000, onTime)
+	b.tip = base
+	b.updateCeilings()
 	for name, reads := range map[string]int{"topic": 400, "main": 17_100} {
 		b.tip, b.rewinds = base, nil
 		mine := b.commit(base, files{"new": "1\n"})
@@ -50,7 +51,8 @@ func TestADeleteOfTheDefaultBranchTrustsNoDates(t *testing.T) {
 func TestADeleteOfAnotherBranchTrustsNoDates(t *testing.T) {
 	t.Parallel()
 	b, secret := deleteOverWrongDates(t, "topic")
-	knownissue.Expect(t, "delete-trusts-dates-of-deep-commits", "landed again", b.staysOff(secret))
+	require.NoError(t, b.staysOff(secret))
+	b.land(b.commit(b.tip, files{"new": "1\n"}))
 }
 
 func TestADeleteKeepsOffAllThatVersion8Does(t *testing.T) {
@@ -95,5 +97,20 @@ func TestACommitFromTheFutureDeepInADeletedBranchStaysOff(t *testing.T) {
 	clean, secret := b.tip, b.dated(b.commit(b.tip, files{"secret": "hunter2\n"}), future)
 	b.push(b.bury(secret, 300, onTime))
 	b.remake("topic", clean)
-	knownissue.Expect(t, "delete-trusts-dates-of-deep-commits", "landed again", b.staysOff(secret))
+	require.NoError(t, b.staysOff(secret))
+	b.land(b.commit(b.tip, files{"new": "1\n"}))
+}
+
+func TestOldDatesAboveACommitFromTheFutureStopNoLandingAfterADelete(t *testing.T) {
+	t.Parallel()
+	b, _ := diverged(t)
+	clean, secret := b.tip, b.dated(b.commit(b.tip, files{"secret": "hunter2\n"}), future)
+	b.tip = b.bury(b.bury(secret, 10, func(now int) int { return now % 100 }), 1000, onTime)
+	b.updateCeilings()
+	b.remake("topic", clean)
+	require.Less(t, b.reads, 400)
+	b.refuses(secret, secret.String()+" was forced off")
+	for _, date := range []int{landingTime, future - 1, future} {
+		b.land(b.dated(b.commit(b.tip, files{fmt.Sprint(date): "1\n"}), date))
+	}
 }

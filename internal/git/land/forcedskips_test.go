@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
+	"quorate/internal/git/graph"
 	"quorate/internal/git/land"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -77,7 +78,7 @@ func TestAForcedPushOfVersion4MovesOnlyTheMarkOfForgottenSkips(t *testing.T) {
 	b.forgetSkips(base)
 	push := &pb.Push{TimeMs: b.now() * 1000, Rules: &pb.Rules{Version: 4}}
 	move := protocol.Move{Update: &pb.Update{Old: b.tip.Bytes(), New: base.Bytes()}, Rewinds: b.rewinds, Past: 4096}
-	after, err := land.Rewind(&b.store.Source, push, []protocol.Move{move})
+	after, err := land.Rewind(graph.Repo{Source: b.store}, push, []protocol.Move{move})
 	require.NoError(t, err)
 	require.Equal(t, base.Bytes(), after[0].SkipsWholeFrom)
 	require.Zero(t, after[0].WholeFrom)

@@ -15,13 +15,20 @@ import (
 )
 
 // index is an intake.Index in memory.
-type index map[git.ID][]byte
+type index struct{ segments, ceilings map[git.ID][]byte }
 
 func (x index) Segment(top git.ID) (*graph.Segment, error) {
-	if x[top] == nil {
+	if x.segments[top] == nil {
 		return nil, nil
 	}
-	return graph.DecodeSegment(top, x[top])
+	return graph.DecodeSegment(top, x.segments[top])
+}
+
+func (x index) Ceiling(commit git.ID) (*graph.Ceiling, error) {
+	if x.ceilings[commit] == nil {
+		return nil, nil
+	}
+	return graph.DecodeCeiling(commit, x.ceilings[commit])
 }
 
 func (index) Follow(string, bool) {}
@@ -36,8 +43,16 @@ func (b *branch) updateIndex() {
 	require.NoError(b.t, err)
 	for segment, err := range indexer.Segments(top) {
 		require.NoError(b.t, err)
-		b.index[segment.Top()] = segment.Encode()
+		b.index.segments[segment.Top()] = segment.Encode()
 	}
+}
+
+// updateCeilings gives it the ceilings that it lacks.
+func (b *branch) updateCeilings() {
+	require.NoError(b.t, graph.Repo{Source: b.store, Ceiling: b.index.Ceiling}.MakeCeilings(b.tip, b.now(), func(id git.ID, c graph.Ceiling) error {
+		b.index.ceilings[id] = c.Encode()
+		return nil
+	}))
 }
 
 // grow pushes commits that each change a counter, of which one in ten comes by a merge.
@@ -84,11 +99,11 @@ func TestTheIndexChangesNoVerdict(t *testing.T) {
 				b.updateIndex()
 				b.tip = tips[len(tips)-1-random.IntN(20)]
 				for range 20 {
-					delete(b.index, pick(tips))
+					delete(b.index.segments, pick(tips))
 				}
 			}
 		}
-		require.NotEmpty(t, b.index)
+		require.NotEmpty(t, b.index.segments)
 		require.Positive(t, min(skips, refusals))
 	}
 }

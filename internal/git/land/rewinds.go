@@ -12,8 +12,8 @@ import (
 func rewindID(id git.ID) uint64 { return binary.BigEndian.Uint64(id.Bytes()) }
 
 // Rewind returns, for each of a push's moves, its branch's rewinds with what it takes off, or nil if that is nothing.
-func Rewind(source git.Source, push *pb.Push, moves []protocol.Move) ([]*pb.Rewinds, error) {
-	losses, err := lossesOf(source, push, moves)
+func Rewind(repo graph.Repo, push *pb.Push, moves []protocol.Move) ([]*pb.Rewinds, error) {
+	losses, err := lossesOf(repo, push, moves)
 	if err != nil {
 		return nil, err
 	}
@@ -24,13 +24,13 @@ func Rewind(source git.Source, push *pb.Push, moves []protocol.Move) ([]*pb.Rewi
 		}
 		more := &pb.Rewinds{Ref: moves[i].Ref, WholeFrom: loss.WholeFrom, Unnamed: loss.Unnamed, Descendants: loss.Descendants}
 		for _, id := range loss.Listed {
-			header, err := git.ReadBrief(source, id)
+			header, err := git.ReadBrief(repo.Source, id)
 			if err != nil {
 				return nil, err
 			}
 			more.Commits, more.Dates = append(more.Commits, rewindID(id)), append(more.Dates, header.Time())
 			// Whoever pushed the commit still has it under its first id.
-			if origin := originOf(source.Format(), header); !origin.IsZero() {
+			if origin := originOf(repo.Source.Format(), header); !origin.IsZero() {
 				more.Commits, more.Dates = append(more.Commits, rewindID(origin)), append(more.Dates, header.Time())
 			}
 		}
@@ -40,17 +40,17 @@ func Rewind(source git.Source, push *pb.Push, moves []protocol.Move) ([]*pb.Rewi
 	return all, nil
 }
 
-func lossesOf(source git.Source, push *pb.Push, moves []protocol.Move) (losses []*graph.Loss, err error) {
+func lossesOf(repo graph.Repo, push *pb.Push, moves []protocol.Move) (losses []*graph.Loss, err error) {
 	asked := make([]graph.Move, len(moves))
 	for i, m := range moves {
 		asked[i] = graph.Move{From: git.IDOf(m.Old), To: git.IDOf(m.New), Past: m.Past, Future: m.Future, Whole: m.Whole, Sample: m.Sample}
 	}
 	if version := push.Rules.GetVersion(); version >= protocol.ProofsLevel {
-		return graph.Losses(source, asked, push.TimeMs/1000, version)
+		return repo.Losses(asked, push.TimeMs/1000, version)
 	}
 	losses = make([]*graph.Loss, len(moves))
 	for i := 0; i < len(moves) && err == nil; i++ {
-		losses[i], err = lossVersion8(source, asked[i])
+		losses[i], err = lossVersion8(repo.Source, asked[i])
 	}
 	return losses, err
 }

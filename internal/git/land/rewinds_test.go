@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/git/graph"
 	"quorate/internal/git/land"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -230,7 +231,7 @@ func TestARewriteOfManyBranchesReadsTheirHistoryAFewTimes(t *testing.T) {
 		}
 	}
 	source := &readCounter{Source: &b.store.Source}
-	all, err := land.Rewind(source, &pb.Push{TimeMs: b.now() * 1000, Rules: b.rules()}, moves)
+	all, err := land.Rewind(graph.Repo{Source: source}, &pb.Push{TimeMs: b.now() * 1000, Rules: b.rules()}, moves)
 	require.NoError(t, err)
 	require.Greater(t, source.reads, 2*commits)
 	require.Less(t, source.reads, 15*commits)

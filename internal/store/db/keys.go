@@ -40,7 +40,7 @@ const (
 	RewindsPart = 9
 	// ConsumedPart has a storage id, and then what ConsumedKeys lists.
 	ConsumedPart = 10
-	// LandingsPart has the keys of Segment and Covered.
+	// LandingsPart has the keys of Segment, Covered and Ceiling.
 	LandingsPart = 11
 	KeysFromPart = 12 // → StoredKeysFrom
 )
@@ -123,6 +123,11 @@ func (c Contents) Segment(top []byte) []byte {
 // Covered returns the key which says that all the segments are stored that a landing on top can need.
 func (c Contents) Covered(top []byte) []byte {
 	return append(append(c.Part(LandingsPart), 'c'), top...)
+}
+
+// Ceiling returns the key of a commit's graph.Ceiling.
+func (c Contents) Ceiling(commit []byte) []byte {
+	return append(append(c.Part(LandingsPart), 'd'), commit...)
 }
 
 // NumberOfKey returns the number that ends a key.
