@@ -2,6 +2,7 @@ package policy
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"quorate/internal/git"
@@ -24,6 +25,12 @@ func MayRewind(meta *pb.Meta, push *pb.Push, u *pb.Update) bool {
 	watched := u.Ref == meta.Head || (meta.Settings.GetLanding() || push.Replace != nil) && strings.HasPrefix(u.Ref, Branches) ||
 		push.Rules.GetVersion() >= 3 && protocol.IsUsualHead(u.Ref)
 	return watched && meta.Stage == "" && !Version1(push) && len(u.Old) > 0 && !bytes.Equal(u.Old, u.New)
+}
+
+// MayNeedIndex reports whether a replica that lacks the landing index may have to read a long history to decide a push.
+func MayNeedIndex(push *pb.Push) bool {
+	deletesBranch := func(u *pb.Update) bool { return len(u.New) == 0 && strings.HasPrefix(u.Ref, Branches) }
+	return push.Op == pb.Op_OP_LAND || push.Rules.GetVersion() >= protocol.LineageLevel && slices.ContainsFunc(push.Updates, deletesBranch)
 }
 
 // bringsSoundRewinds guards their digest, which a branch named twice would corrupt.
