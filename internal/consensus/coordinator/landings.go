@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/consensus/policy"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -17,7 +18,7 @@ const (
 	maxChainBytes = 4 << 20
 	// A chain has as many landings as the last would have run in chainTime, but may always have minChain.
 	chainTime, minChain = 500 * time.Millisecond, 64
-	// A landing whose index is not ready gives up its turn, and tries again after deferGap. After maxDeferral the replicas do without the index.
+	// A landing or a delete whose index is not ready gives up its turn, and tries again after deferGap. After maxDeferral the replicas do without the index.
 	deferGap, maxDeferral = 200 * time.Millisecond, 2 * time.Minute
 )
 
@@ -49,7 +50,7 @@ func (b *ballot) timeChain() {
 // mayDefer reports whether the ballot's pushes can still wait for an index.
 func (b *ballot) mayDefer() bool {
 	first := b.pushes[0]
-	return first.Op == pb.Op_OP_LAND && (first.deferredAt.IsZero() || b.openedAt.Sub(first.deferredAt) < maxDeferral)
+	return protocol.ChangesRefs(first.Push) && policy.MayNeedIndex(first.Push) && (first.deferredAt.IsZero() || b.openedAt.Sub(first.deferredAt) < maxDeferral)
 }
 
 // lacksIndex takes a replica's word that its index is not ready for some of the landings.

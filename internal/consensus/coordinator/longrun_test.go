@@ -78,6 +78,19 @@ func TestALandingThatAMajorityHasNotIndexedLetsItsChainGoAhead(t *testing.T) {
 	}
 }
 
+func TestADeleteThatAMajorityHasNotIndexedWaitsForTheIndex(t *testing.T) {
+	b, push := newBench(), pushTo("delete", "topic")
+	push.Rules = &pb.Rules{Version: protocol.LineageLevel}
+	b.submit(push)
+	for range 100 { // Far past its timeout.
+		require.True(t, b.latest(isRun).GetRun().MayDefer)
+		b.lackIndex("delete", "b", "c")
+		b.pass(deferGap)
+	}
+	b.acceptRun()
+	require.Equal(t, []pb.Verdict{pb.Verdict_ACCEPTED}, b.verdicts())
+}
+
 func TestAChainIsAsLongAsTheReplicasAreQuick(t *testing.T) {
 	for took, want := range map[time.Duration]int{0: 1000, time.Second: minChain} {
 		b := newBench()

@@ -22,13 +22,30 @@ func (e *evaluator) rewound(push *pb.Push, objects Checked) (changes []*pb.Rewou
 			return nil, err
 		}
 	}
-	all, err := objects.Rewind(moves)
+	var all []*pb.Rewinds
+	if len(e.won.GetRewound()) > len(push.Rewinds) && policy.MayNeedIndex(push) {
+		all = rewindsIn(e.won, push, moves) // A replay cannot wait for the index, and all later entries wait for the replay.
+	} else {
+		all, err = objects.Rewind(moves)
+	}
 	for i, after := range all {
 		if after != nil {
 			changes = append(changes, &pb.Rewound{Old: protocol.HashRewinds(moves[i].Rewinds), New: after})
 		}
 	}
 	return changes, err
+}
+
+// rewindsIn is Checked.Rewind by the word of a push's outcome. That ends with a change for each of the push's own Rewinds.
+func rewindsIn(outcome *pb.Outcome, push *pb.Push, moves []protocol.Move) (all []*pb.Rewinds) {
+	byRef := map[string]*pb.Rewinds{}
+	for _, change := range outcome.Rewound[:len(outcome.Rewound)-len(push.Rewinds)] {
+		byRef[change.New.Ref] = change.New
+	}
+	for _, m := range moves {
+		all = append(all, byRef[m.Ref])
+	}
+	return all
 }
 
 // withAddedRewinds returns some changes, followed by those that the Rewinds in a push make.

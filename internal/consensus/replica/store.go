@@ -111,7 +111,7 @@ type View interface {
 	Foreign(Checked) ([][]byte, error)
 	// Signal has the checks that follow set a flag whenever they look up an object.
 	Signal(lookedUp *atomic.Bool)
-	// AllowDeferring has the landings that follow fail with git.ErrUnindexed, rather than read a long history. The store then indexes that.
+	// AllowDeferring has the landings and deletes that follow fail with git.ErrUnindexed, rather than read a long history. The store then indexes that.
 	AllowDeferring()
 	// Expect says which pushes Check may be given next, in order, so that the view can start on their packs.
 	Expect(pushes []*pb.Push, packs [][]byte)
