@@ -237,6 +237,9 @@ func (l *Line) Find(id git.ID) (found, straight bool) {
 	return true, l.at(height).merges == l.at(l.tip).merges
 }
 
+// HasMerges reports whether there is a merge in what has been read of the line.
+func (l *Line) HasMerges() bool { return l.at(l.tip).merges != l.below.merges }
+
 // After returns the commits that follow one of the line, up to the tip.
 func (l *Line) After(id git.ID) []Stop { return l.stops[l.heights[id]-l.floor+1 : l.tip-l.floor+1] }
 

@@ -33,6 +33,30 @@ func LeadsOn(source git.Source, head, tip git.ID, limit int) (bool, error) {
 	return ReachesWithin(source, head, tip, limit)
 }
 
+// FindMerged looks for a wanted commit among the newest ancestors of tip, up to a limit.
+// It returns that, and the commit at which its path leaves the first parents of tip. Both are zero if it finds none.
+func FindMerged(source git.Source, tip git.ID, limit int, wanted func(git.ID) bool) (merge, found git.ID, _ error) {
+	s := search{source: source, queued: map[git.ID]waiting{}, passed: map[git.ID]bool{}}
+	leftAt, nextFirst := map[git.ID]git.ID{}, tip
+	err := s.add(tip, false, 0)
+	for ; err == nil && s.shown > 0 && limit > 0; limit-- {
+		node, run := s.pop()
+		from := leftAt[node.ID]
+		delete(leftAt, node.ID)
+		if node.ID == nextFirst {
+			from, nextFirst = node.ID, node.FirstParent()
+		}
+		for parent := range node.Parents() {
+			if err == nil && wanted(parent) {
+				return from, parent, nil
+			}
+			err = cmp.Or(err, s.add(parent, false, run))
+			leftAt[parent] = from
+		}
+	}
+	return git.ID{}, git.ID{}, err
+}
+
 // search goes as a Walk does. Of the commits that it has passed it keeps only the ids of merges, and of a few others.
 type search struct {
 	source git.Source

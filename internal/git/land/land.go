@@ -186,11 +186,16 @@ func (l *Landing) land(line *graph.Line, head, tip git.ID) (Result, error) {
 	if forward {
 		return l.fastForward(line, commits, tip)
 	}
-	branch.firsts = commits
 	branch.fork, err = findFork(line, chain, head)
 	if err != nil {
 		return Result{}, err
 	}
+	return l.landBehind(branch, commits)
+}
+
+// landBehind lands a head that does not reach the tip. Commits are its first parents, newest first, as far as the tip does not reach them.
+func (l *Landing) landBehind(branch *upstream, commits []commit) (Result, error) {
+	branch.firsts = commits
 	switch {
 	case len(commits) == 0:
 		return branch.reachedBefore()
@@ -216,7 +221,7 @@ func (l *Landing) fastForward(line *graph.Line, firsts []commit, tip git.ID) (Re
 	return Result{Tip: firsts[0].id}, err
 }
 
-// landFromAfar deals with a head whose first parents do not meet the branch within the limits, so that nothing can be replayed.
+// landFromAfar deals with a head whose first parents do not meet the branch within the limits.
 // It has the branch's turn, and so does not look for where they do.
 func (l *Landing) landFromAfar(branch *upstream) (Result, error) {
 	var firsts []commit
@@ -237,6 +242,17 @@ func (l *Landing) landFromAfar(branch *upstream) (Result, error) {
 			return Result{}, err
 		} else if reached {
 			return branch.reachedBefore()
+		}
+	}
+	if l.Version >= protocol.LineageLevel {
+		commits, err := branch.findMergedBase(firsts)
+		if err == nil {
+			err = l.recall(branch.line, branch.tip, commits...)
+		}
+		if err != nil {
+			return Result{}, err
+		} else if len(commits) > 0 {
+			return l.landBehind(branch, commits)
 		}
 	}
 	return Result{}, conflict("%s has more than %d commits, which land only by fast-forward, or shares no history with the branch, "+

@@ -52,14 +52,20 @@ func (s *summarizer) merged(parents []git.ID) (*graph.Merge, error) {
 	if !whole {
 		return &graph.Merge{TooLarge: true}, err
 	}
-	brought := make([]graph.Stop, len(nodes))
+	brought, err := s.stopsOf(nodes)
+	return &graph.Merge{Brought: brought}, err
+}
+
+// stopsOf summarizes each of some commits alone.
+func (s *summarizer) stopsOf(nodes []*graph.Node) (stops []graph.Stop, err error) {
+	stops = make([]graph.Stop, len(nodes))
 	for i, node := range nodes {
-		brought[i].ID = node.ID
-		if brought[i].Summary, err = s.alone(node.CommitHeader); err != nil {
+		stops[i].ID = node.ID
+		if stops[i].Summary, err = s.alone(node.CommitHeader); err != nil {
 			return nil, err
 		}
 	}
-	return &graph.Merge{Brought: brought}, nil
+	return stops, nil
 }
 
 func shortID(id git.ID) uint32 {

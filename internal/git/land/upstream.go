@@ -23,7 +23,9 @@ type upstream struct {
 	// firsts are head and its first parents, as far as tip does not reach them.
 	firsts []commit
 	// fork is where head's first parents meet the line, or zero if that is out of reach.
-	fork git.ID
+	// If they meet it only through a merge, it may be that merge. UpToFork then has what that reaches and the base does not.
+	fork     git.ID
+	upToFork []graph.Stop
 	// direct says that the push is one line of commits that starts at the fork.
 	direct bool
 }
@@ -61,7 +63,7 @@ func (u *upstream) lookFor(commits []commit) ([]pushed, error) {
 	for _, p := range all {
 		wanted[p.Paths%uint32(len(wanted))], wanted[p.Origin%uint32(len(wanted))] = true, true
 	}
-	for stop := range withBrought(u.since()) {
+	for stop := range u.allGained() {
 		if !wanted[stop.Paths%uint32(len(wanted))] && !wanted[stop.Origin%uint32(len(wanted))] {
 			continue
 		}
@@ -118,6 +120,18 @@ func withBrought(stops []graph.Stop) iter.Seq[*graph.Stop] {
 	}
 }
 
+// allGained yields every commit that the branch has gained. It needs their summaries.
+func (u *upstream) allGained() iter.Seq[*graph.Stop] {
+	return func(yield func(*graph.Stop) bool) {
+		for i := range u.upToFork {
+			if !yield(&u.upToFork[i]) {
+				return
+			}
+		}
+		withBrought(u.since())(yield)
+	}
+}
+
 // since returns the line after the fork, or nothing if that is out of reach.
 func (u *upstream) since() []graph.Stop {
 	if u.fork.IsZero() {
@@ -156,7 +170,7 @@ func (u *upstream) gained(id git.ID) (bool, error) {
 	if err := u.needAll(); err != nil {
 		return false, err
 	}
-	for stop := range withBrought(u.since()) {
+	for stop := range u.allGained() {
 		if stop.ID == id {
 			return true, nil
 		}
