@@ -1,17 +1,22 @@
-# A commit deep in a deleted branch can land again if dates are wrong
+# A commit deep in a deleted branch could land again if dates were wrong
 
-State: open.
+State: fixed from level 11. What earlier deletes recorded stays as it is, since their commits may be pruned.
 
 **Found by** the work on [the cost of deletes](landing3-each-delete-reads-16384-commits.md).
 
-**How it shows.** A branch other than the default one, `main` and `master` is deleted, and made anew without a commit that lay beyond its nearest 256. That commit lands if it is dated after the last commits that built on it, and brings no refused commit with it. Earlier releases do so beyond 33.
+**How it showed.** A branch other than the default one, `main` and `master` was deleted, and made anew without a commit that lay beyond its nearest 256. That commit landed if it was dated after the last commits that built on it.
 
-**Why it stays.** Only the whole history tells its greatest date. To read it makes every delete slow, and to assume the present refuses new work.
+**Cause.** The delete took the commits that it did not read to be older than those that it did.
 
-**An attempt that was undone.** In `e1a5894f` a delete took eight ranges that covered the dates of its whole history, from a cache in memory. That kept the commits off, but the independent test of storage found two worse bugs:
-- With 700,000 commits, the first delete after a start took 70 to 95 s on a busy machine. A replica that had restarted replayed it with every later entry waiting, so the loss of another node stopped all pushes for half a minute.
-- Ten commits dated 2000 above one from the future made a range cover the present. The new branch then refused every landing.
+**Fix.** Its record now follows from the whole history: the greatest date up to the push, and every commit from the future.
+The landing index has a ceiling for each merge and for one other commit in 64, which gives both without reading the rest. Ceilings change what is read, and never the record.
+A delete gives up its turn until a majority has them, and a replica that missed the vote takes the majority's record.
 
-Another attempt should store the ranges with the landing index, defer a delete until a majority has them, and have a replica that missed the vote take the majority's record.
+**An attempt that was undone.** In `e1a5894f` a delete took eight ranges of dates from a cache in memory.
+With 700,000 commits a restarted replica replayed one for over a minute, and [a range could cover the present](store6-widened-dates-stop-landings-now.md).
 
-**Tests.** `TestADeleteOfAnotherBranchTrustsNoDates` and `TestACommitFromTheFutureDeepInADeletedBranchStaysOff` are expected to fail.
+**Cost.** With 700,000 commits, a delete sent just after landing was turned on waited 8 s for the index, while other pushes took 30 ms. Later ones took 30 to 40 ms, after a restart too.
+Each delete reads all the commits of its history that are dated in the future. On a full disk, or after two minutes, it reads what the index lacks. A replica that missed the vote does not check the record.
+
+**Tests.** `TestADeleteOfAnotherBranchTrustsNoDates`, `TestACommitFromTheFutureDeepInADeletedBranchStaysOff`, `TestNoCeilingChangesALoss`, `TestADeleteWaitsForCeilingsAndThenReadsLittle`,
+`TestADeleteThatAMajorityHasNotIndexedWaitsForTheIndex` and `TestAReplicaThatMissedTheVoteOnADeleteReadsNoHistory`.

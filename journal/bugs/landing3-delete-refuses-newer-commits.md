@@ -8,6 +8,6 @@ State: fixed. No release had it.
 
 **Fix.** They are covered by the very date that version 8 of the rules gives them: the oldest of the first few commits. If that is in the future, or the branch is the default one, `main` or `master`, the whole history is read and no date is assumed.
 
-**Cost.** [A deep commit with a wrong date](delete-trusts-dates-of-deep-commits.md) can land again, as under version 8.
+**Cost.** [A deep commit with a wrong date](delete-trusts-dates-of-deep-commits.md) could land again, as under version 8, until level 11.
 
 **Tests.** `TestADeleteInALongHistoryReadsLittleAndRefusesNothingNewer`, `TestADeleteKeepsOffAllThatVersion8Does` and `TestADeleteOfTheDefaultBranchTrustsNoDates`.

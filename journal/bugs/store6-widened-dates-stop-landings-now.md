@@ -8,6 +8,6 @@ State: fixed. It was never released.
 
 **Cause.** An attempt to fix [another bug](delete-trusts-dates-of-deep-commits.md). Ranges of dates were widened around each commit's own date. A few commits dated 2000 so made one cover the present.
 
-**Fix.** That attempt was undone, at the cost that its bug is open again.
+**Fix.** That attempt was undone.
 
-**Test.** None of its own, as the code is gone.
+**Test.** `TestOldDatesAboveACommitFromTheFutureStopNoLandingAfterADelete`.
