@@ -1,16 +1,16 @@
-# A forced push holds all that it takes off, outside the budget
+# A forced push held all that it took off, outside the budget
 
-State: open.
+State: fixed.
 
 **Found by** reading, beside [the same fault of a long fast-forward](storage2-far-fast-forward-holds-history.md).
 
-**How it shows.** With landing on, each replica holds every commit that a forced push takes off, or all the history of a default branch, `main` or `master` that is deleted. The test measures 244 bytes a commit, besides the commit's text, and before the walk is copied into the graph.
+**How it showed.** To force 695,000 commits off the default branch took a node with a budget of 128 MiB to 1,320 MiB.
 
-**Cause.** `graph.Losses` marks and sorts the lost commits in memory, to name the newest and the lowest of them.
+**Cause.** The walk kept each commit's text, and the lost commits were marked and sorted on the heap.
 
-**Why it is open.** No fix was tried in code. Replicas vote on the result, so one that is short of memory cannot refuse or name fewer, and level 9's results must stay as they are.
-To drop the commits' text would only lower the cost of each. A bound needs the walk's tables in scratch files, as a large push's check has them.
+**Fix.** Those tables are now of the kind that a large push's check has. Past 512 KiB each moves to lent memory, or to a scratch file if there is none. The same node now reaches 114 MiB.
+No verdict changes: 3,200 random histories gave the same losses as `23265a47` does, under versions 9 and 10 of the rules.
 
-**Cost.** None, as nothing was changed.
+**Cost.** A replica that can lend no memory and has a full disk cannot vote on such a push. The search that tells a forced push from a fast-forward still keeps the id of each merge.
 
-**Test.** `TestAForcedPushHoldsLittleOfWhatItTakesOff`, which is expected to fail.
+**Tests.** `TestAForcedPushHoldsLittleOfWhatItTakesOff` and `TestTablesInFilesGiveTheSameLosses`.
