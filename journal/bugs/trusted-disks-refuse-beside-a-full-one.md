@@ -1,13 +1,16 @@
-# With trusted disks, a push is refused beside one full disk
+# A coordinator whose replica had said that it was catching up did not give way
 
-State: open. Found by the simulator, in 2 of 250,000 seeds of that mode.
+State: fixed. Found by the simulator, in seeds 1000102862 and 1000223306. It was a regression of the fix that has requests wait for a replica that is catching up.
 
-**How it shows.** Seeds 1000102862 and 1000223306 tell a push `no quorum`, and name one full disk, while the model counts a quorum. Nothing is lost or split. It has not been seen on real processes.
+**How it showed.** The coordinator's disk filled, and within a second its link to one member broke. A push was told `no quorum` after five seconds, though the other two could have served it.
 
-**Cause.** Not traced. It is not known whether earlier builds have it.
+**Cause.** The coordinator's own replica was behind, and had published within the last second, so it said that it was catching up. One such word held back every offer under rule 23 for 4.1 s, and put the push's deadline off to the same moment. So no offer could come in time.
+The same went for a replica that did catch up, but slowly, and for a long run that came to a halt.
 
-**Left to try.** Trace those seeds, and turn them into a scenario.
+**Wrong guess.** Both seeds had `--trust-disks`, which had nothing to do with it.
 
-**Cost.** None, as nothing was changed.
+**Fix.** Catching up holds back no offer: an heir takes the group only if a majority can do without that replica. A run holds one back only until half a second after the next question that it leaves unanswered.
 
-**Test.** `TestTrustedDisksServeBesideAFullOne` is expected to fail. It replays the first seed, so a change of the protocol's timing may hide the bug from it.
+**Cost.** Beside a broken link, a long run that looks up no object between two questions may start again under another coordinator.
+
+**Tests.** `TestScenariosOfGivingWay`, whose three scenarios fail without the fix, and two mutants. Both seeds pass.

@@ -1,15 +1,16 @@
 # With trusted disks, nodes wait ten seconds for a disk that was emptied
 
-State: open. Found by the simulator. It has not been seen on real processes.
+State: fixed in the simulator's model. The nodes were right. Found by the simulator, in about one seed in 300,000.
 
-**How it shows.** Several members restart, and learn of an entry from one whose disk is then emptied. They refuse that repository until their ten seconds of patience are over, while the simulator's model expects them to serve.
-Of 300,000 seeds in each mode, run once rule 23 was in, one ended so. [One other](failed-claim-stops-abdicated-move.md) stalled, and none lost or split a commit.
-At `2764e1a9`, 500,000 seeds of each mode passed. Nothing had been done about this stall, so it is only rare.
+**How it showed.** Several members restart, and learn of an entry from one whose disk is then emptied. They refuse that repository until their ten seconds of patience are over, while the model expected them to serve.
 
-**Cause.** By our reading of the trace, they cannot tell an emptied disk from a volume that is late. So the model may be the one at fault.
+**Cause.** The model excused a member that lacks an entry only while some node was unhealthy. But a member is a disk, and a healthy node on an empty folder is not that member.
 
-**Left to try.** Decide that, and then run a million seeds of each mode.
+**Why the nodes must wait.** They see the same if that node's volume is only late, and one of their own disks was put back to before an acknowledged push. Serving at once would then give its position to another push.
+The ten seconds are those in which a gateway can show that a trusted disk is old, as [the guarantees](../../docs/guarantees.md#limits) promise.
 
-**Cost.** None, as nothing was changed.
+**Fix.** The model counts such a member as away. The excuse ends when the nodes' wait does, which a scenario bounds.
 
-**Test.** None. A seed replays only on the code that it ran on.
+**Cost.** None.
+
+**Tests.** `TestScenariosOfAnEmptiedHolder` plays both histories, and fails with the earlier model. A mutant that does not wait splits a commit in the first. The old seeds no longer replay, so the scenario was built from the notes on their traces.

@@ -50,6 +50,8 @@ type poll struct {
 	retry  time.Duration
 	// runningSince is when a member first said that it is still running the pushes, and runningAt when one last did.
 	runningSince, runningAt time.Time
+	// offerAt is when such a member should have said so again. Until then no failover may start its run afresh.
+	offerAt time.Time
 	// excluding lists the members whose last answer was that they have declared this node absent.
 	excluding []string
 
@@ -165,7 +167,9 @@ func (p *poll) stillRunning(node string, catchingUp bool) {
 	if p.runningSince.IsZero() {
 		p.runningSince = now
 	}
-	p.runningAt = now
+	if p.runningAt = now; !catchingUp {
+		p.offerAt = p.resendAt.Add(stuckAfter)
+	}
 	if !p.outlasted() {
 		p.deadline = later(p.deadline, now.Add(runningLasts))
 	}
@@ -215,7 +219,7 @@ func (p *poll) late() {
 			return
 		}
 	}
-	if p.resend > stuckAfter && !p.isRunning(now) {
+	if p.resend > stuckAfter && !now.Before(p.offerAt) {
 		p.giveWay()
 	}
 	p.awaitBetterAcks()
@@ -226,7 +230,11 @@ func (p *poll) late() {
 			p.ask(node)
 		}
 	}
-	t.coordinator.calls.Wait(&p.Call, min(p.resendAt.Sub(now), p.deadline.Sub(now)))
+	wait := min(p.resendAt.Sub(now), p.deadline.Sub(now))
+	if now.Before(p.offerAt) {
+		wait = min(wait, p.offerAt.Sub(now))
+	}
+	t.coordinator.calls.Wait(&p.Call, wait)
 }
 
 // gather asks every member to make something durable, and calls done once enough have.

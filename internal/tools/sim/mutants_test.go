@@ -195,6 +195,8 @@ func TestMutants(t *testing.T) {
 	require.True(t, t.Run("and those of absences", TestScenariosOfAbsences))
 	require.True(t, t.Run("and those of progress", TestScenariosOfProgress))
 	require.True(t, t.Run("and those of a faulty minority", TestScenariosOfAFaultyMinority))
+	require.True(t, t.Run("and those of giving way", TestScenariosOfGivingWay))
+	require.True(t, t.Run("and those of an emptied holder", TestScenariosOfAnEmptiedHolder))
 	assertions, err := filepath.Abs("../../protocol/assert.go")
 	require.NoError(t, err)
 	noAssertions := filepath.Join(t.TempDir(), "assert.go")

@@ -15,6 +15,9 @@ var progressMutants = []mutant{
 	{"rule 20 calls a note stored that was removed", "consensus/recovery/notes.go", "(keeps || ", "(keeps && false || "},
 	{"rule 20 tells nobody of a silence", "consensus/recovery/recovery.go", "r.reportSilenceLater(node)", ""},
 	{"rule 20 stops without a ping", "consensus/recovery/silence.go", "r.Env.Ping(member.Node)", "_ = member"},
+	{"rule 20 forgets the entries of a holder that shows an empty folder", "consensus/recovery/holdings.go", "if r.isWaived(member) {", "if r.isWaived(member) || r.Cluster.TrustDisks() && r.isAway(member) && r.Env.UpFor(member.Node) > 0 {"},
+	{"rule 23 offers nothing while a replica catches up", "consensus/coordinator/poll.go", "now; !catchingUp {", "now; true {"},
+	{"rule 23 trusts a run that has fallen silent", "consensus/coordinator/poll.go", "p.resendAt.Add(stuckAfter)", "now.Add(runningLasts)"},
 	{"an heir does not wake a failed claimant", "consensus/coordinator/term.go", " && asker.Id == 0", " && false"},
 	{"a term ends without its cause", "consensus/coordinator/poll.go", "p.term.obstacle = p.obstacle()", ""},
 }

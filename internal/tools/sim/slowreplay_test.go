@@ -122,11 +122,7 @@ func TestAPushWaitsForAReplicaThatHasTrailedForLong(t *testing.T) {
 func (s *scene) deathBesideATrailingReplica(dying, staying *machine) {
 	s.create(s.a)
 	s.jam(traffic{to: s.c, kind: runs}, traffic{to: s.c, kind: records}, traffic{to: s.c, kind: kind[*pb.Message_Pulled]()})
-	tip := s.r.child(nil)
-	for range 50 {
-		s.accepted(s.push(s.g1, pushOf(update(refX, nil, tip)), tip))
-		s.accepted(s.push(s.g1, pushOf(update(refX, tip, nil))))
-	}
+	tip := s.pushAndDelete(50)
 	s.wait(time.Second)
 	s.twoRounds = true
 	s.jam(traffic{to: s.a, kind: kind[*pb.Message_Done]()})
