@@ -1,13 +1,15 @@
-# A clone with `tree:0` gets a few more objects than from stock Git
+# A clone with `tree:0` got more objects than from stock Git
 
-State: open. Found by the long run of the random test of clients.
+State: fixed.
 
-**How it shows.** A light tag names a tree. `clone --no-single-branch --depth=1 --filter=tree:0` then has three objects more than from `git http-backend` 2.39. None is missing.
+**Found by** the long run of the random test of clients, in seed 25.
 
-**Cause.** Not traced.
+**How it showed.** A tag named a tree. A clone with `--filter=tree:0` then had all the folders in it, where Git sends only the tree itself.
 
-**Left to try.** Nothing has been tried.
+**Cause.** The walk that stops at commits still went down from a tree that was wanted by name.
 
-**Cost.** None, as nothing was changed.
+**Fix.** It marks that tree alone.
 
-**Test.** None in CI. `go test ./test/clients -run 'RandomOperations/^Git$/^25$' -seeds 100 -steps 15` fails.
+**Cost.** None.
+
+**Test.** `TestAWantedTreeComesWithWhatGitSendsOfIt`.

@@ -107,3 +107,20 @@ func TestAHugePackHasNoCycleOfDeltas(t *testing.T) {
 	}))
 	require.Len(t, hugeObjects(t, store, &pb.Fetch{Wants: raw(tip)}, nil), 6)
 }
+
+func TestAWantedTreeComesWithWhatGitSendsOfIt(t *testing.T) {
+	server := gittest.New(t, git.SHA1)
+	tip := server.Commit("first", "file", "one", "a/b/file", "a longer one")
+	server.Git("tag", "--message", "a tree", "tagged", "main^{tree}")
+	store, root := server.Store("main", "tagged"), server.ID("main^{tree}")
+	for _, filter := range []string{"tree:0", "blob:none", "blob:limit=5"} {
+		for _, wants := range [][]git.ID{{root}, {tip, root}, {server.ID("tagged")}, {root, server.ID("main:a/b")}} {
+			var expected []string
+			for _, want := range wants {
+				expected = append(expected, strings.Fields(server.Git("rev-list", "--objects", "--no-object-names", "--filter="+filter, want.String()))...)
+			}
+			slices.Sort(expected)
+			require.ElementsMatch(t, slices.Compact(expected), hugeObjects(t, store, &pb.Fetch{Wants: raw(wants...), Filter: filter}, nil), "%s of %s", filter, wants)
+		}
+	}
+}

@@ -63,7 +63,7 @@ func (w *Walk) addPeeled(root git.ID, kind git.Kind) error {
 		return err
 	case kind == git.Commit:
 		return w.addCommit(n)
-	case kind == git.Tree:
+	case kind == git.Tree && w.Deepest != git.Commit:
 		return w.addTree(change{tree: root})
 	}
 	w.Marks.Add(n)
