@@ -22,12 +22,16 @@ import (
 func flipKind(n *node, id git.ID) { alterEntry(n, id, func(entry []byte) { entry[0] ^= 0x20 }) }
 
 func alterEntry(n *node, id git.ID, alter func(entry []byte)) {
+	alterEntryIn(n.t, n.glob("packs/*/*.pack")[0], id, alter)
+}
+
+func alterEntryIn(t testing.TB, path string, id git.ID, alter func(entry []byte)) {
 	const idsAt, idBytes = 8 + 256*4, 20
-	index, path := must(os.ReadFile(n.glob("packs/*/*.idx")[0])), n.glob("packs/*/*.pack")[0]
+	index := must(os.ReadFile(pack.Sibling(path, ".idx")))
 	count, number := int(binary.BigEndian.Uint32(index[idsAt-4:])), bytes.Index(index[idsAt:], id.Bytes())/idBytes
 	data := must(os.ReadFile(path))
 	alter(data[binary.BigEndian.Uint32(index[idsAt+count*(idBytes+4)+4*number:]):])
-	require.NoError(n.t, os.WriteFile(path, data, 0o600))
+	require.NoError(t, os.WriteFile(path, data, 0o600))
 }
 
 func TestDamageThatAReadCouldPassOverIsReported(t *testing.T) {
@@ -149,4 +153,86 @@ func TestAnEntryThatBecomesAnotherValidOneMisleadsNoRead(t *testing.T) {
 			require.ErrorIs(t, test.read(n.view(demo)), git.ErrDamaged)
 		})
 	}
+}
+
+func numberedLines(word string, count int) (text string) {
+	for i := range count {
+		text += fmt.Sprintln(word, "line", i)
+	}
+	return text
+}
+
+// wholePack has no deltas, so each entry's header has its object's size.
+func wholePack(client *gittest.Repo) []byte {
+	return client.Pipe([]byte("main\n"), "pack-objects", "--revs", "--stdout", "--window=0", "--compression=0")
+}
+
+func TestAWrongSizeHidesNoRename(t *testing.T) {
+	t.Parallel()
+	text := numberedLines("moved", 16)
+	rename := func(client *gittest.Repo, from, to, content string) {
+		client.Git("mv", from, to)
+		client.Commit("rename "+from, to, content)
+	}
+	blame := askLarge(&pb.Browse{What: &pb.Browse_Blame_{}}, "new", "main") // Of the first ten lines.
+	patch := askLarge(&pb.Browse{What: &pb.Browse_Compare_{Compare: &pb.Browse_Compare{Patches: true}}}, "", "main")
+	for name, test := range map[string]struct {
+		read func(*View) error
+		// story follows a commit that has the file old.
+		story func(*gittest.Repo)
+	}{
+		"at a commit that the blame does not name": {blame, func(client *gittest.Repo) {
+			client.Commit("a lesser copy", "like", numberedLines("moved", 12))
+			client.Git("rm", "like")
+			rename(client, "old", "between", text+"more\n")
+			rename(client, "between", "new", text+"more\nand more\n")
+		}},
+		"at a merge": {blame, func(client *gittest.Repo) {
+			client.Git("checkout", "-b", "side")
+			client.Commit("a copy", "new", text+"side\n")
+			client.Git("checkout", "main")
+			client.Git("merge", "--no-ff", "--no-commit", "side")
+			client.Git("rm", "old")
+			client.Commit("merge", "new", text+"side\nmore\n")
+		}},
+		"of a file whose twin moved unchanged": {patch, func(client *gittest.Repo) {
+			client.Commit("a twin", "twin", text)
+			client.Git("mv", "twin", "moved")
+			rename(client, "old", "new", text+"more\n")
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, client := newNode(t, Options{}), gittest.New(t, git.SHA1)
+			client.Commit("root", "large", noise(5<<20), "old", text)
+			old := client.ID("main:old")
+			test.story(client)
+			n.create(demo, git.SHA1)
+			n.stage(demo, client.ID("main"), wholePack(client)).commit()
+			n.restart()
+			flip(t, n.glob("packs/*/*.pack")[0], middle)
+			require.NoError(t, test.read(n.view(demo)), "it does not hash all of a large pack")
+			alterEntry(n, old, func(entry []byte) { entry[1] ^= 0x40 })
+			require.ErrorIs(t, test.read(n.view(demo)), git.ErrDamaged)
+		})
+	}
+	t.Run("in either of two packs", func(t *testing.T) {
+		n, client := newNode(t, Options{}), gittest.New(t, git.SHA1)
+		n.create(demo, git.SHA1)
+		n.stage(demo, client.Commit("root", append(manyFiles(), "large", noise(5<<20), "old", text)...), wholePack(client)).commit()
+		old := client.ID("main:old")
+		client.Commit("more", "other", noise(5<<20+1))
+		rename(client, "old", "new", text+"more\n")
+		ids := client.Git("rev-list", "--objects", "--no-object-names", "main~2..main") + "\n" + old.String() + "\n"
+		n.stage(demo, client.ID("main"), client.Pipe([]byte(ids), "pack-objects", "--stdout", "--window=0", "--compression=0")).commit()
+		n.restart()
+		packs := n.glob("packs/*/*.pack")
+		require.Len(t, packs, 2)
+		for _, path := range packs {
+			for _, want := range []error{git.ErrDamaged, nil} { // The second flip mends it.
+				alterEntryIn(t, path, old, func(entry []byte) { entry[1] ^= 0x40 })
+				require.ErrorIs(t, blame(n.view(demo)), want)
+				require.ErrorIs(t, patch(n.view(demo)), want)
+			}
+		}
+	})
 }

@@ -14,7 +14,7 @@ Nor does Git list a file of which it reads only the size, so the node hashes the
 
 **Not taken.** To hash every pack would make each patch cost as much as its repository. To have two replicas agree would fail beside different versions of Git, and for archives.
 
-**Limits.** By reading: sizes are checked in the first pack that has the file, and for a blame only at the commits that it names. A wrong size elsewhere, in a pack of over 4 MiB, could still hide a rename.
+That check of sizes had gaps, which are [fixed since](wrong-size-hides-a-rename.md).
 
 **Cost.** Not measured. Each read that runs Git hashes the indexes, whatever their size, and inflates a second time what Git has read.
 

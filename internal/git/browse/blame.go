@@ -43,22 +43,21 @@ func (r *reader) blame(rev object, p path, page page) error {
 	if start == end {
 		return nil
 	}
-	r.gitBytes = blameGitBytes
-	b := &blamed{r: r, paths: map[string][]byte{}}
-	err = r.readGit(nil, b.read, "blame", "--incremental", fmt.Sprintf("-L%d,%d", start+1, end), rev.id.String(), "--", string(p.bytes()))
+	runs, err := r.runBlame(p, fmt.Sprintf("-L%d,%d", start+1, end), rev.id.String())
+	if err == nil {
+		err = r.checkOrigins(rev, p, runs)
+	}
 	if err != nil {
 		return err
 	}
-	verified := git.IDSet{}
-	for _, run := range b.runs {
-		if _, done := verified[run.commit]; !done {
-			verified[run.commit] = struct{}{}
-			if err := r.verifyOrigin(run.commit, run.OriginalPath); err != nil {
-				return err
-			}
-		}
-	}
-	return r.listRuns(joinRuns(b.runs))
+	return r.listRuns(joinRuns(runs))
+}
+
+func (r *reader) runBlame(p path, args ...string) ([]run, error) {
+	r.gitBytes = blameGitBytes
+	b := &blamed{r: r, paths: map[string][]byte{}}
+	err := r.readGit(nil, b.read, slices.Concat([]string{"blame", "--incremental"}, args, []string{"--", string(p.bytes())})...)
+	return b.runs, err
 }
 
 func (r *reader) countLines(id git.ID) (count int, _ error) {

@@ -81,8 +81,8 @@ type Dir interface {
 	io.Closer
 	// VerifyFiles checks all its packs and indexes.
 	VerifyFiles(context.Context) error
-	// VerifyUnpacked checks all its indexes, and at least those entries.
-	VerifyUnpacked(context.Context, *stock.Unpacked) error
+	// VerifyUnpacked checks all its indexes, and at least those entries and every copy of those objects.
+	VerifyUnpacked(context.Context, *stock.Unpacked, git.IDSet) error
 }
 
 // Answer is the answer to a question. It does not depend on its Repo staying open, and must be closed.
@@ -148,6 +148,7 @@ type reader struct {
 	verified bool
 	// unpacked is what Git has read of packs since the last check, or nil if it has not run since.
 	unpacked *stock.Unpacked
+	sized    sized
 	workTree workTree
 	mailmap  mailmap.Map
 	// listed has the places of the commits in Browsed.Commits, and listedBytes their size.

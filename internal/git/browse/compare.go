@@ -77,15 +77,6 @@ func (r *reader) changedFiles(before, after git.ID) (files []*pb.Browsed_File, e
 	return files, err
 }
 
-// checkChanges refuses two trees that differ in more than Git should be given, or in files whose sizes would mislead it.
-func (r *reader) checkChanges(before, after git.ID) error {
-	candidates, err := r.candidatesBetween(before, after)
-	if err != nil {
-		return err
-	}
-	return r.verifySizes(candidates)
-}
-
 // keepTrees is keepMade for two trees. The caller drops their lengths, even after an error.
 func (r *reader) keepTrees(a, b git.ID) (first, second []byte, err error) {
 	first, err = r.keepMade(object{a, git.Tree})

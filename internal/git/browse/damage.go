@@ -3,10 +3,8 @@ package browse
 import (
 	"cmp"
 	"context"
-	"errors"
 
 	"quorate/internal/git"
-	"quorate/internal/git/pack"
 	"quorate/internal/git/stock"
 )
 
@@ -44,80 +42,53 @@ func (r *reader) unlessMisled(ctx context.Context, err error) error {
 	if r.unpacked = nil; unpacked == nil {
 		return err
 	}
-	return cmp.Or(r.packs.VerifyUnpacked(ctx, unpacked), err)
+	if r.sized.all {
+		return cmp.Or(r.packs.VerifyFiles(ctx), err)
+	}
+	return cmp.Or(r.packs.VerifyUnpacked(ctx, unpacked, r.sized.ids), err)
 }
 
-// renameCandidates is the files among which Git looks for renames. It passes over a pair whose sizes are far apart, and reads neither.
-type renameCandidates struct{ deleted, added git.IDSet }
+// maxSized keeps a sized under some megabytes.
+const maxSized = 100_000
 
-// candidatesBetween also refuses two trees that differ in more than Git should be given.
-func (r *reader) candidatesBetween(before, after git.ID) (renameCandidates, error) {
-	c := renameCandidates{git.IDSet{}, git.IDSet{}}
-	return c, (&changeWalk{r: r, each: func(_ []byte, was, now version) error {
+// sized is the files that Git may judge by their sizes, without reading them. Its trace leaves those out.
+type sized struct {
+	ids git.IDSet
+	// all says that they are too many, or not known.
+	all bool
+}
+
+func (s *sized) add(files ...version) {
+	if s.ids == nil {
+		s.ids = git.IDSet{}
+	}
+	for _, file := range files {
+		if s.all = s.all || len(s.ids) == maxSized; !s.all && file.isFile() {
+			s.ids[file.id] = struct{}{}
+		}
+	}
+}
+
+// checkChanges refuses two trees that differ in more than Git should be given. It has unlessMisled check the files among which
+// Git looks for renames, as that passes over a pair whose sizes are far apart.
+func (r *reader) checkChanges(before, after git.ID) error {
+	gained := map[git.ID]int{} // Git first pairs the files that moved unchanged, one to one.
+	err := (&changeWalk{r: r, each: func(_ []byte, was, now version) error {
 		if was.isFile() && !now.exists() {
-			c.deleted[was.id] = struct{}{}
+			gained[was.id]--
 		} else if now.isFile() && !was.exists() {
-			c.added[now.id] = struct{}{}
+			gained[now.id]++
 		}
 		return nil
 	}}).visit(before, after, nil)
-}
-
-// verifySizes leaves out the files that moved unchanged, which Git pairs by their ids.
-func (r *reader) verifySizes(c renameCandidates) error {
-	for id := range c.deleted {
-		if _, moved := c.added[id]; moved {
-			delete(c.deleted, id)
-			delete(c.added, id)
+	var added, deleted bool
+	for _, count := range gained {
+		added, deleted = added || count > 0, deleted || count < 0
+	}
+	for id, count := range gained {
+		if added && deleted && count != 0 {
+			r.sized.add(version{object{id, git.Blob}, git.ModeFile})
 		}
 	}
-	if len(c.deleted) == 0 || len(c.added) == 0 {
-		return nil
-	}
-	for _, ids := range []git.IDSet{c.deleted, c.added} {
-		for id := range ids {
-			if err := cmp.Or(r.spend(), r.withAnySize(func(source *pack.Source) error { return source.Verify(id) })); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// verifyOrigin checks the files that a blamed commit removed, if it added the path. Git has looked among them for its former name.
-func (r *reader) verifyOrigin(commit git.ID, name []byte) error {
-	header, err := git.ReadCommit(r, commit)
-	if err != nil {
-		return err
-	}
-	for parent := range header.Parents() {
-		err := r.verifyOriginIn(parent, header.Tree, name)
-		if _, beyondLimits := errors.AsType[*failure](err); beyondLimits {
-			err = r.verifyFiles(r.ctx)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (r *reader) verifyOriginIn(parent, tree git.ID, name []byte) error {
-	p, pathErr := splitPath(name)
-	before, err := git.ReadCommit(r, parent)
-	if err := cmp.Or(err, pathErr); err != nil {
-		return err
-	}
-	if was, err := r.descend(before.Tree, p); err != nil || was.isFile() {
-		return err
-	}
-	now, err := r.descend(tree, p)
-	if err != nil {
-		return err
-	}
-	c, err := r.candidatesBetween(before.Tree, tree)
-	if err != nil {
-		return err
-	}
-	return r.verifySizes(renameCandidates{c.deleted, git.IDSet{now.id: {}}})
+	return err
 }

@@ -130,7 +130,7 @@ func (f *fixture) open() {
 // soundDir has no damage. The store's tests have folders that do.
 type soundDir struct{}
 
-func (soundDir) VerifyUnpacked(context.Context, *stock.Unpacked) error { return nil }
+func (soundDir) VerifyUnpacked(context.Context, *stock.Unpacked, git.IDSet) error { return nil }
 
 func (soundDir) Close() error                      { return nil }
 func (soundDir) VerifyFiles(context.Context) error { return nil }

@@ -65,6 +65,9 @@ func (m *merger) run(ours, theirs git.ID) (git.ID, error) {
 	}
 	tree := h.Tree(m.theirs)
 	if d.Behind > 0 {
+		if len(d.Bases) > 1 { // Git merges the bases first, and looks for renames in trees that only it knows.
+			m.r.sized.all = true
+		}
 		err := m.checkSize(d.Bases[0])
 		if err == nil {
 			tree, err = m.mergeTrees(step{ours, h.Tree(m.ours)}, step{theirs, h.Tree(m.theirs)}, false)

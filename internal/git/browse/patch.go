@@ -51,19 +51,12 @@ func (r *reader) diff(before, after git.ID, page page, patches bool) error {
 	if err != nil {
 		return err
 	}
-	return r.verifyBinaries(r.Comparison.Files)
-}
-
-// verifyBinaries checks the files that Git has called binary for their size.
-func (r *reader) verifyBinaries(files []*pb.Browsed_File) (err error) {
-	for _, f := range files {
-		for _, side := range []version{{object{id: git.IDOf(f.OldId)}, f.OldMode}, {object{id: git.IDOf(f.Id)}, f.Mode}} {
-			if err == nil && f.Binary && side.isFile() {
-				_, err = r.sizeOver(side.id, bigFileBytes)
-			}
+	for _, f := range r.Comparison.Files {
+		if f.Binary { // Perhaps for its size alone.
+			r.sized.add(version{object{id: git.IDOf(f.OldId)}, f.OldMode}, version{object{id: git.IDOf(f.Id)}, f.Mode})
 		}
 	}
-	return err
+	return nil
 }
 
 // readRaw reads the records of git diff --raw -z, and the NUL that parts them from any patches.

@@ -13,6 +13,12 @@ import (
 
 // This file looks at a pack's entries by their offsets, with no need to know whose they are.
 
+// Offset returns where an object's entry begins, if the pack holds it.
+func (f *File) Offset(id git.ID) (offset int, found bool, _ error) {
+	at, found, err := f.find(id)
+	return at.offset, found, err
+}
+
 // VerifyEntries returns nil only if the entries at some offsets, and all their bases, have the checksums that the index gives them.
 // The index must be sound. Meter is told of each entry's bytes, and its error ends the check.
 func (f *File) VerifyEntries(offsets []int, meter func(bytes uint64) error) error {

@@ -84,24 +84,31 @@ func (d *Dir) VerifyFiles(ctx context.Context) error {
 	return d.verifyFiles(ctx, func(string) bool { return false })
 }
 
-// VerifyUnpacked is VerifyFiles, but of a large pack it checks only what Git has unpacked, if that is little.
-func (d *Dir) VerifyUnpacked(ctx context.Context, unpacked *stock.Unpacked) error {
+// VerifyUnpacked is VerifyFiles, but of a large pack it checks only what Git has unpacked and its copies of the sized objects, if that is little.
+func (d *Dir) VerifyUnpacked(ctx context.Context, unpacked *stock.Unpacked, sized git.IDSet) error {
 	return d.verifyFiles(ctx, func(path string) bool {
 		offsets, known := unpacked.In(filepath.Base(path))
 		info, err := os.Stat(path)
 		if err != nil || !known || info.Size() <= smallPackBytes {
 			return false
 		}
-		return len(offsets) == 0 || d.verifyOffsets(ctx, path, offsets, uint64(info.Size())/inflationCost) == nil
+		return len(offsets)+len(sized) == 0 || d.verifySome(ctx, path, offsets, sized, uint64(info.Size())/inflationCost) == nil
 	})
 }
 
-func (d *Dir) verifyOffsets(ctx context.Context, path string, offsets []int, budget uint64) error {
+func (d *Dir) verifySome(ctx context.Context, path string, offsets []int, ids git.IDSet, budget uint64) error {
 	file, err := pack.Open(path, d.Format)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	for id := range ids {
+		if offset, found, err := file.Offset(id); err != nil {
+			return err
+		} else if found {
+			offsets = append(offsets, offset)
+		}
+	}
 	return file.VerifyEntries(offsets, func(bytes uint64) error {
 		if bytes > budget {
 			return git.ErrLarge
