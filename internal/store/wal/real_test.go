@@ -2,6 +2,7 @@ package wal
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -102,4 +103,53 @@ func TestATornWriteLosesOnlyItself(t *testing.T) {
 			require.NoError(t, l.Close())
 		}
 	})
+}
+
+// What follows a lost sector may be whole frames, and stays in its file while later lives write the same addresses.
+func TestFramesBehindALostSectorNeverReturn(t *testing.T) {
+	const sector = 512
+	for seed := range uint64(50) {
+		random, mem := rand.New(rand.NewPCG(seed, 0)), vfs.NewMem()
+		var kept []string
+		for life := range 8 {
+			l, err := open(mem)
+			require.NoError(t, err, "seed %d", seed)
+			require.Equal(t, kept, l.batches, "seed %d", seed)
+			text := func() string { return fmt.Sprintf("%d %0300d", life, random.Int()) } // All lives' frames line up.
+			for range random.IntN(2) * random.IntN(20) {
+				kept = append(kept, text())
+				l.commit(t, kept[len(kept)-1])
+			}
+			flight, start := span{start: l.End()}, l.End()
+			require.NoError(t, l.Close())
+			if l.tail.zeros.flownBytes > 0 && l.tail.start/l.ZoneBytes == start/l.ZoneBytes {
+				start = l.tail.start
+			}
+			var frames []frame
+			for range 1 + random.IntN(10) {
+				body := []byte(text())
+				frames = append(frames, flight.add(durableBatch, "owner", body, Checksum(body), flight.start))
+			}
+			torn, offset := slices.Clone(flight.data), int(flight.start-start)
+			for at := -(offset % sector); at < len(torn); at += sector {
+				if random.IntN(3) == 0 {
+					clear(torn[max(at, 0):min(at+sector, len(torn))])
+				}
+			}
+			for _, f := range frames {
+				if end := f.end() - flight.start; slices.Equal(torn[:end], flight.data[:end]) {
+					kept = append(kept, string(f.body()))
+				}
+			}
+			path := segmentPath(mem, "/", start)
+			if start == flight.start { // The committer makes a new file, even in place of one.
+				require.NoError(t, mem.RemoveAll(path))
+			}
+			file, err := mem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			_, err = file.WriteAt(torn, int64(offset))
+			require.NoError(t, err)
+			require.NoError(t, file.Close())
+		}
+	}
 }
