@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"slices"
@@ -146,6 +147,10 @@ func (s *Store) trim(name string) error {
 
 func (c *change) trim(old []*pb.Entry) error {
 	keys, last := c.r.keys, old[len(old)-1].Position
+	// A snapshot may have replaced them since they were read. They then say nothing of the history that it brought.
+	if now, err := (&View{s: c.s, r: c.r, state: c.was}).entry(last); err != nil || !bytes.Equal(now.GetEntry().GetId(), old[len(old)-1].Id) {
+		return err
+	}
 	c.batch.DeleteRange(keys.Numbered(db.EntryPart, old[0].Position), keys.Numbered(db.EntryPart, last+1))
 	c.batch.Delete(keys.Part(db.KeysFromPart))
 	for _, entry := range old {
