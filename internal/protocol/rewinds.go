@@ -168,7 +168,7 @@ func MatchesRewinds(s *pb.State, all iter.Seq[*pb.Rewinds]) bool {
 	return d == ParseDigest(s.GetRewindsDigest())
 }
 
-// MatchesSnapshot reports whether a snapshot's state vouches for its references and its Rewinds.
+// MatchesSnapshot reports whether a snapshot's state vouches for its references and its Rewinds. Only the store can check those in a table, as it installs them.
 func MatchesSnapshot(s *pb.Snapshot) bool {
-	return MatchesDigest(s.State, s.Refs) && MatchesRewinds(s.State, slices.Values(s.Rewinds))
+	return MatchesDigest(s.State, s.Refs) && (len(s.RewindsTable) > 0 || MatchesRewinds(s.State, slices.Values(s.Rewinds)))
 }

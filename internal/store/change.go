@@ -209,6 +209,7 @@ func (c *change) adopt(meta *pb.Meta) {
 	if meta.GetStorageId() != c.storageID() && c.storageID() != 0 {
 		c.tableChange.Clear()
 		c.dropConsumed(meta.GetStorageId())
+		c.dropRewindsTables(tablesOf(meta))
 		c.dropObjects(meta.GetStorageId())
 		c.purgeNow(&db.StoredPurge{})
 	}

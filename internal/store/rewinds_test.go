@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +15,9 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
+	"quorate/internal/store/db"
 )
 
 // growthDuring returns the most by which the live heap grows while work runs.
@@ -77,4 +80,61 @@ func TestTheRecordsOfDeletedBranchesAreNotAllInMemoryAtOnce(t *testing.T) {
 	require.NoError(t, err)
 	runtime.KeepAlive(snapshot)
 	require.Less(t, grown, int64(bound))
+}
+
+func TestRecordsThatAreAddedAheadShowOnlyWithTheirSnapshot(t *testing.T) {
+	n, client := started(t, Options{Level: func() uint32 { return protocol.LineageLevel }})
+	pushes := 0
+	rewind := func(branches int) {
+		pushes++
+		push, outcome := n.pushOf(demo, fmt.Sprint("refs/heads/", pushes), client.ID("HEAD"), nil), &pb.Outcome{}
+		for i := range branches {
+			outcome.Rewound = append(outcome.Rewound, &pb.Rewound{New: &pb.Rewinds{Ref: fmt.Sprint("refs/heads/", pushes, "/", i), WholeFrom: 1}})
+		}
+		n.propose(demo, push, outcome, must(n.view(demo).Check(push, nil, nil))).commit()
+	}
+	// addAhead copies the repository's own snapshot, and leaves its last record out of the table.
+	addAhead := func() *pb.Snapshot {
+		snapshot := must(n.view(demo).Snapshot())
+		var all []*pb.Rewinds
+		require.NoError(t, n.view(demo).EachRewinds(func(r *pb.Rewinds) error { all = append(all, r); return nil }))
+		for snapshot.Rewinds = range slices.Chunk(all[:len(all)-1], 200) {
+			require.NoError(t, n.AddRewinds(demo, snapshot))
+		}
+		snapshot.Rewinds = all[len(all)-1:]
+		return snapshot
+	}
+	requireKeys := func(want int) {
+		t.Helper()
+		require.NoError(t, n.view(demo).verifyRewinds())
+		n.restart()
+		require.NoError(t, n.view(demo).verifyRewinds())
+		keys := 0
+		require.NoError(t, n.db.Scan(n.view(demo).r.keys.Part(db.RewindsPart), func(_, _ []byte) error { keys++; return nil }))
+		require.Equal(t, want, keys)
+	}
+	records := 0
+	for _, more := range []int{10, 500} { // A small set is in memory, and a large one is not.
+		rewind(more)
+		records += more
+		cutShort, snapshot := addAhead(), addAhead()
+		n.restart()
+		require.NoError(t, n.view(demo).verifyRewinds())
+		require.ErrorContains(t, n.Install(demo, cutShort), "does not match its digest")
+		require.NoError(t, n.Install(demo, snapshot))
+		rewind(1)
+		records++
+		requireKeys(records + 1)
+	}
+
+	whole := must(n.view(demo).Snapshot())
+	require.NoError(t, n.view(demo).EachRewinds(func(r *pb.Rewinds) error { whole.Rewinds = append(whole.Rewinds, r); return nil }))
+	addAhead()
+	require.NoError(t, n.Install(demo, whole))
+	requireKeys(records)
+
+	require.NoError(t, n.Install(demo, addAhead()))
+	addAhead()
+	n.alter(demo, func(m *pb.Meta) { m.StorageId++ })
+	requireKeys(0)
 }

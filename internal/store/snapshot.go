@@ -85,6 +85,9 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 			state = &pb.State{}
 		}
 		batch, err := c.checkObjects(snapshot)
+		if err == nil {
+			err = c.checkAddedRewinds(snapshot)
+		}
 		if err != nil {
 			return err
 		}
@@ -120,7 +123,7 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 		if err := c.tableChange.Replace(snapshot.Refs); err != nil {
 			return err
 		}
-		if err := c.setRewinds(snapshot.Rewinds); err != nil {
+		if err := c.installRewinds(snapshot); err != nil {
 			return err
 		}
 		c.installConsumed(snapshot)

@@ -142,7 +142,7 @@ func (s *Store) loadState(r *repo) (*repoState, error) {
 		tables: refs.NewTables(s.db, r.keys), objects: r.folder.NewSet(), era: s.eras.Load(),
 	}
 	if err == nil && len(st.row.State.GetRewindsDigest()) > 0 {
-		err = st.tables.Rewinds.LoadAll()
+		err = st.tables.LoadRewinds()
 	}
 	if err != nil {
 		return nil, err

@@ -14,5 +14,6 @@ State: open. It is fixed for a landing whose own base is beyond the limit.
 
 **What is open.** A landing with merges that can succeed reads, a few times and in its turn, all that the branch has gained since the oldest base of any of its commits. It must, to find earlier replays of those commits.
 A limit would refuse fast-forwards that land today. To give up the turn meanwhile was tried for the earlier bug, and undone.
+The index could spare the walks within its 50,000 commits, which has not been tried. Beyond them, it would need each commit's place and `landed-from` header for the whole history.
 
 **Test.** `TestALandingFromBeyondTheLimitDoesNotWalkToItsBase`, whose last step is expected to fail.

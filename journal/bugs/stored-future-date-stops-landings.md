@@ -10,6 +10,12 @@ State: open.
 Take any commit dated before the stored date. Had it lain among the unnamed ones, the record would differ only in the first bytes of the ids above it, from which nothing can be read.
 The commits themselves may be pruned, and replicas differ in which unreachable ones they hold.
 
+A second look found no way round that:
+- The push came before level 9 was finalized. But a commit dated since then is just what a fast clock made before it, so that time cannot replace the stored date.
+- A commit is safe if it builds on one that the branch provably never had. Only a commit that the server made since is such a proof, and no landing has made one.
+  A plain push is none, as it may put back what was forced off.
+- That a push is the first to bring a commit proves nothing after a prune or a refill.
+
 **What was done.** From level 10 the refusal gives the date and advises a plain push. It used to advise a rebase, which could not help.
 
 **Test.** `TestADateInTheFutureThatEarlierRulesStoredStopsNoLanding` is expected to fail.

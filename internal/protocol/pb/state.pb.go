@@ -3374,7 +3374,9 @@ type Snapshot struct {
 	// All the objects of a small repository, as a batch of the store's. Those of any other are stored before the snapshot is.
 	Objects []byte `protobuf:"bytes,22,opt,name=objects,proto3" json:"objects,omitempty"`
 	// No entry before this position has an idempotency key that is still honoured. Earlier releases do not say.
-	KeysFrom      uint64 `protobuf:"varint,23,opt,name=keys_from,json=keysFrom,proto3" json:"keys_from,omitempty"`
+	KeysFrom uint64 `protobuf:"varint,23,opt,name=keys_from,json=keysFrom,proto3" json:"keys_from,omitempty"`
+	// It is never sent. It names the table in which the receiver's store has the Rewinds that come before those here.
+	RewindsTable  []byte `protobuf:"bytes,30,opt,name=rewinds_table,json=rewindsTable,proto3" json:"rewinds_table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3456,6 +3458,13 @@ func (x *Snapshot) GetKeysFrom() uint64 {
 		return x.KeysFrom
 	}
 	return 0
+}
+
+func (x *Snapshot) GetRewindsTable() []byte {
+	if x != nil {
+		return x.RewindsTable
+	}
+	return nil
 }
 
 var File_internal_protocol_pb_state_proto protoreflect.FileDescriptor
@@ -3739,7 +3748,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x03Row\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x126\n" +
 	"\brecorded\x18\x02 \x01(\v2\x1a.quorate.protocol.RecordedR\brecorded\x12\x1a\n" +
-	"\bdiverged\x18\x03 \x01(\bR\bdiverged\"\xa2\x03\n" +
+	"\bdiverged\x18\x03 \x01(\bR\bdiverged\"\xc7\x03\n" +
 	"\bSnapshot\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12)\n" +
 	"\x04refs\x18\x02 \x03(\v2\x15.quorate.protocol.RefR\x04refs\x121\n" +
@@ -3747,7 +3756,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\arewinds\x18\x14 \x03(\v2\x19.quorate.protocol.RewindsR\arewinds\x12D\n" +
 	"\bconsumed\x18\x15 \x03(\v2(.quorate.protocol.Snapshot.ConsumedEntryR\bconsumed\x12\x18\n" +
 	"\aobjects\x18\x16 \x01(\fR\aobjects\x12\x1b\n" +
-	"\tkeys_from\x18\x17 \x01(\x04R\bkeysFrom\x1aW\n" +
+	"\tkeys_from\x18\x17 \x01(\x04R\bkeysFrom\x12#\n" +
+	"\rrewinds_table\x18\x1e \x01(\fR\frewindsTable\x1aW\n" +
 	"\rConsumedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.quorate.protocol.ConsumedR\x05value:\x028\x01*$\n" +

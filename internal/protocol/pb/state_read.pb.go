@@ -1257,6 +1257,8 @@ func (m *Snapshot) ReadFields(r *protoread.Reader) {
 			m.Objects = r.Bytes()
 		case 23:
 			m.KeysFrom = r.Varint()
+		case 30:
+			m.RewindsTable = r.Bytes()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -1093,6 +1093,11 @@ func (m *Snapshot) CloneVT() *Snapshot {
 		copy(tmpBytes, rhs)
 		r.Objects = tmpBytes
 	}
+	if rhs := m.RewindsTable; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RewindsTable = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2711,6 +2716,9 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 		return false
 	}
 	if this.KeysFrom != that.KeysFrom {
+		return false
+	}
+	if string(this.RewindsTable) != string(that.RewindsTable) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5643,6 +5651,15 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RewindsTable) > 0 {
+		i -= len(m.RewindsTable)
+		copy(dAtA[i:], m.RewindsTable)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RewindsTable)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.KeysFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeysFrom))
 		i--
@@ -6928,6 +6945,10 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	if m.KeysFrom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeysFrom))
+	}
+	l = len(m.RewindsTable)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

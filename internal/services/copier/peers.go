@@ -92,7 +92,8 @@ func (p *peers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) 
 			}
 			return err
 		}
-		snapshot, err = receiveSnapshot(stream.Recv, &history{overflow: add, limit: p.windowBytes})
+		addRewinds := func(soFar *pb.Snapshot) error { return p.store.AddRewinds(repo, soFar) }
+		snapshot, err = receiveSnapshot(stream.Recv, &history{overflow: add, limit: p.windowBytes}, addRewinds)
 		if err != nil {
 			return err
 		}

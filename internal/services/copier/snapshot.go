@@ -15,6 +15,8 @@ const (
 	rewindsPerPart = 32
 	// windowBytes of a snapshot's entries are held in memory. Earlier ones go to the store as they come.
 	windowBytes = 32 << 20
+	// rewindsWindowBytes is the same for its Rewinds, of which each branch that was ever deleted may have some.
+	rewindsWindowBytes = 4 << 20
 )
 
 func sendRewinds(view *store.View, send func(*pb.Snapshot) error) error {
@@ -63,12 +65,18 @@ func (h *history) add(to *pb.State, entry *pb.Entry) (err error) {
 	return err
 }
 
-// receiveSnapshot adds up the parts.
-func receiveSnapshot(next func() (*pb.Snapshot, error), h *history) (*pb.Snapshot, error) {
-	whole := &pb.Snapshot{}
+// receiveSnapshot adds up the parts. It gives the snapshot to storeRewinds after each window of those.
+func receiveSnapshot(next func() (*pb.Snapshot, error), h *history, storeRewinds func(*pb.Snapshot) error) (*pb.Snapshot, error) {
+	whole, rewindsBytes := &pb.Snapshot{}, 0
 	if err := streams.Each(next, func(part *pb.Snapshot) (err error) {
 		whole.State, whole.Refs = cmp.Or(part.State, whole.State), append(whole.Refs, part.Refs...)
 		whole.Rewinds, whole.KeysFrom = append(whole.Rewinds, part.Rewinds...), part.KeysFrom
+		for _, rewinds := range part.Rewinds {
+			rewindsBytes += rewinds.SizeVT()
+		}
+		if rewindsBytes >= rewindsWindowBytes {
+			rewindsBytes, err = 0, storeRewinds(whole)
+		}
 		for i := 0; err == nil && i < len(part.Entries); i++ {
 			err = h.add(whole.State, part.Entries[i])
 			whole.Entries = h.chain

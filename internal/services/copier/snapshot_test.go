@@ -2,35 +2,32 @@ package copier
 
 import (
 	"fmt"
-	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/git"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
-	"quorate/internal/tools/knownissue"
+	"quorate/internal/tools/nodetest"
 )
 
 func TestTheReceiverOfASnapshotHoldsFewRecordsOfDeletedBranches(t *testing.T) {
 	t.Parallel()
-	const branches = 100_000
-	commits, dates, sent := make([]uint64, 66), make([]int64, 66), 0
-	var digest protocol.Digest
-	snapshot, err := receiveSnapshot(func() (*pb.Snapshot, error) {
-		switch sent++; {
-		case sent <= branches:
-			rewinds := &pb.Rewinds{Ref: fmt.Sprintf("refs/heads/%06d", sent), Commits: commits, Dates: dates}
-			digest.Change(rewinds.Ref, nil, protocol.HashRewinds(rewinds))
-			return &pb.Snapshot{Rewinds: []*pb.Rewinds{rewinds}}, nil
-		case sent == branches+1:
-			return &pb.Snapshot{State: &pb.State{RewindsDigest: digest.Bytes()}}, nil
-		}
-		return nil, io.EOF
-	}, &history{})
-	require.NoError(t, err)
-	if held := snapshot.SizeVT(); held > windowBytes {
-		err = fmt.Errorf("a snapshot holds %d MiB", held>>20)
+	c, outcome := newCluster(t, git.SHA1), &pb.Outcome{}
+	commits, dates := make([]uint64, 66), make([]int64, 66)
+	for i := range 20_000 {
+		outcome.Rewound = append(outcome.Rewound, &pb.Rewound{New: &pb.Rewinds{Ref: fmt.Sprint("refs/heads/", i), Commits: commits, Dates: dates}})
 	}
-	knownissue.Expect(t, "landing2-deleted-branches-kept-for-good", "a snapshot holds", err)
+	c.Publish(nodetest.Repo, &pb.Push{}, outcome, nil, []*nodetest.Node{c.A})
+	held := func(n *nodetest.Node) int {
+		snapshot, err := c.peers[n].Snapshot("a", nodetest.Repo, c.Row(n))
+		require.NoError(t, err)
+		require.NoError(t, n.Store.Install(nodetest.Repo, snapshot))
+		c.RequireSound(n)
+		return (&pb.Snapshot{Rewinds: snapshot.Rewinds}).SizeVT()
+	}
+	require.Greater(t, held(c.B), 2*rewindsWindowBytes, "an earlier release must be able to read the folder")
+	c.C.Level.Store(protocol.LineageLevel)
+	require.Less(t, held(c.C), rewindsWindowBytes)
 }

@@ -36,7 +36,7 @@ const (
 	RefPart     = 3 // name → id, and peeled id if any
 	EntryPart   = 4 // position → StoredEntry
 	KeyedPart   = 5 // hash of an idempotency key, position → nothing
-	// RewindsPart has contents of its own, in which a RefPart has branch → protocol.Rewinds.
+	// RewindsPart has contents of its own, in which a RefPart has branch → protocol.Rewinds. It also has the keys of RewindsTable and RewindsInUse.
 	RewindsPart = 9
 	// ConsumedPart has a storage id, and then what ConsumedKeys lists.
 	ConsumedPart = 10
@@ -114,6 +114,14 @@ func (c Contents) Keyed(key string, position uint64) []byte {
 	sum := sha256.Sum256([]byte(key))
 	return binary.BigEndian.AppendUint64(append(c.Part(KeyedPart), sum[:]...), position)
 }
+
+// RewindsTable returns contents that can take the place of RewindsPart's own. Their name is a storage id and a random number.
+func (c Contents) RewindsTable(name []byte) Contents {
+	return append(append(c.Part(RewindsPart), 't'), name...)
+}
+
+// RewindsInUse returns the key of the name of the RewindsTable that is in use, if one is.
+func (c Contents) RewindsInUse() []byte { return append(c.Part(RewindsPart), 'u') }
 
 // Segment returns the key of the graph.Segment whose newest commit is top.
 func (c Contents) Segment(top []byte) []byte {

@@ -17,6 +17,8 @@ type Tables struct {
 	Refs Set
 	// Rewinds has, by branch, an encoded pb.Rewinds in place of an id.
 	Rewinds Set
+	// RewindsTable is the name of the db.Contents.RewindsTable that has them, or empty.
+	RewindsTable []byte
 	// tags has the annotated tags, each named by what it peels to and then by its own name.
 	// Every fetch asks for the tags of what it sends, and most repositories' tags are old.
 	tags Set
@@ -25,6 +27,18 @@ type Tables struct {
 // NewTables returns tables that are empty until they are loaded.
 func NewTables(database *db.DB, keys db.Contents) Tables {
 	return Tables{Refs: New(database, keys), Rewinds: New(database, keys.Inner(db.RewindsPart)), tags: New(database, keys.Inner(db.DerivedPart))}
+}
+
+// LoadRewinds is Set.LoadAll for the rewinds.
+func (t *Tables) LoadRewinds() error {
+	_, err := t.Refs.db.Value(t.Refs.keys.RewindsInUse(), func(name []byte) error {
+		t.RewindsTable, t.Rewinds.keys = slices.Clone(name), t.Refs.keys.RewindsTable(name)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return t.Rewinds.LoadAll()
 }
 
 // LoadTag is Set.Load for the index of tags.
@@ -96,11 +110,14 @@ func IndexTags(database *db.DB, keys db.Contents, batch db.Batch) error {
 }
 
 // TablesChange is Change for all the tables.
-type TablesChange struct{ refs, rewinds, tags Change }
+type TablesChange struct {
+	tables              *Tables
+	refs, rewinds, tags Change
+}
 
 // Change begins a change of t, which no reader may have yet.
 func (t *Tables) Change(batch db.Batch) TablesChange {
-	return TablesChange{t.Refs.Change(batch), t.Rewinds.Change(batch), t.tags.Change(batch)}
+	return TablesChange{t, t.Refs.Change(batch), t.Rewinds.Change(batch), t.tags.Change(batch)}
 }
 
 func (c *TablesChange) all() [3]*Change { return [...]*Change{&c.refs, &c.rewinds, &c.tags} }
@@ -121,9 +138,24 @@ func (c *TablesChange) Cancel() {
 
 // Clear empties the tables.
 func (c *TablesChange) Clear() {
-	for _, one := range c.all() {
-		one.Clear()
+	c.refs.Clear()
+	c.tags.Clear()
+	c.clearRewinds()
+}
+
+func (c *TablesChange) clearRewinds() {
+	c.rewinds.Clear()
+	if t := c.tables; len(t.RewindsTable) > 0 {
+		c.rewinds.batch.Delete(t.Refs.keys.RewindsInUse())
+		t.RewindsTable, t.Rewinds.keys = nil, t.Refs.keys.Inner(db.RewindsPart)
 	}
+}
+
+// UseRewinds follows Replace, and makes a table the rewinds. The database must have all of it by the time that the change shows.
+func (c *TablesChange) UseRewinds(table []byte) {
+	t := c.tables
+	c.rewinds.batch.Set(t.Refs.keys.RewindsInUse(), table)
+	t.RewindsTable, t.Rewinds = table, Stored(t.Refs.db, t.Refs.keys.RewindsTable(table))
 }
 
 // SetRefs applies updates, whose old values must be right. Tags has those of the new values that are annotated tags.
@@ -203,7 +235,7 @@ func (c *TablesChange) SetRewinds(branches []*pb.Ref) error { return c.rewinds.S
 
 // Replace replaces all the references, and empties the rewinds.
 func (c *TablesChange) Replace(all []*pb.Ref) error {
-	c.rewinds.Clear()
+	c.clearRewinds()
 	if err := c.refs.Replace(all); err != nil {
 		return err
 	}
