@@ -61,6 +61,9 @@ func (c *change) entryAt(snapshot *pb.Snapshot, position uint64) (*pb.Entry, err
 	if i := slices.IndexFunc(snapshot.GetEntries(), func(e *pb.Entry) bool { return e.Position == position }); i >= 0 {
 		return snapshot.Entries[i], nil
 	}
+	if successor := snapshot.GetSuccessor(); successor != nil && successor.Position == position {
+		return successor, nil
+	}
 	var stored db.StoredEntry
 	if position > c.row.State.Position { // AddHistory has stored the beginning of a long snapshot.
 		_, err := c.s.db.Get(c.r.keys.Numbered(db.EntryPart, position), &stored)

@@ -50,7 +50,7 @@ func (v *View) History(after uint64, each func([]*pb.Entry) error) error {
 // They are from past the published position, so no view shows them before that, unless the replica is diverged and gives up its history.
 // They then take the place of its own. Its later ones stay until Install, as a comparison needs them to tell the two histories apart.
 func (s *Store) AddHistory(repo string, entries []*pb.Entry) error {
-	if err := s.space.Admit(0); err != nil {
+	if err := s.AdmitHistory(entries); err != nil {
 		return err
 	}
 	return s.update(repo, durably, func(c *change) error {
@@ -60,6 +60,17 @@ func (s *Store) AddHistory(repo string, entries []*pb.Entry) error {
 		c.ensureListed()
 		return errors.Join(c.keepKeysFrom(), c.addHistory(entries[0].Position-1, entries[0].Parent, entries))
 	})
+}
+
+// AdmitHistory returns an error unless entries fit above the reserve.
+func (s *Store) AdmitHistory(entries []*pb.Entry) error { return s.space.Admit(storedBytes(entries)) }
+
+// storedBytes counts entries twice, as they go to the log and then to the database.
+func storedBytes(entries []*pb.Entry) (size uint64) {
+	for _, entry := range entries {
+		size += 2 * uint64(entry.SizeVT())
+	}
+	return size
 }
 
 // AddedHistory is History for what AddHistory has stored, past after and up to last.
@@ -75,7 +86,7 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 	if len(snapshot.Refs) == 0 {
 		floor = space.Last
 	}
-	if err := s.space.Allows(floor, 0); err != nil {
+	if err := s.space.Allows(floor, storedBytes(snapshot.Entries)); err != nil {
 		return err
 	}
 	s.staged.DropCopy(repo) // It may be of a repository that has been purged since.

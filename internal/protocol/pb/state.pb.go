@@ -3376,7 +3376,9 @@ type Snapshot struct {
 	// No entry before this position has an idempotency key that is still honoured. Earlier releases do not say.
 	KeysFrom uint64 `protobuf:"varint,23,opt,name=keys_from,json=keysFrom,proto3" json:"keys_from,omitempty"`
 	// It is never sent. It names the table in which the receiver's store has the Rewinds that come before those here.
-	RewindsTable  []byte `protobuf:"bytes,30,opt,name=rewinds_table,json=rewindsTable,proto3" json:"rewinds_table,omitempty"`
+	RewindsTable []byte `protobuf:"bytes,30,opt,name=rewinds_table,json=rewindsTable,proto3" json:"rewinds_table,omitempty"`
+	// It is never sent either. It is the entry after the receiver's last, which a full disk may not store.
+	Successor     *Entry `protobuf:"bytes,31,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3463,6 +3465,13 @@ func (x *Snapshot) GetKeysFrom() uint64 {
 func (x *Snapshot) GetRewindsTable() []byte {
 	if x != nil {
 		return x.RewindsTable
+	}
+	return nil
+}
+
+func (x *Snapshot) GetSuccessor() *Entry {
+	if x != nil {
+		return x.Successor
 	}
 	return nil
 }
@@ -3748,7 +3757,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x03Row\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x126\n" +
 	"\brecorded\x18\x02 \x01(\v2\x1a.quorate.protocol.RecordedR\brecorded\x12\x1a\n" +
-	"\bdiverged\x18\x03 \x01(\bR\bdiverged\"\xc7\x03\n" +
+	"\bdiverged\x18\x03 \x01(\bR\bdiverged\"\xfe\x03\n" +
 	"\bSnapshot\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12)\n" +
 	"\x04refs\x18\x02 \x03(\v2\x15.quorate.protocol.RefR\x04refs\x121\n" +
@@ -3757,7 +3766,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\bconsumed\x18\x15 \x03(\v2(.quorate.protocol.Snapshot.ConsumedEntryR\bconsumed\x12\x18\n" +
 	"\aobjects\x18\x16 \x01(\fR\aobjects\x12\x1b\n" +
 	"\tkeys_from\x18\x17 \x01(\x04R\bkeysFrom\x12#\n" +
-	"\rrewinds_table\x18\x1e \x01(\fR\frewindsTable\x1aW\n" +
+	"\rrewinds_table\x18\x1e \x01(\fR\frewindsTable\x125\n" +
+	"\tsuccessor\x18\x1f \x01(\v2\x17.quorate.protocol.EntryR\tsuccessor\x1aW\n" +
 	"\rConsumedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.quorate.protocol.ConsumedR\x05value:\x028\x01*$\n" +
@@ -3919,12 +3929,13 @@ var file_internal_protocol_pb_state_proto_depIdxs = []int32{
 	34, // 55: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
 	20, // 56: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
 	38, // 57: quorate.protocol.Snapshot.consumed:type_name -> quorate.protocol.Snapshot.ConsumedEntry
-	22, // 58: quorate.protocol.Snapshot.ConsumedEntry.value:type_name -> quorate.protocol.Consumed
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	34, // 58: quorate.protocol.Snapshot.successor:type_name -> quorate.protocol.Entry
+	22, // 59: quorate.protocol.Snapshot.ConsumedEntry.value:type_name -> quorate.protocol.Consumed
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_state_proto_init() }

@@ -1259,6 +1259,13 @@ func (m *Snapshot) ReadFields(r *protoread.Reader) {
 			m.KeysFrom = r.Varint()
 		case 30:
 			m.RewindsTable = r.Bytes()
+		case 31:
+			if m.Successor == nil {
+				m.Successor = new(Entry)
+			}
+			outer := r.Enter()
+			m.Successor.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

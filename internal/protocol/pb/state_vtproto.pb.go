@@ -1060,6 +1060,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r := new(Snapshot)
 	r.State = m.State.CloneVT()
 	r.KeysFrom = m.KeysFrom
+	r.Successor = m.Successor.CloneVT()
 	if rhs := m.Refs; rhs != nil {
 		tmpContainer := make([]*Ref, len(rhs))
 		for k, v := range rhs {
@@ -2719,6 +2720,9 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 		return false
 	}
 	if string(this.RewindsTable) != string(that.RewindsTable) {
+		return false
+	}
+	if !this.Successor.EqualVT(that.Successor) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5651,6 +5655,18 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Successor != nil {
+		size, err := m.Successor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
 	if len(m.RewindsTable) > 0 {
 		i -= len(m.RewindsTable)
 		copy(dAtA[i:], m.RewindsTable)
@@ -6948,6 +6964,10 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	l = len(m.RewindsTable)
 	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Successor != nil {
+		l = m.Successor.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)

@@ -2,7 +2,6 @@
 package copier
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -81,24 +80,17 @@ func (p *peers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) 
 		if err != nil {
 			return err
 		}
-		add := func(to *pb.State, entries []*pb.Entry) error {
-			// The replica sees only the latest entries, which no longer show this.
-			if entries[0].Position == mine.GetState().GetPosition()+1 && !bytes.Equal(entries[0].Parent, mine.GetState().GetId()) {
-				return errAnotherHistory
-			}
-			err := p.store.AddHistory(repo, entries)
-			if errors.Is(err, store.ErrFull) && bringsPurge(mine.GetState().GetMeta(), to.GetMeta()) {
-				return nil // The purge makes room, which is worth a gap in this replica's history.
-			}
-			return err
-		}
+		missed := &missed{store: p.store, repo: repo, from: mine.GetState()}
 		addRewinds := func(soFar *pb.Snapshot) error { return p.store.AddRewinds(repo, soFar) }
-		snapshot, err = receiveSnapshot(stream.Recv, &history{overflow: add, limit: p.windowBytes}, addRewinds)
+		snapshot, err = receiveSnapshot(stream.Recv, &history{overflow: missed.add, limit: p.windowBytes}, addRewinds)
 		if err != nil {
 			return err
 		}
 		if !whole(snapshot) {
 			return errors.New("its snapshot does not add up")
+		}
+		if err := missed.fitLatest(snapshot); err != nil {
+			return err
 		}
 		// Only now that a sound copy is at hand.
 		if mine.GetDiverged() {
