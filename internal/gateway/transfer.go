@@ -8,6 +8,8 @@ import (
 	"quorate/internal/base/admission"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
+	"quorate/internal/git"
+	"quorate/internal/git/wire"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/reads"
@@ -17,7 +19,10 @@ import (
 // maxTransferBytes bounds a pack that the gateway holds in memory on its way between two repositories.
 const maxTransferBytes = 256 << 20
 
-// ErrTransferTooLarge says that a pack is over that bound.
+// maxFurtherLogs bounds the search for common commits, beyond one log for each want.
+const maxFurtherLogs = 64
+
+// ErrTransferTooLarge says that a pack is over maxTransferBytes.
 var ErrTransferTooLarge = fmt.Errorf("those commits take more than %d MiB: fetch and push them with Git", maxTransferBytes>>20)
 
 // PackStreams answers the fetches that are too large for a message. A *reads.Client is one.
@@ -35,8 +40,16 @@ type Transfer struct {
 	// UseHidden says that the caller's push may rely on what only the hidden references of To reach.
 	UseHidden bool
 	Wants     [][]byte
-	// Offered is commits that the wants reach, which To may have.
-	Offered [][]byte
+	// Offered is the first offer, and Offer makes one of other tips' ancestors.
+	Offered Offer
+	Offer   func(tips [][]byte) (Offer, error)
+}
+
+// Offer is commits that To may have.
+type Offer struct {
+	Commits [][]byte
+	// Ends has those of them at which a log was cut off.
+	Ends [][]byte
 }
 
 // Transfers negotiates between two repositories, as a client with a clone of each would. It is safe for concurrent use.
@@ -62,6 +75,9 @@ func (t Transfers) Transfer(ctx context.Context, wanted Transfer, held *admissio
 		pack = append(pack, data...)
 		return held.Take(int64(len(data)))
 	})
+	if objects, unread := wire.PackObjects(pack); unread == nil && objects == 0 {
+		return nil, err
+	}
 	return pack, err // If a want has gone just now, the push will say that it is missing.
 }
 
@@ -92,17 +108,29 @@ func (t Transfers) Send(ctx context.Context, repo string, generation uint64, wan
 
 // haves returns commits that the target's references reach, and so no prune takes: of the offered
 // ones, and on its default branch at growing distances from the tip.
-func (t Transfers) haves(ctx context.Context, wanted Transfer) ([][]byte, error) {
+func (t Transfers) haves(ctx context.Context, wanted Transfer) (haves [][]byte, _ error) {
 	place, view, err := t.Repos.Refs.Current(ctx, wanted.To, nil)
 	if err != nil || !protocol.Exists(view.State) { // The push will say so.
 		return nil, err
 	}
-	common, err := t.Streams.Round(ctx, reads.Fetch{
-		From: refs.Source(place), Generation: view.State.Meta.Generation, Subject: request.From(ctx).Subject,
-		Request: &pb.Fetch{Haves: wanted.Offered, WaitForDone: true, SeeHidden: wanted.UseHidden, Confined: true},
-	})
-	if !wanted.UseHidden && protocol.HidesFromReaders(view.State.Meta.Settings, view.Head().Name) {
-		return common.GetCommon(), err
+	for offer, left := wanted.Offered, maxFurtherLogs; len(offer.Commits) > 0; {
+		answer, err := t.Streams.Round(ctx, reads.Fetch{
+			From: refs.Source(place), Generation: view.State.Meta.Generation, Subject: request.From(ctx).Subject,
+			Request: &pb.Fetch{Haves: offer.Commits, WaitForDone: true, SeeHidden: wanted.UseHidden, Confined: true},
+		})
+		if err != nil {
+			return nil, err
+		}
+		haves = append(haves, answer.Common...)
+		ends := slices.DeleteFunc(offer.Ends, git.SetOf(answer.Common).Has)
+		further := ends[:min(len(ends), left)]
+		if offer, err = wanted.Offer(further); err != nil {
+			return nil, err
+		}
+		left -= len(further)
 	}
-	return slices.Concat(common.GetCommon(), view.Landmarks()), err
+	if !wanted.UseHidden && protocol.HidesFromReaders(view.State.Meta.Settings, view.Head().Name) {
+		return haves, nil
+	}
+	return append(haves, view.Landmarks()...), nil
 }

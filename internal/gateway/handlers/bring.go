@@ -16,7 +16,7 @@ import (
 const (
 	// maxBroughtRefs bounds the updates of a request with from, each of which costs a read of a log.
 	maxBroughtRefs = 100
-	// offeredCommits of each new value's log are offered to the target, to learn which it has.
+	// offeredCommits of each new value's log are offered to the target at a time, to learn which it has.
 	offeredCommits = 256
 	// maxBringAttempts bounds how often the pack is made.
 	maxBringAttempts = 3
@@ -68,36 +68,60 @@ func (s *Server) bring(source, target *call, push *pb.Push) (router.Answer, erro
 // packFrom returns what the updates' new values reach in the source, less most of what the target has.
 func (s *Server) packFrom(source, target *call, updates []*pb.Update) ([]byte, error) {
 	wanted := gateway.Transfer{From: source.repo, To: target.repo, SeeHidden: source.admin(), UseHidden: target.admin()}
+	var replaced [][]byte
 	for _, u := range updates {
-		if len(u.New) == 0 {
-			continue
+		if len(u.New) > 0 {
+			wanted.Wants = append(wanted.Wants, u.New)
 		}
-		// The read API resolves only what the caller may see.
-		q := &pb.Browse{
-			Revs: [][]byte{hex.AppendEncode(nil, u.New)}, Limit: offeredCommits, SeeHidden: wanted.SeeHidden,
-			What: &pb.Browse_Log_{Log: &pb.Browse_Log{}},
-		}
-		before := target.held.Bytes()
-		reading, body, err := s.Repos.Browse(source.Context(), source.repo, q, target.held, source.readable)
-		if err != nil {
-			return nil, err
-		}
-		answer{body: body}.close()
-		target.held.ShrinkTo(before) // Only the ids are kept.
-		if b := reading.Browsed; b.Failure != pb.Browsed_NONE {
-			return nil, problem(failureOf(b).Status, "%s: %s", source.repo, b.Reason)
-		}
-		wanted.Generation, wanted.Wants = reading.State.Meta.Generation, append(wanted.Wants, u.New)
-		for _, commit := range reading.Browsed.Objects {
-			wanted.Offered = append(wanted.Offered, commit.Id)
+		if len(u.Old) > 0 {
+			replaced = append(replaced, u.Old)
 		}
 	}
 	if len(wanted.Wants) == 0 {
 		return nil, nil
 	}
+	wanted.Offer = func(tips [][]byte) (offer gateway.Offer, err error) {
+		offer, wanted.Generation, err = s.offerFrom(source, target, tips)
+		return offer, err
+	}
+	first, err := wanted.Offer(wanted.Wants)
+	if err != nil {
+		return nil, err
+	}
+	wanted.Offered = gateway.Offer{Commits: append(first.Commits, replaced...), Ends: first.Ends}
 	pack, err := s.Repos.Transfer(source.Context(), wanted, target.held)
 	if errors.Is(err, gateway.ErrTransferTooLarge) {
 		return nil, problem(http.StatusUnprocessableEntity, "%v", err)
 	}
 	return pack, err
+}
+
+// offerFrom returns the newest commits of each tip's log, and the source's generation.
+func (s *Server) offerFrom(source, target *call, tips [][]byte) (offer gateway.Offer, generation uint64, _ error) {
+	for _, tip := range tips {
+		// The read API resolves only what the caller may see.
+		q := &pb.Browse{
+			Revs: [][]byte{hex.AppendEncode(nil, tip)}, Limit: offeredCommits, SeeHidden: source.admin(),
+			What: &pb.Browse_Log_{Log: &pb.Browse_Log{}},
+		}
+		before := target.held.Bytes()
+		reading, body, err := s.Repos.Browse(source.Context(), source.repo, q, target.held, source.readable)
+		if err != nil {
+			return offer, 0, err
+		}
+		answer{body: body}.close()
+		target.held.ShrinkTo(before) // Only the ids are kept.
+		log := reading.Browsed
+		if log.Failure != pb.Browsed_NONE {
+			return offer, 0, problem(failureOf(log).Status, "%s: %s", source.repo, log.Reason)
+		}
+		generation = reading.State.Meta.Generation
+		for _, commit := range log.Objects {
+			offer.Commits = append(offer.Commits, commit.Id)
+		}
+		if n := len(log.Objects); n > 0 && log.MoreAfter > 0 {
+			offer.Ends = append(offer.Ends, log.Objects[n-1].Id)
+		}
+	}
+	return offer, generation, nil
 }
