@@ -51,8 +51,11 @@ func (m manifest) follows(last manifest) bool {
 	if slices.ContainsFunc(m.Reopened, func(at time.Time) bool { return !slices.ContainsFunc(last.Reopened, at.Equal) }) {
 		return false
 	}
-	return !m.lostInSwitch(last) && m.series() == last.series() && (m.Position > last.Position || m.Version == last.Version)
+	return !m.lostInSwitch(last) && m.series() == last.series() && m.Position >= last.reached() && (m.Position > last.Position || m.Version == last.Version)
 }
+
+// reached returns a position that nothing in m is past. Its references were listed after its description, and may have later pushes.
+func (m manifest) reached() uint64 { return max(m.Position, m.stamp().Position) }
 
 func (m manifest) switchedSince(last manifest) bool {
 	return m.InheritedThrough != last.InheritedThrough || !m.Promoted.Equal(last.Promoted)
@@ -63,19 +66,19 @@ func (m manifest) switchedSince(last manifest) bool {
 func (m manifest) lostInSwitch(last manifest) bool {
 	// Earlier releases did not record what was inherited, but each switch changes the offset too.
 	switch {
-	case !m.switchedSince(last), m.PositionOffset == last.PositionOffset, m.InheritedThrough == last.Position:
+	case !m.switchedSince(last), m.PositionOffset == last.PositionOffset, m.InheritedThrough == last.reached():
 		return false
-	case m.InheritedThrough < last.Position:
+	case m.InheritedThrough < last.reached():
 		return true
 	case len(m.Timelines) == 0: // A gateway of an earlier release tells only of the last switch.
 		return false
 	}
-	i := slices.IndexFunc(m.Timelines, func(t types.Timeline) bool { return t.Through >= last.Position })
+	i := slices.IndexFunc(m.Timelines, func(t types.Timeline) bool { return t.Through >= last.reached() })
 	if n := len(last.Timelines); i >= 0 && n > 0 {
 		return m.Timelines[i].ID != last.Timelines[n-1].ID
 	}
 	// A manifest of an earlier release names no timeline, so its position may lie between two. None lies before timeline zero.
-	return i < 0 || m.Timelines[i].Through != last.Position && m.Timelines[i].ID != "0"
+	return i < 0 || m.Timelines[i].Through != last.reached() && m.Timelines[i].ID != "0"
 }
 
 // stored is a file that a manifest names.
