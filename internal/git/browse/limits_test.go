@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/git/graph"
 	"quorate/internal/protocol/pb"
 )
 
@@ -158,6 +159,39 @@ func TestAGraphThatIsTooLargeForTheCacheIsReadOnceWhileItIsInUse(t *testing.T) {
 	f.repo.Cache.Age()
 	f.ask(logQuestion(9, "", "main"))
 	require.Equal(t, 2, loads)
+}
+
+func TestALongHistoryWithoutACommitGraphTakesNoMoreMemoryThanOne(t *testing.T) {
+	t.Parallel()
+	for _, format := range []git.Format{git.SHA1, git.SHA256} {
+		f := newFixture(t, format)
+		f.Generate(gittest.History{Commits: 300, WrongDates: true})
+		for range 2 {
+			f.Git("update-ref", "refs/heads/main", f.Git("commit-tree", "-m", "octopus", "-p", "main", "-p", "main~2", "-p", "main~4", "-p", "main~6", "main^{tree}"))
+		}
+		f.refresh()
+		f.repo.Cache = NewCache(4 << 10)
+		answer, err := f.repo.Answer(t.Context(), logQuestion(9, "", "main"))
+		require.NoError(t, err)
+		answer.Close()
+
+		kept, read := f.repo.Cache.index(f.repo.Name).History, graph.NewHistory(format, nil)
+		_, err = read.Add(f.repo.Source, f.ID("main"))
+		require.NoError(t, err)
+		require.Less(t, kept.MemoryBytes(), int64(90*read.Len()))
+		describe := func(h *graph.History, c graph.Commit) []any {
+			all := []any{h.ID(c), h.Tree(c), h.Time(c), h.Generation(c)}
+			for _, parent := range h.AppendParents(nil, c) {
+				all = append(all, h.ID(parent))
+			}
+			return all
+		}
+		for c := range graph.Commit(read.Len()) {
+			same, found := kept.Find(read.ID(c))
+			require.True(t, found)
+			require.Equal(t, describe(read, c), describe(kept, same))
+		}
+	}
 }
 
 func TestALongWalkIsNoSmallQuestion(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"quorate/internal/git/graph"
+	"quorate/internal/git/stock"
 )
 
 // Git looks for a blamed file's former name wherever a parent lacks its path, and a wrong size misleads it there.
@@ -48,7 +49,7 @@ func (r *reader) checkOrigins(rev object, p path, runs []run) error {
 		}
 		delete(w.paths, c)
 	}
-	if _, beyondLimits := errors.AsType[*failure](err); beyondLimits {
+	if _, beyondLimits := errors.AsType[*failure](err); beyondLimits || errors.Is(err, stock.ErrOverLimit) {
 		r.sized.all = true
 		return nil
 	}
