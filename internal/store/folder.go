@@ -17,8 +17,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// formatVersion rises when an older build could no longer read the folder.
-const formatVersion = 2
+// A folder's format rises when an older build could no longer read it.
+const (
+	// formatVersion is the least of a folder that this build has started on.
+	formatVersion = 2
+	// tablesFormat is that of one which may have tables of Rewinds. That needs LineageLevel, so an upgrade can be rolled back until then.
+	tablesFormat = 3
+	newestFormat = tablesFormat
+)
 
 const (
 	versionLine = "quorate store %d\n"
@@ -43,7 +49,7 @@ func InUse(dir string) bool {
 // RefuseNewer fails for a folder of a newer format. It is for those who write in one before Open, which reports every other fault.
 func RefuseNewer(dir string) error {
 	text, _ := os.ReadFile(filepath.Join(dir, disk.StampFile))
-	if version, _, err := parseStamp(text); version > formatVersion {
+	if version, _, err := parseStamp(text); version > newestFormat {
 		return fmt.Errorf("opening %s: %w", dir, err)
 	}
 	return nil
@@ -54,8 +60,8 @@ func parseStamp(text []byte) (version, groups uint32, err error) {
 	switch {
 	case failsChecksum(text):
 		return 0, 0, fmt.Errorf("%w: %s fails its checksum", ErrDiskDamaged, disk.StampFile)
-	case version > formatVersion:
-		err = fmt.Errorf("it has format %d, and this build reads up to %d: run a newer one", version, formatVersion)
+	case version > newestFormat:
+		err = fmt.Errorf("it has format %d, and this build reads up to %d: run a newer one", version, newestFormat)
 	case err != nil || groups == 0:
 		err = fmt.Errorf("%w: %s is unreadable", ErrDiskDamaged, disk.StampFile)
 	}
@@ -66,8 +72,7 @@ func parseStamp(text []byte) (version, groups uint32, err error) {
 func (s *Store) checkStamp() error {
 	file, err := s.options.fs.Open(s.path(disk.StampFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		s.format = formatVersion
-		return s.writeStamp()
+		return s.writeStamp(formatVersion)
 	} else if err != nil {
 		return err
 	}
@@ -84,15 +89,25 @@ func (s *Store) checkStamp() error {
 		return fmt.Errorf("it belongs to a cluster of %d groups, not %d", groups, s.options.Groups)
 	}
 	s.options.Groups, s.format = groups, version
-	s.oldStamp = !bytes.Equal(text, s.stampText())
+	s.oldStamp = !bytes.Equal(text, s.stampText(max(version, formatVersion)))
 	return nil
 }
 
-func (s *Store) stampText() []byte {
-	return withChecksum(fmt.Appendf(nil, stampLines, formatVersion, s.options.Groups))
+func (s *Store) stampText(version uint32) []byte {
+	return withChecksum(fmt.Appendf(nil, stampLines, version, s.options.Groups))
 }
 
-func (s *Store) writeStamp() error {
+// raiseFormat comes before the first write of what needs that version.
+func (s *Store) raiseFormat(version uint32) error {
+	s.stamping.Lock()
+	defer s.stamping.Unlock()
+	if s.format >= version {
+		return nil
+	}
+	return s.writeStamp(version)
+}
+
+func (s *Store) writeStamp(version uint32) error {
 	if s.options.Groups == 0 {
 		return errors.New("it is not a node's data folder")
 	}
@@ -104,7 +119,7 @@ func (s *Store) writeStamp() error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(s.stampText())
+	_, err = file.Write(s.stampText(version))
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
@@ -115,7 +130,11 @@ func (s *Store) writeStamp() error {
 	if err := s.disk.Sync(filepath.Dir(s.path())); err != nil && !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
-	return s.disk.Sync(s.path())
+	if err := s.disk.Sync(s.path()); err != nil {
+		return err
+	}
+	s.format = version
+	return nil
 }
 
 // claimFolder locks the folder and, unless it is opened for an export, makes it ready for writes.

@@ -83,6 +83,9 @@ func (s *Store) AddRewinds(repo string, snapshot *pb.Snapshot) error {
 	if s.options.Level() < protocol.LineageLevel || !s.Writable() {
 		return nil
 	}
+	if err := s.raiseFormat(tablesFormat); err != nil {
+		return err
+	}
 	table := snapshot.RewindsTable
 	err := s.update(repo, durably, func(c *change) error {
 		c.ensureListed()

@@ -112,7 +112,9 @@ func TestRecordsThatAreAddedAheadShowOnlyWithTheirSnapshot(t *testing.T) {
 		keys := 0
 		require.NoError(t, n.db.Scan(n.view(demo).r.keys.Part(db.RewindsPart), func(_, _ []byte) error { keys++; return nil }))
 		require.Equal(t, want, keys)
+		require.EqualValues(t, tablesFormat, n.format)
 	}
+	require.EqualValues(t, formatVersion, n.format)
 	records := 0
 	for _, more := range []int{10, 500} { // A small set is in memory, and a large one is not.
 		rewind(more)

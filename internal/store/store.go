@@ -73,8 +73,9 @@ var (
 type Store struct {
 	options Options
 	temp    string
-	// format is the version in the folder's stamp.
-	format uint32
+	// format is the version in the folder's stamp. Stamping guards it once the store has started.
+	format   uint32
+	stamping sync.Mutex
 	// oldStamp says that the stamp was of an earlier format, or had no checksum.
 	oldStamp bool
 	// horizon is set when the store opens: it had trimmed no entry of that time or later.

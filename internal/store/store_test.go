@@ -425,6 +425,6 @@ func TestANewerFolderIsRefusedBeforeItIsOpened(t *testing.T) {
 	}
 	stamp(formatVersion)
 	require.NoError(t, RefuseNewer(dir))
-	stamp(formatVersion + 1)
+	stamp(newestFormat + 1)
 	require.ErrorContains(t, RefuseNewer(dir), "run a newer one")
 }

@@ -16,10 +16,9 @@ func (s *Store) upgrade() error {
 		}
 	}
 	if s.oldStamp {
-		if err := s.writeStamp(); err != nil {
+		if err := s.writeStamp(max(s.format, formatVersion)); err != nil {
 			return err
 		}
-		s.format = formatVersion
 	}
 	if due, err := s.db.Value(key, func([]byte) error { return nil }); !due || err != nil {
 		return err
