@@ -373,7 +373,7 @@ func TestOpenRefusesANewerFormatAndAnotherCluster(t *testing.T) {
 	_, err := Open(Options{Dir: n.path(), Groups: testGroups + 1})
 	require.ErrorContains(t, err, "cluster of 4 groups")
 
-	require.NoError(t, os.WriteFile(n.path(disk.StampFile), []byte("quorate store 3\nanything"), 0o600))
+	require.NoError(t, os.WriteFile(n.path(disk.StampFile), []byte("quorate store 4\nanything"), 0o600))
 	_, err = Open(n.options)
 	require.ErrorContains(t, err, "run a newer one")
 	require.NotErrorIs(t, err, ErrDiskDamaged)
