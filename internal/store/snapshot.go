@@ -128,7 +128,7 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 		if protocol.IsFork(state.Meta) {
 			c.plan(relinkTask)
 		}
-		if state.Meta.GetStorageId() != 0 {
+		if state.Position != 0 { // A purged repository has events too.
 			c.plan(historyTask)
 		}
 		if err := c.tableChange.Replace(snapshot.Refs); err != nil {

@@ -99,3 +99,29 @@ func TestACopyOfATrimmedHistoryTakesKeys(t *testing.T) {
 		}, time.Minute, 10*time.Millisecond)
 	}
 }
+
+func TestAReplicaThatSkippedEntriesOnAFullDiskTakesKeysOnceItHasRoom(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, git.SHA1)
+	for _, key := range []string{"first", "second", "third"} {
+		c.Publish(nodetest.Repo, &pb.Push{Op: pb.Op_OP_UPDATE, Key: key, Pusher: nodetest.Noise(2 << 10)}, &pb.Outcome{}, nil, []*nodetest.Node{c.A})
+	}
+	c.SetMeta(nodetest.Repo, &pb.Meta{Generation: 1, DeletedMs: 1}, c.A)
+	c.restart(c.B, 1<<60)
+	c.peers[c.B].windowBytes = 1 << 10
+	snapshot, err := c.peers[c.B].Snapshot("a", nodetest.Repo, c.Row(c.B))
+	require.NoError(t, err)
+	require.NoError(t, c.B.Store.Install(nodetest.Repo, snapshot))
+	_, err = keyedAt(t, c.B, "first")
+	require.ErrorIs(t, err, replica.ErrShortHistory)
+
+	c.restart(c.B, 1)
+	MendGaps(c.B.Client, c.B.Store, func(string) []string { return []string{"a"} })
+	require.Eventually(t, func() bool {
+		_, err := keyedAt(t, c.B, "unused")
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
+	first, err := keyedAt(t, c.B, "first")
+	require.NoError(t, err)
+	require.NotNil(t, first)
+}
