@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"sync/atomic"
@@ -21,12 +22,16 @@ const (
 	closeTimeout = 20 * time.Second
 )
 
+var errOvertaken = errors.New("another change has turned the webhook on")
+
 // Hooks are the webhooks of every repository. Either may be nil.
 type Hooks struct {
 	PreReceive  *pb.Webhook `json:"pre_receive,omitempty"`
 	PostReceive *pb.Webhook `json:"post_receive,omitempty"`
 	// Paused says that the checkpoint has what was waiting when PostReceive was turned off. Earlier releases abandoned it.
 	Paused bool `json:"paused,omitempty"`
+	// Pause is new each time that PostReceive is turned off, to tell that checkpoint from an older one. Earlier releases leave it empty.
+	Pause string `json:"pause,omitempty"`
 }
 
 // MayBeOwed reports whether events may be waiting for a post-receive webhook.
@@ -35,10 +40,24 @@ func (h Hooks) MayBeOwed() bool { return h.PostReceive != nil || h.Paused }
 // ClusterHooks keeps the cluster's webhooks in control, and calls the post-receive one. That is
 // done by one gateway at a time, as a reader of the feed, so it adds no write to any repository.
 type ClusterHooks struct {
-	table *clustermap.Table[Hooks]
-	job   clustermap.Job
+	table hooksTable
+	job   relayJob
 	// Feed must be set before Change or Run is called.
 	Feed *Reader
+}
+
+// hooksTable is a clustermap.Table. If control loses a row, the other processes give it back.
+type hooksTable interface {
+	Get(key string) (Hooks, bool)
+	Refresh(ctx context.Context, prefix string) error
+	Update(ctx context.Context, key string, change func(Hooks, bool) (Hooks, error)) error
+}
+
+// relayJob is a clustermap.Job. Only control has its checkpoint, which may so be missing or older than the row.
+type relayJob interface {
+	Checkpoint(ctx context.Context) (string, error)
+	Reset(ctx context.Context, change func(checkpoint string) (string, error)) error
+	Run(ctx context.Context, self string, wanted func() bool, work func(context.Context, *atomic.Pointer[string]))
 }
 
 // NewClusterHooks returns the webhooks that control holds.
@@ -58,31 +77,52 @@ func (c *ClusterHooks) Lookup() (Hooks, bool) { return c.table.Get(hooksRow) }
 // Change stores what edit makes of the webhooks. A post-receive webhook that it turns on hears of what follows,
 // and of what was waiting when the last one was turned off.
 func (c *ClusterHooks) Change(ctx context.Context, edit func(*Hooks) error) error {
+	var hooks Hooks
 	var turnedOff bool
 	err := c.table.Update(ctx, hooksRow, func(old Hooks, _ bool) (Hooks, error) {
-		hooks := old
+		hooks = old
 		err := edit(&hooks)
-		turnedOff = old.PostReceive != nil && hooks.PostReceive == nil
-		hooks.Paused = hooks.PostReceive == nil && (old.Paused || turnedOff)
+		if turnedOff = old.PostReceive != nil && hooks.PostReceive == nil; turnedOff {
+			hooks.Paused, hooks.Pause = true, rand.Text()
+		} else if hooks.PostReceive != nil {
+			hooks.Paused, hooks.Pause = false, ""
+		}
 		if err != nil || old.PostReceive != nil || hooks.PostReceive == nil {
 			return hooks, err
 		}
-		return hooks, c.job.Reset(ctx, func(text string) (string, error) {
-			if !old.Paused {
-				text = ""
-			}
-			return parseCheckpoint(text).opened(ctx, c.Feed)
-		})
+		return hooks, c.resetWhileOff(ctx, old, checkpoint.opened)
 	})
 	if err != nil || !turnedOff {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
 	defer cancel()
-	if err := c.job.Reset(ctx, func(text string) (string, error) { return parseCheckpoint(text).closed(ctx, c.Feed) }); err != nil {
+	if err := c.resetWhileOff(ctx, hooks, checkpoint.closed); err != nil {
 		slog.Warn("the cluster's next post-receive webhook will also hear of the events from now until it is set", "error", err)
 	}
 	return nil
+}
+
+// resetWhileOff stores what change makes of the checkpoint, unless the webhook has been on since it was as off says.
+// It looks at that last, so that all which change has skipped in the feed is of the time when it was off.
+func (c *ClusterHooks) resetWhileOff(ctx context.Context, off Hooks, change func(checkpoint, context.Context, *Reader, Hooks) (string, error)) error {
+	err := c.job.Reset(ctx, func(text string) (string, error) {
+		if !off.MayBeOwed() {
+			text = Now
+		}
+		text, err := change(parseCheckpoint(text), ctx, c.Feed, off)
+		if err == nil {
+			err = c.table.Refresh(ctx, hooksRow)
+		}
+		if now := c.Get(); now.PostReceive != nil || now.Paused != off.Paused || now.Pause != off.Pause {
+			err = errOvertaken
+		}
+		return text, err
+	})
+	if errors.Is(err, errOvertaken) {
+		return nil
+	}
+	return err
 }
 
 // Backlog returns all that the post-receive webhook has yet to take, for another region to take over. Writes must have stopped.
@@ -93,7 +133,7 @@ func (c *ClusterHooks) Backlog(ctx context.Context) (string, error) {
 		if err != nil || !c.Get().MayBeOwed() {
 			return "", err
 		}
-		backlog, err := parseCheckpoint(text).closed(ctx, c.Feed)
+		backlog, err := parseCheckpoint(text).closed(ctx, c.Feed, c.Get())
 		if !errors.Is(err, errTooManyLags) && !errors.Is(err, ErrExpired) && !errors.Is(err, ErrReopened) {
 			return backlog, err
 		}
@@ -116,10 +156,10 @@ func (c *ClusterHooks) TakeOver(ctx context.Context, backlog string, idle func()
 	if !hooks.MayBeOwed() {
 		return nil
 	}
-	from := checkpoint{Now, parseCheckpoint(backlog).lags}
+	from := checkpoint{lags: parseCheckpoint(backlog).lags, off: true, pause: hooks.Pause}
 	text, err := from.format()
 	if hooks.PostReceive != nil {
-		text, err = from.opened(ctx, c.Feed)
+		text, err = from.opened(ctx, c.Feed, Hooks{Pause: from.pause}) // In a follower it is as good as off.
 	}
 	if err := cmp.Or(err, idle()); err != nil {
 		return err

@@ -67,14 +67,19 @@ func relayFeed(ctx context.Context, feed *Reader, cluster router.Cluster, client
 
 // follow goes on from the checkpoint until ctx ends.
 func (r *relay) follow(ctx context.Context, saved *atomic.Pointer[string]) {
-	from := parseCheckpoint(*saved.Load())
+	var text string
+	if !r.keepTrying(ctx, func() (err error) { // Control may have lost the checkpoint, or have one from when the webhook was off.
+		text, err = parseCheckpoint(*saved.Load()).opened(ctx, r.feed, Hooks{PostReceive: new(pb.Webhook)})
+		return err
+	}) {
+		return
+	}
+	from := parseCheckpoint(text)
 	sinceMs := from.lags[everyRepo].SinceMs
 	delete(from.lags, everyRepo)
 	r.add(from.lags)
-	for sinceMs != 0 && r.addHistories(ctx, sinceMs) != nil {
-		if wake.After(ctx, saveGap) != nil {
-			return
-		}
+	if sinceMs != 0 && !r.keepTrying(ctx, func() error { return r.addHistories(ctx, sinceMs) }) {
+		return
 	}
 	for cursor := from.cursor; ; {
 		idle := r.awaitRoom(ctx, cursor, saved)
@@ -90,10 +95,25 @@ func (r *relay) follow(ctx context.Context, saved *atomic.Pointer[string]) {
 			cursor = next
 			continue
 		}
-		if ctx.Err() == nil {
-			failureLog.Do(func() { r.log.Warn("the cluster's post-receive webhook is not delivered", "error", err) })
-		}
+		r.warn(ctx, err)
 		_ = wake.After(ctx, firstRetry) // The next round sees that ctx has ended.
+	}
+}
+
+// keepTrying reports whether step succeeded before ctx ended.
+func (r *relay) keepTrying(ctx context.Context, step func() error) bool {
+	for err := step(); err != nil; err = step() {
+		r.warn(ctx, err)
+		if wake.After(ctx, saveGap) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *relay) warn(ctx context.Context, err error) {
+	if ctx.Err() == nil {
+		failureLog.Do(func() { r.log.Warn("the cluster's post-receive webhook is not delivered", "error", err) })
 	}
 }
 
@@ -140,7 +160,7 @@ func (r *relay) awaitRoom(ctx context.Context, cursor string, saved *atomic.Poin
 		}
 		r.mu.Lock()
 	}
-	if text, err := (checkpoint{cursor, r.lags}).format(); err == nil {
+	if text, err := (checkpoint{cursor: cursor, lags: r.lags}).format(); err == nil {
 		saved.Store(&text)
 	}
 	return len(r.lags) == 0

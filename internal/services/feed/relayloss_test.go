@@ -44,8 +44,10 @@ type receiver struct {
 
 func newReceiver(t *testing.T) *receiver {
 	r := &receiver{T: t, fleet: newFleet(0, 3, 1), heard: map[string]string{}}
-	r.checkpoint.Store(new(""))
 	t.Cleanup(r.close)
+	on, err := parseCheckpoint(Now).opened(t.Context(), r.reader(), Hooks{})
+	require.NoError(t, err)
+	r.checkpoint.Store(&on)
 	return r
 }
 
@@ -121,10 +123,12 @@ func TestTheClustersWebhookIsToldWhatAnExpiredCursorLost(t *testing.T) {
 	for _, repo := range []string{"idle", "idle", "busy", "busy", "busy", "young"} {
 		r.push(repo)
 	}
-	r.trimmed["idle"], r.trimmed["busy"] = 2, 2
-	for _, d := range r.disks {
-		d.trimmed = &feedpb.Trimmed{Sequence: d.log[3].Sequence}
-	}
+	r.edit(func() {
+		r.trimmed["idle"], r.trimmed["busy"] = 2, 2
+		for _, d := range r.disks {
+			d.trimmed = &feedpb.Trimmed{Sequence: d.log[3].Sequence}
+		}
+	})
 	r.checkpoint.Store(new(r.releasedCursor(1, 0)))
 	defer r.relay()()
 	r.await(map[string]string{"idle": "lost through 2;", "busy": "lost through 2;3;", "young": "1;"})
@@ -154,16 +158,17 @@ func TestTurningTheClustersWebhookOffKeepsChangesThatAreNotYetDurable(t *testing
 		for _, d := range r.disks[:down] {
 			d.kill(false)
 		}
-		on, err := parseCheckpoint("").opened(t.Context(), r.reader())
+		on, err := parseCheckpoint(Now).opened(t.Context(), r.reader(), Hooks{})
 		require.NoError(t, err)
 		r.push("app")
 		r.push("app")
-		off, err := parseCheckpoint(on).closed(t.Context(), r.reader())
+		off, err := parseCheckpoint(on).closed(t.Context(), r.reader(), Hooks{Paused: true})
 		if down == 2 {
 			require.Error(t, err, "the disks that are down may have more")
 			continue
 		}
 		require.NoError(t, err)
-		require.Equal(t, checkpoint{Now, map[string]lag{"app": {After: 0, Through: 2}}}, parseCheckpoint(off))
+		require.Equal(t, map[string]lag{"app": {After: 0, Through: 2}}, parseCheckpoint(off).lags)
+		require.True(t, parseCheckpoint(off).hasAllOwed(Hooks{Paused: true}))
 	}
 }
