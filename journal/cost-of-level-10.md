@@ -16,4 +16,4 @@ A plain push costs no more. Past its capacity a cluster serves less than before,
 | The same, quiet p50 in ms | 201; 128; 110 | 810; 786; 1,193 |
 | The same, quiet requests that failed | 643; 262; 174 | 193; 184; 147 |
 
-In that row the flood and the quiet commands have one subject, which is [the case that is still open](bugs/overload-wide-flood-hides-quiet-commands.md). Both builds failed nothing two seconds after each flood.
+In that row the flood and the quiet commands have one subject. Their longer waits were [a bug, since fixed](bugs/overload-quiet-commands-wait-behind-flood.md). Both builds failed nothing two seconds after each flood.

@@ -17,6 +17,9 @@ Calls that need `admin` scope count only among their subject's. The same flood, 
 
 **Tried.** Calling every command quiet that has an eighth of the usual usage, with no bound of its own. That let in more than could be served, and quiet commands waited for 620 ms in place of 30.
 
+**A second attempt** [told more of the flood apart](overload-quiet-commands-wait-behind-flood.md). In three real runs at ten times the capacity, 0, 3 and 0 quiet commands failed, where 23, 22 and 34 had.
+Allowing more calls while quiet commands wait made the last test pass. It was not kept, as it doubled their median wait in the model.
+
 **What is left.** At ten times the capacity, refusals leave about a tenth of it. If the flood's first commands are more than that, and have the quiet ones' subject, nothing at the gateway tells the two apart, so some of each are refused.
 Only [cheaper refusals](../serving-an-overload.md) would help. Give bots subjects of their own.
 

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
@@ -63,6 +64,53 @@ func TestQuietCommandsPassAFloodFromItsStart(t *testing.T) {
 	}
 }
 
+// This is one gateway's part of the row past-capacity. The flood's first read and first push in each repository seem quiet, and make a line for some seconds.
+func TestQuietCommandsDoNotWaitBehindAWideFloodOfTheirOwnSubject(t *testing.T) {
+	reads := &crowd{Call: Call{Repo: "r"}, repos: 5000, uneven: true, connections: 6700}
+	pushes := &crowd{Call: Call{Repo: "r", Push: true}, repos: 5000, uneven: true, connections: 4000}
+	quietReads := &crowd{Call: Call{Repo: "quiet"}, repos: 5000, rate: 250}
+	quietPushes := &crowd{Call: Call{Repo: "quiet", Push: true}, repos: 5000, rate: 50}
+	m, perSecond := newCostlyModel(0.5, reads, pushes, quietReads, quietPushes)
+	reads.rate, pushes.rate = 10*perSecond*5/6, 10*perSecond/6
+	m.run(3 * time.Second)
+	require.Zero(t, quietReads.failed()+quietPushes.failed())
+	m.run(2 * time.Second)
+	require.Zero(t, quietReads.failed()+quietPushes.failed())
+	early := max(quietReads.medianWait(), quietPushes.medianWait())
+	m.run(8 * time.Second)
+	require.Less(t, early, 3*quietReads.medianWait())
+}
+
+// crowdedModel has a line of over a thousand of a flood's first commands.
+func crowdedModel(t *testing.T) *model {
+	flood := &crowd{repos: 5000, uneven: true, connections: 16_000}
+	m, perSecond := newCostlyModel(2, flood)
+	flood.rate = 10 * perSecond
+	m.run(2 * time.Second)
+	require.Greater(t, m.line.len(), maxCalls)
+	return m
+}
+
+func TestAnIdleMomentDoesNotStartAFloodThatWaits(t *testing.T) {
+	m := crowdedModel(t)
+	m.Backlog = func(string) time.Duration { return 0 }
+	m.at += 2 * backlogLasts
+	m.tick()
+	require.Less(t, m.inProgress, calmCalls)
+}
+
+func TestNoCommandOfAFloodPassesAQuietOneForItsAge(t *testing.T) {
+	m := crowdedModel(t)
+	for i := range 10 {
+		quiet := m.arrive(Call{Repo: "quiet" + strconv.Itoa(i), Subject: "ada"}, time.Second)
+		next := m.line.takeFirst()
+		for next.call.Begun {
+			next = m.line.takeFirst()
+		}
+		require.Equal(t, quiet.call, next.call)
+	}
+}
+
 func TestAFloodOfAnAdminsCallsIsRefusedLikeAnyOther(t *testing.T) {
 	flood := &crowd{Call: Call{Subject: "forge", Admin: true}, repos: 100_000, rate: 3 * capacity, connections: 4096}
 	quiet := &crowd{Call: Call{Repo: "quiet", Subject: "forge"}, repos: 5000, rate: capacity / 30}
@@ -73,7 +121,7 @@ func TestAFloodOfAnAdminsCallsIsRefusedLikeAnyOther(t *testing.T) {
 	require.Less(t, m.waiting.Len(), 2*shortLine)
 }
 
-// The flood's first commands in its many repositories are more than the refusals leave time for, and nothing tells them from the quiet ones.
+// The flood's first commands in its many repositories are more than the refusals leave time for. They ask for less than a quiet repository's second, and so go before it.
 func TestQuietCommandsPassAWideFloodOfTheirOwnSubjectInASmallCluster(t *testing.T) {
 	quiet := &crowd{Call: Call{Repo: "quiet", Subject: "bots"}, repos: 5000}
 	floodBeside(quiet, 10)

@@ -24,12 +24,15 @@ const (
 	fullBacklog                        = 10 * time.Millisecond
 	// The first in line asks for its backlog again after backlogLasts.
 	backlogLasts = time.Millisecond
+	// In that time, a short backlog lets a crowded line add only crowdedGrowth calls. One idle moment would otherwise start maxCalls of a flood.
+	crowdedGrowth = 8
 	// A repository may have minRepoCalls in progress, or as many as make repoBacklog when multiplied by the backlog.
 	minRepoCalls, repoBacklog = 8, 12 * time.Second
 	// A call that has taken callTime and callBacklogs times the backlog waits for something other than a processor.
 	callTime, callBacklogs = 20 * time.Millisecond, 4
 	// In an overload, a new command of the usual usage is refused if shortLine calls would go before it.
-	shortLine = 64
+	// A line that quiet commands keep longer than crowdedLine is crowded.
+	shortLine, crowdedLine = 64, 128
 	// The gate ticks each busyTick while calls wait, and otherwise each idleTick, until nobody has come for restAfter.
 	busyTick, idleTick, restAfter = 10 * time.Millisecond, 100 * time.Millisecond, 15 * time.Second
 )
@@ -81,6 +84,10 @@ type Gate struct {
 	tickGap, tickAt time.Duration
 	// usedAt is when somebody last came, and briskAt when no call had waited for half of MaxWait.
 	usedAt, briskAt time.Duration
+	// crowded is as of the last look. Ceiling is how many calls a short backlog then allows those that wait, as of ceilingAt.
+	crowded   bool
+	ceiling   int
+	ceilingAt time.Duration
 }
 
 // GateOptions is what a Gate is made from.
@@ -128,13 +135,14 @@ type Permit struct {
 	place minheap.Place
 
 	// line is nil unless it waits. Number is its place among all arrivals, and used its usage as it came.
-	line          *line
-	number        int64
-	used          float64
-	rank          int
-	byAge, byRank minheap.Place
-	refusal       error
-	decided       loop.Signal
+	line                      *line
+	number                    int64
+	used                      float64
+	rank                      int
+	quiet                     bool
+	byAge, byRank, amongBegun minheap.Place
+	refusal                   error
+	decided                   loop.Signal
 }
 
 // NewGate returns a gate that is safe for concurrent use.
@@ -284,17 +292,19 @@ func (g *Gate) look(now time.Duration) {
 	g.detector.look(now, s)
 	g.overloaded.Store(g.detector.overloaded)
 	g.usage.fade(now)
+	g.crowded = g.detector.overloaded && fed && g.line.len() > crowdedLine
 	if g.detector.overloaded {
-		g.shed(now, s.long && fed)
+		g.shed(now, s.long && fed || g.crowded)
 	}
 }
 
-// shed refuses the calls that have waited for too long. It may also cut a long line, which is left from before the overload was known.
-// Serving that would keep everybody waiting for seconds more.
+// shed refuses the calls that have waited for too long. It may also cut a long line, which is left from before the overload was known,
+// or has commands that only seemed quiet. Serving that would keep everybody waiting for seconds more.
 func (g *Gate) shed(now time.Duration, cut bool) {
 	waiting := slices.Collect(g.waiting.All)
 	for _, p := range waiting { // A flood's first command in a repository seems quiet, until its next ones come.
-		p.used = g.usage.besides(p.call, 1)
+		p.used = g.usage.besides(p.call, 1+callsToCome(p.call))
+		p.quiet = g.usage.isQuiet(p.call, p.used)
 		p.line.rerank(p, rankOf(p.call, p.used))
 	}
 	for _, p := range waiting {
@@ -328,7 +338,7 @@ func (g *Gate) isInExcess(c Call, used float64, backlog time.Duration) bool {
 	if !g.hasRoom(c, backlog) {
 		ahead += g.line.ahead(rank)
 	}
-	spared := c.Begun || g.waiting.Len() < g.MaxWaiting/2 && g.usage.isQuiet(used)
+	spared := c.Begun || ahead < g.MaxWaiting/2 && g.usage.isQuiet(c, used)
 	return ahead > g.MaxWaiting+maxCalls || !spared && float64(ahead) >= g.usage.longestLine(used)
 }
 
@@ -351,8 +361,15 @@ func (g *Gate) hasRoom(c Call, backlog time.Duration) bool {
 
 // hasRoomNow is hasRoom for a call that has waited. By the backlog that it came with, it could hold up the line for good while newcomers passed.
 func (g *Gate) hasRoomNow(p *Permit) bool {
-	if now := g.detector.awakeAt; now-p.backlogAt >= backlogLasts {
+	now := g.detector.awakeAt
+	if now-p.backlogAt >= backlogLasts {
 		p.backlog, p.backlogAt = g.Backlog(p.call.Repo), now
+	}
+	if now-g.ceilingAt >= backlogLasts {
+		g.ceiling, g.ceilingAt = g.working.Len()+crowdedGrowth, now
+	}
+	if g.crowded && g.working.Len() >= g.ceiling {
+		return g.hasRoom(p.call, fullBacklog)
 	}
 	return g.hasRoom(p.call, p.backlog)
 }
@@ -385,6 +402,9 @@ func (g *Gate) arrive(c Call, backlog time.Duration) *Permit {
 	if g.waiting.Len() > 0 || g.detector.overloaded { // With time to spare, nobody's usage matters.
 		g.usage.charge(c)
 	}
+	if p.line != nil {
+		g.usage.chargeWait(c)
+	}
 	return p
 }
 
@@ -402,6 +422,7 @@ func (g *Gate) wait(p *Permit, in *line) {
 	g.arrivals++
 	p.used = g.usage.of(p.call)
 	p.number, p.rank, p.since = g.arrivals, rankOf(p.call, p.used), g.usedAt
+	p.quiet = g.detector.overloaded && g.usage.isQuiet(p.call, p.used)
 	in.add(p)
 	g.waiting.Set(&p.place, p, p.since)
 	if g.waiting.Len() >= g.MaxWaiting {
@@ -429,6 +450,7 @@ func (g *Gate) startWaiters() {
 	for g.line.len() > 0 && g.hasRoomNow(g.line.first()) {
 		p, now := g.line.takeFirst(), g.now()
 		g.endWait(p, now)
+		g.usage.refundWait(p.call)
 		g.start(p, now)
 	}
 }

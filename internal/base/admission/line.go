@@ -8,10 +8,11 @@ import (
 
 // line holds waiting calls. Turns alternate between the lowest rank and the oldest call, where a begun command's counts as older.
 // So a quiet repository passes any crowd, commands end before more begin, and a busy repository's calls still move.
+// But while a quiet call waits in an overload, no new command gets a turn for its age: those that only seemed quiet would have half of them.
 type line struct {
-	byAge, byRank minheap.Heap[*Permit]
-	ofRank        [ranks]int32
-	oldestIsNext  bool
+	byAge, byRank, begun minheap.Heap[*Permit]
+	ofRank               [ranks]int32
+	oldestIsNext         bool
 }
 
 func (l *line) len() int { return l.byAge.Len() }
@@ -21,6 +22,7 @@ func (l *line) add(p *Permit) {
 	age := p.number
 	if p.call.Begun {
 		age -= 2 * int64(l.len()) // A lead without a bound would leave new commands none of these turns.
+		l.begun.Set(&p.amongBegun, p, time.Duration(p.number))
 	}
 	l.byAge.Set(&p.byAge, p, time.Duration(age))
 	l.addByRank(p)
@@ -42,15 +44,18 @@ func (l *line) remove(p *Permit) {
 	p.line = nil
 	l.byAge.Remove(&p.byAge)
 	l.byRank.Remove(&p.byRank)
+	l.begun.Remove(&p.amongBegun)
 	l.ofRank[p.rank]--
 }
 
 // first returns the call whose turn it is. There must be one.
 func (l *line) first() (p *Permit) {
-	if l.oldestIsNext {
+	p, _ = l.byRank.Min()
+	switch {
+	case l.oldestIsNext && !p.quiet:
 		p, _ = l.byAge.Min()
-	} else {
-		p, _ = l.byRank.Min()
+	case l.oldestIsNext && l.begun.Len() > 0:
+		p, _ = l.begun.Min()
 	}
 	return p
 }

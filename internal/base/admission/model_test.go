@@ -53,6 +53,8 @@ type crowd struct {
 	// wasted counts those of refusedLate that had begun.
 	wasted  int
 	slowest time.Duration
+	// waits has those of the served.
+	waits []time.Duration
 }
 
 type command struct {
@@ -81,7 +83,7 @@ func (m *model) backlog(repo string) time.Duration {
 // run forgets what became of earlier commands.
 func (m *model) run(length time.Duration) {
 	for _, c := range m.crowds {
-		c.served, c.refused, c.refusedLate, c.slowest = 0, 0, 0, 0
+		c.served, c.refused, c.refusedLate, c.slowest, c.waits = 0, 0, 0, 0, nil
 	}
 	for end := m.at + length; m.at < end; m.at += step {
 		for _, c := range m.crowds {
@@ -140,6 +142,7 @@ func (m *model) work() {
 	}
 	for _, c := range answered {
 		if c.permit.Release(); c.call.Begun {
+			c.crowd.waits = append(c.crowd.waits, m.at-c.dueAt)
 			m.end(c, &c.crowd.served)
 		} else {
 			c.call.Begun = true
@@ -177,3 +180,7 @@ func (m *model) end(c *command, count *int) {
 }
 
 func (c *crowd) failed() int { return c.refused + c.refusedLate }
+
+func (c *crowd) medianWait() time.Duration {
+	return slices.Sorted(slices.Values(c.waits))[len(c.waits)/2]
+}

@@ -7,20 +7,24 @@ import (
 )
 
 const (
-	// A call's rank rises by four each time that its usage doubles. A begun command's is lower by begunLead.
-	ranks, begunLead = 80, 4
+	// A call's rank rises by four each time that its usage doubles. A begun command's is lower by begunLead,
+	// or its own earlier calls would put a quiet one far behind those that have yet to begin.
+	ranks, begunLead = 84, 8
 	// pushCost is what a push's call counts for, beside a read's 1. It takes five times as long,
 	// so where both are in excess, pushes get most of the time.
 	pushCost = 3
 	// All usage is halved each halfLife. With a shorter memory, chance would hide who is quiet.
 	halfLife = 4 * time.Second
-	// A refused command counts as leastCalls while its counts are below mostRefused, and there are under maxRefusedKeys.
+	// A new command that waits counts as leastCalls. So does a refused one while its counts are below mostRefused, and there are under maxRefusedKeys.
 	leastCalls, mostRefused, maxRefusedKeys = 2, 40, 1 << 18
 	// A subject's count over all repositories weighs only up to busySubject, where it makes the usage four times as high.
 	// A forge has one subject for many quiet repositories.
 	busySubject = 256
-	// A command is quiet up to quietUsage, which is that of one earlier read by a busy subject, if the usual asker has quietFactor times as much.
-	quietUsage, quietFactor = 12, 4
+	// Up to otherCalls of a subject's reads of a repository count toward its pushes there, and the reverse.
+	otherCalls = 8
+	// A command is quiet up to quietUsage times its cost, if the usual asker has quietFactor times as much.
+	// That allows a busy subject two earlier reads, or one push.
+	quietUsage, quietFactor = 20, 4
 	// A subject's usage as an admin rises by one for each adminCalls. So an operator is quiet, and a script that floods is not.
 	adminCalls = 64
 )
@@ -45,14 +49,16 @@ func (m *usual) add(used float64) {
 }
 func (m *usual) mean() float64 { return math.Exp2(m.doublings / (1 + m.commands)) }
 
+// usageKeys gives a push the complements of a read's first two.
 func usageKeys(c Call) (repo, within, subject uint64) {
 	repo, subject = maphash.String(seed, c.Repo), maphash.String(subjectSeed, c.Subject)
 	if c.Admin {
 		repo, subject = ^subject, ^subject
-	} else if c.Push {
-		repo = ^repo
 	}
-	return repo, maphash.Comparable(seed, [2]uint64{repo, subject}), subject
+	if within = maphash.Comparable(seed, [2]uint64{repo, subject}); c.Push && !c.Admin {
+		return ^repo, ^within, subject
+	}
+	return repo, within, subject
 }
 
 func costOf(c Call) float64 {
@@ -66,14 +72,15 @@ func costOf(c Call) float64 {
 func (u *usage) of(c Call) float64 { return u.besides(c, 0) }
 
 // besides leaves out so many calls like c. Its repository's count weighs as much as its subject's there.
-// What the subject asks elsewhere weighs little, but tells a flood's first command in each repository from somebody else's.
+// What else the subject asks, there and elsewhere, weighs little, but tells a flood's first read or push in each repository from a quiet one.
 func (u *usage) besides(c Call, calls float64) float64 {
 	count := func(key uint64) float64 { return 1 + max(u.counts[key]-calls*costOf(c), 0) }
 	repo, within, subject := usageKeys(c)
 	if c.Admin {
 		return 1 + count(within)/adminCalls
 	}
-	return math.Sqrt(count(repo) * count(within) * math.Sqrt(min(count(subject), busySubject)))
+	other := min(u.counts[^within]/costOf(Call{Push: !c.Push}), otherCalls)
+	return (math.Sqrt(count(repo)*count(within)) + other) * math.Sqrt(math.Sqrt(min(count(subject), busySubject)))
 }
 
 // rankOf is lower for a call that should go sooner.
@@ -87,8 +94,8 @@ func rankOf(c Call, used float64) int {
 
 // isQuiet reports whether a command with that usage is no part of an overload.
 // It goes by all who ask, since in a heavy one only the quiet are let in, and would seem usual.
-func (u *usage) isQuiet(used float64) bool {
-	return used <= min(quietUsage, u.asked.mean()/quietFactor)
+func (u *usage) isQuiet(c Call, used float64) bool {
+	return used <= min(quietUsage*costOf(c), u.asked.mean()/quietFactor)
 }
 
 // longestLine returns how many calls may go before a new command with that usage in an overload.
@@ -107,6 +114,17 @@ func (u *usage) charge(c Call) {
 	u.add(c, 1, math.Inf(1))
 }
 
+// callsToCome is what a call counts for beyond itself while it waits. Otherwise a flood in line would seem quieter than one that is served or refused.
+func callsToCome(c Call) float64 {
+	if c.Begun {
+		return 0
+	}
+	return leastCalls - 1
+}
+
+func (u *usage) chargeWait(c Call) { u.add(c, callsToCome(c), math.Inf(1)) }
+func (u *usage) refundWait(c Call) { u.add(c, -callsToCome(c), math.Inf(1)) }
+
 // chargeRefused counts a refused command, up to a small count. Among thousands of repositories a fair share is a few commands,
 // so what was let in cannot tell a quiet one from one that asks for far more.
 func (u *usage) chargeRefused(c Call, used float64) {
@@ -118,13 +136,13 @@ func (u *usage) chargeRefused(c Call, used float64) {
 
 // add counts calls, but for a repository's count that has reached most.
 func (u *usage) add(c Call, calls, most float64) {
-	calls *= costOf(c)
+	raise := func(key uint64) { u.counts[key] = max(u.counts[key]+calls*costOf(c), 0) } // A refund may come after a halving.
 	repo, within, subject := usageKeys(c)
 	if u.counts[repo]*u.counts[within] < most*most {
-		u.counts[repo] += calls
-		u.counts[within] += calls
+		raise(repo)
+		raise(within)
 	}
-	u.counts[subject] += calls
+	raise(subject)
 }
 
 // fade is called at each look.
