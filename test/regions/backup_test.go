@@ -1,8 +1,10 @@
 package regions_test
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -116,12 +118,50 @@ func TestABackupTakesNoRepositoryForDeletedThatNeverCrossed(t *testing.T) {
 		result := primary.Try("restore", dir, "--force", "--dry-run")
 		require.Contains(t, result.OK(t), "Would restore: 1.")
 		require.Contains(t, result.Stderr, "uncrossed: would create it")
+
+		folder, away := filepath.Join(dir, "uncrossed.git"), filepath.Join(t.TempDir(), "away")
+		require.NoError(t, os.Rename(folder, away))
+		require.Contains(t, primary.Try("restore", dir, "--force", "--dry-run").Stderr, "uncrossed: the backup lists it, but has none of its files")
+		require.NoError(t, os.Rename(away, folder))
 	}
 	requireKept(east)
 	west.Quorate("status", "--wait=2m")
 	promote(t, west)
 	requireKept(west)
 	west.Quorate("restore", dir, "uncrossed")
+}
+
+func TestNoBackupPassesOverAnUnsentFork(t *testing.T) {
+	t.Parallel()
+	east, followed, nightly := start(t, "--gateways=1"), t.TempDir(), t.TempDir()
+	west := follow(t, east, &relay.Link{}, "--gateways=1")
+	work := east.NewRepo("app")
+	awaitSameList(t, east, west, "")
+	west.Stop("gateway1")
+	work.Commit("lost")
+	work.Git("push", "origin", "main")
+	following := harness.Command(t.Context(), "backup", followed, "--follow", "--dir", east.Dir)
+	require.NoError(t, following.Start())
+	t.Cleanup(func() { _ = following.Wait() }) // The test's end kills it.
+	awaitSaved := func(repo string) {
+		require.Eventually(t, func() bool {
+			saved, _ := filepath.Glob(filepath.Join(followed, repo+".git", "manifest.json"))
+			return len(saved) > 0
+		}, harness.Timeout, 50*time.Millisecond, repo)
+	}
+	awaitSaved("app")
+	east.Stop("gateway1")
+	west.Start("gateway1")
+	awaitGateway(t, west)
+	west.Quorate("promote", "--accept-loss")
+	east.Start("gateway1")
+	awaitSaved("app~unsent@*")
+
+	east.Quorate("status", "--wait=2m")
+	promote(t, east)
+	west.Try("backup", nightly).Fails(t, "only the primary's region has these unsent pushes")
+	east.Quorate("backup", nightly)
+	west.Quorate("backup", nightly)
 }
 
 func awaitGateway(t *testing.T, c *harness.Cluster) {

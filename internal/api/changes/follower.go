@@ -146,6 +146,13 @@ func (f *Follower) readPage(ctx context.Context, cursor string) (next string, _ 
 	return page.Cursor, nil
 }
 
+// Owe has a repository copied for a change that the feed does not show. Run must have begun.
+func (f *Follower) Owe(repo string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.owe(repo, f.heard)
+}
+
 // owe notes a change that was made at a time. It needs mu.
 func (f *Follower) owe(repo string, at time.Time) {
 	switch d := f.pending[repo]; {

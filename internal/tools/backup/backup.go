@@ -133,8 +133,8 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		if !errors.Is(err, errNoFolder) {
-			if err == nil && all[name].Unsaved {
-				amended[name] = catalogEntry{}
+			if entry := all[name]; (err == nil || v.marked) && (entry.Unsaved || entry.Deleted != v.marked) {
+				amended[name] = catalogEntry{Deleted: v.marked}
 			}
 			return v.changed, err
 		}
@@ -162,6 +162,8 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 // visited is what became of one repository.
 type visited struct {
 	changed, deleted bool
+	// marked says that its manifest has it as deleted.
+	marked bool
 	// untidy says that there is work for tidyFamily.
 	untidy bool
 	// checkEarlier may take long, and holds up no other job.
@@ -197,13 +199,18 @@ func (s *saver) update(ctx context.Context, f folder, name string, mode Mode, fa
 		}
 	}
 	now, err := s.Client.Describe(ctx, name, types.DescribeRepoParams{Secrets: true, Deleted: true})
+	if absent(err) {
+		if err := s.checkElsewhere(ctx, f, name); err != nil {
+			return v, err
+		}
+	}
 	switch v.deleted = absent(err) || !now.Deleted.IsZero(); {
 	case v.deleted && mode == trusting:
 		err = errNoIncrement
 	case now.Uncrossed:
-		v.changed, err = s.keep(f, name, types.Summary{}, mode)
+		v.changed, v.marked, err = s.keep(f, name, types.Summary{}, mode)
 	case v.deleted: // Only a tombstone marks a repository as deleted: an empty cluster must not empty its backup.
-		v.changed, err = s.keep(f, name, now.Summary, mode)
+		v.changed, v.marked, err = s.keep(f, name, now.Summary, mode)
 	case err == nil:
 		if v.changed, err = s.save(ctx, f, now, mode, family); absent(err) {
 			err = fmt.Errorf("it was deleted meanwhile: %w", errTransient)

@@ -175,7 +175,7 @@ func (s *saver) enlist(f folder, listed listing) (catalogFile, error) {
 		return saved, err
 	}
 	for name := range listed.deleted {
-		if entry := all[name]; entry.hasFolder || entry.Unsaved {
+		if all[name].Unsaved { // Any other entry follows its manifest, which not every tombstone marks.
 			all[name] = catalogEntry{Deleted: true}
 		}
 	}

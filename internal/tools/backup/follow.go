@@ -110,6 +110,7 @@ func (t *Transfer) Follow(ctx context.Context, location string, options Options)
 	}
 	var reader sync.WaitGroup
 	reader.Go(func() { f.feed.Run(running, from.Checkpoint) })
+	reader.Go(func() { f.watchUnsent(running) })
 	f.record(running)
 	reader.Wait()
 	if f.report.Bytes = t.moved.Load(); ctx.Err() == nil {
@@ -195,7 +196,7 @@ func (f *follower) saveOne(ctx context.Context, name string) error {
 		f.entries.amend(name, catalogEntry{Unsaved: true, tentative: true})
 		f.urgent = f.urgent || !listed
 	} else if err == nil && closely {
-		f.entries.amend(name, catalogEntry{Deleted: v.deleted, forgotten: unsaved, tentative: unsaved})
+		f.entries.amend(name, catalogEntry{Deleted: v.marked, forgotten: unsaved, tentative: unsaved})
 	}
 	if delete(f.saved, name); err != nil {
 		if suspect {

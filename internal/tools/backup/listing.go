@@ -51,7 +51,7 @@ func (t *Transfer) listBy(ctx context.Context, params types.ListReposParams) (ma
 		for repo, err := range t.Client.ReposBy(ctx, params, atPrimary(primary)) {
 			if err != nil {
 				return nil, err
-			} else if _, unsent := protocol.CutUnsent(repo.Name); primary || unsent {
+			} else if primary || isUnsent(repo.Name) {
 				found[repo.Name] = repo
 			}
 		}

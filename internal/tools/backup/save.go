@@ -17,18 +17,19 @@ import (
 )
 
 // keep checks the bundles of a repository that the cluster does not have. If it was deleted, they stay, but out of a restore.
-func (t *Transfer) keep(f folder, name string, tombstone types.Summary, mode Mode) (changed bool, _ error) {
+func (t *Transfer) keep(f folder, name string, tombstone types.Summary, mode Mode) (changed, marked bool, _ error) {
 	m, err := f.latest(name)
 	if err == nil {
 		changed, err = t.markDeleted(f, m, tombstone)
 	}
 	if err != nil {
-		return false, err
+		return false, false, err
 	}
+	marked = changed || !m.Deleted.IsZero()
 	if err := f.check(m, mode); err != nil {
-		return changed, fmt.Errorf("%w, and the cluster no longer has the repository", err)
+		return changed, marked, fmt.Errorf("%w, and the cluster no longer has the repository", err)
 	}
-	return changed, nil
+	return changed, marked, nil
 }
 
 // save brings one repository's backup up to now or later. Family is how its family is locked.
