@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -137,4 +138,35 @@ func TestListingsAndTheFeedWaitOutADoubling(t *testing.T) {
 	time.Sleep(time.Second) // A refusal would come at once.
 	c.Start(trial.Nodes...)
 	require.NoError(t, asking.Wait())
+}
+
+func TestACloneAndALargePushUnderWayWaitOutADoubling(t *testing.T) {
+	for name, restart := range map[string]time.Duration{"clone": 10 * time.Second, "push": 3 * time.Second} { // Longer than each tries otherwise.
+		t.Run(name, func(t *testing.T) {
+			c := trial.New(t, "--groups=1")
+			work, noise := c.NewRepo("app"), make([]byte, 4<<20)
+			_, _ = rand.Read(noise)
+			work.Commit("large", "noise", string(noise))
+			network, args := c.Interpose(), []string{"push", "origin", "main"}
+			if name == "clone" {
+				work.Git(args...)
+				c.Converge("app")
+				args = []string{"clone", "--bare", c.Remote(0, "app"), t.TempDir()}
+			}
+			doubleUnchecked(c, 1)
+			network.SlowDown([]string{"gateway1"}, trial.Nodes, trial.Slowness{BytesPerSecond: 1 << 20})
+			underWay := network.StopFirstLongAnswer(512 << 10)
+			var command errgroup.Group
+			command.Go(func() error {
+				_, err := work.Try(nil, args...)
+				return err
+			})
+			require.Eventually(t, func() bool { return len(underWay) > 0 }, harness.Timeout, 10*time.Millisecond)
+			c.Kill(trial.Nodes...) // As if they were late and slow to restart for it.
+			network.Heal()
+			time.Sleep(restart)
+			c.Start(trial.Nodes...)
+			require.NoError(t, command.Wait())
+		})
+	}
 }

@@ -100,7 +100,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	for _, node := range ctl.View().Nodes() {
 		up(node.Info.Name) // This dials it, so that it hears what the gateway remembers of its disk (rule 16).
 	}
-	nodes := streams.NewClient(streams.ClientOptions{TLS: peers, Address: ctl.Address, Up: up})
+	nodes := streams.NewClient(streams.ClientOptions{TLS: peers, Address: ctl.Address, Up: up, Restarting: ctl.AwaitsDoubling})
 	defer nodes.Close()
 	inspector := inspect.NewClient(nodes)
 	relay := &clustermap.Relay{Client: ctl, Ask: inspector.Tables, Up: up}

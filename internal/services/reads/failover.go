@@ -97,7 +97,7 @@ func (c *Client) fromAny(ctx context.Context, nodes []string, read func(*attempt
 	var failures []error
 	// A node whose Git has given up is not asked again, as that may take as long and end the same way.
 	stopped := map[string]error{}
-	for pass, takenUp := 0, 0; pass < maxPasses && takenUp < maxTakenUp; pass++ {
+	for pass, takenUp := 0, 0; takenUp < maxTakenUp && (pass < maxPasses || c.streams.AwaitsRestart(ctx)); pass++ {
 		failures = nil
 		for _, node := range nodes {
 			if err := stopped[node]; err != nil {

@@ -60,7 +60,7 @@ func (c *Client) Stage(ctx context.Context, config *pb.Config, repo string, leas
 	start := time.Now()
 	sending, cancel := context.WithCancel(c.streams.Context())
 	var senders sync.WaitGroup
-	storedBytes, err := tally(ctx, config, func(node string, results chan<- result) {
+	storedBytes, err := tally(ctx, config, c.streams.AwaitsRestart, func(node string, results chan<- result) {
 		senders.Go(func() {
 			r := result{node: node}
 			r.staged, r.err = c.stageAt(sending, node, first, pack)

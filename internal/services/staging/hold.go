@@ -23,7 +23,7 @@ const holdGap = 200 * time.Millisecond
 // ends. It returns once a majority does. Inline is the pack, unless that has been staged.
 func (c *Client) Hold(ctx context.Context, config *pb.Config, repo string, push *pb.Push, inline []byte) error {
 	request := &stagingpb.StageRequest{At: &streamspb.At{Repo: repo}, Push: push.CloneVT(), Data: inline}
-	_, err := tally(ctx, config, func(node string, results chan<- result) {
+	_, err := tally(ctx, config, c.streams.AwaitsRestart, func(node string, results chan<- result) {
 		go func() {
 			held := false
 			hold := func(ctx context.Context, stub stagingpb.StagingClient) error {

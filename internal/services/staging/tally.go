@@ -40,7 +40,9 @@ func (f failure) mayHavePassed() bool {
 
 // tally asks a group's nodes, and returns as soon as a majority agrees, or none can. Ask must not block, and leads to one result.
 // It returns the most that any node of the majority will store.
-func tally(ctx context.Context, config *pb.Config, ask func(node string, results chan<- result)) (storedBytes uint64, _ error) {
+func tally(
+	ctx context.Context, config *pb.Config, awaitsRestart func(context.Context) bool, ask func(node string, results chan<- result),
+) (storedBytes uint64, _ error) {
 	pending := protocol.NodesOf(config)
 	results := make(chan result, len(pending))
 	for _, node := range pending {
@@ -63,7 +65,9 @@ func tally(ctx context.Context, config *pb.Config, ask func(node string, results
 			}
 			pending = append(pending, again...)
 			if retries++; retries > maxRetries || !possible(staged) && !possible(rejected) {
-				return 0, unavailable(failures)
+				if len(failures) == 0 || !awaitsRestart(ctx) {
+					return 0, unavailable(failures)
+				}
 			}
 			if err := wake.After(ctx, retryRest); err != nil {
 				return 0, err
@@ -72,6 +76,7 @@ func tally(ctx context.Context, config *pb.Config, ask func(node string, results
 			for _, node := range again {
 				ask(node, results)
 			}
+			continue // Those that were silent may have to rest longer.
 		}
 		var r result
 		select {

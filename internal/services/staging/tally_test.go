@@ -40,7 +40,7 @@ func TestNodesThatFailedAreTriedAgainOnceTheyAreNeeded(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				config := &pb.Config{Members: []*pb.Member{{Node: "a", Disk: 1}, {Node: "b", Disk: 1}, {Node: "c", Disk: 1}}}
 				script, start := map[string][]attempt{"a": test.a, "b": test.b, "c": test.c}, time.Now()
-				_, err := tally(t.Context(), config, func(node string, results chan<- result) {
+				_, err := tally(t.Context(), config, new(streams.Client).AwaitsRestart, func(node string, results chan<- result) {
 					next := script[node][0]
 					script[node] = script[node][min(1, len(script[node])-1):]
 					time.AfterFunc(next.takes, func() { results <- result{node, &stagingpb.Staged{Disk: 1}, next.err} })

@@ -57,6 +57,8 @@ type ClientOptions struct {
 	Address func(node string) string
 	// Up, unless nil, reports whether a node is answering heartbeats.
 	Up func(node string) bool
+	// Restarting, unless nil, pauses and reports true if the nodes may all be restarting on purpose.
+	Restarting func(context.Context) bool
 	// Reachable is nil but in tests, which know whether they have cut a node off. One that they have not is never taken for silent.
 	Reachable func(node string) bool
 	// MaxRedial, unless zero, replaces maxRedial.
@@ -118,6 +120,11 @@ func (c *Client) Close() {
 
 // Context ends when the client is closed. It is for work that outlives its caller.
 func (c *Client) Context() context.Context { return c.ctx }
+
+// AwaitsRestart is for work that is about to be given up, as too few nodes answer. It pauses and reports true if it should be tried again.
+func (c *Client) AwaitsRestart(ctx context.Context) bool {
+	return c.opts.Restarting != nil && c.opts.Restarting(ctx)
+}
 
 // Session is for streams to one node. It must be cancelled.
 type Session struct {
