@@ -140,7 +140,7 @@ func TestUpQuotesAProcessThatCannotStart(t *testing.T) {
 	c.Kill("node2", "node3")
 	require.NoError(t, os.WriteFile(filepath.Join(c.Dir, "config", "node2", "config.toml"), []byte("\nwieght = 2\n"), 0o600))
 	result := c.TryUp()
-	result.Fails(t, "node2 stopped as it was starting")
+	result.Fails(t, "node2 stopped as it was starting (exit status 1)")
 	result.Fails(t, "config.toml:2: wieght: unknown key")
 	require.NotZero(t, c.PID("node3"))
 }

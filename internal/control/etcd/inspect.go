@@ -117,7 +117,10 @@ func readLog(walDir string) (last uint64, _ error) {
 		return 0, err
 	}
 	defer log.Close()
-	_, _, entries, err := log.ReadAll()
+	_, state, entries, err := log.ReadAll()
+	if err == nil && from.GetIndex() == 0 && state.GetTerm() == 0 { // etcd would wait for ever, knowing no members. With no term it has promised nothing.
+		err = errors.New("the member's first start was cut short")
+	}
 	return from.GetIndex() + uint64(len(entries)), err
 }
 

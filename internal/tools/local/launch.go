@@ -43,8 +43,8 @@ type member struct {
 	pid int
 	// ended is closed when the process ends. It is nil for one that was already running.
 	ended chan struct{}
-	// status is its exit status, once it has ended.
-	status int
+	// state says how it has ended.
+	state *os.ProcessState
 	// logStart is the size of the log before the process began.
 	logStart int64
 	api      *client.Client
@@ -119,8 +119,8 @@ func (l *launch) start(m *member) error {
 	}
 	m.pid, m.ended = cmd.Process.Pid, make(chan struct{})
 	go func() {
-		_ = cmd.Wait() // Its log says why.
-		m.status = cmd.ProcessState.ExitCode()
+		_ = cmd.Wait() // The state and the log say why.
+		m.state = cmd.ProcessState
 		close(m.ended)
 	}()
 	return nil
@@ -136,7 +136,7 @@ func (m *member) exited() bool {
 }
 
 // removed reports whether the process is a node that found that the cluster no longer wants it.
-func (m *member) removed() bool { return m.exited() && m.status == process.ExitRemoved }
+func (m *member) removed() bool { return m.exited() && m.state.ExitCode() == process.ExitRemoved }
 
 // deaths returns an error that quotes the log of each process which was started and has ended.
 func (l *launch) deaths() error {
@@ -146,7 +146,7 @@ func (l *launch) deaths() error {
 			slog.Info("not running, as it was removed from the cluster", "node", m.Name)
 		} else if m.exited() {
 			path := l.folder.LogFile(m.Process)
-			errs = append(errs, fmt.Errorf("%s stopped as it was starting. From %s:\n%s", m.Name, path, LogTail(path, m.logStart, 10)))
+			errs = append(errs, fmt.Errorf("%s stopped as it was starting (%v). From %s:\n%s", m.Name, m.state, path, LogTail(path, m.logStart, 10)))
 		}
 	}
 	return errors.Join(errs...)
