@@ -2,8 +2,6 @@ package regions_test
 
 import (
 	"fmt"
-	"os"
-	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -73,17 +71,11 @@ func TestEachRegionListsJustThePushesThatASwitchLost(t *testing.T) {
 func TestAFollowerListsJustThePushesThatASnapshotLacks(t *testing.T) {
 	t.Parallel()
 	a, b, work := pairWithApp(t, new(relay.Link))
-	snapshot := a.Dir + ".snapshot"
-	killAll(a)
-	require.NoError(t, exec.Command("cp", "-a", "--sparse=always", a.Dir, snapshot).Run())
-	a.Up()
+	putBack := snapshot(t, a)
 	work.Git("push", a.Remote(0, "app"), "main:lost")
 	awaitSameList(t, a, b, "")
 	b.Kill("gateway1")
-	killAll(a)
-	require.NoError(t, os.RemoveAll(a.Dir))
-	require.NoError(t, os.Rename(snapshot, a.Dir))
-	a.Up()
+	putBack()
 	for _, branch := range []string{"one", "two", "three"} { // These take the position of the lost push.
 		work.Git("push", a.Remote(0, "app"), "main:"+branch)
 	}

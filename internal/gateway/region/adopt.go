@@ -111,7 +111,7 @@ func adopted(state *pb.State, term uint64) *pb.Meta {
 		meta.Origin = &pb.Origin{
 			Term: meta.Origin.GetTerm(), Id: state.Id, Position: state.Position, Shown: uint64(protocol.Shown(state)), Digest: state.Digest,
 			Earlier: handedDown(meta.Origin), Past: protocol.PastOf(state), OwedFrom: uint64(protocol.OwedFrom(state)),
-			VoidThrough: meta.Origin.GetVoidThrough(),
+			VoidThrough: meta.Origin.GetVoidThrough(), MarksFrom: marksFrom(state),
 		}
 	}
 	origin := meta.Origin

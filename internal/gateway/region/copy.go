@@ -70,8 +70,10 @@ type copying struct {
 	// past and owedFrom are those of the primary's present state.
 	past     protocol.Past
 	owedFrom uint64
-	// voidThrough is the Origin's.
-	voidThrough uint64
+	// voidThrough and marksFrom are the Origin's.
+	voidThrough, marksFrom uint64
+	// valuesCrossed is set once the primary has shown that it has the value of every local reference.
+	valuesCrossed bool
 	// carried goes with the next write.
 	carried []*pb.Entry
 }
@@ -94,7 +96,10 @@ func (r *Region) copyOnce(ctx context.Context, repo string) (err error) {
 	if c.voidThrough = c.local.GetMeta().GetOrigin().GetVoidThrough(); c.source.Disowned {
 		c.voidThrough = c.local.Position
 	}
-	for _, step := range []func() error{c.keepUnsent, c.purge, c.create, c.copyRows, c.copyEarlier, c.copyState} {
+	if c.marksFrom = c.local.GetPosition() + 1; c.isFound() {
+		c.marksFrom = marksFrom(c.local)
+	}
+	for _, step := range []func() error{c.seekProof, c.keepUnsent, c.purge, c.create, c.copyRows, c.copyEarlier, c.copyState} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -112,6 +117,7 @@ func (c *copying) askChanges(since *pb.State, answer *regionpb.Changes) error {
 func (c *copying) commit(push *pb.Push, pack io.Reader) error {
 	push.Pusher = pusher
 	push.Replace = &pb.Replace{At: protocol.ContentsID(c.local), Digest: digestAfter(c.local.GetDigest(), push.Updates), Verbatim: true, Carried: c.carried}
+	push.Replace.Marks = c.takeMarks(push.Meta)
 	answer := c.Pushes.Copy(c.ctx, c.repo, c.local.GetPosition(), push, pack, c.Memory)
 	if err := errorIn(answer); err != nil {
 		return err

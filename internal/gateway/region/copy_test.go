@@ -110,6 +110,7 @@ func TestOnlyProofSparesAnUnsentFork(t *testing.T) {
 		"ahead, by an earlier release":        {attempt("north", earlierRelease, "west", created(nil, 4), 2), true},
 	} {
 		c.source.Delta = c.local.Meta.StorageId != c.source.Summary.StorageId // That of a young repository begins at its creation.
+		c.valuesCrossed = true                                                // So the positions decide.
 		require.Equal(t, c.unsent, c.hasUnsent(), name)
 	}
 }

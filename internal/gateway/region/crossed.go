@@ -3,9 +3,13 @@ package region
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"errors"
 	"slices"
 	"sort"
+	"strings"
 
+	"quorate/internal/api/types"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -22,12 +26,64 @@ func (c *copying) hasUnsent() bool {
 		return false
 	case protocol.SameDigest(local.Digest, nil) && (protocol.IsUnfinished(local.Meta) || local.Meta.StorageId != source.StorageId):
 		return false // Otherwise it may have deleted the references that the primary has.
-	case c.wentOnFrom(summarize(c.repo, local).Id) || c.hadSinceParting(local.Digest):
-		return false
-	case c.source.Found, c.source.Delta && local.Meta.StorageId == source.StorageId: // The primary has found the very entry.
+	case c.isFound() || c.hadSinceParting(local.Digest):
 		return false
 	}
-	return source.Generation == 0 || c.source.Disowned || !c.includes(local)
+	purged := source.StorageId == 0 && source.Generation == local.Meta.Generation
+	return !c.seemsBehind() || !purged && !c.valuesCrossed
+}
+
+// isFound reports whether the primary's history has the very state that this region has.
+func (c *copying) isFound() bool {
+	return c.source.Found || c.source.Delta && c.local.GetMeta().GetStorageId() == c.source.Summary.StorageId ||
+		c.wentOnFrom(summarize(c.repo, c.local).Id)
+}
+
+// seemsBehind reports whether the primary's history includes this region's position. That alone is no proof, as a position may be used twice.
+func (c *copying) seemsBehind() bool {
+	return c.source.Summary.Generation != 0 && !c.source.Disowned && c.includes(c.local)
+}
+
+// seekProof asks further where the primary has no mark at this region's position. Every release answers these questions.
+func (c *copying) seekProof() (err error) {
+	if !c.hasUnsent() || !c.seemsBehind() {
+		return nil
+	}
+	if c.local.Meta.StorageId == c.source.Summary.StorageId {
+		c.valuesCrossed, err = c.primaryHasValues()
+	} else if c.source.Delta && isWholeCopy(summarize(c.repo, c.local)) {
+		// If a name has just been created again, an earlier release looks only for a copy of the new contents.
+		asked, answer := c.local.CloneVT(), new(regionpb.Changes)
+		asked.Meta.StorageId, asked.Digest = c.source.Summary.StorageId, nil
+		err = c.askChanges(asked, answer)
+		c.source.Found = answer.Found || answer.Delta
+	}
+	return err
+}
+
+// primaryHasValues asks for an empty pack that wants the values of the local references, which is refused if one is unknown.
+func (c *copying) primaryHasValues() (bool, error) {
+	have, err := c.contents()
+	if err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
+	defer cancel()
+	values, _ := wantsAndHaves(protocol.UpdatesBetween(c.source.Refs, slices.Collect(have.refs)), nil)
+	for some := range slices.Chunk(values, maxQuickIDs) {
+		response, err := c.askForPack(ctx, &regionpb.PackRequest{Repo: c.repo, Generation: c.source.Summary.Generation, Wants: some, Haves: some})
+		if err != nil {
+			return false, err
+		}
+		err = refusalIn(response)
+		response.Body.Close()
+		if refusal, refused := errors.AsType[*types.Error](err); refused && strings.HasPrefix(refusal.Message, errMoved.Error()) { // Releases differ in its status.
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // wentOnFrom reports whether an id is that of the last state that crossed to the primary.
@@ -56,6 +112,9 @@ func (c *copying) includes(state *pb.State) bool {
 		ours, theirs := state.Meta.Origin, c.source.Summary.Origin
 		if len(ours.Id) > 0 && len(theirs.GetId()) > 0 && ours.Shown == theirs.Shown { // The last primary may have used that position twice.
 			return c.wentOnFrom(ours.Id)
+		}
+		if len(ours.Id) > 0 && len(theirs.GetPast()) == 0 && c.copiedFurther(ours) { // An earlier release records no past.
+			return true
 		}
 		past = ours.Past // An unfinished copy may have any of the references that it was to get.
 	}
@@ -88,6 +147,7 @@ func (c *copying) copiedFurther(copied *pb.Origin) bool {
 // lastCrossed returns the last of the repository's entries that the primary's history is known to include, or zero if the list has none.
 func (c *copying) lastCrossed() (last uint64, _ error) {
 	var doubted []*pb.State
+	reused := c.source.Disowned || c.seemsBehind()
 	err := c.eachNamedEntry(c.ctx, c.place, 0, c.local.Position, func(entry *pb.Entry) {
 		then := &pb.State{Position: entry.Position, Id: entry.Id, Digest: entry.Digest}
 		if len(entry.Pushes) > 0 {
@@ -95,9 +155,17 @@ func (c *copying) lastCrossed() (last uint64, _ error) {
 		}
 		have, own := summarize(c.repo, then), protocol.OwnPlace(c.local, entry.Position)
 		switch {
-		case c.wentOnFrom(have.Id), own != nil && c.past.Includes(own):
+		case c.wentOnFrom(have.Id):
 			last = entry.Position
-		case c.source.Disowned:
+		case own != nil && c.past.Includes(own):
+			if reused && !protocol.Follows(c.local) && entry.Position > c.local.Meta.Origin.GetHeldAt() {
+				then.Meta = c.local.Meta
+				then.Timelines = slices.DeleteFunc(slices.Clone(c.local.Timelines), func(t *pb.Timeline) bool { return t.First > entry.Position })
+				doubted = append(doubted, then.CloneVT())
+			} else {
+				last = entry.Position
+			}
+		case reused:
 			if isWholeCopy(have) {
 				doubted = append(doubted, then.CloneVT())
 			}
@@ -109,7 +177,7 @@ func (c *copying) lastCrossed() (last uint64, _ error) {
 	owned := sort.Search(len(doubted), func(i int) bool {
 		answer := new(regionpb.Changes)
 		err = cmp.Or(err, c.askChanges(doubted[i], answer))
-		return answer.Disowned
+		return answer.Disowned || !c.source.Disowned && answer.State != nil && !answer.Found
 	})
 	if owned > 0 {
 		last = max(last, doubted[owned-1].Position)

@@ -36,6 +36,7 @@ type delta struct {
 	rewinds   map[string]*pb.Rewinds
 	rows      []*pb.Consumed
 	carried   []*pb.Entry
+	marks     []*pb.Mark
 	packBytes uint64
 	// watchedFrom is the doubt that the primary has of every branch's past.
 	watchedFrom int64
@@ -74,11 +75,11 @@ func (d *delta) endStep() {
 	d.steps = append(d.steps, &regionpb.Changes{
 		Summary: &regionpb.Summary{Id: d.last.Id, Position: d.last.Position, Shown: uint64(protocol.ShownEntry(d.last)), Digest: d.last.Digest},
 		State:   &pb.State{Meta: d.meta, Digest: d.last.Digest}, Delta: true, Updates: byName(d.updates), Rewinds: byName(d.rewinds), Rows: d.rows,
-		Carried: &regionpb.Entries{Entries: d.carried},
+		Carried: &regionpb.Entries{Entries: d.carried}, Marks: d.marks,
 	})
 	clear(d.updates)
 	clear(d.rewinds)
-	d.rows, d.carried, d.packBytes = nil, nil, 0
+	d.rows, d.carried, d.marks, d.packBytes = nil, nil, nil, 0
 }
 
 // startOf returns the entry after which a copy may be in a history and, if that is known, the entry's id.
@@ -136,6 +137,7 @@ func (r *Region) stepsFrom(ctx context.Context, now contents, have *regionpb.Sum
 		}
 		d.add(entry)
 		d.carried = append(d.carried, r.toCarry(now.state, entry, nil)...)
+		d.marks = append(d.marks, marksIn(now.state, entry)...)
 	}
 	d.endStep()
 	digest := have.Digest

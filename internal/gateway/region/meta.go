@@ -16,6 +16,7 @@ func (c *copying) meta() *pb.Meta {
 	origin := &pb.Origin{
 		Follows: true, Term: c.standing.Term, Id: from.Id, Position: from.Position, Shown: from.Shown, Digest: from.Digest,
 		Earlier: handedDown(meta.GetOrigin()), Past: c.past.Through(from.Shown), PurgedMs: protocol.PrunedMs(meta), VoidThrough: c.voidThrough,
+		MarksFrom: c.marksFrom,
 	}
 	if c.owedFrom <= from.Shown {
 		origin.OwedFrom = c.owedFrom
@@ -52,6 +53,7 @@ func (c *copying) unfinished() *pb.Meta {
 	meta := c.meta()
 	origin := meta.Origin
 	origin.Id, origin.Position, origin.Digest, origin.OwedFrom = nil, 0, nil, 0
+	origin.Goal = markOf(c.source.Summary)
 	origin.Shown = min(origin.Shown, uint64(protocol.Shown(c.local)))
 	policy.Suspend(meta, protocol.OwnSettings(meta))
 	return meta
@@ -67,6 +69,7 @@ func (c *copying) owesPrune() bool {
 func (c *copying) beforePrune(meta *pb.Meta) *pb.Meta {
 	if c.owesPrune() {
 		meta.PurgedMs, meta.Origin.PurgedMs, meta.Origin.Id = c.local.Meta.PurgedMs, protocol.PrunedMs(c.local.Meta), nil
+		meta.Origin.Goal = markOf(c.source.Summary)
 	}
 	return meta
 }

@@ -1,7 +1,6 @@
 package region
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -71,19 +70,21 @@ func (r *Region) answerChanges(ctx context.Context, q *regionpb.ChangesRequest) 
 		return nil, err
 	}
 	answer.State, answer.Summary = cmp.Or(now.state, &pb.State{}), summarize(repo, now.state)
-	if answer.Summary.StorageId == 0 {
-		return answer, r.findCopy(ctx, answer, now, q)
-	}
-	if have.StorageId != answer.Summary.StorageId {
+	sameStorage := have.StorageId == answer.Summary.StorageId
+	if !sameStorage {
 		have = &regionpb.Summary{}
 	}
-	steps, err := r.stepsFrom(ctx, now, have)
-	if err != nil {
-		return nil, err
+	var steps []*regionpb.Changes
+	if answer.Summary.StorageId != 0 {
+		steps, err = r.stepsFrom(ctx, now, have)
+	}
+	if err == nil && (steps == nil || !sameStorage) {
+		err = r.trace(ctx, answer, now, q, steps)
+	}
+	if err != nil || answer.Summary.StorageId == 0 {
+		return answer, err
 	} else if steps == nil {
-		if err := r.findCopy(ctx, answer, now, q); err != nil {
-			return nil, err
-		} else if answer.Disowned {
+		if answer.Disowned {
 			q.Past = nil
 		}
 		return answer, r.addWhole(ctx, answer, now, have, q.Past)
@@ -91,31 +92,25 @@ func (r *Region) answerChanges(ctx context.Context, q *regionpb.ChangesRequest) 
 	r.addPacks(ctx, now, steps)
 	last := steps[len(steps)-1]
 	last.Summary, last.Rights, last.State, last.Earlier = answer.Summary, answer.Rights, answer.State, steps[:len(steps)-1]
+	last.Found, last.Disowned = answer.Found, answer.Disowned
 	return last, nil
 }
 
-// findCopy says whether this region's history has a copy's entry, or another at that position of that timeline. It may be unable to tell.
-func (r *Region) findCopy(ctx context.Context, answer *regionpb.Changes, now contents, q *regionpb.ChangesRequest) error {
-	have, id := q.Have, now.state.GetId()
-	if !isWholeCopy(have) || have.Position > now.state.GetPosition() {
-		return nil
+// trace looks for a copy's state that no delta starts at, and adds the marks since. Any steps start at the repository's creation.
+func (r *Region) trace(ctx context.Context, answer *regionpb.Changes, now contents, q *regionpb.ChangesRequest, steps []*regionpb.Changes) error {
+	if err := r.findCopy(ctx, answer, now, q); err != nil {
+		return err
 	}
-	at := protocol.OwnPlace(now.state, have.Position)
-	if at.GetPosition() != have.Shown || len(q.Past) > 0 && !at.EqualVT(q.Past[len(q.Past)-1]) {
-		return nil
+	first, through, since := answer, now.state.GetPosition(), uint64(0)
+	if steps != nil {
+		first, through = steps[0], now.state.Born-1
 	}
-	if have.Position < now.state.Position { // A quiet repository's own entry may have left the history.
-		next, err := router.Entry(ctx, r.Cluster, now.place, have.Position+1)
-		if errors.Is(err, router.ErrTrimmed) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		id = next.Parent
+	if answer.Found {
+		since = markOf(q.Have).Position
 	}
-	answer.Found = bytes.Equal(id, have.Id)
-	answer.Disowned = !answer.Found
-	return nil
+	marks, err := r.lastMarks(ctx, now, through, since)
+	first.Marks = append(marks, first.Marks...)
+	return err
 }
 
 func byName[T any](named map[string]T) (values []T) {

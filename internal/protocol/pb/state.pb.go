@@ -1195,7 +1195,11 @@ type Origin struct {
 	// What this cluster's entries up to that number carry no longer counts, as a primary has used their positions again.
 	VoidThrough uint64 `protobuf:"varint,20,opt,name=void_through,json=voidThrough,proto3" json:"void_through,omitempty"`
 	// Once it no longer follows: this cluster's own purged_ms at that time, if that was later.
-	OwnPurgedMs   int64 `protobuf:"varint,21,opt,name=own_purged_ms,json=ownPurgedMs,proto3" json:"own_purged_ms,omitempty"`
+	OwnPurgedMs int64 `protobuf:"varint,21,opt,name=own_purged_ms,json=ownPurgedMs,proto3" json:"own_purged_ms,omitempty"`
+	// The first of this cluster's entries since which each copy is known to have gone on from the state before. Earlier releases set none.
+	MarksFrom uint64 `protobuf:"varint,22,opt,name=marks_from,json=marksFrom,proto3" json:"marks_from,omitempty"`
+	// While a copy has no id, the state that it is on its way to.
+	Goal          *Mark `protobuf:"bytes,23,opt,name=goal,proto3" json:"goal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1328,6 +1332,73 @@ func (x *Origin) GetOwnPurgedMs() int64 {
 	return 0
 }
 
+func (x *Origin) GetMarksFrom() uint64 {
+	if x != nil {
+		return x.MarksFrom
+	}
+	return 0
+}
+
+func (x *Origin) GetGoal() *Mark {
+	if x != nil {
+		return x.Goal
+	}
+	return nil
+}
+
+// Mark names a state in every cluster, by the position that clients saw and the first eight bytes of its id.
+type Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Mark) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Mark) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // Ancestor is the last position of a timeline that a history includes.
 type Ancestor struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1341,7 +1412,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1424,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1437,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ancestor) GetTimeline() uint64 {
@@ -1401,7 +1472,7 @@ type EarlierOffset struct {
 
 func (x *EarlierOffset) Reset() {
 	*x = EarlierOffset{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1484,7 @@ func (x *EarlierOffset) String() string {
 func (*EarlierOffset) ProtoMessage() {}
 
 func (x *EarlierOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1497,7 @@ func (x *EarlierOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOffset.ProtoReflect.Descriptor instead.
 func (*EarlierOffset) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EarlierOffset) GetThrough() uint64 {
@@ -1470,7 +1541,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1553,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1566,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -1587,7 +1658,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1670,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1683,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Timeline) GetId() uint64 {
@@ -1671,7 +1742,7 @@ type Reset struct {
 
 func (x *Reset) Reset() {
 	*x = Reset{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1754,7 @@ func (x *Reset) String() string {
 func (*Reset) ProtoMessage() {}
 
 func (x *Reset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1767,7 @@ func (x *Reset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reset.ProtoReflect.Descriptor instead.
 func (*Reset) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reset) GetId() uint64 {
@@ -1760,7 +1831,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1843,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1856,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Ref) GetName() string {
@@ -1835,7 +1906,7 @@ type Rewinds struct {
 
 func (x *Rewinds) Reset() {
 	*x = Rewinds{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1918,7 @@ func (x *Rewinds) String() string {
 func (*Rewinds) ProtoMessage() {}
 
 func (x *Rewinds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1931,7 @@ func (x *Rewinds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewinds.ProtoReflect.Descriptor instead.
 func (*Rewinds) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Rewinds) GetRef() string {
@@ -1933,7 +2004,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2016,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2029,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Skip) GetCommit() uint64 {
@@ -2002,7 +2073,7 @@ type Consumed struct {
 
 func (x *Consumed) Reset() {
 	*x = Consumed{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2085,7 @@ func (x *Consumed) String() string {
 func (*Consumed) ProtoMessage() {}
 
 func (x *Consumed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2098,7 @@ func (x *Consumed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumed.ProtoReflect.Descriptor instead.
 func (*Consumed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Consumed) GetRef() string {
@@ -2084,7 +2155,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2167,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2180,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Tally) GetCount() uint64 {
@@ -2138,7 +2209,7 @@ type Rewound struct {
 
 func (x *Rewound) Reset() {
 	*x = Rewound{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2221,7 @@ func (x *Rewound) String() string {
 func (*Rewound) ProtoMessage() {}
 
 func (x *Rewound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2234,7 @@ func (x *Rewound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewound.ProtoReflect.Descriptor instead.
 func (*Rewound) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Rewound) GetOld() []byte {
@@ -2193,7 +2264,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2276,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2289,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Update) GetRef() string {
@@ -2262,7 +2333,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2345,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2358,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Pack) GetHash() []byte {
@@ -2329,7 +2400,7 @@ type Rules struct {
 
 func (x *Rules) Reset() {
 	*x = Rules{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2412,7 @@ func (x *Rules) String() string {
 func (*Rules) ProtoMessage() {}
 
 func (x *Rules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2425,7 @@ func (x *Rules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rules.ProtoReflect.Descriptor instead.
 func (*Rules) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Rules) GetVersion() uint32 {
@@ -2464,7 +2535,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2547,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2560,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Push) GetId() []byte {
@@ -2699,7 +2770,7 @@ type Staging struct {
 
 func (x *Staging) Reset() {
 	*x = Staging{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2782,7 @@ func (x *Staging) String() string {
 func (*Staging) ProtoMessage() {}
 
 func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2795,7 @@ func (x *Staging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staging.ProtoReflect.Descriptor instead.
 func (*Staging) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Staging) GetGeneration() uint64 {
@@ -2755,14 +2826,16 @@ type Replace struct {
 	// From version 8 of the rules: the repository takes the push's meta and rewinds exactly. The push may have a pack.
 	Verbatim bool `protobuf:"varint,5,opt,name=verbatim,proto3" json:"verbatim,omitempty"`
 	// From version 9: other clusters' entries, with only what their keys and their events need.
-	Carried       []*Entry `protobuf:"bytes,6,rep,name=carried,proto3" json:"carried,omitempty"`
+	Carried []*Entry `protobuf:"bytes,6,rep,name=carried,proto3" json:"carried,omitempty"`
+	// States that led to the one that it copies. No rule reads them, and earlier releases keep them as they are.
+	Marks         []*Mark `protobuf:"bytes,7,rep,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replace) Reset() {
 	*x = Replace{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2847,7 @@ func (x *Replace) String() string {
 func (*Replace) ProtoMessage() {}
 
 func (x *Replace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2860,7 @@ func (x *Replace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replace.ProtoReflect.Descriptor instead.
 func (*Replace) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Replace) GetAt() []byte {
@@ -2832,6 +2905,13 @@ func (x *Replace) GetCarried() []*Entry {
 	return nil
 }
 
+func (x *Replace) GetMarks() []*Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 // Allowance is the room that a gateway has found under a repository's quota. The coordinator holds pushes to it.
 type Allowance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2848,7 +2928,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2940,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2953,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Allowance) GetBytes() uint64 {
@@ -2935,7 +3015,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3027,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3040,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Outcome) GetVerdict() Verdict {
@@ -3069,7 +3149,7 @@ type Voted struct {
 
 func (x *Voted) Reset() {
 	*x = Voted{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3161,7 @@ func (x *Voted) String() string {
 func (*Voted) ProtoMessage() {}
 
 func (x *Voted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3174,7 @@ func (x *Voted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voted.ProtoReflect.Descriptor instead.
 func (*Voted) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Voted) GetPush() *Push {
@@ -3153,7 +3233,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3245,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3258,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -3255,7 +3335,7 @@ type Recorded struct {
 
 func (x *Recorded) Reset() {
 	*x = Recorded{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3267,7 +3347,7 @@ func (x *Recorded) String() string {
 func (*Recorded) ProtoMessage() {}
 
 func (x *Recorded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3280,7 +3360,7 @@ func (x *Recorded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recorded.ProtoReflect.Descriptor instead.
 func (*Recorded) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Recorded) GetEpoch() *Epoch {
@@ -3311,7 +3391,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[32]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3403,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[32]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3416,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Row) GetState() *State {
@@ -3385,7 +3465,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[33]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3397,7 +3477,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[33]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3410,7 +3490,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Snapshot) GetState() *State {
@@ -3560,7 +3640,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\rfork_position\x18Q \x01(\x04R\fforkPosition\x12\x15\n" +
 	"\x05stage\x18\x8c\x01 \x01(\tR\x05stage\x121\n" +
 	"\x06origin\x18\x96\x01 \x01(\v2\x18.quorate.protocol.OriginR\x06origin\x12\x1d\n" +
-	"\tuncrossed\x18\xaa\x01 \x01(\bR\tuncrossed\"\x93\x03\n" +
+	"\tuncrossed\x18\xaa\x01 \x01(\bR\tuncrossed\"\xde\x03\n" +
 	"\x06Origin\x12\x18\n" +
 	"\afollows\x18\x01 \x01(\bR\afollows\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x0e\n" +
@@ -3577,7 +3657,13 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\tpurged_ms\x18\v \x01(\x03R\bpurgedMs\x12\x1b\n" +
 	"\towed_from\x18\f \x01(\x04R\bowedFrom\x12!\n" +
 	"\fvoid_through\x18\x14 \x01(\x04R\vvoidThrough\x12\"\n" +
-	"\rown_purged_ms\x18\x15 \x01(\x03R\vownPurgedMs\"Z\n" +
+	"\rown_purged_ms\x18\x15 \x01(\x03R\vownPurgedMs\x12\x1d\n" +
+	"\n" +
+	"marks_from\x18\x16 \x01(\x04R\tmarksFrom\x12*\n" +
+	"\x04goal\x18\x17 \x01(\v2\x16.quorate.protocol.MarkR\x04goal\"2\n" +
+	"\x04Mark\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"Z\n" +
 	"\bAncestor\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
@@ -3703,7 +3789,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xc2\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xf0\x01\n" +
 	"\aReplace\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\fR\x02at\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1e\n" +
@@ -3713,7 +3799,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\fat_any_state\x18\x04 \x01(\bR\n" +
 	"atAnyState\x12\x1a\n" +
 	"\bverbatim\x18\x05 \x01(\bR\bverbatim\x121\n" +
-	"\acarried\x18\x06 \x03(\v2\x17.quorate.protocol.EntryR\acarried\"\x81\x01\n" +
+	"\acarried\x18\x06 \x03(\v2\x17.quorate.protocol.EntryR\acarried\x12,\n" +
+	"\x05marks\x18\a \x03(\v2\x16.quorate.protocol.MarkR\x05marks\"\x81\x01\n" +
 	"\tAllowance\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1f\n" +
@@ -3828,7 +3915,7 @@ func file_internal_protocol_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_protocol_pb_state_proto_goTypes = []any{
 	(ObjectFormat)(0),     // 0: quorate.protocol.ObjectFormat
 	(Op)(0),               // 1: quorate.protocol.Op
@@ -3844,98 +3931,101 @@ var file_internal_protocol_pb_state_proto_goTypes = []any{
 	(*Settings)(nil),      // 11: quorate.protocol.Settings
 	(*Meta)(nil),          // 12: quorate.protocol.Meta
 	(*Origin)(nil),        // 13: quorate.protocol.Origin
-	(*Ancestor)(nil),      // 14: quorate.protocol.Ancestor
-	(*EarlierOffset)(nil), // 15: quorate.protocol.EarlierOffset
-	(*State)(nil),         // 16: quorate.protocol.State
-	(*Timeline)(nil),      // 17: quorate.protocol.Timeline
-	(*Reset)(nil),         // 18: quorate.protocol.Reset
-	(*Ref)(nil),           // 19: quorate.protocol.Ref
-	(*Rewinds)(nil),       // 20: quorate.protocol.Rewinds
-	(*Skip)(nil),          // 21: quorate.protocol.Skip
-	(*Consumed)(nil),      // 22: quorate.protocol.Consumed
-	(*Tally)(nil),         // 23: quorate.protocol.Tally
-	(*Rewound)(nil),       // 24: quorate.protocol.Rewound
-	(*Update)(nil),        // 25: quorate.protocol.Update
-	(*Pack)(nil),          // 26: quorate.protocol.Pack
-	(*Rules)(nil),         // 27: quorate.protocol.Rules
-	(*Push)(nil),          // 28: quorate.protocol.Push
-	(*Staging)(nil),       // 29: quorate.protocol.Staging
-	(*Replace)(nil),       // 30: quorate.protocol.Replace
-	(*Allowance)(nil),     // 31: quorate.protocol.Allowance
-	(*Outcome)(nil),       // 32: quorate.protocol.Outcome
-	(*Voted)(nil),         // 33: quorate.protocol.Voted
-	(*Entry)(nil),         // 34: quorate.protocol.Entry
-	(*Recorded)(nil),      // 35: quorate.protocol.Recorded
-	(*Row)(nil),           // 36: quorate.protocol.Row
-	(*Snapshot)(nil),      // 37: quorate.protocol.Snapshot
-	nil,                   // 38: quorate.protocol.Snapshot.ConsumedEntry
+	(*Mark)(nil),          // 14: quorate.protocol.Mark
+	(*Ancestor)(nil),      // 15: quorate.protocol.Ancestor
+	(*EarlierOffset)(nil), // 16: quorate.protocol.EarlierOffset
+	(*State)(nil),         // 17: quorate.protocol.State
+	(*Timeline)(nil),      // 18: quorate.protocol.Timeline
+	(*Reset)(nil),         // 19: quorate.protocol.Reset
+	(*Ref)(nil),           // 20: quorate.protocol.Ref
+	(*Rewinds)(nil),       // 21: quorate.protocol.Rewinds
+	(*Skip)(nil),          // 22: quorate.protocol.Skip
+	(*Consumed)(nil),      // 23: quorate.protocol.Consumed
+	(*Tally)(nil),         // 24: quorate.protocol.Tally
+	(*Rewound)(nil),       // 25: quorate.protocol.Rewound
+	(*Update)(nil),        // 26: quorate.protocol.Update
+	(*Pack)(nil),          // 27: quorate.protocol.Pack
+	(*Rules)(nil),         // 28: quorate.protocol.Rules
+	(*Push)(nil),          // 29: quorate.protocol.Push
+	(*Staging)(nil),       // 30: quorate.protocol.Staging
+	(*Replace)(nil),       // 31: quorate.protocol.Replace
+	(*Allowance)(nil),     // 32: quorate.protocol.Allowance
+	(*Outcome)(nil),       // 33: quorate.protocol.Outcome
+	(*Voted)(nil),         // 34: quorate.protocol.Voted
+	(*Entry)(nil),         // 35: quorate.protocol.Entry
+	(*Recorded)(nil),      // 36: quorate.protocol.Recorded
+	(*Row)(nil),           // 37: quorate.protocol.Row
+	(*Snapshot)(nil),      // 38: quorate.protocol.Snapshot
+	nil,                   // 39: quorate.protocol.Snapshot.ConsumedEntry
 }
 var file_internal_protocol_pb_state_proto_depIdxs = []int32{
 	4,  // 0: quorate.protocol.Config.members:type_name -> quorate.protocol.Member
 	4,  // 1: quorate.protocol.Config.next:type_name -> quorate.protocol.Member
 	4,  // 2: quorate.protocol.Config.planned:type_name -> quorate.protocol.Member
 	6,  // 3: quorate.protocol.Config.reopening:type_name -> quorate.protocol.Reopening
-	18, // 4: quorate.protocol.Reopening.resets:type_name -> quorate.protocol.Reset
+	19, // 4: quorate.protocol.Reopening.resets:type_name -> quorate.protocol.Reset
 	9,  // 5: quorate.protocol.Settings.protections:type_name -> quorate.protocol.Protection
 	10, // 6: quorate.protocol.Settings.pre_receive:type_name -> quorate.protocol.Webhook
 	10, // 7: quorate.protocol.Settings.post_receive:type_name -> quorate.protocol.Webhook
 	11, // 8: quorate.protocol.Settings.suspended:type_name -> quorate.protocol.Settings
 	0,  // 9: quorate.protocol.Meta.format:type_name -> quorate.protocol.ObjectFormat
 	11, // 10: quorate.protocol.Meta.settings:type_name -> quorate.protocol.Settings
-	15, // 11: quorate.protocol.Meta.earlier_offsets:type_name -> quorate.protocol.EarlierOffset
+	16, // 11: quorate.protocol.Meta.earlier_offsets:type_name -> quorate.protocol.EarlierOffset
 	13, // 12: quorate.protocol.Meta.origin:type_name -> quorate.protocol.Origin
-	14, // 13: quorate.protocol.Origin.past:type_name -> quorate.protocol.Ancestor
-	12, // 14: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
-	23, // 15: quorate.protocol.State.consumed:type_name -> quorate.protocol.Tally
-	17, // 16: quorate.protocol.State.timelines:type_name -> quorate.protocol.Timeline
-	17, // 17: quorate.protocol.Reset.inherited:type_name -> quorate.protocol.Timeline
-	21, // 18: quorate.protocol.Rewinds.skips:type_name -> quorate.protocol.Skip
-	20, // 19: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
-	1,  // 20: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
-	25, // 21: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
-	26, // 22: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
-	27, // 23: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
-	12, // 24: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
-	11, // 25: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
-	32, // 26: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
-	31, // 27: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
-	20, // 28: quorate.protocol.Push.rewinds:type_name -> quorate.protocol.Rewinds
-	22, // 29: quorate.protocol.Push.consumed:type_name -> quorate.protocol.Consumed
-	18, // 30: quorate.protocol.Push.new_timeline:type_name -> quorate.protocol.Reset
-	29, // 31: quorate.protocol.Push.staging:type_name -> quorate.protocol.Staging
-	30, // 32: quorate.protocol.Push.replace:type_name -> quorate.protocol.Replace
-	34, // 33: quorate.protocol.Replace.carried:type_name -> quorate.protocol.Entry
-	2,  // 34: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
-	19, // 35: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
-	19, // 36: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
-	25, // 37: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
-	12, // 38: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
-	32, // 39: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
-	25, // 40: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
-	24, // 41: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
-	22, // 42: quorate.protocol.Outcome.consumed:type_name -> quorate.protocol.Consumed
-	28, // 43: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
-	32, // 44: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
-	3,  // 45: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
-	14, // 46: quorate.protocol.Voted.carried_from:type_name -> quorate.protocol.Ancestor
-	33, // 47: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
-	18, // 48: quorate.protocol.Entry.new_timeline:type_name -> quorate.protocol.Reset
-	7,  // 49: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
-	34, // 50: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
-	16, // 51: quorate.protocol.Row.state:type_name -> quorate.protocol.State
-	35, // 52: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
-	16, // 53: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
-	19, // 54: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
-	34, // 55: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
-	20, // 56: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
-	38, // 57: quorate.protocol.Snapshot.consumed:type_name -> quorate.protocol.Snapshot.ConsumedEntry
-	34, // 58: quorate.protocol.Snapshot.successor:type_name -> quorate.protocol.Entry
-	22, // 59: quorate.protocol.Snapshot.ConsumedEntry.value:type_name -> quorate.protocol.Consumed
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	15, // 13: quorate.protocol.Origin.past:type_name -> quorate.protocol.Ancestor
+	14, // 14: quorate.protocol.Origin.goal:type_name -> quorate.protocol.Mark
+	12, // 15: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
+	24, // 16: quorate.protocol.State.consumed:type_name -> quorate.protocol.Tally
+	18, // 17: quorate.protocol.State.timelines:type_name -> quorate.protocol.Timeline
+	18, // 18: quorate.protocol.Reset.inherited:type_name -> quorate.protocol.Timeline
+	22, // 19: quorate.protocol.Rewinds.skips:type_name -> quorate.protocol.Skip
+	21, // 20: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
+	1,  // 21: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
+	26, // 22: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
+	27, // 23: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
+	28, // 24: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
+	12, // 25: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
+	11, // 26: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
+	33, // 27: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
+	32, // 28: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
+	21, // 29: quorate.protocol.Push.rewinds:type_name -> quorate.protocol.Rewinds
+	23, // 30: quorate.protocol.Push.consumed:type_name -> quorate.protocol.Consumed
+	19, // 31: quorate.protocol.Push.new_timeline:type_name -> quorate.protocol.Reset
+	30, // 32: quorate.protocol.Push.staging:type_name -> quorate.protocol.Staging
+	31, // 33: quorate.protocol.Push.replace:type_name -> quorate.protocol.Replace
+	35, // 34: quorate.protocol.Replace.carried:type_name -> quorate.protocol.Entry
+	14, // 35: quorate.protocol.Replace.marks:type_name -> quorate.protocol.Mark
+	2,  // 36: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
+	20, // 37: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
+	20, // 38: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
+	26, // 39: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
+	12, // 40: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
+	33, // 41: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
+	26, // 42: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
+	25, // 43: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
+	23, // 44: quorate.protocol.Outcome.consumed:type_name -> quorate.protocol.Consumed
+	29, // 45: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
+	33, // 46: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
+	3,  // 47: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
+	15, // 48: quorate.protocol.Voted.carried_from:type_name -> quorate.protocol.Ancestor
+	34, // 49: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
+	19, // 50: quorate.protocol.Entry.new_timeline:type_name -> quorate.protocol.Reset
+	7,  // 51: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
+	35, // 52: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
+	17, // 53: quorate.protocol.Row.state:type_name -> quorate.protocol.State
+	36, // 54: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
+	17, // 55: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
+	20, // 56: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
+	35, // 57: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
+	21, // 58: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
+	39, // 59: quorate.protocol.Snapshot.consumed:type_name -> quorate.protocol.Snapshot.ConsumedEntry
+	35, // 60: quorate.protocol.Snapshot.successor:type_name -> quorate.protocol.Entry
+	23, // 61: quorate.protocol.Snapshot.ConsumedEntry.value:type_name -> quorate.protocol.Consumed
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_state_proto_init() }
@@ -3949,7 +4039,7 @@ func file_internal_protocol_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_state_proto_rawDesc), len(file_internal_protocol_pb_state_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

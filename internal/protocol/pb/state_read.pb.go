@@ -378,6 +378,34 @@ func (m *Origin) ReadFields(r *protoread.Reader) {
 			m.VoidThrough = r.Varint()
 		case 21:
 			m.OwnPurgedMs = int64(r.Varint())
+		case 22:
+			m.MarksFrom = r.Varint()
+		case 23:
+			if m.Goal == nil {
+				m.Goal = new(Mark)
+			}
+			outer := r.Enter()
+			m.Goal.ReadFields(r)
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Mark) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Mark) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Position = r.Varint()
+		case 2:
+			m.Id = r.Fixed64()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -926,6 +954,7 @@ func (m *Replace) UnmarshalVT(data []byte) error {
 }
 
 func (m *Replace) ReadFields(r *protoread.Reader) {
+	var blockMarks []Mark
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -941,6 +970,12 @@ func (m *Replace) ReadFields(r *protoread.Reader) {
 		case 6:
 			item := new(Entry)
 			m.Carried = append(protoread.Room(r, m.Carried), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
+		case 7:
+			item := protoread.Take(r, &blockMarks)
+			m.Marks = append(protoread.Room(r, m.Marks), item)
 			outer := r.Enter()
 			item.ReadFields(r)
 			r.Leave(outer)

@@ -307,6 +307,8 @@ func (m *Origin) CloneVT() *Origin {
 	r.OwedFrom = m.OwedFrom
 	r.VoidThrough = m.VoidThrough
 	r.OwnPurgedMs = m.OwnPurgedMs
+	r.MarksFrom = m.MarksFrom
+	r.Goal = m.Goal.CloneVT()
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -337,6 +339,24 @@ func (m *Origin) CloneVT() *Origin {
 }
 
 func (m *Origin) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Mark) CloneVT() *Mark {
+	if m == nil {
+		return (*Mark)(nil)
+	}
+	r := new(Mark)
+	r.Position = m.Position
+	r.Id = m.Id
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Mark) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -859,6 +879,13 @@ func (m *Replace) CloneVT() *Replace {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Carried = tmpContainer
+	}
+	if rhs := m.Marks; rhs != nil {
+		tmpContainer := make([]*Mark, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Marks = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1634,11 +1661,39 @@ func (this *Origin) EqualVT(that *Origin) bool {
 	if this.OwnPurgedMs != that.OwnPurgedMs {
 		return false
 	}
+	if this.MarksFrom != that.MarksFrom {
+		return false
+	}
+	if !this.Goal.EqualVT(that.Goal) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Origin) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Origin)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Mark) EqualVT(that *Mark) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Position != that.Position {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Mark) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Mark)
 	if !ok {
 		return false
 	}
@@ -2337,6 +2392,23 @@ func (this *Replace) EqualVT(that *Replace) bool {
 			}
 			if q == nil {
 				q = &Entry{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Marks) != len(that.Marks) {
+		return false
+	}
+	for i, vx := range this.Marks {
+		vy := that.Marks[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Mark{}
+			}
+			if q == nil {
+				q = &Mark{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -3602,6 +3674,25 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Goal != nil {
+		size, err := m.Goal.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.MarksFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarksFrom))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.OwnPurgedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnPurgedMs))
 		i--
@@ -3693,6 +3784,50 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		} else {
 			dAtA[i] = 0
 		}
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Mark) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Mark) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Id != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Id))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.Position != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Position))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -5040,6 +5175,18 @@ func (m *Replace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Marks) > 0 {
+		for iNdEx := len(m.Marks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Marks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if len(m.Carried) > 0 {
 		for iNdEx := len(m.Carried) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Carried[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6150,6 +6297,29 @@ func (m *Origin) SizeVT() (n int) {
 	if m.OwnPurgedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwnPurgedMs))
 	}
+	if m.MarksFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MarksFrom))
+	}
+	if m.Goal != nil {
+		l = m.Goal.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Mark) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Position != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Position))
+	}
+	if m.Id != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6701,6 +6871,12 @@ func (m *Replace) SizeVT() (n int) {
 	}
 	if len(m.Carried) > 0 {
 		for _, e := range m.Carried {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Marks) > 0 {
+		for _, e := range m.Marks {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}

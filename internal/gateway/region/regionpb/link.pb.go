@@ -517,7 +517,9 @@ type Changes struct {
 	// The primary has another entry at the copy's position, as after its disks were put back.
 	Disowned bool `protobuf:"varint,14,opt,name=disowned,proto3" json:"disowned,omitempty"`
 	// Its history has the copy's very entry.
-	Found         bool `protobuf:"varint,15,opt,name=found,proto3" json:"found,omitempty"`
+	Found bool `protobuf:"varint,15,opt,name=found,proto3" json:"found,omitempty"`
+	// The states that the copy passes over, or the last of them.
+	Marks         []*pb.Mark `protobuf:"bytes,16,rep,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,6 +657,13 @@ func (x *Changes) GetFound() bool {
 		return x.Found
 	}
 	return false
+}
+
+func (x *Changes) GetMarks() []*pb.Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
 }
 
 // Entries is a page of such entries, and asks for the next.
@@ -1318,7 +1327,7 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x0eChangesRequest\x12+\n" +
 	"\x04have\x18\x01 \x01(\v2\x17.quorate.region.SummaryR\x04have\x12\x12\n" +
 	"\x04peek\x18\x02 \x01(\bR\x04peek\x12.\n" +
-	"\x04past\x18\x03 \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\"\xd9\x04\n" +
+	"\x04past\x18\x03 \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\"\x87\x05\n" +
 	"\aChanges\x121\n" +
 	"\asummary\x18\x01 \x01(\v2\x17.quorate.region.SummaryR\asummary\x12\x16\n" +
 	"\x06rights\x18\x02 \x01(\x06R\x06rights\x12-\n" +
@@ -1335,7 +1344,8 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\breplaced\x18\f \x03(\v2\x18.quorate.protocol.UpdateR\breplaced\x121\n" +
 	"\acarried\x18\r \x01(\v2\x17.quorate.region.EntriesR\acarried\x12\x1a\n" +
 	"\bdisowned\x18\x0e \x01(\bR\bdisowned\x12\x14\n" +
-	"\x05found\x18\x0f \x01(\bR\x05found\"\xe3\x01\n" +
+	"\x05found\x18\x0f \x01(\bR\x05found\x12,\n" +
+	"\x05marks\x18\x10 \x03(\v2\x16.quorate.protocol.MarkR\x05marks\"\xe3\x01\n" +
 	"\aEntries\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -1425,7 +1435,8 @@ var file_internal_gateway_region_regionpb_link_proto_goTypes = []any{
 	(*pb.Consumed)(nil),    // 20: quorate.protocol.Consumed
 	(*pb.Ref)(nil),         // 21: quorate.protocol.Ref
 	(*pb.Rewinds)(nil),     // 22: quorate.protocol.Rewinds
-	(*pb.Entry)(nil),       // 23: quorate.protocol.Entry
+	(*pb.Mark)(nil),        // 23: quorate.protocol.Mark
+	(*pb.Entry)(nil),       // 24: quorate.protocol.Entry
 }
 var file_internal_gateway_region_regionpb_link_proto_depIdxs = []int32{
 	3,  // 0: quorate.region.Rights.rows:type_name -> quorate.region.Row
@@ -1441,18 +1452,19 @@ var file_internal_gateway_region_regionpb_link_proto_depIdxs = []int32{
 	6,  // 10: quorate.region.Changes.earlier:type_name -> quorate.region.Changes
 	19, // 11: quorate.region.Changes.replaced:type_name -> quorate.protocol.Update
 	7,  // 12: quorate.region.Changes.carried:type_name -> quorate.region.Entries
-	17, // 13: quorate.region.Entries.past:type_name -> quorate.protocol.Ancestor
-	23, // 14: quorate.region.Entries.entries:type_name -> quorate.protocol.Entry
-	4,  // 15: quorate.region.Entries.summary:type_name -> quorate.region.Summary
-	20, // 16: quorate.region.Rows.rows:type_name -> quorate.protocol.Consumed
-	11, // 17: quorate.region.FeedRequest.scope:type_name -> quorate.region.Scope
-	11, // 18: quorate.region.ListRequest.scope:type_name -> quorate.region.Scope
-	4,  // 19: quorate.region.ListPage.repos:type_name -> quorate.region.Summary
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	23, // 13: quorate.region.Changes.marks:type_name -> quorate.protocol.Mark
+	17, // 14: quorate.region.Entries.past:type_name -> quorate.protocol.Ancestor
+	24, // 15: quorate.region.Entries.entries:type_name -> quorate.protocol.Entry
+	4,  // 16: quorate.region.Entries.summary:type_name -> quorate.region.Summary
+	20, // 17: quorate.region.Rows.rows:type_name -> quorate.protocol.Consumed
+	11, // 18: quorate.region.FeedRequest.scope:type_name -> quorate.region.Scope
+	11, // 19: quorate.region.ListRequest.scope:type_name -> quorate.region.Scope
+	4,  // 20: quorate.region.ListPage.repos:type_name -> quorate.region.Summary
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_region_regionpb_link_proto_init() }

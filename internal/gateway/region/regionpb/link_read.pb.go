@@ -190,6 +190,7 @@ func (m *Changes) ReadFields(r *protoread.Reader) {
 	var blockRows []pb.Consumed
 	var blockRefs []pb.Ref
 	var blockReplaced []pb.Update
+	var blockMarks []pb.Mark
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -261,6 +262,12 @@ func (m *Changes) ReadFields(r *protoread.Reader) {
 			m.Disowned = r.Varint() != 0
 		case 15:
 			m.Found = r.Varint() != 0
+		case 16:
+			item := protoread.Take(r, &blockMarks)
+			m.Marks = append(protoread.Room(r, m.Marks), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
