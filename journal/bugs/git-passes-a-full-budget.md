@@ -11,6 +11,6 @@ A refusal also starts a collection, as the heap's measure may be from before an 
 
 **Not taken.** To reserve the quarter would take it from every node's caches.
 
-**Cost.** A node whose live heap is over about three quarters of its budget runs no Git. No such node was tried on real processes.
+**Cost.** A node whose live heap is over about three quarters of its budget runs no Git. [One long history](long-history-crowds-out-git.md) could bring that about.
 
 **Tests.** `TestChildrenGetNoRoomBesideAHeapThatFillsTheBudget`, `TestAGitThatOthersCrowdOutIsToldBusy`.

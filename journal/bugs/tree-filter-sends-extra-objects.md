@@ -13,3 +13,6 @@ State: fixed.
 **Cost.** None.
 
 **Test.** `TestAWantedTreeComesWithWhatGitSendsOfIt`.
+
+With the fix, 216 of Git's first 220 seeds pass at 15 steps, and all 60 of go-git's. In the other four it is Git 2.39's server that fails, where the cluster succeeds, and `git fsck` passes on the client and on a mirror.
+In 140 and 211 it refuses a push with `shallow update not allowed`. In 179 and 203 it leaves out a wanted object under `tree:0`.
