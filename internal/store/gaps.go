@@ -64,9 +64,11 @@ func (s *Store) MendGapsWith(extend func(repo string) error, ask func(repo strin
 		return failure
 	}
 	s.serve(historyTask, workers, func(name string) error {
+		s.noteIfShort(name)
 		err := extend(name)
 		if err == nil {
 			err = s.confirmHistory(name)
+			s.keeper.short.Delete(name) // The others have no more to give.
 		}
 		return errors.Join(err, mend(name))
 	})

@@ -103,6 +103,7 @@ func (c *change) setKeysFrom(snapshot *pb.Snapshot, first uint64) error {
 		own = nil
 	}
 	c.putKeysFrom(&db.StoredKeysFrom{Position: max(own.GetPosition(), snapshot.KeysFrom, 1), Unconfirmed: snapshot.KeysFrom == 0})
+	c.s.keeper.short.Store(c.r.name, nil)
 	return err
 }
 
@@ -118,6 +119,28 @@ func (c *change) wasOnlyTrimmed(snapshot *pb.Snapshot) bool {
 func (c *change) putKeysFrom(from *db.StoredKeysFrom) {
 	from.TimeMs = c.s.date().UnixMilli()
 	c.batch.Put(c.r.keys.Part(db.KeysFromPart), from)
+}
+
+// ShortHistories implements repair.Disk.
+func (s *Store) ShortHistories() (repos []string) {
+	for repo := range s.keeper.short.Range {
+		repos = append(repos, repo.(string))
+	}
+	return repos
+}
+
+// noteIfShort leaves errors to the task that calls it, which meets them too.
+func (s *Store) noteIfShort(repo string) {
+	var from *db.StoredKeysFrom
+	if v, err := s.Read(repo); err == nil {
+		from, _ = v.shortOf()
+		v.Close()
+	}
+	if from == nil {
+		s.keeper.short.Delete(repo)
+	} else {
+		s.keeper.short.Store(repo, nil)
+	}
 }
 
 // confirmHistory follows once every other replica has given what it has. Nothing more can be learnt of an earlier release's history.

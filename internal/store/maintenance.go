@@ -58,6 +58,8 @@ type keeper struct {
 	retention maintenance.Retention
 	// lastVisit is how long the scrub's last visit took, without its pauses.
 	lastVisit time.Duration
+	// short has the names that ShortHistories returns.
+	short sync.Map
 
 	mu      sync.Mutex
 	retired []retiredPack

@@ -43,6 +43,8 @@ type Disk interface {
 	List(group uint32) ([]*pb.Summary, error)
 	// Overruled returns the copies of pushes that the other members went on without. It does not block.
 	Overruled() []*pb.AsideCopy
+	// ShortHistories returns the repositories that abstain on keyed writes until peers have sent their earlier entries. It does not block.
+	ShortHistories() []string
 	// Watermark names the disk. It does not block.
 	Watermark() *pb.Watermark
 }

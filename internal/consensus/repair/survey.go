@@ -155,6 +155,9 @@ func (f *Finder) conclude(s *survey, stale []string, durable bool) {
 			}
 		}
 	}
+	stale = append(stale, f.Disk.ShortHistories()...) // Such a replica cannot stand in for another either.
+	slices.Sort(stale)
+	stale = slices.Compact(stale)
 	awaited, waiting := f.Awaited()
 	overruled := f.Disk.Overruled()
 	surveyed := &pb.Surveyed{

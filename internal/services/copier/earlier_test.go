@@ -114,12 +114,17 @@ func TestAReplicaThatSkippedEntriesOnAFullDiskTakesKeysOnceItHasRoom(t *testing.
 	require.NoError(t, c.B.Store.Install(nodetest.Repo, snapshot))
 	_, err = keyedAt(t, c.B, "first")
 	require.ErrorIs(t, err, replica.ErrShortHistory)
+	require.Equal(t, []string{nodetest.Repo}, c.B.Store.ShortHistories())
+
+	c.restart(c.B, 1<<60)
+	MendGaps(c.B.Client, c.B.Store, func(string) []string { return []string{"a"} })
+	require.Eventually(t, func() bool { return len(c.B.Store.ShortHistories()) == 1 }, time.Minute, 10*time.Millisecond)
 
 	c.restart(c.B, 1)
 	MendGaps(c.B.Client, c.B.Store, func(string) []string { return []string{"a"} })
 	require.Eventually(t, func() bool {
 		_, err := keyedAt(t, c.B, "unused")
-		return err == nil
+		return err == nil && len(c.B.Store.ShortHistories()) == 0
 	}, time.Minute, 10*time.Millisecond)
 	first, err := keyedAt(t, c.B, "first")
 	require.NoError(t, err)

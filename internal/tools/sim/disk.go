@@ -87,6 +87,8 @@ func (s *stored) prune(o *objects) bool {
 // and fails the run if the replica does not keep its side.
 type disk struct {
 	*machine
+	// shortHistories is set only by scenarios.
+	shortHistories []string
 	// images holds the contents after each write. Reads see the last, and those up to synced survive a crash.
 	images []*image
 	synced int

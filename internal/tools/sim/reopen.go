@@ -202,6 +202,8 @@ func (r *repo) checkKept(node string, s *stored, next *pb.Recorded) {
 
 func (*disk) Overruled() []*pb.AsideCopy { return nil }
 
+func (d *disk) ShortHistories() []string { return d.shortHistories }
+
 func (d *disk) KeepOverruled(name string) error {
 	return d.writeRepo("keep overruled", name, true, func(_ *repo, s *stored) error {
 		s.aside = append(slices.Clip(s.aside), string(s.row.State.Id))

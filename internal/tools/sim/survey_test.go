@@ -37,6 +37,17 @@ func TestASurveyNamesABrokenLinkUntilItIsMended(t *testing.T) {
 	s.finish()
 }
 
+func TestASurveyCountsAShortHistoryAsStale(t *testing.T) {
+	s := newScene(t)
+	s.create(s.a)
+	s.a.disk.shortHistories = []string{"short"}
+	answer := s.survey(s.a, &pb.Survey{})()
+	require.Equal(t, 1, answer.Stale)
+	require.Equal(t, []string{"short"}, answer.Names)
+	s.a.disk.shortHistories = nil
+	s.finish()
+}
+
 func TestASurveyComparesOnlyThePairsWhoseDigestsDiffer(t *testing.T) {
 	s := newScene(t)
 	s.create(s.a)
