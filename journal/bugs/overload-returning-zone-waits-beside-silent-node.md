@@ -1,6 +1,6 @@
 # A returning zone stayed away from groups that needed it
 
-State: fixed, as far as one machine can show.
+State: fixed for a peer that is silent when the zone returns, as far as one machine can show. Open for one that falls silent during the wait.
 
 **Found by** [the fleet's runs](../fleet-under-change.md). A zone's return failed 881 pushes, all in groups whose second member was on a starved machine.
 
@@ -19,8 +19,22 @@ The kernel does that for a paused or starved process too. So a group with one so
 
 The last was starved before any fault, and its clients could not even connect to the gateways. It says nothing about the fix. The fleet of 1,092 has not been run again.
 
-**What is left.** A second member that is slow but hangs up in time does not end the wait. A start costs processor time, so a fleet with none to spare still fails pushes then.
+Later runs, at level 10 on 8 cores of a busy machine, also paused ten nodes of another zone for 8 s. In a fleet of 60 nobody waits, so one build was changed to make 18 of the 20 returning nodes do so.
+
+| Nodes | Build | Pause after the start | Failed pushes in each return |
+|---|---|---|---|
+| 60 | Changed | None | 0 |
+| 60 | Changed | 1.5 s | 44 and 61 |
+| 60 | Plain | 1.5 s | 45, 30 and 26 |
+| 60 | Plain | 5.5 s | 0 |
+| 120 | Plain | None | 1 and 0, with a median of over 2 s before the return |
+
+So such a pause fails pushes even with no turns. In the run whose logs were read, the nodes took 3 to 4 s to start, and then 3 to 4 s to [do without the silent peers](../../docs/protocol.md#a-restart).
+A fleet of 180 failed pushes before each of four returns, and so showed nothing.
+
+**What is left.** A node that waits looks at its peers every 2.5 s, and takes another second to find one silent. That is longer than a read waits. Looking more often would load the peers that the wait is to spare.
+A second member that is slow but hangs up in time does not end the wait. A start costs processor time, so a fleet with none to spare still fails pushes then.
 
 **Cost.** Beside a silent machine, most of a returning zone may start at once, which loads the other zones for some seconds.
 
-**Test.** `TestANodeIsNeededOnceAnyOfItsGroupsLacksAMajorityThatListens`.
+**Test.** `TestANodeIsNeededOnceAnyOfItsGroupsLacksAMajorityThatListens`. `TestANodeEndsItsWaitInTimeWhenAPeerFallsSilentMeanwhile` is expected to fail.

@@ -44,6 +44,8 @@ The machine's disk was shared with other tests, and may have stalled. Tests with
 - A queue was remembered for five seconds of wall time, while deadlines leave out a gateway's own pauses. Test of both: `TestAQueueThatEndsBeforeACallIsLateIsRemembered`.
 - A read that waits eight seconds for a recorded entry forgot a queue of its first three, and said that the majority which had answered it was not answering. Test: `TestAReadThatWaitsForARecordedEntryEndsWithItsTrueCause`.
 
+**It no longer shows.** At level 10, on a machine whose load reached 90, no push was told `no quorum` in 48 such overloads with a pause or in 44 without one.
+
 **What is left.** An overloaded cluster that loses a node tells more pushes `busy`. A second node that [gets no core](overload-changes-coordinators.md) for long enough counts as down.
 A process that wakes takes its own pause for a round trip, and so for some seconds is slow to call a peer down, though not to call it overdue.
 

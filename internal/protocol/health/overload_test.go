@@ -1,12 +1,14 @@
 package health
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/protocol"
+	"quorate/internal/tools/knownissue"
 )
 
 func TestANodeIsNotOverdueWithinTheLongBacklogThatItHasJustReported(t *testing.T) {
@@ -51,6 +53,28 @@ func TestAnOverloadExcusesASilenceThatBeganBeforeItShowed(t *testing.T) {
 	m.Observe(backlog, "b", time.Millisecond, Report{Backlog: backlog})
 	require.Equal(t, protocol.Steady, m.Health(backlog, "a"))
 	require.Equal(t, protocol.Overdue, m.Health(2*backlog, "a"))
+}
+
+// A backlog of under a window excuses nothing at once, since a brief pause makes one too, and failover would then be slow.
+func TestANodeIsNotOverdueWithinTheFirstShortBacklogOfAnOverload(t *testing.T) {
+	const backlog = window * 9 / 10
+	m := New(Defaults())
+	var now time.Duration
+	for ; now < maxAge; now += window {
+		m.Observe(now, "a", time.Millisecond, Report{})
+		m.Observe(now, "b", time.Millisecond, Report{})
+	}
+	m.Observe(now, "b", time.Millisecond, Report{Backlog: backlog})
+	v := m.Observe(now, "a", time.Millisecond, Report{Backlog: backlog})
+	s := Silence{countedAt: now}
+	for end := now + backlog/2; now < end; now += Tick {
+		m.SetLiveness(now, "a", s.Count(now, &v))
+	}
+	var broken error
+	if m.Health(now, "a") == protocol.Overdue {
+		broken = errors.New("a node that waits for a core is overdue, so its groups move")
+	}
+	knownissue.Expect(t, "overload-changes-coordinators", "is overdue", broken)
 }
 
 func TestANodeIsNotSlowBesideOthersThatQueueAsLong(t *testing.T) {
