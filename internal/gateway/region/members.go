@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"strings"
 
 	"quorate/internal/api/types"
+	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/protocol"
 )
 
@@ -110,6 +112,31 @@ func (r *Region) Remove(ctx context.Context, name string) error {
 		return errCutOff
 	}
 	return r.editMember(ctx, name, func(m *types.Member) { m.Removed = true })
+}
+
+// memberIn returns the region that a shared row describes, if it is of that table.
+func memberIn(row *regionpb.Row) (m types.Member, ok bool) {
+	ok = strings.HasPrefix(row.Key, memberTable+"/") && json.Unmarshal(row.Value, &m) == nil
+	return m, ok
+}
+
+// undoesRemoval reports whether a primary's row is from before a removal that never crossed to it.
+func (s *standing) undoesRemoval(row *regionpb.Row) bool {
+	m, ok := memberIn(row)
+	return ok && !m.Removed && s.members[m.Name].Removed && m.Name != s.Primary
+}
+
+// takeRemovals repeats those that a follower knows of.
+func (r *Region) takeRemovals(ctx context.Context, rows []*regionpb.Row) error {
+	s := r.standing.Load()
+	for _, row := range rows {
+		if m, ok := memberIn(row); ok && m.Removed && !s.members[m.Name].Removed && s.leads() && m.Name != s.Self {
+			if err := r.Remove(ctx, m.Name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Readdress changes the URLs at which the others reach a region and, unless that is empty, the authority that vouches for them.

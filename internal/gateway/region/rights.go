@@ -20,7 +20,8 @@ import (
 )
 
 // sharedTables are the same in every region. They are copied in this order, so that no certificate works for a moment although it was revoked.
-// Rows are merged by union, so a revocation that never crossed reaches the next primary too. Where two values differ, the primary's wins.
+// Rows are merged by union, so a revocation that never crossed reaches the next primary too. Where two values differ, the primary's wins,
+// unless the other removes a region.
 var sharedTables = []string{"revoked", "keys", "ssh", signing.TableName, "webhooks", memberTable}
 
 // buckets is how many parts of the rows are compared, so that a change moves few of them.
@@ -129,6 +130,9 @@ func (r *rights) storeBorrowed(ctx context.Context) error {
 // answerRights is the primary's side of an exchange.
 func (r *Region) answerRights(ctx context.Context, theirs *regionpb.Rights) (*regionpb.Rights, error) {
 	err := r.rights().eachChanged(theirs.Rows, func(t *sharedTable, values map[string]json.RawMessage) error { return t.Copy(ctx, values) })
+	if err == nil {
+		err = r.takeRemovals(ctx, theirs.Rows)
+	}
 	ours := r.rights().present()
 	return &regionpb.Rights{Rows: ours.differing(theirs.Sums), Sums: ours.sums[:]}, err
 }
@@ -159,7 +163,7 @@ func (r *Region) exchangeRights(ctx context.Context) error {
 		return err
 	}
 	borrow := func(t *sharedTable, values map[string]json.RawMessage) error { return t.Borrow(before, values) }
-	if err := r.rights().eachChanged(theirs.Rows, borrow); err != nil {
+	if err := r.rights().eachChanged(slices.DeleteFunc(theirs.Rows, s.undoesRemoval), borrow); err != nil {
 		return err
 	}
 	ours, sum := r.rights().present(), uint64(0)
