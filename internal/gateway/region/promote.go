@@ -113,6 +113,10 @@ func (r *Region) checkCanLead(ctx context.Context) error {
 	if err := r.checkGroups("its"); err != nil {
 		return err
 	}
+	g := r.Survey(ctx) // Nodes that answer may still be empty, full, or waiting for a peer.
+	if refusing := g.Closed + g.Unavailable + g.Unwritable; refusing > 0 {
+		return conflict("%d of its %d groups take no writes: see `quorate status`", refusing, g.Total)
+	}
 	return r.change(ctx, func(*record) error { return nil })
 }
 

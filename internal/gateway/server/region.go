@@ -1,10 +1,13 @@
 package server
 
 import (
+	"context"
 	"math"
 	"net/http"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/handlers"
 	"quorate/internal/gateway/offloop"
 	"quorate/internal/gateway/region"
 	"quorate/internal/gateway/request"
@@ -12,11 +15,12 @@ import (
 )
 
 // join gives a region the gateway's parts, and puts it in front of Git's services.
-func (g *parts) join(r *region.Region, cluster router.Cluster, hooks *feed.ClusterHooks, catalog region.Catalog) {
+func (g *parts) join(r *region.Region, cluster router.Cluster, hooks *feed.ClusterHooks, rest *handlers.Server) {
 	r.Parts = region.Parts{
 		Access: g.Access, Cluster: cluster, Transfers: g.Transfers, Lister: g.Reads, Pushes: g.pushes, Memory: g.memory,
-		Feed: hooks.Feed, Hooks: hooks, Catalog: catalog,
+		Feed: hooks.Feed, Hooks: hooks, Catalog: rest,
 		Outage: func() (uint32, uint32) { return g.outage(math.MaxUint32) },
+		Survey: func(ctx context.Context) types.Groups { return rest.Admin().Status(ctx).Groups },
 	}
 	g.Access.IsRegion, g.Access.Refresh = r.Vouches, r.Refresh
 	g.Transfers.Repos.AwaitCopy, g.Transfers.Repos.PrepareRead = r.AwaitCopy, r.PrepareRead
