@@ -1,15 +1,21 @@
-# A switch hides from a follower that its primary was put back
+# A switch hid from a follower that its primary was put back
 
-State: open.
+State: fixed.
 
 **Found by** reading the proofs that spare an unsent fork, and then shown with three regions, also on b598997d. Only one follower had a push. All of the primary was put back to a snapshot, took other pushes, and yielded to the second follower.
-The first was away throughout. On its return it overwrote the push and made no fork. Without the switch it makes one.
+The first was away throughout. On its return it overwrote the push and made no fork.
+A push was lost likewise, with no switch, if the primary created the same name again. So was one that a former primary took after it was put back to before its switch.
 
-**Cause.** Such a primary uses the positions of a timeline again. It can disown a copy by the id of its own entry. Its successor has the ids only of the states that it copied, so the follower goes by timeline and position.
+**Cause.** Such a primary uses the positions of a timeline again, and a position counted as proof wherever no id was compared.
 
-**Tried.** A follower now compares ids if the successor went on from its very position. That does not help once the successor has gone further.
-Searching the successor's copies would find only the positions at which it happened to stop, and a fork for all the others would follow most planned switches under load.
+**Fix.** Each copy records a mark, the position and id, of the states that it passes over. Any later primary looks a follower's state up by those.
+Where it has no mark, a position counts only if the primary has the value of each of the follower's references, or has purged that very generation.
+No rule reads the marks and earlier releases keep them, so they wait for no level.
 
-**Left to try.** Copies could carry the id of every entry that they pass over. That is a new format.
+**Wrong guess.** Comparing ids only where the successor had stopped.
 
-**Tests.** `TestAPushThatASnapshotLacksIsKeptAfterASwitch` expects the failure.
+**Cost.** About 20 bytes at a follower for each of the primary's entries. A copy that is compared whole has the primary read about 4,096 more entries at most.
+Marks are missing past `history`, further back than that comparison, and where an earlier release made or served the copy. A follower that lags there makes a needless fork if its values were erased or the name was created again.
+There too, a lost push that brought no new object, such as a deletion, makes no fork.
+
+**Tests.** `TestSwitchesHideNoPushThatASnapshotLacks`, `TestAFormerPrimaryThatIsPutBackKeepsWhatItThenTakes`, `TestAPushThatASnapshotLacksIsKeptAfterASwitch`.

@@ -3,6 +3,7 @@ package region
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
+	"quorate/internal/tools/knownissue"
 )
 
 func applied(s *pb.State, push *pb.Push) *pb.State {
@@ -199,6 +201,18 @@ func TestACarriedKeyCountsOnlyWhileTheHistoryHasItsWrite(t *testing.T) {
 	require.False(t, counts(3), "it has come ahead of its references")
 	c.voidThrough = 3
 	require.False(t, counts(2), "the primary has another write there")
+}
+
+func TestAKeyOutlastsManySwitches(t *testing.T) {
+	state, regions := pushed(created(nil, 2), "keyed"), []string{"west", "east"}
+	var broken error
+	for term := uint64(2); term < 20 && broken == nil; term++ {
+		state = adoptedIn(copyAt(regions[term%2], regions[1-term%2], state, term-1), term)
+		if !protocol.IsInHistory(state, &pb.Voted{CarriedFrom: &pb.Ancestor{Position: 2}}, 1) {
+			broken = fmt.Errorf("the key ends at switch %d", term-1)
+		}
+	}
+	knownissue.Expect(t, "unsent-keys-end-after-16-resets", "at switch 16", broken)
 }
 
 // entries is a policy.History.
