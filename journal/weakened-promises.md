@@ -20,8 +20,8 @@ A promise that still holds goes back into the manual. One that does not is a bug
 | A writer can confirm a guess at a hidden file | [Three fixes failed or were undone](bugs/fork-confirms-a-guess.md). It follows from storing an object once | `TestOnlyAForksWriterCanConfirmAGuess…` | A limit |
 | Removed keys return with a restore | [No fix is possible](bugs/restore-brings-back-removed-key.md) for a removal after the last backup | `TestANewClusterIsWarnedOfLaterRemovals…` | A limit |
 | A library's push that applied is told `no quorum` | [Fixed](bugs/refused-copy-from-library.md) for Git and JGit. Another client's copy cannot be told from a first send | `TestALibrarysCopyOfAPushThatApplied…` | A limit |
-| The word of `nodes trust` holds for one wait only | **Not settled** | | Three limits in guarantees.md |
-| New limits with no earlier text | A position that may name two pushes is [no longer taken as a cursor](bugs/handover-repeats-a-position.md). **[The stalled seeds are open](bugs/trusted-disks-wait-for-an-emptied-one.md).** For members that fail together, see the contradiction on waits below. **The other three are not settled**: swapped folders, removing half of the nodes, and a lost state folder | | Limits and known issues |
+| The word of `nodes trust` holds for one wait only | Holds, unless control and the gateways are put back with the disk. Then it [cannot](notes-of-absence.md#what-cannot-be-had), and **[that no copy is kept is open](bugs/push-after-a-word-is-not-kept-aside.md)** | `TestAWordForADiskDoesNotEndItsNextWait`, `TestAPushIsKeptAsideIf…` | Back in operations.md, with that limit |
+| New limits with no earlier text | A position that may name two pushes is [no longer taken as a cursor](bugs/handover-repeats-a-position.md). **[The stalled seeds are open](bugs/trusted-disks-wait-for-an-emptied-one.md).** For members that fail together, see the contradiction on waits below. **[A lost state folder is open](bugs/lost-state-folder-forgets-an-absence.md).** After half of the nodes are removed, a revocation cannot hold on their side: a gateway there sees only an outage of control, in which it must serve. In one run with three drained nodes of six, it took the token until the others answered. Without the drain the removal was refused. **Swapped folders are not settled** | `TestALostStateFolder…` | Limits and known issues |
 | Only a push on another connection may be a second send | It cannot hold, as [JGit's copy has no mark](bugs/refused-copy-from-library.md) | `TestAWebhookThatDeclinesALibrarysCopy…` | Unchanged |
 | A fork's backup has its whole history, and each bundle lists every reference | [Users gained](backups-in-buckets.md): a family is saved once, and a followed push takes 105 bytes of references in place of 1.2 MB. A fork is still restored without its parent | `TestABackupInAFolder/forks` | Says that too, and to copy a family's folders together |
 | `repo restore` obeys the quota | It never held: by reading, `29f95cc` has the same exemption. Users gain, as a full quota cannot stop an admin from undoing a push | `TestRestoreToAPointInTime/over-quota` | Says that no quota stops it |
@@ -37,7 +37,7 @@ A promise that still holds goes back into the manual. One that does not is a bug
 | A node rests only with nothing new to say, and not while a group moves | It does not rest while one of its own groups moves. Otherwise users gained: reports of pushes [loaded control](fleet-cost.md), and unpaced moves [failed pushes](giving-way.md) | `TestNoNodeRestsWhileOneOfItsGroupsMoves`, `TestANodeRestsOnlyWhileItHasNoNews` | The part that holds is back in placement.md |
 | A new cluster is placed by itself | [Users gained](bugs/all-volumes-late-with-read-only-settings.md): late volumes could found a second, empty cluster | `TestOnlyControlFoundMakesAMap`, `TestVolumesThatAreAllLateFoundNoNewCluster` | Has the step `control found`, and why |
 | A new feature's limit: fence the old primary by hand | [It cannot be avoided](promises-of-regions-and-feeds.md) while that reaches no other region | `TestAPrimaryThatWasPausedAcrossAPromotion…` | Says when |
-| A doubling refuses some requests | A bug, fixed for [pushes and reads](bugs/core-k18-doubling-refuses-requests.md), and for [listings](bugs/record5-doubling-refuses-listings-and-inspections.md). **Not settled** for a clone or a large push that is under way: a split with no restart [was not built](doubling-groups.md) | `TestRequestsWaitOutADoubling`, `TestListingsAndTheFeedWaitOutADoubling` | Says that requests wait, and that those two may fail |
+| A doubling refuses some requests | A bug, fixed for [pushes and reads](bugs/core-k18-doubling-refuses-requests.md), and for [listings](bugs/record5-doubling-refuses-listings-and-inspections.md). Also for [a clone or a large push that is under way](bugs/doubling-fails-transfers.md) | `TestRequestsWaitOutADoubling`, `TestListingsAndTheFeedWaitOutADoubling`, `TestACloneAndALargePushUnderWay…` | Says that requests wait, but for a clone that does not fit the spool |
 | Import, backup and restore survive a failover | Holds, for the loss of the coordinator and of a gateway's address together | `TestTransfersSurviveAFailover` | Back in backup.md |
 | An import from a URL downloads only what is new | Holds | `TestImport/takes_only_what_is_new`, `takes_only_what_was_rewritten` | Back in backup.md |
 | Two runs with no lock cannot harm each other's work | Holds. It was not tried on NFS | `TestAnOvertakenClaimOfAFolderRemovesNothing` | Back in backup.md |

@@ -1,0 +1,89 @@
+package disks_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/tools/knownissue"
+	"quorate/test/faults/trial"
+)
+
+func TestAWordForADiskDoesNotEndItsNextWait(t *testing.T) {
+	c := trial.New(t)
+	c.AwaitHealth()
+	c.Pause(trial.Nodes...)
+	c.Kill(trial.Nodes...)
+	restart(c, "node1", "node3")
+	awaitProblem(c, "restarted nodes that wait for node2")
+	awaitLog(c, "node1", "msg=serving")
+	awaitLog(c, "node3", "msg=serving")
+	c.Quorate("nodes", "trust", "--waiting", "--accept-loss")
+	c.Up()
+	c.AwaitHealth()
+
+	e := endangerIn(c, func(c *trial.Trial) { forgetIn(c, trial.Gateways...) })
+	e.refusesRival()
+	e.requireKept()
+}
+
+// Whatever has heard of the word or of the push is then down or put back, so the others hold the same bytes as after a power cut.
+func TestAPushIsKeptAsideIfControlGoesBackToBeforeTheWordWithTheDisk(t *testing.T) {
+	c := trial.New(t)
+	work := c.NewRepo("repo")
+	base := work.Commit("A").String()
+	work.Git("push", "origin", "main")
+	c.AwaitHealth()
+	c.Kill("node3")
+	c.AwaitAbsence("node3", "node1", "node2")
+	c.Kill("node2", "control1")
+	putNodeBack, putControlBack := snapshotMachine(c, "node1"), snapshotFolders(c, "control1", "state/control1")
+	c.Kill(trial.Gateways...)
+	putGatewaysBack := snapshotFolders(c, "state/gateway1", "state/gateway2")
+	restart(c, "control1", "node3", "gateway1", "gateway2")
+	awaitProblem(c, "wait for node2")
+	c.Quorate("nodes", "trust", "node1", "node3", "--accept-loss")
+	work.Commit("B")
+	c.AwaitAbsence("node2", "node1", "node3") // So the push comes after every waiver.
+	eventuallyPush(t, work)
+
+	c.Kill("node1", "node3", "control1", "gateway1", "gateway2")
+	putNodeBack()
+	putControlBack()
+	putGatewaysBack()
+	restart(c, "control1", "node1", "node2", "gateway1", "gateway2")
+	work.Git("reset", "--hard", base)
+	work.Commit("rival")
+	eventuallyPush(t, work)
+	restart(c, "node3")
+	c.AwaitReplica("repo", "node3", "current")
+	c.Converge("repo")
+	log, err := os.ReadFile(c.Process("node3").Log)
+	require.NoError(t, err)
+	if !bytes.Contains(log, []byte("kept pushes that may have been acknowledged")) {
+		err = errors.New("node3 kept no copy")
+	}
+	knownissue.Expect(t, "push-after-a-word-is-not-kept-aside", "kept no copy", err)
+}
+
+func TestALostStateFolderMakesNobodyWaitForADeadMember(t *testing.T) {
+	c := trial.New(t)
+	work := c.NewRepo("repo")
+	c.AwaitHealth()
+	c.Kill("node3")
+	c.AwaitAbsence("node3", "node1", "node2")
+	c.Kill("node1", "node2")
+	require.NoError(t, os.RemoveAll(filepath.Join(c.Dir, "state", "node2")))
+	restart(c, "node1", "node2")
+	awaitProblem(c, "restarted nodes that wait for node3")
+	work.Commit("A")
+	_, err := work.Try(nil, "push", "origin", "main")
+	knownissue.Expect(t, "lost-state-folder-forgets-an-absence", "no quorum", err)
+
+	restart(c, "node3")
+	eventuallyPush(t, work)
+}
