@@ -9,6 +9,9 @@ import (
 	"quorate/internal/protocol/pb"
 )
 
+// maxRewindsBytes bounds the rewinds that one push changes. Its outcome has each whole, and must fit one message with the push.
+const maxRewindsBytes = 128 << 20
+
 func rewindID(id git.ID) uint64 { return binary.BigEndian.Uint64(id.Bytes()) }
 
 // Rewind returns, for each of a push's moves, its branch's rewinds with what it takes off, or nil if that is nothing.
@@ -17,7 +20,7 @@ func Rewind(repo graph.Repo, push *pb.Push, moves []protocol.Move) ([]*pb.Rewind
 	if err != nil {
 		return nil, err
 	}
-	all := make([]*pb.Rewinds, len(moves))
+	all, size := make([]*pb.Rewinds, len(moves)), 0
 	for i, loss := range losses {
 		if loss == nil {
 			continue
@@ -36,6 +39,9 @@ func Rewind(repo graph.Repo, push *pb.Push, moves []protocol.Move) ([]*pb.Rewind
 		}
 		all[i] = protocol.AddRewinds(moves[i].Rewinds, more, push)
 		keepSkips(all[i], moves[i].Rewinds, loss, git.IDOf(moves[i].New), push)
+		if size += all[i].SizeVT(); size > maxRewindsBytes && push.Rules.GetVersion() >= protocol.LineageLevel {
+			return nil, git.Invalid("the record of what has been forced off these branches is over %d MiB: push fewer of them at once", maxRewindsBytes>>20)
+		}
 	}
 	return all, nil
 }

@@ -3,6 +3,7 @@ package land_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,7 @@ import (
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/tools/knownissue"
+	"quorate/internal/transport"
 )
 
 const (
@@ -238,4 +240,27 @@ func TestARewriteOfManyBranchesReadsTheirHistoryAFewTimes(t *testing.T) {
 	for i, rewinds := range all {
 		require.Equal(t, i%2 == 1, rewinds == nil, "only a fast-forward takes nothing off")
 	}
+}
+
+func TestAForcedPushIsRefusedIfItsRewindsWouldNotFitAMessage(t *testing.T) {
+	t.Parallel()
+	b, base := diverged(t)
+	full := new(pb.Rewinds)
+	for i := range uint64(protocol.MaxRewound) {
+		full.Commits, full.Dates = append(full.Commits, i), append(full.Dates, landingTime-1)
+	}
+	move := protocol.Move{Update: &pb.Update{Old: b.tip.Bytes(), New: base.Bytes()}, Rewinds: full, Past: 3, Future: 3}
+	force := func(branches int) (size int, _ error) {
+		push := &pb.Push{TimeMs: landingTime * 1000, Rules: b.rules()}
+		all, err := land.Rewind(graph.Repo{Source: b.store}, push, slices.Repeat([]protocol.Move{move}, branches))
+		for _, rewinds := range all {
+			size += rewinds.SizeVT()
+		}
+		return size, err
+	}
+	size, err := force(5100)
+	require.NoError(t, err)
+	require.Greater(t, 4*size, transport.MaxMessageBytes)
+	size, err = force(4 * 5100)
+	require.ErrorContains(t, err, "push fewer", "its outcome has %d bytes", size)
 }
