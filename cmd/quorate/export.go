@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,10 +16,12 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
+	"quorate/internal/gateway/region"
 	"quorate/internal/node"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/store"
+	"quorate/internal/tools/client"
 	"quorate/internal/tools/provision"
 )
 
@@ -30,6 +33,7 @@ const jumpGap = 1_000_000
 
 var (
 	errBehind       = errors.New("this replica is behind")
+	errFollower     = errors.New("a follower may lack its primary's pushes, and no primary has confirmed it")
 	errOtherHistory = errors.New("the repository may have been restored, reopened or made anew since, so each of the cluster and this copy may hold pushes that the other lacks")
 )
 
@@ -81,7 +85,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	case unconfirmed != nil:
 		majority, err := c.compareFolders(exported, config)
 		if doubts = append(doubts, err); majority && !errors.Is(unconfirmed, errOtherHistory) {
-			unconfirmed = nil
+			unconfirmed = c.checkNoFollower(exported.State)
 		}
 	}
 	failure := errors.Join(doubts...)
@@ -118,6 +122,18 @@ func (c *exportCommand) confirm(ctx context.Context, own *pb.State, config *pb.C
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
+	if err := c.compareReplicas(ctx, cluster, own, config); err != nil {
+		return err
+	}
+	// A follower shows its replicas even while it is cut off. It answers a read, or refuses one as blocked, only once it has caught up.
+	_, err = cluster.ListRefs(ctx, c.Name, types.ListRefsParams{Limit: 1})
+	if err != nil && client.Status(err) != http.StatusForbidden {
+		return fmt.Errorf("the cluster serves no current read: %w", err)
+	}
+	return c.compareReplicas(ctx, cluster, own, config)
+}
+
+func (c *exportCommand) compareReplicas(ctx context.Context, cluster *client.Client, own *pb.State, config *pb.Config) error {
 	repo, err := cluster.Show(ctx, c.Name)
 	if err != nil {
 		return err
@@ -173,6 +189,18 @@ func (c *exportCommand) compareFolders(exported store.Exported, config *pb.Confi
 		agree[disk] = true
 	}
 	return !outdated && protocol.HasMajority(config, func(m *pb.Member) bool { return agree[m.Disk] }), nil
+}
+
+// checkNoFollower fails if any of the folders is a follower's, as all of them may then be behind. No other region has an unsent fork.
+func (c *exportCommand) checkNoFollower(own *pb.State) error {
+	_, unsent := protocol.CutUnsent(c.Name)
+	_, others := clusterOf(c.Data)
+	for _, data := range append(others, c.Data) {
+		if view, err := node.LastView(data); err == nil && !unsent && region.IsAtFollower(view, own) {
+			return errFollower
+		}
+	}
+	return nil
 }
 
 // clusterOf returns the folder of the cluster for which up made a data folder, and its other nodes' data folders, or nothing.

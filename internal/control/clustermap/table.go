@@ -151,7 +151,12 @@ func (t *Table[T]) Put(ctx context.Context, key string, value T) error {
 
 // Update stores what change makes of the present value. It may call change again, if another write came first.
 func (t *Table[T]) Update(ctx context.Context, key string, change func(value T, found bool) (T, error)) error {
-	return t.write(ctx, func(view *View) ([]*Row, []etcd.Cmp, error) {
+	return t.UpdateIf(ctx, nil, key, change)
+}
+
+// UpdateIf is Update under a condition, which may be nil.
+func (t *Table[T]) UpdateIf(ctx context.Context, condition Condition, key string, change func(value T, found bool) (T, error)) error {
+	return t.write(ctx, condition.guard(func(view *View) ([]*Row, []etcd.Cmp, error) {
 		old, value := view.Row(t.prefix+key), *new(T)
 		found := json.Unmarshal(old.GetValue(), &value) == nil
 		value, err := change(value, found)
@@ -160,8 +165,26 @@ func (t *Table[T]) Update(ctx context.Context, key string, change func(value T, 
 			row.Value, err = encodeValue(key, value)
 		}
 		return []*Row{row}, nil, err
-	})
+	}))
 }
+
+// guard adds a condition, which may be nil, to a write.
+func (c Condition) guard(propose func(*View) ([]*Row, []etcd.Cmp, error)) func(*View) ([]*Row, []etcd.Cmp, error) {
+	if c == nil {
+		return propose
+	}
+	return func(view *View) ([]*Row, []etcd.Cmp, error) {
+		holds, err := c(view)
+		if err != nil {
+			return nil, nil, err
+		}
+		rows, conditions, err := propose(view)
+		return rows, append(conditions, holds), err
+	}
+}
+
+// TableRow returns one row of a Table, or nil.
+func (v *View) TableRow(table, key string) *Row { return v.Row(valueRows + table + "/" + key) }
 
 // Copy stores those of another cluster's values whose keys are new. It does not wait for the other gateways.
 func (t *Table[T]) Copy(ctx context.Context, values map[string]T) error {
@@ -174,18 +197,7 @@ func (t *Table[T]) Copy(ctx context.Context, values map[string]T) error {
 // write is store behind the client's fence, and returns once the rows are in force at every gateway.
 func (t *Table[T]) write(ctx context.Context, propose func(*View) ([]*Row, []etcd.Cmp, error)) error {
 	write := func(condition Condition) error {
-		err := t.store(ctx, func(view *View) ([]*Row, []etcd.Cmp, error) {
-			if condition == nil {
-				return propose(view)
-			}
-			holds, err := condition(view)
-			if err != nil {
-				return nil, nil, err
-			}
-			rows, conditions, err := propose(view)
-			return rows, append(conditions, holds), err
-		})
-		if err != nil {
+		if err := t.store(ctx, condition.guard(propose)); err != nil {
 			return err
 		}
 		return t.client.announce(ctx)

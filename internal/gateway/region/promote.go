@@ -164,8 +164,14 @@ func (r *Region) takeOver(ctx context.Context, s *standing, next uint64) error {
 
 // yield is the primary's side of that. It may be repeated.
 func (r *Region) yield(ctx context.Context, to string, term uint64, begins bool) (*regionpb.Yield, error) {
-	if !mayLead(r.standing.Load().members[to]) {
-		return nil, conflict("%s cannot be the primary", to)
+	checkSuccessor := func(m types.Member) error {
+		if !mayLead(m) {
+			return conflict("%s cannot be the primary", to)
+		}
+		return nil
+	}
+	if err := checkSuccessor(r.standing.Load().members[to]); err != nil {
+		return nil, err
 	}
 	if s := r.standing.Load(); begins && s.leads() {
 		if _, err := r.reachRegion(ctx, to, ""); err != nil {
@@ -179,7 +185,7 @@ func (r *Region) yield(ctx context.Context, to string, term uint64, begins bool)
 		return nil, err
 	}
 	yielded := new(regionpb.Yield)
-	err := r.change(ctx, func(own *record) error {
+	err := r.changeIf(ctx, r.members.While(to, checkSuccessor), func(own *record) error { // It may have been removed meanwhile.
 		if begins && own.Primary == own.Self && own.Term == term {
 			slog.Warn("this region yields to another, which it then follows", "primary", to)
 			*own = own.under(to, nextTerm(term))

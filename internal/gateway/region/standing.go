@@ -2,6 +2,7 @@ package region
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,7 +13,10 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/base/admission"
 	"quorate/internal/base/wake"
+	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway"
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
 )
 
 const (
@@ -47,6 +51,8 @@ type record struct {
 	Promoted uint64 `json:"promoted,omitempty"`
 	// Forced is the last term that it ended without that term's primary.
 	Forced uint64 `json:"forced,omitempty"`
+	// Backlog is the last term whose primary handed it calls that the cluster's webhook may be owed. Earlier releases drop it.
+	Backlog uint64 `json:"backlog,omitempty"`
 	// Yielded is the term that this region gave up to Primary, which may still copy from it under that term.
 	Yielded uint64 `json:"yielded,omitempty"`
 	// Phase and Next, the term that it is to begin, are set while this region takes over.
@@ -61,7 +67,16 @@ type record struct {
 // under returns the record for a new term, whose primary may be the region itself.
 func (own record) under(primary string, term uint64) record {
 	fencing := primary != own.Self && (own.Fencing || own.Primary == own.Self)
-	return record{Self: own.Self, Secret: own.Secret, Term: term, Primary: primary, Promoted: own.Promoted, Forced: own.Forced, Fencing: fencing}
+	return record{Self: own.Self, Secret: own.Secret, Term: term, Primary: primary, Promoted: own.Promoted, Forced: own.Forced, Backlog: own.Backlog, Fencing: fencing}
+}
+
+// IsAtFollower reports whether a stopped node, which has a view and a state, was a follower's. One that has seen no switch may have stored no record.
+func IsAtFollower(saved *clustermap.View, state *pb.State) bool {
+	var own record
+	if json.Unmarshal(saved.TableRow(recordTable, recordRow).GetValue(), &own) != nil {
+		return protocol.Follows(state)
+	}
+	return own.Primary != own.Self
 }
 
 // claim is the word that another region has begun a term.
@@ -187,7 +202,11 @@ func (r *Region) start(what string, work func(context.Context) error) {
 
 // change edits the record, and returns once the result is in force at every gateway.
 func (r *Region) change(ctx context.Context, edit func(*record) error) error {
-	return r.records.Update(ctx, recordRow, func(own record, stored bool) (record, error) {
+	return r.changeIf(ctx, nil, edit)
+}
+
+func (r *Region) changeIf(ctx context.Context, condition clustermap.Condition, edit func(*record) error) error {
+	return r.records.UpdateIf(ctx, condition, recordRow, func(own record, stored bool) (record, error) {
 		if s := r.standing.Load(); !stored && s != nil {
 			own = s.record
 		}

@@ -16,6 +16,7 @@ import (
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
+	"quorate/internal/services/feed"
 	"quorate/internal/services/inspect"
 )
 
@@ -102,12 +103,24 @@ func (r *Region) openForced(ctx context.Context, term uint64) error {
 func (r *Region) openWith(ctx context.Context, term uint64, backlog string) error {
 	s := r.standing.Load()
 	if neverStopped := r.callsWebhook(s) && backlog == ""; !neverStopped && s.Phase != opening {
-		stillFollows := func() error { return r.change(ctx, during(term, func(*record) {})) }
-		if err := r.Hooks.TakeOver(ctx, backlog, stillFollows); err != nil && !r.standing.Load().leads() {
+		stillFollows := func() error {
+			return r.change(ctx, during(term, func(own *record) {
+				if feed.HasCalls(backlog) {
+					own.Backlog = term
+				}
+			}))
+		}
+		if err := r.Hooks.TakeOver(ctx, term, backlog, stillFollows); err != nil && !r.standing.Load().leads() {
 			return err
 		}
 	}
 	return r.open(ctx, term)
+}
+
+// BacklogTerm is feed.ClusterHooks.BacklogTerm.
+func (r *Region) BacklogTerm() uint64 {
+	own, _ := r.records.Get(recordRow)
+	return own.Backlog
 }
 
 // adoptOwing has one gateway adopt the repositories whose webhooks are owed calls, once after each promotion. Nodes make no calls for a copy.

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -42,8 +43,12 @@ func (h Hooks) MayBeOwed() bool { return h.PostReceive != nil || h.Paused }
 type ClusterHooks struct {
 	table hooksTable
 	job   relayJob
+	// takenOver is never run. Its checkpoint is the last term whose backlog went into job's, so control loses the two together.
+	takenOver relayJob
 	// Feed must be set before Change or Run is called.
 	Feed *Reader
+	// BacklogTerm returns the last term that left this region a backlog, or zero. It must outlast control's data.
+	BacklogTerm func() uint64
 }
 
 // hooksTable is a clustermap.Table. If control loses a row, the other processes give it back.
@@ -62,7 +67,10 @@ type relayJob interface {
 
 // NewClusterHooks returns the webhooks that control holds.
 func NewClusterHooks(control *clustermap.Client) *ClusterHooks {
-	return &ClusterHooks{table: clustermap.NewTable[Hooks](control, "webhooks"), job: control.Job("post-receive")}
+	return &ClusterHooks{
+		table: clustermap.NewTable[Hooks](control, "webhooks"), job: control.Job("post-receive"), takenOver: control.Job("post-receive-term"),
+		BacklogTerm: func() uint64 { return 0 },
+	}
 }
 
 // Get never blocks.
@@ -128,6 +136,9 @@ func (c *ClusterHooks) resetWhileOff(ctx context.Context, off Hooks, change func
 // Backlog returns all that the post-receive webhook has yet to take, for another region to take over. Writes must have stopped.
 // A busy cluster's checkpoint is always many repositories behind, so it is given a few seconds to catch up.
 func (c *ClusterHooks) Backlog(ctx context.Context) (string, error) {
+	if _, err := c.dropIfPutBack(ctx); err != nil {
+		return "", err
+	}
 	for began := time.Now(); ; {
 		text, err := c.job.Checkpoint(ctx)
 		if err != nil || !c.Get().MayBeOwed() {
@@ -146,12 +157,15 @@ func (c *ClusterHooks) Backlog(ctx context.Context) (string, error) {
 // IsOwed reports whether there is any such backlog.
 func (c *ClusterHooks) IsOwed(ctx context.Context) (bool, error) {
 	backlog, err := c.Backlog(ctx)
-	return len(parseCheckpoint(backlog).lags) > 0, err
+	return HasCalls(backlog), err
 }
 
-// TakeOver has the post-receive webhook hear of a backlog, which may be empty, and of what follows.
+// HasCalls reports whether a backlog has anything for the webhook.
+func HasCalls(backlog string) bool { return len(parseCheckpoint(backlog).lags) > 0 }
+
+// TakeOver has the post-receive webhook hear of a term's backlog, which may be empty, and of what follows.
 // Idle must fail if this region may have taken a write since it became a follower, as the webhook would miss that.
-func (c *ClusterHooks) TakeOver(ctx context.Context, backlog string, idle func() error) error {
+func (c *ClusterHooks) TakeOver(ctx context.Context, term uint64, backlog string, idle func() error) error {
 	hooks := c.Get()
 	if !hooks.MayBeOwed() {
 		return nil
@@ -164,13 +178,36 @@ func (c *ClusterHooks) TakeOver(ctx context.Context, backlog string, idle func()
 	if err := cmp.Or(err, idle()); err != nil {
 		return err
 	}
-	return c.job.Reset(ctx, func(string) (string, error) { return text, nil })
+	return c.startFrom(ctx, text, term)
+}
+
+// startFrom stores a checkpoint that includes a term's backlog.
+func (c *ClusterHooks) startFrom(ctx context.Context, text string, term uint64) error {
+	if err := c.job.Reset(ctx, func(string) (string, error) { return text, nil }); err != nil {
+		return err
+	}
+	return c.takenOver.Reset(ctx, func(string) (string, error) { return strconv.FormatUint(term, 10), nil })
+}
+
+// dropIfPutBack takes a checkpoint from before the last backlog for lost. The feed after its cursor does not have those calls.
+func (c *ClusterHooks) dropIfPutBack(ctx context.Context) (dropped bool, _ error) {
+	term := c.BacklogTerm()
+	if term == 0 {
+		return false, nil
+	}
+	text, err := c.takenOver.Checkpoint(ctx)
+	if stored, _ := strconv.ParseUint(text, 10, 64); err != nil || stored >= term { // It is empty at first.
+		return false, err
+	}
+	return true, c.startFrom(ctx, "", term)
 }
 
 // Run takes its turn at calling the post-receive webhook, until ctx ends.
 func (c *ClusterHooks) Run(ctx context.Context, self string, cluster router.Cluster, client *webhook.Client, list Lister) {
 	hook := func() *pb.Webhook { return c.Get().PostReceive }
 	c.job.Run(ctx, self, func() bool { return hook() != nil }, func(ctx context.Context, checkpoint *atomic.Pointer[string]) {
-		relayFeed(ctx, c.Feed, cluster, client, hook, list, checkpoint)
+		if dropped, err := c.dropIfPutBack(ctx); !dropped && err == nil { // Otherwise the job is taken again.
+			relayFeed(ctx, c.Feed, cluster, client, hook, list, checkpoint)
+		}
 	})
 }

@@ -25,9 +25,13 @@ type stubJob struct {
 	c *stubControl
 }
 
+type unreadJob struct{ relayJob }
+
+func (unreadJob) Reset(context.Context, func(string) (string, error)) error { return nil }
+
 func newStubControl(t *testing.T) *stubControl {
 	c := &stubControl{receiver: newReceiver(t)}
-	c.hooks = &ClusterHooks{table: c, job: stubJob{c: c}, Feed: c.reader()}
+	c.hooks = &ClusterHooks{table: c, job: stubJob{c: c}, takenOver: unreadJob{}, Feed: c.reader(), BacklogTerm: func() uint64 { return 0 }}
 	c.lose()
 	return c
 }
@@ -82,7 +86,7 @@ func (c *stubControl) handOver() {
 	backlog, err := c.hooks.Backlog(c.Context())
 	require.NoError(c, err)
 	c.lose()
-	require.NoError(c, c.hooks.TakeOver(c.Context(), backlog, func() error { return nil }))
+	require.NoError(c, c.hooks.TakeOver(c.Context(), 1, backlog, func() error { return nil }))
 }
 
 // oweSinceACopy leaves a call owed, and returns what puts control back to an earlier time at which the webhook was off.
@@ -152,7 +156,7 @@ func TestTheClustersWebhookSkipsOnlyWhatIsCertainlyNotOwed(t *testing.T) {
 		}},
 		"off while every repository is behind": {map[string]string{"early": "1;", "owed": "1;2;"}, func(c *stubControl) steps {
 			return steps{c.owe, func() {
-				require.NoError(c, c.hooks.TakeOver(c.Context(), `now {"*":{"since_ms":1}}`, func() error { return nil }))
+				require.NoError(c, c.hooks.TakeOver(c.Context(), 1, `now {"*":{"since_ms":1}}`, func() error { return nil }))
 			}, c.owe, c.off, c.on}
 		}},
 		"lost after the event has left history": {map[string]string{"early": "1;", "owed": "lost through 1;"}, func(c *stubControl) steps {
