@@ -105,6 +105,32 @@ func TestLogsAreGits(t *testing.T) {
 	})
 }
 
+func TestFirstParentLogsOfAMergeWithAnExcludedParentAreGits(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, git.SHA1)
+	f.Commit("base", "a", "1")
+	f.Git("checkout", "-qb", "side")
+	f.Commit("add", "f", "1")
+	f.Commit("later", "b", "1")
+	f.Git("checkout", "-qb", "topic", "main")
+	f.Git("merge", "-q", "--no-ff", "-m", "merge", "side~")
+	f.Git("checkout", "-q", "main")
+	f.Commit("later", "a", "2")
+	f.refresh()
+	for _, not := range f.lines("rev-parse", "main", "main~", "side", "side~") {
+		for _, paths := range [][]string{nil, {"f"}, {"a"}} {
+			q := logQuestion(9, strings.Join(paths, ""), "topic", not)
+			q.GetLog().FirstParent = true
+			got := []string{}
+			for _, commit := range f.ask(q).Objects {
+				got = append(got, hexOf(commit.Id))
+			}
+			args := append([]string{"rev-list", "--first-parent", "topic", "^" + not, "--"}, paths...)
+			require.Equal(t, f.lines(args...), got, "%q", args)
+		}
+	}
+}
+
 func setOf(items []string) map[string]bool {
 	set := map[string]bool{}
 	for _, item := range items {

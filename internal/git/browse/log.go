@@ -120,12 +120,20 @@ func (w *logWalk) next() (c graph.Commit, shown bool, err error) {
 	if w.inRange(c) {
 		w.wanted--
 	}
-	if w.firstParent {
-		w.parents = w.parents[:min(1, len(w.parents))]
+	ignored := false
+	if w.firstParent && len(w.parents) > 1 {
+		// Git ignores a change against an irrelevant parent if another is relevant. It counts the second before it stops at the first.
+		ignored = !w.relevant(w.parents[0]) && w.relevant(w.parents[1]) && len(w.path.names) > 0
+		w.parents = w.parents[:1]
 	}
 	shown, err = w.simplify(c)
 	w.push(w.parents...)
-	return c, shown && w.inRange(c), err
+	return c, shown && !ignored && w.inRange(c), err
+}
+
+// relevant is Git's relevant_commit.
+func (w *logWalk) relevant(c graph.Commit) bool {
+	return !w.below.Has(c) || slices.Contains(w.bottoms, c)
 }
 
 // simplify reports whether a commit changes the path. If one parent explains it, that alone is kept.
@@ -143,7 +151,7 @@ func (w *logWalk) simplify(c graph.Commit) (changes bool, err error) {
 		if err != nil {
 			return false, err
 		}
-		if same && (!w.below.Has(parent) || slices.Contains(w.bottoms, parent)) {
+		if same && w.relevant(parent) {
 			w.parents = w.parents[i : i+1]
 			return false, nil
 		}
