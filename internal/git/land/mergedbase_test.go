@@ -58,3 +58,30 @@ func TestAfterAPullFromFarBehindNoCommitOfTheBranchIsReplayed(t *testing.T) {
 	b.land(b.commit(merged, files{"mine": "1\n"}))
 	require.Equal(t, before, b.header(b.tip).FirstParent())
 }
+
+// Only a replica that has run a landing which was then forced off has its paths cached.
+func TestARevertBelowAPullStaysWhateverIsCached(t *testing.T) {
+	t.Parallel()
+	for name, forcedOff := range map[string]bool{"nothing above the merge": false, "a landing was forced off": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b, _ := diverged(t)
+			old := b.tip
+			base := b.push(b.bury(old, 2*land.MaxCommits, onTime))
+			b.push(b.revert(b.commit(base, files{"flag": "on\n"})))
+			b.pull(b.commit(old, nil), nil)
+			if merge := b.tip; forcedOff {
+				kept := b.push(b.commit(merge, files{"kept": "1\n"}))
+				b.land(b.commit(merge, files{"flag": "secret\n"}))
+				b.push(kept)
+			}
+			want := b.files(b.tip)
+			want["mine"] = "1\n"
+
+			picked := b.commit(base, files{"flag": "on\n"})
+			outcome := b.land(b.commit(picked, files{"mine": "1\n"}))
+			require.Equal(t, want, b.files(b.tip))
+			require.Contains(t, outcome.Reason, "skipped "+picked.String())
+		})
+	}
+}

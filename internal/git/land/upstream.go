@@ -56,7 +56,7 @@ func (u *upstream) lookFor(commits []commit) ([]pushed, error) {
 	if err := u.needAll(); err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(all, func(p pushed) bool { return u.line.MayHave(u.fork, p.Paths) || u.line.MayHave(u.fork, p.Origin) }) {
+	if !slices.ContainsFunc(all, u.mayHave) {
 		return all, nil
 	}
 	var wanted [1 << 12]bool
@@ -74,6 +74,11 @@ func (u *upstream) lookFor(commits []commit) ([]pushed, error) {
 		}
 	}
 	return all, nil
+}
+
+// mayHave reports false only if no commit of allGained can be a copy of p. The line knows only those after the fork.
+func (u *upstream) mayHave(p pushed) bool {
+	return len(u.upToFork) > 0 || u.line.MayHave(u.fork, p.Paths) || u.line.MayHave(u.fork, p.Origin)
 }
 
 // summaryOf returns the summary that a copy of one of the push's commits has, if a landing made it.
