@@ -2,7 +2,14 @@ package graph
 
 // Replicas vote on these losses too, so a change to them needs a new protocol.RulesVersion.
 
-import "quorate/internal/git"
+import (
+	"cmp"
+
+	"quorate/internal/git"
+)
+
+// maxLaggingMoves is how many lagging moves one attempt looks for. Each takes maxUnindexedReads to find.
+const maxLaggingMoves = 64
 
 // top is the newest commits of a deleted branch, as a walk by date meets them.
 type top struct {
@@ -25,6 +32,34 @@ func readTop(source git.Source, m Move, now int64) (t top, err error) {
 	return t, err
 }
 
+// readDeleted adds the histories of some moves to o, and returns their tops.
+// It goes on past a move that has to wait, so that one wait serves the others too.
+func (r Repo) readDeleted(o *outline, moves []Move, which []int) (tops []top, err error) {
+	tops = make([]top, len(which))
+	var waits []error
+	for k, i := range which {
+		var wait error
+		lagging := func() error {
+			if r.Lagging != nil {
+				wait = r.Lagging(i)
+			}
+			return wait
+		}
+		if tops[k], err = readTop(r.Source, moves[i], o.now); err != nil {
+			return nil, err
+		}
+		if err := o.extend(append([]git.ID{moves[i].From}, tops[k].below...), lagging); wait != nil {
+			waits = append(waits, wait)
+		} else if err != nil {
+			return nil, err
+		}
+		if len(waits) == maxLaggingMoves {
+			break
+		}
+	}
+	return tops, cmp.Or(waits...)
+}
+
 // lossesOfDeletes sets the losses of some moves that are deletes. Each names its top, covers the other dates
 // up to now by the greatest of them, and accounts for the commits from the future as a forced push does.
 //
@@ -34,19 +69,9 @@ func (r Repo) lossesOfDeletes(moves []Move, which []int, now int64, losses []*Lo
 	defer o.free()
 	defer order.Reset()
 	defer ceilings.Reset()
-	tops := make([]top, len(which))
-	for k, i := range which {
-		var lagging func() error
-		if r.Lagging != nil {
-			lagging = func() error { return r.Lagging(i) }
-		}
-		var err error
-		if tops[k], err = readTop(r.Source, moves[i], now); err != nil {
-			return err
-		}
-		if err := o.extend(append([]git.ID{moves[i].From}, tops[k].below...), lagging); err != nil {
-			return err
-		}
+	tops, err := r.readDeleted(o, moves, which)
+	if err != nil {
+		return err
 	}
 	if err := o.childrenFirst(&order); err != nil {
 		return err

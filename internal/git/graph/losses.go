@@ -57,7 +57,7 @@ type Repo struct {
 	Scratch pack.Scratch
 	// Ceiling returns a commit's stored ceiling, or nil. It may be nil itself.
 	Ceiling func(git.ID) (*Ceiling, error)
-	// Lagging, unless nil, is told of a move that has to read much for want of ceilings. Its error ends the work.
+	// Lagging, unless nil, is told of a move that has to read much for want of ceilings. Its error ends the work on that move, and is the result.
 	Lagging func(move int) error
 }
 

@@ -103,6 +103,36 @@ func TestADeleteWaitsForCeilingsAndThenReadsLittle(t *testing.T) {
 	require.Subset(t, losses[0].Listed, early)
 }
 
+func TestDeletesOfLongBranchesWaitForTheirCeilingsTogether(t *testing.T) {
+	t.Parallel()
+	source := watchedCommits{all: map[git.ID]git.Object{}, onRead: func(git.ID) {}}
+	var moves []graph.Move
+	var long, lagging []int
+	for i, commits := range []int{4000, 10, 4000, 4000, 10} {
+		tip := source.commit(i)
+		for date := range commits {
+			tip = source.commit(date, tip)
+		}
+		if moves = append(moves, graph.Move{From: tip, Past: 32, Future: 32}); commits > 10 {
+			long = append(long, i)
+		}
+	}
+	stored := ceilings{}
+	repo := graph.Repo{Source: source, Ceiling: stored.get, Lagging: func(move int) error {
+		lagging = append(lagging, move)
+		return git.ErrUnindexed
+	}}
+	_, err := repo.Losses(moves, present, protocol.RulesVersion)
+	require.ErrorIs(t, err, git.ErrUnindexed)
+	require.Equal(t, long, lagging)
+
+	for _, i := range lagging {
+		require.NoError(t, repo.MakeCeilings(moves[i].From, present, stored.put))
+	}
+	_, err = repo.Losses(moves, present, protocol.RulesVersion)
+	require.NoError(t, err)
+}
+
 func TestTablesInFilesGiveTheSameLosses(t *testing.T) {
 	source, all := tangle(rand.New(rand.NewPCG(1, 0)), 60_000, 500)
 	tip, taken, full := all[len(all)-1], uint64(0), error(nil)
