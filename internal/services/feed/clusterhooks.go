@@ -163,7 +163,8 @@ func (c *ClusterHooks) IsOwed(ctx context.Context) (bool, error) {
 // HasCalls reports whether a backlog has anything for the webhook.
 func HasCalls(backlog string) bool { return len(parseCheckpoint(backlog).lags) > 0 }
 
-// TakeOver has the post-receive webhook hear of a term's backlog, which may be empty, and of what follows.
+// TakeOver has the post-receive webhook hear of a term's backlog, and of what follows.
+// A backlog of "" is unknown. The resets that follow stand for it, so even a webhook that is off may skip nothing from now on.
 // Idle must fail if this region may have taken a write since it became a follower, as the webhook would miss that.
 func (c *ClusterHooks) TakeOver(ctx context.Context, term uint64, backlog string, idle func() error) error {
 	hooks := c.Get()
@@ -172,7 +173,7 @@ func (c *ClusterHooks) TakeOver(ctx context.Context, term uint64, backlog string
 	}
 	from := checkpoint{lags: parseCheckpoint(backlog).lags, off: true, pause: hooks.Pause}
 	text, err := from.format()
-	if hooks.PostReceive != nil {
+	if hooks.PostReceive != nil || backlog == "" {
 		text, err = from.opened(ctx, c.Feed, Hooks{Pause: from.pause}) // In a follower it is as good as off.
 	}
 	if err := cmp.Or(err, idle()); err != nil {

@@ -89,6 +89,13 @@ func (c *stubControl) handOver() {
 	require.NoError(c, c.hooks.TakeOver(c.Context(), 1, backlog, func() error { return nil }))
 }
 
+// force is a forced switch. Its push stands for the reset that tells of the calls which were waiting at the lost primary.
+func (c *stubControl) force() {
+	c.lose()
+	require.NoError(c, c.hooks.TakeOver(c.Context(), 1, "", func() error { return nil }))
+	c.push("owed")
+}
+
 // oweSinceACopy leaves a call owed, and returns what puts control back to an earlier time at which the webhook was off.
 func (c *stubControl) oweSinceACopy() (putBack func()) {
 	c.on()
@@ -134,6 +141,10 @@ func TestTheClustersWebhookSkipsOnlyWhatIsCertainlyNotOwed(t *testing.T) {
 		"off across a switch": {owed, func(c *stubControl) steps {
 			unheard := func() { c.push("while off") }
 			return steps{c.owe, c.off, unheard, c.off, c.handOver, unheard, c.on}
+		}},
+		"off across a forced switch": {owed, func(c *stubControl) steps { return steps{c.on, c.off, c.force, c.on} }},
+		"off across a forced switch and a planned one": {owed, func(c *stubControl) steps {
+			return steps{c.on, c.off, c.force, c.handOver, c.on}
 		}},
 		"lost while on":            {all, func(c *stubControl) steps { return steps{c.owe, c.lose} }},
 		"lost while off":           {all, func(c *stubControl) steps { return steps{c.owe, c.off, c.lose, c.on} }},
