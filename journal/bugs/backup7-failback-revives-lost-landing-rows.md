@@ -1,13 +1,14 @@
-# After a failback, landing went by landings that a forced switch had lost
+# After a failback, landing goes by landings that a forced switch has lost
 
-State: fixed.
+State: open.
 
 **Found by** the independent test of backups and regions. A lost landing that was sent again was refused as forced off, or acknowledged without its commit.
 
-**Cause.** A copy only added rows. The row of a commit that was left out names a tip that did cross, so it still stood.
+**Cause.** A copy only adds rows. The row of a commit that was left out names a tip that did cross, so it still stands.
 
-**Fix.** From level 11, a copy whose tally differs from the primary's drops its rows and takes the primary's. One that kept such rows from before does so at the repository's next copy.
+**Tried.** A copy dropped its rows and then took the primary's. That [could leave it blocked](regions8-dropped-rows-block-repository.md), and was reverted.
 
-**Cost.** The copy is unfinished until all rows have crossed again, so a forced promotion meanwhile leaves it blocked. A region that failed back before level 11 keeps the rows.
+**Left to try.** Fetch all of the primary's rows first, and swap them in with the entry that moves the references. A trial of that passed the tests of both bugs.
+It changes how replicas vote, so it needs a level. One entry holds only about 65,000 rows, so a larger repository must keep the rows that both have.
 
-**Tests.** `TestAFormerPrimaryForgetsTheLandingsThatNeverCrossed`.
+**Tests.** `TestAFormerPrimaryForgetsTheLandingsThatNeverCrossed` expects the failure.

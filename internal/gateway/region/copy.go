@@ -2,6 +2,7 @@ package region
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,7 +99,7 @@ func (r *Region) copyOnce(ctx context.Context, repo string) (err error) {
 	if c.marksFrom = c.local.GetPosition() + 1; c.isFound() {
 		c.marksFrom = marksFrom(c.local)
 	}
-	for _, step := range []func() error{c.seekProof, c.keepUnsent, c.purge, c.create, c.copyRows, c.copyEarlier, c.copyState, c.mendRows} {
+	for _, step := range []func() error{c.seekProof, c.keepUnsent, c.purge, c.create, c.copyRows, c.copyEarlier, c.copyState} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -115,10 +116,8 @@ func (c *copying) askChanges(since *pb.State, answer *regionpb.Changes) error {
 // commit makes a verbatim write, if the repository is still as this attempt knows it.
 func (c *copying) commit(push *pb.Push, pack io.Reader) error {
 	push.Pusher = pusher
-	push.Replace = &pb.Replace{
-		At: protocol.ContentsID(c.local), Digest: digestAfter(c.local.GetDigest(), push.Updates), Verbatim: true,
-		Carried: c.carried, Marks: c.takeMarks(push.Meta), DropsRows: push.Replace.GetDropsRows(),
-	}
+	push.Replace = &pb.Replace{At: protocol.ContentsID(c.local), Digest: digestAfter(c.local.GetDigest(), push.Updates), Verbatim: true, Carried: c.carried}
+	push.Replace.Marks = c.takeMarks(push.Meta)
 	answer := c.Pushes.Copy(c.ctx, c.repo, c.local.GetPosition(), push, pack, c.Memory)
 	if err := errorIn(answer); err != nil {
 		return err
@@ -197,6 +196,29 @@ func (c *copying) create() error {
 		}
 	}
 	return c.commit(&pb.Push{Op: pb.Op_OP_CREATE, Meta: c.unfinished()}, nil)
+}
+
+// copyRows brings what landing remembers, unless a delta has it. A row may come early, as it counts only once its branch reaches its result.
+func (c *copying) copyRows() error {
+	goal := c.source.State.Consumed
+	if c.source.Delta || goal == nil {
+		return nil
+	}
+	// Most often the copy has the first of the rows, in their order.
+	for _, from := range slices.Compact([]uint64{c.local.Consumed.GetCount(), 0}) {
+		for from < goal.Count && !goal.EqualVT(c.local.Consumed) {
+			page := new(regionpb.Rows)
+			if err := c.ask(c.ctx, c.standing, "rows", c.repo, &regionpb.Rows{Repo: c.repo, From: from}, page); err != nil || len(page.Rows) == 0 {
+				return cmp.Or(err, errMoved)
+			}
+			rows := page.Rows[:min(uint64(len(page.Rows)), goal.Count-from)]
+			if err := c.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: c.local.Meta, Consumed: rows}, nil); err != nil {
+				return err
+			}
+			from += uint64(len(rows))
+		}
+	}
+	return nil
 }
 
 func (c *copying) copyEarlier() (err error) {

@@ -1,0 +1,13 @@
+# A copy that dropped its rows of landings stayed blocked if its primary was lost
+
+State: fixed. No release had it.
+
+**Found by** the independent test of regions, under load with forced switches. A repository that was whole all along could not be cloned or backed up in any region.
+
+**Cause.** A former primary with rows of lost landings dropped them all. It was marked unfinished until the primary's rows and pack had crossed.
+
+**Fix.** That change is reverted, and a copy only adds rows. Dropping them without the block could let a landing apply twice.
+
+**Cost.** [Rows of lost landings stand again after a failback](backup7-failback-revives-lost-landing-rows.md).
+
+**Tests.** `TestACopyKeepsItsRowsAndStaysWholeIfThePrimaryIsLostMeanwhile`.
