@@ -6,9 +6,9 @@ State: fixed.
 
 **Cause.** Its copy has a past, and the successor's has none. So there was no proof that the successor's history includes the copy.
 
-**Fix.** It counts as proof that the successor copied further in the same term and timeline, and has the value of each of the follower's references. Every release tells that, by refusing a pack for an unknown one.
+**Fix.** It counts as proof that the successor copied further in the same term and timeline, and [descends from each of the follower's references](regions8-put-back-ref-only-push-no-fork.md). Every release tells that, by an empty pack.
 The position alone would not do, as the primary [may have used it again](unsent-put-back-before-switch-makes-no-fork.md).
 
-**Cost.** One more call for such a repository.
+**Cost.** One more call for each reference that differs.
 
 **Tests.** `TestAnUpgradedFollowerThatOnlyLagsMakesNoUnsentFork`, `TestAPlannedSwitchToAnEarlierReleaseMakesNoUnsentFork`.

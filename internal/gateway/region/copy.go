@@ -72,7 +72,7 @@ type copying struct {
 	owedFrom uint64
 	// voidThrough and marksFrom are the Origin's.
 	voidThrough, marksFrom uint64
-	// valuesCrossed is set once the primary has shown that it has the value of every local reference.
+	// valuesCrossed is set once a primary without marks has shown that its references descend from the local ones.
 	valuesCrossed bool
 	// carried goes with the next write.
 	carried []*pb.Entry

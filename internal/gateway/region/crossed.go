@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"sort"
@@ -16,6 +17,9 @@ import (
 )
 
 // This file has the proofs that the primary's history includes what a follower has.
+
+// maxFastForwards is how many a primary is asked to show for one repository, as each takes a call.
+const maxFastForwards = 256
 
 // hasUnsent reports whether the repository has references that the primary may never have had, or may have lost.
 // It says no only with proof that the primary's history includes them.
@@ -50,7 +54,9 @@ func (c *copying) seekProof() (err error) {
 		return nil
 	}
 	if c.local.Meta.StorageId == c.source.Summary.StorageId {
-		c.valuesCrossed, err = c.primaryHasValues()
+		if !c.source.KeepsMarks {
+			c.valuesCrossed, err = c.primaryDescends()
+		}
 	} else if c.source.Delta && isWholeCopy(summarize(c.repo, c.local)) {
 		// If a name has just been created again, an earlier release looks only for a copy of the new contents.
 		asked, answer := c.local.CloneVT(), new(regionpb.Changes)
@@ -61,29 +67,56 @@ func (c *copying) seekProof() (err error) {
 	return err
 }
 
-// primaryHasValues asks for an empty pack that wants the values of the local references, which is refused if one is unknown.
-func (c *copying) primaryHasValues() (bool, error) {
+// primaryDescends reports whether the primary's references descend from the local ones, which is all that an earlier release can show.
+func (c *copying) primaryDescends() (bool, error) {
 	have, err := c.contents()
 	if err != nil {
 		return false, err
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
-	defer cancel()
-	values, _ := wantsAndHaves(protocol.UpdatesBetween(c.source.Refs, slices.Collect(have.refs)), nil)
-	for some := range slices.Chunk(values, maxQuickIDs) {
-		response, err := c.askForPack(ctx, &regionpb.PackRequest{Repo: c.repo, Generation: c.source.Summary.Generation, Wants: some, Haves: some})
-		if err != nil {
-			return false, err
-		}
-		err = refusalIn(response)
-		response.Body.Close()
-		if refusal, refused := errors.AsType[*types.Error](err); refused && strings.HasPrefix(refusal.Message, errMoved.Error()) { // Releases differ in its status.
-			return false, nil
-		} else if err != nil {
-			return false, err
+	forwards, possible := fastForwardsTo(c.source, slices.Collect(have.refs))
+	for i := 0; i < len(forwards) && possible; i++ {
+		possible, err = c.isFastForward(forwards[i])
+	}
+	return possible, err
+}
+
+// fastForwardsTo returns the updates that must be fast-forwards if some references only lag behind the primary's.
+// One that the primary lacks must be a branch that was merged into HEAD's.
+func fastForwardsTo(source *regionpb.Changes, local []*pb.Ref) (forwards []*pb.Update, possible bool) {
+	head := slices.IndexFunc(source.Refs, func(ref *pb.Ref) bool { return ref.Name == source.State.GetMeta().GetHead() })
+	for _, u := range protocol.UpdatesBetween(local, source.Refs) {
+		switch {
+		case len(u.Old) == 0:
+		case len(u.New) > 0:
+			forwards = append(forwards, u)
+		case head >= 0 && strings.HasPrefix(u.Ref, protocol.Branches):
+			forwards = append(forwards, &pb.Update{Ref: u.Ref, Old: u.Old, New: source.Refs[head].Id})
+		default:
+			return nil, false
 		}
 	}
-	return true, nil
+	return forwards, len(forwards) <= maxFastForwards
+}
+
+// isFastForward asks the primary for a pack of what the old value reaches and the new one does not, which must be empty.
+func (c *copying) isFastForward(u *pb.Update) (bool, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
+	defer cancel()
+	var header struct{ Signature, Version, Objects uint32 }
+	q := &regionpb.PackRequest{Repo: c.repo, Generation: c.source.Summary.Generation, Wants: [][]byte{u.Old}, Haves: [][]byte{u.New}}
+	response, err := c.askForPack(ctx, q)
+	if err == nil {
+		defer response.Body.Close()
+		if err = refusalIn(response); err == nil {
+			err = binary.Read(response.Body, binary.BigEndian, &header)
+		}
+	}
+	if refusal, refused := errors.AsType[*types.Error](err); refused && strings.HasPrefix(refusal.Message, errMoved.Error()) { // Releases differ in its status.
+		return false, nil
+	} else if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) { // A large pack may never begin in time.
+		return false, nil
+	}
+	return err == nil && header.Objects == 0, err
 }
 
 // wentOnFrom reports whether an id is that of the last state that crossed to the primary.

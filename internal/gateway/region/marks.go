@@ -74,6 +74,7 @@ func marksIn(state *pb.State, entry *pb.Entry) (marks []*pb.Mark) {
 
 // findCopy says whether this region's history has a follower's state, or another at that position of that timeline. It may be unable to tell.
 func (r *Region) findCopy(ctx context.Context, answer *regionpb.Changes, now contents, q *regionpb.ChangesRequest) error {
+	answer.KeepsMarks = true
 	wanted := markOf(q.Have)
 	if wanted == nil || wanted.Position > uint64(protocol.Shown(now.state)) || protocol.IsPartlyCopied(now.state) {
 		return nil

@@ -519,7 +519,9 @@ type Changes struct {
 	// Its history has the copy's very entry.
 	Found bool `protobuf:"varint,15,opt,name=found,proto3" json:"found,omitempty"`
 	// The states that the copy passes over, or the last of them.
-	Marks         []*pb.Mark `protobuf:"bytes,16,rep,name=marks,proto3" json:"marks,omitempty"`
+	Marks []*pb.Mark `protobuf:"bytes,16,rep,name=marks,proto3" json:"marks,omitempty"`
+	// It has looked for the copy's state among its marks. An earlier release has none.
+	KeepsMarks    bool `protobuf:"varint,17,opt,name=keeps_marks,json=keepsMarks,proto3" json:"keeps_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +666,13 @@ func (x *Changes) GetMarks() []*pb.Mark {
 		return x.Marks
 	}
 	return nil
+}
+
+func (x *Changes) GetKeepsMarks() bool {
+	if x != nil {
+		return x.KeepsMarks
+	}
+	return false
 }
 
 // Entries is a page of such entries, and asks for the next.
@@ -1327,7 +1336,7 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x0eChangesRequest\x12+\n" +
 	"\x04have\x18\x01 \x01(\v2\x17.quorate.region.SummaryR\x04have\x12\x12\n" +
 	"\x04peek\x18\x02 \x01(\bR\x04peek\x12.\n" +
-	"\x04past\x18\x03 \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\"\x87\x05\n" +
+	"\x04past\x18\x03 \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\"\xa8\x05\n" +
 	"\aChanges\x121\n" +
 	"\asummary\x18\x01 \x01(\v2\x17.quorate.region.SummaryR\asummary\x12\x16\n" +
 	"\x06rights\x18\x02 \x01(\x06R\x06rights\x12-\n" +
@@ -1345,7 +1354,9 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\acarried\x18\r \x01(\v2\x17.quorate.region.EntriesR\acarried\x12\x1a\n" +
 	"\bdisowned\x18\x0e \x01(\bR\bdisowned\x12\x14\n" +
 	"\x05found\x18\x0f \x01(\bR\x05found\x12,\n" +
-	"\x05marks\x18\x10 \x03(\v2\x16.quorate.protocol.MarkR\x05marks\"\xe3\x01\n" +
+	"\x05marks\x18\x10 \x03(\v2\x16.quorate.protocol.MarkR\x05marks\x12\x1f\n" +
+	"\vkeeps_marks\x18\x11 \x01(\bR\n" +
+	"keepsMarks\"\xe3\x01\n" +
 	"\aEntries\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +

@@ -268,6 +268,8 @@ func (m *Changes) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			item.ReadFields(r)
 			r.Leave(outer)
+		case 17:
+			m.KeepsMarks = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -217,6 +217,7 @@ func (m *Changes) CloneVT() *Changes {
 	r.Carried = m.Carried.CloneVT()
 	r.Disowned = m.Disowned
 	r.Found = m.Found
+	r.KeepsMarks = m.KeepsMarks
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.State }); ok {
 			r.State = vtpb.CloneVT()
@@ -985,6 +986,9 @@ func (this *Changes) EqualVT(that *Changes) bool {
 				return false
 			}
 		}
+	}
+	if this.KeepsMarks != that.KeepsMarks {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1809,6 +1813,18 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsMarks {
+		i--
+		if m.KeepsMarks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.Marks) > 0 {
 		for iNdEx := len(m.Marks) - 1; iNdEx >= 0; iNdEx-- {
@@ -2999,6 +3015,9 @@ func (m *Changes) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.KeepsMarks {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n

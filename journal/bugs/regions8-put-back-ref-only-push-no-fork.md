@@ -1,0 +1,18 @@
+# A lost deletion or rewind makes no unsent fork under a successor that runs an earlier release
+
+State: open while the primary runs 23265a47 or earlier, and otherwise fixed.
+
+**Found by** the eighth independent test of regions. One follower alone had a push that tagged a commit and fast-forwarded `main` to it. The primary was put back to a snapshot, took other pushes, and yielded.
+The successor had no mark at that position, as it ran 23265a47 or made its first copy 4,200 pushes later. The follower overwrote the push and made no fork.
+
+**Cause.** Without a mark, it counted as proof that the primary had the objects, under any name.
+
+**Fix.** A primary says that it keeps marks, and then nothing weaker counts. With an earlier release, each of the follower's references must fast-forward to the primary's of that name, or be a branch that is merged into its default one.
+
+**What remains.** With an earlier release, three lost pushes still look like lag: a deletion, a rewind, and a new branch at a commit of the default one.
+That release cannot look up a state from before its promotion. A fork for each such difference would be one for [every follower that lags in a switch](regions5-planned-switch-in-upgrade-makes-unsent-fork.md).
+
+**Cost.** A follower that lags where the primary has no mark makes a needless fork. That includes a switch to an upgraded region from one that is not.
+With an earlier release it does so if it missed a forced push, the deletion of anything but a merged branch, or updates of over 256 references.
+
+**Tests.** `TestAPrimaryWithMarksIsAskedForNoWeakerProof`, `TestAnEarlierReleaseMustDescendFromEachReference`. `TestALostDeletionIsKeptUnderAnEarlierRelease` expects the failure.
