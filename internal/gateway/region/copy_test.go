@@ -112,7 +112,8 @@ func TestOnlyProofSparesAnUnsentFork(t *testing.T) {
 		"ahead, by an earlier release":        {attempt("north", earlierRelease, "west", created(nil, 4), 2), true},
 	} {
 		c.source.Delta = c.local.Meta.StorageId != c.source.Summary.StorageId // That of a young repository begins at its creation.
-		c.valuesCrossed = true                                                // So the positions decide.
+		c.valuesCrossed = !c.source.Delta                                     // So the positions decide. It is asked only of the same contents.
+		c.source.Found = slices.Contains([]string{"purged and made again", "purged before a switch", "behind, by an earlier release"}, name)
 		require.Equal(t, c.unsent, c.hasUnsent(), name)
 	}
 }
