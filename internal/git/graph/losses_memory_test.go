@@ -11,6 +11,13 @@ import (
 	"quorate/internal/protocol"
 )
 
+func liveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
 func TestAForcedPushHoldsLittleOfWhatItTakesOff(t *testing.T) {
 	const commits = 50_000
 	source := watchedCommits{all: map[git.ID]git.Object{}}
@@ -20,17 +27,11 @@ func TestAForcedPushHoldsLittleOfWhatItTakesOff(t *testing.T) {
 	for i := range commits {
 		tip = source.commit(2+i, tip)
 	}
-	heap := func() int64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
-	}
 	for name, to := range map[string]git.ID{"a forced push": root, "a delete": {}} {
-		before, most, measured := heap(), int64(0), false
+		before, most, measured := liveHeap(), int64(0), false
 		source.onRead = func(id git.ID) {
 			if id == last {
-				most, measured = max(most, heap()-before), true
+				most, measured = max(most, liveHeap()-before), true
 			}
 		}
 		move := graph.Move{From: tip, To: to, Past: 10, Future: 10, Whole: true}
