@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/git"
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/store/db"
 	"quorate/internal/store/maintenance"
@@ -40,6 +42,43 @@ func TestTheLandingsIndexOutlivesARestartButNotAPrune(t *testing.T) {
 	n.restart()
 	require.Zero(t, keys())
 	require.True(t, n.keeper.queues[landingsTask].Has(demo))
+}
+
+func TestTheDeleteOfALongBranchWaitsForItsIndex(t *testing.T) {
+	const long, firstDate, commits = "refs/heads/long", 1_600_000_000, 3000
+	n, client := started(t, Options{Level: func() uint32 { return protocol.LineageLevel }})
+	n.alter(demo, func(m *pb.Meta) { m.Settings = &pb.Settings{Landing: true} })
+	var script bytes.Buffer
+	for i := range commits {
+		fmt.Fprintf(&script, "commit %s\ncommitter A <a@b> %d +0000\ndata 0\n\n", long, firstDate+i)
+	}
+	client.Pipe(script.Bytes(), "fast-import", "--quiet")
+	n.run(demo, long, client.ID(long), client.Pack(long)).commit()
+
+	push := n.pushOf(demo, long, git.ID{}, nil)
+	push.Rules.Version, push.TimeMs = protocol.LineageLevel, n.now.UnixMilli()
+	moves := []protocol.Move{{Update: push.Updates[0], Past: 32, Future: 32}}
+	unindexed := must(must(n.view(demo).Check(push, nil, nil)).Rewind(moves))
+	require.Contains(t, unindexed[0].Dates, int64(firstDate+commits-1))
+
+	n.restart() // It forgets that this delete has asked for the index.
+	require.NoError(t, n.indexLandings(demo), "only the default branch is indexed unasked")
+	view := n.view(demo)
+	view.AllowDeferring()
+	_, err := must(view.Check(push, nil, nil)).Rewind(moves)
+	require.ErrorIs(t, err, git.ErrUnindexed)
+
+	require.ErrorAs(t, n.indexLandings(demo), new(maintenance.NotYet), "it looks again, as the branch may be busy")
+	require.NoError(t, n.Sync())
+	view = n.view(demo)
+	view.AllowDeferring()
+	check := must(view.Check(push, nil, nil))
+	indexed, err := check.Rewind(moves)
+	require.NoError(t, err)
+	require.Equal(t, unindexed, indexed, "replicas vote alike with and without the index")
+	n.propose(demo, push, &pb.Outcome{Rewound: []*pb.Rewound{{New: indexed[0]}}}, check).commit()
+	require.True(t, n.ref(demo, long).IsZero())
+	require.Equal(t, indexed[0].Commits, must(n.view(demo).Rewinds(long)).Commits)
 }
 
 func TestAViewDecodesAnEntryOnceForAllItsPacks(t *testing.T) {
