@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/api/types"
+	"quorate/internal/auth"
 	"quorate/test/harness"
 )
 
@@ -83,5 +85,10 @@ func TestARegionIsNeverBothRemovedAndPromoted(t *testing.T) {
 	await(answered)
 	promoteErr, removeErr := promoting.Wait(), removing.Wait()
 	t.Logf("promote: %v; remove: %v", promoteErr, removeErr)
-	require.True(t, removeErr != nil || promoteErr != nil && own(east).Primary, "the primary has yielded to a region that it removed")
+	if removeErr != nil && !strings.Contains(removeErr.Error(), auth.ErrNotEverywhere.Error()) { // With that error it is stored.
+		refusals := "the primary region is changing|" + regexp.QuoteMeta(name) + " is the primary: promote another region first"
+		require.Regexp(t, refusals, removeErr.Error(), "only the switch may refuse the removal")
+		return
+	}
+	require.True(t, promoteErr != nil && own(east).Primary, "the primary has yielded to a region that it removed")
 }
