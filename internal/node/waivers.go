@@ -54,9 +54,12 @@ func (c *cluster) keepRecordingWaivers(ctx context.Context) {
 
 // trustedSince is store.Options.TrustedSince. A wrong clock costs a needless copy, or that of a push which the operator has given up.
 // The word for any node counts, since the trusted one may have left the repository's group, or the cluster, by now.
+// An earlier word counts too if control has lost data since: the notes that it voided may then have been believed again.
 func (n *node) trustedSince(timeMs int64) bool {
-	for _, row := range n.control.View().Under(clustermap.NodeRows) {
-		if max(row.Node.TrustedMs, row.Node.WaivedMs) >= timeMs {
+	view := n.control.View()
+	lostSince := view.Recovery() != nil && view.Recovery().NoticedMs >= timeMs
+	for _, row := range view.Under(clustermap.NodeRows) {
+		if max(row.Node.TrustedMs, row.Node.WaivedMs) >= timeMs || lostSince && row.Node.TrustedMs != 0 {
 			return true
 		}
 	}

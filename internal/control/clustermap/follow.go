@@ -162,6 +162,7 @@ func (l *Link) reconcile(ctx context.Context, known *View) (Loaded, error) {
 func (l *Link) offer(ctx context.Context, base *View, rows []*Row, known *View) (bool, error) {
 	waiting := Revise(RecoveryRow, base.Row(RecoveryRow))
 	waiting.Recovery = &Recovery{Waiting: true, LeastVersion: max(base.Recovery().GetLeastVersion(), known.Recovery().GetLeastVersion())}
+	waiting.Recovery.NoticedMs = max(time.Now().UnixMilli(), base.Recovery().GetNoticedMs())
 	waiting.Version = max(waiting.Version, known.Row(RecoveryRow).GetVersion()+1)
 	// A group's row names nodes, and the cluster's and its doublings' say that every group has one.
 	var others, groups, cluster []*Row

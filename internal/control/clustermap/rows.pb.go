@@ -855,7 +855,9 @@ type Recovery struct {
 	// No group moves until every node has offered what it knows.
 	Waiting bool `protobuf:"varint,1,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// Above any version that may have been issued and forgotten.
-	LeastVersion  uint64 `protobuf:"varint,2,opt,name=least_version,json=leastVersion,proto3" json:"least_version,omitempty"`
+	LeastVersion uint64 `protobuf:"varint,2,opt,name=least_version,json=leastVersion,proto3" json:"least_version,omitempty"`
+	// When the last loss was noticed. Releases before level 11 drop this.
+	NoticedMs     int64 `protobuf:"varint,3,opt,name=noticed_ms,json=noticedMs,proto3" json:"noticed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +902,13 @@ func (x *Recovery) GetWaiting() bool {
 func (x *Recovery) GetLeastVersion() uint64 {
 	if x != nil {
 		return x.LeastVersion
+	}
+	return 0
+}
+
+func (x *Recovery) GetNoticedMs() int64 {
+	if x != nil {
+		return x.NoticedMs
 	}
 	return 0
 }
@@ -1499,10 +1508,12 @@ const file_internal_control_clustermap_rows_proto_rawDesc = "" +
 	"\x04Heat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\tR\x04repo\x12\x14\n" +
-	"\x05share\x18\x03 \x01(\x01R\x05share\"I\n" +
+	"\x05share\x18\x03 \x01(\x01R\x05share\"h\n" +
 	"\bRecovery\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\bR\awaiting\x12#\n" +
-	"\rleast_version\x18\x02 \x01(\x04R\fleastVersion\"\xb5\x01\n" +
+	"\rleast_version\x18\x02 \x01(\x04R\fleastVersion\x12\x1d\n" +
+	"\n" +
+	"noticed_ms\x18\x03 \x01(\x03R\tnoticedMs\"\xb5\x01\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12(\n" +
 	"\x04rows\x18\x02 \x03(\v2\x14.quorate.control.RowR\x04rows\x12.\n" +

@@ -311,6 +311,8 @@ func (m *Recovery) ReadFields(r *protoread.Reader) {
 			m.Waiting = r.Varint() != 0
 		case 2:
 			m.LeastVersion = r.Varint()
+		case 3:
+			m.NoticedMs = int64(r.Varint())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

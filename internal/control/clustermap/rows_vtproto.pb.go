@@ -261,6 +261,7 @@ func (m *Recovery) CloneVT() *Recovery {
 	r := new(Recovery)
 	r.Waiting = m.Waiting
 	r.LeastVersion = m.LeastVersion
+	r.NoticedMs = m.NoticedMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -837,6 +838,9 @@ func (this *Recovery) EqualVT(that *Recovery) bool {
 		return false
 	}
 	if this.LeastVersion != that.LeastVersion {
+		return false
+	}
+	if this.NoticedMs != that.NoticedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1947,6 +1951,11 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NoticedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NoticedMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.LeastVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastVersion))
 		i--
@@ -2870,6 +2879,9 @@ func (m *Recovery) SizeVT() (n int) {
 	}
 	if m.LeastVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeastVersion))
+	}
+	if m.NoticedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NoticedMs))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -36,7 +36,7 @@ func (p *planner) finishRecovery(ctx context.Context) error {
 		highest = max(highest, c.GetVersion())
 	}
 	row := clustermap.Revise(clustermap.RecoveryRow, at.View.Row(clustermap.RecoveryRow))
-	row.Recovery = &clustermap.Recovery{LeastVersion: highest + versionGap}
+	row.Recovery = &clustermap.Recovery{LeastVersion: highest + versionGap, NoticedMs: at.View.Recovery().NoticedMs}
 	reply, err := p.Link().Txn(ctx, append(at.Current(), p.reigning()), clustermap.Put(row), clustermap.TouchHead())
 	if err == nil && reply.Succeeded {
 		slog.Info("recovered: every node has offered what it knows")

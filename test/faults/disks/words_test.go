@@ -1,8 +1,6 @@
 package disks_test
 
 import (
-	"bytes"
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -47,6 +45,7 @@ func TestAPushIsKeptAsideIfControlGoesBackToBeforeTheWordWithTheDisk(t *testing.
 	c.Resume("node1")
 	restart(c, "control1", "node3", "gateway1", "gateway2")
 	awaitProblem(c, "wait for node2")
+	awaitLog(c, "node3", "msg=serving")
 	c.Quorate("nodes", "trust", "node1", "node3", "--accept-loss")
 	work.Commit("B")
 	c.AwaitAbsence("node2", "node1", "node3") // So the push comes after every waiver.
@@ -63,10 +62,7 @@ func TestAPushIsKeptAsideIfControlGoesBackToBeforeTheWordWithTheDisk(t *testing.
 	c.Converge("repo")
 	log, err := os.ReadFile(c.Process("node3").Log)
 	require.NoError(t, err)
-	if !bytes.Contains(log, []byte("kept pushes that may have been acknowledged")) {
-		err = errors.New("node3 kept no copy")
-	}
-	knownissue.Expect(t, "push-after-a-word-is-not-kept-aside", "kept no copy", err)
+	require.Contains(t, string(log), "kept pushes that may have been acknowledged")
 }
 
 func TestALostStateFolderMakesNobodyWaitForADeadMember(t *testing.T) {
