@@ -9,7 +9,7 @@ State: fixed in the simulator's model. The nodes were right. Found by the simula
 **Why the nodes must wait.** They see the same if that node's volume is only late, and one of their own disks was put back to before an acknowledged push. Serving at once would then give its position to another push.
 The ten seconds are those in which a gateway can show that a trusted disk is old, as [the guarantees](../../docs/guarantees.md#limits) promise.
 
-**Fix.** The model counts such a member as away. The excuse ends when the nodes' wait does, which a scenario bounds.
+**Fix.** With trusted disks, the model counts such a member as away, unless its disk is known to have failed. The excuse ends when the nodes' wait does, which a scenario bounds.
 
 **Cost.** None.
 

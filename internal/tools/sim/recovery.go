@@ -132,8 +132,8 @@ func (m *machine) countsIn(r *repo, config *pb.Config) bool {
 	held := set.Recovery.Lacks(r.name, m.disk.current().copies[r.index].position())
 	healthy := func(node string) bool { return m.named[node].healthy() }
 	away := func(node string) bool { // A member is a disk, so it is not there while its node works on another.
-		return !healthy(node) || slices.ContainsFunc(protocol.Voters(config), func(v *pb.Member) bool {
-			return v.Node == node && v.Disk != m.named[node].watermark().Disk
+		return !healthy(node) || m.trustDisks && slices.ContainsFunc(protocol.Voters(config), func(v *pb.Member) bool {
+			return v.Node == node && v.Disk != m.named[node].watermark().Disk && !(cluster{m.process}).GivenUp(protocol.Peer{Node: node, Disk: v.Disk})
 		})
 	}
 	return !slices.ContainsFunc(protocol.NamesOf(m.excludedAndThere(config)), healthy) &&

@@ -53,12 +53,12 @@ func TestTrustedDisksServeAfterAPowerCutWithoutControlOrAnOperator(t *testing.T)
 }
 
 // forgetIn restarts gateways without their memory of the nodes' disks.
-func forgetIn(c *trial.Trial, gateways ...string) {
-	c.Kill(gateways...)
-	for _, gateway := range gateways {
-		require.NoError(c.T, os.Remove(filepath.Join(c.Dir, "state", gateway, "watermarks")))
+func forgetIn(c *trial.Trial, witnesses ...string) {
+	c.Kill(witnesses...)
+	for _, witness := range witnesses {
+		require.NoError(c.T, os.Remove(filepath.Join(c.Dir, "state", witness, "watermarks")))
 	}
-	restart(c, gateways...)
+	restart(c, witnesses...)
 }
 
 // Only the gateway that acknowledged the push knows that node1 ever had it.

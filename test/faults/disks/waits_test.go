@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ type endangered struct {
 
 // endanger leaves nobody but node2 who can know that node1 ever had the push. Spare nodes begin drained.
 func endanger(t *testing.T, spares ...string) endangered {
-	return endangerWith(t, func(c *trial.Trial) { forgetIn(c, trial.Gateways...) }, spares...)
+	return endangerWith(t, func(c *trial.Trial) { forgetIn(c, slices.Concat(trial.Gateways, spares)...) }, spares...)
 }
 
 func endangerWith(t *testing.T, meanwhile func(*trial.Trial), spares ...string) endangered {
