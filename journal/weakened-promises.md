@@ -21,7 +21,7 @@ A promise that still holds goes back into the manual. One that does not is a bug
 | Removed keys return with a restore | [No fix is possible](bugs/restore-brings-back-removed-key.md) for a removal after the last backup | `TestANewClusterIsWarnedOfLaterRemovals…` | A limit |
 | A library's push that applied is told `no quorum` | [Fixed](bugs/refused-copy-from-library.md) for Git and JGit. Another client's copy cannot be told from a first send | `TestALibrarysCopyOfAPushThatApplied…` | A limit |
 | The word of `nodes trust` holds for one wait only | Holds, unless control and the gateways are put back with the disk. Then it [cannot](notes-of-absence.md#what-cannot-be-had), and **[that no copy is kept is open](bugs/push-after-a-word-is-not-kept-aside.md)** | `TestAWordForADiskDoesNotEndItsNextWait`, `TestAPushIsKeptAsideIf…` | Back in operations.md, with that limit |
-| New limits with no earlier text | A position that may name two pushes is [no longer taken as a cursor](bugs/handover-repeats-a-position.md). **[The stalled seeds are open](bugs/trusted-disks-wait-for-an-emptied-one.md).** For members that fail together, see the contradiction on waits below. **[A lost state folder is open](bugs/lost-state-folder-forgets-an-absence.md).** After half of the nodes are removed, a revocation cannot hold on their side: a gateway there sees only an outage of control, in which it must serve. In one run with three drained nodes of six, it took the token until the others answered. Without the drain the removal was refused. **Swapped folders are not settled** | `TestALostStateFolder…` | Limits and known issues |
+| New limits with no earlier text | A position that may name two pushes is [no longer taken as a cursor](bugs/handover-repeats-a-position.md). The stalled seeds were [a bug](bugs/trusted-disks-refuse-beside-a-full-one.md) and [a fault of the model](bugs/trusted-disks-wait-for-an-emptied-one.md). With both fixed, 500,000 seeds of each mode passed. For members that fail together, see the contradiction on waits below. **[A lost state folder is open](bugs/lost-state-folder-forgets-an-absence.md).** After half of the nodes are removed, a revocation cannot hold on their side: a gateway there sees only an outage of control, in which it must serve. In one run with three drained nodes of six, it took the token until the others answered. Without the drain the removal was refused. Swapped folders [cannot serve](bugs/core-folders-swapped.md) without losing a push | `TestALostStateFolder…` | Limits and known issues |
 | Only a push on another connection may be a second send | It cannot hold, as [JGit's copy has no mark](bugs/refused-copy-from-library.md) | `TestAWebhookThatDeclinesALibrarysCopy…` | Unchanged |
 | A fork's backup has its whole history, and each bundle lists every reference | [Users gained](backups-in-buckets.md): a family is saved once, and a followed push takes 105 bytes of references in place of 1.2 MB. A fork is still restored without its parent | `TestABackupInAFolder/forks` | Says that too, and to copy a family's folders together |
 | `repo restore` obeys the quota | It never held: by reading, `29f95cc` has the same exemption. Users gain, as a full quota cannot stop an admin from undoing a push | `TestRestoreToAPointInTime/over-quota` | Says that no quota stops it |

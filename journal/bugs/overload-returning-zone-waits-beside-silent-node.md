@@ -1,6 +1,6 @@
 # A returning zone stayed away from groups that needed it
 
-State: fixed for a peer that is silent when the zone returns, as far as one machine can show. Open for one that falls silent during the wait.
+State: open for a peer that falls silent during the wait. Fixed for one that is silent when the zone returns, as far as one machine can show.
 
 **Found by** [the fleet's runs](../fleet-under-change.md). A zone's return failed 881 pushes, all in groups whose second member was on a starved machine.
 
