@@ -10,4 +10,4 @@ State: fixed.
 
 **Cost.** One survey before the primary stops.
 
-**Tests.** `TestAPlannedSwitchIsRefusedByAFollowerWhoseGroupsAreClosed`.
+**Tests.** `TestASwitchBeginsOnlyIfEveryGroupOfTheFollowerServes`.

@@ -102,27 +102,6 @@ func TestARemovalThatNeverCrossedReachesTheNextPrimary(t *testing.T) {
 	awaitStatus(t, third, "has been removed")
 }
 
-func TestAPlannedSwitchIsRefusedByAFollowerWhoseGroupsAreClosed(t *testing.T) {
-	t.Parallel()
-	a := start(t, small...)
-	b := follow(t, a, new(relay.Link), "--gateways=1")
-	awaitStatus(t, b, "Healthy.")
-	b.Stop("node1", "node2")
-	for _, name := range []string{"node1", "node2"} {
-		require.NoError(t, os.RemoveAll(filepath.Join(b.Dir, name)))
-		require.NoError(t, os.Mkdir(filepath.Join(b.Dir, name), 0o700))
-	}
-	b.Start("node1", "node2")
-	harness.Eventually(t, func() error {
-		_, err := b.API.PromoteRegion(t.Context(), types.PromoteRequest{})
-		if require.Error(t, err); strings.Contains(err.Error(), "take no writes") {
-			return nil
-		}
-		return err
-	})
-	a.Quorate("repo", "create", "app")
-}
-
 func TestAPrimaryThatReturnsFollowsOneThatItHasNeverHeardOf(t *testing.T) {
 	t.Parallel()
 	link := new(relay.Link)

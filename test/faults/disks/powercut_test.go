@@ -52,7 +52,7 @@ func TestTrustedDisksServeAfterAPowerCutWithoutControlOrAnOperator(t *testing.T)
 	}
 }
 
-// forgetIn restarts gateways without their memory of the nodes' disks.
+// forgetIn restarts processes without their memory of the nodes' disks.
 func forgetIn(c *trial.Trial, witnesses ...string) {
 	c.Kill(witnesses...)
 	for _, witness := range witnesses {
