@@ -11,3 +11,5 @@ State: fixed. Found by the independent test of backups.
 **Cost.** The entry is written at the end of the run. If that is killed and the folder is then removed, the next run fails once.
 
 **Test.** `TestABackupTakesNoRepositoryForDeletedThatNeverCrossed`.
+
+**Wrong guess.** The first fix also cleared the mark of a deleted repository whose folder had been removed, so a later run missed that folder. `TestABackupInABucket` showed it.
