@@ -10,18 +10,24 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 
 [Known issues](../README.md#known-issues) says what to do meanwhile.
 
-- [A clone with `tree:0` gets a few more objects than from stock Git](bugs/tree-filter-sends-extra-objects.md)
-- [A commit deep in a deleted branch can land again if dates are wrong](bugs/delete-trusts-dates-of-deep-commits.md)
+- [`/readyz` passes while groups are closed or wait for a node](bugs/readyz-passes-without-a-quorum.md)
+- [A coordinator's fast clock keeps a deleted repository too long](bugs/fast-clock-keeps-deleted-repository.md)
 - [A date in the future that an earlier release stored still stops a branch's landings](bugs/stored-future-date-stops-landings.md)
 - [A flood over many repositories had quiet commands refused, and an admin's](bugs/overload-wide-flood-hides-quiet-commands.md)
-- [A forced push holds all that it takes off, outside the budget](bugs/forced-push-holds-history.md)
 - [A landing that merges a very old commit holds up its branch](bugs/far-merge-holds-its-branch.md)
-- [A switch hides from a follower that its primary was put back](bugs/unsent-put-back-before-switch-makes-no-fork.md)
-- [A switch to a region that runs 5331d214 makes needless unsent forks](bugs/regions5-planned-switch-in-upgrade-makes-unsent-fork.md)
+- [A lost deletion or rewind makes no unsent fork under a successor that runs an earlier release](bugs/regions8-put-back-ref-only-push-no-fork.md)
+- [A purge does not free a full disk if the name is created again first](bugs/core8-purge-then-recreate-keeps-disk-full.md)
+- [A returning zone stayed away from groups that needed it](bugs/overload-returning-zone-waits-beside-silent-node.md)
+- [A switch between earlier releases can leave a purged repository in an unsent fork](bugs/regions8-old-primary-purge-makes-unsent-fork.md)
+- [After a failback, landing goes by landings that a forced switch has lost](bugs/backup7-failback-revives-lost-landing-rows.md)
+- [After a power cut, drained nodes leave the gateways unsure of rights](bugs/drained-nodes-leave-rights-in-doubt.md)
+- [After the loss of a state folder, a sound majority waits for a dead member](bugs/lost-state-folder-forgets-an-absence.md)
+- [An idempotency key ends early after 16 resets with a switch among them](bugs/unsent-keys-end-after-16-resets.md)
+- [An overload changes coordinators with no fault](bugs/overload-changes-coordinators.md)
+- [Groups close when two refilled folders are swapped for their earlier ones](bugs/core-folders-swapped.md)
 - [Positions fall if a clock is behind a restore that nothing remembers](bugs/wrong-clock-lets-positions-fall.md)
+- [The first read of a long history passes the memory budget](bugs/first-read-of-long-history-passes-budget.md)
 - [With landing on, every deleted branch is remembered for good](bugs/landing2-deleted-branches-kept-for-good.md)
-- [With trusted disks, a push is refused beside one full disk](bugs/trusted-disks-refuse-beside-a-full-one.md)
-- [With trusted disks, nodes wait ten seconds for a disk that was emptied](bugs/trusted-disks-wait-for-an-emptied-one.md)
 
 ### Fixed
 
@@ -36,8 +42,10 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [`Expect: 100-continue` ended a follower's gateway](bugs/review-follower-dies-of-100-continue.md)
 - [`export` called the only copy of the latest pushes behind](bugs/export-judged-by-other-history.md)
 - [`export` failed on a read-only disk, and tidied a writable one](bugs/storage-export-needs-writable-disk.md)
+- [`from` sent the whole history of a branch that was 256 commits behind](bugs/clients7-from-resends-whole-branch.md)
 - [`nodes trust` exits 0 and does nothing for a node that has just started](bugs/trust-before-first-report.md)
 - [`nodes unpin` lifted the pin of another repository](bugs/unpin-lifts-another-pin.md)
+- [`ok-to-stop` allowed a stop that made keyed writes fail](bugs/ok-to-stop-ignores-short-history.md)
 - [`regions unsent` listed pushes that had crossed, and not those that were lost](bugs/regions5-unsent-lists-wrong-pushes.md)
 - [`renew --authority switch` is refused when it is run again after an interruption](bugs/authority-switch-not-repeatable.md)
 - [`renew` brought back the folders of retired processes](bugs/renew-revives-retired.md)
@@ -49,6 +57,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [`verify` called a sound replica with a gap `damaged`](bugs/verify-calls-a-gap-damaged.md)
 - [`verify` called sound replicas on full disks damaged](bugs/storage-verify-calls-full-disk-damaged.md)
 - [A backup and a follower called themselves up to date beside a group that was down](bugs/operator-follow-current-beside-outage.md)
+- [A backup destroyed the only copy of a push that a forced switch had lost](bugs/push-during-save-lost-in-switch.md)
 - [A backup exited 1 when a repository was deleted just before its fetch](bugs/backup-fails-beside-delete.md)
 - [A backup forgot a deleted repository whose folder was lost with the catalog](bugs/backup-lost-catalog-hides-lost-folder.md)
 - [A backup kept a pack that lacked an object, and called it sound](bugs/packs-backup-keeps-wrong-object.md)
@@ -66,7 +75,9 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A clone over SSH got its whole pack and then failed](bugs/ssh-clone-fails-after-its-pack.md)
 - [A clone under way was sent a tag after its erasure](bugs/erase-misses-included-tag.md)
 - [A clone with `--shallow-since` held every commit, outside the budget](bugs/fetch2-shallow-since-holds-history.md)
+- [A clone with `tree:0` got more objects than from stock Git](bugs/tree-filter-sends-extra-objects.md)
 - [A cluster's token was shown to the forge](bugs/rights-forge-is-shown-token.md)
+- [A commit deep in a deleted branch could land again if dates were wrong](bugs/delete-trusts-dates-of-deep-commits.md)
 - [A commit that an earlier release forced off before landing was on could land again](bugs/forced-off-under-a-release.md)
 - [A commit that lost to a forced update got 404](bugs/forge-lost-race-is-404.md)
 - [A commit that was left out came back by fast-forward, once its twin was forced off](bugs/skipped-landing-after-force.md)
@@ -75,10 +86,13 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A commit was served just after it was hidden](bugs/rights-lease-serves-just-hidden.md)
 - [A commit with an old date let a landing with a merge undo a revert](bugs/old-date-undoes-revert.md)
 - [A control ran on the folder beneath its mount point](bugs/control-beneath-its-mount-point.md)
+- [A control that died in its first start never served](bugs/control-cut-short-at-first-start.md)
 - [A control that had found its damage copied it to a member that joined](bugs/damaged-control-sends-snapshot.md)
 - [A control that returns with its folder from before a rebuild splits control, or stops it](bugs/control-from-before-a-rebuild.md)
 - [A control that was put back from an old copy of its folder revived a revoked token](bugs/old-control-folder-revives-token.md)
 - [A coordinator that waited after its restart kept the other members from taking over](bugs/waiting-coordinator-keeps-members-loyal.md)
+- [A coordinator whose replica had said that it was catching up did not give way](bugs/trusted-disks-refuse-beside-a-full-one.md)
+- [A copy that dropped its rows of landings stayed blocked if its primary was lost](bugs/regions8-dropped-rows-block-repository.md)
 - [A crash in a repository's first copy could leave a pack that nothing deleted](bugs/first-copy-leaves-stray-pack.md)
 - [A cursor of the cluster's feed got 410 before it was older than history](bugs/feed-cursor-expires-early.md)
 - [A cut-off gateway sent a new admin token to the forge, and told Git 401](bugs/cut-off-gateway-shows-forge-token.md)
@@ -90,6 +104,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A deleted repository that was restored by name is deleted by the next restore](bugs/restored-by-name-deleted-again.md)
 - [A disk that had just caught up could leave a repository out of a listing](bugs/listing-by-disk-that-caught-up.md)
 - [A disk that hung outside the log was never called slow](bugs/record-k23-frozen-node-not-called-slow.md)
+- [A doubling failed a clone or a large push that was under way](bugs/doubling-fails-transfers.md)
 - [A doubling refused listings, and ended the hold of a push for its webhook](bugs/record5-doubling-refuses-listings-and-inspections.md)
 - [A doubling refused requests with every node up](bugs/core-k18-doubling-refuses-requests.md)
 - [A doubling told the feed's readers of a reopening](bugs/core2-doubling-fakes-a-reopening.md)
@@ -103,6 +118,8 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A fetch that was held open at a follower outlived a revocation](bugs/regions-held-request-outlives-revocation.md)
 - [A fetch with both --shallow-since and --shallow-exclude got excluded commits](bugs/shallow-since-with-exclude.md)
 - [A few characters of old encodings were converted differently from Git](bugs/encodings-differ-from-git.md)
+- [A first-parent log of a path lists a merge that Git leaves out](bugs/first-parent-log-lists-extra-merge.md)
+- [A follower confirmed the export of a stale replica](bugs/export-confirmed-by-follower.md)
 - [A follower delivered a cut archive as if it were whole](bugs/review-follower-ends-cut-archive-properly.md)
 - [A follower followed its primary back to a snapshot, and kept nothing](bugs/regions2-put-back-primary-empties-follower.md)
 - [A follower gave readers commits that had been deleted long ago](bugs/switch-follower-restarts-readers-grace.md)
@@ -117,6 +134,10 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A follower that was a term ahead of its new primary threw pushes away](bugs/regions-ahead-follower-drops-pushes.md)
 - [A follower's gateways never finished copying many rights](bugs/regions2-gateways-livelock-copying-rights.md)
 - [A forced failback replayed history to the cluster's webhook](bugs/copy3-forced-failback-replays-webhook-history.md)
+- [A forced push held all that it took off, outside the budget](bugs/forced-push-holds-history.md)
+- [A forced push of many branches had an outcome too large to send](bugs/forced-push-outcome-too-large.md)
+- [A forced switch dropped the waiting calls of a webhook that was off](bugs/regions8-forced-switch-while-webhook-off.md)
+- [A forced switch undid the removal of a region for good](bugs/unsent-forced-switch-undoes-removal.md)
 - [A forge that hung stopped all TLS handshakes from one address](bugs/review-forge-holds-handshakes.md)
 - [A forge's yes of over 16 KiB gave 503 for good](bugs/forge-long-answer-is-503.md)
 - [A fork of a parent with a damaged index never got its third copy](bugs/storage-fork-of-damaged-parent-stays-stale.md)
@@ -129,6 +150,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A former primary acknowledged writes after it had compared its repositories](bugs/switch-late-write-in-no-unsent-fork.md)
 - [A former primary sent a new webhook its whole history](bugs/regions-follower-replays-webhook-history.md)
 - [A full disk and a node with broken links stopped three sound replicas](bugs/record-full-and-half-cut-of-five.md)
+- [A full disk's short history of a purged repository spread to every replica](bugs/purged-short-history-spreads.md)
 - [A full quota in etcd stopped every change in control for good](bugs/etcd-quota.md)
 - [A gateway doubled a half-restored map, and repositories were "not found"](bugs/record5-half-restored-map-is-doubled.md)
 - [A gateway kept an outdated list of older commits, and a valid push was refused on every try](bugs/clients-stale-haves.md)
@@ -154,6 +176,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A landing dropped a change to a file with `-diff`](bugs/forge-landing-drops-change-to-no-diff-file.md)
 - [A landing from before the upgrade was refused for the quota when it was sent again](bugs/earlier-landing-over-quota.md)
 - [A landing from far behind held up its branch](bugs/far-landing-holds-its-branch.md)
+- [A landing on a pulled base undid a revert, or split the replicas' votes](bugs/pulled-base-undoes-revert.md)
 - [A landing over the quota was told that the webhook did not answer](bugs/over-quota-landing-asks-webhook-blind.md)
 - [A landing that had been skipped, and was sent again, undid a revert](bugs/clients-skipped-landing-returns.md)
 - [A landing that was left out got a later landing's answer when it was sent again](bugs/skip-answer-overwritten.md)
@@ -196,6 +219,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A planned switch beside one group's outage stopped both regions](bugs/switch-promote-beside-outage-stops-all.md)
 - [A planned switch dropped the calls that a webhook was owed](bugs/switch-k51-owed-calls-dropped.md)
 - [A planned switch undid a change of the cluster's webhooks](bugs/regions-switch-undoes-rights-change.md)
+- [A planned switch went ahead to a follower whose groups were closed](bugs/backup7-planned-switch-to-closed-groups.md)
 - [A position fell across a planned switch](bugs/regions-k1-position-falls.md)
 - [A pre-receive webhook's second page skipped commits, so a secret got in](bugs/inspection-page-skips-secret.md)
 - [A prefix follower told Git LFS that other repositories did not exist](bugs/regions-cache-has-no-lfs.md)
@@ -204,6 +228,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A primary that was put back confused a follower's keys](bugs/copy3-put-back-primary-confuses-keys.md)
 - [A primary that was put back still overwrote an earlier release's copy](bugs/copy3-put-back-primary-empties-old-copy.md)
 - [A primary yielded to a follower that it could not reach](bugs/primary-yields-to-unreachable-follower.md)
+- [A primary yielded to a region that it had just removed](bugs/yield-to-removed-region.md)
 - [A promoted region's unfinished copy emptied another's whole one](bugs/regions-unfinished-copy-empties-follower.md)
 - [A promotion at a follower without control stopped its primary](bugs/regions-promote-without-control-stops-all.md)
 - [A proxy's 404 was taken to mean that a repository was gone](bugs/operator-proxy-404-skips-saves.md)
@@ -212,7 +237,9 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A prune stored every version of a large file whole](bugs/storage-prune-multiplies-large-file.md)
 - [A prune that came with a switch destroyed states that were saved after it](bugs/backup-trusts-prune-that-switch-brings.md)
 - [A prune that never crossed made sound replicas look damaged](bugs/regions-uncrossed-prune-fails-verify.md)
+- [A purge did not free a disk whose missed entries were larger than its free space](bugs/record7-full-disk-purge-never-fits.md)
 - [A purge left an earlier release's copy in an unsent fork](bugs/copy3-purge-keeps-old-copy-as-unsent.md)
+- [A purge on a full disk kept the repository, and reported lost pushes](bugs/record7-full-disk-purge-kept-as-overruled.md)
 - [A purge that got 412 destroyed the repository's stage](bugs/tools2-refused-purge-destroys-stage.md)
 - [A purge that never crossed made sound replicas look damaged](bugs/regions5-uncrossed-purge-fails-verify.md)
 - [A purge that was refused could have given up a push's objects](bugs/failed-purge-gives-up-objects.md)
@@ -223,6 +250,8 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A push that applied was told stale info](bugs/applied-push-told-stale.md)
 - [A push that began before a reopening could be submitted twice](bugs/push-across-a-reopening-runs-twice.md)
 - [A push that claimed the largest length got no answer](bugs/clients-huge-length-panics.md)
+- [A push that deleted many long branches waited a second for each](bugs/delete-waits-a-second-per-branch.md)
+- [A push that follows `nodes trust` could be lost with no copy kept](bugs/push-after-a-word-is-not-kept-aside.md)
 - [A push that ran for long was told `no quorum`](bugs/overload-long-push-told-no-quorum.md)
 - [A push under refs/quorate/slices/ is left out of the repository's feed](bugs/slice-name-evades-feed.md)
 - [A push waited for minutes behind a far landing, to be told `busy`](bugs/push-waits-out-a-long-run.md)
@@ -270,6 +299,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A restore left an SSH key that its backup knew to be removed](bugs/restore-keeps-removed-key.md)
 - [A restore left out a repository whose manifest was lost](bugs/user-restore-skips-lost-manifest.md)
 - [A restore made an unwatched branch the default, and a secret landed on it](bugs/restored-default-branch-unwatched.md)
+- [A restore missed the lost folder of a repository that nobody had deleted](bugs/catalog-takes-any-tombstone.md)
 - [A restore or an import could undo an admin's change of settings](bugs/restore-undoes-concurrent-settings.md)
 - [A restore over a purged name renumbered its earlier events](bugs/restore-renumbers-events.md)
 - [A restore said nothing of a repository that --follow could not save](bugs/tools2-follow-never-lists-unsaved-repository.md)
@@ -291,7 +321,6 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A returning primary refused the word of a region that it had never heard of](bugs/switch-newer-primary-is-a-stranger.md)
 - [A returning replica stayed stale for long while it replayed landings from far behind](bugs/slow-replay-keeps-replica-stale.md)
 - [A returning replica trailed a storm of landings that filled the cores](bugs/replica-trails-a-landing-storm.md)
-- [A returning zone stayed away from groups that needed it](bugs/overload-returning-zone-waits-beside-silent-node.md)
 - [A revocation did not wait for a gateway that control does not know](bugs/roll-call-misses-gateway.md)
 - [A revocation that most nodes missed was lost along with control and the gateways' state](bugs/revocation-on-too-few-nodes.md)
 - [A revoked admin token could end a recovery of control](bugs/revoked-token-ends-recovery.md)
@@ -320,7 +349,10 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A stopping gateway waited for a push, and failed it by refusing its webhook's reads](bugs/stop-refuses-inspection.md)
 - [A strict landing dropped a change that differed only in white space](bugs/forge-strict-landing-drops-change.md)
 - [A switch during an upgrade dropped calls of the cluster's webhook](bugs/copy3-unfinalized-switch-drops-cluster-calls.md)
+- [A switch hid from a follower that its primary was put back](bugs/unsent-put-back-before-switch-makes-no-fork.md)
+- [A switch to a region that runs 5331d214 made needless unsent forks](bugs/regions5-planned-switch-in-upgrade-makes-unsent-fork.md)
 - [A token could not list its own repositories](bugs/forge-list-refuses-own-glob.md)
+- [A trim that a snapshot overtook made a short history pass for whole](bugs/overtaken-trim-forgets-short-history.md)
 - [A valid request with from was refused beside a prune](bugs/forge-from-beside-prune.md)
 - [A webhook declined a push's copy, and then agreed to the first send](bugs/webhook-declines-copy.md)
 - [A webhook's large backlog called off every planned switch](bugs/switch3-webhook-that-is-off-stops-every-switch.md)
@@ -329,6 +361,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A write that a reopening overtook was told a position of the next lineage](bugs/write-across-reopening-gets-wrong-position.md)
 - [A write to control that timed out was answered as refused](bugs/control-write-refused-but-sent.md)
 - [A wrong `nodes trust` lost pushes in silence](bugs/core-k4-trust-old-disk.md)
+- [A wrong size in a large pack hid a rename from a blame](bugs/wrong-size-hides-a-rename.md)
 - [A young cursor of the cluster's feed gets 410 after a running node was cut off for about history](bugs/feed-cursor-expires-after-long-partition.md)
 - [A young cursor of the cluster's feed got 410 after one node was down for long](bugs/feed-cursor-expires-after-outage.md)
 - [About one clone in a hundred through Caddy was cut off](bugs/clients2-caddy-cuts-clones.md)
@@ -350,6 +383,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [After a leak, the replacements were signed by a key that the leaked token had added](bugs/replacements-get-thiefs-key.md)
 - [After a plain git pull, a landing brought back a reverted commit](bugs/clients2-pull-undoes-revert.md)
 - [After a prune, a landing that was sent again was refused for the quota that it had filled](bugs/resent-landing-over-quota-after-prune.md)
+- [After a pull from far behind was pushed, landings were refused as too old](bugs/pull-makes-landings-too-old.md)
 - [After a reopening, `repo restore --position` went back past a failback](bugs/position-crosses-jump-after-reopening.md)
 - [After a reopening, three sound nodes refused for 49 s after a power cut](bugs/restart-is-quadratic-after-disk-replacement.md)
 - [After a restore in slices, sound commits were too old to land](bugs/sliced-restore-refuses-landings.md)
@@ -379,6 +413,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [An export confirmed a copy that had not finished](bugs/tools2-export-confirms-unfinished-copy.md)
 - [An export had deltas before their bases](bugs/export-puts-delta-before-base.md)
 - [An export misses that its stopped neighbours are ahead, after an undelete](bugs/export-behind-across-undelete.md)
+- [An export of a replica that was behind exited 0 if no other replica could be asked](bugs/export-behind.md)
 - [An idle gateway tells a large commit `busy` on every retry](bugs/browse4-large-commit-always-busy.md)
 - [An idle gateway told a `from` of 100 updates `busy` on every retry](bugs/clients5-from-always-busy.md)
 - [An import after a restore undid people's pushes](bugs/user-import-after-restore.md)
@@ -393,10 +428,11 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [An old landing that was sent again after a prune was refused for the quota](bugs/old-pruned-landing-over-quota.md)
 - [An older key signed pre-receive webhooks' tokens](bugs/webhook-token-keeps-old-key.md)
 - [An outage of a follower's control stopped its reads](bugs/regions-control-outage-stops-reads.md)
-- [An overload changes coordinators with no fault](bugs/overload-changes-coordinators.md)
 - [An overload went on under a load that the cluster could serve](bugs/overload-outlasts-its-load.md)
 - [An undelete forgot idempotency keys](bugs/undelete-forgets-keys.md)
+- [An update with `from` that brought no objects was refused for the quota](bugs/clients7-from-without-objects-over-quota.md)
 - [An upgrade announced a reopening that had not happened](bugs/upgrade-announces-false-reopening.md)
+- [Backups reported success without the unsent forks](bugs/backups-skip-unsent-forks.md)
 - [Behind a proxy, pushes that began just after a gateway's machine died hung for 16 minutes](bugs/proxy-hangs-on-dead-machine.md)
 - [Behind Caddy 2.6.2, a gateway's death gave a cut archive as a whole one, and hung a push](bugs/caddy-hides-cut-answer.md)
 - [Behind Caddy or Traefik, a gateway's death failed half of the requests that were sent after it](bugs/proxies-fail-after-gateway-dies.md)
@@ -421,6 +457,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Control forgot a disk that was still a member](bugs/core-real-volume-forgotten.md)
 - [Control had no majority for good after two members returned to their earlier folders](bugs/old-controls-cannot-follow-a-new-one.md)
 - [Control panicked after one of its machines was put back](bugs/put-back-panics-control.md)
+- [Control that was put back to before a switch dropped the calls that were handed over](bugs/put-back-control-drops-handed-over-calls.md)
 - [Copying an unpublished fork marked the sound source as damaged](bugs/storage-fork-copy-false-damage.md)
 - [Damage just after a large pack's check failed fetches for a while](bugs/checked-pack-is-trusted.md)
 - [Damage that a snapshot met was ignored](bugs/storage-damage-met-by-snapshot-is-ignored.md)
@@ -474,6 +511,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [One flipped bit in one control's database spreads to the whole cluster](bugs/control-bit-spreads.md)
 - [One gateway's word gave up nodes that were running](bugs/one-gateway-calls-nodes-down.md)
 - [One group without a quorum stops the backup of every repository, and the restore of any](bugs/one-group-stops-backup-and-restore.md)
+- [One long history made every archive and merge `busy`](bugs/long-history-crowds-out-git.md)
 - [One node's fast clock, and a later refill, made a keyed write apply twice](bugs/fast-clock-refill-forgets-keys.md)
 - [One reopening gave a reader of the feed many 410s](bugs/reopening-told-many-times.md)
 - [One repository's rebased branches stalled the cluster's feed for all](bugs/forge-feed-stalled-by-rebases.md)
@@ -495,6 +533,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Purging an old tombstone marks another cluster's live repository as deleted](bugs/old-tombstone-deletes-live-repo.md)
 - [Pushes could use up a disk's inodes](bugs/core2-no-inodes.md)
 - [Pushes that had no quorum used up the memory of those that had](bugs/record-k17-sound-repositories-told-busy.md)
+- [Quiet commands waited behind a flood that had been let into the line](bugs/overload-quiet-commands-wait-behind-flood.md)
 - [Removing a node ended the wait for it](bugs/core-remove-ends-the-wait.md)
 - [Reopening a follower silenced the primary's webhook](bugs/regions-follower-reopening-mutes-webhook.md)
 - [Replacing a region's authority cut the regions apart at a later restart](bugs/regions5-new-authority-cuts-regions-later.md)
@@ -516,6 +555,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [The cluster's feed skipped pushes after a reopening](bugs/forge-feed-skips-after-reopen.md)
 - [The cluster's feed stood still for a whole `wait` when its node was cut off from its peers](bugs/feed-stays-with-cut-off-node.md)
 - [The cluster's post-receive webhook lost events without a call that said so](bugs/cluster-webhook-loses-events.md)
+- [The cluster's webhook skipped calls that it was owed](bugs/cluster-webhook-skips-owed-calls.md)
 - [The copy of a push that had been undone and replaced was told stale info](bugs/copy-told-stale-after-undo.md)
 - [The delete of a branch stalled a replica that had restarted](bugs/store6-delete-stalls-restarted-replica.md)
 - [The drain of a running node with a broken disk never ended](bugs/drain-of-broken-disk-never-ends.md)
@@ -563,6 +603,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [With read-only settings, volumes that were all late founded a new cluster](bugs/all-volumes-late-with-read-only-settings.md)
 - [With several nodes to a machine, one wrong clock trimmed their history](bugs/record5-one-machines-clock-ends-history.md)
 - [With trusted disks, an acknowledged push that lost was not kept aside](bugs/record5-trusted-disks-drop-recorded-push.md)
+- [With trusted disks, nodes wait ten seconds for a disk that was emptied](bugs/trusted-disks-wait-for-an-emptied-one.md)
 - [With two full disks of three, a refusal takes seconds](bugs/refusals-with-full-disks-are-slow.md)
 - [With two full disks, a push could get no answer for as long as they stayed full](bugs/push-hangs-beside-two-full-disks.md)
 - [With wrong dates, a landing's outcome depended on what a replica had cached](bugs/wrong-dates-split-a-landings-vote.md)
@@ -574,7 +615,6 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [A fork's writer can confirm a guess at a hidden file](bugs/fork-confirms-a-guess.md)
 - [A long storm of landings outruns the fetches, and slows to under half](bugs/landing-storm-outruns-fetches.md)
 - [A restore into a new cluster brings back SSH keys that were removed after the backup](bugs/restore-brings-back-removed-key.md)
-- [An export of a replica that is behind exits 0 if no other replica can be asked](bugs/export-behind.md)
 - [Deleted data stays readable for a while](bugs/deleted-data-stays-readable.md)
 
 ### Suspected, and not a bug
@@ -590,6 +630,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [A seed says that a node does not count in a group, though all is well](bugs/seed-new-disk-does-not-count.md)
 - [Four failures of older builds that were not seen again](bugs/stalls-not-seen-again.md)
 - [Known faults that have no record of their own](bugs/known-faults-not-reached.md)
+- [Suspected faults of storage that did not show](bugs/storage-leads-that-did-not-show.md)
 
 ## Decisions, audits and measurements
 

@@ -40,4 +40,4 @@ A package with clusters waits until the `go` command runs no compiler and no oth
 
 Stalls of over about four seconds outlast the product's own timeouts, and fail any test that allows no refusal. Traefik's supplied health check allows one second.
 
-`TestAnOverruledPushIsKeptThoughTheTrustedNodesHaveLeft` failed once on a loaded machine, because `nodes trust` rightly refused a disk: a spare node remembered a later write of it. The set-up had made only the gateways forget. It now makes the spares forget too.
+`TestAnOverruledPushIsKeptThoughTheTrustedNodesHaveLeft` failed once on a loaded machine, because `nodes trust` rightly refused a disk: a spare node remembered a later write of it. By its log it was still connected to its former peers, so the set-up now restarts the spares after their drain. Restarting them later showed [a bug](bugs/drained-nodes-leave-rights-in-doubt.md).

@@ -12,3 +12,5 @@ State: open.
 It changes how replicas vote, so it needs a level. One entry holds only about 65,000 rows, so a larger repository must keep the rows that both have.
 
 **Tests.** `TestAFormerPrimaryForgetsTheLandingsThatNeverCrossed` expects the failure.
+
+[A patch](../experiments/swap-rows-of-landings.patch) against `07e23809` swaps the rows in with the entry that moves the references. It passed both bugs' tests 20 times, covers up to 65,536 rows, and has had no independent test.

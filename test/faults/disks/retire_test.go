@@ -68,7 +68,7 @@ func TestAFormerMemberNamesALostPushOfAGroupThatWasOnceReopened(t *testing.T) {
 	c.Up()
 	c.AwaitHealth()
 
-	e := endangerIn(c, func(c *trial.Trial) { forgetIn(c, append([]string{"node4"}, trial.Gateways...)...) }).mistrust("node4")
+	e := endangerIn(c, func(c *trial.Trial) { forgetIn(c, trial.Gateways...) }).mistrust("node4")
 	e.Quorate("nodes", "drain", "node2")
 	restart(c, "node2")
 	awaitProblem(c, "repo on node2")

@@ -15,6 +15,7 @@ import (
 
 	"quorate/internal/control/clustermap"
 	"quorate/internal/git/gittest"
+	"quorate/internal/tools/knownissue"
 	"quorate/test/faults/trial"
 	"quorate/test/harness"
 )
@@ -28,7 +29,7 @@ type endangered struct {
 
 // endanger leaves nobody but node2 who can know that node1 ever had the push. Spare nodes begin drained.
 func endanger(t *testing.T, spares ...string) endangered {
-	return endangerWith(t, func(c *trial.Trial) { forgetIn(c, slices.Concat(trial.Gateways, spares)...) }, spares...)
+	return endangerWith(t, func(c *trial.Trial) { forgetIn(c, trial.Gateways...) }, spares...)
 }
 
 func endangerWith(t *testing.T, meanwhile func(*trial.Trial), spares ...string) endangered {
@@ -39,6 +40,9 @@ func withSpares(t *testing.T, spares ...string) *trial.Trial {
 	c := trial.New(t, fmt.Sprint("--nodes=", len(trial.Nodes)+len(spares)))
 	if len(spares) > 0 {
 		c.Quorate(append([]string{"nodes", "drain"}, spares...)...)
+		c.AwaitHealth()
+		c.Stop(spares...) // Or they stay connected to their former peers, and may hear of later writes.
+		restart(c, spares...)
 		c.AwaitHealth()
 	}
 	return c
@@ -244,4 +248,18 @@ func TestARestartDuringARefillNeedsNoOperator(t *testing.T) {
 	work.Commit("B")
 	eventuallyPush(t, work)
 	c.RequireIdenticalDisks("repo")
+}
+
+func TestAMajorityServesAfterRestartingBesideDrainedNodes(t *testing.T) {
+	spares := []string{"node4", "node5"}
+	e := endangerWith(t, func(c *trial.Trial) { forgetIn(c, slices.Concat(trial.Gateways, spares)...) }, spares...)
+	awaitLog(e.Trial, "node1", "msg=serving")
+	awaitLog(e.Trial, "node3", "msg=serving")
+	e.Quorate("nodes", "trust", "node1", "node3", "--accept-loss")
+	for _, node := range append(spares, "node1", "node3") {
+		awaitLog(e.Trial, node, "has all that its peers held at its start")
+	}
+	time.Sleep(6 * time.Second) // The gateway asks the nodes every second, and waits for five.
+	_, err := e.work.Try(nil, "ls-remote", "origin")
+	knownissue.Expect(t, "drained-nodes-leave-rights-in-doubt", "cannot tell who has access", err)
 }
