@@ -12,4 +12,4 @@ State: fixed. Found by the independent test of backups.
 
 **Test.** `TestABackupTakesNoRepositoryForDeletedThatNeverCrossed`.
 
-**Wrong guess.** The first fix also cleared the mark of a deleted repository whose folder had been removed, so a later run missed that folder. `TestABackupInABucket` showed it.
+**Wrong guess.** The first fix took the emptied folder of a purged repository for a loss, if a bucket still listed it. `TestABackupInABucket` showed that.

@@ -133,10 +133,8 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		if !errors.Is(err, errNoFolder) {
-			entry := all[name]
-			deleted := v.marked || entry.Deleted && v.deleted && !v.uncrossed // A marked manifest may have been removed.
-			if (err == nil || v.marked) && (entry.Unsaved || entry.Deleted != deleted) {
-				amended[name] = catalogEntry{Deleted: deleted}
+			if entry := all[name]; (err == nil || v.marked) && (entry.Unsaved || entry.Deleted != v.marked) {
+				amended[name] = catalogEntry{Deleted: v.marked}
 			}
 			return v.changed, err
 		}
@@ -164,8 +162,8 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 // visited is what became of one repository.
 type visited struct {
 	changed, deleted bool
-	// marked says that its manifest has it as deleted, and uncrossed that only a forced switch has removed it.
-	marked, uncrossed bool
+	// marked says that its manifest has it as deleted.
+	marked bool
 	// untidy says that there is work for tidyFamily.
 	untidy bool
 	// checkEarlier may take long, and holds up no other job.
@@ -210,7 +208,6 @@ func (s *saver) update(ctx context.Context, f folder, name string, mode Mode, fa
 	case v.deleted && mode == trusting:
 		err = errNoIncrement
 	case now.Uncrossed:
-		v.uncrossed = true
 		v.changed, v.marked, err = s.keep(f, name, types.Summary{}, mode)
 	case v.deleted: // Only a tombstone marks a repository as deleted: an empty cluster must not empty its backup.
 		v.changed, v.marked, err = s.keep(f, name, now.Summary, mode)

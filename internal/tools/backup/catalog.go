@@ -170,12 +170,13 @@ func (s *saver) enlist(f folder, listed listing) (catalogFile, error) {
 	if err != nil {
 		return saved, err
 	}
-	all, err := f.withFolders(saved.Repos)
+	all, err := f.withFolders(maps.Clone(saved.Repos))
 	if err != nil {
 		return saved, err
 	}
 	for name := range listed.deleted {
-		if all[name].Unsaved { // Any other entry follows its manifest, which not every tombstone marks.
+		_, known := saved.Repos[name]                                       // A bucket may go on listing a folder that was emptied and forgotten.
+		if entry := all[name]; entry.Unsaved || entry.hasFolder && !known { // Any other entry follows its manifest, which not every tombstone marks.
 			all[name] = catalogEntry{Deleted: true}
 		}
 	}
