@@ -22,10 +22,12 @@ const (
 	DoubtsLevel = 10
 	// LineageLevel has regions and landings go by what a history is known to hold, and not by its positions or dates.
 	LineageLevel = 11
+	// ReplacementsLevel has a state that replaces another take what was recorded of the other with it.
+	ReplacementsLevel = 12
 
 	// OldestLevel and NewestLevel bound the levels at which this build works with other processes.
 	OldestLevel = RegionsLevel
-	NewestLevel = LineageLevel
+	NewestLevel = ReplacementsLevel
 )
 
 // Versions is the range of levels whose messages a process speaks. Two processes talk if their ranges overlap.
