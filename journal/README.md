@@ -738,6 +738,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [What gave at fleet size](fleet.md)
 - [What the fixes cost a push](cost-of-the-fixes.md)
 - [What the fixes of level 10 cost](cost-of-level-10.md)
+- [What the fixes of level 11 cost](cost-of-level-11.md)
 - [What the fixes of level 9 cost a push](cost-of-level-9.md)
 - [What the store does for a small push, around its check](lean-store.md)
 - [Where a push waits, and what limits a saturated node](where-a-push-waits.md)

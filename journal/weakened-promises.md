@@ -10,7 +10,7 @@ A promise that still holds goes back into the manual. One that does not is a bug
 |---|---|---|---|
 | A zone's return fails no request | A bug, [fixed](bugs/overload-returning-zone-waits-beside-silent-node.md). None failed at 60 and 120 nodes under a light load. It was not run again at the fleet's size | `TestANodeIsNeededOnce…` | Keeps the fleet's figures as they were measured |
 | An overload fails no quiet repository's request | A bug. An overload now [ends by itself](bugs/overload-outlasts-its-load.md). **[One case is open](bugs/overload-wide-flood-hides-quiet-commands.md)** | `TestAnOverloadEndsUnderAnyLoad…`, `TestQuietCommandsPass…` | A known issue |
-| The headline figures, at 3,500 pushes a second and for any size | **Not settled.** They were not measured again | None | The narrower figures, each with its load |
+| The headline figures, at 3,500 pushes a second and for any size | [Measured again](cost-of-level-11.md#against-the-headline-figures-of-29f95cc). A failover's slowest push of any size holds. The p99 at 3,500 a second holds on a calm host, and neither build keeps it on a busy one | The rows `peak`, `kill` and `silent` | Has both again, with the worst run |
 | A queue never causes a failover, and is never called `no quorum` | The second half stands. The first cannot hold, as a node that gets no core looks paused | By reading | Promises it of a backlog that a majority shares |
 | A stall makes no backlog and holds nothing back, long work finishes, and a quiet repository passes any storm | The first and the third hold. A stall holds others back for 20 ms and four backlogs. The last is the overload's open case | Those of `base/jobs` and `base/admission` | The two that hold are back in scheduling.md |
 | A log line for each request; a starved gateway is ready | Users gained. Refusals far outnumber the work that is served, and are still counted. A load balancer avoids a starved gateway | By reading | Unchanged |
@@ -20,7 +20,7 @@ A promise that still holds goes back into the manual. One that does not is a bug
 | A writer can confirm a guess at a hidden file | [Three fixes failed or were undone](bugs/fork-confirms-a-guess.md). It follows from storing an object once | `TestOnlyAForksWriterCanConfirmAGuess…` | A limit |
 | Removed keys return with a restore | [No fix is possible](bugs/restore-brings-back-removed-key.md) for a removal after the last backup | `TestANewClusterIsWarnedOfLaterRemovals…` | A limit |
 | A library's push that applied is told `no quorum` | [Fixed](bugs/refused-copy-from-library.md) for Git and JGit. Another client's copy cannot be told from a first send | `TestALibrarysCopyOfAPushThatApplied…` | A limit |
-| The word of `nodes trust` holds for one wait only | Holds, unless control and the gateways are put back with the disk. Then it [cannot](notes-of-absence.md#what-cannot-be-had), and **[that no copy is kept is open](bugs/push-after-a-word-is-not-kept-aside.md)** | `TestAWordForADiskDoesNotEndItsNextWait`, `TestAPushIsKeptAsideIf…` | Back in operations.md, with that limit |
+| The word of `nodes trust` holds for one wait only | Holds, unless control and the gateways are put back with the disk. Then it [cannot](notes-of-absence.md#what-cannot-be-had), and the push is [kept aside](bugs/push-after-a-word-is-not-kept-aside.md) | `TestAWordForADiskDoesNotEndItsNextWait`, `TestAPushIsKeptAsideIf…` | Back in operations.md, with that limit |
 | New limits with no earlier text | A position that may name two pushes is [no longer taken as a cursor](bugs/handover-repeats-a-position.md). The stalled seeds were [a bug](bugs/trusted-disks-refuse-beside-a-full-one.md) and [a fault of the model](bugs/trusted-disks-wait-for-an-emptied-one.md). With both fixed, 500,000 seeds of each mode passed. For members that fail together, see the contradiction on waits below. **[A lost state folder is open](bugs/lost-state-folder-forgets-an-absence.md).** After half of the nodes are removed, a revocation cannot hold on their side: a gateway there sees only an outage of control, in which it must serve. In one run with three drained nodes of six, it took the token until the others answered. Without the drain the removal was refused. Swapped folders [cannot serve](bugs/core-folders-swapped.md) without losing a push | `TestALostStateFolder…` | Limits and known issues |
 | Only a push on another connection may be a second send | It cannot hold, as [JGit's copy has no mark](bugs/refused-copy-from-library.md) | `TestAWebhookThatDeclinesALibrarysCopy…` | Unchanged |
 | A fork's backup has its whole history, and each bundle lists every reference | [Users gained](backups-in-buckets.md): a family is saved once, and a followed push takes 105 bytes of references in place of 1.2 MB. A fork is still restored without its parent | `TestABackupInAFolder/forks` | Says that too, and to copy a family's folders together |
