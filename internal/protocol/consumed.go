@@ -30,6 +30,11 @@ func AddToTally(t *pb.Tally, rows []*pb.Consumed) *pb.Tally {
 	return &pb.Tally{Count: t.GetCount() + uint64(len(rows)), Digest: digest.Bytes()}
 }
 
+// DropsRows reports whether a push has left the repository with no rows but its own.
+func DropsRows(v *pb.Voted) bool {
+	return v.Push.GetReplace().GetDropsRows() && v.Outcome.Verdict == pb.Verdict_ACCEPTED
+}
+
 // ConsumedBy returns the rows that e adds, in order.
 func ConsumedBy(e *pb.Entry) (rows []*pb.Consumed) {
 	for _, v := range e.Pushes {

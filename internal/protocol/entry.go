@@ -80,6 +80,9 @@ func nextState(s *pb.State, reset *pb.Reset, pushes []*pb.Voted, timeMs int64) *
 			digest.Change(u.Ref, u.Old, u.New)
 		}
 		next.RewindsDigest = nextRewindsDigest(next.RewindsDigest, v.Outcome)
+		if DropsRows(v) {
+			next.Consumed = nil
+		}
 		next.Consumed = AddToTally(next.Consumed, v.Outcome.Consumed)
 	}
 	// The webhook is told of a reset through any delete or undelete, as it may have heard of pushes that are undone.

@@ -1,6 +1,6 @@
 package store
 
-// The Consumed rows of a storage id are a numbered list that only grows, and a state's count says how much of it a view has.
+// The Consumed rows of a storage id are a numbered list that grows until a region drops it, and a state's count says how much of it a view has.
 // So a copy can store rows ahead of the state that will count them. The indexes only suggest numbers, and the row has the last word.
 
 import (
@@ -259,6 +259,9 @@ func (s *Store) AddConsumed(repo string, snapshot *pb.Snapshot, first uint64, ro
 
 // publishConsumed adds the rows of the entry that leads to state.
 func (c *change) publishConsumed(state *pb.State, entry *pb.Entry) {
+	if slices.ContainsFunc(entry.Pushes, protocol.DropsRows) {
+		c.era = c.s.eras.Add(1)
+	}
 	rows := protocol.ConsumedBy(entry)
 	for i, row := range rows {
 		c.putConsumed(c.r.keys.Consumed(state.Meta.GetStorageId()), state.Consumed.GetCount()-uint64(len(rows)-i), row)

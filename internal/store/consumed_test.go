@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -106,6 +107,28 @@ func TestAnotherStorageIDStartsWithNoRows(t *testing.T) {
 	require.NoError(t, n.Sync())
 	require.ErrorIs(t, earlier.verifyConsumed(), refs.ErrReplaced)
 	require.NoError(t, n.db.Scan(earlier.consumedKeys(), func(key, _ []byte) error { return fmt.Errorf("%x is left", key) }))
+}
+
+func TestDroppedRowsLeaveNoTrace(t *testing.T) {
+	n, _ := started(t, Options{})
+	own, others := rowsFrom(0, 20), slices.Concat(rowsFrom(5, 4), rowsFrom(100, 8))
+	n.consume(own[:10]).commit()
+	require.NoError(t, n.Sync())
+	earlier := n.view(demo)
+	n.consume(own[10:]).commit()
+	n.propose(demo, &pb.Push{Replace: &pb.Replace{DropsRows: true}}, &pb.Outcome{Consumed: others[:6]}, nil).commit()
+	n.consume(others[6:]).commit()
+	check := func() {
+		n.requireRows(n.view(demo), others)
+		for _, row := range slices.Concat(own[:5], own[9:]) {
+			require.Empty(t, must(n.view(demo).Consumed(main, row.Commit)))
+		}
+	}
+	check()
+	require.NoError(t, n.Sync())
+	require.ErrorIs(t, earlier.verifyConsumed(), refs.ErrReplaced)
+	n.restart()
+	check()
 }
 
 func TestARowThatDiffersFromItsDigestIsDamage(t *testing.T) {

@@ -1,16 +1,19 @@
-# After a failback, landing goes by landings that a forced switch has lost
+# After a failback, landing went by landings that a forced switch had lost
 
-State: open.
+State: fixed from level 12.
 
 **Found by** the independent test of backups and regions. A lost landing that was sent again was refused as forced off, or acknowledged without its commit.
 
-**Cause.** A copy only adds rows. The row of a commit that was left out names a tip that did cross, so it still stands.
+**Cause.** A copy only added rows. The row of a commit that was left out names a tip that did cross, so it still stood.
 
-**Tried.** A copy dropped its rows and then took the primary's. That [could leave it blocked](regions8-dropped-rows-block-repository.md), and was reverted.
+**Fix.** A copy whose rows do not add up to the primary's fetches all of those into the gateway's `spool`. The entry that moves the references then drops the copy's rows and brings the primary's.
+Rows beyond 8 MiB follow in more entries, which need nothing from the primary.
 
-**Left to try.** Fetch all of the primary's rows first, and swap them in with the entry that moves the references. A trial of that passed the tests of both bugs.
-It changes how replicas vote, so it needs a level. One entry holds only about 65,000 rows, so a larger repository must keep the rows that both have.
+**Wrong guesses.** To drop the rows first and then fetch the primary's [could leave the copy blocked](regions8-dropped-rows-block-repository.md).
+A second trial bounded the entry by its count of rows, though a branch's name can be long. It also took rows that another gateway had brought early for lost ones.
 
-**Tests.** `TestAFormerPrimaryForgetsTheLandingsThatNeverCrossed` expects the failure.
+**Cost.** All rows of such a repository cross once more, at about 100 bytes each. With over 8 MiB of them it is unfinished between those entries, as with too many references for one.
+If that region is forced to lead just then, the repository stays blocked until it is restored.
+A copy that kept lost rows at an earlier level drops them with the repository's next change. A region that took over with such rows keeps them, as nothing tells them from the others.
 
-[A patch](../experiments/swap-rows-of-landings.patch) against `07e23809` swaps the rows in with the entry that moves the references. It passed both bugs' tests 20 times, covers up to 65,536 rows, and has had no independent test.
+**Tests.** `TestAFormerPrimaryForgetsTheLandingsThatNeverCrossed`, `TestRowsOfLostLandingsAreReplacedByMoreThanOneEntryHolds` and `TestDroppedRowsLeaveNoTrace`.

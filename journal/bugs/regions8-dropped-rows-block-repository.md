@@ -6,8 +6,7 @@ State: fixed. No release had it.
 
 **Cause.** A former primary with rows of lost landings dropped them all. It was marked unfinished until the primary's rows and pack had crossed.
 
-**Fix.** That change is reverted, and a copy only adds rows. Dropping them without the block could let a landing apply twice.
-
-**Cost.** [Rows of lost landings stand again after a failback](backup7-failback-revives-lost-landing-rows.md).
+**Fix.** That change was reverted. Dropping the rows without the block could let a landing apply twice.
+A copy now [drops them only once the primary's have crossed](backup7-failback-revives-lost-landing-rows.md).
 
 **Tests.** `TestACopyKeepsItsRowsAndStaysWholeIfThePrimaryIsLostMeanwhile`.

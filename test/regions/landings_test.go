@@ -1,22 +1,23 @@
 package regions_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"path"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/api/types"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/tools/knownissue"
+	"quorate/internal/protocol/pb"
 	"quorate/internal/tools/relay"
 	"quorate/test/harness"
 )
@@ -51,12 +52,45 @@ func TestAFormerPrimaryForgetsTheLandingsThatNeverCrossed(t *testing.T) {
 	wanted := []string{rows(b, "first"), rows(b, "later")}
 	a.Up()
 	promote(t, a)
+	require.Equal(t, wanted, []string{rows(a, "first"), rows(a, "later")})
+	killAll(a)
+	a.Up()
+	require.Equal(t, wanted, []string{rows(a, "first"), rows(a, "later")})
 	a.Quorate("verify")
-	var broken error
-	if wanted[0] != rows(a, "first") || wanted[1] != rows(a, "later") {
-		broken = errors.New("the rows differ from the last primary's")
+}
+
+func TestRowsOfLostLandingsAreReplacedByMoreThanOneEntryHolds(t *testing.T) {
+	t.Parallel()
+	a, b, work := pairWithApp(t, new(relay.Link))
+	add := func(c *harness.Cluster, branch string, count int) {
+		var page types.AddLandingsRequest
+		for i := range count {
+			id := fmt.Appendf(nil, "%020d", i)
+			row, err := (&pb.Consumed{Ref: "refs/heads/" + branch + strings.Repeat("/long", 180), Commit: id, Old: id, New: id}).MarshalVT()
+			require.NoError(t, err)
+			page.Rows = append(page.Rows, row)
+		}
+		_, err := c.API.AddLandings(t.Context(), "app", page)
+		require.NoError(t, err)
 	}
-	knownissue.Expect(t, "backup7-failback-revives-lost-landing-rows", "the rows differ", broken)
+	lastRows := func(c *harness.Cluster) string {
+		return c.REST(a.Token, 0).Call("GET repos/app/-/landings?from=10000", "").Is(200).Body
+	}
+	add(a, "crossed", 1)
+	awaitSameList(t, a, b, "")
+	b.Kill("gateway1")
+	add(a, "lost", 2)
+	lose(a, b)
+	for i := range 10 { // Each is nearly a megabyte.
+		add(b, fmt.Sprint("next", i), types.MaxPage)
+	}
+	advance(work, b)
+	wanted, refs := lastRows(b), work.Git("ls-remote", b.Remote(0, "app"))
+	a.Up()
+	promote(t, a)
+	require.Equal(t, wanted, lastRows(a))
+	require.Equal(t, refs, work.Git("ls-remote", a.Remote(0, "app")))
+	a.Quorate("verify")
 }
 
 func TestACopyKeepsItsRowsAndStaysWholeIfThePrimaryIsLostMeanwhile(t *testing.T) {

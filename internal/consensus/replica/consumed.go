@@ -31,7 +31,7 @@ func (e *evaluator) consumedOn(branch string) protocol.FindConsumed {
 
 // addedConsumed returns those of the rows in a push that the repository lacks.
 func (e *evaluator) addedConsumed(push *pb.Push) (added []*pb.Consumed, _ error) {
-	if push.Op == pb.Op_OP_CREATE { // That starts a storage id.
+	if push.Op == pb.Op_OP_CREATE || push.Replace.GetDropsRows() { // Either starts from no rows.
 		return push.Consumed, nil
 	}
 	for _, row := range push.Consumed {

@@ -2,7 +2,6 @@ package region
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +21,7 @@ import (
 )
 
 const (
-	// maxCarriedBytes is what one entry has of Rewinds, or of carried entries.
+	// maxCarriedBytes is what one entry has of Rewinds, of rows, or of carried entries.
 	maxCarriedBytes = 8 << 20
 	// pusher is whom a repository's history names for a verbatim write.
 	pusher = types.RegionPusher
@@ -76,10 +75,14 @@ type copying struct {
 	valuesCrossed bool
 	// carried goes with the next write.
 	carried []*pb.Entry
+	// dropsRows says that the source's Rows and laterRows are all that it has, and replace the copy's from the next write of references on.
+	dropsRows bool
+	laterRows rowSpool
 }
 
 func (r *Region) copyOnce(ctx context.Context, repo string) (err error) {
 	c := &copying{Region: r, ctx: ctx, repo: repo, source: new(regionpb.Changes)}
+	defer c.laterRows.close()
 	if c.local, c.place, err = router.Current(ctx, r.Cluster, repo); err != nil {
 		return err
 	}
@@ -99,7 +102,7 @@ func (r *Region) copyOnce(ctx context.Context, repo string) (err error) {
 	if c.marksFrom = c.local.GetPosition() + 1; c.isFound() {
 		c.marksFrom = marksFrom(c.local)
 	}
-	for _, step := range []func() error{c.seekProof, c.keepUnsent, c.purge, c.create, c.copyRows, c.copyEarlier, c.copyState} {
+	for _, step := range []func() error{c.seekProof, c.keepUnsent, c.purge, c.create, c.copyEarlier, c.copyRows, c.copyState} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -116,8 +119,10 @@ func (c *copying) askChanges(since *pb.State, answer *regionpb.Changes) error {
 // commit makes a verbatim write, if the repository is still as this attempt knows it.
 func (c *copying) commit(push *pb.Push, pack io.Reader) error {
 	push.Pusher = pusher
-	push.Replace = &pb.Replace{At: protocol.ContentsID(c.local), Digest: digestAfter(c.local.GetDigest(), push.Updates), Verbatim: true, Carried: c.carried}
-	push.Replace.Marks = c.takeMarks(push.Meta)
+	push.Replace = &pb.Replace{
+		At: protocol.ContentsID(c.local), Digest: digestAfter(c.local.GetDigest(), push.Updates), Verbatim: true,
+		Carried: c.carried, Marks: c.takeMarks(push.Meta), DropsRows: push.Replace.GetDropsRows(),
+	}
 	answer := c.Pushes.Copy(c.ctx, c.repo, c.local.GetPosition(), push, pack, c.Memory)
 	if err := errorIn(answer); err != nil {
 		return err
@@ -198,29 +203,6 @@ func (c *copying) create() error {
 	return c.commit(&pb.Push{Op: pb.Op_OP_CREATE, Meta: c.unfinished()}, nil)
 }
 
-// copyRows brings what landing remembers, unless a delta has it. A row may come early, as it counts only once its branch reaches its result.
-func (c *copying) copyRows() error {
-	goal := c.source.State.Consumed
-	if c.source.Delta || goal == nil {
-		return nil
-	}
-	// Most often the copy has the first of the rows, in their order.
-	for _, from := range slices.Compact([]uint64{c.local.Consumed.GetCount(), 0}) {
-		for from < goal.Count && !goal.EqualVT(c.local.Consumed) {
-			page := new(regionpb.Rows)
-			if err := c.ask(c.ctx, c.standing, "rows", c.repo, &regionpb.Rows{Repo: c.repo, From: from}, page); err != nil || len(page.Rows) == 0 {
-				return cmp.Or(err, errMoved)
-			}
-			rows := page.Rows[:min(uint64(len(page.Rows)), goal.Count-from)]
-			if err := c.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: c.local.Meta, Consumed: rows}, nil); err != nil {
-				return err
-			}
-			from += uint64(len(rows))
-		}
-	}
-	return nil
-}
-
 func (c *copying) copyEarlier() (err error) {
 	last := c.source
 	for i := 0; i < len(last.Earlier) && err == nil; i++ {
@@ -280,15 +262,19 @@ func (c *copying) updates() (updates, released []*pb.Update, _ error) {
 	return updates, released, nil
 }
 
-// setRefs makes as many entries as the updates and the Rewinds take, of which the last has a Meta.
-func (c *copying) setRefs(updates []*pb.Update, rewinds []*pb.Rewinds, last *pb.Meta) error {
-	for !last.EqualVT(c.local.Meta) || len(updates)+len(rewinds) > 0 {
-		push := &pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: last, Consumed: c.source.Rows}
+// setRefs makes as many entries as the updates, the Rewinds and the rows take, of which the last has a Meta.
+func (c *copying) setRefs(updates []*pb.Update, rewinds []*pb.Rewinds, last *pb.Meta) (err error) {
+	for !last.EqualVT(c.local.Meta) || len(updates)+len(rewinds)+len(c.source.Rows) > 0 || c.dropsRows {
+		push := &pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: last, Consumed: c.source.Rows, Replace: &pb.Replace{DropsRows: c.dropsRows}}
+		c.dropsRows = false
+		if c.source.Rows, err = c.laterRows.take(); err != nil {
+			return err
+		}
 		push.Updates, _ = gateway.OneEntryOf(&c.config.Limits, updates)
 		for size := 0; len(rewinds) > 0 && size < maxCarriedBytes; rewinds = rewinds[1:] {
 			push.Rewinds, size = append(push.Rewinds, rewinds[0]), size+rewinds[0].SizeVT()
 		}
-		if updates = updates[len(push.Updates):]; len(updates)+len(rewinds) > 0 {
+		if updates = updates[len(push.Updates):]; len(updates)+len(rewinds)+len(c.source.Rows) > 0 {
 			push.Meta, c.source.Pack = c.beforePrune(c.unfinished()), nil
 		}
 		if err := c.commitWithObjects(push); err != nil {

@@ -2053,7 +2053,7 @@ func (x *Skip) GetNew() []byte {
 	return nil
 }
 
-// Consumed says that a landing has dealt with a commit, and what it answered. Rows are only added. They keep no object alive.
+// Consumed says that a landing has dealt with a commit, and what it answered. Only a copy drops rows. They keep no object alive.
 // A row stands while its branch reaches new. A commit has several only if it came again when none stood, or in another cluster.
 type Consumed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2828,7 +2828,9 @@ type Replace struct {
 	// From version 9: other clusters' entries, with only what their keys and their events need.
 	Carried []*Entry `protobuf:"bytes,6,rep,name=carried,proto3" json:"carried,omitempty"`
 	// States that led to the one that it copies. No rule reads them, and earlier releases keep them as they are.
-	Marks         []*Mark `protobuf:"bytes,7,rep,name=marks,proto3" json:"marks,omitempty"`
+	Marks []*Mark `protobuf:"bytes,7,rep,name=marks,proto3" json:"marks,omitempty"`
+	// From level 12, in a verbatim write: its Consumed rows replace all that the repository has.
+	DropsRows     bool `protobuf:"varint,8,opt,name=drops_rows,json=dropsRows,proto3" json:"drops_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2910,6 +2912,13 @@ func (x *Replace) GetMarks() []*Mark {
 		return x.Marks
 	}
 	return nil
+}
+
+func (x *Replace) GetDropsRows() bool {
+	if x != nil {
+		return x.DropsRows
+	}
+	return false
 }
 
 // Allowance is the room that a gateway has found under a repository's quota. The coordinator holds pushes to it.
@@ -3789,7 +3798,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xf0\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x8f\x02\n" +
 	"\aReplace\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\fR\x02at\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1e\n" +
@@ -3800,7 +3809,9 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"atAnyState\x12\x1a\n" +
 	"\bverbatim\x18\x05 \x01(\bR\bverbatim\x121\n" +
 	"\acarried\x18\x06 \x03(\v2\x17.quorate.protocol.EntryR\acarried\x12,\n" +
-	"\x05marks\x18\a \x03(\v2\x16.quorate.protocol.MarkR\x05marks\"\x81\x01\n" +
+	"\x05marks\x18\a \x03(\v2\x16.quorate.protocol.MarkR\x05marks\x12\x1d\n" +
+	"\n" +
+	"drops_rows\x18\b \x01(\bR\tdropsRows\"\x81\x01\n" +
 	"\tAllowance\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1f\n" +

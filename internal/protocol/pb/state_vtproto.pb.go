@@ -863,6 +863,7 @@ func (m *Replace) CloneVT() *Replace {
 	r.Unfinished = m.Unfinished
 	r.AtAnyState = m.AtAnyState
 	r.Verbatim = m.Verbatim
+	r.DropsRows = m.DropsRows
 	if rhs := m.At; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2414,6 +2415,9 @@ func (this *Replace) EqualVT(that *Replace) bool {
 				return false
 			}
 		}
+	}
+	if this.DropsRows != that.DropsRows {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5175,6 +5179,16 @@ func (m *Replace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DropsRows {
+		i--
+		if m.DropsRows {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Marks) > 0 {
 		for iNdEx := len(m.Marks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Marks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6880,6 +6894,9 @@ func (m *Replace) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DropsRows {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
