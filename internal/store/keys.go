@@ -25,18 +25,22 @@ func (v *View) Keyed(key string) (*pb.Voted, uint64, error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	var position uint64
+	var positions []uint64
 	err = v.s.db.Between(v.r.keys.Keyed(key, 0), v.r.keys.Keyed(key, v.state.row.State.Position+1), func(found, _ []byte) error {
-		position = db.NumberOfKey(found)
+		positions = append(positions, db.NumberOfKey(found))
 		return nil
 	})
-	var stored *db.StoredEntry
-	if err == nil && position != 0 {
-		stored, err = v.entry(position)
+	// The last may be left from a snapshot that was never installed, of a history that has been lost since.
+	for i := len(positions) - 1; i >= 0 && err == nil; i-- {
+		var stored *db.StoredEntry
+		if stored, err = v.entry(positions[i]); stored == nil {
+			break
+		}
+		if voted := protocol.KeyedIn(stored.Entry, key); voted != nil {
+			return voted, positions[i], nil
+		}
 	}
-	if voted := protocol.KeyedIn(stored.GetEntry(), key); voted != nil {
-		return voted, position, nil
-	} else if err == nil && short != nil {
+	if err == nil && short != nil {
 		err = replica.ErrShortHistory
 	}
 	return nil, 0, err

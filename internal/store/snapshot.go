@@ -153,7 +153,8 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 		} else {
 			c.setRow(&pb.Row{State: state}, nil, nil)
 		}
-		return nil
+		// Only now is it known how many references differ. They too go to the log and then to the database.
+		return s.space.Allows(space.Last, 2*uint64(len(c.batch.Bytes())))
 	})
 }
 
