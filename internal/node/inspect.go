@@ -30,6 +30,11 @@ func (n *node) memberOf() (groups []uint32) {
 	return groups
 }
 
+func (n *node) heldGroups() (held []uint32) {
+	n.withRecovery(func(r *recovery.Recovery) { held = r.HeldGroups() })
+	return held
+}
+
 func (n *node) nodesVersion() uint64 { return n.control.View().NodesVersion() }
 
 func (n *node) tables(digest uint64, offered []byte) []byte {

@@ -8,6 +8,9 @@ import (
 // RefusingPushes counts the repositories that refuse pushes, whether or not they refuse reads too.
 func (r Repositories) RefusingPushes() int { return r.Unavailable + r.Unwritable }
 
+// NodesCannotServe is in the refusal of /readyz if enough nodes answer. What is left may need an operator.
+const NodesCannotServe = "are closed, wait for a node or cannot write"
+
 // CannotReach begins the fault of a gateway that has just refused a repository, whose name follows.
 const CannotReach = "cannot reach a majority of the nodes of "
 

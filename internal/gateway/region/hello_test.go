@@ -16,7 +16,7 @@ func TestWhoseGreetingCounts(t *testing.T) {
 	ours, _ := authtest.NewAccess(t)
 	foreign, _ := authtest.NewAccess(t)
 	east, removed := types.Member{Name: "east", SecretHash: hashOf("east's")}, types.Member{Name: "west", SecretHash: hashOf("west's"), Removed: true}
-	r := &Region{Parts: Parts{Access: ours, Outage: func() (_, _ uint32) { return 0, 1 }}, rights: func() *rights { return &rights{last: new(rowSet)} }}
+	r := &Region{Parts: Parts{Access: ours, WithoutQuorum: func() (_, _ uint32) { return 0, 1 }}, rights: func() *rights { return &rights{last: new(rowSet)} }}
 	r.standing.Store(&standing{record: record{Self: "east", Term: 5, Primary: "east"}, members: map[string]types.Member{"east": east, "west": removed}})
 	greet := func(keys *auth.Access, to types.Member) (*regionpb.Hello, error) {
 		primary, err := json.Marshal(removed)

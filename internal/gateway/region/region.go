@@ -67,6 +67,8 @@ type Parts struct {
 	Catalog   Catalog
 	// Outage returns how many groups have too few nodes answering, and how many there are.
 	Outage func() (down, groups uint32)
+	// WithoutQuorum also counts those that were closed, or waited for a node, a moment ago.
+	WithoutQuorum func() (down, groups uint32)
 	// Survey asks every node, and counts the groups as the status does.
 	Survey func(context.Context) types.Groups
 }

@@ -32,7 +32,7 @@ var (
 	running atomic.Pointer[Region]
 )
 
-// outage is one result of Parts.Outage.
+// outage is one result of Parts.WithoutQuorum.
 type outage struct {
 	at           time.Time
 	down, groups uint32
@@ -43,7 +43,7 @@ func (r *Region) recentOutage() *outage {
 	o := r.counted.Load()
 	if o == nil || time.Since(o.at) > time.Second {
 		o = &outage{at: time.Now()}
-		o.down, o.groups = r.Outage()
+		o.down, o.groups = r.WithoutQuorum()
 		r.counted.Store(o)
 	}
 	return o
@@ -153,7 +153,7 @@ func (r *Region) trouble(s *standing) (refuses string, _ *types.Problem) {
 		return types.RefusesAll, problem(checkPrimary, "this follower refuses clients, as it cannot reach its primary, %s: %q",
 			s.Primary, cmp.Or(r.addresses.failure(s.Primary, started), errNotAsked))
 	case said.refuses() != "":
-		return said.refuses(), problem(checkPrimary, "this follower refuses clients, as %d of the %d groups of its primary, %s, have too few nodes answering",
+		return said.refuses(), problem(checkPrimary, "this follower refuses clients, as %d of the %d groups of its primary, %s, have no quorum",
 			said.hello.GroupsDown, said.hello.Groups, s.Primary)
 	case s.Fencing:
 		return types.RefusesSome, problem("That takes seconds, with control and a majority of the nodes.",

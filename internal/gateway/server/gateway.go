@@ -30,6 +30,7 @@ import (
 	"quorate/internal/process/telemetry"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
+	"quorate/internal/services/inspect"
 	"quorate/internal/services/reads/spool"
 )
 
@@ -52,6 +53,8 @@ type options struct {
 	Map     *protocol.Map
 	// Up reports whether a node is answering.
 	Up func(node string) bool
+	// Condition is inspect.Client.Condition.
+	Condition func(ctx context.Context, node string) (inspect.Condition, error)
 	// Backlog returns how long work waits for a thread on a majority of those nodes.
 	Backlog func(nodes []string) time.Duration
 	Access  *auth.Access
@@ -71,7 +74,7 @@ type options struct {
 }
 
 func (o *options) reachable(group uint32) bool {
-	return protocol.HasMajority(o.Map.Config(group), func(m *pb.Member) bool { return o.Up(m.Node) })
+	return protocol.HasMajority(o.Map.Config(group), func(m *pb.Member) bool { return o.answers(group, m) })
 }
 
 func (o *options) backlog(repo string) time.Duration {
@@ -94,6 +97,7 @@ type parts struct {
 	http          *githttp.Handler
 	// tryingSpool is set while fault tries the spool.
 	tryingSpool atomic.Bool
+	conditions  conditions
 }
 
 func assemble(o options) *parts {

@@ -19,8 +19,9 @@ func (g *parts) join(r *region.Region, cluster router.Cluster, hooks *feed.Clust
 	r.Parts = region.Parts{
 		Access: g.Access, Cluster: cluster, Transfers: g.Transfers, Lister: g.Reads, Pushes: g.pushes, Memory: g.memory,
 		Feed: hooks.Feed, Hooks: hooks, Catalog: rest,
-		Outage: func() (uint32, uint32) { return g.outage(math.MaxUint32) },
-		Survey: func(ctx context.Context) types.Groups { return rest.Admin().Status(ctx).Groups },
+		Outage:        func() (uint32, uint32) { return g.outage(math.MaxUint32, g.answers) },
+		WithoutQuorum: func() (uint32, uint32) { return g.outage(math.MaxUint32, g.serves(g.recentConditions(0))) },
+		Survey:        func(ctx context.Context) types.Groups { return rest.Admin().Status(ctx).Groups },
 	}
 	g.Access.IsRegion, g.Access.Refresh = r.Vouches, r.Refresh
 	g.Transfers.Repos.AwaitCopy, g.Transfers.Repos.PrepareRead = r.AwaitCopy, r.PrepareRead

@@ -33,6 +33,7 @@ import (
 	"quorate/internal/process/telemetry"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
+	"quorate/internal/services/inspect"
 	"quorate/internal/services/reads"
 	"quorate/internal/services/reads/spool"
 	"quorate/internal/services/staging"
@@ -203,6 +204,7 @@ func newRig(t testing.TB, tweaks ...func(*config.Gateway)) *rig {
 	g := assemble(options{
 		Config: cfg, Cluster: c, Reads: c, Stager: c, Map: protocol.NewMap(1), Access: access, Up: func(string) bool { return true },
 		Signing:     signing.NewRing(signingtest.NewTable()),
+		Condition:   func(context.Context, string) (inspect.Condition, error) { return inspect.Condition{}, nil },
 		Backlog:     func([]string) time.Duration { return 0 },
 		WatchedFrom: func(*pb.Meta) int64 { return 0 },
 		Rules:       func() uint32 { return 1 }, Log: slog.New(slog.NewTextHandler(log, nil)), LogLater: telemetry.Line.Log,

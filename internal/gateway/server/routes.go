@@ -3,9 +3,7 @@ package server
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -13,7 +11,6 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/base/loop"
-	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/githttp"
 	"quorate/internal/gateway/handlers"
@@ -154,19 +151,6 @@ func (rs *routes) serveRecorded(w http.ResponseWriter, r *http.Request, operatio
 	offloop.Run(func() { handler.ServeHTTP(paced, r.Clone(ctx)) })
 }
 
-const sampledGroups = 512
-
-// outage looks at no more than most groups, and counts those that have too few nodes answering.
-func (g *parts) outage(most uint32) (down, groups uint32) {
-	groups = min(g.Map.Groups(), most)
-	for group := range groups {
-		if !g.reachable(group) {
-			down++
-		}
-	}
-	return down, groups
-}
-
 // serveReady says whether a push would succeed: to any repository if all is set, or else to most.
 // A load balancer should ask the latter, or one group's outage would take every gateway out of use.
 func (rs *routes) serveReady(w http.ResponseWriter, h *endpoints, all bool) {
@@ -182,13 +166,8 @@ func (rs *routes) serveReady(w http.ResponseWriter, h *endpoints, all bool) {
 		return
 	}
 	h.region.AwaitLook(rs.closed)
-	most := uint32(sampledGroups) // Groups are placed at random, so the first few stand for a fleet of any size.
-	if all {
-		most = math.MaxUint32
-	}
-	cutOff, groups := h.parts.outage(most)
-	if 2*cutOff >= groups || (all && cutOff > 0) {
-		http.Error(w, fmt.Sprintf("%v: %d of %d groups have too few nodes answering", router.ErrNoQuorum, cutOff, groups), http.StatusServiceUnavailable)
+	if err := h.parts.unready(all); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	_, _ = io.WriteString(w, "ok\n")

@@ -118,7 +118,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	g := assemble(options{
 		Config: cfg, Cluster: own.Fenced(cluster), Reads: reads.NewClient(nodes), Stager: staging.NewClient(nodes, slog.Default()), Map: ctl.Map(), Access: access, Rules: ctl.Level,
 		WatchedFrom: ctl.WatchedFrom, Log: slog.Default(), LogLater: telemetry.Later, Tracer: tracer, Signing: commitKeys,
-		Up: up, Backlog: cluster.Backlog, PreReceive: func() *pb.Webhook { return hooks.Get().PreReceive },
+		Up: up, Condition: inspector.Condition, Backlog: cluster.Backlog, PreReceive: func() *pb.Webhook { return hooks.Get().PreReceive },
 		Suspect: (&gateway.Suspects{Nodes: inspector, Log: slog.Default()}).Add,
 	})
 	ctl.Describe(func() ([]types.Busy, string) { return g.busiest(), g.fault() })

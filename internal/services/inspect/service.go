@@ -34,6 +34,8 @@ type Service struct {
 	NodesVersion func() uint64
 	// ControlTables answers Client.Tables.
 	ControlTables func(digest uint64, offered []byte) []byte
+	// HeldGroups returns Condition.HeldGroups.
+	HeldGroups func() []uint32
 }
 
 // Register implements streams.Service.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"quorate/internal/api/types"
@@ -16,7 +17,11 @@ import (
 	"quorate/internal/tools/client"
 )
 
-const firstTimeout = 300 * time.Millisecond
+const (
+	firstTimeout = 300 * time.Millisecond
+	// settleTime lets nodes that were started together hear from each other.
+	settleTime = time.Second
+)
 
 // await waits until a push would succeed and what was started has joined, or until some of that has stopped.
 func (l *launch) await(ctx context.Context, timeout time.Duration) error {
@@ -43,6 +48,8 @@ func (l *launch) await(ctx context.Context, timeout time.Duration) error {
 	})
 	if err != nil {
 		err = fmt.Errorf("the cluster is not ready after %s: %w", timeout, reason)
+	} else if l.refusing != nil {
+		slog.Warn("the cluster runs, but refuses some pushes", "reason", l.refusing)
 	}
 	return cmp.Or(ctx.Err(), l.deaths(), err)
 }
@@ -55,7 +62,7 @@ func (l *launch) ready(ctx context.Context) error {
 			anyPaused = true
 		} else if m.Role == auth.Gateway {
 			gateway = m.client(l.cluster.Token)
-			if err := cmp.Or(l.configure(ctx, gateway), gateway.Ready(ctx)); err != nil {
+			if err := cmp.Or(l.configure(ctx, gateway), l.nodesAnswer(ctx, gateway)); err != nil {
 				return fmt.Errorf("%s: %w", m.Name, err)
 			}
 		}
@@ -67,6 +74,22 @@ func (l *launch) ready(ctx context.Context) error {
 		return nil // Those that were started may be waiting for it.
 	}
 	return l.joined(ctx, gateway)
+}
+
+// nodesAnswer waits only briefly for groups that may need an operator, whose commands need the cluster to be running.
+func (l *launch) nodesAnswer(ctx context.Context, gateway *client.Client) error {
+	err := gateway.Ready(ctx)
+	if err == nil || !strings.Contains(err.Error(), types.NodesCannotServe) {
+		l.refusing = nil
+		return err
+	}
+	if l.refusing = err; l.refusingSince.IsZero() {
+		l.refusingSince = time.Now()
+	}
+	if time.Since(l.refusingSince) < settleTime {
+		return err
+	}
+	return nil
 }
 
 // configure changes the settings that were asked for. It comes before readiness, which may depend on them.

@@ -36,6 +36,9 @@ type launch struct {
 	timeout time.Duration
 	// trustDisks is the value that the setting has yet to be given, or nil.
 	trustDisks *bool
+	// refusing is why pushes fail though enough nodes answer. That was first heard at refusingSince.
+	refusing      error
+	refusingSince time.Time
 }
 
 type member struct {

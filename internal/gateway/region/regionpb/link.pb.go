@@ -42,7 +42,7 @@ type Hello struct {
 	Refuses bool `protobuf:"varint,8,opt,name=refuses,proto3" json:"refuses,omitempty"`
 	// The sender's gateway may have missed a promotion of its own region.
 	InDoubt bool `protobuf:"varint,9,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
-	// How many groups the sender has, and how many of them have too few nodes answering.
+	// How many groups the sender has, and how many of them have no quorum.
 	Groups     uint32 `protobuf:"varint,10,opt,name=groups,proto3" json:"groups,omitempty"`
 	GroupsDown uint32 `protobuf:"varint,11,opt,name=groups_down,json=groupsDown,proto3" json:"groups_down,omitempty"`
 	// The authorities that a follower's gateway trusts, in PEM, if its row of the table of members is behind them.

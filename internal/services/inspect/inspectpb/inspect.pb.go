@@ -600,6 +600,75 @@ func (x *NamedRow) GetRow() *pb.Row {
 	return nil
 }
 
+// NodeCondition is an inspect.Condition.
+type NodeCondition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Disk          uint64                 `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	HeldGroups    []uint32               `protobuf:"varint,2,rep,packed,name=held_groups,json=heldGroups,proto3" json:"held_groups,omitempty"`
+	Doublings     uint32                 `protobuf:"varint,3,opt,name=doublings,proto3" json:"doublings,omitempty"`
+	ReadOnly      bool                   `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeCondition) Reset() {
+	*x = NodeCondition{}
+	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeCondition) ProtoMessage() {}
+
+func (x *NodeCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeCondition.ProtoReflect.Descriptor instead.
+func (*NodeCondition) Descriptor() ([]byte, []int) {
+	return file_internal_services_inspect_inspectpb_inspect_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *NodeCondition) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *NodeCondition) GetHeldGroups() []uint32 {
+	if x != nil {
+		return x.HeldGroups
+	}
+	return nil
+}
+
+func (x *NodeCondition) GetDoublings() uint32 {
+	if x != nil {
+		return x.Doublings
+	}
+	return 0
+}
+
+func (x *NodeCondition) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
 var File_internal_services_inspect_inspectpb_inspect_proto protoreflect.FileDescriptor
 
 const file_internal_services_inspect_inspectpb_inspect_proto_rawDesc = "" +
@@ -643,13 +712,20 @@ const file_internal_services_inspect_inspectpb_inspect_proto_rawDesc = "" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\"G\n" +
 	"\bNamedRow\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12'\n" +
-	"\x03row\x18\x02 \x01(\v2\x15.quorate.protocol.RowR\x03row2\xd9\x02\n" +
+	"\x03row\x18\x02 \x01(\v2\x15.quorate.protocol.RowR\x03row\"\x7f\n" +
+	"\rNodeCondition\x12\x12\n" +
+	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x1f\n" +
+	"\vheld_groups\x18\x02 \x03(\rR\n" +
+	"heldGroups\x12\x1c\n" +
+	"\tdoublings\x18\x03 \x01(\rR\tdoublings\x12\x1b\n" +
+	"\tread_only\x18\x04 \x01(\bR\breadOnly2\x9e\x03\n" +
 	"\aInspect\x12B\n" +
 	"\x06Verify\x12\x1e.quorate.inspect.VerifyRequest\x1a\x16.quorate.inspect.Repos0\x01\x12<\n" +
 	"\x04List\x12\x1c.quorate.inspect.ListRequest\x1a\x16.quorate.inspect.Repos\x12B\n" +
 	"\x06Tables\x12\x1e.quorate.inspect.TablesRequest\x1a\x16.quorate.streams.Chunk0\x01\x12E\n" +
 	"\aRemains\x12\x1f.quorate.inspect.RemainsRequest\x1a\x19.quorate.inspect.Remnants\x12A\n" +
-	"\x04Rows\x12\x1c.quorate.inspect.RowsRequest\x1a\x19.quorate.inspect.NamedRow0\x01B-Z+quorate/internal/services/inspect/inspectpbb\x06proto3"
+	"\x04Rows\x12\x1c.quorate.inspect.RowsRequest\x1a\x19.quorate.inspect.NamedRow0\x01\x12C\n" +
+	"\tCondition\x12\x16.quorate.streams.Empty\x1a\x1e.quorate.inspect.NodeConditionB-Z+quorate/internal/services/inspect/inspectpbb\x06proto3"
 
 var (
 	file_internal_services_inspect_inspectpb_inspect_proto_rawDescOnce sync.Once
@@ -663,7 +739,7 @@ func file_internal_services_inspect_inspectpb_inspect_proto_rawDescGZIP() []byte
 	return file_internal_services_inspect_inspectpb_inspect_proto_rawDescData
 }
 
-var file_internal_services_inspect_inspectpb_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_services_inspect_inspectpb_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_services_inspect_inspectpb_inspect_proto_goTypes = []any{
 	(*VerifyRequest)(nil),   // 0: quorate.inspect.VerifyRequest
 	(*ListRequest)(nil),     // 1: quorate.inspect.ListRequest
@@ -674,30 +750,34 @@ var file_internal_services_inspect_inspectpb_inspect_proto_goTypes = []any{
 	(*Remnants)(nil),        // 6: quorate.inspect.Remnants
 	(*RowsRequest)(nil),     // 7: quorate.inspect.RowsRequest
 	(*NamedRow)(nil),        // 8: quorate.inspect.NamedRow
-	(*streamspb.At)(nil),    // 9: quorate.streams.At
-	(*pb.State)(nil),        // 10: quorate.protocol.State
-	(*pb.Row)(nil),          // 11: quorate.protocol.Row
-	(*streamspb.Chunk)(nil), // 12: quorate.streams.Chunk
+	(*NodeCondition)(nil),   // 9: quorate.inspect.NodeCondition
+	(*streamspb.At)(nil),    // 10: quorate.streams.At
+	(*pb.State)(nil),        // 11: quorate.protocol.State
+	(*pb.Row)(nil),          // 12: quorate.protocol.Row
+	(*streamspb.Empty)(nil), // 13: quorate.streams.Empty
+	(*streamspb.Chunk)(nil), // 14: quorate.streams.Chunk
 }
 var file_internal_services_inspect_inspectpb_inspect_proto_depIdxs = []int32{
-	9,  // 0: quorate.inspect.VerifyRequest.repos:type_name -> quorate.streams.At
-	10, // 1: quorate.inspect.Repo.state:type_name -> quorate.protocol.State
+	10, // 0: quorate.inspect.VerifyRequest.repos:type_name -> quorate.streams.At
+	11, // 1: quorate.inspect.Repo.state:type_name -> quorate.protocol.State
 	2,  // 2: quorate.inspect.Repos.items:type_name -> quorate.inspect.Repo
-	10, // 3: quorate.inspect.RemainsRequest.now:type_name -> quorate.protocol.State
-	10, // 4: quorate.inspect.Remnants.state:type_name -> quorate.protocol.State
-	11, // 5: quorate.inspect.NamedRow.row:type_name -> quorate.protocol.Row
+	11, // 3: quorate.inspect.RemainsRequest.now:type_name -> quorate.protocol.State
+	11, // 4: quorate.inspect.Remnants.state:type_name -> quorate.protocol.State
+	12, // 5: quorate.inspect.NamedRow.row:type_name -> quorate.protocol.Row
 	0,  // 6: quorate.inspect.Inspect.Verify:input_type -> quorate.inspect.VerifyRequest
 	1,  // 7: quorate.inspect.Inspect.List:input_type -> quorate.inspect.ListRequest
 	4,  // 8: quorate.inspect.Inspect.Tables:input_type -> quorate.inspect.TablesRequest
 	5,  // 9: quorate.inspect.Inspect.Remains:input_type -> quorate.inspect.RemainsRequest
 	7,  // 10: quorate.inspect.Inspect.Rows:input_type -> quorate.inspect.RowsRequest
-	3,  // 11: quorate.inspect.Inspect.Verify:output_type -> quorate.inspect.Repos
-	3,  // 12: quorate.inspect.Inspect.List:output_type -> quorate.inspect.Repos
-	12, // 13: quorate.inspect.Inspect.Tables:output_type -> quorate.streams.Chunk
-	6,  // 14: quorate.inspect.Inspect.Remains:output_type -> quorate.inspect.Remnants
-	8,  // 15: quorate.inspect.Inspect.Rows:output_type -> quorate.inspect.NamedRow
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
+	13, // 11: quorate.inspect.Inspect.Condition:input_type -> quorate.streams.Empty
+	3,  // 12: quorate.inspect.Inspect.Verify:output_type -> quorate.inspect.Repos
+	3,  // 13: quorate.inspect.Inspect.List:output_type -> quorate.inspect.Repos
+	14, // 14: quorate.inspect.Inspect.Tables:output_type -> quorate.streams.Chunk
+	6,  // 15: quorate.inspect.Inspect.Remains:output_type -> quorate.inspect.Remnants
+	8,  // 16: quorate.inspect.Inspect.Rows:output_type -> quorate.inspect.NamedRow
+	9,  // 17: quorate.inspect.Inspect.Condition:output_type -> quorate.inspect.NodeCondition
+	12, // [12:18] is the sub-list for method output_type
+	6,  // [6:12] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -714,7 +794,7 @@ func file_internal_services_inspect_inspectpb_inspect_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_services_inspect_inspectpb_inspect_proto_rawDesc), len(file_internal_services_inspect_inspectpb_inspect_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

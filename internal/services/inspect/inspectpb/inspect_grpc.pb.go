@@ -22,11 +22,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Inspect_Verify_FullMethodName  = "/quorate.inspect.Inspect/Verify"
-	Inspect_List_FullMethodName    = "/quorate.inspect.Inspect/List"
-	Inspect_Tables_FullMethodName  = "/quorate.inspect.Inspect/Tables"
-	Inspect_Remains_FullMethodName = "/quorate.inspect.Inspect/Remains"
-	Inspect_Rows_FullMethodName    = "/quorate.inspect.Inspect/Rows"
+	Inspect_Verify_FullMethodName    = "/quorate.inspect.Inspect/Verify"
+	Inspect_List_FullMethodName      = "/quorate.inspect.Inspect/List"
+	Inspect_Tables_FullMethodName    = "/quorate.inspect.Inspect/Tables"
+	Inspect_Remains_FullMethodName   = "/quorate.inspect.Inspect/Remains"
+	Inspect_Rows_FullMethodName      = "/quorate.inspect.Inspect/Rows"
+	Inspect_Condition_FullMethodName = "/quorate.inspect.Inspect/Condition"
 )
 
 // InspectClient is the client API for Inspect service.
@@ -41,6 +42,8 @@ type InspectClient interface {
 	Remains(ctx context.Context, in *RemainsRequest, opts ...grpc.CallOption) (*Remnants, error)
 	// Rows sends the row of each repository in some groups, for an operator who reopens them.
 	Rows(ctx context.Context, in *RowsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[NamedRow], error)
+	// Condition says what keeps a node that answers from counting towards its groups' quorums.
+	Condition(ctx context.Context, in *streamspb.Empty, opts ...grpc.CallOption) (*NodeCondition, error)
 }
 
 type inspectClient struct {
@@ -128,6 +131,16 @@ func (c *inspectClient) Rows(ctx context.Context, in *RowsRequest, opts ...grpc.
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Inspect_RowsClient = grpc.ServerStreamingClient[NamedRow]
 
+func (c *inspectClient) Condition(ctx context.Context, in *streamspb.Empty, opts ...grpc.CallOption) (*NodeCondition, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NodeCondition)
+	err := c.cc.Invoke(ctx, Inspect_Condition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // InspectServer is the server API for Inspect service.
 // All implementations must embed UnimplementedInspectServer
 // for forward compatibility.
@@ -140,6 +153,8 @@ type InspectServer interface {
 	Remains(context.Context, *RemainsRequest) (*Remnants, error)
 	// Rows sends the row of each repository in some groups, for an operator who reopens them.
 	Rows(*RowsRequest, grpc.ServerStreamingServer[NamedRow]) error
+	// Condition says what keeps a node that answers from counting towards its groups' quorums.
+	Condition(context.Context, *streamspb.Empty) (*NodeCondition, error)
 	mustEmbedUnimplementedInspectServer()
 }
 
@@ -164,6 +179,9 @@ func (UnimplementedInspectServer) Remains(context.Context, *RemainsRequest) (*Re
 }
 func (UnimplementedInspectServer) Rows(*RowsRequest, grpc.ServerStreamingServer[NamedRow]) error {
 	return status.Error(codes.Unimplemented, "method Rows not implemented")
+}
+func (UnimplementedInspectServer) Condition(context.Context, *streamspb.Empty) (*NodeCondition, error) {
+	return nil, status.Error(codes.Unimplemented, "method Condition not implemented")
 }
 func (UnimplementedInspectServer) mustEmbedUnimplementedInspectServer() {}
 func (UnimplementedInspectServer) testEmbeddedByValue()                 {}
@@ -255,6 +273,24 @@ func _Inspect_Rows_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Inspect_RowsServer = grpc.ServerStreamingServer[NamedRow]
 
+func _Inspect_Condition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(streamspb.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(InspectServer).Condition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Inspect_Condition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(InspectServer).Condition(ctx, req.(*streamspb.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Inspect_ServiceDesc is the grpc.ServiceDesc for Inspect service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -269,6 +305,10 @@ var Inspect_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Remains",
 			Handler:    _Inspect_Remains_Handler,
+		},
+		{
+			MethodName: "Condition",
+			Handler:    _Inspect_Condition_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

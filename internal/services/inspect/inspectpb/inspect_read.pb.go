@@ -243,3 +243,30 @@ func (m *NamedRow) ReadFields(r *protoread.Reader) {
 		}
 	}
 }
+
+func (m *NodeCondition) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *NodeCondition) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Disk = r.Varint()
+		case 2:
+			outer := r.EnterList(0)
+			for r.More() {
+				m.HeldGroups = append(m.HeldGroups, uint32(r.Varint()))
+			}
+			r.Leave(outer)
+		case 3:
+			m.Doublings = uint32(r.Varint())
+		case 4:
+			m.ReadOnly = r.Varint() != 0
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}

@@ -270,6 +270,30 @@ func (m *NamedRow) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *NodeCondition) CloneVT() *NodeCondition {
+	if m == nil {
+		return (*NodeCondition)(nil)
+	}
+	r := new(NodeCondition)
+	r.Disk = m.Disk
+	r.Doublings = m.Doublings
+	r.ReadOnly = m.ReadOnly
+	if rhs := m.HeldGroups; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HeldGroups = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *NodeCondition) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (this *VerifyRequest) EqualVT(that *VerifyRequest) bool {
 	if this == that {
 		return true
@@ -583,6 +607,40 @@ func (this *NamedRow) EqualVT(that *NamedRow) bool {
 
 func (this *NamedRow) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*NamedRow)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *NodeCondition) EqualVT(that *NodeCondition) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Disk != that.Disk {
+		return false
+	}
+	if len(this.HeldGroups) != len(that.HeldGroups) {
+		return false
+	}
+	for i, vx := range this.HeldGroups {
+		vy := that.HeldGroups[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.Doublings != that.Doublings {
+		return false
+	}
+	if this.ReadOnly != that.ReadOnly {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *NodeCondition) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*NodeCondition)
 	if !ok {
 		return false
 	}
@@ -1228,6 +1286,79 @@ func (m *NamedRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *NodeCondition) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *NodeCondition) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *NodeCondition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadOnly {
+		i--
+		if m.ReadOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Doublings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doublings))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.HeldGroups) > 0 {
+		var pksize2 int
+		for _, num := range m.HeldGroups {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.HeldGroups {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Disk != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Disk))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *VerifyRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1471,6 +1602,32 @@ func (m *NamedRow) SizeVT() (n int) {
 			l = proto.Size(m.Row)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *NodeCondition) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Disk != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Disk))
+	}
+	if len(m.HeldGroups) > 0 {
+		l = 0
+		for _, e := range m.HeldGroups {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Doublings != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doublings))
+	}
+	if m.ReadOnly {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
