@@ -1,13 +1,18 @@
-# After a power cut, drained nodes leave the gateways unsure of rights
+# After a power cut, drained nodes left the gateways unsure of rights
 
-State: open. Found by a change to the set-up of a fault test.
+State: fixed.
 
-**How it showed.** Two of five nodes are drained. Everything restarts but a third node. Even after `nodes trust`, gateways answer that they cannot tell who has access. That lasted for the 90 s that it was watched.
+**Found by** a change to the set-up of a fault test.
 
-**Cause.** Drained nodes are among the voters on rights, but a restarted node that holds no group does not vouch for its copy until control is verified. The other two are fewer than half.
+**How it showed.** Two of five nodes are drained. Everything restarts but a third node. Even after `nodes trust`, gateways answered that they could not tell who has access. That lasted for the 90 s that it was watched.
 
-**Fix.** None was tried. Drained nodes could leave the voters.
+**Cause.** Drained nodes are among the voters on rights, but a restarted node that held no group did not vouch for its copy until control was verified, as it might have been emptied. The other two are fewer than half.
 
-**Cost.** None, as nothing was changed.
+**Fix.** A node notes beside its saved map that its copy was complete, and with which disk. With that map and that disk, it counts after a restart.
+It has no peers to show that it was not put back, so it counts among the nodes that wait, of which a gateway discounts one. The note is deleted if the map is lost or damaged.
 
-**Test.** `TestAMajorityServesAfterRestartingBesideDrainedNodes` is expected to fail.
+**Rejected.** Dropping drained nodes from the voters. That needs a new level, leaves out other nodes that hold no group, and does not help in the seconds that the list takes to change.
+
+**Cost.** One small file. Such a node is now trusted as a group's member is: the rights outlast any one machine being put back, and not two.
+
+**Tests.** `TestAMajorityServesAfterRestartingBesideDrainedNodes`, and `internal/control/clustermap/nodetables_test.go`.

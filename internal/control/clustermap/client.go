@@ -107,6 +107,8 @@ type Client struct {
 	granted atomic.Pointer[time.Time]
 	// complete is set by CompleteTables.
 	complete atomic.Bool
+	// completedOn, unless zero, is the disk with which an earlier run completed the tables that this one has read from the file.
+	completedOn uint64
 	// relay, if it is set, takes a change of the tables to the nodes.
 	relay atomic.Pointer[Relay]
 	// fence and borrowed are set only in a cluster that is one of several regions. Changing borrowed needs publishing.
@@ -171,6 +173,7 @@ func Open(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.completedOn = c.readCompletion(saved)
 	c.install(saved, saved.all())
 	c.start()
 	return c, nil

@@ -2,7 +2,9 @@ package clustermap
 
 import (
 	"context"
+	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"quorate/internal/base/wake"
@@ -23,6 +25,9 @@ const (
 	// leaseRow is in a question whose answer may begin a lease. In an answer, its version is how many milliseconds the last such lease has left.
 	leaseRow = "lease"
 )
+
+// completionSuffix names the file, beside the saved map, that has a node's tables count after a restart though it holds no group.
+const completionSuffix = ".complete"
 
 // Voter is a node as it answers about its tables. Rule 20 covers those as it does pushes.
 type Voter struct {
@@ -50,7 +55,11 @@ func (c *Client) Tables(self Voter, theirs uint64, offered []byte) []byte {
 		{Key: clockRow, Version: uint64(time.Now().UnixMilli())},
 		{Key: leaseRow, Version: uint64(max(0, (tablesLease-time.Since(granted)).Milliseconds()+1))},
 	}
-	if !complete && !view.holdsGroup(self.Peer) {
+	switch {
+	case complete || view.holdsGroup(self.Peer):
+	case c.completedOn != 0 && c.completedOn == self.Disk:
+		self.Waits = true // It has no peers that could show that its machine was not put back.
+	default:
 		answer = append(answer, &Row{Key: unsureRow})
 	}
 	if self.Waits {
@@ -95,5 +104,28 @@ func (c *Client) CompleteTables(ctx context.Context, self protocol.Peer) {
 			return
 		}
 	}
+	if c.options.File != "" && c.completedOn != self.Disk && c.hasSaved() {
+		if err := writeFile(c.options.File+completionSuffix, os.O_CREATE|os.O_TRUNC, strconv.AppendUint(nil, self.Disk, 10)); err != nil {
+			c.log.Warn("cannot note that the saved rights are complete, so they may not count after a restart", "error", err)
+		}
+	}
 	c.complete.Store(true)
+}
+
+// readCompletion returns the disk that CompleteTables noted, or zero. The note speaks only of the saved map, and goes with it.
+func (c *Client) readCompletion(saved *View) uint64 {
+	if c.options.File == "" {
+		return 0
+	}
+	path := c.options.File + completionSuffix
+	if saved.len() == 0 {
+		_ = os.Remove(path) // A folder that refuses this takes no new map either.
+		return 0
+	}
+	data, _ := os.ReadFile(path)
+	disk, err := strconv.ParseUint(string(data), 10, 64)
+	if err != nil {
+		return 0
+	}
+	return disk
 }

@@ -15,7 +15,6 @@ import (
 
 	"quorate/internal/control/clustermap"
 	"quorate/internal/git/gittest"
-	"quorate/internal/tools/knownissue"
 	"quorate/test/faults/trial"
 	"quorate/test/harness"
 )
@@ -259,7 +258,8 @@ func TestAMajorityServesAfterRestartingBesideDrainedNodes(t *testing.T) {
 	for _, node := range append(spares, "node1", "node3") {
 		awaitLog(e.Trial, node, "has all that its peers held at its start")
 	}
-	time.Sleep(6 * time.Second) // The gateway asks the nodes every second, and waits for five.
-	_, err := e.work.Try(nil, "ls-remote", "origin")
-	knownissue.Expect(t, "drained-nodes-leave-rights-in-doubt", "cannot tell who has access", err)
+	harness.Eventually(t, func() error {
+		_, err := e.work.Try(nil, "ls-remote", "origin")
+		return err
+	})
 }

@@ -1,0 +1,63 @@
+package clustermap
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/protocol"
+)
+
+// drainedNode returns the saved map of a node that completed its tables while it held groups, and holds none now.
+func drainedNode(t *testing.T) (file string, self protocol.Peer) {
+	file = filepath.Join(t.TempDir(), "map")
+	view := placed(4, 6)
+	self = protocol.Peer{Node: "node4", Disk: view.Node("node4").GetDisk()}
+	require.True(t, view.holdsGroup(self))
+	require.NoError(t, os.WriteFile(file, view.Snapshot(), 0o600))
+	restartedNode(t, file).CompleteTables(t.Context(), self)
+	require.NoError(t, os.WriteFile(file, placed(3, 6).Snapshot(), 0o600))
+	return file, self
+}
+
+func restartedNode(t *testing.T, file string) *Client {
+	c, err := Open(Options{Endpoints: withoutControl(t, 3).options.Endpoints, File: file})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
+func heardFrom(t *testing.T, node *Client, self protocol.Peer) answer {
+	r := &Relay{Client: withoutControl(t, 3), Ask: func(_ context.Context, _ string, digest uint64, offered []byte) ([]byte, error) {
+		return node.Tables(Voter{Peer: self}, digest, offered), nil
+	}}
+	heard, _ := r.askNode(t.Context(), self.Node, 0, nil)
+	require.Equal(t, self.Node, heard.node)
+	return heard
+}
+
+func TestARestartedNodeWithNoGroupCountsAsOneThatMayHaveBeenPutBack(t *testing.T) {
+	t.Parallel()
+	file, self := drainedNode(t)
+	heard := heardFrom(t, restartedNode(t, file), self)
+	require.True(t, heard.sure)
+	require.True(t, heard.waits)
+
+	self.Disk++
+	require.False(t, heardFrom(t, restartedNode(t, file), self).sure, "with another disk")
+}
+
+func TestANodeWithNoGroupThatLostItsMapVouchesForNoRights(t *testing.T) {
+	t.Parallel()
+	for _, lose := range []func(string) error{os.Remove, func(file string) error { return os.Truncate(file, 9) }} {
+		file, self := drainedNode(t)
+		require.NoError(t, lose(file))
+		node := restartedNode(t, file)
+		node.publish(placed(3, 6).all()...) // Control may have lost a revocation.
+		require.False(t, heardFrom(t, node, self).sure)
+		require.False(t, heardFrom(t, restartedNode(t, file), self).sure, "after another restart")
+	}
+}
