@@ -232,7 +232,7 @@ func (n *node) openStore() (err error) {
 		ScrubEvery: n.cfg.ScrubEvery.Duration, ReserveBytes: uint64(n.cfg.ReserveBytes), Signing: n.signing,
 		OnSpaceRecovered: func() { n.stop(errRoomy) },
 		Damaged:          n.diskDamaged, Unsound: n.Damaged, Jobs: n.jobs, MemberDown: n.memberDown, Turn: n.turn,
-		TrustedSince: n.trustedSince, Reopened: n.reopened, Superseded: n.superseded, Purged: n.forgetPacks, Undelivered: n.deliverer.Note,
+		LastWordMs: n.lastWordMs, Reopened: n.reopened, Superseded: n.superseded, Purged: n.forgetPacks, Undelivered: n.deliverer.Note,
 	})
 	if err == nil {
 		if err = n.store.Quarantine().FindOverruled(); err != nil {

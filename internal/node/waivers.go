@@ -17,6 +17,9 @@ import (
 type waivers struct {
 	mu     sync.Mutex
 	lastMs int64
+	// inViewMs is the last word in view. Each push asks for it, and a view may have a thousand nodes.
+	view     *clustermap.View
+	inViewMs int64
 }
 
 func (w *waivers) raise(heardMs int64) int64 {
@@ -31,8 +34,9 @@ func (c *cluster) Waived(heardMs int64) int64 {
 	return c.waivers.raise(max(heardMs, own.GetTrustedMs(), own.GetWaivedMs()))
 }
 
+// Waive dates the waiver after every earlier word, so that a holder tells it for new whatever the clocks say.
 func (c *cluster) Waive() {
-	c.Waived(time.Now().UnixMilli())
+	c.Waived(max(time.Now().UnixMilli(), c.lastWordMs()+1))
 	wake.Signal(c.waived)
 }
 
@@ -52,16 +56,26 @@ func (c *cluster) keepRecordingWaivers(ctx context.Context) {
 	}
 }
 
-// trustedSince is store.Options.TrustedSince. A wrong clock costs a needless copy, or that of a push which the operator has given up.
-// The word for any node counts, since the trusted one may have left the repository's group, or the cluster, by now.
-// An earlier word counts too if control has lost data since: the notes that it voided may then have been believed again.
-func (n *node) trustedSince(timeMs int64) bool {
+// lastWordMs is store.Options.LastWordMs.
+func (n *node) lastWordMs() int64 {
 	view := n.control.View()
-	lostSince := view.Recovery() != nil && view.Recovery().NoticedMs >= timeMs
+	w := &n.waivers
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.view != view {
+		w.view, w.inViewMs = view, lastWordIn(view)
+	}
+	return max(w.lastMs, w.inViewMs)
+}
+
+// lastWordIn counts the word for any node, since the trusted one may have left a repository's group by now.
+// An operator's word counts again when control has lost data: the notes that it voided may then have been believed again.
+func lastWordIn(view *clustermap.View) (lastMs int64) {
 	for _, row := range view.Under(clustermap.NodeRows) {
-		if max(row.Node.TrustedMs, row.Node.WaivedMs) >= timeMs || lostSince && row.Node.TrustedMs != 0 {
-			return true
+		lastMs = max(lastMs, row.Node.TrustedMs, row.Node.WaivedMs)
+		if row.Node.TrustedMs != 0 {
+			lastMs = max(lastMs, view.Recovery().GetNoticedMs())
 		}
 	}
-	return n.waivers.raise(0) >= timeMs
+	return lastMs
 }

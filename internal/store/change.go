@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"time"
@@ -150,8 +151,11 @@ func (c *change) setRow(row *pb.Row, packs []uint64, checks []*checked) {
 	if !c.listed {
 		c.batch.Set(db.NamedKey(db.NameKeys, c.r.name), nil)
 	}
+	if !bytes.Equal(furthestID(row), furthestID(c.row)) {
+		c.unheardFromMs = c.s.options.LastWordMs() + 1
+	}
 	c.row, c.listed, c.recordedPacks, c.recordedChecks = row, true, packs, checks
-	c.storedRow.Row, c.storedRow.Packs = row, packs
+	c.storedRow.Row, c.storedRow.Packs, c.storedRow.UnheardFromMs = row, packs, c.unheardFromMs
 	c.batch.Put(c.r.rowKey, &c.storedRow)
 }
 

@@ -48,8 +48,9 @@ type Options struct {
 	Reopened func(group uint32) bool
 	// Superseded reports whether what the store holds of a group may be from before the group's last reopening.
 	Superseded func(group uint32) bool
-	// TrustedSince reports whether an operator has vouched for the disk of any node, or one has been trusted by default, since about some time.
-	TrustedSince func(timeMs int64) bool
+	// LastWordMs is about when an operator last vouched for the disk of any node, or one was trusted by default, or else zero.
+	// It rises with each such word that the node hears of, and must not wait.
+	LastWordMs func() int64
 	// Level returns the cluster's. The default is the oldest.
 	Level func() uint32
 	// Signing has the keys that landings name.
@@ -115,8 +116,8 @@ func (o Options) withDefaults() Options {
 	if o.Reopened == nil {
 		o.Reopened = func(uint32) bool { return false }
 	}
-	if o.TrustedSince == nil {
-		o.TrustedSince = func(int64) bool { return false }
+	if o.LastWordMs == nil {
+		o.LastWordMs = func() int64 { return 0 }
 	}
 	if o.Superseded == nil {
 		o.Superseded = func(uint32) bool { return false }

@@ -18,11 +18,24 @@ import (
 // It is common for a recorded entry to lose, so only one from before an operator's word is kept.
 func (c *change) keepIfOverruled(successor *pb.Entry) error {
 	recorded := c.row.Recorded.GetEntry()
-	if recorded == nil || samePushes(recorded, successor) || !acceptsAPush(recorded) || !c.s.options.TrustedSince(recorded.TimeMs) {
+	if recorded == nil || samePushes(recorded, successor) || !acceptsAPush(recorded) || !c.precedesAWord(recorded.TimeMs) {
 		return nil
 	}
 	loop.Detach()
 	return (&View{s: c.s, r: c.r, state: c.was}).keepOverruled(recorded.Id)
+}
+
+// precedesAWord reports whether the replica's furthest entry, which a coordinator dated timeMs, may be older than an operator's word.
+// Clocks differ, so it also is if the node has heard of a word since it took the entry.
+func (c *change) precedesAWord(timeMs int64) bool {
+	return c.s.options.LastWordMs() >= max(min(timeMs, cmp.Or(c.was.unheardFromMs, timeMs)), 1)
+}
+
+func furthestID(row *pb.Row) []byte {
+	if row.Recorded != nil {
+		return row.Recorded.Entry.Id
+	}
+	return row.State.GetId()
 }
 
 // samePushes holds for an entry and itself, and for one that a reopening has joined to a reset.
@@ -50,7 +63,7 @@ func (c *change) keepIfLeftOut(snapshot *pb.Snapshot) error {
 	ours, ourErr := c.entryAt(nil, published.Position)
 	theirs, theirErr := c.entryAt(snapshot, snapshot.State.GetPosition())
 	// Of two histories, one has ended before the word. An entry that has been trimmed may be of any time.
-	if err := errors.Join(ourErr, theirErr); err != nil || !c.s.options.TrustedSince(max(min(ours.GetTimeMs(), theirs.GetTimeMs()), 1)) {
+	if err := errors.Join(ourErr, theirErr); err != nil || !c.precedesAWord(min(ours.GetTimeMs(), theirs.GetTimeMs())) {
 		return cmp.Or(err, c.keepIfOverruled(successor))
 	}
 	return (&View{s: c.s, r: c.r, state: c.was}).keepOverruled(published.Id)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,11 +13,67 @@ import (
 	"quorate/internal/store/disk"
 )
 
+// lateWord is later than every entry.
+func lateWord() int64 { return 1 << 62 }
+
+func wordIf(given *bool) func() int64 {
+	return func() int64 {
+		if *given {
+			return lateWord()
+		}
+		return 0
+	}
+}
+
+// The coordinator's clock is far ahead of those that date the words.
+func TestAnEntryIsKeptForAWordThatTheNodeHearsOfAfterIt(t *testing.T) {
+	for name, c := range map[string]struct{ published, laterWord bool }{
+		"recorded":                   {laterWord: true},
+		"recorded after every word":  {},
+		"published":                  {published: true, laterWord: true},
+		"published after every word": {published: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var word atomic.Int64
+			word.Store(1)
+			peer, client := started(t, Options{})
+			n := newNode(t, Options{LastWordMs: word.Load})
+			n.copyFrom(peer)
+			base := client.Git("rev-parse", "HEAD")
+			own := client.Commit("acknowledged", "new", "content")
+			if c.published {
+				n.runHead(demo, client).commit()
+			} else {
+				require.NoError(t, n.runHead(demo, client).record())
+			}
+			n.restart()
+			if c.laterWord {
+				word.Add(1)
+			}
+			client.Git("reset", "--hard", base)
+			peer.grow(demo, client, 3)
+			snapshot := n.importFrom(peer)
+			if c.published {
+				snapshot.Entries = snapshot.Entries[1:]
+			}
+			require.NoError(t, n.Install(demo, snapshot))
+
+			kept := n.Quarantine().Overruled()
+			if !c.laterWord {
+				require.Empty(t, kept)
+				return
+			}
+			require.Len(t, kept, 1)
+			require.Contains(t, client.Git("ls-remote", kept[0].Path), own.String())
+		})
+	}
+}
+
 func TestARecordedEntryThatLosesAfterAnOperatorsWordIsKept(t *testing.T) {
 	for name, run := range map[string]func(*node, string, *gittest.Repo) proposal{"inline": (*node).runHead, "staged": (*node).stageHead} {
 		t.Run(name, func(t *testing.T) {
 			trusted := false
-			n, client := started(t, Options{TrustedSince: func(int64) bool { return trusted }})
+			n, client := started(t, Options{LastWordMs: wordIf(&trusted)})
 			base := client.Git("rev-parse", "HEAD")
 			record := func(message string) string {
 				client.Git("reset", "--hard", base)
@@ -47,7 +104,7 @@ func TestARecordedEntryThatLosesAfterAnOperatorsWordIsKept(t *testing.T) {
 }
 
 func TestAPruneOfItsParentLeavesAForksOverruledCopy(t *testing.T) {
-	n, client := started(t, Options{TrustedSince: func(int64) bool { return true }})
+	n, client := started(t, Options{LastWordMs: lateWord})
 	n.proposeFork().commit()
 	now := n.row(demo).State.CloneVT()
 	lost := client.Commit("acknowledged", "new", "content")
@@ -68,7 +125,7 @@ func TestAPruneOfItsParentLeavesAForksOverruledCopy(t *testing.T) {
 }
 
 func TestARecordedEntryFromBeforeAnOperatorsWordOutlastsAMove(t *testing.T) {
-	n, client := started(t, Options{TrustedSince: func(int64) bool { return true }})
+	n, client := started(t, Options{LastWordMs: lateWord})
 	lost := client.Commit("acknowledged", "new", "content")
 	require.NoError(t, n.runHead(demo, client).record())
 	require.NoError(t, n.Drop(n.group(demo)))
@@ -89,7 +146,7 @@ func TestReferencesThatASnapshotMayLeaveOutAreKeptAfterAnOperatorsWord(t *testin
 	} {
 		t.Run(name, func(t *testing.T) {
 			peer, client := started(t, Options{})
-			n := newNode(t, Options{TrustedSince: func(int64) bool { return c.trusted }})
+			n := newNode(t, Options{LastWordMs: wordIf(&c.trusted)})
 			n.copyFrom(peer)
 			base := client.Git("rev-parse", "HEAD")
 			own := client.Commit("acknowledged", "new", "content")
@@ -120,7 +177,7 @@ func TestReferencesThatASnapshotMayLeaveOutAreKeptAfterAnOperatorsWord(t *testin
 }
 
 func TestARepositoryThatAnotherHistoryCreatedAgainIsKeptAfterAnOperatorsWord(t *testing.T) {
-	n, client := started(t, Options{TrustedSince: func(int64) bool { return true }})
+	n, client := started(t, Options{LastWordMs: lateWord})
 	other := n.row(demo).State.CloneVT()
 	other.Position, other.Id, other.Digest = other.Position+2, []byte("another history"), nil
 	other.Meta.StorageId++

@@ -17,6 +17,8 @@ type repoState struct {
 	listed bool
 	// recordedPacks is StoredRow.Packs.
 	recordedPacks []uint64
+	// unheardFromMs is StoredRow.UnheardFromMs.
+	unheardFromMs int64
 	// recordedChecks is what Record was given; nil if that was before the state was loaded.
 	recordedChecks []*checked
 
@@ -138,7 +140,7 @@ func (s *Store) loadState(r *repo) (*repoState, error) {
 	stateLoads.Inc()
 	stored, found, err := s.loadRow(r.name)
 	st := &repoState{
-		row: stored.Row, listed: found, recordedPacks: stored.Packs,
+		row: stored.Row, listed: found, recordedPacks: stored.Packs, unheardFromMs: stored.UnheardFromMs,
 		tables: refs.NewTables(s.db, r.keys), objects: r.folder.NewSet(), era: s.eras.Load(),
 	}
 	if err == nil && len(st.row.State.GetRewindsDigest()) > 0 {

@@ -46,7 +46,7 @@ func TestAPurgeLeavesAFullReplicaNeitherALongHistoryNorACopy(t *testing.T) {
 				c.Publish(nodetest.Repo, &pb.Push{Pusher: nodetest.Noise(100 << 10)}, &pb.Outcome{}, nil, []*nodetest.Node{c.A})
 			}
 			c.SetMeta(nodetest.Repo, &pb.Meta{Generation: 1, DeletedMs: 1}, c.A)
-			c.trustedSince = func(int64) bool { return true }
+			c.lastWordMs = func() int64 { return 1 << 62 }
 			c.restart(c.B, 1<<60)
 			c.peers[c.B].windowBytes = window
 

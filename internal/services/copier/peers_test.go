@@ -20,8 +20,8 @@ import (
 type cluster struct {
 	*nodetest.Cluster
 	peers map[*nodetest.Node]*peers
-	// trustedSince is for the stores that restart.
-	trustedSince func(timeMs int64) bool
+	// lastWordMs is for the stores that restart.
+	lastWordMs func() int64
 }
 
 func newCluster(t *testing.T, format git.Format) *cluster {
@@ -167,7 +167,7 @@ func TestSnapshotThatIsCutOffResumesAfterARestartAndFromAnotherNode(t *testing.T
 func (c *cluster) restart(n *nodetest.Node, reserveBytes uint64) {
 	n.Store.Close()
 	var err error
-	n.Store, err = store.Open(store.Options{Dir: n.Dir, Groups: 4, Log: nodetest.Quiet, ReserveBytes: reserveBytes, TrustedSince: c.trustedSince})
+	n.Store, err = store.Open(store.Options{Dir: n.Dir, Groups: 4, Log: nodetest.Quiet, ReserveBytes: reserveBytes, LastWordMs: c.lastWordMs})
 	require.NoError(c.T, err)
 	require.NoError(c.T, n.Store.Start(uint64(slices.Index(c.Nodes, n)+1)))
 	n.Views.Store, c.peers[n].store = n.Store, n.Store

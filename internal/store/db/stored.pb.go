@@ -28,7 +28,9 @@ type StoredRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Row   *pb.Row                `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
 	// For each push of the recorded entry, the log address of its inline pack, or zero.
-	Packs         []uint64 `protobuf:"varint,2,rep,packed,name=packs,proto3" json:"packs,omitempty"`
+	Packs []uint64 `protobuf:"varint,2,rep,packed,name=packs,proto3" json:"packs,omitempty"`
+	// The node had heard of no word from this time on when the row took its furthest entry. Earlier releases leave it out.
+	UnheardFromMs int64 `protobuf:"varint,3,opt,name=unheard_from_ms,json=unheardFromMs,proto3" json:"unheard_from_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +77,13 @@ func (x *StoredRow) GetPacks() []uint64 {
 		return x.Packs
 	}
 	return nil
+}
+
+func (x *StoredRow) GetUnheardFromMs() int64 {
+	if x != nil {
+		return x.UnheardFromMs
+	}
+	return 0
 }
 
 type StoredEntry struct {
@@ -767,10 +776,11 @@ var File_internal_store_db_stored_proto protoreflect.FileDescriptor
 
 const file_internal_store_db_stored_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/store/db/stored.proto\x12\x10quorate.store.db\x1a internal/protocol/pb/state.proto\"J\n" +
+	"\x1einternal/store/db/stored.proto\x12\x10quorate.store.db\x1a internal/protocol/pb/state.proto\"r\n" +
 	"\tStoredRow\x12'\n" +
 	"\x03row\x18\x01 \x01(\v2\x15.quorate.protocol.RowR\x03row\x12\x14\n" +
-	"\x05packs\x18\x02 \x03(\x04R\x05packs\"R\n" +
+	"\x05packs\x18\x02 \x03(\x04R\x05packs\x12&\n" +
+	"\x0funheard_from_ms\x18\x03 \x01(\x03R\runheardFromMs\"R\n" +
 	"\vStoredEntry\x12-\n" +
 	"\x05entry\x18\x01 \x01(\v2\x17.quorate.protocol.EntryR\x05entry\x12\x14\n" +
 	"\x05packs\x18\x02 \x03(\x04R\x05packs\"g\n" +

@@ -29,6 +29,8 @@ func (m *StoredRow) ReadFields(r *protoread.Reader) {
 				m.Packs = append(m.Packs, r.Varint())
 			}
 			r.Leave(outer)
+		case 3:
+			m.UnheardFromMs = int64(r.Varint())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

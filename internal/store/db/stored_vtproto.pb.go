@@ -24,6 +24,7 @@ func (m *StoredRow) CloneVT() *StoredRow {
 		return (*StoredRow)(nil)
 	}
 	r := new(StoredRow)
+	r.UnheardFromMs = m.UnheardFromMs
 	if rhs := m.Row; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.Row }); ok {
 			r.Row = vtpb.CloneVT()
@@ -307,6 +308,9 @@ func (this *StoredRow) EqualVT(that *StoredRow) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.UnheardFromMs != that.UnheardFromMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -668,6 +672,11 @@ func (m *StoredRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnheardFromMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnheardFromMs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Packs) > 0 {
 		var pksize2 int
@@ -1377,6 +1386,9 @@ func (m *StoredRow) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.UnheardFromMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnheardFromMs))
 	}
 	n += len(m.unknownFields)
 	return n
