@@ -20,6 +20,9 @@ Calls that need `admin` scope count only among their subject's. The same flood, 
 **A second attempt** [told more of the flood apart](overload-quiet-commands-wait-behind-flood.md). In three real runs at ten times the capacity, 0, 3 and 0 quiet commands failed, where 23, 22 and 34 had.
 Allowing more calls while quiet commands wait made the last test pass. It was not kept, as it doubled their median wait in the model.
 
+**A third attempt** let a quiet command wait for twice `queue_time`, since all that the last test refuses have run out of that. The test then passed, and it was not kept.
+Over 30 s of the model and three seeds, it spared 2 to 4 of 400 quiet commands, but raised their median wait from 4 s to 7. In a cluster half as fast, half were refused with it and without.
+
 **What is left.** At ten times the capacity, refusals leave about a tenth of it. If the flood's first commands are more than that, and have the quiet ones' subject, nothing at the gateway tells the two apart, so some of each are refused.
 Only [cheaper refusals](../serving-an-overload.md) would help. Give bots subjects of their own.
 
