@@ -8,4 +8,6 @@ State: open. Found by the review of [weakened promises](../weakened-promises.md)
 
 **A possible fix,** not tried: a second copy in the data folder. A node on another disk can withdraw its notes today, and could not reach that copy, so a withdrawn note might come back.
 
+**Cost.** None, as nothing was changed.
+
 **Test.** `TestALostStateFolderMakesNobodyWaitForADeadMember` is expected to fail.

@@ -9,4 +9,6 @@ State: fixed. No release had it.
 **Fix.** That change was reverted. Dropping the rows without the block could let a landing apply twice.
 A copy now [drops them only once the primary's have crossed](backup7-failback-revives-lost-landing-rows.md).
 
+**Cost.** The rows of lost landings stood again until level 12.
+
 **Tests.** `TestACopyKeepsItsRowsAndStaysWholeIfThePrimaryIsLostMeanwhile`.

@@ -8,6 +8,8 @@ State: fixed. It was never released.
 
 **Cause.** An attempt to fix [another bug](delete-trusts-dates-of-deep-commits.md). It read the whole history for its dates, with every later entry waiting.
 
-**Fix.** That attempt was undone, at the cost that its bug is open again.
+**Fix.** That attempt was undone.
+
+**Cost.** Its bug stayed open until level 11.
 
 **Test.** `TestADeleteInALongHistoryReadsLittleAndRefusesNothingNewer` requires that even the first delete reads little.

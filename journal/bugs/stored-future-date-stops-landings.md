@@ -18,4 +18,6 @@ A second look found no way round that:
 
 **What was done.** From level 10 the refusal gives the date and advises a plain push. It used to advise a rebase, which could not help.
 
+**Cost.** None, as nothing was changed.
+
 **Test.** `TestADateInTheFutureThatEarlierRulesStoredStopsNoLanding` is expected to fail.

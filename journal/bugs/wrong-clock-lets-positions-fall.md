@@ -16,4 +16,6 @@ Giving reopenings a range above all restores does not help, as a restore must th
 
 **What limits it.** Any record of the higher position outranks the clock: a survivor's state, the map's earlier reopenings, the backup, or a region that returns.
 
+**Cost.** None, as nothing was changed.
+
 **Test.** `TestPositionsRiseThoughAClockIsBehindARestoreThatNothingRemembers`, which is expected to fail.
