@@ -1,13 +1,15 @@
-# The first read of a long history passes the memory budget
+# The first read of a long history passed the memory budget
 
-State: open. No fix has been tried.
+State: fixed.
 
 **Found by** the work on [a long history that left Git no room](long-history-crowds-out-git.md), on real processes.
 
-**How it shows.** A repository has a million commits and no commit-graph, as Git lacked the memory to write one. The first read of its log took a node's heap to 666 MB for a while, under a `memory_bytes` of 256 MiB. By the code it does so again after a restart, or once the cache has dropped that history.
+**How it showed.** A repository has a million commits and no commit-graph, as Git lacked the memory to write one. The first read of its log took a node's heap to 666 MB for a while, under a `memory_bytes` of 256 MiB.
 
-**Cause.** `History.Add` keeps a frame on its stack for each commit down to the root, and holds that stack while it fills its list and its map. Together they take 365 bytes a commit, without the garbage. The history is compacted only after the read.
+**Cause.** `History.Add` kept a large frame for each commit down to the root, and held that stack while it filled a list and a map. Together they took 365 bytes a commit, without the garbage. The history was compacted only after the read.
 
-**A fix needs** to build the commit-graph's tables as it reads, with a smaller stack or one in a scratch file.
+**Fix.** Commits go straight into a commit-graph's rows, with a hash table of four bytes a slot. The stack takes 89 bytes a commit. Both are in blocks, so neither is copied as it grows, and the stack gives its memory back as the rows take it. Nothing is left to compact.
 
-**Test.** `TestTheFirstReadOfALongHistoryKeepsToTheBudget`, which is expected to fail. It reads 50,000 commits, against their share of that budget.
+**Cost.** Such a history keeps 6 to 12 bytes a commit more than a compacted one did, for its hash table.
+
+**Tests.** `TestTheFirstReadOfALongHistoryKeepsToTheBudget`, `TestReadersShareAHistoryWhileItGrows`, and `TestALongHistoryWithoutACommitGraphTakesNoMoreMemoryThanOne`, which now compares with Git's own file.

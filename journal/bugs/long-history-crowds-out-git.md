@@ -14,7 +14,7 @@ State: fixed.
 
 **Not taken.** To drop the history when Git lacks room would have its next reader load it again, which took 12 s.
 
-**Limits.** [The first read of that history](first-read-of-long-history-passes-budget.md) still took the heap to 666 MB for a while. A graph that fills the budget even so needs a larger `memory_bytes`.
+**Limits.** [The first read of that history](first-read-of-long-history-passes-budget.md) still took the heap to 666 MB for a while. Its fix builds those tables during the read, and has replaced the rewriting. A graph that fills the budget even so needs a larger `memory_bytes`.
 
 **Cost.** One sort of the commits, each time that such a history has doubled.
 

@@ -89,8 +89,6 @@ type index struct {
 	charged        atomic.Int64
 	idle           atomic.Bool
 	octopusParents atomic.Int64
-	// compacted says that a compact copy takes its place.
-	compacted atomic.Bool
 	// adding lets one request read a long history while the others wait for it.
 	adding jobs.Mutex
 	// contents is nil until a tree or a blob is asked for by id. Listing lets one request have Git list them.
@@ -148,22 +146,9 @@ func (r *reader) history() *index {
 // chargeIndex tells the cache if the index has grown.
 func (r *reader) chargeIndex() {
 	x, c := r.index, r.repo.Cache
-	if x == nil || x.compacted.Load() {
+	if x == nil {
 		return
 	}
-	c.charge(x)
-	// Git writes no commit-graph if it lacks the memory. The commits that are read instead must not fill the heap for as long as they are in use.
-	if r.small || c.oversized.Load() != x || !x.WorthCompacting() || x.compacted.Swap(true) {
-		return
-	}
-	compact := &index{name: x.name}
-	compact.load.Do(func() { compact.History = x.Compact() })
-	compact.octopusParents.Store(x.octopusParents.Load())
-	c.charge(compact)
-	c.oversized.CompareAndSwap(x, nil)
-}
-
-func (c *Cache) charge(x *index) {
 	if bytes := x.memoryBytes(); x.charged.Swap(bytes) != bytes {
 		if bytes+int64(len(x.name))+cache.OverheadBytes > c.indexBytes {
 			c.oversized.Store(x)

@@ -175,10 +175,12 @@ func TestALongHistoryWithoutACommitGraphTakesNoMoreMemoryThanOne(t *testing.T) {
 		require.NoError(t, err)
 		answer.Close()
 
-		kept, read := f.repo.Cache.index(f.repo.Name).History, graph.NewHistory(format, nil)
-		_, err = read.Add(f.repo.Source, f.ID("main"))
-		require.NoError(t, err)
-		require.Less(t, kept.MemoryBytes(), int64(90*read.Len()))
+		f.Pipe([]byte(f.Git("rev-parse", "main")+"\n"), "commit-graph", "write", "--stdin-commits", "--changed-paths")
+		kept := f.repo.Cache.index(f.repo.Name).History
+		f.refresh()
+		read := graph.NewHistory(format, f.repo.CommitGraph())
+		require.Equal(t, read.Len(), kept.Len())
+		require.LessOrEqual(t, kept.MemoryBytes(), read.MemoryBytes())
 		describe := func(h *graph.History, c graph.Commit) []any {
 			all := []any{h.ID(c), h.Tree(c), h.Time(c), h.Generation(c)}
 			for _, parent := range h.AppendParents(nil, c) {

@@ -16,10 +16,7 @@ const (
 	fileHeaderBytes  = 8
 	chunkRowBytes    = 12
 	fanoutBytes      = 256 * 4
-	noParent         = 0x70000000
-	extraEdges       = 0x80000000
 	bloomHeaderBytes = 12
-	maxTime          = 1<<34 - 1
 )
 
 var errFile = errors.New("malformed commit-graph")
@@ -66,20 +63,11 @@ func parseFile(data []byte, format git.Format) (file, error) {
 	return f, nil
 }
 
-func (f *file) rowBytes() int { return int(f.idSize) + 16 }
+func (f *file) rowBytes() int { return int(f.idSize) + fieldsBytes }
 
 func (f *file) id(c Commit) []byte { return f.ids[int(c)*int(f.idSize):][:f.idSize] }
 
-func (f *file) tree(c Commit) []byte { return f.commits[int(c)*f.rowBytes():][:f.idSize] }
-
-// fields returns four words: two parents, and the generation above a date of 34 bits.
-func (f *file) fields(c Commit) []byte { return f.commits[int(c)*f.rowBytes()+int(f.idSize):][:16] }
-
-func (f *file) generation(c Commit) Generation { return Generation(word(f.fields(c), 2) >> 2) }
-
-func (f *file) time(c Commit) int64 {
-	return int64(binary.BigEndian.Uint64(f.fields(c)[8:]) & maxTime)
-}
+func (f *file) row(c Commit) row { return f.commits[int(c)*f.rowBytes():][:f.rowBytes()] }
 
 func (f *file) find(id git.ID) (Commit, bool) {
 	raw := id.Bytes()
@@ -92,26 +80,6 @@ func (f *file) find(id git.ID) (Commit, bool) {
 	}
 	at, found := sort.Find(int(word(f.fanout, uint32(raw[0]))-low), func(i int) int { return bytes.Compare(raw, f.id(Commit(low)+Commit(i))) })
 	return Commit(low) + Commit(at), found
-}
-
-func (f *file) appendParents(parents []Commit, c Commit) []Commit {
-	first, second := word(f.fields(c), 0), word(f.fields(c), 1)
-	switch {
-	case first == noParent:
-		return parents
-	case second == noParent:
-		return append(parents, Commit(first))
-	case second&extraEdges == 0:
-		return append(parents, Commit(first), Commit(second))
-	}
-	parents = append(parents, Commit(first))
-	for at := second &^ extraEdges; ; at++ {
-		edge := word(f.edges, at)
-		parents = append(parents, Commit(edge&^extraEdges))
-		if edge&extraEdges != 0 {
-			return parents
-		}
-	}
 }
 
 // Path is a path as the filters of changed paths know it.

@@ -2,14 +2,10 @@ package graph
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"quorate/internal/git"
 )
-
-// addedCommitBytes is what a commit outside the file takes, with its place in the map.
-const addedCommitBytes = 208
 
 // Commit is a commit's number in one History.
 type Commit uint32
@@ -27,26 +23,16 @@ type Generation uint32
 type History struct {
 	file      file
 	fileBytes int
-	// added is read without the lock. Its items never change.
-	added   atomic.Pointer[[]addedCommit]
-	mu      sync.RWMutex
-	numbers map[git.ID]Commit
+	added     added
 	// trunk is the last answer of Ancestors.
 	trunk atomic.Pointer[ancestors]
-}
-
-type addedCommit struct {
-	id, tree   git.ID
-	generation Generation
-	time       int64
-	parents    []Commit
 }
 
 // NewHistory returns a history that starts from the contents of a commit-graph file.
 // One that is absent or damaged is left out, which costs only time.
 func NewHistory(format git.Format, commitGraph []byte) *History {
-	h := &History{numbers: map[git.ID]Commit{}}
-	h.added.Store(new([]addedCommit))
+	h := &History{}
+	h.added.init(format)
 	if parsed, err := parseFile(commitGraph, format); err == nil {
 		h.file, h.fileBytes = parsed, len(commitGraph)
 	}
@@ -54,11 +40,11 @@ func NewHistory(format git.Format, commitGraph []byte) *History {
 }
 
 // Len counts the commits.
-func (h *History) Len() int { return int(h.file.count) + len(*h.added.Load()) }
+func (h *History) Len() int { return int(h.file.count + h.added.count.Load()) }
 
 // MemoryBytes estimates the memory held.
 func (h *History) MemoryBytes() int64 {
-	return int64(h.fileBytes + len(*h.added.Load())*addedCommitBytes + h.Len()/8)
+	return int64(h.fileBytes + h.added.memoryBytes() + h.Len()/8)
 }
 
 // Find returns the number of a commit that the history holds.
@@ -66,101 +52,99 @@ func (h *History) Find(id git.ID) (Commit, bool) {
 	if c, found := h.file.find(id); found {
 		return c, true
 	}
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	c, found := h.numbers[id]
-	return c, found
+	if place, found := h.added.find(id); found {
+		return Commit(h.file.count + place), true
+	}
+	return 0, false
 }
 
 // Add returns the number of a stored commit, and reads whichever of its ancestors the history lacks.
 func (h *History) Add(source git.Source, id git.ID) (Commit, error) {
-	// Each frame is a parent of the one before. The first stands for a child of id.
-	type frame struct {
-		addedCommit
-		unnumbered []git.ID
-	}
 	if c, found := h.Find(id); found {
 		return c, nil
 	}
-	for stack := []frame{{unnumbered: []git.ID{id}}}; ; {
-		top := &stack[len(stack)-1]
-		if len(top.unnumbered) == 0 {
-			if len(stack) == 1 {
-				return top.parents[0], nil
+	// A frame is a commit that waits for its parents' numbers. There may be one for nearly every commit, so it is small.
+	type frame struct {
+		time                int64
+		parents, unnumbered int32
+		tree                git.ID
+	}
+	var (
+		frames stack[frame]
+		// ids has each frame's commit, and above it those of its parents that are not yet in numbers.
+		ids     stack[git.ID]
+		numbers []Commit
+		parents []git.ID
+	)
+	frames.push(frame{unnumbered: 1}) // It stands for a child of id.
+	ids.push(id)
+	for {
+		top, next := frames.top(), *ids.top()
+		if top.unnumbered == 0 {
+			first := len(numbers) - int(top.parents)
+			h.insert(newCommit{id: next, tree: top.tree, time: top.time, parents: numbers[first:]})
+			numbers = numbers[:first]
+			frames.pop()
+		} else if c, found := h.Find(next); !found {
+			header, err := git.ReadCommit(source, next)
+			if err != nil {
+				return 0, err
 			}
-			h.insert(top.addedCommit)
-			stack = stack[:len(stack)-1]
-			continue
+			parents = slices.AppendSeq(parents[:0], header.Parents())
+			frames.push(frame{header.Time(), int32(len(parents)), int32(len(parents)), header.Tree})
+			for _, parent := range slices.Backward(parents) {
+				ids.push(parent)
+			}
+		} else if next == id {
+			return c, nil
+		} else {
+			numbers = append(numbers, c)
+			top.unnumbered--
+			ids.pop()
 		}
-		parent := top.unnumbered[0]
-		if c, found := h.Find(parent); found {
-			top.parents, top.unnumbered = append(top.parents, c), top.unnumbered[1:]
-			continue
-		}
-		header, err := git.ReadCommit(source, parent)
-		if err != nil {
-			return 0, err
-		}
-		stack = append(stack, frame{addedCommit{id: parent, tree: header.Tree, time: header.Time()}, slices.Collect(header.Parents())})
 	}
 }
 
-func (h *History) insert(commit addedCommit) {
+func (h *History) insert(commit newCommit) {
 	for _, parent := range commit.parents {
 		commit.generation = max(commit.generation, h.Generation(parent))
 	}
 	commit.generation++
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if _, found := h.numbers[commit.id]; !found {
-		h.numbers[commit.id] = Commit(h.Len())
-		added := append(*h.added.Load(), commit)
-		h.added.Store(&added)
-	}
+	h.added.insert(commit)
 }
 
 func (h *History) inFile(c Commit) bool { return uint32(c) < h.file.count }
 
-func (h *History) addedAt(c Commit) *addedCommit { return &(*h.added.Load())[uint32(c)-h.file.count] }
+func (h *History) row(c Commit) row {
+	if h.inFile(c) {
+		return h.file.row(c)
+	}
+	return h.added.row(uint32(c) - h.file.count)
+}
 
 // ID returns a commit's id.
 func (h *History) ID(c Commit) git.ID {
 	if h.inFile(c) {
 		return git.IDOf(h.file.id(c))
 	}
-	return h.addedAt(c).id
+	return git.IDOf(h.added.id(uint32(c) - h.file.count))
 }
 
 // Tree returns a commit's tree.
-func (h *History) Tree(c Commit) git.ID {
-	if h.inFile(c) {
-		return git.IDOf(h.file.tree(c))
-	}
-	return h.addedAt(c).tree
-}
+func (h *History) Tree(c Commit) git.ID { return git.IDOf(h.row(c).tree()) }
 
 // Time returns a commit's date in seconds. Like Git's own file, it keeps 34 bits, which last until the year 2514.
-func (h *History) Time(c Commit) int64 {
-	if h.inFile(c) {
-		return h.file.time(c)
-	}
-	return h.addedAt(c).time & maxTime
-}
+func (h *History) Time(c Commit) int64 { return h.row(c).time() }
 
 // Generation returns a commit's generation.
-func (h *History) Generation(c Commit) Generation {
-	if h.inFile(c) {
-		return h.file.generation(c)
-	}
-	return h.addedAt(c).generation
-}
+func (h *History) Generation(c Commit) Generation { return h.row(c).generation() }
 
 // AppendParents appends a commit's parents in order.
 func (h *History) AppendParents(parents []Commit, c Commit) []Commit {
 	if h.inFile(c) {
-		return h.file.appendParents(parents, c)
+		return h.row(c).appendParents(parents, h.file.edges)
 	}
-	return append(parents, h.addedAt(c).parents...)
+	return h.row(c).appendParents(parents, h.added.tables.Load().edges)
 }
 
 // MayChange reports false only if a commit has the same at a path as its first parent has.
