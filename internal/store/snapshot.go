@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,6 +20,8 @@ import (
 
 // historyPageBytes of entries are read at a time. A busy repository keeps gigabytes.
 const historyPageBytes = 1 << 20
+
+var errNothingPurged = errors.New("the replica has nothing that the snapshot shows to be purged")
 
 // Snapshot returns the state and the references. EachRewinds and History give the rest of what Install takes.
 func (v *View) Snapshot() (*pb.Snapshot, error) {
@@ -102,15 +105,8 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(state.Id, old.State.Id) {
-			if err := c.keepIfLeftOut(snapshot); err != nil {
-				return err
-			}
-		}
-		if old.Diverged && c.published().Size().Objects > 0 {
-			if err := s.setAside(c.r, c.was); err != nil {
-				return err
-			}
+		if err := c.keepWhatGivesWay(snapshot); err != nil {
+			return err
 		}
 		c.r.pruning.spoil()
 		if c.storageID() == 0 && purge.DestroyedAStorageID(state) && s.quarantine.MayHave(repo) {
@@ -158,6 +154,62 @@ func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 	})
 }
 
+// keepWhatGivesWay copies what the replica has, if a snapshot that takes its place may lack some of it.
+func (c *change) keepWhatGivesWay(snapshot *pb.Snapshot) error {
+	if !bytes.Equal(snapshot.State.GetId(), c.row.State.Id) {
+		if err := c.keepIfLeftOut(snapshot); err != nil {
+			return err
+		}
+	}
+	if c.row.Diverged && c.published().Size().Objects > 0 {
+		return c.s.setAside(c.r, c.was)
+	}
+	return nil
+}
+
+// DropPurged is for a sound snapshot of a later storage id, whose objects do not fit. It drops at once those that Install would.
+// It returns replica.ErrMadeRoom if they include the published ones, and the replica is then diverged until a snapshot is installed.
+func (s *Store) DropPurged(repo string, snapshot *pb.Snapshot) error {
+	if err := s.space.Allows(space.Last, 0); err != nil {
+		return err
+	}
+	var outcome error
+	meta := snapshot.State.GetMeta()
+	err := s.update(repo, durably, func(c *change) error {
+		published := c.row.State
+		if meta.GetStorageId() <= c.meta().GetGeneration() || snapshot.State.Position <= published.Position {
+			return errNothingPurged
+		}
+		successor, err := c.entryAt(snapshot, published.Position+1)
+		switch {
+		case err != nil:
+			return err
+		case successor != nil && !bytes.Equal(successor.Parent, published.Id): // Another history's purge says nothing of this one.
+		case c.storageID() == 0:
+			c.dropUnpublished(meta)
+		case c.published().Size().Objects > 0 || c.holdsPurged(meta):
+			if err := c.keepWhatGivesWay(snapshot); err != nil {
+				return err
+			}
+			c.r.pruning.spoil()
+			c.dropObjects(meta.StorageId)
+			c.purgeNow(&db.StoredPurge{})
+			c.markDiverged()
+			outcome = replica.ErrMadeRoom
+		}
+		if c.purge == nil {
+			return errNothingPurged
+		}
+		return nil
+	})
+	if errors.Is(err, errNothingPurged) {
+		return nil
+	} else if err == nil {
+		s.staged.DropCopy(repo) // It may be of what was purged.
+	}
+	return cmp.Or(err, outcome)
+}
+
 // checkObjects returns the objects that a snapshot brings and the replica lacks. With those it must have every reference's.
 func (c *change) checkObjects(snapshot *pb.Snapshot) (*objects.Batch, error) {
 	meta := snapshot.State.GetMeta()
@@ -186,13 +238,17 @@ func (c *change) putCopied(data []byte) (address uint64, _ error) {
 
 // dropUnpublished purges the packs that were copied for a storage id which has been purged before this replica published it.
 func (c *change) dropUnpublished(meta *pb.Meta) {
-	purged := func(p objects.Pack) bool {
-		return p.StorageId != meta.GetStorageId() && p.StorageId <= meta.GetGeneration()
-	}
-	if c.storageID() == 0 && slices.ContainsFunc(c.objects.Packs, purged) {
+	if c.storageID() == 0 && c.holdsPurged(meta) {
 		c.dropObjects(meta.GetStorageId())
 		c.purgeNow(&db.StoredPurge{Prune: c.purge.GetPrune() || c.s.purges.Of(c.r.name).GetPrune()})
 	}
+}
+
+// holdsPurged reports whether any pack is of a storage id that has ended by meta.
+func (c *change) holdsPurged(meta *pb.Meta) bool {
+	return slices.ContainsFunc(c.objects.Packs, func(p objects.Pack) bool {
+		return p.StorageId != meta.GetStorageId() && p.StorageId <= meta.GetGeneration()
+	})
 }
 
 // addHistory adds entries that follow the one with a position and an id. Those already here before them stay only if they lead up to it.

@@ -343,6 +343,9 @@ func (p *repo) snapshot(source string, sources int) {
 				p.contradicted()
 			} else if errors.Is(err, git.ErrDamaged) { // It is this replica's, as a peer's comes only as text. The next copy sets it aside.
 				p.markDiverged(err.Error())
+			} else if errors.Is(err, ErrMadeRoom) {
+				p.row = p.row.CloneVT() // A check of itself that began before must not clear this row.
+				p.markDiverged(err.Error())
 			}
 			return
 		}

@@ -75,6 +75,7 @@ func (p *peers) CopyObjects(node, repo string, storageID uint64, ids [][]byte) e
 func (p *peers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) {
 	loop.Detach()
 	var snapshot *pb.Snapshot
+	lacksRoom := false
 	err := streams.Call(p.ctx, p.streams, node, streams.Wide, copierpb.NewSourceClient, func(ctx context.Context, stub copierpb.SourceClient) error {
 		stream, err := stub.Snapshot(ctx, &streamspb.At{Repo: repo, Min: mine.GetState().GetPosition()})
 		if err != nil {
@@ -101,36 +102,46 @@ func (p *peers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) 
 				return err
 			}
 		}
-		meta := snapshot.State.GetMeta()
-		c, purging := p.copying(stub, repo, meta.GetStorageId(), meta.GetFormat()), bringsPurge(mine.GetState().GetMeta(), meta)
-		c.after, c.whole = mine.GetState().GetPosition(), !purging || p.store.Writable()
-		if purging {
-			c.importPack = func(ctx context.Context, data io.Reader) error {
-				return p.store.ImportForPurge(ctx, repo, c.storageID, c.format, data)
-			}
-		} else if !mine.GetDiverged() && len(snapshot.Refs) > 0 && !p.store.Writable() {
-			return store.ErrFull // This spares the source the packing.
-		}
-		if err := p.copyConsumed(ctx, stub, repo, mine, snapshot); err != nil {
-			return err
-		}
-		ownHistory := mine.GetDiverged() && mine.GetState().GetMeta().GetStorageId() != 0 && !purging // A purge ends what earlier entries keep.
-		fresh := mine.GetDiverged() || mine.GetState().GetMeta().GetStorageId() != c.storageID
-		if !protocol.IsFork(meta) || !fresh || len(snapshot.Refs) == 0 {
-			if mine.GetDiverged() {
-				c.linked, _ = p.store.CommitsOfForks(repo) // They only save bytes, and a fork's fault must not hold up this repair.
-			}
-			return c.copySnapshot(ctx, snapshot, ownHistory)
-		}
-		return p.afterLinking(repo, meta, mine.GetDiverged(), func(known [][]byte) error {
-			c.linked = known
-			return c.copySnapshot(ctx, snapshot, ownHistory)
-		})
+		err = p.copyContents(ctx, stub, repo, mine, snapshot)
+		lacksRoom = errors.Is(err, store.ErrFull)
+		return err
 	})
+	if lacksRoom {
+		return nil, errors.Join(err, p.store.DropPurged(repo, snapshot)) // The next attempt may then fit.
+	}
 	if err != nil {
 		return nil, err
 	}
 	return snapshot, nil
+}
+
+// copyContents stores the rows of landings and the objects that a snapshot needs.
+func (p *peers) copyContents(ctx context.Context, stub copierpb.SourceClient, repo string, mine *pb.Row, snapshot *pb.Snapshot) error {
+	meta := snapshot.State.GetMeta()
+	c, purging := p.copying(stub, repo, meta.GetStorageId(), meta.GetFormat()), bringsPurge(mine.GetState().GetMeta(), meta)
+	c.after, c.whole = mine.GetState().GetPosition(), !purging || p.store.Writable()
+	if purging {
+		c.importPack = func(ctx context.Context, data io.Reader) error {
+			return p.store.ImportForPurge(ctx, repo, c.storageID, c.format, data)
+		}
+	} else if !mine.GetDiverged() && len(snapshot.Refs) > 0 && !p.store.Writable() {
+		return store.ErrFull // This spares the source the packing.
+	}
+	if err := p.copyConsumed(ctx, stub, repo, mine, snapshot); err != nil {
+		return err
+	}
+	ownHistory := mine.GetDiverged() && mine.GetState().GetMeta().GetStorageId() != 0 && !purging // A purge ends what earlier entries keep.
+	fresh := mine.GetDiverged() || mine.GetState().GetMeta().GetStorageId() != c.storageID
+	if !protocol.IsFork(meta) || !fresh || len(snapshot.Refs) == 0 {
+		if mine.GetDiverged() {
+			c.linked, _ = p.store.CommitsOfForks(repo) // They only save bytes, and a fork's fault must not hold up this repair.
+		}
+		return c.copySnapshot(ctx, snapshot, ownHistory)
+	}
+	return p.afterLinking(repo, meta, mine.GetDiverged(), func(known [][]byte) error {
+		c.linked = known
+		return c.copySnapshot(ctx, snapshot, ownHistory)
+	})
 }
 
 // bringsPurge reports whether a replica must destroy objects on its way from one state to another.

@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/store"
-	"quorate/internal/tools/knownissue"
 	"quorate/internal/tools/nodetest"
 )
 
@@ -71,12 +71,17 @@ func TestAPurgeMakesRoomForTheNextRepositoryOfItsName(t *testing.T) {
 
 func TestAPurgeFreesAFullReplicaThatFindsTheNameCreatedAgain(t *testing.T) {
 	t.Parallel()
-	c := purgedBesideAFullDisk(t)
-	c.createAgain()
-	broken := c.tryRepair(c.B)
-	if broken != nil { // The first attempt may only have made room.
-		c.restart(c.B, smallReserveBytes)
-		broken = c.tryRepair(c.B)
+	for _, restarts := range []bool{false, true} {
+		c := purgedBesideAFullDisk(t)
+		c.createAgain()
+		err := c.tryRepair(c.B)
+		require.ErrorIs(t, err, store.ErrFull)
+		require.ErrorIs(t, err, replica.ErrMadeRoom)
+		if restarts {
+			c.restart(c.B, smallReserveBytes)
+		}
+		require.True(t, c.Row(c.B).Diverged)
+		require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NoError(t, c.tryRepair(c.B)) }, time.Minute, 100*time.Millisecond)
+		c.RequireSound(c.B)
 	}
-	knownissue.Expect(t, "core8-purge-then-recreate-keeps-disk-full", store.ErrFull.Error(), broken)
 }

@@ -1,0 +1,49 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/replica"
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/internal/protocol/pb"
+)
+
+func TestRoomIsMadeOnlyOfWhatASnapshotShowsToBePurged(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		edit          func(*pb.Snapshot)
+		trusted       bool
+		drops, copies bool
+	}{
+		"created again":                     {edit: func(*pb.Snapshot) {}, drops: true},
+		"trimmed":                           {edit: func(s *pb.Snapshot) { s.Successor = nil }, drops: true},
+		"trimmed, after an operator's word": {edit: func(s *pb.Snapshot) { s.Successor = nil }, trusted: true, drops: true, copies: true},
+		"undeleted":                         {edit: func(s *pb.Snapshot) { s.State.Meta.StorageId = 1 }},
+		"of another history":                {edit: func(s *pb.Snapshot) { s.Successor.Parent = []byte("another") }},
+		"behind":                            {edit: func(s *pb.Snapshot) { s.State.Position = 1 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNode(t, Options{TrustedSince: func(int64) bool { return c.trusted }})
+			n.create(demo, git.SHA1)
+			n.grow(demo, gittest.New(t, git.SHA1), 1)
+			own := n.row(demo).State
+			snapshot := &pb.Snapshot{
+				State:     &pb.State{Position: own.Position + 9, Id: []byte("later"), Meta: &pb.Meta{Generation: 2, StorageId: 2}},
+				Successor: &pb.Entry{Position: own.Position + 1, Parent: own.Id},
+			}
+			c.edit(snapshot)
+			if c.drops {
+				require.ErrorIs(t, n.DropPurged(demo, snapshot), replica.ErrMadeRoom)
+			}
+			require.NoError(t, n.DropPurged(demo, snapshot))
+			n.restart()
+			require.NoError(t, n.Quarantine().FindOverruled())
+			require.Equal(t, c.drops, n.row(demo).Diverged)
+			require.Equal(t, c.drops, n.view(demo).state.published().Size().Objects == 0)
+			require.Equal(t, c.copies, len(n.Overruled()) == 1)
+		})
+	}
+}
