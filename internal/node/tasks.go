@@ -130,19 +130,18 @@ func (n *node) expire(ctx context.Context, cluster router.Cluster) {
 		}
 		return time.Now().Add(-n.cfg.History.Duration)
 	}
-	names, err := n.store.Expired(before)
+	expired, err := n.store.Expired(before)
 	if err != nil {
 		n.log.Error("could not list tombstones", "error", err)
 	}
-	for _, name := range names {
+	for name, meta := range expired {
 		if ctx.Err() != nil {
 			return
 		}
 		_, replicas := n.turn(name)
-		cluster.Push(name, &pb.Push{
-			Op: pb.Op_OP_EXPIRE, Pusher: n.cfg.Name, Rules: &pb.Rules{Version: n.control.Level()},
-			Meta: &pb.Meta{DeletedMs: before(name).UnixMilli()}, ExpiryQuorum: uint32(replicas/2 + 1),
-		}, nil)
+		vote := protocol.ExpiryOf(meta)
+		vote.Pusher, vote.Rules, vote.ExpiryQuorum = n.cfg.Name, &pb.Rules{Version: n.control.Level()}, uint32(replicas/2+1)
+		cluster.Push(name, vote, nil)
 	}
 }
 

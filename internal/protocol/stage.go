@@ -41,6 +41,11 @@ func ExpiresFromMs(meta *pb.Meta) int64 {
 	return meta.GetDeletedMs()
 }
 
+// ExpiryOf returns a vote to purge the tombstone or the stage that has meta. It counts for no later one of that name.
+func ExpiryOf(meta *pb.Meta) *pb.Push {
+	return &pb.Push{Op: pb.Op_OP_EXPIRE, Generation: meta.Generation, Meta: &pb.Meta{DeletedMs: ExpiresFromMs(meta)}}
+}
+
 // ContentsID stands for a repository's generation, references, Rewinds, default branch, settings and origin. A replacement is conditional on it.
 // A position would not do: an entry with no push can come between the votes on a push and its own entry, and must not change them.
 func ContentsID(s *pb.State) []byte {

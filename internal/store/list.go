@@ -4,10 +4,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"quorate/internal/base/loop"
-	"quorate/internal/protocol"
 	pb "quorate/internal/protocol/pb"
 	"quorate/internal/store/db"
 	"quorate/internal/store/refs"
@@ -137,14 +135,4 @@ func (s *Store) reposWith(extra []string, prefix, after string, each func(name s
 		visit(name)
 	}
 	return err
-}
-
-// Expired lists the repositories that still have contents, although these have waited to expire since before the time that cutoff gives.
-func (s *Store) Expired(cutoff func(name string) time.Time) (names []string, err error) {
-	err = s.scanRows([]byte{db.RowKeys}, func(name string, row *pb.Row) {
-		if from := protocol.ExpiresFromMs(row.State.Meta); row.State.Meta.GetStorageId() != 0 && from != 0 && from < cutoff(name).UnixMilli() {
-			names = append(names, name)
-		}
-	})
-	return names, err
 }

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,8 +22,8 @@ func TestAnOldStageIsListedForExpiry(t *testing.T) {
 	require.NoError(t, n.Sync())
 	created := time.UnixMilli(int64(n.row(stage).State.Meta.Generation))
 	for cutoff, want := range map[time.Time][]string{created: nil, created.Add(time.Millisecond): {stage}} {
-		names, err := n.Expired(func(string) time.Time { return cutoff })
+		expired, err := n.Expired(func(string) time.Time { return cutoff })
 		require.NoError(t, err)
-		require.Equal(t, want, names)
+		require.Equal(t, want, slices.Collect(maps.Keys(expired)))
 	}
 }

@@ -228,9 +228,10 @@ func TestListsShowWritesThatAreNotDurableYet(t *testing.T) {
 		return true
 	}))
 	require.Equal(t, []string{"p~b", "p~c"}, names)
-	names, err = n.Expired(func(string) time.Time { return time.UnixMilli(1001) })
+	expired, err := n.Expired(func(string) time.Time { return time.UnixMilli(1001) })
 	require.NoError(t, err)
-	require.Equal(t, []string{"p~c"}, names)
+	require.Len(t, expired, 1)
+	require.Contains(t, expired, "p~c")
 }
 
 func TestASmallCacheLosesNothing(t *testing.T) {

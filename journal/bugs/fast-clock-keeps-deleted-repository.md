@@ -1,11 +1,16 @@
-# A coordinator's fast clock keeps a deleted repository too long
+# A coordinator's fast clock kept a deleted repository too long
 
-State: open. Found by reading, and shown on the replicas' rules. It was not run on real processes.
+State: fixed. Found by reading, and shown on a store with the replicas' rules. It was not run on real processes, which share one clock and wait two days at least.
 
-**How it shows.** A delete takes the later of the gateway's time and the coordinator's. So its contents outstay `history` by as much as that clock was ahead. `repo purge` still ends them.
+**How it showed.** A delete takes the later of the gateway's time and the coordinator's. So its contents outstayed `history` by as much as that clock was ahead. `repo purge` still ended them.
 
-**Cause.** The later time was chosen so that one slow clock destroys nothing. Nothing corrects a date in the future.
+**Cause.** The later time was chosen so that one slow clock destroys nothing. Nothing corrected a date in the future.
 
-**A possible fix,** not tried: a majority of replicas could date such a tombstone anew, as a majority expires one. That needs a new level.
+**Fix.** A replica that finds a tombstone dated after all the clocks that it knows notes the present, durably, and counts `history` from then. It notes no time before the earlier of the delete's two, and nothing if it lacks that entry. It still takes a majority's votes. A vote now names the tombstone's generation, so it cannot count for a later delete.
+No rule changes. An earlier release ignores the note, and waits as it did.
 
-**Test.** `TestACoordinatorsFastClockKeepsNoDeletedRepository` is expected to fail.
+**Not taken.** To have a majority date the tombstone anew by their clocks alone. If those went back for an hour, every deleted repository would end as soon as they were put right.
+
+**Cost.** One read of the database for each waiting tombstone, each hour. The API still shows the date in the future. A replica that is copied later counts from its own first look.
+
+**Tests.** `TestOneWrongClockNeitherKeepsADeletedRepositoryNorEndsItEarly` and `TestALaterDeleteGetsItsWholeTime`. They replace a test of the rules alone, which expected these to accept an earlier date.

@@ -43,6 +43,7 @@ const (
 	// LandingsPart has the keys of Segment, Covered and Ceiling.
 	LandingsPart = 11
 	KeysFromPart = 12 // → StoredKeysFrom
+	RedatedPart  = 20 // → StoredRedated
 )
 
 // keyRoom is the memory with which a key begins. It is a constant, so a key that is only passed to a batch or a read stays on the stack.

@@ -203,6 +203,69 @@ func (x *StoredKeysFrom) GetUnconfirmed() bool {
 	return false
 }
 
+// StoredRedated is a replica's own date for a tombstone that it has found dated in the future.
+type StoredRedated struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The tombstone's. They tell it from any later one.
+	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	DeletedMs  int64  `protobuf:"varint,2,opt,name=deleted_ms,json=deletedMs,proto3" json:"deleted_ms,omitempty"`
+	// The repository had been deleted by then.
+	ByMs          int64 `protobuf:"varint,3,opt,name=by_ms,json=byMs,proto3" json:"by_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredRedated) Reset() {
+	*x = StoredRedated{}
+	mi := &file_internal_store_db_stored_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRedated) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRedated) ProtoMessage() {}
+
+func (x *StoredRedated) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_db_stored_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRedated.ProtoReflect.Descriptor instead.
+func (*StoredRedated) Descriptor() ([]byte, []int) {
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StoredRedated) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *StoredRedated) GetDeletedMs() int64 {
+	if x != nil {
+		return x.DeletedMs
+	}
+	return 0
+}
+
+func (x *StoredRedated) GetByMs() int64 {
+	if x != nil {
+		return x.ByMs
+	}
+	return 0
+}
+
 // StoredPack is a pack in a repository's folder.
 type StoredPack struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -236,7 +299,7 @@ type StoredPack struct {
 
 func (x *StoredPack) Reset() {
 	*x = StoredPack{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[3]
+	mi := &file_internal_store_db_stored_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +311,7 @@ func (x *StoredPack) String() string {
 func (*StoredPack) ProtoMessage() {}
 
 func (x *StoredPack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[3]
+	mi := &file_internal_store_db_stored_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +324,7 @@ func (x *StoredPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPack.ProtoReflect.Descriptor instead.
 func (*StoredPack) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{3}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoredPack) GetName() string {
@@ -381,7 +444,7 @@ type StoredIndex struct {
 
 func (x *StoredIndex) Reset() {
 	*x = StoredIndex{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[4]
+	mi := &file_internal_store_db_stored_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +456,7 @@ func (x *StoredIndex) String() string {
 func (*StoredIndex) ProtoMessage() {}
 
 func (x *StoredIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[4]
+	mi := &file_internal_store_db_stored_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +469,7 @@ func (x *StoredIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredIndex.ProtoReflect.Descriptor instead.
 func (*StoredIndex) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{4}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredIndex) GetOffset() uint64 {
@@ -445,7 +508,7 @@ type StoredAncestors struct {
 
 func (x *StoredAncestors) Reset() {
 	*x = StoredAncestors{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[5]
+	mi := &file_internal_store_db_stored_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +520,7 @@ func (x *StoredAncestors) String() string {
 func (*StoredAncestors) ProtoMessage() {}
 
 func (x *StoredAncestors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[5]
+	mi := &file_internal_store_db_stored_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +533,7 @@ func (x *StoredAncestors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredAncestors.ProtoReflect.Descriptor instead.
 func (*StoredAncestors) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{5}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredAncestors) GetBranch() []byte {
@@ -510,7 +573,7 @@ type StoredPacks struct {
 
 func (x *StoredPacks) Reset() {
 	*x = StoredPacks{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[6]
+	mi := &file_internal_store_db_stored_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +585,7 @@ func (x *StoredPacks) String() string {
 func (*StoredPacks) ProtoMessage() {}
 
 func (x *StoredPacks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[6]
+	mi := &file_internal_store_db_stored_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +598,7 @@ func (x *StoredPacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPacks.ProtoReflect.Descriptor instead.
 func (*StoredPacks) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{6}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredPacks) GetPacks() []*StoredPack {
@@ -564,7 +627,7 @@ type StoredPurge struct {
 
 func (x *StoredPurge) Reset() {
 	*x = StoredPurge{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[7]
+	mi := &file_internal_store_db_stored_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +639,7 @@ func (x *StoredPurge) String() string {
 func (*StoredPurge) ProtoMessage() {}
 
 func (x *StoredPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[7]
+	mi := &file_internal_store_db_stored_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +652,7 @@ func (x *StoredPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurge.ProtoReflect.Descriptor instead.
 func (*StoredPurge) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{7}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredPurge) GetPrune() bool {
@@ -637,7 +700,7 @@ type StoredScrub struct {
 
 func (x *StoredScrub) Reset() {
 	*x = StoredScrub{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[8]
+	mi := &file_internal_store_db_stored_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +712,7 @@ func (x *StoredScrub) String() string {
 func (*StoredScrub) ProtoMessage() {}
 
 func (x *StoredScrub) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[8]
+	mi := &file_internal_store_db_stored_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +725,7 @@ func (x *StoredScrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredScrub.ProtoReflect.Descriptor instead.
 func (*StoredScrub) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{8}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredScrub) GetAfter() string {
@@ -685,7 +748,7 @@ type StoredHorizon struct {
 
 func (x *StoredHorizon) Reset() {
 	*x = StoredHorizon{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[9]
+	mi := &file_internal_store_db_stored_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +760,7 @@ func (x *StoredHorizon) String() string {
 func (*StoredHorizon) ProtoMessage() {}
 
 func (x *StoredHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[9]
+	mi := &file_internal_store_db_stored_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +773,7 @@ func (x *StoredHorizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredHorizon.ProtoReflect.Descriptor instead.
 func (*StoredHorizon) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{9}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredHorizon) GetHistoryMs() int64 {
@@ -737,7 +800,7 @@ type StoredDoublings struct {
 
 func (x *StoredDoublings) Reset() {
 	*x = StoredDoublings{}
-	mi := &file_internal_store_db_stored_proto_msgTypes[10]
+	mi := &file_internal_store_db_stored_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +812,7 @@ func (x *StoredDoublings) String() string {
 func (*StoredDoublings) ProtoMessage() {}
 
 func (x *StoredDoublings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_db_stored_proto_msgTypes[10]
+	mi := &file_internal_store_db_stored_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +825,7 @@ func (x *StoredDoublings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDoublings.ProtoReflect.Descriptor instead.
 func (*StoredDoublings) Descriptor() ([]byte, []int) {
-	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{10}
+	return file_internal_store_db_stored_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredDoublings) GetCount() uint32 {
@@ -787,7 +850,14 @@ const file_internal_store_db_stored_proto_rawDesc = "" +
 	"\x0eStoredKeysFrom\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12 \n" +
-	"\vunconfirmed\x18\x03 \x01(\bR\vunconfirmed\"\xe8\x03\n" +
+	"\vunconfirmed\x18\x03 \x01(\bR\vunconfirmed\"c\n" +
+	"\rStoredRedated\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"deleted_ms\x18\x02 \x01(\x03R\tdeletedMs\x12\x13\n" +
+	"\x05by_ms\x18\x03 \x01(\x03R\x04byMs\"\xe8\x03\n" +
 	"\n" +
 	"StoredPack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
@@ -849,29 +919,30 @@ func file_internal_store_db_stored_proto_rawDescGZIP() []byte {
 	return file_internal_store_db_stored_proto_rawDescData
 }
 
-var file_internal_store_db_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_store_db_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_store_db_stored_proto_goTypes = []any{
 	(*StoredRow)(nil),       // 0: quorate.store.db.StoredRow
 	(*StoredEntry)(nil),     // 1: quorate.store.db.StoredEntry
 	(*StoredKeysFrom)(nil),  // 2: quorate.store.db.StoredKeysFrom
-	(*StoredPack)(nil),      // 3: quorate.store.db.StoredPack
-	(*StoredIndex)(nil),     // 4: quorate.store.db.StoredIndex
-	(*StoredAncestors)(nil), // 5: quorate.store.db.StoredAncestors
-	(*StoredPacks)(nil),     // 6: quorate.store.db.StoredPacks
-	(*StoredPurge)(nil),     // 7: quorate.store.db.StoredPurge
-	(*StoredScrub)(nil),     // 8: quorate.store.db.StoredScrub
-	(*StoredHorizon)(nil),   // 9: quorate.store.db.StoredHorizon
-	(*StoredDoublings)(nil), // 10: quorate.store.db.StoredDoublings
-	(*pb.Row)(nil),          // 11: quorate.protocol.Row
-	(*pb.Entry)(nil),        // 12: quorate.protocol.Entry
-	(pb.ObjectFormat)(0),    // 13: quorate.protocol.ObjectFormat
+	(*StoredRedated)(nil),   // 3: quorate.store.db.StoredRedated
+	(*StoredPack)(nil),      // 4: quorate.store.db.StoredPack
+	(*StoredIndex)(nil),     // 5: quorate.store.db.StoredIndex
+	(*StoredAncestors)(nil), // 6: quorate.store.db.StoredAncestors
+	(*StoredPacks)(nil),     // 7: quorate.store.db.StoredPacks
+	(*StoredPurge)(nil),     // 8: quorate.store.db.StoredPurge
+	(*StoredScrub)(nil),     // 9: quorate.store.db.StoredScrub
+	(*StoredHorizon)(nil),   // 10: quorate.store.db.StoredHorizon
+	(*StoredDoublings)(nil), // 11: quorate.store.db.StoredDoublings
+	(*pb.Row)(nil),          // 12: quorate.protocol.Row
+	(*pb.Entry)(nil),        // 13: quorate.protocol.Entry
+	(pb.ObjectFormat)(0),    // 14: quorate.protocol.ObjectFormat
 }
 var file_internal_store_db_stored_proto_depIdxs = []int32{
-	11, // 0: quorate.store.db.StoredRow.row:type_name -> quorate.protocol.Row
-	12, // 1: quorate.store.db.StoredEntry.entry:type_name -> quorate.protocol.Entry
-	13, // 2: quorate.store.db.StoredPack.format:type_name -> quorate.protocol.ObjectFormat
-	4,  // 3: quorate.store.db.StoredPack.indexes:type_name -> quorate.store.db.StoredIndex
-	3,  // 4: quorate.store.db.StoredPacks.packs:type_name -> quorate.store.db.StoredPack
+	12, // 0: quorate.store.db.StoredRow.row:type_name -> quorate.protocol.Row
+	13, // 1: quorate.store.db.StoredEntry.entry:type_name -> quorate.protocol.Entry
+	14, // 2: quorate.store.db.StoredPack.format:type_name -> quorate.protocol.ObjectFormat
+	5,  // 3: quorate.store.db.StoredPack.indexes:type_name -> quorate.store.db.StoredIndex
+	4,  // 4: quorate.store.db.StoredPacks.packs:type_name -> quorate.store.db.StoredPack
 	5,  // [5:5] is the sub-list for method output_type
 	5,  // [5:5] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
@@ -890,7 +961,7 @@ func file_internal_store_db_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_db_stored_proto_rawDesc), len(file_internal_store_db_stored_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -86,6 +86,27 @@ func (m *StoredKeysFrom) ReadFields(r *protoread.Reader) {
 	}
 }
 
+func (m *StoredRedated) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *StoredRedated) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Generation = r.Varint()
+		case 2:
+			m.DeletedMs = int64(r.Varint())
+		case 3:
+			m.ByMs = int64(r.Varint())
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
 func (m *StoredPack) UnmarshalVT(data []byte) error {
 	r := protoread.New(data)
 	m.ReadFields(&r)

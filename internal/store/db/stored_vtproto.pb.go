@@ -95,6 +95,25 @@ func (m *StoredKeysFrom) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *StoredRedated) CloneVT() *StoredRedated {
+	if m == nil {
+		return (*StoredRedated)(nil)
+	}
+	r := new(StoredRedated)
+	r.Generation = m.Generation
+	r.DeletedMs = m.DeletedMs
+	r.ByMs = m.ByMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *StoredRedated) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *StoredPack) CloneVT() *StoredPack {
 	if m == nil {
 		return (*StoredPack)(nil)
@@ -374,6 +393,31 @@ func (this *StoredKeysFrom) EqualVT(that *StoredKeysFrom) bool {
 
 func (this *StoredKeysFrom) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*StoredKeysFrom)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *StoredRedated) EqualVT(that *StoredRedated) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Generation != that.Generation {
+		return false
+	}
+	if this.DeletedMs != that.DeletedMs {
+		return false
+	}
+	if this.ByMs != that.ByMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *StoredRedated) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*StoredRedated)
 	if !ok {
 		return false
 	}
@@ -845,6 +889,54 @@ func (m *StoredKeysFrom) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Position != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Position))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *StoredRedated) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *StoredRedated) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StoredRedated) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ByMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ByMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.DeletedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Generation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1435,6 +1527,25 @@ func (m *StoredKeysFrom) SizeVT() (n int) {
 	}
 	if m.Unconfirmed {
 		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *StoredRedated) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Generation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
+	if m.DeletedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletedMs))
+	}
+	if m.ByMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ByMs))
 	}
 	n += len(m.unknownFields)
 	return n
