@@ -339,11 +339,12 @@ func (p *repo) snapshot(source string, sources int) {
 			p.replica.Log.Debug("no snapshot", "repo", p.name, "source", source, "error", err)
 			p.repair.setbacks.cause = err
 			p.fruitless(source, sources)
-			if errors.Is(err, errForked) {
+			switch {
+			case errors.Is(err, errForked):
 				p.contradicted()
-			} else if errors.Is(err, git.ErrDamaged) { // It is this replica's, as a peer's comes only as text. The next copy sets it aside.
+			case errors.Is(err, git.ErrDamaged): // It is this replica's, as a peer's comes only as text. The next copy sets it aside.
 				p.markDiverged(err.Error())
-			} else if errors.Is(err, ErrMadeRoom) {
+			case errors.Is(err, ErrMadeRoom):
 				p.row = p.row.CloneVT() // A check of itself that began before must not clear this row.
 				p.markDiverged(err.Error())
 			}
