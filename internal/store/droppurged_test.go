@@ -26,7 +26,7 @@ func TestRoomIsMadeOnlyOfWhatASnapshotShowsToBePurged(t *testing.T) {
 		"behind":                            {edit: func(s *pb.Snapshot) { s.State.Position = 1 }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := newNode(t, Options{TrustedSince: func(int64) bool { return c.trusted }})
+			n := newNode(t, Options{LastWordMs: wordIf(&c.trusted)})
 			n.create(demo, git.SHA1)
 			n.grow(demo, gittest.New(t, git.SHA1), 1)
 			own := n.row(demo).State
