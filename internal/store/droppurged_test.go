@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,4 +48,19 @@ func TestRoomIsMadeOnlyOfWhatASnapshotShowsToBePurged(t *testing.T) {
 			require.Equal(t, c.copies, len(n.Overruled()) == 1)
 		})
 	}
+}
+
+func TestRoomIsMadeOfACopyThatWasPurgedBeforeItWasPublished(t *testing.T) {
+	t.Parallel()
+	n, client := newNode(t, Options{}), gittest.New(t, git.SHA1)
+	for _, storageID := range []uint64{1, 2} {
+		client.Commit(fmt.Sprint(storageID))
+		require.NoError(t, n.ImportForPurge(t.Context(), demo, storageID, pb.ObjectFormat_SHA1, bytes.NewReader(client.Pack("HEAD"))))
+	}
+	require.Len(t, n.view(demo).state.objects.Packs, 2)
+	require.NoError(t, n.DropPurged(demo, &pb.Snapshot{State: &pb.State{Position: 9, Meta: &pb.Meta{Generation: 2, StorageId: 2}}}))
+	packs := n.view(demo).state.objects.Packs
+	require.Len(t, packs, 1)
+	require.EqualValues(t, 2, packs[0].StorageId)
+	require.False(t, n.row(demo).Diverged)
 }
