@@ -34,6 +34,7 @@ func TestAFailback(t *testing.T) {
 		"doubts-what-has-no-room": aFailbackDoubtsTheSkipsThatDoNotFit,
 		"saves-only-new-rows":     aBackupSavesOnlyTheNewRows,
 		"forks-take-the-newest":   aForkTakesTheNewestCommitsThatWereLeftOut,
+		"many-deleted-branches":   aRestoreBringsMoreRecordsThanOneEntryHolds,
 		"then-a-rollback":         aRollbackPassesOverNoFailover,
 		"then-a-retry":            aRetryAtAnotherGatewayGetsTheRaisedPosition,
 		"then-another-failover":   positionsRiseThroughASecondFailover,

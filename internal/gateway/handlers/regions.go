@@ -6,7 +6,6 @@ import (
 	"net/http"
 
 	"quorate/internal/api/types"
-	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/inspect"
 )
@@ -23,10 +22,9 @@ func (s *Server) ListStates(ctx context.Context, listing inspect.Listing, each f
 	return s.listPage(ctx, listing, false, each)
 }
 
-// RewindsOf implements region.Catalog.
-func (s *Server) RewindsOf(ctx context.Context, repo string, state *pb.State) ([]*pb.Rewinds, error) {
-	all, err := s.allRewinds(ctx, repo)
-	return s.withUnknownPast(state.Meta, all, append(protocol.AlwaysWatched(state.Meta.Head), protocol.Branches)), err
+// WithUnknownPast implements region.Catalog.
+func (s *Server) WithUnknownPast(meta *pb.Meta, after string, page []*pb.Rewinds) []*pb.Rewinds {
+	return s.withUnknownPast(meta, page, watchedIn(page, after, meta.GetHead()))
 }
 
 // needKey refuses a caller who has only a token. A region holds every signing key, so its access outlives any token.

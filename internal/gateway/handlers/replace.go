@@ -2,8 +2,8 @@ package handlers
 
 import (
 	"cmp"
-	"context"
 	"encoding/hex"
+	"errors"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -38,11 +38,10 @@ type replacement struct {
 	types.ReplaceRequest
 	meta   *pb.Meta
 	digest []byte
-	// stage is nil if the repository is to keep its references. Otherwise refs, rewinds and rows are the stage's.
-	stage   *pb.Staging
-	refs    []*pb.Ref
-	rewinds []*pb.Rewinds
-	rows    []*pb.Consumed
+	// stage is nil if the repository is to keep its references. Otherwise refs and rows are the stage's.
+	stage *pb.Staging
+	refs  []*pb.Ref
+	rows  []*pb.Consumed
 }
 
 func (s *Server) replaceRepo(c *call) error {
@@ -107,12 +106,7 @@ func (s *Server) readReplacement(c *call) (r replacement, err error) {
 		return r, errStageChanged
 	}
 	r.stage, r.refs = &pb.Staging{Generation: r.Stage, Position: stage.Position}, refs
-	if len(stage.RewindsDigest) > 0 {
-		r.rewinds, err = s.allRewinds(c.Context(), name)
-	}
-	if err == nil {
-		r.rows, err = s.allRows(c.Context(), name, stage.Consumed.GetCount())
-	}
+	r.rows, err = s.allRows(c.Context(), name, stage.Consumed.GetCount())
 	return r, err
 }
 
@@ -149,13 +143,13 @@ func (s *Server) replacing(c *call, r replacement) (*pb.Push, error) {
 	if r.AfterPosition != 0 {
 		push.NewTimeline = protocol.NewReset(rand.Uint64(), time.Now(), protocol.Position(r.AfterPosition))
 	}
-	rewinds := r.rewinds
+	var added []*pb.Rewinds
 	if state.GetMeta().GetStorageId() != 0 {
 		push.Op, push.OldSettings = pb.Op_OP_UNDELETE, cmp.Or(state.Meta.Settings, &pb.Settings{})
 		if protocol.Exists(state) {
 			push.Op, push.Generation, push.Meta.Owed = pb.Op_OP_CONFIGURE, state.Meta.Generation, true
 		}
-		if rewinds, err = s.lackedRewinds(c, state, &pb.Meta{Head: r.meta.Head, Settings: merged}, rewinds); err != nil {
+		if added, err = s.newlyWatched(c, state, &pb.Meta{Head: r.meta.Head, Settings: merged}); err != nil {
 			return nil, err
 		}
 	}
@@ -165,6 +159,10 @@ func (s *Server) replacing(c *call, r replacement) (*pb.Push, error) {
 		push.Replace.Unfinished = true
 	default:
 		push.Updates, push.Replace.Unfinished = gateway.OneEntryOf(s.Repos.Limits(), protocol.UpdatesBetween(present, r.refs))
+	}
+	rewinds, err := s.lackedRewinds(c, state, r.stage, added)
+	if err != nil {
+		return nil, err
 	}
 	for size := 0; len(rewinds) > 0 && size < maxCarriedBytes; rewinds = rewinds[1:] {
 		push.Rewinds, size = append(push.Rewinds, rewinds[0]), size+rewinds[0].SizeVT()
@@ -177,36 +175,63 @@ func (s *Server) replacing(c *call, r replacement) (*pb.Push, error) {
 	return push, err
 }
 
-// lackedRewinds returns, in order, what a repository has yet to remember once it has some saved Rewinds, and a change of its settings.
-func (s *Server) lackedRewinds(c *call, state *pb.State, change *pb.Meta, saved []*pb.Rewinds) ([]*pb.Rewinds, error) {
-	added, err := s.newlyWatched(c, state, change)
-	if err != nil {
-		return nil, err
-	}
-	lacked := map[string]*pb.Rewinds{}
-	for _, more := range slices.Concat(saved, added) {
+// errOverOneEntry ends a search that has found enough.
+var errOverOneEntry = errors.New("over one entry")
+
+// lackedRewinds returns, in order, what a repository has yet to remember of a stage's Rewinds, and of some others.
+// It leaves out later ones of the stage's once it has more than one entry holds.
+func (s *Server) lackedRewinds(c *call, state *pb.State, stage *pb.Staging, added []*pb.Rewinds) ([]*pb.Rewinds, error) {
+	lacked, size, hasSaved := map[string]*pb.Rewinds{}, 0, false
+	for _, more := range added {
 		lacked[more.Ref] = protocol.JoinRewinds(lacked[more.Ref], more)
 	}
-	if len(saved) > 0 { // An earlier entry may have carried some.
-		present, err := s.allRewinds(c.Context(), c.repo)
-		if err != nil {
-			return nil, err
+	present := protocol.RewindsPages(func(after string) (page []*pb.Rewinds, err error) {
+		if state.GetMeta().GetStorageId() != 0 {
+			_, page, err = router.ReadRewinds(c.Context(), s.Cluster, c.repo, &pb.ReadRewinds{After: after})
 		}
-		for _, had := range present {
-			if more := lacked[had.Ref]; more != nil && protocol.HasRewinds(had, more) {
-				delete(lacked, had.Ref)
+		return page, err
+	}).Finder()
+	dropIfPresent := func(ref string) error { // An earlier entry may have carried it.
+		had, err := present(ref)
+		if had != nil && protocol.HasRewinds(had, lacked[ref]) {
+			delete(lacked, ref)
+		}
+		return err
+	}
+	err := s.stagedRewinds(c, stage).Each(func(page []*pb.Rewinds) error {
+		for _, more := range page {
+			hasSaved, lacked[more.Ref] = true, protocol.JoinRewinds(lacked[more.Ref], more)
+			if err := dropIfPresent(more.Ref); err != nil {
+				return err
 			}
+			if lacked[more.Ref] != nil && size >= maxCarriedBytes {
+				return errOverOneEntry
+			}
+			size += lacked[more.Ref].SizeVT()
+		}
+		return nil
+	})
+	if errors.Is(err, errOverOneEntry) {
+		err = nil
+	}
+	for _, more := range added {
+		if hasSaved && err == nil && lacked[more.Ref] != nil {
+			err = dropIfPresent(more.Ref)
 		}
 	}
-	return slices.SortedFunc(maps.Values(lacked), func(a, b *pb.Rewinds) int { return strings.Compare(a.Ref, b.Ref) }), nil
+	return slices.SortedFunc(maps.Values(lacked), func(a, b *pb.Rewinds) int { return strings.Compare(a.Ref, b.Ref) }), err
 }
 
-func (s *Server) allRewinds(ctx context.Context, repo string) (all []*pb.Rewinds, _ error) {
-	for asked := (&pb.ReadRewinds{}); ; {
-		_, page, err := router.ReadRewinds(ctx, s.Cluster, repo, asked)
-		if err != nil || len(page) == 0 {
-			return all, err
+// stagedRewinds returns those of a stage, which may be nil.
+func (s *Server) stagedRewinds(c *call, stage *pb.Staging) protocol.RewindsPages {
+	return func(after string) ([]*pb.Rewinds, error) {
+		if stage == nil {
+			return nil, nil
 		}
-		all, asked = append(all, page...), &pb.ReadRewinds{After: page[len(page)-1].Ref}
+		state, page, err := router.ReadRewinds(c.Context(), s.Cluster, protocol.StageOf(c.repo), &pb.ReadRewinds{After: after})
+		if err == nil && (!protocol.Exists(state) || state.Meta.Generation != stage.Generation) {
+			return nil, errStageChanged
+		}
+		return page, err
 	}
 }

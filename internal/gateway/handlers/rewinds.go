@@ -26,11 +26,7 @@ func (s *Server) listRewinds(c *call) error {
 	if !protocol.Exists(state) {
 		return errNoRepo
 	}
-	// Every other branch goes by the record that they share.
-	inPage := slices.DeleteFunc(append(protocol.AlwaysWatched(ownHead(state)), protocol.Branches), func(ref string) bool {
-		return ref <= after || len(found) > 0 && ref > found[len(found)-1].Ref
-	})
-	found = s.withUnknownPast(state.Meta, found, inPage)
+	found = s.withUnknownPast(state.Meta, found, watchedIn(found, after, ownHead(state)))
 	// A page must fit one request.
 	found = found[:min(len(found), types.MaxPage)]
 	page := types.EncodeRewinds(found)
@@ -38,6 +34,13 @@ func (s *Server) listRewinds(c *call) error {
 		page.Next = types.EscapeRef(found[len(found)-1].Ref)
 	}
 	return reply(c, http.StatusOK, page)
+}
+
+// watchedIn returns the branches that are always watched and belong in the page after a name, and the record that all others share.
+func watchedIn(page []*pb.Rewinds, after, head string) []string {
+	return slices.DeleteFunc(append(protocol.AlwaysWatched(head), protocol.Branches), func(ref string) bool {
+		return ref <= after || len(page) > 0 && ref > page[len(page)-1].Ref
+	})
 }
 
 // withUnknownPast returns Rewinds, in order, in which those of refs also doubt what landings on the repository do for its age.

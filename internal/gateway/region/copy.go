@@ -77,12 +77,14 @@ type copying struct {
 	carried []*pb.Entry
 	// dropsRows says that the source's Rows and laterRows are all that it has, and replace the copy's from the next write of references on.
 	dropsRows bool
-	laterRows rowSpool
+	// laterRows and laterRewinds follow the source's.
+	laterRows, laterRewinds spool
 }
 
 func (r *Region) copyOnce(ctx context.Context, repo string) (err error) {
 	c := &copying{Region: r, ctx: ctx, repo: repo, source: new(regionpb.Changes)}
 	defer c.laterRows.close()
+	defer c.laterRewinds.close()
 	if c.local, c.place, err = router.Current(ctx, r.Cluster, repo); err != nil {
 		return err
 	}
@@ -102,7 +104,7 @@ func (r *Region) copyOnce(ctx context.Context, repo string) (err error) {
 	if c.marksFrom = c.local.GetPosition() + 1; c.isFound() {
 		c.marksFrom = marksFrom(c.local)
 	}
-	for _, step := range []func() error{c.seekProof, c.keepUnsent, c.purge, c.create, c.copyEarlier, c.copyRows, c.copyState} {
+	for _, step := range []func() error{c.seekProof, c.fetchRewinds, c.keepUnsent, c.purge, c.create, c.copyEarlier, c.copyRows, c.copyState} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -113,6 +115,7 @@ func (r *Region) copyOnce(ctx context.Context, repo string) (err error) {
 // askChanges asks the primary what has changed since a state of this region's.
 func (c *copying) askChanges(since *pb.State, answer *regionpb.Changes) error {
 	q := &regionpb.ChangesRequest{Have: summarize(c.repo, since), Past: protocol.PastOf(since).Moved(c.standing.Self, c.standing.Primary)}
+	q.PagesRewinds = true
 	return c.ask(c.ctx, c.standing, "changes", c.repo, q, answer)
 }
 
@@ -263,16 +266,23 @@ func (c *copying) updates() (updates, released []*pb.Update, _ error) {
 }
 
 // setRefs makes as many entries as the updates, the Rewinds and the rows take, of which the last has a Meta.
-func (c *copying) setRefs(updates []*pb.Update, rewinds []*pb.Rewinds, last *pb.Meta) (err error) {
+func (c *copying) setRefs(updates []*pb.Update, rewinds []*pb.Rewinds, last *pb.Meta) error {
 	for !last.EqualVT(c.local.Meta) || len(updates)+len(rewinds)+len(c.source.Rows) > 0 || c.dropsRows {
 		push := &pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: last, Consumed: c.source.Rows, Replace: &pb.Replace{DropsRows: c.dropsRows}}
-		c.dropsRows = false
-		if c.source.Rows, err = c.laterRows.take(); err != nil {
+		next, err := c.laterRows.take()
+		if err != nil {
 			return err
 		}
+		c.source.Rows, c.dropsRows = next.GetRows(), false
 		push.Updates, _ = gateway.OneEntryOf(&c.config.Limits, updates)
 		for size := 0; len(rewinds) > 0 && size < maxCarriedBytes; rewinds = rewinds[1:] {
 			push.Rewinds, size = append(push.Rewinds, rewinds[0]), size+rewinds[0].SizeVT()
+		}
+		if len(rewinds) == 0 {
+			if next, err = c.laterRewinds.take(); err != nil {
+				return err
+			}
+			rewinds = next.GetRewinds()
 		}
 		if updates = updates[len(push.Updates):]; len(updates)+len(rewinds)+len(c.source.Rows) > 0 {
 			push.Meta, c.source.Pack = c.beforePrune(c.unfinished()), nil

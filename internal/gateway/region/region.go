@@ -50,8 +50,8 @@ import (
 type Catalog interface {
 	// ListStates calls each for one page of repositories, and returns the name that the next page follows, if there is one.
 	ListStates(ctx context.Context, listing inspect.Listing, each func(string, *pb.State)) (next string, _ error)
-	// RewindsOf returns all that another cluster must know of what was forced off a repository's branches.
-	RewindsOf(ctx context.Context, repo string, state *pb.State) ([]*pb.Rewinds, error)
+	// WithUnknownPast returns the page of a repository's Rewinds after a name, as another cluster must know it.
+	WithUnknownPast(meta *pb.Meta, after string, page []*pb.Rewinds) []*pb.Rewinds
 }
 
 // Parts is what a Region needs of its gateway. They are set before it runs or serves.

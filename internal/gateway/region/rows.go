@@ -39,12 +39,12 @@ func (c *copying) copyRows() error {
 func (c *copying) hasRows() bool { return c.source.State.Consumed.EqualVT(c.local.GetConsumed()) }
 
 // fetchAllRows readies the primary's rows to replace the copy's. Once those are dropped, the rest must not depend on the link.
-func (c *copying) fetchAllRows() (err error) {
+func (c *copying) fetchAllRows() error {
 	var tally *pb.Tally
 	for tally.GetCount() < c.source.State.Consumed.GetCount() {
 		rows, err := c.askRows(tally.GetCount())
 		if err == nil {
-			err = c.laterRows.add(cmp.Or(c.config.Spool, c.config.State), rows)
+			err = c.laterRows.add(c.config, &regionpb.Changes{Rows: rows})
 		}
 		if err != nil {
 			return err
@@ -54,8 +54,8 @@ func (c *copying) fetchAllRows() (err error) {
 	if !tally.EqualVT(c.source.State.Consumed) {
 		return errMoved
 	}
-	c.dropsRows = true
-	c.source.Rows, err = c.laterRows.take()
+	first, err := c.laterRows.take()
+	c.source.Rows, c.dropsRows = first.GetRows(), true
 	return err
 }
 

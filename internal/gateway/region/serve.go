@@ -102,6 +102,8 @@ func (r *Region) serve(w http.ResponseWriter, call *http.Request) error {
 		return reply(w, call, r.answerChanges)
 	case "rows":
 		return reply(w, call, r.answerRows)
+	case "rewinds":
+		return reply(w, call, r.answerRewinds)
 	case "entries":
 		return reply(w, call, r.answerEntries)
 	case "keys":

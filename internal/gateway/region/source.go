@@ -87,7 +87,7 @@ func (r *Region) answerChanges(ctx context.Context, q *regionpb.ChangesRequest) 
 		if answer.Disowned {
 			q.Past = nil
 		}
-		return answer, r.addWhole(ctx, answer, now, have, q.Past)
+		return answer, r.addWhole(ctx, answer, now, have, q)
 	}
 	r.addPacks(ctx, now, steps)
 	last := steps[len(steps)-1]
@@ -129,8 +129,8 @@ func digestAfter(before []byte, updates []*pb.Update) []byte {
 }
 
 // addWhole fills in all that may differ from the copy.
-func (r *Region) addWhole(ctx context.Context, answer *regionpb.Changes, now contents, have *regionpb.Summary, past protocol.Past) (err error) {
-	meta := now.state.Meta
+func (r *Region) addWhole(ctx context.Context, answer *regionpb.Changes, now contents, have *regionpb.Summary, q *regionpb.ChangesRequest) (err error) {
+	meta, past := now.state.Meta, protocol.Past(q.Past)
 	if answer.Carried, err = r.firstCarried(ctx, now, past); err != nil {
 		return err
 	}
@@ -151,7 +151,8 @@ func (r *Region) addWhole(ctx context.Context, answer *regionpb.Changes, now con
 		answer.Pack = all.Pack
 	}
 	if !protocol.SameDigest(have.RewindsDigest, now.state.RewindsDigest) || r.control.WatchedFrom(meta) != 0 {
-		answer.Rewinds, err = r.Catalog.RewindsOf(ctx, now.place.Repo, now.state)
+		mayPage := q.PagesRewinds && r.control.Level() >= protocol.ReplacementsLevel // Until then another gateway may not know the call.
+		answer.Rewinds, answer.MoreRewinds, err = r.rewindsAfter(ctx, &regionpb.RewindsPage{Repo: now.place.Repo, Meta: meta}, mayPage)
 	}
 	return err
 }

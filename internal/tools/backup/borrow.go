@@ -75,17 +75,20 @@ func (s *sharing) membersOf(family string) []string {
 }
 
 // mayShare reports whether a chain may have a base. Until the cluster is finalized, the last release must be able to read the backup.
-func (s *saver) mayShare(ctx context.Context) bool {
+func (s *saver) mayShare(ctx context.Context) bool { return s.isAt(ctx, protocol.RegionsLevel) }
+
+// isAt reports whether the cluster is known to have reached a level.
+func (s *saver) isAt(ctx context.Context, level uint32) bool {
 	s.levelMu.Lock()
 	defer s.levelMu.Unlock()
-	if s.level < protocol.RegionsLevel && time.Since(s.levelAsked) > time.Minute {
-		_ = retry(ctx, func() error { // Without an answer, whole bundles are right.
+	if s.level < level && time.Since(s.levelAsked) > time.Minute {
+		_ = retry(ctx, func() error { // Without an answer, the earlier form is right.
 			status, err := s.Client.GetStatus(ctx)
-			s.level, s.levelAsked = status.Level, time.Now()
+			s.level, s.levelAsked = max(s.level, status.Level), time.Now()
 			return err
 		})
 	}
-	return s.level >= protocol.RegionsLevel
+	return s.level >= level
 }
 
 // lendersFirst splits sorted names in two, so that the forks find their lenders saved.

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
 	"slices"
 	"strings"
 
@@ -65,38 +66,47 @@ func (r remote) saveLandings(ctx context.Context, f folder, earlier []landingsFi
 var errLandingsReplaced = fmt.Errorf("what it remembers of landings was replaced meanwhile: %w", errTransient)
 
 // putLandings writes the file that takes the rows from those of last to a count.
-func (r remote) putLandings(ctx context.Context, f folder, last landingsFile, count uint64) (next landingsFile, _ error) {
+func (r remote) putLandings(ctx context.Context, f folder, last landingsFile, count uint64) (landingsFile, error) {
 	tally := &pb.Tally{Count: last.Count, Digest: last.Digest}
-	err := f.put(func(file io.Writer) (string, error) {
-		sum, size := sha256.New(), newCounter()
-		for lines := json.NewEncoder(io.MultiWriter(file, sum, size)); tally.Count < count; {
+	written, err := f.putLines(count, landingsSuffix, func(lines *json.Encoder) error {
+		for tally.Count < count {
 			page, err := r.Client.ListLandings(ctx, r.name, types.ListLandingsParams{From: tally.Count})
 			if err != nil {
-				return "", err
+				return err
 			}
 			if len(page.Rows) == 0 {
-				return "", errLandingsReplaced
+				return errLandingsReplaced
 			}
 			page.Rows = page.Rows[:min(uint64(len(page.Rows)), count-tally.Count)]
 			rows, err := types.DecodeLandings(page.Rows)
 			if err := errors.Join(err, lines.Encode(page.Rows)); err != nil {
-				return "", err
+				return err
 			}
 			tally = protocol.AddToTally(tally, rows)
 		}
-		next = landingsFile{stored: stored{Bytes: size.Load(), SHA256: hex.EncodeToString(sum.Sum(nil))}, Count: tally.Count, Digest: tally.Digest}
-		next.File = fmt.Sprintf("%d-%s-%.8s%s", next.Count, unique(), next.SHA256, landingsSuffix)
-		return next.File, nil
+		return nil
 	})
-	return next, err
+	return landingsFile{stored: written, Count: tally.Count, Digest: tally.Digest}, err
 }
 
-// removeStrayLandings deletes the files of rows that no manifest names. Unlike a bundle, such a file is no state's only copy.
+// putLines adds a file of JSON values, whose name starts with a number.
+func (f folder) putLines(number uint64, suffix string, write func(*json.Encoder) error) (s stored, _ error) {
+	err := f.put(func(file io.Writer) (string, error) {
+		sum, size := sha256.New(), newCounter()
+		err := write(json.NewEncoder(io.MultiWriter(file, sum, size)))
+		s = stored{Bytes: size.Load(), SHA256: hex.EncodeToString(sum.Sum(nil))}
+		s.File = fmt.Sprintf("%d-%s-%.8s%s", number, unique(), s.SHA256, suffix)
+		return s.File, err
+	})
+	return s, err
+}
+
+// removeStrayLandings deletes the files of rows and of Rewinds that no manifest names. Unlike a bundle, such a file is no state's only copy.
 func (f folder) removeStrayLandings(repo string, manifests map[string]manifest) error {
 	entries, err := f.list(repo + repoSuffix)
 	named := namedBy(manifests)
 	for _, entry := range entries {
-		if name := entry.Name; strings.HasSuffix(name, landingsSuffix) && !named[name] {
+		if name := entry.Name; (strings.HasSuffix(name, landingsSuffix) || strings.HasSuffix(name, rewindsSuffix)) && !named[name] {
 			err = errors.Join(err, f.remove(name))
 		}
 	}
@@ -169,12 +179,11 @@ func (f folder) eachPage(m manifest, each func(rows [][]byte) error) (err error)
 
 // readLandings checks a file of rows, and then calls each for its pages.
 func (f folder) readLandings(repo string, l landingsFile, each func(rows [][]byte) error) error {
-	file, err := bucket.Download(f.ctx, f, fileOf(repo, l.File))
+	file, err := f.download(repo, l.stored)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	err = l.check(repo, file)
 	for lines := json.NewDecoder(io.NewSectionReader(file, 0, l.Bytes)); err == nil && lines.More(); {
 		var rows [][]byte
 		if err = lines.Decode(&rows); err == nil {
@@ -182,4 +191,17 @@ func (f folder) readLandings(repo string, l landingsFile, each func(rows [][]byt
 		}
 	}
 	return err
+}
+
+// download returns a file that matches its checksum.
+func (f folder) download(repo string, s stored) (*os.File, error) {
+	file, err := bucket.Download(f.ctx, f, fileOf(repo, s.File))
+	if err != nil {
+		return nil, err
+	}
+	if err := s.check(repo, file); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
 }

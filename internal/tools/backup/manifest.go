@@ -20,8 +20,9 @@ type manifest struct {
 	types.Description
 	// Bundles each build on those before. With none, there is no reference.
 	Bundles []bundle `json:"bundles"`
-	// Rewinds are those of the last state or later. Earlier releases saved none, which leaves this nil.
-	Rewinds []types.RewindsPage `json:"rewinds,omitzero"`
+	// Rewinds are those of the last state or later. It is nil if a RewindsFile has them, and earlier releases saved none.
+	Rewinds     []types.RewindsPage `json:"rewinds,omitzero"`
+	RewindsFile *rewindsFile        `json:"rewinds_file,omitempty"`
 	// Landings have the rows of the last state or later.
 	Landings []landingsFile `json:"landings,omitempty"`
 	// Empty is set if the chain began with a state that had no reference.
@@ -94,6 +95,9 @@ func (m manifest) files() (all []stored) {
 	}
 	for _, l := range m.Landings {
 		all = append(all, l.stored)
+	}
+	if m.RewindsFile != nil {
+		all = append(all, m.RewindsFile.stored)
 	}
 	return all
 }
@@ -181,7 +185,7 @@ func (f folder) manifests(repo string) (map[string]manifest, error) {
 	return all, err
 }
 
-// namedBy returns the files of the bundles and the rows in manifests.
+// namedBy returns the files that manifests name.
 func namedBy(manifests map[string]manifest) map[string]bool {
 	files := map[string]bool{}
 	for _, m := range manifests {

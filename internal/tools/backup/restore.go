@@ -162,7 +162,7 @@ func (r restorer) run(ctx context.Context) (changed bool, _ error) {
 // What says what that changes. It is empty if there has the references and the settings already.
 func (r restorer) replace(ctx context.Context, goal refs, there types.Description, what string) (changed bool, _ error) {
 	there.Settings = r.saved.Settings // It ends with their default branch and landing.
-	rewinds, err := r.to.lackedRewinds(ctx, r.from, r.saved, there)
+	lacksRewinds, err := r.to.lacksRewinds(ctx, r.from, r.saved, there)
 	if err != nil {
 		return false, err
 	}
@@ -170,7 +170,7 @@ func (r restorer) replace(ctx context.Context, goal refs, there types.Descriptio
 	if err != nil {
 		return false, err
 	}
-	needsStage := what != "" || len(rewinds) > 0
+	needsStage := what != "" || lacksRewinds
 	changed = needsStage || len(landings.Landings) > 0 || there.Position < r.saved.Position // Any other jump is not reported as a change.
 	if r.to.DryRun {
 		err := r.from.rehearse(ctx, r.saved)
@@ -189,8 +189,11 @@ func (r restorer) replace(ctx context.Context, goal refs, there types.Descriptio
 	}
 	if needsStage {
 		stage, err := r.to.fillStage(ctx, fmt.Sprint(r.saved.Generation, r.saved.Version), goal, r.unbundler(ctx))
+		if err == nil && lacksRewinds {
+			err = r.to.eachLackedRewinds(ctx, r.from, r.saved, there, stage.rewindsAdder(ctx))
+		}
 		if err == nil {
-			err = cmp.Or(stage.addRewinds(ctx, rewinds), stage.addLeftOut(ctx, r.from, landings))
+			err = stage.addLeftOut(ctx, r.from, landings)
 		}
 		if request.Stage = stage.generation; err != nil {
 			return false, err

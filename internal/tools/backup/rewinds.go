@@ -3,7 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
-	"slices"
+	"errors"
 	"time"
 
 	"quorate/internal/api/types"
@@ -11,71 +11,80 @@ import (
 	"quorate/internal/protocol/pb"
 )
 
-// rewinds returns what the branches remember of the commits that were forced off them. It is never nil.
-func (r remote) rewinds(ctx context.Context) ([]types.RewindsPage, error) {
-	pages := []types.RewindsPage{}
-	for after := ""; ; {
-		page, err := r.Client.ListRewinds(ctx, r.name, types.ListRewindsParams{After: after})
-		if err != nil || page.Next == "" {
-			return pages, err
-		}
-		pages, after = append(pages, types.RewindsPage{Rewinds: page.Rewinds}), page.Next
-	}
-}
-
-// lackedRewinds returns what a repository must still be told of the commits that were forced off the branches of a saved one.
-// There has the settings under which those branches will be.
-func (r remote) lackedRewinds(ctx context.Context, f folder, saved manifest, there types.Description) (lacked []types.RewindsPage, _ error) {
-	if (manifest{Description: there}).follows(saved) { // It saw all that itself.
-		return nil, nil
-	}
-	pages, err := r.rewinds(ctx)
-	if err != nil && !absent(err) {
-		return nil, err
-	}
-	present, err := types.DecodeRewinds(pages...)
-	if err != nil {
-		return nil, err
-	}
-	known := map[string]*pb.Rewinds{}
-	for _, rewinds := range present {
-		known[rewinds.Ref] = rewinds
-	}
-	if err := f.date(saved); err != nil {
-		return nil, err
-	}
-	for _, page := range append(slices.Clip(saved.Rewinds), saved.unwatched(there.Settings)) {
-		more, err := types.DecodeRewinds(page)
+// rewinds returns what the branches remember of the commits that were forced off them.
+func (r remote) rewinds(ctx context.Context) protocol.RewindsPages {
+	return func(after string) ([]*pb.Rewinds, error) {
+		page, err := r.Client.ListRewinds(ctx, r.name, types.ListRewindsParams{After: types.EscapeRef(after)})
 		if err != nil {
 			return nil, err
 		}
-		for _, rewinds := range more {
-			if !protocol.HasSkipsOf(protocol.JoinRewinds(known[rewinds.Ref], rewinds), rewinds) { // The branch has no room for them.
-				rewinds.WholeFrom = max(rewinds.WholeFrom, saved.pastEveryCommit())
+		return types.DecodeRewinds(page)
+	}
+}
+
+// eachLackedRewinds calls each for pages of what a repository must still be told of the commits that were forced off the branches of a saved one.
+// There has the settings under which those branches will be.
+func (r remote) eachLackedRewinds(ctx context.Context, f folder, saved manifest, there types.Description, each func(types.RewindsPage) error) error {
+	if (manifest{Description: there}).follows(saved) { // It saw all that itself.
+		return nil
+	}
+	if err := f.date(saved); err != nil {
+		return err
+	}
+	find := protocol.RewindsPages(func(after string) ([]*pb.Rewinds, error) {
+		page, err := r.rewinds(ctx)(after)
+		if absent(err) {
+			return nil, nil
+		}
+		return page, err
+	}).Finder()
+	sift := func(page []*pb.Rewinds) error {
+		var lacked []*pb.Rewinds
+		for _, more := range page {
+			had, err := find(more.Ref)
+			if err != nil {
+				return err
+			}
+			if !protocol.HasSkipsOf(protocol.JoinRewinds(had, more), more) { // The branch has no room for them.
+				more.WholeFrom = max(more.WholeFrom, saved.pastEveryCommit())
+			}
+			if had == nil || !protocol.HasRewinds(had, more) {
+				lacked = append(lacked, more)
 			}
 		}
-		more = slices.DeleteFunc(more, func(more *pb.Rewinds) bool {
-			had := known[more.Ref]
-			return had != nil && protocol.HasRewinds(had, more)
-		})
-		if len(more) > 0 {
-			lacked = append(lacked, types.EncodeRewinds(more))
+		if len(lacked) == 0 {
+			return nil
 		}
+		return each(types.EncodeRewinds(lacked))
 	}
-	return lacked, nil
+	if err := f.eachSavedRewinds(saved, sift); err != nil {
+		return err
+	}
+	return sift(saved.unwatched(there.Settings))
+}
+
+var errLacksRewinds = errors.New("the repository lacks some rewinds")
+
+// lacksRewinds reports whether eachLackedRewinds has any page.
+func (r remote) lacksRewinds(ctx context.Context, f folder, saved manifest, there types.Description) (bool, error) {
+	err := r.eachLackedRewinds(ctx, f, saved, there, func(types.RewindsPage) error { return errLacksRewinds })
+	if errors.Is(err, errLacksRewinds) {
+		return true, nil
+	}
+	return false, err
 }
 
 // unwatched returns Rewinds that doubt every commit from before a backup, for the branches that some settings watch and of which it knows nothing.
 // An earlier release saved no Rewinds at all.
-func (m manifest) unwatched(under types.Settings) types.RewindsPage {
+func (m manifest) unwatched(under types.Settings) []*pb.Rewinds {
 	always := func(s types.Settings) []string {
 		return protocol.AlwaysWatched(branches + types.UnescapeRef(*s.DefaultBranch))
 	}
 	var refs []string
-	if m.Rewinds == nil || *under.Landing && !*m.Settings.Landing {
+	if !m.hasRewinds() || *under.Landing && !*m.Settings.Landing {
 		refs = append(refs, protocol.Branches)
 	}
-	if m.Rewinds == nil {
+	if !m.hasRewinds() {
 		refs = append(refs, always(under)...)
 	} else {
 		refs = append(refs, missing(always(under), always(m.Settings))...)
@@ -84,7 +93,7 @@ func (m manifest) unwatched(under types.Settings) types.RewindsPage {
 	for i := 0; i < len(refs) && len(m.Bundles) > 0; i++ {
 		doubts = append(doubts, &pb.Rewinds{Ref: refs[i], WholeFrom: m.pastEveryCommit()})
 	}
-	return types.EncodeRewinds(doubts)
+	return doubts
 }
 
 // pastEveryCommit returns the WholeFrom that doubts every commit from before a backup.
@@ -92,22 +101,13 @@ func (m manifest) pastEveryCommit() int64 { return m.stamp().Saved.Add(time.Seco
 
 // addPast gives a repository, which there describes, all that a saved one remembers of landings and forced pushes.
 func (r remote) addPast(ctx context.Context, f folder, saved manifest, there types.Description) error {
-	rewinds, err := r.lackedRewinds(ctx, f, saved, there)
-	if err != nil {
-		return err
-	}
 	landings, err := r.lackedLandings(ctx, f, saved, there)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(r.addRewinds(ctx, rewinds), r.addLandings(ctx, f, landings))
+	return cmp.Or(r.eachLackedRewinds(ctx, f, saved, there, r.rewindsAdder(ctx)), r.addLandings(ctx, f, landings))
 }
 
-func (r remote) addRewinds(ctx context.Context, pages []types.RewindsPage) error {
-	for _, page := range pages {
-		if err := r.Client.AddRewinds(ctx, r.name, page, r.sameGeneration()); err != nil {
-			return err
-		}
-	}
-	return nil
+func (r remote) rewindsAdder(ctx context.Context) func(types.RewindsPage) error {
+	return func(page types.RewindsPage) error { return r.Client.AddRewinds(ctx, r.name, page, r.sameGeneration()) }
 }

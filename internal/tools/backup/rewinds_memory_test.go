@@ -5,39 +5,93 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"strconv"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"sort"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/tools/client"
-	"quorate/internal/tools/knownissue"
 )
+
+// deletedBranches stands for a cluster whose one repository has some Rewinds.
+type deletedBranches struct {
+	level uint32
+	all   []*pb.Rewinds
+}
+
+func (d *deletedBranches) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var answer any = types.Status{Level: d.level}
+	if path.Base(r.URL.Path) == "rewinds" {
+		rest := d.all[sort.Search(len(d.all), func(i int) bool { return d.all[i].Ref > r.URL.Query().Get("after") }):]
+		answer = types.EncodeRewinds(rest[:min(len(rest), types.MaxPage)])
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(answer) // The client reports a failure.
+}
 
 func TestABackupHoldsFewRecordsOfDeletedBranches(t *testing.T) {
 	t.Parallel()
-	const branches = 100_000
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		sent, _ := strconv.Atoi(r.URL.Query().Get("after"))
-		var all []*pb.Rewinds
-		for ; sent < branches && len(all) < types.MaxPage; sent++ {
-			all = append(all, &pb.Rewinds{Ref: fmt.Sprintf("refs/heads/%06d", sent), WholeFrom: 1})
-		}
-		page := types.EncodeRewinds(all)
-		if len(all) > 0 {
-			page.Next = strconv.Itoa(sent)
-		}
-		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(page) // The client reports a failure.
-	}))
-	defer server.Close()
-	from := remote{Transfer: &Transfer{Client: client.New([]string{server.URL}, "", nil)}, name: "demo"}
-	pages, err := from.rewinds(t.Context())
-	require.NoError(t, err)
-	if held := len(pages) * types.MaxPage; held > branches/10 {
-		err = fmt.Errorf("a backup holds %d records", held)
+	cluster, dir := &deletedBranches{level: protocol.LineageLevel}, t.TempDir()
+	for i := range 30_000 {
+		cluster.all = append(cluster.all, &pb.Rewinds{Ref: fmt.Sprintf("refs/heads/%0200d", i), WholeFrom: 1})
 	}
-	knownissue.Expect(t, "landing2-deleted-branches-kept-for-good", "a backup holds", err)
+	f, err := openFolder(t.Context(), dir)
+	require.NoError(t, err)
+	defer f.Close()
+	var m manifest
+	save := func() (manifestBytes int) {
+		server := httptest.NewServer(cluster)
+		defer server.Close()
+		s := &saver{Transfer: &Transfer{Client: client.New([]string{server.URL}, "", nil)}}
+		m = manifest{RewindsFile: m.RewindsFile}
+		m.Name = "demo"
+		require.NoError(t, f.claim("demo"+repoSuffix, func(f folder) error {
+			return s.saveRewinds(t.Context(), f, remote{Transfer: s.Transfer, name: m.Name}, &m)
+		}))
+		text, err := json.Marshal(m)
+		require.NoError(t, err)
+		var read manifest
+		require.NoError(t, json.Unmarshal(text, &read))
+		var saved []*pb.Rewinds
+		require.NoError(t, f.eachSavedRewinds(read, func(page []*pb.Rewinds) error {
+			saved = append(saved, page...)
+			return nil
+		}))
+		sort.Slice(saved, func(i, j int) bool { return saved[i].Ref < saved[j].Ref })
+		require.True(t, slices.EqualFunc(saved, cluster.all, (*pb.Rewinds).EqualVT))
+		return len(text)
+	}
+	save()
+	require.Nil(t, m.RewindsFile, "the last release must be able to read it")
+
+	cluster.level = protocol.ReplacementsLevel
+	require.Less(t, save(), 4096)
+	first := m.RewindsFile.File
+	cluster.all[999].WholeFrom++
+	cluster.all = slices.Insert(cluster.all, 0, &pb.Rewinds{Ref: protocol.Branches, WholeFrom: 1})
+	require.Less(t, save(), 4096)
+	require.Equal(t, first, m.RewindsFile.File)
+	require.Nil(t, m.Rewinds, "the last release would take them for all")
+
+	require.NoError(t, os.Truncate(filepath.Join(dir, fileOf(m.Name, first)), 100))
+	require.ErrorIs(t, f.check(m, Quick), errDamaged)
+	require.Less(t, save(), 4096)
+	for _, rewinds := range cluster.all {
+		rewinds.WholeFrom++
+	}
+	require.Less(t, save(), 4096)
+
+	require.NoError(t, f.claim("demo"+repoSuffix, func(f folder) error {
+		return f.removeStrayLandings(m.Name, map[string]manifest{manifestName: m})
+	}))
+	left, err := filepath.Glob(filepath.Join(dir, "*", "*"+rewindsSuffix))
+	require.NoError(t, err)
+	require.Equal(t, []string{filepath.Join(dir, fileOf(m.Name, m.RewindsFile.File))}, left)
 }

@@ -69,10 +69,10 @@ func (s *saver) save(ctx context.Context, f folder, now types.Description, mode 
 			return false, damage
 		case last.firstWith(misordered) >= 0 && mode == Checked:
 			s.note(now.Name, "stock Git cannot read one of its bundles, so the repository is saved afresh")
-		case last.Version == now.Version && !s.isOutdated(last) && last.Rewinds != nil && last.Deleted.IsZero():
+		case last.Version == now.Version && !s.isOutdated(last) && last.hasRewinds() && last.Deleted.IsZero():
 			return false, nil
 		default:
-			m.Bundles, m.Empty, m.Landings = last.Bundles, last.Empty, last.Landings
+			m.Bundles, m.Empty, m.Landings, m.RewindsFile = last.Bundles, last.Empty, last.Landings, last.RewindsFile
 		}
 	}
 	if mends && family == shared && s.hasForks(now.Name) {
@@ -199,7 +199,7 @@ func (s *saver) addBundle(ctx context.Context, f folder, m *manifest, next plann
 		return err
 	}
 	listed := stamp{time.Now().UTC(), position}
-	if m.Rewinds, err = r.rewinds(ctx); err != nil {
+	if err := s.saveRewinds(ctx, f, r, m); err != nil {
 		return err
 	}
 	if m.Landings, err = r.saveLandings(ctx, f, m.Landings); err != nil {

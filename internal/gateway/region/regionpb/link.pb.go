@@ -433,7 +433,9 @@ type ChangesRequest struct {
 	// Only the primary's summary is wanted.
 	Peek bool `protobuf:"varint,2,opt,name=peek,proto3" json:"peek,omitempty"`
 	// The past of what the follower has, as the primary names it.
-	Past          []*pb.Ancestor `protobuf:"bytes,3,rep,name=past,proto3" json:"past,omitempty"`
+	Past []*pb.Ancestor `protobuf:"bytes,3,rep,name=past,proto3" json:"past,omitempty"`
+	// The follower will ask for the rest of a long list of rewinds. An earlier release sends all of it.
+	PagesRewinds  bool `protobuf:"varint,4,opt,name=pages_rewinds,json=pagesRewinds,proto3" json:"pages_rewinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +491,13 @@ func (x *ChangesRequest) GetPast() []*pb.Ancestor {
 	return nil
 }
 
+func (x *ChangesRequest) GetPagesRewinds() bool {
+	if x != nil {
+		return x.PagesRewinds
+	}
+	return false
+}
+
 // Changes takes a copy to the primary's state.
 type Changes struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -521,7 +530,9 @@ type Changes struct {
 	// The states that the copy passes over, or the last of them.
 	Marks []*pb.Mark `protobuf:"bytes,16,rep,name=marks,proto3" json:"marks,omitempty"`
 	// It has looked for the copy's state among its marks. An earlier release has none.
-	KeepsMarks    bool `protobuf:"varint,17,opt,name=keeps_marks,json=keepsMarks,proto3" json:"keeps_marks,omitempty"`
+	KeepsMarks bool `protobuf:"varint,17,opt,name=keeps_marks,json=keepsMarks,proto3" json:"keeps_marks,omitempty"`
+	// Rewinds has only the first of them, and a RewindsPage asks for the others.
+	MoreRewinds   bool `protobuf:"varint,18,opt,name=more_rewinds,json=moreRewinds,proto3" json:"more_rewinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +682,13 @@ func (x *Changes) GetMarks() []*pb.Mark {
 func (x *Changes) GetKeepsMarks() bool {
 	if x != nil {
 		return x.KeepsMarks
+	}
+	return false
+}
+
+func (x *Changes) GetMoreRewinds() bool {
+	if x != nil {
+		return x.MoreRewinds
 	}
 	return false
 }
@@ -963,6 +981,76 @@ func (x *Rows) GetRows() []*pb.Consumed {
 	return nil
 }
 
+// RewindsPage asks for those that follow a branch's, and is the answer too. The last has none.
+type RewindsPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Repo  string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	// That of the state which is being copied.
+	Meta          *pb.Meta      `protobuf:"bytes,2,opt,name=meta,proto3" json:"meta,omitempty"`
+	After         string        `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	Rewinds       []*pb.Rewinds `protobuf:"bytes,4,rep,name=rewinds,proto3" json:"rewinds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RewindsPage) Reset() {
+	*x = RewindsPage{}
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RewindsPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RewindsPage) ProtoMessage() {}
+
+func (x *RewindsPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RewindsPage.ProtoReflect.Descriptor instead.
+func (*RewindsPage) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RewindsPage) GetRepo() string {
+	if x != nil {
+		return x.Repo
+	}
+	return ""
+}
+
+func (x *RewindsPage) GetMeta() *pb.Meta {
+	if x != nil {
+		return x.Meta
+	}
+	return nil
+}
+
+func (x *RewindsPage) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *RewindsPage) GetRewinds() []*pb.Rewinds {
+	if x != nil {
+		return x.Rewinds
+	}
+	return nil
+}
+
 // Scope is the repositories that one of a follower's gateways copies.
 type Scope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -975,7 +1063,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[11]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1075,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[11]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1088,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{11}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Scope) GetShard() uint32 {
@@ -1036,7 +1124,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[12]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1136,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[12]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1149,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{12}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FeedRequest) GetScope() *Scope {
@@ -1109,7 +1197,7 @@ type FeedPage struct {
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[13]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1209,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[13]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1222,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{13}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FeedPage) GetRepos() []string {
@@ -1191,7 +1279,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[14]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1291,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[14]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1304,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{14}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRequest) GetScope() *Scope {
@@ -1250,7 +1338,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[15]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1350,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[15]
+	mi := &file_internal_gateway_region_regionpb_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1363,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{15}
+	return file_internal_gateway_region_regionpb_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListPage) GetRepos() []*Summary {
@@ -1332,11 +1420,12 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"storage_id\x18\x06 \x01(\x04R\tstorageId\x12\x16\n" +
 	"\x06digest\x18\a \x01(\fR\x06digest\x12%\n" +
 	"\x0erewinds_digest\x18\b \x01(\fR\rrewindsDigest\x120\n" +
-	"\x06origin\x18\t \x01(\v2\x18.quorate.protocol.OriginR\x06origin\"\x81\x01\n" +
+	"\x06origin\x18\t \x01(\v2\x18.quorate.protocol.OriginR\x06origin\"\xa6\x01\n" +
 	"\x0eChangesRequest\x12+\n" +
 	"\x04have\x18\x01 \x01(\v2\x17.quorate.region.SummaryR\x04have\x12\x12\n" +
 	"\x04peek\x18\x02 \x01(\bR\x04peek\x12.\n" +
-	"\x04past\x18\x03 \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\"\xa8\x05\n" +
+	"\x04past\x18\x03 \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\x12#\n" +
+	"\rpages_rewinds\x18\x04 \x01(\bR\fpagesRewinds\"\xcb\x05\n" +
 	"\aChanges\x121\n" +
 	"\asummary\x18\x01 \x01(\v2\x17.quorate.region.SummaryR\asummary\x12\x16\n" +
 	"\x06rights\x18\x02 \x01(\x06R\x06rights\x12-\n" +
@@ -1356,7 +1445,8 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x05found\x18\x0f \x01(\bR\x05found\x12,\n" +
 	"\x05marks\x18\x10 \x03(\v2\x16.quorate.protocol.MarkR\x05marks\x12\x1f\n" +
 	"\vkeeps_marks\x18\x11 \x01(\bR\n" +
-	"keepsMarks\"\xe3\x01\n" +
+	"keepsMarks\x12!\n" +
+	"\fmore_rewinds\x18\x12 \x01(\bR\vmoreRewinds\"\xe3\x01\n" +
 	"\aEntries\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -1381,7 +1471,12 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x04Rows\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12.\n" +
-	"\x04rows\x18\x03 \x03(\v2\x1a.quorate.protocol.ConsumedR\x04rows\"Q\n" +
+	"\x04rows\x18\x03 \x03(\v2\x1a.quorate.protocol.ConsumedR\x04rows\"\x98\x01\n" +
+	"\vRewindsPage\x12\x12\n" +
+	"\x04repo\x18\x01 \x01(\tR\x04repo\x12*\n" +
+	"\x04meta\x18\x02 \x01(\v2\x16.quorate.protocol.MetaR\x04meta\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\x123\n" +
+	"\arewinds\x18\x04 \x03(\v2\x19.quorate.protocol.RewindsR\arewinds\"Q\n" +
 	"\x05Scope\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +
@@ -1421,7 +1516,7 @@ func file_internal_gateway_region_regionpb_link_proto_rawDescGZIP() []byte {
 	return file_internal_gateway_region_regionpb_link_proto_rawDescData
 }
 
-var file_internal_gateway_region_regionpb_link_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_gateway_region_regionpb_link_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_gateway_region_regionpb_link_proto_goTypes = []any{
 	(*Hello)(nil),          // 0: quorate.region.Hello
 	(*Yield)(nil),          // 1: quorate.region.Yield
@@ -1434,48 +1529,52 @@ var file_internal_gateway_region_regionpb_link_proto_goTypes = []any{
 	(*Backlog)(nil),        // 8: quorate.region.Backlog
 	(*PackRequest)(nil),    // 9: quorate.region.PackRequest
 	(*Rows)(nil),           // 10: quorate.region.Rows
-	(*Scope)(nil),          // 11: quorate.region.Scope
-	(*FeedRequest)(nil),    // 12: quorate.region.FeedRequest
-	(*FeedPage)(nil),       // 13: quorate.region.FeedPage
-	(*ListRequest)(nil),    // 14: quorate.region.ListRequest
-	(*ListPage)(nil),       // 15: quorate.region.ListPage
-	(*pb.Origin)(nil),      // 16: quorate.protocol.Origin
-	(*pb.Ancestor)(nil),    // 17: quorate.protocol.Ancestor
-	(*pb.State)(nil),       // 18: quorate.protocol.State
-	(*pb.Update)(nil),      // 19: quorate.protocol.Update
-	(*pb.Consumed)(nil),    // 20: quorate.protocol.Consumed
-	(*pb.Ref)(nil),         // 21: quorate.protocol.Ref
-	(*pb.Rewinds)(nil),     // 22: quorate.protocol.Rewinds
-	(*pb.Mark)(nil),        // 23: quorate.protocol.Mark
-	(*pb.Entry)(nil),       // 24: quorate.protocol.Entry
+	(*RewindsPage)(nil),    // 11: quorate.region.RewindsPage
+	(*Scope)(nil),          // 12: quorate.region.Scope
+	(*FeedRequest)(nil),    // 13: quorate.region.FeedRequest
+	(*FeedPage)(nil),       // 14: quorate.region.FeedPage
+	(*ListRequest)(nil),    // 15: quorate.region.ListRequest
+	(*ListPage)(nil),       // 16: quorate.region.ListPage
+	(*pb.Origin)(nil),      // 17: quorate.protocol.Origin
+	(*pb.Ancestor)(nil),    // 18: quorate.protocol.Ancestor
+	(*pb.State)(nil),       // 19: quorate.protocol.State
+	(*pb.Update)(nil),      // 20: quorate.protocol.Update
+	(*pb.Consumed)(nil),    // 21: quorate.protocol.Consumed
+	(*pb.Ref)(nil),         // 22: quorate.protocol.Ref
+	(*pb.Rewinds)(nil),     // 23: quorate.protocol.Rewinds
+	(*pb.Mark)(nil),        // 24: quorate.protocol.Mark
+	(*pb.Entry)(nil),       // 25: quorate.protocol.Entry
+	(*pb.Meta)(nil),        // 26: quorate.protocol.Meta
 }
 var file_internal_gateway_region_regionpb_link_proto_depIdxs = []int32{
 	3,  // 0: quorate.region.Rights.rows:type_name -> quorate.region.Row
-	16, // 1: quorate.region.Summary.origin:type_name -> quorate.protocol.Origin
+	17, // 1: quorate.region.Summary.origin:type_name -> quorate.protocol.Origin
 	4,  // 2: quorate.region.ChangesRequest.have:type_name -> quorate.region.Summary
-	17, // 3: quorate.region.ChangesRequest.past:type_name -> quorate.protocol.Ancestor
+	18, // 3: quorate.region.ChangesRequest.past:type_name -> quorate.protocol.Ancestor
 	4,  // 4: quorate.region.Changes.summary:type_name -> quorate.region.Summary
-	18, // 5: quorate.region.Changes.state:type_name -> quorate.protocol.State
-	19, // 6: quorate.region.Changes.updates:type_name -> quorate.protocol.Update
-	20, // 7: quorate.region.Changes.rows:type_name -> quorate.protocol.Consumed
-	21, // 8: quorate.region.Changes.refs:type_name -> quorate.protocol.Ref
-	22, // 9: quorate.region.Changes.rewinds:type_name -> quorate.protocol.Rewinds
+	19, // 5: quorate.region.Changes.state:type_name -> quorate.protocol.State
+	20, // 6: quorate.region.Changes.updates:type_name -> quorate.protocol.Update
+	21, // 7: quorate.region.Changes.rows:type_name -> quorate.protocol.Consumed
+	22, // 8: quorate.region.Changes.refs:type_name -> quorate.protocol.Ref
+	23, // 9: quorate.region.Changes.rewinds:type_name -> quorate.protocol.Rewinds
 	6,  // 10: quorate.region.Changes.earlier:type_name -> quorate.region.Changes
-	19, // 11: quorate.region.Changes.replaced:type_name -> quorate.protocol.Update
+	20, // 11: quorate.region.Changes.replaced:type_name -> quorate.protocol.Update
 	7,  // 12: quorate.region.Changes.carried:type_name -> quorate.region.Entries
-	23, // 13: quorate.region.Changes.marks:type_name -> quorate.protocol.Mark
-	17, // 14: quorate.region.Entries.past:type_name -> quorate.protocol.Ancestor
-	24, // 15: quorate.region.Entries.entries:type_name -> quorate.protocol.Entry
+	24, // 13: quorate.region.Changes.marks:type_name -> quorate.protocol.Mark
+	18, // 14: quorate.region.Entries.past:type_name -> quorate.protocol.Ancestor
+	25, // 15: quorate.region.Entries.entries:type_name -> quorate.protocol.Entry
 	4,  // 16: quorate.region.Entries.summary:type_name -> quorate.region.Summary
-	20, // 17: quorate.region.Rows.rows:type_name -> quorate.protocol.Consumed
-	11, // 18: quorate.region.FeedRequest.scope:type_name -> quorate.region.Scope
-	11, // 19: quorate.region.ListRequest.scope:type_name -> quorate.region.Scope
-	4,  // 20: quorate.region.ListPage.repos:type_name -> quorate.region.Summary
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	21, // 17: quorate.region.Rows.rows:type_name -> quorate.protocol.Consumed
+	26, // 18: quorate.region.RewindsPage.meta:type_name -> quorate.protocol.Meta
+	23, // 19: quorate.region.RewindsPage.rewinds:type_name -> quorate.protocol.Rewinds
+	12, // 20: quorate.region.FeedRequest.scope:type_name -> quorate.region.Scope
+	12, // 21: quorate.region.ListRequest.scope:type_name -> quorate.region.Scope
+	4,  // 22: quorate.region.ListPage.repos:type_name -> quorate.region.Summary
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_region_regionpb_link_proto_init() }
@@ -1489,7 +1588,7 @@ func file_internal_gateway_region_regionpb_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_region_regionpb_link_proto_rawDesc), len(file_internal_gateway_region_regionpb_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

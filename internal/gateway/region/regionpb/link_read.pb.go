@@ -173,6 +173,8 @@ func (m *ChangesRequest) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			item.ReadFields(r)
 			r.Leave(outer)
+		case 4:
+			m.PagesRewinds = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -270,6 +272,8 @@ func (m *Changes) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 17:
 			m.KeepsMarks = r.Varint() != 0
+		case 18:
+			m.MoreRewinds = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -380,6 +384,38 @@ func (m *Rows) ReadFields(r *protoread.Reader) {
 		case 3:
 			item := protoread.Take(r, &blockRows)
 			m.Rows = append(protoread.Room(r, m.Rows), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *RewindsPage) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *RewindsPage) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Repo = r.Text()
+		case 2:
+			if m.Meta == nil {
+				m.Meta = new(pb.Meta)
+			}
+			outer := r.Enter()
+			m.Meta.ReadFields(r)
+			r.Leave(outer)
+		case 3:
+			m.After = r.Text()
+		case 4:
+			item := new(pb.Rewinds)
+			m.Rewinds = append(protoread.Room(r, m.Rewinds), item)
 			outer := r.Enter()
 			item.ReadFields(r)
 			r.Leave(outer)

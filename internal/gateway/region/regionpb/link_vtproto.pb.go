@@ -184,6 +184,7 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 	r := new(ChangesRequest)
 	r.Have = m.Have.CloneVT()
 	r.Peek = m.Peek
+	r.PagesRewinds = m.PagesRewinds
 	if rhs := m.Past; rhs != nil {
 		tmpContainer := make([]*pb.Ancestor, len(rhs))
 		for k, v := range rhs {
@@ -218,6 +219,7 @@ func (m *Changes) CloneVT() *Changes {
 	r.Disowned = m.Disowned
 	r.Found = m.Found
 	r.KeepsMarks = m.KeepsMarks
+	r.MoreRewinds = m.MoreRewinds
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.State }); ok {
 			r.State = vtpb.CloneVT()
@@ -451,6 +453,42 @@ func (m *Rows) CloneVT() *Rows {
 }
 
 func (m *Rows) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *RewindsPage) CloneVT() *RewindsPage {
+	if m == nil {
+		return (*RewindsPage)(nil)
+	}
+	r := new(RewindsPage)
+	r.Repo = m.Repo
+	r.After = m.After
+	if rhs := m.Meta; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.Meta }); ok {
+			r.Meta = vtpb.CloneVT()
+		} else {
+			r.Meta = proto.Clone(rhs).(*pb.Meta)
+		}
+	}
+	if rhs := m.Rewinds; rhs != nil {
+		tmpContainer := make([]*pb.Rewinds, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *pb.Rewinds }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*pb.Rewinds)
+			}
+		}
+		r.Rewinds = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RewindsPage) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -791,6 +829,9 @@ func (this *ChangesRequest) EqualVT(that *ChangesRequest) bool {
 			}
 		}
 	}
+	if this.PagesRewinds != that.PagesRewinds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -990,6 +1031,9 @@ func (this *Changes) EqualVT(that *Changes) bool {
 	if this.KeepsMarks != that.KeepsMarks {
 		return false
 	}
+	if this.MoreRewinds != that.MoreRewinds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1176,6 +1220,56 @@ func (this *Rows) EqualVT(that *Rows) bool {
 
 func (this *Rows) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Rows)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RewindsPage) EqualVT(that *RewindsPage) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Repo != that.Repo {
+		return false
+	}
+	if equal, ok := interface{}(this.Meta).(interface{ EqualVT(*pb.Meta) bool }); ok {
+		if !equal.EqualVT(that.Meta) {
+			return false
+		}
+	} else if !proto.Equal(this.Meta, that.Meta) {
+		return false
+	}
+	if this.After != that.After {
+		return false
+	}
+	if len(this.Rewinds) != len(that.Rewinds) {
+		return false
+	}
+	for i, vx := range this.Rewinds {
+		vy := that.Rewinds[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &pb.Rewinds{}
+			}
+			if q == nil {
+				q = &pb.Rewinds{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*pb.Rewinds) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RewindsPage) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RewindsPage)
 	if !ok {
 		return false
 	}
@@ -1737,6 +1831,16 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PagesRewinds {
+		i--
+		if m.PagesRewinds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Past) > 0 {
 		for iNdEx := len(m.Past) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Past[iNdEx]).(interface {
@@ -1813,6 +1917,18 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MoreRewinds {
+		i--
+		if m.MoreRewinds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.KeepsMarks {
 		i--
@@ -2383,6 +2499,99 @@ func (m *Rows) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *RewindsPage) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RewindsPage) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RewindsPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Rewinds) > 0 {
+		for iNdEx := len(m.Rewinds) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Rewinds[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Rewinds[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if len(m.After) > 0 {
+		i -= len(m.After)
+		copy(dAtA[i:], m.After)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.After)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.Meta != nil {
+		if vtmsg, ok := interface{}(m.Meta).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Meta)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Repo) > 0 {
+		i -= len(m.Repo)
+		copy(dAtA[i:], m.Repo)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Repo)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Scope) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2888,6 +3097,9 @@ func (m *ChangesRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.PagesRewinds {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3019,6 +3231,9 @@ func (m *Changes) SizeVT() (n int) {
 	if m.KeepsMarks {
 		n += 3
 	}
+	if m.MoreRewinds {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3139,6 +3354,46 @@ func (m *Rows) SizeVT() (n int) {
 	}
 	if len(m.Rows) > 0 {
 		for _, e := range m.Rows {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RewindsPage) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Repo)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Meta != nil {
+		if size, ok := interface{}(m.Meta).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Meta)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.After)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Rewinds) > 0 {
+		for _, e := range m.Rewinds {
 			if size, ok := interface{}(e).(interface {
 				SizeVT() int
 			}); ok {
