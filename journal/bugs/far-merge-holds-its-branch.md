@@ -16,4 +16,8 @@ State: open. It is fixed for a landing whose own base is beyond the limit.
 A limit would refuse fast-forwards that land today. To give up the turn meanwhile was tried for the earlier bug, and undone.
 The index could spare the walks within its 50,000 commits, which has not been tried. Beyond them, it would need each commit's place and `landed-from` header for the whole history.
 
+**Tried.** In the test, a fast-forward whose merge has a base 150,000 commits behind reads 305,014 commits. Without the search for earlier replays it reads 3,009, and eight other tests fail, as commits that have had their landing come back.
+With that search limited to 50,000 commits it read 205,016 and was refused, though the docs give a fast-forward no such limit. Neither was kept.
+No shorter search can be right: a plain push can put a replay from another repository anywhere in those commits, with no row, and only its own header tells.
+
 **Test.** `TestALandingFromBeyondTheLimitDoesNotWalkToItsBase`, whose last step is expected to fail.

@@ -10,4 +10,7 @@ State: fixed. It was never released.
 
 **Fix.** That attempt was undone.
 
+**Cost.** This is reasoned from the code, and was not measured. Without the attempt a delete again took the commits that it did not read to be older than those that it did, so the other bug was open again.
+Its fix at level 11 widens no range around old dates, and has costs of its own: a delete waits for the landing index, and reads each commit of its history that is dated in the future.
+
 **Test.** `TestOldDatesAboveACommitFromTheFutureStopNoLandingAfterADelete`.
