@@ -14,6 +14,7 @@ A second trial bounded the entry by its count of rows, though a branch's name ca
 
 **Cost.** All rows of such a repository cross once more, at about 100 bytes each. With over 8 MiB of them it is unfinished between those entries, as with too many references for one.
 If that region is forced to lead just then, the repository stays blocked until it is restored.
+With 155,000 rows and steady pushes, 2 of 400 listings at two gateways got a 503 during the swap, in five runs.
 A copy that kept lost rows at an earlier level drops them with the repository's next change. A region that took over with such rows keeps them, as nothing tells them from the others.
 
 **Tests.** `TestAFormerPrimaryForgetsTheLandingsThatNeverCrossed`, `TestRowsOfLostLandingsAreReplacedByMoreThanOneEntryHolds` and `TestDroppedRowsLeaveNoTrace`.
