@@ -414,6 +414,7 @@ func (g *Gate) repo(name string) *repoCalls {
 	if r == nil {
 		r = spareRepos.Get().(*repoCalls)
 		r.key, g.repos[key] = key, r
+		r.line.oldestIsNext = false // Or the order of its calls would depend on which spare the pool gave.
 	}
 	return r
 }

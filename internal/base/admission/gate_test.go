@@ -228,3 +228,12 @@ func TestCallsWaitForTheirTurnOrUntilTheirClientsLeave(t *testing.T) {
 	defer g.mu.Unlock()
 	require.Empty(t, g.repos)
 }
+
+// The model's results would otherwise depend on the collector, and on the tests that ran before.
+func TestARepositorysLineInheritsNoTurn(t *testing.T) {
+	m := newModel()
+	for i := range 100 {
+		spareRepos.Put(&repoCalls{line: line{oldestIsNext: true}})
+		require.False(t, m.repo(fmt.Sprint(i)).line.oldestIsNext)
+	}
+}
