@@ -3,6 +3,7 @@ package regions_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -162,6 +163,14 @@ func TestNoBackupPassesOverAnUnsentFork(t *testing.T) {
 	west.Try("backup", nightly).Fails(t, "only the primary's region has these unsent pushes")
 	east.Quorate("backup", nightly)
 	west.Quorate("backup", nightly)
+
+	folders, _ := filepath.Glob(filepath.Join(nightly, "app~unsent@*.git"))
+	require.Len(t, folders, 1)
+	east.Quorate("repo", "purge", "--yes", strings.TrimSuffix(filepath.Base(folders[0]), ".git"))
+	west.Quorate("backup", nightly)
+	manifest, err := os.ReadFile(filepath.Join(folders[0], "manifest.json"))
+	require.NoError(t, err)
+	require.Contains(t, string(manifest), `"deleted":`, "a restore of everything would bring it back")
 }
 
 func awaitGateway(t *testing.T, c *harness.Cluster) {

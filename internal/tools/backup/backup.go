@@ -200,9 +200,11 @@ func (s *saver) update(ctx context.Context, f folder, name string, mode Mode, fa
 	}
 	now, err := s.Client.Describe(ctx, name, types.DescribeRepoParams{Secrets: true, Deleted: true})
 	if absent(err) {
-		if err := s.checkElsewhere(ctx, f, name); err != nil {
+		tombstone, err := s.checkElsewhere(ctx, f, name)
+		if err != nil {
 			return v, err
 		}
+		now.Summary = tombstone
 	}
 	switch v.deleted = absent(err) || !now.Deleted.IsZero(); {
 	case v.deleted && mode == trusting:

@@ -23,21 +23,26 @@ func isUnsent(name string) bool {
 	return unsent
 }
 
-// checkElsewhere is for a repository that this cluster does not have. It fails for an unsent fork of the primary's that the backup lacks.
-func (t *Transfer) checkElsewhere(ctx context.Context, f folder, name string) error {
+// checkElsewhere is for a repository that this cluster does not have. It fails for an unsent fork of the primary's that the backup lacks,
+// and returns the tombstone of one that was deleted there.
+func (t *Transfer) checkElsewhere(ctx context.Context, f folder, name string) (tombstone types.Summary, _ error) {
 	if !isUnsent(name) {
-		return nil
+		return tombstone, nil
 	}
 	listed, err := t.list(ctx, name, false)
+	if err != nil {
+		return tombstone, err
+	}
 	there, found := listed[name]
 	if !found {
-		return err
+		listed, err = t.list(ctx, name, true)
+		return listed[name], err
 	}
 	saved, err := f.manifest(name)
 	if isLoss(err) || err == nil && (saved.Generation != there.Generation || saved.Position < there.Position) {
-		return errOnlyAtPrimary
+		err = errOnlyAtPrimary
 	}
-	return err
+	return tombstone, err
 }
 
 // watchUnsent has this region's unsent forks saved when they appear, change or go, until ctx ends.
