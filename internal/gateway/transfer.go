@@ -19,8 +19,9 @@ import (
 // maxTransferBytes bounds a pack that the gateway holds in memory on its way between two repositories.
 const maxTransferBytes = 256 << 20
 
-// maxFurtherLogs bounds the search for common commits, beyond one log for each want.
-const maxFurtherLogs = 64
+// maxFurtherLogs bounds the search for common commits, beyond one log for each want. As many again may start at merged branches,
+// sidesPerRound at a time, as one such log often lists the others.
+const maxFurtherLogs, sidesPerRound = 64, 8
 
 // ErrTransferTooLarge says that a pack is over maxTransferBytes.
 var ErrTransferTooLarge = fmt.Errorf("those commits take more than %d MiB: fetch and push them with Git", maxTransferBytes>>20)
@@ -50,6 +51,8 @@ type Offer struct {
 	Commits [][]byte
 	// Ends has those of them at which a log was cut off.
 	Ends [][]byte
+	// Sides has parents of Commits that are beyond their log's end, as a merged branch's older tip is.
+	Sides [][]byte
 }
 
 // Transfers negotiates between two repositories, as a client with a clone of each would. It is safe for concurrent use.
@@ -113,21 +116,30 @@ func (t Transfers) haves(ctx context.Context, wanted Transfer) (haves [][]byte, 
 	if err != nil || !protocol.Exists(view.State) { // The push will say so.
 		return nil, err
 	}
-	for offer, left := wanted.Offered, maxFurtherLogs; len(offer.Commits) > 0; {
+	var sides [][]byte
+	listed := git.IDSet{}
+	for offer, left, sidesLeft := wanted.Offered, maxFurtherLogs, maxFurtherLogs; len(offer.Commits) > 0; {
 		answer, err := t.Streams.Round(ctx, reads.Fetch{
 			From: refs.Source(place), Generation: view.State.Meta.Generation, Subject: request.From(ctx).Subject,
-			Request: &pb.Fetch{Haves: offer.Commits, WaitForDone: true, SeeHidden: wanted.UseHidden, Confined: true},
+			Request: &pb.Fetch{Haves: slices.Concat(offer.Commits, offer.Sides), WaitForDone: true, SeeHidden: wanted.UseHidden, Confined: true},
 		})
 		if err != nil {
 			return nil, err
 		}
 		haves = append(haves, answer.Common...)
+		for _, id := range slices.Concat(offer.Commits, answer.Common) {
+			listed.Add(id)
+		}
+		sides = slices.DeleteFunc(append(sides, offer.Sides...), listed.Has)
 		ends := slices.DeleteFunc(offer.Ends, git.SetOf(answer.Common).Has)
 		further := ends[:min(len(ends), left)]
+		if left -= len(further); len(further) == 0 {
+			further = sides[:min(len(sides), sidesLeft, sidesPerRound)]
+			sidesLeft -= len(further)
+		}
 		if offer, err = wanted.Offer(further); err != nil {
 			return nil, err
 		}
-		left -= len(further)
 	}
 	if !wanted.UseHidden && protocol.HidesFromReaders(view.State.Meta.Settings, view.Head().Name) {
 		return haves, nil

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
+	"quorate/internal/git"
 	"quorate/internal/protocol/pb"
 )
 
@@ -88,7 +89,8 @@ func (s *Server) packFrom(source, target *call, updates []*pb.Update) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	wanted.Offered = gateway.Offer{Commits: append(first.Commits, replaced...), Ends: first.Ends}
+	first.Commits = append(first.Commits, replaced...)
+	wanted.Offered = first
 	pack, err := s.Repos.Transfer(source.Context(), wanted, target.held)
 	if errors.Is(err, gateway.ErrTransferTooLarge) {
 		return nil, problem(http.StatusUnprocessableEntity, "%v", err)
@@ -121,7 +123,26 @@ func (s *Server) offerFrom(source, target *call, tips [][]byte) (offer gateway.O
 		}
 		if n := len(log.Objects); n > 0 && log.MoreAfter > 0 {
 			offer.Ends = append(offer.Ends, log.Objects[n-1].Id)
+			offer.Sides = append(offer.Sides, parentsBeyond(git.Format(reading.State.Meta.Format), log.Objects)...)
 		}
 	}
 	return offer, generation, nil
+}
+
+// parentsBeyond returns at most offeredCommits parents of a page's commits that are not on it.
+func parentsBeyond(format git.Format, page []*pb.Browsed_Object) (parents [][]byte) {
+	known := git.IDSet{}
+	for _, commit := range page {
+		known.Add(commit.Id)
+	}
+	for _, commit := range page {
+		header, _ := format.ParseCommit(commit.Data) // One that was cut short among its parents gives none.
+		for parent := range header.Parents() {
+			if id := parent.Bytes(); !known.Has(id) && len(parents) < offeredCommits {
+				known.Add(id)
+				parents = append(parents, id)
+			}
+		}
+	}
+	return parents
 }
