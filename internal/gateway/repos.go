@@ -6,6 +6,7 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/git"
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
@@ -26,6 +27,20 @@ type Repos struct {
 // Locate asks a majority of repo's replicas where it stands. One of them may answer next as well.
 func (r *Repos) Locate(ctx context.Context, repo string, next *pb.Read) (router.Place, error) {
 	return r.Cluster.Locate(ctx, repo, next)
+}
+
+// Exists reports whether the cluster has a repository other than the session's. For a stale read, any replica's word will do.
+func (r *Repos) Exists(s *Session, repo string) (bool, error) {
+	var state *pb.State
+	err := router.ErrNoQuorum
+	if s.Stale == nil || r.Cluster.Reachable(repo) {
+		state, _, err = router.Current(s.Ctx, r.Cluster, repo)
+	}
+	if s.mayReadStale(err) {
+		_, view, failed := r.StaleRefs.Current(s.Ctx, repo, refs.Everything) // It also fails for a name that was never used.
+		return failed == nil && protocol.Exists(view.State), nil
+	}
+	return protocol.Exists(state), err
 }
 
 // Admit reserves the memory of a session that starts by reading.

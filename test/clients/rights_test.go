@@ -125,6 +125,16 @@ func TestTheForgeDecidesWhoMayDoWhat(t *testing.T) {
 	users.change(func() { users.public = true })
 	work.Git("clone", anonymous, t.TempDir())
 	refused("could not read Username", "push", anonymous, "main:other")
+
+	// Git shows its token only when asked, and that means the stored name.
+	users.change(func() { users.names["team/app"] = "stored/1" })
+	other := c.NewRepo("team/app")
+	otherTip := other.Commit("other").String()
+	other.Git("push", "origin", "main")
+	require.Contains(t, other.Git("ls-remote", "origin"), otherTip)
+	require.Contains(t, work.Git("ls-remote", remotes("team/app")[0]), tip)
+	refused("could not read Username", "ls-remote", c.URLs[0]+"/team/app.git")
+
 	c.REST("", 0).Call("POST repos/ada/app/-/merge", mergeTip+`, "dry_run": true}`, "Authorization", "").Is(http.StatusOK)
 	c.REST("", 0).Call("POST repos/ada/app/-/merge", mergeTip+"}", "Authorization", "").Is(http.StatusUnauthorized)
 

@@ -48,6 +48,8 @@ type Handler struct {
 	Requests    *request.Log
 	Drain       *gateway.Drain
 	Gate        Gate
+	// Exists is gateway.Repos.Exists.
+	Exists func(s *gateway.Session, repo string) (bool, error)
 }
 
 // ServeHTTP implements http.Handler.
@@ -194,6 +196,9 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 		return err
 	}
 	if c.route.method == http.MethodGet {
+		if err := h.checkUnambiguous(c); err != nil {
+			return err
+		}
 		return h.Services.Advertise(s, service)
 	}
 	switch strings.ToLower(header.Get("Content-Encoding")) {
@@ -210,6 +215,20 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 		return errEncoding
 	}
 	return h.Services.Serve(s, service)
+}
+
+// checkUnambiguous asks for credentials if a name means one repository to the forge and another to the cluster's tokens.
+// Git sends those only after a 401, so a client that has one would otherwise get the forge's repository.
+func (h *Handler) checkUnambiguous(c *httpConn) error {
+	mayBeStored := c.name != c.session.Repo && protocol.ValidRepoName(c.name) == nil
+	if !mayBeStored || c.r.Header.Get("Authorization") != "" {
+		return nil
+	}
+	exists, err := h.Exists(&c.session, c.name)
+	if exists {
+		return fmt.Errorf("%w: another repository is stored under this name, so it needs credentials", auth.ErrUnauthenticated)
+	}
+	return err
 }
 
 var inflaters = sync.Pool{New: func() any { return &gzip.Reader{} }}

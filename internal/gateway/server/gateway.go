@@ -142,7 +142,7 @@ func assemble(o options) *parts {
 	g.services.LFSServer = func(s *gateway.Session) (string, error) { return repos.LFSServer(s, o.Config.LFSURL) }
 	g.http = &githttp.Handler{
 		Services: g.services, Access: o.Access, Memory: g.memory, IdleTime: limits.IdleTime.Duration,
-		BehindProxy: o.Config.BehindProxy, Requests: g.requests, Drain: &g.drain, Gate: gate,
+		BehindProxy: o.Config.BehindProxy, Requests: g.requests, Drain: &g.drain, Gate: gate, Exists: repos.Exists,
 	}
 	return g
 }
