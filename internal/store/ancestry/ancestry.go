@@ -1,8 +1,8 @@
-// Package ancestry keeps first-parent ancestors of a branch's tip, at growing
+// Package ancestry keeps one line of ancestors of a branch's tip, at growing
 // distances. An advertisement names them, so that a pusher who lacks the tip
 // can still leave the shared history out of its pack.
 //
-// Each commit has a height, one more than its first parent's. One stays listed
+// Each commit has a height, one more than the next on the line. One stays listed
 // while its height is a multiple of a power of two that grows with its distance
 // from the tip. So the list has two commits for each doubling of the distance,
 // and moving the tip costs only the commits in between.
@@ -43,7 +43,7 @@ func Follow(source git.Source, earlier *db.StoredAncestors, branch string, tip g
 		if err != nil {
 			return nil, err
 		}
-		walked, next, read = append(walked, next), header.FirstParent(), read+len(header.Rest)
+		walked, next, read = append(walked, next), below(header, known), read+len(header.Rest)
 	}
 	top, joined := uint64(freshHeight), place(next)
 	if joined >= 0 {
@@ -64,6 +64,15 @@ func Follow(source git.Source, earlier *db.StoredAncestors, branch string, tip g
 		}
 	}
 	return list, nil
+}
+
+// below returns a commit's first parent, unless it merges the earlier tip, as that of a plain git pull does.
+// Its first parents then pass by all that the branch had gained since the puller's base.
+func below(header git.CommitHeader, known [][]byte) git.ID {
+	if len(known) > 0 && header.IsMerge() && slices.Contains(slices.Collect(header.Parents()), git.IDOf(known[0])) {
+		return git.IDOf(known[0])
+	}
+	return header.FirstParent()
 }
 
 func stays(height, top uint64) bool { return bits.TrailingZeros64(height) >= bits.Len64(top-height)-2 }
