@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
 	"quorate/internal/protocol/pb"
 )
@@ -14,9 +15,10 @@ import (
 // Invariants:
 //   - One cluster writes all of a timeline. So a history that includes a position includes the earlier ones of its timeline.
 //   - An entry counts, for its keys and for webhooks, only while the past includes it. So it may be carried before its references cross.
+//   - A position may have been used twice. So no entry counts from before a copy that was not known to go on from the state before it.
 
-// maxPast keeps a copy's entries small. A follower that has missed more resets keeps pushes that did cross.
-const maxPast = 16
+// recentPast is how many timelines a past has however old they are. A follower that has missed more resets may keep pushes that did cross.
+const recentPast = 16
 
 // MaxEarlier is how many promotions Origin.Earlier reaches back.
 const MaxEarlier = 4
@@ -43,7 +45,38 @@ func PastOf(s *pb.State) (past Past) {
 			past = append(past, &pb.Ancestor{Timeline: t.Id, Position: t.Offset + last})
 		}
 	}
-	return past[max(len(past)-maxPast, 0):]
+	return past
+}
+
+// Recent returns all that releases before ReplacementsLevel know of a past.
+func (p Past) Recent() Past { return p[max(len(p)-recentPast, 0):] }
+
+// With adds the timelines that only the past of one of its earlier states still has.
+func (p Past) With(earlier Past) Past {
+	all := slices.Clone(p)
+	for _, had := range earlier {
+		switch i := slices.IndexFunc(all, func(a *pb.Ancestor) bool { return a.Position >= had.Position }); {
+		case i < 0: // An earlier release has recorded no past.
+		case !all.Includes(had):
+			all = slices.Insert(all, i, had)
+		case all[i].EqualVT(&pb.Ancestor{Timeline: had.Timeline, Position: had.Position, Region: had.Region}):
+			all[i] = had // It may have a date.
+		}
+	}
+	return all
+}
+
+// Trimmed keeps a copy's entries small. It dates each timeline that is no longer recent, and drops it once that date has an age.
+func (p Past) Trimmed(now time.Time, age time.Duration) (kept Past) {
+	for _, a := range p[:len(p)-len(p.Recent())] {
+		if a = a.CloneVT(); a.EndedByMs == 0 {
+			a.EndedByMs = now.UnixMilli()
+		}
+		if now.Sub(time.UnixMilli(a.EndedByMs)) <= age {
+			kept = append(kept, a)
+		}
+	}
+	return append(kept, p.Recent()...)
 }
 
 // Includes reports whether a position is part of the history.
@@ -86,35 +119,57 @@ func PlaceOfCarried(e *pb.Entry) *pb.Ancestor {
 }
 
 // OwnPlace returns the timeline and the position of one of this cluster's entries, or nil unless a state's history includes it.
+// An entry whose timeline the state has forgotten goes by the first that it remembers, which came after it.
 func OwnPlace(s *pb.State, index uint64) *pb.Ancestor {
-	at := &pb.Ancestor{Position: uint64(ShownAt(s, index))}
-	for _, t := range TimelinesOf(s) {
+	timelines, marksFrom := TimelinesOf(s), s.GetMeta().GetOrigin().GetMarksFrom()
+	at := &pb.Ancestor{Timeline: timelines[0].Id, Position: uint64(ShownAt(s, index))}
+	for _, t := range timelines {
 		if t.First <= index {
 			at.Timeline = t.Id
 		}
 	}
-	if !Follows(s) && index > s.GetMeta().GetOrigin().GetHeldAt() || TimelinesOf(s).Reach(index) && PastOf(s).Includes(at) {
+	ledToIt := marksFrom != 0 && index >= marksFrom
+	if isSinceAdoption(s, index) || (timelines.Reach(index) || ledToIt) && PastOf(s).Includes(at) {
 		return at
 	}
 	return nil
 }
 
-// IsInHistory reports whether a state's history includes a push that KeyedIn found in the entry with a number.
-func IsInHistory(s *pb.State, keyed *pb.Voted, index uint64) bool {
-	if keyed.CarriedFrom != nil {
-		return index > s.GetMeta().GetOrigin().GetVoidThrough() && PastOf(s).IncludesCarried(keyed.CarriedFrom)
+func isSinceAdoption(s *pb.State, index uint64) bool {
+	return !Follows(s) && index > s.GetMeta().GetOrigin().GetHeldAt()
+}
+
+func isVoid(s *pb.State, index uint64) bool {
+	return index <= s.GetMeta().GetOrigin().GetVoidThrough()
+}
+
+// IsInHistory reports whether a state's history includes a push that KeyedIn found in the entry with a number, by the rules of a level.
+func IsInHistory(s *pb.State, keyed *pb.Voted, index uint64, level uint32) bool {
+	past := PastOf(s)
+	if level < ReplacementsLevel {
+		past = past.Recent()
 	}
-	return OwnPlace(s, index) != nil
+	switch at := OwnPlace(s, index); {
+	case keyed.CarriedFrom != nil:
+		return !isVoid(s, index) && past.IncludesCarried(keyed.CarriedFrom)
+	case level < ReplacementsLevel:
+		return isSinceAdoption(s, index) || at != nil && TimelinesOf(s).Reach(index) && past.Includes(at)
+	default:
+		return !isVoid(s, index) && at != nil
+	}
 }
 
 // HistoryIn returns what a stored entry has of a state's history: the entries that it carries, or else itself. Each names its timeline.
 func HistoryIn(s *pb.State, e *pb.Entry) (entries []*pb.Entry) {
+	if isVoid(s, e.Position) {
+		return nil
+	}
 	if at := OwnPlace(s, e.Position); at != nil {
 		return []*pb.Entry{{Position: e.Position, Offset: e.Offset, Timeline: at.Timeline, TimeMs: e.TimeMs, Pushes: e.Pushes, NewTimeline: e.NewTimeline}}
 	}
 	past := PastOf(s)
 	for carried := range carriedBy(e) {
-		if e.Position > s.GetMeta().GetOrigin().GetVoidThrough() && past.IncludesCarried(PlaceOfCarried(carried)) {
+		if past.IncludesCarried(PlaceOfCarried(carried)) {
 			entries = append(entries, carried)
 		}
 	}

@@ -7,6 +7,13 @@ The follower kept the purged contents in an unsent fork, which no purge or erasu
 
 **Cause.** A purge spares the fork only while the name is a tombstone of that generation. After that only a mark does, and such a successor has none.
 
-**Why it stays.** The follower gets the same answers from a successor whose predecessor was put back and created the name again. There the fork is the only copy. No fix was tried.
+**Why it stays.** Take one successor that copies the repository, purges it and creates the name again. Take another whose predecessor was put back to before the repository, created the name anew and passed the follower's position. That successor does the same with the other repository.
+In the first the fork is needless, and in the second it is the only copy. Every call between regions gets the same answers from both, apart from hashes:
+
+- The state keeps the position, id and digest that crossed, but not their generation.
+- `changes` looks up only that one id, and its updates begin at the present repository's creation.
+- `entries` and `keys` give only writes with a key or an owed call, and a purge ends a key.
+
+The purged generation shows only in the successor's feed for clients, which a follower would have to read whole, with a token. So in doubt the data is kept, and `regions unsent` lists it.
 
 **Tests.** `TestAPurgeUnderAnEarlierReleaseMakesNoUnsentFork` expects the failure.

@@ -58,7 +58,7 @@ func Repeat(state *pb.State, history History, push *pb.Push, first *pb.Voted, po
 // outlivesSwitches reports false if a switch of regions has taken the first write back, or came before it had crossed.
 func outlivesSwitches(state *pb.State, history History, push *pb.Push, first *pb.Voted, position uint64) (bool, error) {
 	switch version := push.Rules.GetVersion(); {
-	case version < protocol.ProofsLevel || protocol.IsInHistory(state, first, position):
+	case version < protocol.ProofsLevel || protocol.IsInHistory(state, first, position, version):
 		return true, nil
 	case version < protocol.DoubtsLevel || first.CarriedFrom != nil || first.Push.Rules.GetVersion() >= protocol.ProofsLevel:
 		return false, nil

@@ -20,7 +20,7 @@ func describeResets(d *types.Description, config *pb.Config, state *pb.State) er
 	for _, ms := range config.GetReopening().GetTimesMs() {
 		d.Reopened = append(d.Reopened, time.UnixMilli(ms).UTC())
 	}
-	for _, a := range protocol.PastOf(state) {
+	for _, a := range protocol.PastOf(state).Recent() {
 		d.Timelines = append(d.Timelines, types.Timeline{ID: strconv.FormatUint(a.Timeline, 16), Through: a.Position})
 	}
 	timelines := protocol.TimelinesOf(state)

@@ -25,6 +25,14 @@ func (s *standing) promoted() uint64 {
 	return s.Promoted
 }
 
+// Promoted returns the term in which this region last took over from another, or zero. A nil Region never has.
+func (r *Region) Promoted() uint64 {
+	if r == nil {
+		return 0
+	}
+	return r.standing.Load().promoted()
+}
+
 // termFor returns the Term of a write, by which the replicas hold the region to that rule.
 func (r *Region) termFor(s *standing, repo string) uint64 {
 	if s.promoted() == 0 || r.control.Level() < protocol.ProofsLevel || !isShared(repo) || protocol.IsStage(repo) {
@@ -110,7 +118,7 @@ func adopted(state *pb.State, term uint64) *pb.Meta {
 	if !protocol.Follows(state) {
 		meta.Origin = &pb.Origin{
 			Term: meta.Origin.GetTerm(), Id: state.Id, Position: state.Position, Shown: uint64(protocol.Shown(state)), Digest: state.Digest,
-			Earlier: handedDown(meta.Origin), Past: protocol.PastOf(state), OwedFrom: uint64(protocol.OwedFrom(state)),
+			Earlier: handedDown(meta.Origin), Past: protocol.PastOf(state).Trimmed(time.Now(), keyAge), OwedFrom: uint64(protocol.OwedFrom(state)),
 			VoidThrough: meta.Origin.GetVoidThrough(), MarksFrom: marksFrom(state),
 		}
 	}

@@ -91,20 +91,18 @@ func (r *Region) copyOnce(ctx context.Context, repo string) (err error) {
 	if c.standing, err = r.mayCopy(); err != nil {
 		return err
 	}
-	if err := c.askChanges(c.local, c.source); err != nil {
+	if err := c.askSource(); err != nil {
 		return err
 	}
 	if err := r.matchRights(ctx, c.source.Rights); err != nil || c.source.State == nil {
 		return err
 	}
 	c.past, c.owedFrom = protocol.PastOf(c.source.State).Moved(c.standing.Primary, c.standing.Self), uint64(protocol.OwedFrom(c.source.State))
-	if c.voidThrough = c.local.GetMeta().GetOrigin().GetVoidThrough(); c.source.Disowned {
-		c.voidThrough = c.local.Position
+	if err := c.seekProof(); err != nil {
+		return err
 	}
-	if c.marksFrom = c.local.GetPosition() + 1; c.isFound() {
-		c.marksFrom = marksFrom(c.local)
-	}
-	for _, step := range []func() error{c.seekProof, c.fetchRewinds, c.keepUnsent, c.purge, c.create, c.copyEarlier, c.copyRows, c.copyState} {
+	c.inherit()
+	for _, step := range []func() error{c.fetchRewinds, c.keepUnsent, c.purge, c.create, c.copyEarlier, c.copyRows, c.copyState} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -112,10 +110,36 @@ func (r *Region) copyOnce(ctx context.Context, repo string) (err error) {
 	return nil
 }
 
+// askSource asks the primary for its state. It leaves out the keys and events at positions that the copy has had. Unless it has found
+// the copy's very state, those may have been other writes', so it is asked again for all. One that disowns the state sends all at once.
+func (c *copying) askSource() error {
+	err := c.askChanges(c.local, c.source)
+	if s := c.source; err != nil || s.State.GetMeta().GetStorageId() == 0 || s.Delta || s.Disowned || c.isFound() || len(protocol.PastOf(c.local)) == 0 {
+		return err
+	}
+	c.source = new(regionpb.Changes)
+	err = c.askChangesWith(c.local, nil, c.source)
+	c.source.Disowned = false // Without a past, it could not tell the copy's timeline from another.
+	return err
+}
+
+// inherit keeps this region's marks, keys and events only if the primary's history is known to go on from its state.
+func (c *copying) inherit() {
+	c.voidThrough, c.marksFrom = c.local.GetPosition(), c.local.GetPosition()+1
+	if c.isFound() {
+		c.voidThrough, c.marksFrom = c.local.GetMeta().GetOrigin().GetVoidThrough(), marksFrom(c.local)
+		c.past = c.past.With(protocol.PastOf(c.local))
+	}
+	c.past = c.past.Trimmed(time.Now(), keyAge)
+}
+
 // askChanges asks the primary what has changed since a state of this region's.
 func (c *copying) askChanges(since *pb.State, answer *regionpb.Changes) error {
-	q := &regionpb.ChangesRequest{Have: summarize(c.repo, since), Past: protocol.PastOf(since).Moved(c.standing.Self, c.standing.Primary)}
-	q.PagesRewinds = true
+	return c.askChangesWith(since, protocol.PastOf(since).Moved(c.standing.Self, c.standing.Primary), answer)
+}
+
+func (c *copying) askChangesWith(since *pb.State, past protocol.Past, answer *regionpb.Changes) error {
+	q := &regionpb.ChangesRequest{Have: summarize(c.repo, since), Past: past, PagesRewinds: true}
 	return c.ask(c.ctx, c.standing, "changes", c.repo, q, answer)
 }
 

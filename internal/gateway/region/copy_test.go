@@ -3,7 +3,6 @@ package region
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -14,7 +13,6 @@ import (
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
-	"quorate/internal/tools/knownissue"
 )
 
 func applied(s *pb.State, push *pb.Push) *pb.State {
@@ -196,7 +194,7 @@ func TestACopyDatesEachValueThatItReplaces(t *testing.T) {
 func TestACarriedKeyCountsOnlyWhileTheHistoryHasItsWrite(t *testing.T) {
 	c := attempt("west", nil, "east", pushed(created(nil, 2), "one"), 1)
 	counts := func(position uint64) bool {
-		return protocol.IsInHistory(&pb.State{Position: 4, Meta: c.meta()}, &pb.Voted{CarriedFrom: &pb.Ancestor{Position: position}}, 3)
+		return protocol.IsInHistory(&pb.State{Position: 4, Meta: c.meta()}, &pb.Voted{CarriedFrom: &pb.Ancestor{Position: position}}, 3, protocol.NewestLevel)
 	}
 	require.True(t, counts(2))
 	require.False(t, counts(3), "it has come ahead of its references")
@@ -206,14 +204,14 @@ func TestACarriedKeyCountsOnlyWhileTheHistoryHasItsWrite(t *testing.T) {
 
 func TestAKeyOutlastsManySwitches(t *testing.T) {
 	state, regions := pushed(created(nil, 2), "keyed"), []string{"west", "east"}
-	var broken error
-	for term := uint64(2); term < 20 && broken == nil; term++ {
-		state = adoptedIn(copyAt(regions[term%2], regions[1-term%2], state, term-1), term)
-		if !protocol.IsInHistory(state, &pb.Voted{CarriedFrom: &pb.Ancestor{Position: 2}}, 1) {
-			broken = fmt.Errorf("the key ends at switch %d", term-1)
-		}
+	keyed := &pb.Voted{CarriedFrom: &pb.Ancestor{Position: 2}}
+	for term := uint64(2); term < 100; term++ {
+		c := attempt(regions[term%2], nil, regions[1-term%2], state, term-1)
+		c.inherit()
+		state = adoptedIn(&pb.State{Position: 1, Digest: state.Digest, Meta: c.meta()}, term)
+		require.True(t, protocol.IsInHistory(state, keyed, 1, protocol.ReplacementsLevel), "switch %d", term-1)
+		require.Equal(t, term-1 < 16, protocol.IsInHistory(state, keyed, 1, protocol.LineageLevel), "earlier releases vote by 16 timelines")
 	}
-	knownissue.Expect(t, "unsent-keys-end-after-16-resets", "at switch 16", broken)
 }
 
 // entries is a policy.History.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"strings"
 
 	"quorate/internal/api/types"
+	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -18,8 +20,12 @@ import (
 
 // This file has the proofs that the primary's history includes what a follower has.
 
-// maxFastForwards is how many a primary is asked to show for one repository, as each takes a call.
-const maxFastForwards = 256
+const (
+	// maxFastForwards is how many a primary is asked to show for one repository, as each takes a call.
+	maxFastForwards = 256
+	// emptyPackBytes is a pack's header and the longer of its checksums.
+	emptyPackBytes = 12 + sha256.Size
+)
 
 // hasUnsent reports whether the repository has references that the primary may never have had, or may have lost.
 // It says no only with proof that the primary's history includes them.
@@ -73,19 +79,60 @@ func (c *copying) primaryDescends() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	forwards, possible := fastForwardsTo(c.source, slices.Collect(have.refs))
+	unshown, err := c.lastUnshown()
+	if err != nil {
+		return false, err
+	}
+	forwards, possible := fastForwardsTo(c.source, slices.Collect(have.refs), unshown)
 	for i := 0; i < len(forwards) && possible; i++ {
 		possible, err = c.isFastForward(forwards[i])
 	}
 	return possible, err
 }
 
+// unshownWrites has the references of writes whose loss would leave the primary with every commit, and so look like lag.
+type unshownWrites map[unshownWrite]bool
+
+type unshownWrite struct {
+	ref string
+	// creates is set for a reference that came with no object, and otherwise one was deleted or forced.
+	creates bool
+}
+
+func (w unshownWrites) add(entry *pb.Entry) {
+	for _, v := range entry.Pushes {
+		for i, u := range protocol.Changes(v) {
+			if creates := len(u.Old) == 0; creates && v.Push.Pack.GetSize() <= emptyPackBytes || !creates && mayDrop(v, i, u) {
+				w[unshownWrite{u.Ref, creates}] = true
+			}
+		}
+	}
+}
+
+// lastUnshown returns those among this region's last maxNamedEntries.
+func (c *copying) lastUnshown() (_ unshownWrites, err error) {
+	found, last := unshownWrites{}, c.local.Position
+	for after := max(c.local.Born-1, last-min(last, maxNamedEntries)); err == nil && after < last; {
+		var reading *pb.Reading
+		if reading, err = router.Entries(c.ctx, c.Cluster, c.place, after, last-after); errors.Is(err, router.ErrTrimmed) {
+			after, err = router.LastTrimmed(c.ctx, c.Cluster, c.place, after)
+		}
+		for _, entry := range reading.GetEntries() {
+			found.add(entry)
+			after = entry.Position
+		}
+	}
+	return found, err
+}
+
 // fastForwardsTo returns the updates that must be fast-forwards if some references only lag behind the primary's.
-// One that the primary lacks must be a branch that was merged into HEAD's.
-func fastForwardsTo(source *regionpb.Changes, local []*pb.Ref) (forwards []*pb.Update, possible bool) {
+// One that the primary lacks must be a branch that was merged into HEAD's. None may be where the loss of an unshown write would have left it.
+func fastForwardsTo(source *regionpb.Changes, local []*pb.Ref, unshown unshownWrites) (forwards []*pb.Update, possible bool) {
 	head := slices.IndexFunc(source.Refs, func(ref *pb.Ref) bool { return ref.Name == source.State.GetMeta().GetHead() })
 	for _, u := range protocol.UpdatesBetween(local, source.Refs) {
 		switch {
+		case unshown[unshownWrite{ref: u.Ref, creates: len(u.New) == 0}]:
+			return nil, false
 		case len(u.Old) == 0:
 		case len(u.New) > 0:
 			forwards = append(forwards, u)
@@ -191,27 +238,28 @@ func (c *copying) lastCrossed() (last uint64, _ error) {
 		case c.wentOnFrom(have.Id):
 			last = entry.Position
 		case own != nil && c.past.Includes(own):
-			if reused && !protocol.Follows(c.local) && entry.Position > c.local.Meta.Origin.GetHeldAt() {
+			if !protocol.Follows(c.local) && entry.Position > c.local.Meta.Origin.GetHeldAt() {
 				then.Meta = c.local.Meta
 				then.Timelines = slices.DeleteFunc(slices.Clone(c.local.Timelines), func(t *pb.Timeline) bool { return t.First > entry.Position })
 				doubted = append(doubted, then.CloneVT())
 			} else {
 				last = entry.Position
 			}
-		case reused:
-			if isWholeCopy(have) {
-				doubted = append(doubted, then.CloneVT())
-			}
-		case isWholeCopy(have) && (c.includes(then) || c.copiedFurther(have.Origin)):
-			last = entry.Position
+		case isWholeCopy(have) && (reused || c.includes(then) || c.copiedFurther(have.Origin)):
+			doubted = append(doubted, then.CloneVT())
 		}
 	})
-	// A primary that has used positions again must be asked where that began.
-	owned := sort.Search(len(doubted), func(i int) bool {
+	// The primary may have used positions again, even if it has not come as far as this region. It must be asked where that began.
+	doubted = slices.DeleteFunc(doubted, func(then *pb.State) bool { return then.Position <= last })
+	isLost := func(i int) bool {
 		answer := new(regionpb.Changes)
 		err = cmp.Or(err, c.askChanges(doubted[i], answer))
-		return answer.Disowned || !c.source.Disowned && answer.State != nil && !answer.Found
-	})
+		return answer.Disowned || reused && !c.source.Disowned && answer.State != nil && !answer.Found
+	}
+	owned := len(doubted)
+	if owned > 0 && (reused || isLost(owned-1)) {
+		owned = sort.Search(owned, isLost)
+	}
 	if owned > 0 {
 		last = max(last, doubted[owned-1].Position)
 	}

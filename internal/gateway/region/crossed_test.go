@@ -53,22 +53,49 @@ func primaryWith(refs ...*pb.Ref) *regionpb.Changes {
 
 func TestAnEarlierReleaseMustDescendFromEachReference(t *testing.T) {
 	source := primaryWith(refAt("heads/feature", 2), refAt("heads/main", 1))
-	forwards, possible := fastForwardsTo(source, []*pb.Ref{refAt("heads/feature", 2), refAt("heads/gone", 3), refAt("heads/main", 2)})
+	forwards, possible := fastForwardsTo(source, []*pb.Ref{refAt("heads/feature", 2), refAt("heads/gone", 3), refAt("heads/main", 2)}, nil)
 	require.True(t, possible)
 	require.Equal(t, []*pb.Update{
 		{Ref: "refs/heads/gone", Old: []byte{3}, New: []byte{1}}, {Ref: "refs/heads/main", Old: []byte{2}, New: []byte{1}},
 	}, forwards)
-	_, possible = fastForwardsTo(source, []*pb.Ref{refAt("tags/v1", 1)})
+	_, possible = fastForwardsTo(source, []*pb.Ref{refAt("tags/v1", 1)}, nil)
 	require.False(t, possible, "the primary lacks a tag")
-	_, possible = fastForwardsTo(primaryWith(), []*pb.Ref{refAt("heads/main", 1)})
+	_, possible = fastForwardsTo(primaryWith(), []*pb.Ref{refAt("heads/main", 1)}, nil)
 	require.False(t, possible, "the primary lacks HEAD's branch")
 }
 
-func TestALostDeletionIsKeptUnderAnEarlierRelease(t *testing.T) {
+// copiedAs returns what a follower makes of one entry that has an update of a branch, and a pack of some size.
+func copiedAs(branch string, from, to []byte, forced pb.Forced, packBytes uint64) unshownWrites {
+	push := &pb.Push{Updates: []*pb.Update{{Ref: "refs/heads/" + branch, Old: from, New: to}}, Pack: &pb.Pack{Size: packBytes}}
+	unshown := unshownWrites{}
+	unshown.add(&pb.Entry{Pushes: []*pb.Voted{{Push: push, Outcome: &pb.Outcome{Verdict: pb.Verdict_ACCEPTED}, Forced: []pb.Forced{forced}}}})
+	return unshown
+}
+
+func TestALostPushOfOnlyReferencesIsKeptUnderAnEarlierRelease(t *testing.T) {
+	trunk, old, later := refAt("heads/main", 2), refAt("heads/release", 1), refAt("heads/release", 2)
+	for name, c := range map[string]struct {
+		local, primary []*pb.Ref
+		history        unshownWrites
+		mayLag         bool
+	}{
+		"a lost deletion":       {[]*pb.Ref{trunk}, []*pb.Ref{trunk, old}, copiedAs("release", old.Id, nil, pb.Forced_FORCED_NO, 0), false},
+		"a lost rewind":         {[]*pb.Ref{trunk, old}, []*pb.Ref{trunk, later}, copiedAs("release", later.Id, old.Id, pb.Forced_FORCED_YES, 0), false},
+		"a lost branch":         {[]*pb.Ref{trunk, old}, []*pb.Ref{trunk}, copiedAs("release", nil, old.Id, pb.Forced_FORCED_NO, 32), false},
+		"a missed branch":       {[]*pb.Ref{trunk}, []*pb.Ref{trunk, old}, copiedAs("other", old.Id, nil, pb.Forced_FORCED_NO, 0), true},
+		"a missed fast-forward": {[]*pb.Ref{trunk, old}, []*pb.Ref{trunk, later}, copiedAs("release", nil, old.Id, pb.Forced_FORCED_NO, 0), true},
+		"a missed merge":        {[]*pb.Ref{trunk, old}, []*pb.Ref{trunk}, copiedAs("release", nil, old.Id, pb.Forced_FORCED_NO, 300), true},
+	} {
+		_, possible := fastForwardsTo(primaryWith(c.primary...), c.local, c.history)
+		require.Equal(t, c.mayLag, possible, name)
+	}
+}
+
+func TestALostBranchThatCrossedWithOtherObjectsIsKeptUnderAnEarlierRelease(t *testing.T) {
 	trunk, release := refAt("heads/main", 1), refAt("heads/release", 1)
 	var broken error
-	if forwards, possible := fastForwardsTo(primaryWith(trunk, release), []*pb.Ref{trunk}); possible && len(forwards) == 0 {
-		broken = errors.New("a lost deletion passes for lag")
+	if _, possible := fastForwardsTo(primaryWith(trunk), []*pb.Ref{trunk, release}, copiedAs("release", nil, release.Id, pb.Forced_FORCED_NO, 300)); possible {
+		broken = errors.New("a lost branch passes for lag")
 	}
 	knownissue.Expect(t, "regions8-put-back-ref-only-push-no-fork", "passes for lag", broken)
 }

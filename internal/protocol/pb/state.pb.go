@@ -1192,7 +1192,7 @@ type Origin struct {
 	PurgedMs int64 `protobuf:"varint,11,opt,name=purged_ms,json=purgedMs,proto3" json:"purged_ms,omitempty"`
 	// If not zero, the first position that the repository's post-receive webhook had yet to take.
 	OwedFrom uint64 `protobuf:"varint,12,opt,name=owed_from,json=owedFrom,proto3" json:"owed_from,omitempty"`
-	// What this cluster's entries up to that number carry no longer counts, as a primary has used their positions again.
+	// This cluster's entries up to that number no longer count, nor does what they carry, as a primary may have used their positions again.
 	VoidThrough uint64 `protobuf:"varint,20,opt,name=void_through,json=voidThrough,proto3" json:"void_through,omitempty"`
 	// Once it no longer follows: this cluster's own purged_ms at that time, if that was later.
 	OwnPurgedMs int64 `protobuf:"varint,21,opt,name=own_purged_ms,json=ownPurgedMs,proto3" json:"own_purged_ms,omitempty"`
@@ -1405,7 +1405,9 @@ type Ancestor struct {
 	Timeline uint64                 `protobuf:"fixed64,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	Position uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// Every cluster has a timeline zero, so for that one this names the region. It is empty for the cluster that stores it.
-	Region        string `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
+	Region string `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
+	// Once it is not among the last 16: a time by which it had ended.
+	EndedByMs     int64 `protobuf:"varint,4,opt,name=ended_by_ms,json=endedByMs,proto3" json:"ended_by_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1459,6 +1461,13 @@ func (x *Ancestor) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *Ancestor) GetEndedByMs() int64 {
+	if x != nil {
+		return x.EndedByMs
+	}
+	return 0
 }
 
 // EarlierOffset is the position offset of the entries up to a number.
@@ -3672,11 +3681,12 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x04goal\x18\x17 \x01(\v2\x16.quorate.protocol.MarkR\x04goal\"2\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"Z\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"z\n" +
 	"\bAncestor\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\tR\x06region\"A\n" +
+	"\x06region\x18\x03 \x01(\tR\x06region\x12\x1e\n" +
+	"\vended_by_ms\x18\x04 \x01(\x03R\tendedByMs\"A\n" +
 	"\rEarlierOffset\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xd3\x02\n" +

@@ -427,6 +427,8 @@ func (m *Ancestor) ReadFields(r *protoread.Reader) {
 			m.Position = r.Varint()
 		case 3:
 			m.Region = r.Text()
+		case 4:
+			m.EndedByMs = int64(r.Varint())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -368,6 +368,7 @@ func (m *Ancestor) CloneVT() *Ancestor {
 	r.Timeline = m.Timeline
 	r.Position = m.Position
 	r.Region = m.Region
+	r.EndedByMs = m.EndedByMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1713,6 +1714,9 @@ func (this *Ancestor) EqualVT(that *Ancestor) bool {
 		return false
 	}
 	if this.Region != that.Region {
+		return false
+	}
+	if this.EndedByMs != that.EndedByMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3867,6 +3871,11 @@ func (m *Ancestor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndedByMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedByMs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Region) > 0 {
 		i -= len(m.Region)
@@ -6353,6 +6362,9 @@ func (m *Ancestor) SizeVT() (n int) {
 	l = len(m.Region)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EndedByMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndedByMs))
 	}
 	n += len(m.unknownFields)
 	return n
