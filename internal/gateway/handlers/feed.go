@@ -33,7 +33,9 @@ func (s *Server) feedPage(c *call, cursor string) error {
 	if reader.Shard, err = feed.ParseShard(c.query("shard")); err != nil {
 		return invalid("%v", err)
 	}
-	page, err := outwaitDoubling(c.Context(), s, func() (types.FeedPage, error) { return reader.Read(c.Context(), cursor, limit, wait) })
+	page, err := outwaitDoubling(c.Context(), s, func() (types.FeedPage, error) {
+		return reader.ReadSincePromotion(c.Context(), s.Region.Promoted(), cursor, limit, wait)
+	})
 	err = cmp.Or(c.checkRights(), err)
 	switch {
 	case errors.Is(err, feed.ErrBadCursor), errors.Is(err, feed.ErrOtherShard):

@@ -37,7 +37,9 @@ type Cursor struct {
 	// How often the groups had been doubled by then. Earlier releases' cursors do not say.
 	Doublings *uint32 `protobuf:"varint,15,opt,name=doublings,proto3,oneof" json:"doublings,omitempty"`
 	// Unless it is unset, the cursor says nothing of other repositories.
-	Shard         *Shard `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard *Shard `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The term in which the cluster had last been promoted, if it had. Gateways add it for clients. Earlier releases' cursors do not say.
+	Promoted      uint64 `protobuf:"varint,16,opt,name=promoted,proto3" json:"promoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,6 +114,13 @@ func (x *Cursor) GetShard() *Shard {
 		return x.Shard
 	}
 	return nil
+}
+
+func (x *Cursor) GetPromoted() uint64 {
+	if x != nil {
+		return x.Promoted
+	}
+	return 0
 }
 
 // Shard is the repositories whose family's hash, divided by count, leaves index.
@@ -1253,7 +1262,7 @@ var File_internal_protocol_feedpb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_feedpb_feed_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/feedpb/feed.proto\x12\fquorate.feed\x1a internal/protocol/pb/state.proto\"\xf0\x01\n" +
+	"#internal/protocol/feedpb/feed.proto\x12\fquorate.feed\x1a internal/protocol/pb/state.proto\"\x8c\x02\n" +
 	"\x06Cursor\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12(\n" +
@@ -1262,7 +1271,8 @@ const file_internal_protocol_feedpb_feed_proto_rawDesc = "" +
 	"reopenings\x18\x04 \x01(\x04H\x00R\n" +
 	"reopenings\x88\x01\x01\x12!\n" +
 	"\tdoublings\x18\x0f \x01(\rH\x01R\tdoublings\x88\x01\x01\x12)\n" +
-	"\x05shard\x18\x05 \x01(\v2\x13.quorate.feed.ShardR\x05shardB\r\n" +
+	"\x05shard\x18\x05 \x01(\v2\x13.quorate.feed.ShardR\x05shard\x12\x1a\n" +
+	"\bpromoted\x18\x10 \x01(\x04R\bpromotedB\r\n" +
 	"\v_reopeningsB\f\n" +
 	"\n" +
 	"_doublings\"3\n" +

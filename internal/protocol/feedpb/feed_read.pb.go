@@ -38,6 +38,8 @@ func (m *Cursor) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			m.Shard.ReadFields(r)
 			r.Leave(outer)
+		case 16:
+			m.Promoted = r.Varint()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

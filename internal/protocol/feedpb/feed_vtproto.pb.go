@@ -27,6 +27,7 @@ func (m *Cursor) CloneVT() *Cursor {
 	r.Cluster = m.Cluster
 	r.Home = m.Home
 	r.Shard = m.Shard.CloneVT()
+	r.Promoted = m.Promoted
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -481,6 +482,9 @@ func (this *Cursor) EqualVT(that *Cursor) bool {
 		return false
 	}
 	if p, q := this.Doublings, that.Doublings; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.Promoted != that.Promoted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1089,6 +1093,13 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Promoted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Promoted))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Doublings != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Doublings))
@@ -2222,6 +2233,9 @@ func (m *Cursor) SizeVT() (n int) {
 	}
 	if m.Doublings != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Doublings))
+	}
+	if m.Promoted != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Promoted))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -53,6 +53,16 @@ func parseCursor(text string) (cursor, error) {
 	return c, ErrBadCursor
 }
 
+// withPromotion returns a cursor that names a term. One that starts a reader off stays as it is.
+func withPromotion(text string, term uint64) string {
+	c, err := parseCursor(text)
+	if err != nil || len(c.Links) == 0 || c.Promoted == term {
+		return text
+	}
+	c.Promoted = term
+	return formatCursor(c.Cursor)
+}
+
 func (c cursor) parsePlaces(data []byte) (ok bool) {
 	for len(data) >= 8 {
 		sequence, first := binary.Uvarint(data[8:])

@@ -55,6 +55,7 @@ var (
 
 	errTrimmed = streams.Typed(fmt.Errorf("%w: the changes that follow it are no longer kept", ErrExpired))
 	errForeign = streams.Typed(fmt.Errorf("%w: it is of another cluster", ErrExpired))
+	errSwitch  = fmt.Errorf("%w: another region has been the primary since", ErrExpired)
 )
 
 // Nodes runs call with a node's Service. If watch is set, call's context ends once the node goes silent, which costs pings.
@@ -101,6 +102,17 @@ func (r *Reader) Read(ctx context.Context, text string, limit int, wait time.Dur
 		}
 		text = page.Cursor
 	}
+}
+
+// ReadSincePromotion is Read for a cluster that was last promoted in a term, or never if that is zero.
+// It refuses a cursor from before then, as the feed has only copies of what other regions did meanwhile.
+func (r *Reader) ReadSincePromotion(ctx context.Context, term uint64, text string, limit int, wait time.Duration) (types.FeedPage, error) {
+	if at, err := parseCursor(text); err == nil && len(at.Links) > 0 && cmp.Or(at.Promoted, uint64(at.Links[0].BeganMs)) < term { // A term is a time.
+		return types.FeedPage{}, errSwitch
+	}
+	page, err := r.Read(ctx, withPromotion(text, 0), limit, wait) // A node knows its session by the very text that it gave out.
+	page.Cursor = withPromotion(page.Cursor, term)
+	return page, err
 }
 
 // readToEnd calls each with pages until it returns false, or has had every event that the nodes had published before the call.
