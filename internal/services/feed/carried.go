@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"quorate/internal/api/types"
@@ -47,7 +48,7 @@ func (d debt) rereadCarried(ctx context.Context, cluster router.Cluster) (lag, e
 	return lag{After: d.After, Through: through, events: eventsOf(&feedpb.History{Repo: d.place.Repo, Entries: found})}.past(d.After), err
 }
 
-// positionSince returns the After of a lag that has a time in its place. A copy's entry is never older than those that it stands for.
+// positionSince returns the After of a lag that has a time in its place.
 func (d debt) positionSince(ctx context.Context, cluster router.Cluster) (after protocol.Position, _ error) {
 	last, err := router.SearchEntries(ctx, cluster, d.place, d.place.Position, func(e *pb.Entry) bool {
 		reached := protocol.ReachedBy(d.state, e)
@@ -57,8 +58,44 @@ func (d debt) positionSince(ctx context.Context, cluster router.Cluster) (after 
 		}
 		return older
 	})
-	if last == d.place.Position {
-		return d.Through, err
+	if err != nil {
+		return 0, err
+	} else if last == d.place.Position {
+		after = d.Through
 	}
-	return after, err
+	return d.beforeCarriedSince(ctx, cluster, last, after)
+}
+
+// beforeCarriedSince lowers an After that is right if the entries up to last are older than the lag. This region's clock says so,
+// but may be behind. Those that a copy carries have the primary's time, so it reads back to one that is older by that.
+func (d debt) beforeCarriedSince(ctx context.Context, cluster router.Cluster, last uint64, after protocol.Position) (protocol.Position, error) {
+	var isOwed bool
+	var uncarried uint64 // The position that the entries just read have reached without carrying anything.
+	for ; last > 0; last-- {
+		stored, err := router.Entry(ctx, cluster, d.place, last)
+		if errors.Is(err, router.ErrTrimmed) {
+			break
+		} else if err != nil {
+			return 0, err
+		}
+		reached := protocol.ReachedBy(d.state, stored)
+		if reached != nil && reached.Position < uncarried { // There was no webhook yet.
+			break
+		}
+		uncarried = max(uncarried, reached.GetPosition())
+		for _, e := range slices.Backward(protocol.HistoryIn(d.state, stored)) {
+			switch {
+			case e.TimeMs >= d.SinceMs:
+				isOwed, uncarried = true, 0
+			case isOwed:
+				return protocol.ShownEntry(e), nil
+			default:
+				return after, nil
+			}
+		}
+	}
+	if isOwed {
+		after = protocol.Position(uncarried)
+	}
+	return after, nil
 }

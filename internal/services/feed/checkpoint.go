@@ -19,7 +19,7 @@ const maxSaved = 1024
 const (
 	// everyRepo names a lag that each repository has. It has only a time.
 	everyRepo = "*"
-	// clockMargin is how far two regions' clocks may differ without such a lag missing an event.
+	// clockMargin is how far the clocks within one region may differ without such a lag missing an event.
 	clockMargin = time.Minute
 )
 

@@ -172,6 +172,9 @@ func (c *ClusterHooks) TakeOver(ctx context.Context, term uint64, backlog string
 		return nil
 	}
 	from := checkpoint{lags: parseCheckpoint(backlog).lags, off: true, pause: hooks.Pause}
+	if _, all := from.lags[everyRepo]; all { // This region's clock may be behind, and will date its own writes.
+		from.oweSince(time.Now().Add(-clockMargin).UnixMilli())
+	}
 	text, err := from.format()
 	if hooks.PostReceive != nil || backlog == "" {
 		text, err = from.opened(ctx, c.Feed, Hooks{Pause: from.pause}) // In a follower it is as good as off.
