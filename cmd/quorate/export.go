@@ -16,7 +16,6 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
-	"quorate/internal/gateway/region"
 	"quorate/internal/node"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -196,7 +195,7 @@ func (c *exportCommand) checkNoFollower(own *pb.State) error {
 	_, unsent := protocol.CutUnsent(c.Name)
 	_, others := clusterOf(c.Data)
 	for _, data := range append(others, c.Data) {
-		if view, err := node.LastView(data); err == nil && !unsent && region.IsAtFollower(view, own) {
+		if view, err := node.LastView(data); err == nil && !unsent && view.IsAtFollower(own) {
 			return errFollower
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/base/wake"
 	"quorate/internal/consensus/roles"
 	"quorate/internal/consensus/router"
+	"quorate/internal/control/clustermap"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/copier"
@@ -138,11 +139,20 @@ func (n *node) expire(ctx context.Context, cluster router.Cluster) {
 		if ctx.Err() != nil {
 			return
 		}
+		if row, err := n.store.Row(name); err != nil || !mayExpire(n.control.View(), name, row.GetState()) {
+			continue
+		}
 		_, replicas := n.turn(name)
 		vote := protocol.ExpiryOf(meta)
 		vote.Pusher, vote.Rules, vote.ExpiryQuorum = n.cfg.Name, &pb.Rules{Version: n.control.Level()}, uint32(replicas/2+1)
 		cluster.Push(name, vote, nil)
 	}
+}
+
+// mayExpire leaves the end of a follower's copy to its primary, whose history may be longer. A switch would carry an early end back there.
+func mayExpire(view *clustermap.View, name string, state *pb.State) bool {
+	_, isUnsent := protocol.CutUnsent(name)
+	return isUnsent || protocol.IsStage(name) || !view.IsAtFollower(state)
 }
 
 // turn returns the node's place among a repository's replicas, and their number.

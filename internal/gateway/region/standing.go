@@ -2,7 +2,6 @@ package region
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,13 +14,11 @@ import (
 	"quorate/internal/base/wake"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway"
-	"quorate/internal/protocol"
-	"quorate/internal/protocol/pb"
 )
 
 const (
 	// recordTable has one row, and is the region's own. memberTable is shared.
-	recordTable, recordRow = "region", "record"
+	recordTable, recordRow = clustermap.RegionTable, clustermap.RegionRow
 	memberTable            = "regions"
 	// holdTime is how long a request waits for a switch of the primary to end.
 	holdTime = 30 * time.Second
@@ -49,7 +46,7 @@ type record struct {
 	Primary string `json:"primary"`
 	// Promoted is the term in which this region last took over from another.
 	Promoted uint64 `json:"promoted,omitempty"`
-	// Forced is the last term that it ended without that term's primary.
+	// Forced is the last term that it ended without that term's primary, or whose primary left it the resets of such a switch.
 	Forced uint64 `json:"forced,omitempty"`
 	// Backlog is the last term whose primary handed it calls that the cluster's webhook may be owed. Earlier releases drop it.
 	Backlog uint64 `json:"backlog,omitempty"`
@@ -70,15 +67,6 @@ func (own record) under(primary string, term uint64) record {
 	return record{Self: own.Self, Secret: own.Secret, Term: term, Primary: primary, Promoted: own.Promoted, Forced: own.Forced, Backlog: own.Backlog, Fencing: fencing}
 }
 
-// IsAtFollower reports whether a stopped node, which has a view and a state, was a follower's. One that has seen no switch may have stored no record.
-func IsAtFollower(saved *clustermap.View, state *pb.State) bool {
-	var own record
-	if json.Unmarshal(saved.TableRow(recordTable, recordRow).GetValue(), &own) != nil {
-		return protocol.Follows(state)
-	}
-	return own.Primary != own.Self
-}
-
 // claim is the word that another region has begun a term.
 type claim struct {
 	term    uint64
@@ -89,7 +77,7 @@ type claim struct {
 type standing struct {
 	record
 	members map[string]types.Member
-	// rivals says that another region could be promoted.
+	// rivals says that another region could be promoted, even if only because it has not heard of its removal.
 	rivals bool
 }
 
@@ -123,7 +111,7 @@ func (r *Region) restate() {
 		}
 	}
 	for name, m := range s.members {
-		s.rivals = s.rivals || name != s.Self && mayLead(m)
+		s.rivals = s.rivals || name != s.Self && len(m.Prefixes) == 0
 	}
 	r.standing.Store(s)
 	r.changed.Fire()
