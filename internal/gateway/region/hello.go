@@ -44,7 +44,9 @@ func (r *Region) greet(ctx context.Context, a *address) error {
 	if err == nil {
 		err = readAnswer(response, theirs)
 	}
-	if err != nil || a.removed {
+	if c := claimIn(theirs); err == nil && a.removed && c.term > s.Term && c.primary.SecretHash == s.members[a.region].SecretHash {
+		return errRefused // It was promoted before it heard of its removal. Either may have the latest pushes, and only an operator can choose.
+	} else if err != nil || a.removed {
 		return err
 	}
 	a.groupsDown.Store(theirs.GroupsDown)

@@ -12,6 +12,7 @@ import (
 )
 
 // A primary's gateway serves only while it has a recent look at every address of each region that could have been promoted.
+// A removed one could, as it may not have heard of that.
 // A look is an answer that names no later primary, or the finding that the address is out of reach. A refusal is neither.
 // A forced promotion first has its region name itself in every answer, and then waits until all earlier looks have run out.
 const (
@@ -59,7 +60,7 @@ func (a *address) noteLook(began time.Time, err error) {
 func (as *addresses) sumLooks() {
 	sum := &looks{oldest: time.Now()}
 	for _, a := range as.all {
-		if !a.removed && a.looked.Before(sum.oldest) {
+		if a.looked.Before(sum.oldest) {
 			sum.oldest = a.looked
 		}
 		if a.refuses {

@@ -159,7 +159,11 @@ func (r *Region) takeOver(ctx context.Context, s *standing, next uint64) error {
 	if err := r.inheritRights(ctx); err != nil {
 		return err
 	}
-	return r.changeSoon(ctx, s.Term, func(own *record) { own.Phase, own.Next = cmp.Or(own.Phase, draining), max(own.Next, yielded.Term) })
+	return r.changeSoon(ctx, s.Term, func(own *record) {
+		if own.Phase, own.Next = cmp.Or(own.Phase, draining), max(own.Next, yielded.Term); yielded.OwesResets {
+			own.Forced = s.Term
+		}
+	})
 }
 
 // yield is the primary's side of that. It may be repeated.
@@ -184,8 +188,12 @@ func (r *Region) yield(ctx context.Context, to string, term uint64, begins bool)
 	if err := r.checkGroups("the primary's"); err != nil {
 		return nil, err
 	}
-	yielded := new(regionpb.Yield)
-	err := r.changeIf(ctx, r.members.While(to, checkSuccessor), func(own *record) error { // It may have been removed meanwhile.
+	adopted, err := r.control.Job(adoptJob).Checkpoint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	yielded := &regionpb.Yield{OwesResets: r.standing.Load().owesResets(adopted)}
+	err = r.changeIf(ctx, r.members.While(to, checkSuccessor), func(own *record) error { // It may have been removed meanwhile.
 		if begins && own.Primary == own.Self && own.Term == term {
 			slog.Warn("this region yields to another, which it then follows", "primary", to)
 			*own = own.under(to, nextTerm(term))
@@ -227,6 +235,9 @@ func (r *Region) open(ctx context.Context, term uint64) error {
 			own.Promoted = own.Next
 			*own = own.under(own.Self, own.Next)
 		})
+	}
+	if errors.Is(err, errSwitching) { // The gateways open too, and their write reaches the view a moment before the standing.
+		_, _ = r.hold(ctx, func(s *standing) bool { return s.Term != term }) // The standing says how it has ended.
 	}
 	if !r.standing.Load().leads() {
 		return cmp.Or(err, errSwitching)

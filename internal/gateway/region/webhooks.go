@@ -27,6 +27,15 @@ import (
 // parallelAdoptions leaves most of a new primary to its clients.
 const parallelAdoptions = 32
 
+// adoptJob is that of adoptOwing. Its checkpoint is the last promotion after which it has ended.
+const adoptJob = "adopt"
+
+// owesResets reports whether a forced switch has come since that checkpoint.
+func (own record) owesResets(checkpoint string) bool {
+	last, _ := strconv.ParseUint(checkpoint, 10, 64) // It is empty at first.
+	return own.Forced > last
+}
+
 // WhileCalling runs work for each time that this region should call the cluster's webhook, until ctx ends.
 func (r *Region) WhileCalling(ctx context.Context, work func(context.Context)) {
 	for {
@@ -132,10 +141,9 @@ func (r *Region) adoptOwing(ctx context.Context) {
 	term := strconv.FormatUint(s.Promoted, 10)
 	ctx, done := context.WithCancel(ctx)
 	defer done()
-	r.control.Job("adopt").Run(ctx, r.config.Name, func() bool { return true }, func(ctx context.Context, doneIn *atomic.Pointer[string]) {
+	r.control.Job(adoptJob).Run(ctx, r.config.Name, func() bool { return true }, func(ctx context.Context, doneIn *atomic.Pointer[string]) {
 		for *doneIn.Load() != term {
-			last, _ := strconv.ParseUint(*doneIn.Load(), 10, 64) // It is empty at first.
-			if err := r.adoptAllOwing(ctx, s.Forced > last); err == nil {
+			if err := r.adoptAllOwing(ctx, s.owesResets(*doneIn.Load())); err == nil {
 				doneIn.Store(&term)
 			} else if wake.After(ctx, absentAfter) != nil {
 				return

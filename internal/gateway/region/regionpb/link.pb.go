@@ -168,8 +168,10 @@ func (x *Hello) GetAuthorities() []byte {
 // Yield has the term that the successor is to begin. In a question, zero asks the primary to give up its term, and any other only whether it has.
 // To call a switch off, the question has the term that was given up, and the answer the one in which its primary goes on.
 type Yield struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// The primary has yet to make some of the resets that follow a forced switch, so its successor must.
+	OwesResets    bool `protobuf:"varint,2,opt,name=owes_resets,json=owesResets,proto3" json:"owes_resets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +211,13 @@ func (x *Yield) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Yield) GetOwesResets() bool {
+	if x != nil {
+		return x.OwesResets
+	}
+	return false
 }
 
 // Rights is some rows of the tables that regions share, by the table's name, a slash and the row's key.
@@ -1399,9 +1408,11 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	" \x01(\rR\x06groups\x12\x1f\n" +
 	"\vgroups_down\x18\v \x01(\rR\n" +
 	"groupsDown\x12 \n" +
-	"\vauthorities\x18\x14 \x01(\fR\vauthorities\"\x1b\n" +
+	"\vauthorities\x18\x14 \x01(\fR\vauthorities\"<\n" +
 	"\x05Yield\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"E\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vowes_resets\x18\x02 \x01(\bR\n" +
+	"owesResets\"E\n" +
 	"\x06Rights\x12'\n" +
 	"\x04rows\x18\x01 \x03(\v2\x13.quorate.region.RowR\x04rows\x12\x12\n" +
 	"\x04sums\x18\x02 \x03(\x06R\x04sums\"-\n" +

@@ -57,6 +57,8 @@ func (m *Yield) ReadFields(r *protoread.Reader) {
 		switch r.Field() {
 		case 1:
 			m.Term = r.Varint()
+		case 2:
+			m.OwesResets = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -73,6 +73,7 @@ func (m *Yield) CloneVT() *Yield {
 	}
 	r := new(Yield)
 	r.Term = m.Term
+	r.OwesResets = m.OwesResets
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -673,6 +674,9 @@ func (this *Yield) EqualVT(that *Yield) bool {
 		return false
 	}
 	if this.Term != that.Term {
+		return false
+	}
+	if this.OwesResets != that.OwesResets {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1588,6 +1592,16 @@ func (m *Yield) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OwesResets {
+		i--
+		if m.OwesResets {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.Term != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
@@ -2982,6 +2996,9 @@ func (m *Yield) SizeVT() (n int) {
 	_ = l
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
+	if m.OwesResets {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
