@@ -132,6 +132,16 @@ func (r *Region) BacklogTerm() uint64 {
 	return own.Backlog
 }
 
+// OwesResets is feed.ClusterHooks.OwesResets.
+func (r *Region) OwesResets(ctx context.Context) bool {
+	own, _ := r.records.Get(recordRow)
+	if own.Forced == 0 {
+		return false
+	}
+	adopted, err := r.control.Job(adoptJob).Checkpoint(ctx)
+	return err != nil || own.owesResets(adopted)
+}
+
 // adoptOwing has one gateway adopt the repositories whose webhooks are owed calls, once after each promotion. Nodes make no calls for a copy.
 func (r *Region) adoptOwing(ctx context.Context) {
 	s := r.standing.Load()

@@ -86,7 +86,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	if err != nil {
 		return err
 	}
-	hooks.BacklogTerm = own.BacklogTerm
+	hooks.BacklogTerm, hooks.OwesResets = own.BacklogTerm, own.OwesResets
 	defer own.Close()
 	if ctl.Ready(ctx) != nil {
 		return nil

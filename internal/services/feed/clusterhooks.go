@@ -49,6 +49,9 @@ type ClusterHooks struct {
 	Feed *Reader
 	// BacklogTerm returns the last term that left this region a backlog, or zero. It must outlast control's data.
 	BacklogTerm func() uint64
+	// OwesResets reports whether some resets of a forced switch may be yet to come. They stand for calls that were waiting,
+	// so until then even a webhook that is off may skip nothing.
+	OwesResets func(context.Context) bool
 }
 
 // hooksTable is a clustermap.Table. If control loses a row, the other processes give it back.
@@ -69,7 +72,7 @@ type relayJob interface {
 func NewClusterHooks(control *clustermap.Client) *ClusterHooks {
 	return &ClusterHooks{
 		table: clustermap.NewTable[Hooks](control, "webhooks"), job: control.Job("post-receive"), takenOver: control.Job("post-receive-term"),
-		BacklogTerm: func() uint64 { return 0 },
+		BacklogTerm: func() uint64 { return 0 }, OwesResets: func(context.Context) bool { return false },
 	}
 }
 
@@ -100,7 +103,7 @@ func (c *ClusterHooks) Change(ctx context.Context, edit func(*Hooks) error) erro
 		}
 		return hooks, c.resetWhileOff(ctx, old, checkpoint.opened)
 	})
-	if err != nil || !turnedOff {
+	if err != nil || !turnedOff || c.OwesResets(ctx) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
@@ -176,7 +179,7 @@ func (c *ClusterHooks) TakeOver(ctx context.Context, term uint64, backlog string
 		from.oweSince(time.Now().Add(-clockMargin).UnixMilli())
 	}
 	text, err := from.format()
-	if hooks.PostReceive != nil || backlog == "" {
+	if hooks.PostReceive != nil || backlog == "" || c.OwesResets(ctx) {
 		text, err = from.opened(ctx, c.Feed, Hooks{Pause: from.pause}) // In a follower it is as good as off.
 	}
 	if err := cmp.Or(err, idle()); err != nil {

@@ -16,6 +16,8 @@ type stubControl struct {
 	*receiver
 	row   Hooks
 	hooks *ClusterHooks
+	// owesResets says that a forced switch has yet to make them.
+	owesResets bool
 	// beforeReset and afterReset run once, around the next Reset.
 	beforeReset, afterReset func()
 }
@@ -32,6 +34,7 @@ func (unreadJob) Reset(context.Context, func(string) (string, error)) error { re
 func newStubControl(t *testing.T) *stubControl {
 	c := &stubControl{receiver: newReceiver(t)}
 	c.hooks = &ClusterHooks{table: c, job: stubJob{c: c}, takenOver: unreadJob{}, Feed: c.reader(), BacklogTerm: func() uint64 { return 0 }}
+	c.hooks.OwesResets = func(context.Context) bool { return c.owesResets }
 	c.lose()
 	return c
 }
@@ -145,6 +148,12 @@ func TestTheClustersWebhookSkipsOnlyWhatIsCertainlyNotOwed(t *testing.T) {
 		"off across a forced switch": {owed, func(c *stubControl) steps { return steps{c.on, c.off, c.force, c.on} }},
 		"off across a forced switch and a planned one": {owed, func(c *stubControl) steps {
 			return steps{c.on, c.off, c.force, c.handOver, c.on}
+		}},
+		"off before the resets of a forced switch": {owed, func(c *stubControl) steps {
+			return steps{c.on, func() { c.owesResets = true }, c.off, func() { c.push("owed") }, c.on}
+		}},
+		"off across a switch that hands those over": {owed, func(c *stubControl) steps {
+			return steps{c.on, c.off, func() { c.owesResets = true }, c.handOver, func() { c.push("owed") }, c.on}
 		}},
 		"lost while on":            {all, func(c *stubControl) steps { return steps{c.owe, c.lose} }},
 		"lost while off":           {all, func(c *stubControl) steps { return steps{c.owe, c.off, c.lose, c.on} }},
