@@ -64,3 +64,25 @@ func TestRoomIsMadeOfACopyThatWasPurgedBeforeItWasPublished(t *testing.T) {
 	require.EqualValues(t, 2, packs[0].StorageId)
 	require.False(t, n.row(demo).Diverged)
 }
+
+func TestRoomIsMadeForReferencesThatDoNotFitBesideAPurgedRepository(t *testing.T) {
+	n, client, disk := onSmallDisk(t, Options{})
+	own := n.row(demo).State
+	require.NoError(t, n.ImportForPurge(t.Context(), demo, 2, pb.ObjectFormat_SHA1, bytes.NewReader(client.Pack("HEAD"))))
+	snapshot := &pb.Snapshot{State: &pb.State{Position: own.Position + 9, Id: []byte("later"), Meta: &pb.Meta{Generation: 2, StorageId: 2}}}
+	tip := client.ID("HEAD").Bytes()
+	for i := range 20_000 {
+		snapshot.Refs = append(snapshot.Refs, &pb.Ref{Name: fmt.Sprintf("refs/tags/%0200d", i), Id: tip})
+	}
+	n.leave(disk, testReserve/2)
+	err := n.Install(demo, snapshot)
+	require.ErrorIs(t, err, ErrFull)
+	require.ErrorIs(t, err, replica.ErrMadeRoom)
+	require.True(t, n.row(demo).Diverged)
+	require.Zero(t, n.view(demo).state.published().Size().Objects)
+
+	n.leave(disk, 64<<20)
+	require.NoError(t, n.Install(demo, snapshot))
+	require.False(t, n.row(demo).Diverged)
+	require.Len(t, must(n.view(demo).Snapshot()).Refs, len(snapshot.Refs))
+}

@@ -85,6 +85,14 @@ func (v *View) AddedHistory(after, last uint64, each func([]*pb.Entry) error) er
 // Install implements replica.Store. It returns replica.ErrRecheck if an object that a reference names is not here.
 func (s *Store) Install(repo string, snapshot *pb.Snapshot) error {
 	loop.Detach()
+	err := s.install(repo, snapshot)
+	if errors.Is(err, ErrFull) {
+		return errors.Join(err, s.DropPurged(repo, snapshot)) // The next attempt may then fit.
+	}
+	return err
+}
+
+func (s *Store) install(repo string, snapshot *pb.Snapshot) error {
 	floor := space.Purge
 	if len(snapshot.Refs) == 0 {
 		floor = space.Last
@@ -167,7 +175,7 @@ func (c *change) keepWhatGivesWay(snapshot *pb.Snapshot) error {
 	return nil
 }
 
-// DropPurged is for a sound snapshot of a later storage id, whose objects do not fit. It drops at once those that Install would.
+// DropPurged is for a sound snapshot of a later storage id, which does not fit. It drops at once the objects that installing it would.
 // It returns replica.ErrMadeRoom if they include the published ones, and the replica is then diverged until a snapshot is installed.
 func (s *Store) DropPurged(repo string, snapshot *pb.Snapshot) error {
 	if err := s.space.Allows(space.Last, 0); err != nil {
