@@ -67,6 +67,9 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if exported.Diverged {
 		doubts = append(doubts, errors.New("this replica was outvoted or found damaged, so what was written may be wrong: export another replica"))
 	}
+	if !protocol.Exists(exported.State) {
+		doubts = append(doubts, errors.New("it is deleted on this replica, and was written as an undelete would bring it back"))
+	}
 	if protocol.IsUnfinished(exported.State.Meta) {
 		doubts = append(doubts, errors.New("its restore, its first import or its copy from another region had not finished, so references may be missing or of different states"))
 	}

@@ -49,7 +49,7 @@ func Export(dir, repo, out string) (Exported, error) {
 	}
 	defer v.Close()
 	row := v.Row()
-	if !protocol.Exists(row.State) {
+	if !protocol.Exists(row.State) && row.State.GetMeta().GetStorageId() == 0 { // A deleted one keeps its contents until it is purged.
 		return Exported{}, fmt.Errorf("%s holds no repository %q", dir, repo)
 	}
 	copyFile := func(from, to string) error { return vfs.Copy(s.disk.FS, from, to) }

@@ -140,3 +140,21 @@ func TestExportOfAReplicaThatMissedADeleteTooFails(t *testing.T) {
 		harness.Run(t, nil, "export", "--data", data, "other", t.TempDir()).OK(t)
 	}
 }
+
+func TestExportWritesADeletedRepositoryUntilItIsPurged(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--nodes=1", "--replicas=1", "--gateways=1")
+	work := c.NewRepo("app")
+	tip := work.Commit("A").String()
+	work.Git("push", "origin", "main")
+	c.Quorate("repo", "create", "purged")
+	c.Quorate("repo", "purge", "--yes", "purged")
+	c.Quorate("repo", "delete", "app")
+	c.Stop("gateway1", "node1")
+
+	data, out := c.Process("node1").Data, t.TempDir()
+	harness.Run(t, nil, "export", "--unconfirmed", "--data", data, "app", out).Fails(t, "it is deleted on this replica")
+	require.Contains(t, work.Git("ls-remote", out), tip)
+	work.Git("-C", out, "fsck", "--full")
+	harness.Run(t, nil, "export", "--data", data, "purged", t.TempDir()).Fails(t, "holds no repository")
+}
