@@ -45,6 +45,9 @@ func (svc *Service) Relay(s *gateway.Session, send func(body io.Reader, size int
 			size, err = int64(start.Len()), nil
 		}
 	}
+	if err == nil { // The primary goes by what the name means once it hears of the push.
+		err = s.CheckRights()
+	}
 	var answer []byte
 	if err == nil {
 		answer, err = exchange(s, p, start.Bytes(), rest, size, send)
