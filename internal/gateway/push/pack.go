@@ -175,15 +175,21 @@ func readSmall(in io.Reader, s *gateway.Session) ([]byte, error) {
 }
 
 func (svc *Service) spoolPack(s *gateway.Session, in io.Reader, p *pack) error {
-	file, err := os.CreateTemp(cmp.Or(svc.Config.Spool, svc.Config.State), "spool-")
+	var file *os.File // If it is made too late, the collector closes it.
+	err := svc.Disk.Do(func() (err error) {
+		if file, err = os.CreateTemp(cmp.Or(svc.Config.Spool, svc.Config.State), "spool-"); err != nil {
+			return err
+		}
+		if err = os.Remove(file.Name()); err != nil {
+			file.Close()
+		}
+		return err
+	})
 	if err != nil {
 		return svc.spoolFailed(err)
 	}
 	spool := &spool{file, svc.Spool.For(s.Repo)}
 	p.spool = spool
-	if err := os.Remove(file.Name()); err != nil {
-		return svc.spoolFailed(err)
-	}
 	buf := make([]byte, firstReadBytes)
 	if s.Memory.TakeSpare(spoolReadBytes) {
 		buf = make([]byte, spoolReadBytes)
@@ -202,7 +208,11 @@ func (svc *Service) spoolPack(s *gateway.Session, in io.Reader, p *pack) error {
 		if err := spool.room.Take(int64(n)); err != nil {
 			return err
 		}
-		if _, err := file.Write(buf[:n]); err != nil {
+		write := func() error {
+			_, err := file.Write(buf[:n])
+			return err
+		}
+		if err := svc.Disk.Do(write); err != nil {
 			return svc.spoolFailed(err)
 		}
 		hash.Write(buf[:n])

@@ -54,6 +54,7 @@ type Options struct {
 // Service applies pushes. It is safe for concurrent use.
 type Service struct {
 	Options
+	Disk     SpoolDisk
 	limits   *config.Limits
 	webhooks *webhook.Client
 	// runs is the reads of history in progress.

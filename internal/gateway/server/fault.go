@@ -46,7 +46,7 @@ func (g *parts) checkSpool() error {
 	}
 	tried := make(chan error, 1)
 	go func() {
-		err := trySpool(cmp.Or(g.Config.Spool, g.Config.State))
+		err := g.pushes.Disk.Do(func() error { return trySpool(cmp.Or(g.Config.Spool, g.Config.State)) })
 		g.tryingSpool.Store(false)
 		tried <- err
 	}()
