@@ -2,7 +2,7 @@
 
 State: fixed. Found by repeating the tests that are expected to fail.
 
-**How it showed.** `TestQuietCommandsPassAWideFloodOfTheirOwnSubjectInASmallCluster` has a fixed seed and a model's clock. Yet in 450 runs it had 1, 2 or 3 commands refused. None would have failed CI, which was not seen.
+**How it showed.** `TestQuietCommandsPassAWideFloodOfTheirOwnSubjectInASmallCluster` has a fixed seed and a model's clock. Yet in 450 runs it had 1, 2 or 3 commands refused. A count of zero would have failed CI, but was not seen.
 
 **Cause.** A repository's line is reused through a `sync.Pool`, and kept whose turn was next. So the order of calls depended on the collector and on earlier tests. Either order is right for a client.
 
