@@ -217,7 +217,7 @@ func (r *Relay) poll(ctx context.Context) *tally {
 	}
 	t.gather(answers, t.voters.half(r.Up))
 	if len(t.clocks) > len(nodes)/2 {
-		r.clock.compare(t.clocks)
+		r.clock.compare(t.clocks, len(nodes))
 	}
 	if !t.controlSure && !t.voters.equal(r.Client.View().voters()) {
 		return r.poll(ctx)

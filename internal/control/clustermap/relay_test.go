@@ -151,7 +151,28 @@ func TestAGatewayAndOneNodeThatAreAheadDecideNoExpiry(t *testing.T) {
 	const day = 24 * time.Hour
 	var c clock
 	now := time.Now().Round(0)
-	c.compare([]time.Time{now, now.Add(-day), now.Add(-day)})
+	c.compare([]time.Time{now, now.Add(-day), now.Add(-day)}, 3)
 	agreed, _ := c.now()
 	require.Equal(t, -day, time.Until(agreed).Round(day))
+}
+
+// This machine is a day ahead, and so is its node. The third node is down.
+func TestAMachineThatIsAheadDoesNotVoteTwice(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	own := time.Now().Round(0)
+	right := own.Add(-day)
+	var running clock
+	running.compare([]time.Time{right, right, right}, 3)
+	running.compare([]time.Time{own, right}, 3)
+	agreed, _ := running.now()
+	require.Equal(t, -day, time.Until(agreed).Round(day))
+
+	var started clock
+	started.compare([]time.Time{own, right}, 3)
+	require.True(t, started.due(), "only the third node can tell")
+
+	var sound clock
+	sound.compare([]time.Time{own, own}, 3)
+	require.False(t, sound.due())
 }
