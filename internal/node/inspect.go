@@ -40,6 +40,7 @@ func (n *node) nodesVersion() uint64 { return n.control.View().NodesVersion() }
 func (n *node) tables(digest uint64, offered []byte) []byte {
 	self := clustermap.Voter{Peer: protocol.Peer{Node: n.cfg.Name, Disk: n.store.Watermark().Disk}, Waits: !n.recovered.Load()}
 	if roles := n.roles.Load(); roles != nil {
+		self.Trusted = n.cluster.TrustDisks() || n.cluster.Trusted() != 0
 		self.Absent = slices.DeleteFunc(roles.Recovery.ExcludedAnywhere(), func(absent protocol.Peer) bool {
 			return absent.Disk != n.control.View().Node(absent.Node).GetDisk()
 		})

@@ -34,6 +34,8 @@ type Voter struct {
 	protocol.Peer
 	// Waits says that its machine may have been put back: it has restarted, and some of its groups have yet to answer.
 	Waits bool
+	// Trusted says that an operator has vouched for its disk, or for all disks.
+	Trusted bool
 	// Absent lists those that it would not wait for, and that would not wait for it.
 	Absent []protocol.Peer
 }
@@ -50,19 +52,15 @@ func (c *Client) Tables(self Voter, theirs uint64, offered []byte) []byte {
 		}
 	}
 	// In this order: a lease that is not reported was granted on a view that is no older than this one.
-	complete, view, granted := c.complete.Load(), c.View(), *c.granted.Load()
+	complete, compared, view, granted := c.complete.Load(), c.compared.Load(), c.View(), *c.granted.Load()
 	answer := []*Row{
 		{Key: clockRow, Version: uint64(time.Now().UnixMilli())},
 		{Key: leaseRow, Version: uint64(max(0, (tablesLease-time.Since(granted)).Milliseconds()+1))},
 	}
-	switch {
-	case complete || view.holdsGroup(self.Peer):
-	case c.completedOn != 0 && c.completedOn == self.Disk:
-		self.Waits = true // It has no peers that could show that its machine was not put back.
-	default:
+	if !complete && !view.holdsGroup(self.Peer) && (c.completedOn == 0 || c.completedOn != self.Disk) {
 		answer = append(answer, &Row{Key: unsureRow})
 	}
-	if self.Waits {
+	if self.Waits || !compared && !self.Trusted && view.outvotesItsPeers(self.Peer) {
 		answer = append(answer, &Row{Key: waitsRow})
 	}
 	for _, absent := range self.Absent {
@@ -91,18 +89,25 @@ func (v *View) holdsGroup(disk protocol.Peer) bool {
 	return slices.ContainsFunc(v.Configs(), func(c *pb.Config) bool { return slices.ContainsFunc(c.GetMembers(), disk.Is) })
 }
 
+// outvotesItsPeers reports whether a disk can make a majority of the voters with nodes that share no group with it.
+// Its groups' answers then cannot show that it has lost a change of the tables.
+func (v *View) outvotesItsPeers(disk protocol.Peer) bool {
+	peers := map[string]bool{}
+	for _, config := range v.Configs() {
+		if members := config.GetMembers(); slices.ContainsFunc(members, disk.Is) {
+			for _, m := range members {
+				peers[m.Node] = true
+			}
+		}
+	}
+	return v.voters().majority(func(node string) bool { return node == disk.Node || !peers[node] })
+}
+
 // CompleteTables returns once a node's tables count, whether or not it goes on holding a group, or when ctx ends.
 // Until then it may have been emptied, and have them only from a control that has lost data.
 func (c *Client) CompleteTables(ctx context.Context, self protocol.Peer) {
-	for !c.View().holdsGroup(self) {
-		if s, err := c.standing(ctx); err == nil && s.verified {
-			if _, err := c.pull(ctx, valueRows); err == nil {
-				break
-			}
-		}
-		if wake.After(ctx, wake.OnBeat(checkEvery)+c.View().Rush()) != nil {
-			return
-		}
+	if c.compareUnless(ctx, func(v *View) bool { return v.holdsGroup(self) }) != nil {
+		return
 	}
 	if c.options.File != "" && c.completedOn != self.Disk && c.hasSaved() {
 		if err := writeFile(c.options.File+completionSuffix, os.O_CREATE|os.O_TRUNC, strconv.AppendUint(nil, self.Disk, 10)); err != nil {
@@ -110,6 +115,26 @@ func (c *Client) CompleteTables(ctx context.Context, self protocol.Peer) {
 		}
 	}
 	c.complete.Store(true)
+}
+
+// CompareTables returns once the node is a voter that has got back any rows that it may have lost, or when ctx ends.
+func (c *Client) CompareTables(ctx context.Context, node string) {
+	if c.Await(ctx, func(v *View) bool { return slices.Contains(v.voters().nodes(), node) }) == nil {
+		_ = c.compareUnless(ctx, func(*View) bool { return false }) // It fails only as ctx ends.
+	}
+}
+
+// compareUnless takes in the tables of a verified control, once in a run. It tries for as long as there is a need.
+func (c *Client) compareUnless(ctx context.Context, needless func(*View) bool) (err error) {
+	for ; err == nil && !c.compared.Load() && !needless(c.View()); err = wake.After(ctx, wake.OnBeat(checkEvery)+c.View().Rush()) {
+		if s, err := c.standing(ctx); err == nil && s.verified {
+			if _, err := c.pull(ctx, valueRows); err == nil {
+				c.compared.Store(true)
+				return nil
+			}
+		}
+	}
+	return err
 }
 
 // readCompletion returns the disk that CompleteTables noted, or zero. The note speaks only of the saved map, and goes with it.

@@ -30,9 +30,9 @@ func restartedNode(t *testing.T, file string) *Client {
 	return c
 }
 
-func heardFrom(t *testing.T, node *Client, self protocol.Peer) answer {
+func heardFrom(t *testing.T, node *Client, self Voter) answer {
 	r := &Relay{Client: withoutControl(t, 3), Ask: func(_ context.Context, _ string, digest uint64, offered []byte) ([]byte, error) {
-		return node.Tables(Voter{Peer: self}, digest, offered), nil
+		return node.Tables(self, digest, offered), nil
 	}}
 	heard, _ := r.askNode(t.Context(), self.Node, 0, nil)
 	require.Equal(t, self.Node, heard.node)
@@ -42,12 +42,12 @@ func heardFrom(t *testing.T, node *Client, self protocol.Peer) answer {
 func TestARestartedNodeWithNoGroupCountsAsOneThatMayHaveBeenPutBack(t *testing.T) {
 	t.Parallel()
 	file, self := drainedNode(t)
-	heard := heardFrom(t, restartedNode(t, file), self)
+	heard := heardFrom(t, restartedNode(t, file), Voter{Peer: self})
 	require.True(t, heard.sure)
 	require.True(t, heard.waits)
 
 	self.Disk++
-	require.False(t, heardFrom(t, restartedNode(t, file), self).sure, "with another disk")
+	require.False(t, heardFrom(t, restartedNode(t, file), Voter{Peer: self}).sure, "with another disk")
 }
 
 func TestANodeWithNoGroupThatLostItsMapVouchesForNoRights(t *testing.T) {
@@ -57,7 +57,34 @@ func TestANodeWithNoGroupThatLostItsMapVouchesForNoRights(t *testing.T) {
 		require.NoError(t, lose(file))
 		node := restartedNode(t, file)
 		node.publish(placed(3, 6).all()...) // Control may have lost a revocation.
-		require.False(t, heardFrom(t, node, self).sure)
-		require.False(t, heardFrom(t, restartedNode(t, file), self).sure, "after another restart")
+		require.False(t, heardFrom(t, node, Voter{Peer: self}).sure)
+		require.False(t, heardFrom(t, restartedNode(t, file), Voter{Peer: self}).sure, "after another restart")
+	}
+}
+
+// A change may have reached only node1 and the nodes that hold no group. Its peers then have nothing to tell it.
+func TestARestartedNodeWaitsWhileItsPeersMayAllHaveMissedAChange(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		drained        int
+		trusted, waits bool
+	}{
+		"every node is its peer":  {},
+		"a majority needs a peer": {drained: 1},
+		"a majority needs none":   {drained: 2, waits: true},
+		"and its disk is trusted": {drained: 2, trusted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := withoutControl(t, 3)
+			for _, row := range placed(3+c.drained, 6).Under(NodeRows) {
+				node.publish(row)
+			}
+			require.Len(t, node.View().voters().nodes(), 3+c.drained)
+			self := Voter{Peer: protocol.Peer{Node: "node1", Disk: node.View().Node("node1").GetDisk()}, Trusted: c.trusted}
+			require.True(t, node.View().holdsGroup(self.Peer))
+			require.Equal(t, c.waits, heardFrom(t, node, self).waits)
+			node.compared.Store(true)
+			require.False(t, heardFrom(t, node, self).waits)
+		})
 	}
 }

@@ -42,6 +42,7 @@ func newVotingNodes(t *testing.T, n int) votingNodes {
 	for i := range n {
 		node := withoutControl(t, 3)
 		node.complete.Store(true)
+		node.compared.Store(true)
 		node.granted.Store(new(time.Time))
 		nodes[fmt.Sprint("node", i+1)] = node
 	}

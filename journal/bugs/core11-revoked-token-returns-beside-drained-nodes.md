@@ -1,0 +1,13 @@
+# A revoked token worked again after one machine was put back beside drained nodes
+
+State: fixed. Found by the independent test of the fixes to the core. `bbd1f11f` has it too.
+
+**How it showed.** Two of five nodes were drained. A revocation reached those two and node1. They were stopped, node1's machine was put back with control, and the other two returned. A gateway that had missed the revocation took the token's push.
+
+**Cause.** A restarted node counted in full once its groups' members had answered. But rights are held by the voters, and none of those members had had the revocation.
+
+**Fix.** A restarted node that makes a majority of the voters with nodes that share no group with it counts as waiting, until it has read the tables of a verified control or its disk is trusted. That takes the place of the rule for a node that holds no group.
+
+**Cost.** Each voter reads the tables once more after its start. If control and all running nodes restart while about half of the nodes are down and hold no group, gateways refuse until one of those returns or is removed, or disks are trusted. The others then hold the same bytes as in the case above.
+
+**Test.** `TestARestartedNodeWaitsWhileItsPeersMayAllHaveMissedAChange`.
