@@ -10,30 +10,25 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 
 [Known issues](../README.md#known-issues) says what to do meanwhile.
 
-- [`/readyz` passes while groups are closed or wait for a node](bugs/readyz-passes-without-a-quorum.md)
-- [A coordinator's fast clock keeps a deleted repository too long](bugs/fast-clock-keeps-deleted-repository.md)
 - [A date in the future that an earlier release stored still stops a branch's landings](bugs/stored-future-date-stops-landings.md)
 - [A flood over many repositories had quiet commands refused, and an admin's](bugs/overload-wide-flood-hides-quiet-commands.md)
 - [A landing that merges a very old commit holds up its branch](bugs/far-merge-holds-its-branch.md)
 - [A lost deletion or rewind makes no unsent fork under a successor that runs an earlier release](bugs/regions8-put-back-ref-only-push-no-fork.md)
-- [A purge does not free a full disk if the name is created again first](bugs/core8-purge-then-recreate-keeps-disk-full.md)
 - [A returning zone stayed away from groups that needed it](bugs/overload-returning-zone-waits-beside-silent-node.md)
 - [A switch between earlier releases can leave a purged repository in an unsent fork](bugs/regions8-old-primary-purge-makes-unsent-fork.md)
-- [After a failback, landing goes by landings that a forced switch has lost](bugs/backup7-failback-revives-lost-landing-rows.md)
-- [After a power cut, drained nodes leave the gateways unsure of rights](bugs/drained-nodes-leave-rights-in-doubt.md)
+- [After a plain `git pull` from far behind, other pushers sent the branch's history again](bugs/clients10-pull-merge-makes-pushers-resend.md)
 - [After the loss of a state folder, a sound majority waits for a dead member](bugs/lost-state-folder-forgets-an-absence.md)
-- [An idempotency key ends early after 16 resets with a switch among them](bugs/unsent-keys-end-after-16-resets.md)
+- [An old primary takes the lead back if a clock was ahead at its promotion](bugs/geo10-fast-clock-lets-old-primary-win.md)
 - [An overload changes coordinators with no fault](bugs/overload-changes-coordinators.md)
 - [Groups close when two refilled folders are swapped for their earlier ones](bugs/core-folders-swapped.md)
 - [Positions fall if a clock is behind a restore that nothing remembers](bugs/wrong-clock-lets-positions-fall.md)
-- [The first read of a long history passes the memory budget](bugs/first-read-of-long-history-passes-budget.md)
-- [With landing on, every deleted branch is remembered for good](bugs/landing2-deleted-branches-kept-for-good.md)
 
 ### Fixed
 
 - [--follow printed the failures of its daily run once, and then called itself up to date](bugs/tools2-follow-hides-failures-of-its-sweep.md)
 - [--shallow-exclude sent excluded commits when dates were equal](bugs/clients-shallow-exclude-equal-dates.md)
 - [257 repositories with failing calls stopped the cluster's webhook for all](bugs/failing-calls-stop-cluster-webhook.md)
+- [`/readyz` passed while groups were closed or waited for a node](bugs/readyz-passes-without-a-quorum.md)
 - [`backup --quick` and `--follow` listed states that could not be restored](bugs/backup-lists-unchecked-states.md)
 - [`control restore` and `nodes trust` undo a reopening's jump](bugs/trust-forgets-reopening.md)
 - [`control restore` made a revoked token work again](bugs/restore-revives-revoked-token.md)
@@ -42,6 +37,8 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [`Expect: 100-continue` ended a follower's gateway](bugs/review-follower-dies-of-100-continue.md)
 - [`export` called the only copy of the latest pushes behind](bugs/export-judged-by-other-history.md)
 - [`export` failed on a read-only disk, and tidied a writable one](bugs/storage-export-needs-writable-disk.md)
+- [`export` refused a deleted repository whose last pushes were nowhere else](bugs/geo10-removed-primary-cannot-export-deleted.md)
+- [`from` sent a merged branch again in full](bugs/clients10-from-resends-merged-branch.md)
 - [`from` sent the whole history of a branch that was 256 commits behind](bugs/clients7-from-resends-whole-branch.md)
 - [`nodes trust` exits 0 and does nothing for a node that has just started](bugs/trust-before-first-report.md)
 - [`nodes unpin` lifted the pin of another repository](bugs/unpin-lifts-another-pin.md)
@@ -66,6 +63,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A backup stayed with a gateway that was stopping](bugs/backup-sticks-to-stopping-gateway.md)
 - [A backup that was reported saved could not be restored with Git 2.39](bugs/packs-saved-backup-cannot-be-restored.md)
 - [A backup that was taken during a sliced import fails its first restore](bugs/restore-of-backup-with-slices.md)
+- [A backup through a follower kept the primary's purged unsent fork as live](bugs/geo10-backup-at-follower-keeps-purged-unsent-fork.md)
 - [A backup through a follower left out what the follower did not list](bugs/tools2-backup-at-follower-misses-repositories.md)
 - [A backup whose references had very long names could not be restored](bugs/restore-fails-on-long-names.md)
 - [A backup without lent.json deleted a purged fork's base](bugs/operator-paused-run-loses-fork.md)
@@ -76,6 +74,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A clone under way was sent a tag after its erasure](bugs/erase-misses-included-tag.md)
 - [A clone with `--shallow-since` held every commit, outside the budget](bugs/fetch2-shallow-since-holds-history.md)
 - [A clone with `tree:0` got more objects than from stock Git](bugs/tree-filter-sends-extra-objects.md)
+- [A clone with the cluster's token got the forge's public repository of that name](bugs/clients10-forge-public-name-shadows-token.md)
 - [A cluster's token was shown to the forge](bugs/rights-forge-is-shown-token.md)
 - [A commit deep in a deleted branch could land again if dates were wrong](bugs/delete-trusts-dates-of-deep-commits.md)
 - [A commit that an earlier release forced off before landing was on could land again](bugs/forced-off-under-a-release.md)
@@ -92,9 +91,11 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A control that was put back from an old copy of its folder revived a revoked token](bugs/old-control-folder-revives-token.md)
 - [A coordinator that waited after its restart kept the other members from taking over](bugs/waiting-coordinator-keeps-members-loyal.md)
 - [A coordinator whose replica had said that it was catching up did not give way](bugs/trusted-disks-refuse-beside-a-full-one.md)
+- [A coordinator's fast clock kept a deleted repository too long](bugs/fast-clock-keeps-deleted-repository.md)
 - [A copy that dropped its rows of landings stayed blocked if its primary was lost](bugs/regions8-dropped-rows-block-repository.md)
 - [A crash in a repository's first copy could leave a pack that nothing deleted](bugs/first-copy-leaves-stray-pack.md)
 - [A cursor of the cluster's feed got 410 before it was older than history](bugs/feed-cursor-expires-early.md)
+- [A cursor of the cluster's feed outlived a failback, and missed deletes](bugs/geo10-feed-cursor-outlives-failback.md)
 - [A cut-off gateway sent a new admin token to the forge, and told Git 401](bugs/cut-off-gateway-shows-forge-token.md)
 - [A damaged coordinator went unnoticed beside a vote for a missing object](bugs/wrong-coordinator-beside-missing-object.md)
 - [A damaged learner confirmed a damaged member's references](bugs/learner-confirms-references.md)
@@ -128,12 +129,15 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A follower listed position 0 while it copied a prune](bugs/switch-prune-lists-position-zero.md)
 - [A follower named the object format of a purged repository](bugs/regions-k1-old-object-format.md)
 - [A follower never caught up with a backlog over the limit of one pack](bugs/regions-backlog-over-pack-limit.md)
+- [A follower passed on a push whose name had gone to another repository meanwhile](bugs/clients10-follower-relays-push-after-rename.md)
 - [A follower purged a repository that its reopened primary had lost](bugs/regions-reopened-primary-drops-pushes.md)
 - [A follower said that a repository was blocked while it copied it](bugs/regions-k1-never-blocked-is-blocked.md)
 - [A follower sent one purge twice](bugs/regions-passed-purge-applies-twice.md)
 - [A follower that was a term ahead of its new primary threw pushes away](bugs/regions-ahead-follower-drops-pushes.md)
+- [A follower with a shorter `history` destroyed a deleted repository everywhere](bugs/geo10-follower-history-destroys-deleted.md)
 - [A follower's gateways never finished copying many rights](bugs/regions2-gateways-livelock-copying-rights.md)
 - [A forced failback replayed history to the cluster's webhook](bugs/copy3-forced-failback-replays-webhook-history.md)
+- [A forced promotion that had succeeded could report an unknown outcome](bugs/regions-forced-promote-reports-unknown.md)
 - [A forced push held all that it took off, outside the budget](bugs/forced-push-holds-history.md)
 - [A forced push of many branches had an outcome too large to send](bugs/forced-push-outcome-too-large.md)
 - [A forced switch dropped the waiting calls of a webhook that was off](bugs/regions8-forced-switch-while-webhook-off.md)
@@ -166,6 +170,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A handover could give one position to two pushes, and a cursor there was taken](bugs/handover-repeats-a-position.md)
 - [A hidden default branch was named to readers](bugs/rights-hidden-default-branch-named.md)
 - [A hung disk under XFS hung the clones that its node had taken up](bugs/core2-hung-disk-hangs-clones.md)
+- [A hung spool disk stopped small pushes, while `status` passed](bugs/record10-hung-spool-unnoticed.md)
 - [A hung spool kept a thread and a pack for each abandoned fetch](bugs/gateway2-hung-spool-keeps-abandoned-fetches.md)
 - [A key that was used before finalizing did not outlast a switch](bugs/copy3-upgrade-forgets-keys.md)
 - [A keyed landing that lacked its commit got 400 when it was sent again](bugs/keyed-landing-forgets-refusal.md)
@@ -218,6 +223,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A paused planner wrote a checkpoint from a history that control had lost](bugs/checkpoint-of-a-lost-history.md)
 - [A planned switch beside one group's outage stopped both regions](bugs/switch-promote-beside-outage-stops-all.md)
 - [A planned switch dropped the calls that a webhook was owed](bugs/switch-k51-owed-calls-dropped.md)
+- [A planned switch soon after a forced one dropped webhook calls](bugs/geo10-switch-after-forced-drops-lost-through.md)
 - [A planned switch undid a change of the cluster's webhooks](bugs/regions-switch-undoes-rights-change.md)
 - [A planned switch went ahead to a follower whose groups were closed](bugs/backup7-planned-switch-to-closed-groups.md)
 - [A position fell across a planned switch](bugs/regions-k1-position-falls.md)
@@ -238,6 +244,8 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A prune that came with a switch destroyed states that were saved after it](bugs/backup-trusts-prune-that-switch-brings.md)
 - [A prune that never crossed made sound replicas look damaged](bugs/regions-uncrossed-prune-fails-verify.md)
 - [A purge did not free a disk whose missed entries were larger than its free space](bugs/record7-full-disk-purge-never-fits.md)
+- [A purge did not free a full disk if the name was created again first](bugs/core8-purge-then-recreate-keeps-disk-full.md)
+- [A purge did not free a full disk if the name's next repository had many references](bugs/core11-many-references-keep-purged-disk-full.md)
 - [A purge left an earlier release's copy in an unsent fork](bugs/copy3-purge-keeps-old-copy-as-unsent.md)
 - [A purge on a full disk kept the repository, and reported lost pushes](bugs/record7-full-disk-purge-kept-as-overruled.md)
 - [A purge that got 412 destroyed the repository's stage](bugs/tools2-refused-purge-destroys-stage.md)
@@ -324,6 +332,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A revocation did not wait for a gateway that control does not know](bugs/roll-call-misses-gateway.md)
 - [A revocation that most nodes missed was lost along with control and the gateways' state](bugs/revocation-on-too-few-nodes.md)
 - [A revoked admin token could end a recovery of control](bugs/revoked-token-ends-recovery.md)
+- [A revoked token worked again after one machine was put back beside drained nodes](bugs/core11-revoked-token-returns-beside-drained-nodes.md)
 - [A rewrite of many branches hung, and held up `main`](bugs/forge-history-rewrite-hangs.md)
 - [A rolling restart refused a large push](bugs/core2-large-push-two-restarts.md)
 - [A run that met one lost file of a fork deleted the fork's base](bugs/packs-expiry-takes-damaged-forks-base.md)
@@ -339,6 +348,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A slow replica made a fetch fail with `not our ref`](bugs/slow-replica-makes-want-unknown.md)
 - [A small commit with no length was always told `busy`](bugs/review-chunked-commit-always-busy.md)
 - [A snapshot whose history was trimmed replaced another history without a copy](bugs/trimmed-snapshot-replaces-another-history.md)
+- [A snapshot's references were written whether or not they fitted](bugs/install-ignores-size-of-references.md)
 - [A sound fork kept the room that its parent's repair needed](bugs/sound-fork-keeps-room-from-repair.md)
 - [A stalled clone held up equal clones when the spool was full](bugs/review-stalled-clone-holds-equal-clones.md)
 - [A stalled disk froze a node that was checking a large push](bugs/storage-k30-stall-freezes-node.md)
@@ -351,6 +361,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A switch during an upgrade dropped calls of the cluster's webhook](bugs/copy3-unfinalized-switch-drops-cluster-calls.md)
 - [A switch hid from a follower that its primary was put back](bugs/unsent-put-back-before-switch-makes-no-fork.md)
 - [A switch to a region that runs 5331d214 made needless unsent forks](bugs/regions5-planned-switch-in-upgrade-makes-unsent-fork.md)
+- [A switch to a region whose clock was behind dropped owed calls](bugs/geo10-slow-clock-drops-owed-calls.md)
 - [A token could not list its own repositories](bugs/forge-list-refuses-own-glob.md)
 - [A trim that a snapshot overtook made a short history pass for whole](bugs/overtaken-trim-forgets-short-history.md)
 - [A valid request with from was refused beside a prune](bugs/forge-from-beside-prune.md)
@@ -361,6 +372,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A write that a reopening overtook was told a position of the next lineage](bugs/write-across-reopening-gets-wrong-position.md)
 - [A write to control that timed out was answered as refused](bugs/control-write-refused-but-sent.md)
 - [A wrong `nodes trust` lost pushes in silence](bugs/core-k4-trust-old-disk.md)
+- [A wrong clock made a wrong `nodes trust` lose a push with no copy](bugs/record10-fast-clock-trust-loses-silently.md)
 - [A wrong size in a large pack hid a rename from a blame](bugs/wrong-size-hides-a-rename.md)
 - [A young cursor of the cluster's feed gets 410 after a running node was cut off for about history](bugs/feed-cursor-expires-after-long-partition.md)
 - [A young cursor of the cluster's feed got 410 after one node was down for long](bugs/feed-cursor-expires-after-outage.md)
@@ -376,12 +388,15 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [After a failback, a keyed retry at another gateway is told a wrong position](bugs/keyed-retry-old-offset.md)
 - [After a failback, a restore to a time gives the state from before the failover](bugs/time-during-failover.md)
 - [After a failback, a restore to the other cluster's position gives a wrong state](bugs/foreign-position-wrong-state.md)
+- [After a failback, landing went by landings that a forced switch had lost](bugs/backup7-failback-revives-lost-landing-rows.md)
 - [After a failover under an earlier release, a kept state is refused as expired](bugs/old-failover-time-refused.md)
 - [After a gateway was killed, the load's bots were told of conflicts](bugs/bot-conflicts-with-its-unknown-landing.md)
 - [After a handover, a backup lets the only copy of lost pushes expire](bugs/handover-hides-loss-from-backup.md)
 - [After a joint crash, two live nodes of three refuse](bugs/joint-crash-waits.md)
 - [After a leak, the replacements were signed by a key that the leaked token had added](bugs/replacements-get-thiefs-key.md)
 - [After a plain git pull, a landing brought back a reverted commit](bugs/clients2-pull-undoes-revert.md)
+- [After a power cut, drained nodes left the gateways unsure of rights](bugs/drained-nodes-leave-rights-in-doubt.md)
+- [After a primary was put back, a retry was told of a write that was not there](bugs/regions-put-back-keeps-lost-keys.md)
 - [After a prune, a landing that was sent again was refused for the quota that it had filled](bugs/resent-landing-over-quota-after-prune.md)
 - [After a pull from far behind was pushed, landings were refused as too old](bugs/pull-makes-landings-too-old.md)
 - [After a reopening, `repo restore --position` went back past a failback](bugs/position-crosses-jump-after-reopening.md)
@@ -414,6 +429,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [An export had deltas before their bases](bugs/export-puts-delta-before-base.md)
 - [An export misses that its stopped neighbours are ahead, after an undelete](bugs/export-behind-across-undelete.md)
 - [An export of a replica that was behind exited 0 if no other replica could be asked](bugs/export-behind.md)
+- [An idempotency key ended early after 16 resets with a switch among them](bugs/unsent-keys-end-after-16-resets.md)
 - [An idle gateway tells a large commit `busy` on every retry](bugs/browse4-large-commit-always-busy.md)
 - [An idle gateway told a `from` of 100 updates `busy` on every retry](bugs/clients5-from-always-busy.md)
 - [An import after a restore undid people's pushes](bugs/user-import-after-restore.md)
@@ -426,6 +442,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [An import or a restore pushes into a repository that was purged and made anew meanwhile](bugs/transfer-writes-to-later-generation.md)
 - [An import undoes a default branch that is set while it runs](bugs/import-undoes-concurrent-head.md)
 - [An old landing that was sent again after a prune was refused for the quota](bugs/old-pruned-landing-over-quota.md)
+- [An old primary that had removed its successor served on](bugs/geo10-old-primary-that-removed-successor-serves-on.md)
 - [An older key signed pre-receive webhooks' tokens](bugs/webhook-token-keeps-old-key.md)
 - [An outage of a follower's control stopped its reads](bugs/regions-control-outage-stops-reads.md)
 - [An overload went on under a load that the cluster could serve](bugs/overload-outlasts-its-load.md)
@@ -512,6 +529,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [One gateway's word gave up nodes that were running](bugs/one-gateway-calls-nodes-down.md)
 - [One group without a quorum stops the backup of every repository, and the restore of any](bugs/one-group-stops-backup-and-restore.md)
 - [One long history made every archive and merge `busy`](bugs/long-history-crowds-out-git.md)
+- [One machine's wrong clock ended keys early and let expired tokens push](bugs/record10-one-fast-machine-ends-keys.md)
 - [One node's fast clock, and a later refill, made a keyed write apply twice](bugs/fast-clock-refill-forgets-keys.md)
 - [One reopening gave a reader of the feed many 410s](bugs/reopening-told-many-times.md)
 - [One repository's rebased branches stalled the cluster's feed for all](bugs/forge-feed-stalled-by-rebases.md)
@@ -559,9 +577,11 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [The copy of a push that had been undone and replaced was told stale info](bugs/copy-told-stale-after-undo.md)
 - [The delete of a branch stalled a replica that had restarted](bugs/store6-delete-stalls-restarted-replica.md)
 - [The drain of a running node with a broken disk never ended](bugs/drain-of-broken-disk-never-ends.md)
+- [The entries of a snapshot that was never installed could hide an idempotency key](bugs/uninstalled-history-hides-a-key.md)
 - [The events of a restore's slices named hidden commits](bugs/restore-slices-show-hidden.md)
 - [The first backup after a failback deleted the standby's earlier states](bugs/failback-expires-states.md)
 - [The first push after a switch could not be undone by its time](bugs/regions2-first-push-after-switch-cannot-be-undone-by-time.md)
+- [The first read of a long history passed the memory budget](bugs/first-read-of-long-history-passes-budget.md)
 - [The folder beneath a mount point was filled, and then hidden](bugs/core-k3-late-volumes.md)
 - [The gateway that turned stale reads off still serves one](bugs/stale-read-after-turning-off.md)
 - [The history checker passed "not found" for an acknowledged commit](bugs/checker-passes-not-found.md)
@@ -576,10 +596,12 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [The test of allocations measured its own noise](bugs/cost-test-measured-noise.md)
 - [The test of control's full quota failed by chance](bugs/quota-test-races-the-alarm.md)
 - [The test of stalled pushers could take the place that it waited to see taken](bugs/stalled-pushers-test-held-the-last-place.md)
+- [The tests of overload depended on what a pool held](bugs/admission-model-depends-on-pool.md)
 - [The undo of a restore did not bring back a push that raced with it](bugs/operator-undo-position-misses-push.md)
 - [Three sound members of five refused pushes](bugs/three-of-five-refuse.md)
 - [Three valid options of a clone were refused](bugs/clients-refused-clone-options.md)
 - [Through the API, a token limited to `refs/land` landed on any branch](bugs/api-landing-escapes-ref-limit.md)
+- [Turning the cluster's webhook off just after a forced switch dropped its waiting calls](bugs/geo10-webhook-off-after-forced-switch-drops-calls.md)
 - [Turning the cluster's webhook off lost the last moment's events](bugs/cluster-webhook-off-loses-events.md)
 - [Two backups to one folder could destroy each other's work](bugs/backups-without-a-lock.md)
 - [Two forks that named each other as parent stalled a refill](bugs/stress-fork-cycle-stalls-repair.md)
@@ -599,6 +621,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [With five replicas, a reboot during the refill of two disks stalls it](bugs/two-refills-deadlock.md)
 - [With its last megabyte gone, a node settled no entry and took no purge](bugs/last-megabyte.md)
 - [With landing on, each delete of a branch read 16,384 commits](bugs/landing3-each-delete-reads-16384-commits.md)
+- [With landing on, the records of all deleted branches were in memory at once](bugs/landing2-deleted-branches-kept-for-good.md)
 - [With lowered limits, a cluster cannot restore its own backup](bugs/restore-over-max-updates.md)
 - [With read-only settings, volumes that were all late founded a new cluster](bugs/all-volumes-late-with-read-only-settings.md)
 - [With several nodes to a machine, one wrong clock trimmed their history](bugs/record5-one-machines-clock-ends-history.md)

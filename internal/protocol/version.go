@@ -22,7 +22,7 @@ const (
 	DoubtsLevel = 10
 	// LineageLevel has regions and landings go by what a history is known to hold, and not by its positions or dates.
 	LineageLevel = 11
-	// ReplacementsLevel has a state that replaces another take what was recorded of the other with it.
+	// ReplacementsLevel ends the keys and the rows of landings of a history that was replaced, and copies the records of deleted branches in pages.
 	ReplacementsLevel = 12
 
 	// OldestLevel and NewestLevel bound the levels at which this build works with other processes.
