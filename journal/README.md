@@ -14,6 +14,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A flood over many repositories had quiet commands refused, and an admin's](bugs/overload-wide-flood-hides-quiet-commands.md)
 - [A landing that merges a very old commit holds up its branch](bugs/far-merge-holds-its-branch.md)
 - [A lost deletion or rewind makes no unsent fork under a successor that runs an earlier release](bugs/regions8-put-back-ref-only-push-no-fork.md)
+- [A prune does not free a full replica that has missed many references](bugs/many-references-keep-pruned-disk-full.md)
 - [A returning zone stayed away from groups that needed it](bugs/overload-returning-zone-waits-beside-silent-node.md)
 - [A switch between earlier releases can leave a purged repository in an unsent fork](bugs/regions8-old-primary-purge-makes-unsent-fork.md)
 - [After a plain `git pull` from far behind, other pushers sent the branch's history again](bugs/clients10-pull-merge-makes-pushers-resend.md)
