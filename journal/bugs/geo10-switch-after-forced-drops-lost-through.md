@@ -10,4 +10,6 @@ State: fixed, if both regions have the fix.
 
 **Cost.** The webhook may then be told twice to list a repository.
 
-**Tests.** `TestAPlannedSwitchHandsOverTheResetsOfAForcedOne`.
+**Wrong guess.** A first test filled the forced region's disk to hold its resets back, and passed without the fix. They were made all the same.
+
+**Tests.** `TestASuccessorMakesTheResetsThatItsPrimaryOwes` has the successor's half. Only the finder's case of 10,000 repositories has shown the primary's.

@@ -1,10 +1,19 @@
 package regions_test
 
 import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/tools/relay"
 )
 
@@ -29,23 +38,31 @@ func TestAPrimaryThatRemovedItsSuccessorServesOnlyWithoutIt(t *testing.T) {
 	advance(work, a)
 }
 
-func TestAPlannedSwitchHandsOverTheResetsOfAForcedOne(t *testing.T) {
+// Real resets end too soon to be overtaken every time, so the link says that some are owed.
+func TestASuccessorMakesTheResetsThatItsPrimaryOwes(t *testing.T) {
 	t.Parallel()
-	a, hooks := start(t, small...), newReceiver(t)
+	a, b, hooks := start(t, small...), prepare(t), newReceiver(t)
 	allowWebhooks(t, a)
-	b := follow(t, a, new(relay.Link), small...)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", a.Port)})
+	proxy.ModifyResponse = func(r *http.Response) error {
+		if path.Base(r.Request.URL.Path) != "yield" || r.StatusCode != http.StatusOK {
+			return nil
+		}
+		owes, err := (&regionpb.Yield{OwesResets: true}).MarshalVT() // Two messages in a row are read as one.
+		r.Body = struct {
+			io.Reader
+			io.Closer
+		}{io.MultiReader(r.Body, bytes.NewReader(owes)), r.Body}
+		r.Header.Del("Content-Length")
+		return err
+	}
+	link := httptest.NewServer(proxy)
+	defer link.Close()
+	defer killAll(b)
+	b.Up(append([]string{"--controls=1", "--groups=64", "--follow", a.Dir, "--primary-url", link.URL}, small...)...)
 	allowWebhooks(t, b)
-	hooks.down.Store(true)
 	a.REST(a.Token, 0).Call("PATCH webhooks", hooks.setting("/all")).Is(200)
-	advance(a.NewRepo("app"), a)
-	awaitSameList(t, a, b, "")
-	awaitStatus(t, b, "Healthy.")
-
-	configure(t, b, "", "reserve_bytes = 1000000000000000\n", "node1") // So it makes no reset.
-	a.Kill("gateway1")
-	b.Quorate("promote", "--accept-loss")
-	a.Up()
-	promote(t, a)
-	hooks.down.Store(false)
+	a.Quorate("repo", "create", "app")
+	promote(t, b)
 	hooks.await(t, "/all/app", "list")
 }
