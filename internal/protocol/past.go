@@ -48,7 +48,7 @@ func PastOf(s *pb.State) (past Past) {
 	return past
 }
 
-// Recent returns all that releases before ReplacementsLevel know of a past.
+// Recent returns all that releases before ReplacementsLevel know of the past of a state that does not follow.
 func (p Past) Recent() Past { return p[max(len(p)-recentPast, 0):] }
 
 // With adds the timelines that only the past of one of its earlier states still has.
@@ -146,7 +146,7 @@ func isVoid(s *pb.State, index uint64) bool {
 // IsInHistory reports whether a state's history includes a push that KeyedIn found in the entry with a number, by the rules of a level.
 func IsInHistory(s *pb.State, keyed *pb.Voted, index uint64, level uint32) bool {
 	past := PastOf(s)
-	if level < ReplacementsLevel {
+	if level < ReplacementsLevel && !Follows(s) { // Those releases take all of the past that a copy stores.
 		past = past.Recent()
 	}
 	switch at := OwnPlace(s, index); {

@@ -208,7 +208,9 @@ func TestAKeyOutlastsManySwitches(t *testing.T) {
 	for term := uint64(2); term < 100; term++ {
 		c := attempt(regions[term%2], nil, regions[1-term%2], state, term-1)
 		c.inherit()
-		state = adoptedIn(&pb.State{Position: 1, Digest: state.Digest, Meta: c.meta()}, term)
+		copied := &pb.State{Position: 1, Digest: state.Digest, Meta: c.meta()}
+		require.True(t, protocol.IsInHistory(copied, keyed, 1, protocol.LineageLevel), "earlier releases vote by all of a copy's past")
+		state = adoptedIn(copied, term)
 		require.True(t, protocol.IsInHistory(state, keyed, 1, protocol.ReplacementsLevel), "switch %d", term-1)
 		require.Equal(t, term-1 < 16, protocol.IsInHistory(state, keyed, 1, protocol.LineageLevel), "earlier releases vote by 16 timelines")
 	}
