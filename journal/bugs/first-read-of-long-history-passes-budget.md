@@ -11,6 +11,6 @@ State: fixed.
 **Fix.** Commits go straight into a commit-graph's rows, with a hash table of four bytes a slot. The stack takes 89 bytes a commit. Both are in blocks, so neither is copied as it grows, and the stack gives its memory back as the rows take it. Nothing is left to compact.
 On real processes with that budget, the node's anonymous memory peaked at 187 MiB, where bbd1f11f's reached 601 MiB (one run each).
 
-**Cost.** Such a history keeps 6 to 12 bytes a commit more than a compacted one did, for its hash table.
+**Cost.** Such a history keeps 6 to 8 bytes a commit more than a compacted one did, for its hash table.
 
 **Tests.** `TestTheFirstReadOfALongHistoryKeepsToTheBudget`, `TestReadersShareAHistoryWhileItGrows`, and `TestALongHistoryWithoutACommitGraphTakesNoMoreMemoryThanOne`, which now compares with Git's own file.

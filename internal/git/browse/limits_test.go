@@ -180,6 +180,7 @@ func TestALongHistoryWithoutACommitGraphTakesNoMoreMemoryThanOne(t *testing.T) {
 		f.refresh()
 		read := graph.NewHistory(format, f.repo.CommitGraph())
 		require.Equal(t, read.Len(), kept.Len())
+		require.Less(t, kept.MemoryBytes(), int64(90*read.Len()))
 		require.LessOrEqual(t, kept.MemoryBytes(), read.MemoryBytes())
 		describe := func(h *graph.History, c graph.Commit) []any {
 			all := []any{h.ID(c), h.Tree(c), h.Time(c), h.Generation(c)}

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	blockCommits     = 32
-	sliceHeaderBytes = 24
+	// The last block grows by stepCommits at a time, until it has blockCommits.
+	blockCommits, stepCommits = 32, 8
+	sliceHeaderBytes          = 24
 )
 
 // slotSeed keeps a pusher from choosing commits that share a slot.
@@ -27,10 +28,11 @@ type added struct {
 }
 
 type addedTables struct {
-	// A block has the ids and rows of blockCommits. Unlike one table, blocks are not copied as they grow.
+	// A block has the ids and rows of blockCommits. Unlike one table, blocks are not copied once they are full.
 	blocks [][]byte
+	last   []byte
 	edges  []byte
-	// slots is a hash table of places, each plus one. Its length is a power of two.
+	// slots is a hash table of places, each plus one.
 	slots []atomic.Uint32
 }
 
@@ -51,11 +53,16 @@ func (a *added) commitBytes() int { return 2*a.idSize + fieldsBytes }
 
 func (a *added) memoryBytes() int {
 	t := a.tables.Load()
-	return len(t.blocks)*(blockCommits*a.commitBytes()+sliceHeaderBytes) + cap(t.edges) + 4*len(t.slots)
+	return len(t.blocks)*(blockCommits*a.commitBytes()+sliceHeaderBytes) + len(t.last) + cap(t.edges) + 4*len(t.slots)
 }
 
 func (a *added) at(place uint32) []byte {
-	return a.tables.Load().blocks[place/blockCommits][int(place%blockCommits)*a.commitBytes():][:a.commitBytes()]
+	t := a.tables.Load()
+	block := t.last
+	if i := int(place / blockCommits); i < len(t.blocks) {
+		block = t.blocks[i]
+	}
+	return block[int(place%blockCommits)*a.commitBytes():][:a.commitBytes()]
 }
 
 func (a *added) id(place uint32) []byte { return a.at(place)[:a.idSize] }
@@ -68,8 +75,9 @@ func (a *added) find(id git.ID) (place uint32, found bool) {
 
 // probe returns the slot that has an id, or else the empty one that would take it, and what the slot held.
 func (a *added) probe(slots []atomic.Uint32, id []byte) (slot *atomic.Uint32, held uint32) {
-	for i := maphash.Bytes(slotSeed, id); ; i++ {
-		slot = &slots[i&uint64(len(slots)-1)]
+	size := uint64(len(slots))
+	for i := maphash.Bytes(slotSeed, id) % size; ; i = (i + 1) % size {
+		slot = &slots[i]
 		if held = slot.Load(); held == 0 || bytes.Equal(a.id(held-1), id) {
 			return slot, held
 		}
@@ -84,13 +92,13 @@ func (a *added) insert(c newCommit) {
 		return
 	}
 	place := a.count.Load()
-	if place%blockCommits == 0 {
+	if place%stepCommits == 0 {
 		a.grow(place)
 	}
 	copy(a.id(place), c.id.Bytes())
 	t := a.tables.Load()
 	if edges := a.row(place).fill(c, t.edges); len(edges) > len(t.edges) {
-		a.tables.Store(&addedTables{t.blocks, edges, t.slots})
+		a.tables.Store(&addedTables{t.blocks, t.last, edges, t.slots})
 	}
 	a.count.Add(1)
 	a.list(t.slots, place)
@@ -101,12 +109,17 @@ func (a *added) list(slots []atomic.Uint32, place uint32) {
 	slot.Store(place + 1)
 }
 
-// grow makes room for another block of commits, with a third of the slots to spare.
+// grow makes room for stepCommits more, with a quarter of the slots to spare.
 func (a *added) grow(count uint32) {
 	t := *a.tables.Load()
-	t.blocks = append(t.blocks, make([]byte, blockCommits*a.commitBytes()))
-	if 3*len(t.blocks)*blockCommits > 2*len(t.slots) {
-		t.slots = make([]atomic.Uint32, 2*max(len(t.slots), blockCommits))
+	if len(t.last) == blockCommits*a.commitBytes() {
+		t.blocks, t.last = append(t.blocks, t.last), nil
+	}
+	longer := make([]byte, len(t.last)+stepCommits*a.commitBytes())
+	copy(longer, t.last)
+	t.last = longer
+	if room := int(count) + stepCommits; 4*room > 3*len(t.slots) {
+		t.slots = make([]atomic.Uint32, room*7/4)
 		for place := range count {
 			a.list(t.slots, place)
 		}
