@@ -13,4 +13,4 @@ The API needs no such step, as its clients send their credentials at once.
 
 **Limit.** A token's clone still gets the public repository if the stored one does not exist, or if a follower that is asked does not hold it.
 
-**Test.** `TestTheForgeDecidesWhoMayDoWhat`.
+**Tests.** `TestTheForgeDecidesWhoMayDoWhat` and `TestWithoutAQuorumOnlyAStaleReadLearnsWhetherANameIsStored`.

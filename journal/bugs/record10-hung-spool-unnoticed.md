@@ -12,4 +12,4 @@ State: fixed. Found by the independent check of clients' records.
 
 **Limit.** The threads of the first 20 s stay until the disk answers. `/readyz` passes, as small pushes and reads work.
 
-**Test.** `TestAHungSpoolHoldsNoPushUntilItAnswersAgain`, with a step that blocks in place of a frozen disk.
+**Tests.** `TestAGatewayWhoseSpoolHangsRefusesOnlyLargePushesAndSaysSo` and `TestAHungSpoolHoldsNoPushUntilItAnswersAgain`, with a step that blocks in place of a frozen disk.
