@@ -6,10 +6,12 @@ State: fixed. Found by the independent test of the core, in a record of clients'
 
 **Cause.** The gateway's own clock broke the tie between the two nodes, so its machine voted twice. It then took its clock for right, and asked nobody for ten minutes.
 
-**Fix.** A tie goes to the time that was last agreed, counted on by the monotonic clock. While the nodes that were not heard could outvote the result, the gateway asks again each second.
+**Fix.** A time that a majority of the nodes has told is counted on by the monotonic clock, and only such a majority changes it. The gateway asks each second while it has no such time, or its own clock differs.
+
+**Wrong guess.** To give a tie to the last result, whatever that was. A review showed that with several nodes on a machine, one slow answer then left a sound gateway wrong.
 
 **Limit.** A gateway that starts on that machine during the outage has one machine's word against another's. It goes by its own until the third answers.
 
 **Cost.** One round of questions a second from each gateway while a node is down and the others' clocks differ.
 
-**Test.** `TestAMachineThatIsAheadDoesNotVoteTwice`.
+**Test.** `TestAMachineThatIsAheadDoesNotVoteTwice` and `TestAnotherMachinesNodesDoNotOutvoteTheTimeForGood`.

@@ -20,8 +20,8 @@ type clock struct{ last atomic.Pointer[comparison] }
 // comparison is the others' time at a moment of this process's monotonic clock.
 type comparison struct {
 	at, agreed time.Time
-	// disputed says that the nodes which were not heard could outvote those that agree.
-	disputed bool
+	// settled says that a majority of the nodes told that time.
+	settled bool
 }
 
 // now also reports whether the time is this machine's own.
@@ -41,25 +41,28 @@ func (c *clock) now() (_ time.Time, own bool) {
 func (c *clock) due() bool {
 	last := c.last.Load()
 	_, own := c.now()
-	return last == nil || !own || last.disputed || time.Since(last.at) > compareEvery
+	return last == nil || !own || !last.settled || time.Since(last.at) > compareEvery
 }
 
 // compare takes the times that some of the nodes that were asked have just told. It takes two of them to outvote this machine.
-// One of them may share its clock, so a tie goes to the time that was last agreed, which nobody can set.
+// Some may share its clock or each other's, so only a majority of them all can change a time that such a majority has given.
 func (c *clock) compare(others []time.Time, asked int) {
-	known, wasOwn := c.now()
-	at := time.Now()
-	agreed := at.Round(0) // Without its monotonic reading, it is compared as a date.
+	_, wasOwn := c.now()
+	next := &comparison{at: time.Now()}
+	next.agreed = next.at.Round(0) // Without its monotonic reading, it is compared as a date.
 	if votes := slices.Clone(others); len(votes) >= 2 {
 		if len(votes)%2 == 0 { // Otherwise this machine's vote could only make a tie.
-			votes = append(votes, known.Round(0))
+			votes = append(votes, next.agreed)
 		}
 		slices.SortFunc(votes, time.Time.Compare)
-		agreed = votes[len(votes)/2]
+		next.agreed = votes[len(votes)/2]
 	}
-	agreeing := len(slices.DeleteFunc(slices.Clone(others), func(t time.Time) bool { return t.Sub(agreed).Abs() > clockTolerance }))
-	c.last.Store(&comparison{at: at, agreed: agreed, disputed: len(others) < asked && 2*agreeing <= asked})
-	if _, own := c.now(); wasOwn && !own {
-		slog.Warn("this machine's clock is wrong, so credentials expire by the nodes' time", "theirs", agreed)
+	agreeing := slices.DeleteFunc(slices.Clone(others), func(t time.Time) bool { return t.Sub(next.agreed).Abs() > clockTolerance })
+	next.settled = 2*len(agreeing) > asked
+	if last := c.last.Load(); next.settled || last == nil || !last.settled {
+		c.last.Store(next)
+	}
+	if now, own := c.now(); wasOwn && !own {
+		slog.Warn("this machine's clock is wrong, so credentials expire by the nodes' time", "theirs", now)
 	}
 }

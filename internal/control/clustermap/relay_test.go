@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -175,4 +176,20 @@ func TestAMachineThatIsAheadDoesNotVoteTwice(t *testing.T) {
 	var sound clock
 	sound.compare([]time.Time{own, own}, 3)
 	require.False(t, sound.due())
+}
+
+// Each of three machines has three nodes. One is down, another is a day ahead, and a node of this one is slow once.
+func TestAnotherMachinesNodesDoNotOutvoteTheTimeForGood(t *testing.T) {
+	t.Parallel()
+	right := time.Now().Round(0)
+	told := func(c *clock, ahead, sound int) time.Duration {
+		c.compare(append(slices.Repeat([]time.Time{right.Add(24 * time.Hour)}, ahead), slices.Repeat([]time.Time{right}, sound)...), 9)
+		now, _ := c.now()
+		return time.Until(now).Round(time.Hour)
+	}
+	var running, started clock
+	require.Zero(t, told(&running, 3, 6))
+	require.Zero(t, told(&running, 3, 2))
+	told(&started, 3, 2)
+	require.Zero(t, told(&started, 3, 3))
 }
