@@ -38,7 +38,7 @@ func ParseStaleReads(value string) (*StaleReads, error) {
 }
 
 // ErrRightsInDoubt is the refusal of a gateway that may have missed a revocation.
-var ErrRightsInDoubt = fmt.Errorf("%w: too few nodes answer, and control is silent or may have lost data, so this gateway cannot tell who has access", router.ErrNoQuorum)
+var ErrRightsInDoubt = fmt.Errorf("%w: too few nodes answer, and control is silent or may have lost data, so this gateway cannot tell who has access. Start more nodes, or remove those that are gone for good", router.ErrNoQuorum)
 
 // CheckDoubt follows each check of a session's rights. Rights that may be out of date do only for a stale read, of a repository that allows those.
 func (s *Session) CheckDoubt(access *auth.Access) error {

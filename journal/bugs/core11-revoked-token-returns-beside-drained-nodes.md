@@ -8,6 +8,8 @@ State: fixed. Found by the independent test of the fixes to the core. `bbd1f11f`
 
 **Fix.** A restarted node that makes a majority of the voters with nodes that share no group with it counts as waiting, until it has read the tables of a verified control or its disk is trusted. That takes the place of the rule for a node that holds no group.
 
-**Cost.** Each voter reads the tables once more after its start. If control and all running nodes restart while about half of the nodes are down and hold no group, gateways refuse until one of those returns or is removed, or disks are trusted. The others then hold the same bytes as in the case above.
+**Wrong guess.** The first form also had the only node of a cluster wait, for nobody. A review found that, and that the cost takes no power cut.
 
-**Test.** `TestARestartedNodeWaitsWhileItsPeersMayAllHaveMissedAChange`.
+**Cost.** Each voter reads the tables once more after its start. If nearly half of the nodes are down and hold no group, and another restarts while control is down or restarts too, gateways refuse until one of those returns or is removed, or disks are trusted. The others then hold the same bytes as in the case above.
+
+**Test.** `TestARestartedNodeWaitsWhileItsPeersMayAllHaveMissedAChange`, `TestTheOnlyNodeWaitsForNoOther` and `TestBesideDrainedNodesARestartedOneCountsOnceItHasReadControl`.

@@ -89,7 +89,7 @@ func (v *View) holdsGroup(disk protocol.Peer) bool {
 	return slices.ContainsFunc(v.Configs(), func(c *pb.Config) bool { return slices.ContainsFunc(c.GetMembers(), disk.Is) })
 }
 
-// outvotesItsPeers reports whether a disk can make a majority of the voters with nodes that share no group with it.
+// outvotesItsPeers reports whether a disk can make a majority of the voters with others that share no group with it.
 // Its groups' answers then cannot show that it has lost a change of the tables.
 func (v *View) outvotesItsPeers(disk protocol.Peer) bool {
 	peers := map[string]bool{}
@@ -100,7 +100,8 @@ func (v *View) outvotesItsPeers(disk protocol.Peer) bool {
 			}
 		}
 	}
-	return v.voters().majority(func(node string) bool { return node == disk.Node || !peers[node] })
+	voters := v.voters()
+	return len(voters.nodes()) > 1 && voters.majority(func(node string) bool { return node == disk.Node || !peers[node] })
 }
 
 // CompleteTables returns once a node's tables count, whether or not it goes on holding a group, or when ctx ends.
@@ -130,6 +131,7 @@ func (c *Client) compareUnless(ctx context.Context, needless func(*View) bool) (
 		if s, err := c.standing(ctx); err == nil && s.verified {
 			if _, err := c.pull(ctx, valueRows); err == nil {
 				c.compared.Store(true)
+				c.log.Info("has all the rights that control holds")
 				return nil
 			}
 		}

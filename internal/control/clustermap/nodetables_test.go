@@ -88,3 +88,13 @@ func TestARestartedNodeWaitsWhileItsPeersMayAllHaveMissedAChange(t *testing.T) {
 		})
 	}
 }
+
+func TestTheOnlyNodeWaitsForNoOther(t *testing.T) {
+	t.Parallel()
+	view := placed(3, 6)
+	row := Revise(votersRow, view.Row(votersRow))
+	row.Value = []byte(`[["node1"]]`)
+	node := withoutControl(t, 3)
+	node.publish(row)
+	require.False(t, heardFrom(t, node, Voter{Peer: protocol.Peer{Node: "node1", Disk: view.Node("node1").GetDisk()}}).waits)
+}

@@ -258,8 +258,6 @@ func TestAMajorityServesAfterRestartingBesideDrainedNodes(t *testing.T) {
 	for _, node := range append(spares, "node1", "node3") {
 		awaitLog(e.Trial, node, "has all that its peers held at its start")
 	}
-	harness.Eventually(t, func() error {
-		_, err := e.work.Try(nil, "ls-remote", "origin")
-		return err
-	})
+	time.Sleep(6 * time.Second) // The gateway asks the nodes every second, and waits for five.
+	e.work.Git("ls-remote", "origin")
 }
