@@ -134,6 +134,15 @@ func TestTheForgeDecidesWhoMayDoWhat(t *testing.T) {
 	require.Contains(t, other.Git("ls-remote", "origin"), otherTip)
 	require.Contains(t, work.Git("ls-remote", remotes("team/app")[0]), tip)
 	refused("could not read Username", "ls-remote", c.URLs[0]+"/team/app.git")
+	// So does Git LFS. No LFS server is named here, which only a client that is let in is told.
+	for name, status := range map[string]int{"team/app": http.StatusUnauthorized, "ada/app": http.StatusNotImplemented} {
+		batch, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.URLs[0]+"/"+name+".git/info/lfs/objects/batch", nil)
+		require.NoError(t, err)
+		answer, err := http.DefaultClient.Do(batch)
+		require.NoError(t, err)
+		require.NoError(t, answer.Body.Close())
+		require.Equal(t, status, answer.StatusCode, name)
+	}
 
 	c.REST("", 0).Call("POST repos/ada/app/-/merge", mergeTip+`, "dry_run": true}`, "Authorization", "").Is(http.StatusOK)
 	c.REST("", 0).Call("POST repos/ada/app/-/merge", mergeTip+"}", "Authorization", "").Is(http.StatusUnauthorized)

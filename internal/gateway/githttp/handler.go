@@ -99,7 +99,11 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	record.Subject, record.Repo = token.Subject, repo
 	connlimit.Identify(ctx, token.Holder())
-	if route == nil && lfs {
+	lfs = lfs && route == nil
+	if lfs || err == nil && route.method == http.MethodGet { // Git's POST comes with the credentials that its GET took.
+		err = h.checkUnambiguous(ctx, c, repo)
+	}
+	if lfs && err == nil {
 		h.serveLFS(ctx, c, &token.Grant, repo)
 		return
 	}
@@ -186,19 +190,13 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 			return err
 		}
 	}
-	if from := header[StaleReadsHeader]; from != nil && service == gateway.UploadPack {
-		s.Stale, err = gateway.ParseStaleReads(from[len(from)-1]) // Git sends the header of its command line last.
-		if err != nil {
-			return err
-		}
+	if s.Stale, err = c.staleReads(); err != nil {
+		return err
 	}
 	if err := s.CheckDoubt(h.Access); err != nil {
 		return err
 	}
 	if c.route.method == http.MethodGet {
-		if err := h.checkUnambiguous(c); err != nil {
-			return err
-		}
 		return h.Services.Advertise(s, service)
 	}
 	switch strings.ToLower(header.Get("Content-Encoding")) {
@@ -217,14 +215,27 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 	return h.Services.Serve(s, service)
 }
 
+// staleReads returns nil unless the request is of a fetch that allows them.
+func (c *httpConn) staleReads() (*gateway.StaleReads, error) {
+	from := c.r.Header[StaleReadsHeader]
+	if from == nil || c.route == nil || c.route.service != gateway.UploadPack {
+		return nil, nil
+	}
+	return gateway.ParseStaleReads(from[len(from)-1]) // Git sends the header of its command line last.
+}
+
 // checkUnambiguous asks for credentials if a name means one repository to the forge and another to the cluster's tokens.
-// Git sends those only after a 401, so a client that has one would otherwise get the forge's repository.
-func (h *Handler) checkUnambiguous(c *httpConn) error {
-	mayBeStored := c.name != c.session.Repo && protocol.ValidRepoName(c.name) == nil
+// Git and Git LFS send those only after a 401, so a client that has one would otherwise get the forge's repository.
+func (h *Handler) checkUnambiguous(ctx context.Context, c *httpConn, repo string) error {
+	mayBeStored := c.name != repo && protocol.ValidRepoName(c.name) == nil
 	if !mayBeStored || c.r.Header.Get("Authorization") != "" {
 		return nil
 	}
-	exists, err := h.Exists(&c.session, c.name)
+	stale, err := c.staleReads()
+	if err != nil {
+		return err
+	}
+	exists, err := h.Exists(&gateway.Session{Ctx: ctx, Repo: repo, Stale: stale}, c.name)
 	if exists {
 		return fmt.Errorf("%w: another repository is stored under this name, so it needs credentials", auth.ErrUnauthenticated)
 	}
