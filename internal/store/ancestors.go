@@ -27,14 +27,14 @@ func (v *View) Ancestors(branch string) (ids [][]byte, lag bool, err error) {
 	list := v.state.ancestors
 	isOwn := string(list.GetBranch()) == branch
 	if isOwn && bytes.Equal(tip, list.Ids[0]) {
-		return list.Ids[1:], false, nil
+		return ancestry.Commits(list)[1:], false, nil
 	}
 	// No write has planned the task if the stored list is a few commits behind, or is from a release that kept none for this branch.
 	v.s.keeper.queues[ancestryTask].Add(v.r.name)
 	// A pusher leaves out what the named commits reach, so one that was forced off would get its push refused.
 	watched := branch == v.state.meta().GetHead() || protocol.IsUsualHead(branch)
 	if isOwn && watched && bytes.Equal(list.RewindsDigest, v.state.row.State.GetRewindsDigest()) {
-		return list.Ids, true, nil
+		return ancestry.Commits(list), true, nil
 	}
 	return nil, true, nil
 }

@@ -6,11 +6,11 @@ State: open. It is fixed unless the list of older commits is made afresh, as aft
 
 **Cause.** The older commits that an advertisement names were the tip's first parents. The merge of a pull has the branch as its second parent, so all that the branch had gained since the puller's base left the list.
 
-**Fix.** At a merge of the tip that it had, the list goes on through that tip. She then sends 247 bytes.
+**Fix.** At a merge of the tip that it had, a second list goes on through that tip, and both are named. She then sends 245 bytes.
 
-**Cost.** The puller's own commits are not named. Whoever has them from the branch has the merge too.
+**Wrong guess.** To name that side alone [broke the opposite case](backup11-back-merge-makes-pushers-resend.md), whose file has the cost.
 
 **What is open.** With no earlier list, nothing says which parent was the branch, so it takes the first. That affects only pushers who have not fetched since the pull.
-To take the parent with the later date would pass by the branch at most merges of a topic. To name both sides needs another form of list, which was not tried.
+To take the parent with the later date would pass by the branch at most merges of a topic. To name both sides of every merge would make the list grow without bound.
 
-**Test.** `TestThePlainPullOfAnOldCloneLeavesTheBranchsCommitsListed`, whose last step is expected to fail.
+**Tests.** `TestAncestorsNameBothSidesOfAMergeOfTheFormerTip`, and `TestThePlainPullOfAnOldCloneLeavesTheBranchsCommitsListed`, whose last step is expected to fail.

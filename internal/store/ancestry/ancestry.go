@@ -1,4 +1,4 @@
-// Package ancestry keeps one line of ancestors of a branch's tip, at growing
+// Package ancestry keeps first-parent ancestors of a branch's tip, at growing
 // distances. An advertisement names them, so that a pusher who lacks the tip
 // can still leave the shared history out of its pack.
 //
@@ -6,10 +6,16 @@
 // while its height is a multiple of a power of two that grows with its distance
 // from the tip. So the list has two commits for each doubling of the distance,
 // and moving the tip costs only the commits in between.
+//
+// A merge may have the branch's former tip as its second parent. After a plain git
+// pull, other pushers have that side. After a fast-forward to a branch that merged
+// this one, they have the first parent's. The two look alike, so from the first such
+// merge on, a second line is kept, which goes through the former tips.
 package ancestry
 
 import (
 	"bytes"
+	"cmp"
 	"math/bits"
 	"slices"
 
@@ -29,10 +35,58 @@ const (
 // Follow returns the list for a branch whose tip is a stored commit, given an
 // earlier list or nil. If limit is below MaxDistance, it returns nil rather than read more commits than that, or read on after large ones.
 func Follow(source git.Source, earlier *db.StoredAncestors, branch string, tip git.ID, limit int) (*db.StoredAncestors, error) {
-	known := earlier.GetIds()
-	place := func(id git.ID) int {
-		return slices.IndexFunc(known, func(raw []byte) bool { return bytes.Equal(raw, id.Bytes()) })
+	var former git.ID
+	if earlier != nil {
+		former = git.IDOf(earlier.Ids[0])
 	}
+	split := earlier.GetThroughTips() != nil
+	list, err := followLine(source, earlier, tip, limit, func(commit git.CommitHeader) git.ID {
+		split = split || passesBy(commit, former)
+		return commit.FirstParent()
+	})
+	if list == nil {
+		return nil, err
+	}
+	list.Branch = []byte(branch)
+	if !split {
+		return list, nil
+	}
+	list.ThroughTips, err = followLine(source, cmp.Or(earlier.ThroughTips, earlier), tip, limit, func(commit git.CommitHeader) git.ID {
+		if passesBy(commit, former) {
+			return former
+		}
+		return commit.FirstParent()
+	})
+	if list.ThroughTips == nil {
+		return nil, err
+	}
+	return list, nil
+}
+
+// Commits returns those of both lines, each once and the tip first. The caller must not change them.
+func Commits(list *db.StoredAncestors) [][]byte {
+	ids := slices.Clip(list.GetIds())
+	for _, id := range list.GetThroughTips().GetIds() {
+		if indexOf(list.Ids, id) < 0 {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func indexOf(ids [][]byte, id []byte) int {
+	return slices.IndexFunc(ids, func(other []byte) bool { return bytes.Equal(other, id) })
+}
+
+// passesBy reports whether a commit has id as a parent, but not as its first.
+func passesBy(commit git.CommitHeader, id git.ID) bool {
+	return commit.IsMerge() && commit.FirstParent() != id && slices.Contains(slices.Collect(commit.Parents()), id)
+}
+
+// followLine is Follow for one line, on which below gives the parent that comes next.
+func followLine(source git.Source, earlier *db.StoredAncestors, tip git.ID, limit int, below func(git.CommitHeader) git.ID) (*db.StoredAncestors, error) {
+	known := earlier.GetIds()
+	place := func(id git.ID) int { return indexOf(known, id.Bytes()) }
 	var walked []git.ID
 	next, read := tip, 0
 	for !next.IsZero() && place(next) < 0 && len(walked) < MaxDistance {
@@ -43,13 +97,13 @@ func Follow(source git.Source, earlier *db.StoredAncestors, branch string, tip g
 		if err != nil {
 			return nil, err
 		}
-		walked, next, read = append(walked, next), below(header, known), read+len(header.Rest)
+		walked, next, read = append(walked, next), below(header), read+len(header.Rest)
 	}
 	top, joined := uint64(freshHeight), place(next)
 	if joined >= 0 {
 		top = earlier.Heights[joined] + uint64(len(walked))
 	}
-	list := &db.StoredAncestors{Branch: []byte(branch), Ids: make([][]byte, 0, len(known)+1), Heights: make([]uint64, 0, len(known)+1)}
+	list := &db.StoredAncestors{Ids: make([][]byte, 0, len(known)+1), Heights: make([]uint64, 0, len(known)+1)}
 	keep := func(id []byte, height uint64) {
 		list.Ids, list.Heights = append(list.Ids, id), append(list.Heights, height)
 	}
@@ -66,15 +120,6 @@ func Follow(source git.Source, earlier *db.StoredAncestors, branch string, tip g
 	return list, nil
 }
 
-// below returns a commit's first parent, unless it merges the earlier tip, as that of a plain git pull does.
-// Its first parents then pass by all that the branch had gained since the puller's base.
-func below(header git.CommitHeader, known [][]byte) git.ID {
-	if len(known) > 0 && header.IsMerge() && slices.Contains(slices.Collect(header.Parents()), git.IDOf(known[0])) {
-		return git.IDOf(known[0])
-	}
-	return header.FirstParent()
-}
-
 func stays(height, top uint64) bool { return bits.TrailingZeros64(height) >= bits.Len64(top-height)-2 }
 
 // Extends reports whether next is earlier with a few more commits on top. Then a
@@ -85,5 +130,5 @@ func Extends(next, earlier *db.StoredAncestors) bool {
 	if earlier == nil || !bytes.Equal(next.Branch, earlier.Branch) || next.Heights[0]/stretch != earlier.Heights[0]/stretch {
 		return false
 	}
-	return slices.ContainsFunc(next.Ids, func(id []byte) bool { return bytes.Equal(id, earlier.Ids[0]) })
+	return indexOf(next.Ids, earlier.Ids[0]) >= 0
 }

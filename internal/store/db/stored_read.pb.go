@@ -199,6 +199,13 @@ func (m *StoredAncestors) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 4:
 			m.RewindsDigest = r.Bytes()
+		case 5:
+			if m.ThroughTips == nil {
+				m.ThroughTips = new(StoredAncestors)
+			}
+			outer := r.Enter()
+			m.ThroughTips.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -175,6 +175,7 @@ func (m *StoredAncestors) CloneVT() *StoredAncestors {
 		return (*StoredAncestors)(nil)
 	}
 	r := new(StoredAncestors)
+	r.ThroughTips = m.ThroughTips.CloneVT()
 	if rhs := m.Branch; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -551,6 +552,9 @@ func (this *StoredAncestors) EqualVT(that *StoredAncestors) bool {
 		}
 	}
 	if string(this.RewindsDigest) != string(that.RewindsDigest) {
+		return false
+	}
+	if !this.ThroughTips.EqualVT(that.ThroughTips) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1169,6 +1173,16 @@ func (m *StoredAncestors) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ThroughTips != nil {
+		size, err := m.ThroughTips.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.RewindsDigest) > 0 {
 		i -= len(m.RewindsDigest)
 		copy(dAtA[i:], m.RewindsDigest)
@@ -1656,6 +1670,10 @@ func (m *StoredAncestors) SizeVT() (n int) {
 	}
 	l = len(m.RewindsDigest)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ThroughTips != nil {
+		l = m.ThroughTips.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
