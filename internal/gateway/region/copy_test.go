@@ -135,7 +135,7 @@ func TestAnUnsentForkIsTakenUpOnlyForItsOwnReferences(t *testing.T) {
 	cluster := states{of: map[string]*pb.State{}}
 	begin := func(branch string) string {
 		c := attempt("east", pushed(created(nil, 2), branch), "west", new(pb.State), 2)
-		c.Region, c.ctx = &Region{Parts: Parts{Cluster: cluster}}, t.Context()
+		c.Region, c.ctx, c.place.Repo, cluster.of[c.repo] = &Region{Parts: Parts{Cluster: cluster}}, t.Context(), c.repo, c.local
 		fork, err := c.unsentFork()
 		require.NoError(t, err)
 		cluster.of[fork.repo] = &pb.State{Position: 1, Meta: c.unsentMeta(0, 0)}

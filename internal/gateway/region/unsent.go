@@ -22,8 +22,12 @@ const unsentKey = "unsent"
 const maxNamedEntries = 1000
 
 // unsentFork returns the first such fork, from the repository's position up, that is free or was begun for these very references.
-func (c *copying) unsentFork() (_ *copying, err error) {
-	for at := protocol.Shown(c.local); ; at++ {
+func (c *copying) unsentFork() (*copying, error) {
+	at, err := c.shownBeforeCopying()
+	if err != nil {
+		return nil, err
+	}
+	for ; ; at++ {
 		fork := &copying{Region: c.Region, ctx: c.ctx, repo: protocol.UnsentOf(c.repo, at)}
 		fork.local, fork.place, err = router.Current(c.ctx, c.Cluster, fork.repo)
 		if meta := fork.local.GetMeta(); err != nil || meta.GetStorageId() == 0 ||
@@ -31,6 +35,23 @@ func (c *copying) unsentFork() (_ *copying, err error) {
 			return fork, err
 		}
 	}
+}
+
+// shownBeforeCopying leaves out the entries in which another attempt has added rows or keys. They raise a former primary's position.
+func (c *copying) shownBeforeCopying() (protocol.Position, error) {
+	if protocol.Follows(c.local) {
+		return protocol.Shown(c.local), nil
+	}
+	last := c.local.Position
+	for ; last > c.local.Meta.Origin.GetHeldAt()+1; last-- {
+		entry, err := router.Entry(c.ctx, c.Cluster, c.place, last)
+		if err != nil && !errors.Is(err, router.ErrTrimmed) {
+			return 0, err
+		} else if len(entry.GetPushes()) == 0 || !protocol.IsVerbatim(entry.Pushes[0].Push) {
+			break
+		}
+	}
+	return protocol.ShownAt(c.local, last), nil
 }
 
 // keepUnsent makes a read-only fork with the references that are about to be overwritten. Only this region has it.
