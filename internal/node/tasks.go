@@ -134,16 +134,13 @@ func (n *node) expire(ctx context.Context, cluster router.Cluster) {
 		}
 		return time.Now().Add(-n.cfg.History.Duration)
 	}
-	expired, err := n.store.Expired(before)
+	expired, err := expired(n.store, n.control.View(), before)
 	if err != nil {
 		n.log.Error("could not list tombstones", "error", err)
 	}
 	for name, meta := range expired {
 		if ctx.Err() != nil {
 			return
-		}
-		if row, err := n.store.Row(name); err != nil || !mayExpire(n.control.View(), name, row.GetState()) {
-			continue
 		}
 		_, replicas := n.turn(name)
 		vote := protocol.ExpiryOf(meta)
@@ -152,10 +149,22 @@ func (n *node) expire(ctx context.Context, cluster router.Cluster) {
 	}
 }
 
-// mayExpire leaves the end of a follower's copy to its primary, whose history may be longer. A switch would carry an early end back there.
-func mayExpire(view *clustermap.View, name string, state *pb.State) bool {
-	_, isUnsent := protocol.CutUnsent(name)
-	return isUnsent || protocol.IsStage(name) || !view.IsAtFollower(state)
+// tombstones is a store.Store.
+type tombstones interface {
+	Expired(cutoff func(name string) time.Time) ([]string, error)
+	Row(repo string) (*pb.Row, error)
+}
+
+// expired lists what a node is to expire. It leaves a follower's copy to its primary, whose history may be longer: a switch would carry an early end back there.
+func expired(disk tombstones, view *clustermap.View, cutoff func(name string) time.Time) ([]string, error) {
+	names, err := disk.Expired(cutoff)
+	return slices.DeleteFunc(names, func(name string) bool {
+		if _, isUnsent := protocol.CutUnsent(name); isUnsent || protocol.IsStage(name) {
+			return false
+		}
+		row, rowErr := disk.Row(name)
+		return rowErr != nil || view.IsAtFollower(row.State)
+	}), err
 }
 
 // turn returns the node's place among a repository's replicas, and their number.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,6 +11,15 @@ import (
 	"quorate/internal/protocol/pb"
 )
 
+// oldTombstones have all had their time.
+type oldTombstones []string
+
+func (o oldTombstones) Expired(func(string) time.Time) ([]string, error) { return o, nil }
+
+func (oldTombstones) Row(repo string) (*pb.Row, error) {
+	return &pb.Row{State: &pb.State{Meta: &pb.Meta{Origin: &pb.Origin{Follows: repo == "copied"}}}}, nil
+}
+
 func TestAFollowerExpiresOnlyWhatIsItsOwn(t *testing.T) {
 	under := func(primary string) *clustermap.View {
 		view, _ := new(clustermap.View).With([]*clustermap.Row{
@@ -17,11 +27,13 @@ func TestAFollowerExpiresOnlyWhatIsItsOwn(t *testing.T) {
 		})
 		return view
 	}
-	own, copied := &pb.State{Meta: new(pb.Meta)}, &pb.State{Meta: &pb.Meta{Origin: &pb.Origin{Follows: true}}}
-	require.True(t, mayExpire(new(clustermap.View), "app", own))
-	require.False(t, mayExpire(new(clustermap.View), "app", copied))
-	require.False(t, mayExpire(under("east"), "app", own), "a former primary's")
-	require.True(t, mayExpire(under("west"), "app", copied), "nothing else ends it after a promotion")
-	require.True(t, mayExpire(under("east"), protocol.StageOf("app"), own))
-	require.True(t, mayExpire(under("east"), protocol.UnsentOf("app", 2), own))
+	stage, unsent := protocol.StageOf("app"), protocol.UnsentOf("app", 2)
+	expires := func(view *clustermap.View) []string {
+		names, err := expired(oldTombstones{"copied", "own", stage, unsent}, view, nil)
+		require.NoError(t, err)
+		return names
+	}
+	require.Equal(t, []string{"own", stage, unsent}, expires(new(clustermap.View)))
+	require.Equal(t, []string{stage, unsent}, expires(under("east")), "even a former primary's own is left to its successor")
+	require.Equal(t, []string{"copied", "own", stage, unsent}, expires(under("west")), "nothing else ends a copy after a promotion")
 }
