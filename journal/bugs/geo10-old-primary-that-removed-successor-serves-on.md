@@ -11,6 +11,6 @@ The old primary returned, served its old references as current, and took pushes.
 It does not follow that region, as a removal is for good. The successor still refuses clients until the old one is stopped or removed: either may have the latest pushes, so an operator must choose.
 
 **Cost.** A primary's gateway starts two seconds later while a removed region's address is down, as it does for any follower's.
-A removed region that is promoted while cut off stops its former primary once that can reach it.
+A removed region that is promoted while cut off stops its former primary once that can reach it, until it is [removed again](geo11-removed-follower-forgets-and-stops-primary.md).
 
 **Tests.** `TestAPrimaryThatRemovedItsSuccessorServesOnlyWithoutIt`.

@@ -10,4 +10,4 @@ State: fixed.
 
 **Cost.** None.
 
-**Tests.** None shows it every time: nothing outside can hold a process between those two steps. Each test that forces a switch has the chance.
+**Tests.** `TestAnOpeningThatAnotherHasJustEndedSucceeds`.

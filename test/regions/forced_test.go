@@ -2,6 +2,7 @@ package regions_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,8 +14,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/node"
 	"quorate/internal/tools/relay"
+	"quorate/test/harness"
 )
 
 func TestAPrimaryThatRemovedItsSuccessorServesOnlyWithoutIt(t *testing.T) {
@@ -36,6 +40,39 @@ func TestAPrimaryThatRemovedItsSuccessorServesOnlyWithoutIt(t *testing.T) {
 	killAll(b)
 	awaitStatus(t, a, "Healthy.")
 	advance(work, a)
+}
+
+func TestRemovingARegionAgainChoosesAgainstItsPromotion(t *testing.T) {
+	t.Parallel()
+	a, b, work := pairWithApp(t, new(relay.Link))
+	name := nameOf(t, b)
+	b.Kill("gateway1")
+	a.Quorate("regions", "remove", name)
+	lose(a, b)
+	a.Start("gateway1")
+	awaitStatus(t, a, "the region "+name+" refuses this one")
+	a.Quorate("regions", "remove", name)
+	awaitStatus(t, a, "Healthy.")
+	advance(work, a)
+	awaitStatus(t, b, "has been removed")
+}
+
+func TestARemovedFollowerRemembersThatThroughARestart(t *testing.T) {
+	t.Parallel()
+	a, b, _ := pairWithApp(t, new(relay.Link))
+	a.Quorate("regions", "remove", nameOf(t, b))
+	harness.Eventually(t, func() error {
+		view, err := node.LastView(b.Process("node1").Data)
+		if err == nil && !bytes.Contains(view.TableRow(clustermap.RegionTable, clustermap.RegionRow).GetValue(), []byte("refused")) {
+			err = errors.New("the follower has not stored its removal")
+		}
+		return err
+	})
+	killAll(a)
+	b.Kill("gateway1")
+	b.Start("gateway1")
+	awaitStatus(t, b, "has been removed")
+	b.Try("promote", "--accept-loss").Fails(t, "has been removed")
 }
 
 // Real resets end too soon to be overtaken every time, so the link says that some are owed.

@@ -45,6 +45,7 @@ func (r *Region) greet(ctx context.Context, a *address) error {
 		err = readAnswer(response, theirs)
 	}
 	if c := claimIn(theirs); err == nil && a.removed && c.term > s.Term && c.primary.SecretHash == s.members[a.region].SecretHash {
+		a.leadsIn.Store(c.term)
 		return errRefused // It was promoted before it heard of its removal. Either may have the latest pushes, and only an operator can choose.
 	} else if err != nil || a.removed {
 		return err

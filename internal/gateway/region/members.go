@@ -104,12 +104,17 @@ func (r *Region) Enrol(ctx context.Context, request types.EnrolRequest) (e types
 	return e, err
 }
 
-// Remove ends a follower's access for good.
+// Remove ends a follower's access for good. If that was done before and it leads all the same, this is the operator's choice against it.
 func (r *Region) Remove(ctx context.Context, name string) error {
-	if s := r.standing.Load(); s != nil && name == s.Primary {
+	s := r.standing.Load()
+	if s != nil && name == s.Primary {
 		return conflict("%s is the primary: promote another region first", name)
 	} else if !s.leads() {
 		return errCutOff
+	}
+	if rival := r.addresses.termLedBy(name); s != nil && rival > s.Term {
+		defer r.addresses.hurry()
+		return r.change(ctx, during(s.Term, func(own *record) { own.Term = nextTerm(rival) }))
 	}
 	return r.editMember(ctx, name, func(m *types.Member) { m.Removed = true })
 }

@@ -130,7 +130,7 @@ func (r *Region) checkGroups(whose string) error {
 
 // isRemoved reports whether the primary no longer counts this follower as a member.
 func (r *Region) isRemoved(s *standing) bool {
-	return s.members[s.Self].Removed || r.addresses.lastWordOf(s.Primary).hello.GetRefuses()
+	return s.members[s.Self].Removed || s.Refused || r.addresses.lastWordOf(s.Primary).hello.GetRefuses()
 }
 
 // hearOfYield takes in a region's word that it gave up one term for this region to begin the next. The answer that said so may have been lost.
@@ -236,6 +236,11 @@ func (r *Region) open(ctx context.Context, term uint64) error {
 			*own = own.under(own.Self, own.Next)
 		})
 	}
+	return r.endOpening(ctx, term, err)
+}
+
+// endOpening returns how an opening has ended, whose last write gave an error or none.
+func (r *Region) endOpening(ctx context.Context, term uint64, err error) error {
 	if errors.Is(err, errSwitching) { // The gateways open too, and their write reaches the view a moment before the standing.
 		_, _ = r.hold(ctx, func(s *standing) bool { return s.Term != term }) // The standing says how it has ended.
 	}

@@ -59,6 +59,8 @@ type record struct {
 	Declined uint64 `json:"declined,omitempty"`
 	// Fencing says that this region was the primary, and that some gateway of its may still acknowledge writes. It copies nothing meanwhile.
 	Fencing bool `json:"fencing,omitempty"`
+	// Refused says that Primary last answered that this region is no member. A removed one gets no rows, and must remember that through a restart.
+	Refused bool `json:"refused,omitempty"`
 }
 
 // under returns the record for a new term, whose primary may be the region itself.
@@ -150,6 +152,11 @@ func (r *Region) maintain() {
 		s := r.standing.Load()
 		if stored, _ := r.records.Get(recordRow); s.Fencing || s.Term > max(stored.Term, r.enrolled.Term) {
 			r.start("storing the primary", r.storePrimary)
+		}
+		if said := r.addresses.lastWordOf(s.Primary); !s.leads() && age(said.at) < lookLasts && said.hello.GetRefuses() != s.Refused {
+			r.start("storing a removal", func(ctx context.Context) error {
+				return r.change(ctx, during(s.Term, func(own *record) { own.Refused = said.hello.GetRefuses() }))
+			})
 		}
 		if r.control.HasBorrowed() {
 			r.start("storing the primary's rights", r.rights().storeBorrowed)

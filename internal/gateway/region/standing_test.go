@@ -3,11 +3,27 @@ package region
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
 	"quorate/internal/tools/knownissue"
 )
+
+func TestAnOpeningThatAnotherHasJustEndedSucceeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, own := new(Region), record{Self: "west", Term: 1, Primary: "east", Phase: opening, Next: 2}
+		r.standing.Store(&standing{record: own})
+		ended := make(chan error, 1)
+		go func() { ended <- r.endOpening(t.Context(), own.Term, errSwitching) }()
+		synctest.Wait()
+		r.standing.Store(&standing{record: own.under(own.Self, own.Next)})
+		r.changed.Fire()
+		require.NoError(t, <-ended)
+	})
+}
 
 func TestTheLaterOfTwoPromotionsWinsWhateverTheClocks(t *testing.T) {
 	earlier := claim{term: uint64(time.Now().Add(10 * time.Minute).UnixMilli()), primary: types.Member{Name: "west"}}

@@ -53,6 +53,8 @@ type address struct {
 	hurry chan struct{}
 	// groupsDown is how many of its own groups the gateway there last said that it cannot reach.
 	groupsDown atomic.Uint32
+	// leadsIn is the last term that a removed region was found to lead.
+	leadsIn atomic.Uint64
 	// err is why the last greeting, or a call since, failed.
 	err error
 	// began and ended are the times of the last greeting, and worked that of the last one that succeeded.
@@ -211,6 +213,18 @@ func (as *addresses) failure(region string, since time.Time) (err error) {
 		return nil
 	}
 	return err
+}
+
+// termLedBy returns the last term that a removed region was found to lead, or zero.
+func (as *addresses) termLedBy(region string) (term uint64) {
+	as.mu.Lock()
+	defer as.mu.Unlock()
+	for _, a := range as.all {
+		if a.region == region {
+			term = max(term, a.leadsIn.Load())
+		}
+	}
+	return term
 }
 
 // doubt keeps calls from an address until it has answered another greeting.
