@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -134,7 +135,7 @@ func (n *node) expire(ctx context.Context, cluster router.Cluster) {
 		}
 		return time.Now().Add(-n.cfg.History.Duration)
 	}
-	expired, err := expired(n.store, n.control.View(), before)
+	expired, err := toExpire(n.store.Expired, n.control.View(), before)
 	if err != nil {
 		n.log.Error("could not list tombstones", "error", err)
 	}
@@ -149,22 +150,17 @@ func (n *node) expire(ctx context.Context, cluster router.Cluster) {
 	}
 }
 
-// tombstones is a store.Store.
-type tombstones interface {
-	Expired(cutoff func(name string) time.Time) ([]string, error)
-	Row(repo string) (*pb.Row, error)
-}
+// cutoff is the time before which a name's contents must have begun to wait.
+type cutoff = func(name string) time.Time
 
-// expired lists what a node is to expire. It leaves a follower's copy to its primary, whose history may be longer: a switch would carry an early end back there.
-func expired(disk tombstones, view *clustermap.View, cutoff func(name string) time.Time) ([]string, error) {
-	names, err := disk.Expired(cutoff)
-	return slices.DeleteFunc(names, func(name string) bool {
-		if _, isUnsent := protocol.CutUnsent(name); isUnsent || protocol.IsStage(name) {
-			return false
-		}
-		row, rowErr := disk.Row(name)
-		return rowErr != nil || view.IsAtFollower(row.State)
-	}), err
+// toExpire leaves a follower's copies to its primary, whose history may be longer. A switch would carry an early end back there.
+func toExpire(list func(cutoff) (map[string]*pb.Meta, error), view *clustermap.View, before cutoff) (map[string]*pb.Meta, error) {
+	expired, err := list(before)
+	maps.DeleteFunc(expired, func(name string, meta *pb.Meta) bool {
+		_, isUnsent := protocol.CutUnsent(name)
+		return !isUnsent && !protocol.IsStage(name) && view.IsAtFollower(&pb.State{Meta: meta})
+	})
+	return expired, err
 }
 
 // turn returns the node's place among a repository's replicas, and their number.

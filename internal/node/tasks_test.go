@@ -1,8 +1,9 @@
 package node
 
 import (
+	"maps"
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,15 +11,6 @@ import (
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
-
-// oldTombstones have all had their time.
-type oldTombstones []string
-
-func (o oldTombstones) Expired(func(string) time.Time) ([]string, error) { return o, nil }
-
-func (oldTombstones) Row(repo string) (*pb.Row, error) {
-	return &pb.Row{State: &pb.State{Meta: &pb.Meta{Origin: &pb.Origin{Follows: repo == "copied"}}}}, nil
-}
 
 func TestAFollowerExpiresOnlyWhatIsItsOwn(t *testing.T) {
 	under := func(primary string) *clustermap.View {
@@ -29,11 +21,12 @@ func TestAFollowerExpiresOnlyWhatIsItsOwn(t *testing.T) {
 	}
 	stage, unsent := protocol.StageOf("app"), protocol.UnsentOf("app", 2)
 	expires := func(view *clustermap.View) []string {
-		names, err := expired(oldTombstones{"copied", "own", stage, unsent}, view, nil)
+		old := map[string]*pb.Meta{"copied": {Origin: &pb.Origin{Follows: true}}, "own": {}, stage: {}, unsent: {}}
+		expired, err := toExpire(func(cutoff) (map[string]*pb.Meta, error) { return old, nil }, view, nil)
 		require.NoError(t, err)
-		return names
+		return slices.Collect(maps.Keys(expired))
 	}
-	require.Equal(t, []string{"own", stage, unsent}, expires(new(clustermap.View)))
-	require.Equal(t, []string{stage, unsent}, expires(under("east")), "even a former primary's own is left to its successor")
-	require.Equal(t, []string{"copied", "own", stage, unsent}, expires(under("west")), "nothing else ends a copy after a promotion")
+	require.ElementsMatch(t, []string{"own", stage, unsent}, expires(new(clustermap.View)))
+	require.ElementsMatch(t, []string{stage, unsent}, expires(under("east")), "even a former primary's own is left to its successor")
+	require.ElementsMatch(t, []string{"copied", "own", stage, unsent}, expires(under("west")), "nothing else ends a copy after a promotion")
 }
