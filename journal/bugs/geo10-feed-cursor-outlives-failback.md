@@ -8,6 +8,8 @@ State: fixed.
 
 **Fix.** A gateway adds the term of its region's last promotion to each cursor, and answers 410 for an earlier one. A cursor that names none goes by when its session began.
 
-**Cost.** Cursors of a cluster that has been promoted are 11 characters longer.
+**Wrong guess.** At first a region that had never been promoted named no term. The eleventh test of regions showed that a successor's slow clock then let the cursor through.
 
-**Tests.** `TestNoCursorOfTheFeedOutlastsAFailback`.
+**Cost.** Cursors of a cluster with other regions are up to 11 characters longer.
+
+**Tests.** `TestNoCursorOfTheFeedOutlastsAFailback`, `TestARegionThatWasNeverPromotedStillMarksItsCursors`.

@@ -16,7 +16,7 @@ func TestNoCursorOfTheFeedOutlastsAFailback(t *testing.T) {
 	read := func(cursor string) harness.Answer {
 		return a.REST(a.Token, 0).Call("GET events?wait=1&cursor="+cursor, "")
 	}
-	for range 2 { // The first cursor is from before any promotion, and so names none.
+	for range 2 { // The first cursor is from before any promotion.
 		page := harness.Decode[types.FeedPage](a.REST(a.Token, 0).Call("GET events?cursor=now", "").Is(200))
 		advance(work, a)
 		page = harness.Decode[types.FeedPage](read(page.Cursor).Is(200))

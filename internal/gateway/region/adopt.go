@@ -25,12 +25,13 @@ func (s *standing) promoted() uint64 {
 	return s.Promoted
 }
 
-// Promoted returns the term in which this region last took over from another, or zero. A nil Region never has.
+// Promoted returns the term in which this region last took over from another. That is zero if it has had no other, as a nil Region,
+// and otherwise at least one, so that no clock has to tell whether a cursor of the feed is from before its first promotion.
 func (r *Region) Promoted() uint64 {
-	if r == nil {
+	if !r.HasOthers() {
 		return 0
 	}
-	return r.standing.Load().promoted()
+	return max(r.standing.Load().promoted(), 1)
 }
 
 // termFor returns the Term of a write, by which the replicas hold the region to that rule.

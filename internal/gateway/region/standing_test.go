@@ -25,6 +25,13 @@ func TestAnOpeningThatAnotherHasJustEndedSucceeds(t *testing.T) {
 	})
 }
 
+func TestARegionThatWasNeverPromotedStillMarksItsCursors(t *testing.T) {
+	r := new(Region)
+	require.Zero(t, r.Promoted())
+	r.standing.Store(&standing{record: record{Self: "east", Term: 5, Primary: "east"}})
+	require.EqualValues(t, 1, r.Promoted(), "a successor's clock may be behind that of the cursor's node")
+}
+
 func TestTheLaterOfTwoPromotionsWinsWhateverTheClocks(t *testing.T) {
 	earlier := claim{term: uint64(time.Now().Add(10 * time.Minute).UnixMilli()), primary: types.Member{Name: "west"}}
 	north := record{Self: "north", Term: 1, Primary: "east"}.under("north", nextTerm(1))

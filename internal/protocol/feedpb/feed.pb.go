@@ -38,7 +38,7 @@ type Cursor struct {
 	Doublings *uint32 `protobuf:"varint,15,opt,name=doublings,proto3,oneof" json:"doublings,omitempty"`
 	// Unless it is unset, the cursor says nothing of other repositories.
 	Shard *Shard `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The term in which the cluster had last been promoted, if it had. Gateways add it for clients. Earlier releases' cursors do not say.
+	// The term in which the cluster had last been promoted, or one if it only had other regions. Gateways add it for clients. Earlier releases' cursors do not say.
 	Promoted      uint64 `protobuf:"varint,16,opt,name=promoted,proto3" json:"promoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

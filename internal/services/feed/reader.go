@@ -104,7 +104,7 @@ func (r *Reader) Read(ctx context.Context, text string, limit int, wait time.Dur
 	}
 }
 
-// ReadSincePromotion is Read for a cluster that was last promoted in a term, or never if that is zero.
+// ReadSincePromotion is Read for a cluster that was last promoted in a term, or has no other region if that is zero.
 // It refuses a cursor from before then, as the feed has only copies of what other regions did meanwhile.
 func (r *Reader) ReadSincePromotion(ctx context.Context, term uint64, text string, limit int, wait time.Duration) (types.FeedPage, error) {
 	if at, err := parseCursor(text); err == nil && len(at.Links) > 0 && cmp.Or(at.Promoted, uint64(at.Links[0].BeganMs)) < term { // A term is a time.
