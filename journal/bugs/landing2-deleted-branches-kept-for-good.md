@@ -29,4 +29,4 @@ With 150,000 records of 670 bytes, on a very busy machine, the peak resident mem
 Each save reads the `.rewinds` file, and a restore needs it. An earlier release ignores it, and doubts every saved commit instead. A backup that an earlier release made is still read whole.
 
 **Tests.** `TestTheRecordsOfDeletedBranchesAreNotAllInMemoryAtOnce`, `TestTheReceiverOfASnapshotHoldsFewRecordsOfDeletedBranches`, `TestRecordsThatAreAddedAheadShowOnlyWithTheirSnapshot`,
-`TestABackupHoldsFewRecordsOfDeletedBranches`, `TestTheRecordsOfDeletedBranchesCrossInPages` and `TestAFailback/many-deleted-branches`. No test bounds the memory of a restore's gateway.
+`TestABackupHoldsFewRecordsOfDeletedBranches`, `TestRecordsOfDeletedBranchesGoToAFileBesideTheManifest`, `TestTheRecordsOfDeletedBranchesCrossInPages` and `TestAFailback/many-deleted-branches`. No test bounds the memory of a restore's gateway.

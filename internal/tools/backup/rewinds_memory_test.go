@@ -8,8 +8,11 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"runtime"
+	"runtime/metrics"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,7 +39,47 @@ func (d *deletedBranches) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(answer) // The client reports a failure.
 }
 
+// It is not parallel, as it measures the heap.
 func TestABackupHoldsFewRecordsOfDeletedBranches(t *testing.T) {
+	const branches, nameBytes = 100_000, 400
+	cluster := &deletedBranches{level: protocol.ReplacementsLevel}
+	for i := range branches {
+		cluster.all = append(cluster.all, &pb.Rewinds{Ref: fmt.Sprintf("refs/heads/%0*d", nameBytes, i), WholeFrom: 1})
+	}
+	heap := func() int64 {
+		runtime.GC()
+		runtime.GC() // A pool keeps its buffers through one.
+		sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		metrics.Read(sample)
+		return int64(sample[0].Value.Uint64())
+	}
+	var most atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("after") == cluster.all[branches-1].Ref { // Whatever gathers the records has them all by now.
+			most.Store(max(most.Load(), heap()))
+		}
+		cluster.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	top, err := openFolder(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	defer top.Close()
+	s := &saver{Transfer: &Transfer{Client: client.New([]string{server.URL}, "", nil)}}
+	var m manifest
+	m.Name = "demo"
+	before := heap()
+	for _, step := range []string{"writing the file", "comparing with it"} {
+		require.NoError(t, top.claim(m.Name+repoSuffix, func(f folder) error {
+			return s.saveRewinds(t.Context(), f, remote{Transfer: s.Transfer, name: m.Name}, &m)
+		}))
+		held := most.Swap(0)
+		require.Positive(t, held, step)
+		t.Logf("%s: %d bytes", step, held-before)
+		require.Less(t, held-before, int64(branches/10*nameBytes), step)
+	}
+}
+
+func TestRecordsOfDeletedBranchesGoToAFileBesideTheManifest(t *testing.T) {
 	t.Parallel()
 	cluster, dir := &deletedBranches{level: protocol.LineageLevel}, t.TempDir()
 	for i := range 30_000 {
