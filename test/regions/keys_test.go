@@ -85,7 +85,7 @@ func TestKeysOutlastMoreResetsThanAStateRemembers(t *testing.T) {
 	a, b, _ := pairWithApp(t, link)
 	kept := map[string]string{}
 	for i := range 36 {
-		if i%12 == 0 {
+		if i%12 < 2 { // The second is at a position that has jumped, in a timeline that the state then forgets.
 			commitEach(a, kept, fmt.Sprint("key", i))
 		}
 		repo, err := a.API.Show(t.Context(), "app")
@@ -93,6 +93,7 @@ func TestKeysOutlastMoreResetsThanAStateRemembers(t *testing.T) {
 		_, err = a.API.Replace(t.Context(), "app", types.ReplaceRequest{Force: true, Digest: repo.Replicas[0].Digest, AfterPosition: 1}) // As a restore does.
 		require.NoError(t, err)
 	}
+	assertRetries(t, a, kept)
 	late := follow(t, a, link, small...)
 	for _, c := range []*harness.Cluster{b, late, a} {
 		promote(t, c)

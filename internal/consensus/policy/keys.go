@@ -52,7 +52,18 @@ func Repeat(state *pb.State, history History, push *pb.Push, first *pb.Voted, po
 	if !sameRequest(first.Push, push) {
 		return reject(pb.Verdict_INVALID, "", "the idempotency key was used for another request"), nil
 	}
-	return &pb.Outcome{Verdict: pb.Verdict_REPEATED, First: first.Outcome, FirstPosition: position, FirstShown: first.CarriedFrom.GetPosition()}, nil
+	repeated := &pb.Outcome{Verdict: pb.Verdict_REPEATED, First: first.Outcome, FirstPosition: position, FirstShown: first.CarriedFrom.GetPosition()}
+	if first.CarriedFrom != nil || push.Rules.GetVersion() < protocol.ReplacementsLevel || protocol.TimelinesOf(state).Reach(position) {
+		return repeated, nil
+	}
+	err := history.Entries(position-1, func(e *pb.Entry) bool { // The state has forgotten its timeline.
+		repeated.FirstShown = uint64(protocol.ShownEntry(e))
+		return false
+	})
+	if err != nil {
+		return nil, err
+	}
+	return repeated, nil
 }
 
 // outlivesSwitches reports false if a switch of regions has taken the first write back, or came before it had crossed.
