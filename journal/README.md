@@ -23,6 +23,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [An overload changes coordinators with no fault](bugs/overload-changes-coordinators.md)
 - [Groups close when two refilled folders are swapped for their earlier ones](bugs/core-folders-swapped.md)
 - [Positions fall if a clock is behind a restore that nothing remembers](bugs/wrong-clock-lets-positions-fall.md)
+- [With nearly half of the nodes long dead, a power cut waits for an operator](bugs/record11-power-cut-beside-dead-nodes-refuses-all.md)
 
 ### Fixed
 
@@ -153,6 +154,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A fork's repack held a whole large file on the heap](bugs/storage-fork-repack-holds-large-file.md)
 - [A fork's set-aside copy outlived the prune of another fork](bugs/orphan-outlives-another-forks-prune.md)
 - [A former primary acknowledged writes after it had compared its repositories](bugs/switch-late-write-in-no-unsent-fork.md)
+- [A former primary could make two identical unsent forks](bugs/regions-two-identical-unsent-forks.md)
 - [A former primary sent a new webhook its whole history](bugs/regions-follower-replays-webhook-history.md)
 - [A full disk and a node with broken links stopped three sound replicas](bugs/record-full-and-half-cut-of-five.md)
 - [A full disk's short history of a purged repository spread to every replica](bugs/purged-short-history-spreads.md)
@@ -222,6 +224,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A panic in a router's event could leave other requests waiting for ever](bugs/panic-in-an-event.md)
 - [A partial listing ends early](bugs/partial-listing-ends-early.md)
 - [A paused planner wrote a checkpoint from a history that control had lost](bugs/checkpoint-of-a-lost-history.md)
+- [A peer's short visit ended a wait, and brought no rights](bugs/record11-peers-visit-ends-wait-without-rights.md)
 - [A planned switch beside one group's outage stopped both regions](bugs/switch-promote-beside-outage-stops-all.md)
 - [A planned switch dropped the calls that a webhook was owed](bugs/switch-k51-owed-calls-dropped.md)
 - [A planned switch soon after a forced one dropped webhook calls](bugs/geo10-switch-after-forced-drops-lost-through.md)
@@ -270,9 +273,11 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A reader of the cluster's feed kept undone pushes until the repository's next event](bugs/feed-silent-about-reopening.md)
 - [A recovery that control has forgotten never ends](bugs/forgotten-recovery-never-ends.md)
 - [A refill of a pack of 274 KB wrote 8 GB of scratch files](bugs/packs3-refill-writes-gigabytes-for-small-pack.md)
+- [A refilled node vouched for rights that it had lost](bugs/record11-refilled-node-brings-revoked-token-back.md)
 - [A refusal named whatever step had run out of time](bugs/refusals-named-a-chance-cause.md)
 - [A refusal took longer for a deleted object than for an unknown one](bugs/refusal-is-slower-for-stored.md)
 - [A relative's purge destroyed a fork's only copy of an overruled push](bugs/purge-destroys-overruled-fork.md)
+- [A removed follower forgot that in a restart, and its promotion stopped the primary](bugs/geo11-removed-follower-forgets-and-stops-primary.md)
 - [A removed node came back after a restore](bugs/repair3-removed-node-returns.md)
 - [A removed primary came back as a second one](bugs/regions-removed-primary-serves-again.md)
 - [A reopening after a forgotten one hid lost pushes from the backup](bugs/second-reopening-hides-loss-from-backup.md)
@@ -391,11 +396,13 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [After a failback, a restore to the other cluster's position gives a wrong state](bugs/foreign-position-wrong-state.md)
 - [After a failback, landing went by landings that a forced switch had lost](bugs/backup7-failback-revives-lost-landing-rows.md)
 - [After a failover under an earlier release, a kept state is refused as expired](bugs/old-failover-time-refused.md)
+- [After a fast-forward to a branch that merged main, pushers sent that branch's history again](bugs/backup11-back-merge-makes-pushers-resend.md)
 - [After a gateway was killed, the load's bots were told of conflicts](bugs/bot-conflicts-with-its-unknown-landing.md)
 - [After a handover, a backup lets the only copy of lost pushes expire](bugs/handover-hides-loss-from-backup.md)
 - [After a joint crash, two live nodes of three refuse](bugs/joint-crash-waits.md)
 - [After a leak, the replacements were signed by a key that the leaked token had added](bugs/replacements-get-thiefs-key.md)
 - [After a plain git pull, a landing brought back a reverted commit](bugs/clients2-pull-undoes-revert.md)
+- [After a power cut that two of five machines did not survive, no word made anything serve](bugs/record11-trusted-power-cut-two-dead-serves-nothing.md)
 - [After a power cut, drained nodes left the gateways unsure of rights](bugs/drained-nodes-leave-rights-in-doubt.md)
 - [After a primary was put back, a retry was told of a write that was not there](bugs/regions-put-back-keeps-lost-keys.md)
 - [After a prune, a landing that was sent again was refused for the quota that it had filled](bugs/resent-landing-over-quota-after-prune.md)
@@ -494,6 +501,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Finalizing a former primary dropped calls of the cluster's webhook](bugs/unsent-finalize-drops-cluster-calls.md)
 - [Finalizing took point-in-time restores from a region that had once been promoted](bugs/copy3-finalize-resets-repositories.md)
 - [Git can take a node a quarter past its memory budget](bugs/git-passes-a-full-budget.md)
+- [Git LFS with the cluster's token went to the forge's public repository of that name](bugs/backup11-lfs-goes-to-public-names-server.md)
 - [Going from five replicas to three could keep a dead member](bugs/shrink-keeps-dead-member.md)
 - [HAProxy and Caddy served no stale read in an outage](bugs/clients2-proxy-blocks-stale-reads.md)
 - [Hiding some tags kept the others from a clone of one branch](bugs/hidden-tags-hide-others.md)
@@ -510,6 +518,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [No command could correct a follower's address of its primary](bugs/regions-primary-address-never-arrives.md)
 - [No import could follow a source whose HEAD names a branch that it has deleted](bugs/user-reimport-after-head-renamed.md)
 - [No webhook heard of a repository that a forced switch had lost whole](bugs/copy3-forced-switch-hides-lost-repository-from-webhook.md)
+- [Nodes of two releases voted differently on a retry after 16 resets](bugs/geo11-mixed-nodes-vote-apart-on-old-key.md)
 - [Nodes that had not all doubled served nothing without control](bugs/core2-half-doubled-without-control.md)
 - [Nodes that wait after a restart were called busy](bugs/waiting-nodes-called-busy.md)
 - [Old versions of pruned bundles stayed in a bucket for good](bugs/operator-pruned-versions-stay.md)

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/refs"
@@ -38,7 +39,8 @@ func ParseStaleReads(value string) (*StaleReads, error) {
 }
 
 // ErrRightsInDoubt is the refusal of a gateway that may have missed a revocation.
-var ErrRightsInDoubt = fmt.Errorf("%w: too few nodes answer, and control is silent or may have lost data, so this gateway cannot tell who has access. Start more nodes, or remove those that are gone for good", router.ErrNoQuorum)
+var ErrRightsInDoubt = fmt.Errorf("%w: too few nodes answer, and control is silent or may have lost data, so this gateway %s. Start more nodes, or see `quorate status`",
+	router.ErrNoQuorum, types.RightsInDoubt)
 
 // CheckDoubt follows each check of a session's rights. Rights that may be out of date do only for a stale read, of a repository that allows those.
 func (s *Session) CheckDoubt(access *auth.Access) error {

@@ -132,6 +132,7 @@ func (n *node) examine(ctx context.Context) (err error) {
 		evidence.Peers, evidence.ControlUp = peers, controlErr == nil
 		verdict := witness.Decide(evidence)
 		n.newDisk, n.returned = verdict == witness.Renew, slices.Contains(evidence.Record.Replaced, own.Disk)
+		n.renewed = n.newDisk
 		switch verdict {
 		case witness.Keep:
 			return n.keepDisk(evidence)

@@ -37,10 +37,33 @@ func (n *node) heldGroups() (held []uint32) {
 
 func (n *node) nodesVersion() uint64 { return n.control.View().NodesVersion() }
 
+func (n *node) voter() clustermap.Voter {
+	return clustermap.Voter{
+		Peer: protocol.Peer{Node: n.cfg.Name, Disk: n.store.Watermark().Disk}, Waits: !n.recovered.Load(), Renewed: n.renewed,
+		Trusted: func() bool { return false }, Met: func(node string) bool { return n.network.HeardOf(node) != nil },
+	}
+}
+
+// isTrusted is about the node's rights. That disks are never put back says nothing of one that was emptied.
+func (n *node) isTrusted(r *recovery.Recovery) bool {
+	return r.IsTrusted() && (!n.renewed || n.cluster.Trusted() != 0)
+}
+
+// awaitedVoters is roles.Options.AwaitedVoters.
+func (n *node) awaitedVoters(r *recovery.Recovery) []string {
+	if n.isTrusted(r) {
+		return nil
+	}
+	return slices.DeleteFunc(n.control.UnreadVoters(n.voter()), func(node string) bool { return n.network.UpFor(node) > 0 })
+}
+
 func (n *node) tables(digest uint64, offered []byte) []byte {
-	self := clustermap.Voter{Peer: protocol.Peer{Node: n.cfg.Name, Disk: n.store.Watermark().Disk}, Waits: !n.recovered.Load()}
+	self := n.voter()
 	if roles := n.roles.Load(); roles != nil {
-		self.Trusted = n.cluster.TrustDisks() || n.cluster.Trusted() != 0
+		self.Trusted = func() (trusted bool) {
+			n.withRecovery(func(r *recovery.Recovery) { trusted = n.isTrusted(r) })
+			return trusted
+		}
 		self.Absent = slices.DeleteFunc(roles.Recovery.ExcludedAnywhere(), func(absent protocol.Peer) bool {
 			return absent.Disk != n.control.View().Node(absent.Node).GetDisk()
 		})

@@ -102,7 +102,9 @@ type node struct {
 	examined, stopping atomic.Bool
 	// The examination found the disk new, or one that had been replaced.
 	newDisk, returned bool
-	cluster           *cluster
+	// renewed is newDisk, unless the cluster was founded with this disk.
+	renewed bool
+	cluster *cluster
 	// oldDisk has been shown to be an old copy. That no longer matters once the node has recovered.
 	oldDisk   atomic.Uint64
 	recovered atomic.Bool
@@ -317,7 +319,7 @@ func (n *node) serve(ctx context.Context, streamsPort net.Listener) error {
 		CoordinatorLoop: n.coordinatorLoop, ReplicaLoop: n.replicaLoop, ClientLoop: n.clientLoop,
 		Disk: n.store, Peers: watchedPeers{copier.Peers(peers, n.store), n.copied}, NotePush: n.jobs.NotePush, RepairSlots: n.repairSlots,
 		Moved: func(c *pb.Config) { moved.add(c) }, Damaged: n.diskDamaged, Listening: n.roles.Store,
-		HeardOf: n.network.HeardOf, Recovery: recovering, BackgroundGap: n.backgroundGap(),
+		HeardOf: n.network.HeardOf, Recovery: recovering, AwaitedVoters: n.awaitedVoters, BackgroundGap: n.backgroundGap(),
 	})
 	server, stopStreams := n.serveStreams(streamsPort)
 	defer stopStreams()

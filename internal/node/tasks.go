@@ -48,8 +48,8 @@ func (n *node) doTasks(ctx context.Context, set *roles.Set, moved *batch[*pb.Con
 	tasks.Go(func() { n.cluster.keepVoiding(ctx) })
 	tasks.Go(func() { n.clock.Follow(ctx, n.control, n.cfg.Name, inspect.NewClient(peers).Tables) })
 	tasks.Go(func() {
-		n.control.CompleteTables(ctx, protocol.Peer{Node: n.cfg.Name, Disk: n.store.Watermark().Disk})
-		n.control.CompareTables(ctx, n.cfg.Name)
+		n.control.CompleteTables(ctx, n.voter().Peer)
+		n.control.CompareTables(ctx, n.voter(), inspect.NewClient(peers).Tables)
 	})
 	tasks.Go(func() { n.keepReporting(ctx) })
 	tasks.Go(func() { n.keepMeasuring(ctx) })

@@ -11,6 +11,9 @@ func (r Repositories) RefusingPushes() int { return r.Unavailable + r.Unwritable
 // NodesCannotServe is in the refusal of /readyz if enough nodes answer. What is left may need an operator.
 const NodesCannotServe = "are closed, wait for a node or cannot write"
 
+// RightsInDoubt is in the refusals of a gateway that may have missed a revocation. That too may need an operator.
+const RightsInDoubt = "cannot tell who has access"
+
 // CannotReach begins the fault of a gateway that has just refused a repository, whose name follows.
 const CannotReach = "cannot reach a majority of the nodes of "
 

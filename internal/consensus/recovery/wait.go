@@ -202,8 +202,13 @@ func (r *Recovery) isNoted(p pair, s side, config *pb.Config) bool {
 
 // isWaived reports whether the node does without whatever a member may hold. That gives up nothing that can still be had.
 func (r *Recovery) isWaived(member protocol.Peer) bool {
+	return r.isAway(member) && (r.Cluster.GivenUp(member) || r.IsTrusted())
+}
+
+// IsTrusted reports whether an operator's word, for this disk or for all, has ended the wait for those who are away.
+func (r *Recovery) IsTrusted() bool {
 	trusted := r.Cluster.Trusted() != 0 || r.Cluster.TrustDisks() && r.Env.Now().Sub(r.startedAt) >= patientFor
-	return r.isAway(member) && (r.Cluster.GivenUp(member) || trusted && !r.IsOld())
+	return trusted && !r.IsOld()
 }
 
 // waive has it recorded that the node does without some members on trust in its disk. An operator's word has a time too, but by another clock.

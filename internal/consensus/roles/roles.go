@@ -47,6 +47,8 @@ type Options struct {
 	Peers replica.Peers
 	// Recovery needs no Env, Self, Map, Log or Disk.
 	Recovery recovery.Options
+	// AwaitedVoters, if set, names nodes that are down and may have rights which this one has lost. It runs on the replica's loop.
+	AwaitedVoters func(*recovery.Recovery) []string
 	// NotePush, RepairSlots and BackgroundGap are those of replica.Options.
 	NotePush      func()
 	RepairSlots   func() int
@@ -97,7 +99,13 @@ func Start(o Options) *Set {
 		s.Recovery.Review()
 		s.Finder = repair.NewFinder(repair.Options{
 			Env: o.ReplicaLoop, Self: o.Self, Map: o.Map, Log: o.Log, Disk: o.Disk, Replica: s.Replica,
-			Awaited: s.Recovery.Awaited, HeldGroups: s.Recovery.HeldGroups, IsOld: s.Recovery.IsOld,
+			Awaited: func() (peers []string, groups int) {
+				if peers, groups = s.Recovery.Awaited(); len(peers)+groups == 0 && o.AwaitedVoters != nil {
+					peers = o.AwaitedVoters(s.Recovery)
+				}
+				return peers, groups
+			},
+			HeldGroups: s.Recovery.HeldGroups, IsOld: s.Recovery.IsOld,
 		})
 	})
 	return s

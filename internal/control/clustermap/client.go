@@ -109,6 +109,8 @@ type Client struct {
 	complete atomic.Bool
 	// compared is set once this run has taken in the tables of a verified control.
 	compared atomic.Bool
+	// readVoters has the names of the nodes whose tables this run has taken in.
+	readVoters sync.Map
 	// completedOn, unless zero, is the disk with which an earlier run completed the tables that this one has read from the file.
 	completedOn uint64
 	// relay, if it is set, takes a change of the tables to the nodes.

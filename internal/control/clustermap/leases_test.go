@@ -17,7 +17,7 @@ import (
 // through returns a relay for which one client answers as every node.
 func through(c, node *Client) *Relay {
 	return &Relay{Client: c, Up: func(string) bool { return true }, Ask: func(_ context.Context, name string, digest uint64, offered []byte) ([]byte, error) {
-		return node.Tables(Voter{Peer: protocol.Peer{Node: name, Disk: node.View().Node(name).GetDisk()}}, digest, offered), nil
+		return node.Tables(plainVoter(protocol.Peer{Node: name, Disk: node.View().Node(name).GetDisk()}), digest, offered), nil
 	}}
 }
 

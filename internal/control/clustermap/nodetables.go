@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"quorate/internal/base/wake"
 	"quorate/internal/protocol"
 	pb "quorate/internal/protocol/pb"
 )
@@ -34,8 +33,12 @@ type Voter struct {
 	protocol.Peer
 	// Waits says that its machine may have been put back: it has restarted, and some of its groups have yet to answer.
 	Waits bool
-	// Trusted says that an operator has vouched for its disk, or for all disks.
-	Trusted bool
+	// Trusted reports whether an operator's word ends its waits.
+	Trusted func() bool
+	// Renewed says that its disk has a new id since this start, so it has lost what it held.
+	Renewed bool
+	// Met reports whether it has heard from a node since this start.
+	Met func(node string) bool
 	// Absent lists those that it would not wait for, and that would not wait for it.
 	Absent []protocol.Peer
 }
@@ -52,7 +55,7 @@ func (c *Client) Tables(self Voter, theirs uint64, offered []byte) []byte {
 		}
 	}
 	// In this order: a lease that is not reported was granted on a view that is no older than this one.
-	complete, compared, view, granted := c.complete.Load(), c.compared.Load(), c.View(), *c.granted.Load()
+	waits, complete, view, granted := self.Waits || c.UnreadVoters(self) != nil, c.complete.Load(), c.View(), *c.granted.Load()
 	answer := []*Row{
 		{Key: clockRow, Version: uint64(time.Now().UnixMilli())},
 		{Key: leaseRow, Version: uint64(max(0, (tablesLease-time.Since(granted)).Milliseconds()+1))},
@@ -60,7 +63,7 @@ func (c *Client) Tables(self Voter, theirs uint64, offered []byte) []byte {
 	if !complete && !view.holdsGroup(self.Peer) && (c.completedOn == 0 || c.completedOn != self.Disk) {
 		answer = append(answer, &Row{Key: unsureRow})
 	}
-	if self.Waits || !compared && !self.Trusted && view.outvotesItsPeers(self.Peer) {
+	if waits && !self.Trusted() {
 		answer = append(answer, &Row{Key: waitsRow})
 	}
 	for _, absent := range self.Absent {
@@ -89,21 +92,6 @@ func (v *View) holdsGroup(disk protocol.Peer) bool {
 	return slices.ContainsFunc(v.Configs(), func(c *pb.Config) bool { return slices.ContainsFunc(c.GetMembers(), disk.Is) })
 }
 
-// outvotesItsPeers reports whether a disk can make a majority of the voters with others that share no group with it.
-// Its groups' answers then cannot show that it has lost a change of the tables.
-func (v *View) outvotesItsPeers(disk protocol.Peer) bool {
-	peers := map[string]bool{}
-	for _, config := range v.Configs() {
-		if members := config.GetMembers(); slices.ContainsFunc(members, disk.Is) {
-			for _, m := range members {
-				peers[m.Node] = true
-			}
-		}
-	}
-	voters := v.voters()
-	return len(voters.nodes()) > 1 && voters.majority(func(node string) bool { return node == disk.Node || !peers[node] })
-}
-
 // CompleteTables returns once a node's tables count, whether or not it goes on holding a group, or when ctx ends.
 // Until then it may have been emptied, and have them only from a control that has lost data.
 func (c *Client) CompleteTables(ctx context.Context, self protocol.Peer) {
@@ -116,27 +104,6 @@ func (c *Client) CompleteTables(ctx context.Context, self protocol.Peer) {
 		}
 	}
 	c.complete.Store(true)
-}
-
-// CompareTables returns once the node is a voter that has got back any rows that it may have lost, or when ctx ends.
-func (c *Client) CompareTables(ctx context.Context, node string) {
-	if c.Await(ctx, func(v *View) bool { return slices.Contains(v.voters().nodes(), node) }) == nil {
-		_ = c.compareUnless(ctx, func(*View) bool { return false }) // It fails only as ctx ends.
-	}
-}
-
-// compareUnless takes in the tables of a verified control, once in a run. It tries for as long as there is a need.
-func (c *Client) compareUnless(ctx context.Context, needless func(*View) bool) (err error) {
-	for ; err == nil && !c.compared.Load() && !needless(c.View()); err = wake.After(ctx, wake.OnBeat(checkEvery)+c.View().Rush()) {
-		if s, err := c.standing(ctx); err == nil && s.verified {
-			if _, err := c.pull(ctx, valueRows); err == nil {
-				c.compared.Store(true)
-				c.log.Info("has all the rights that control holds")
-				return nil
-			}
-		}
-	}
-	return err
 }
 
 // readCompletion returns the disk that CompleteTables noted, or zero. The note speaks only of the saved map, and goes with it.

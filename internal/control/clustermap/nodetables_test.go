@@ -30,6 +30,11 @@ func restartedNode(t *testing.T, file string) *Client {
 	return c
 }
 
+// plainVoter is not trusted, and has met nobody.
+func plainVoter(self protocol.Peer) Voter {
+	return Voter{Peer: self, Trusted: func() bool { return false }, Met: func(string) bool { return false }}
+}
+
 func heardFrom(t *testing.T, node *Client, self Voter) answer {
 	r := &Relay{Client: withoutControl(t, 3), Ask: func(_ context.Context, _ string, digest uint64, offered []byte) ([]byte, error) {
 		return node.Tables(self, digest, offered), nil
@@ -42,12 +47,12 @@ func heardFrom(t *testing.T, node *Client, self Voter) answer {
 func TestARestartedNodeWithNoGroupCountsAsOneThatMayHaveBeenPutBack(t *testing.T) {
 	t.Parallel()
 	file, self := drainedNode(t)
-	heard := heardFrom(t, restartedNode(t, file), Voter{Peer: self})
+	heard := heardFrom(t, restartedNode(t, file), plainVoter(self))
 	require.True(t, heard.sure)
 	require.True(t, heard.waits)
 
 	self.Disk++
-	require.False(t, heardFrom(t, restartedNode(t, file), Voter{Peer: self}).sure, "with another disk")
+	require.False(t, heardFrom(t, restartedNode(t, file), plainVoter(self)).sure, "with another disk")
 }
 
 func TestANodeWithNoGroupThatLostItsMapVouchesForNoRights(t *testing.T) {
@@ -57,8 +62,8 @@ func TestANodeWithNoGroupThatLostItsMapVouchesForNoRights(t *testing.T) {
 		require.NoError(t, lose(file))
 		node := restartedNode(t, file)
 		node.publish(placed(3, 6).all()...) // Control may have lost a revocation.
-		require.False(t, heardFrom(t, node, Voter{Peer: self}).sure)
-		require.False(t, heardFrom(t, restartedNode(t, file), Voter{Peer: self}).sure, "after another restart")
+		require.False(t, heardFrom(t, node, plainVoter(self)).sure)
+		require.False(t, heardFrom(t, restartedNode(t, file), plainVoter(self)).sure, "after another restart")
 	}
 }
 
@@ -80,7 +85,8 @@ func TestARestartedNodeWaitsWhileItsPeersMayAllHaveMissedAChange(t *testing.T) {
 				node.publish(row)
 			}
 			require.Len(t, node.View().voters().nodes(), 3+c.drained)
-			self := Voter{Peer: protocol.Peer{Node: "node1", Disk: node.View().Node("node1").GetDisk()}, Trusted: c.trusted}
+			self := plainVoter(protocol.Peer{Node: "node1", Disk: node.View().Node("node1").GetDisk()})
+			self.Trusted = func() bool { return c.trusted }
 			require.True(t, node.View().holdsGroup(self.Peer))
 			require.Equal(t, c.waits, heardFrom(t, node, self).waits)
 			node.compared.Store(true)
@@ -96,5 +102,38 @@ func TestTheOnlyNodeWaitsForNoOther(t *testing.T) {
 	row.Value = []byte(`[["node1"]]`)
 	node := withoutControl(t, 3)
 	node.publish(row)
-	require.False(t, heardFrom(t, node, Voter{Peer: protocol.Peer{Node: "node1", Disk: view.Node("node1").GetDisk()}}).waits)
+	require.False(t, heardFrom(t, node, plainVoter(protocol.Peer{Node: "node1", Disk: view.Node("node1").GetDisk()})).waits)
+}
+
+func firstNodeOf(node *Client) Voter {
+	return plainVoter(protocol.Peer{Node: "node1", Disk: node.View().Node("node1").GetDisk()})
+}
+
+// Node2 ends node1's wait by answering about their groups, and may leave before any gateway has asked it.
+func TestAPeerThatHasAnsweredCountsOnlyOnceItsRightsAreRead(t *testing.T) {
+	t.Parallel()
+	node, peer := withoutControl(t, 3), withoutControl(t, 3)
+	revocation := &Row{Key: valueRows + "revoked/token", Version: 1, Value: []byte("{}")}
+	peer.publish(revocation)
+	self := firstNodeOf(node)
+	self.Met = func(node string) bool { return node == "node2" }
+	require.True(t, heardFrom(t, node, self).waits)
+
+	node.readPeers(t.Context(), self, func(_ context.Context, name string, digest uint64, offered []byte) ([]byte, error) {
+		return peer.Tables(plainVoter(protocol.Peer{Node: name, Disk: peer.View().Node(name).GetDisk()}), digest, offered), nil
+	})
+	require.False(t, heardFrom(t, node, self).waits)
+	require.NotNil(t, node.View().Row(revocation.Key))
+}
+
+func TestARefilledNodeCountsOnNoPeerThatItHasNotRead(t *testing.T) {
+	t.Parallel()
+	node := withoutControl(t, 3)
+	self := firstNodeOf(node)
+	self.Renewed = true
+	node.readVoters.Store("node2", true)
+	require.Equal(t, []string{"node3"}, node.UnreadVoters(self))
+	require.True(t, heardFrom(t, node, self).waits)
+	node.readVoters.Store("node3", true)
+	require.False(t, heardFrom(t, node, self).waits)
 }

@@ -21,7 +21,7 @@ import (
 //   - A copy is confirmed by half of the voters, or by a control that has been verified against a confirmed copy.
 //     A node that may have its copy only from an unverified control does not count, unless every voter and control have answered.
 //     Nor does one of the nodes that wait after a restart, as any one machine may have been put back.
-//     One whose groups' members may all have missed a change waits until control is verified.
+//     It waits for as long as it has UnreadVoters, too.
 //   - A request uses a copy that was confirmed within tablesLease, or else waits while the others are asked.
 //     A copy that was read from the saved file has never been confirmed.
 //   - If fewer answer, the copy is in doubt, and does only for a stale read.

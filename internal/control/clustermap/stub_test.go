@@ -108,7 +108,9 @@ func (s *stub) start(control *clustermap.Client, keys *tls.Config) {
 	name := s.node.Info.Name
 	s.peers = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(s.peers))), func(peer string) bool { return peer == name })
 	s.control, s.ControlTables = control, func(digest uint64, offered []byte) []byte {
-		return control.Tables(clustermap.Voter{Peer: protocol.Peer{Node: name, Disk: s.node.Disk}}, digest, offered)
+		return control.Tables(clustermap.Voter{
+			Peer: protocol.Peer{Node: name, Disk: s.node.Disk}, Trusted: func() bool { return false }, Met: func(string) bool { return false },
+		}, digest, offered)
 	}
 	patience := health.Defaults()
 	patience.DownAfter = 15 * time.Second // It then keeps a silent connection for as long as a node with many peers does.

@@ -56,7 +56,7 @@ func (v votingNodes) relay(c *Client, names ...string) *Relay {
 		if !up(node) {
 			return nil, errors.New("down")
 		}
-		return v[node].Tables(Voter{Peer: protocol.Peer{Node: node}}, digest, offered), nil
+		return v[node].Tables(plainVoter(protocol.Peer{Node: node}), digest, offered), nil
 	}}
 }
 

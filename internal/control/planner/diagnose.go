@@ -154,7 +154,7 @@ func (s diagnosis) diagnoseRestarts() {
 		"Start the nodes that they wait for, on the volumes that those had. If that cannot be done in time, and you are sure that no waiting node's "+
 			"data was put back from a snapshot or a backup, run `quorate nodes trust --waiting --accept-loss`.")
 	s.nodesProblem(func(n types.NodeStatus) bool { return len(n.Awaited) > 0 && n.WaitingGroups == 0 },
-		fmt.Sprintf("nodes that wait for %s, without which a push would not survive a disk that is put back", report.Few(awaited)),
+		fmt.Sprintf("nodes that wait for %s, without which a push or a revocation would not survive a disk that is put back", report.Few(awaited)),
 		"Start the nodes that they wait for, and every control. If that cannot be done in time, "+
 			"run `quorate nodes trust --waiting --accept-loss`.")
 	s.nodesProblem(func(n types.NodeStatus) bool { return len(n.Awaited) == 0 && n.WaitingGroups > 0 },

@@ -170,5 +170,9 @@ func (rs *routes) serveReady(w http.ResponseWriter, h *endpoints, all bool) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
+	if h.parts.Access.InDoubt() {
+		http.Error(w, gateway.ErrRightsInDoubt.Error(), http.StatusServiceUnavailable)
+		return
+	}
 	_, _ = io.WriteString(w, "ok\n")
 }

@@ -79,7 +79,7 @@ func (l *launch) ready(ctx context.Context) error {
 // nodesAnswer waits only briefly for groups that may need an operator, whose commands need the cluster to be running.
 func (l *launch) nodesAnswer(ctx context.Context, gateway *client.Client) error {
 	err := gateway.Ready(ctx)
-	if err == nil || !strings.Contains(err.Error(), types.NodesCannotServe) {
+	if err == nil || !strings.Contains(err.Error(), types.NodesCannotServe) && !strings.Contains(err.Error(), types.RightsInDoubt) {
 		l.refusing = nil
 		return err
 	}

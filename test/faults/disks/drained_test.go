@@ -2,12 +2,13 @@ package disks_test
 
 import (
 	"errors"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
+	"quorate/internal/tools/knownissue"
+	"quorate/test/faults/trial"
 	"quorate/test/harness"
 )
 
@@ -35,9 +36,33 @@ func TestBesideDrainedNodesARestartedOneCountsOnceItHasReadControl(t *testing.T)
 	awaitLog(c, "node1", "has all that its peers held at its start")
 	time.Sleep(3 * time.Second) // The gateway asks the nodes every second.
 	_, err := work.Try(nil, "ls-remote", "origin")
-	require.ErrorContains(t, err, doubt)
+	knownissue.Expect(t, "record11-power-cut-beside-dead-nodes-refuses-all", doubt, err)
+	awaitReadyz(c, http.StatusServiceUnavailable)
+	awaitProblem(c, "nodes that wait for node4, node5")
 
-	restart(c, "node4")
+	c.Quorate("nodes", "trust", "--waiting", "--accept-loss")
 	work.Commit("B")
 	eventuallyPush(t, work)
+}
+
+// Each survivor has groups that can never answer, and so waits in those whatever is trusted.
+func TestATrustedMajorityConfirmsRightsThoughSomeOfItsGroupsAreLost(t *testing.T) {
+	c := trial.New(t, "--nodes=5", "--groups=64")
+	c.AwaitHealth()
+	survivors := []string{"node1", "node2", "node3"}
+	c.Pause(append(survivors, "node4", "node5")...)
+	c.Kill(append(survivors, "node4", "node5", "control1", "gateway1", "gateway2")...)
+	restart(c, append(survivors, "control1", "gateway1", "gateway2")...)
+	for _, node := range survivors {
+		awaitLog(c, node, "msg=serving")
+	}
+	harness.Eventually(t, func() error {
+		if said := c.Try(append([]string{"nodes", "trust", "--accept-loss"}, survivors...)...); said.Code != 0 {
+			return errors.New(said.Stderr)
+		}
+		return nil
+	})
+	for _, node := range survivors {
+		awaitLog(c, node, "has all the rights that control holds") // Only a gateway that is out of doubt verifies control.
+	}
 }
