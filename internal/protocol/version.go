@@ -22,7 +22,8 @@ const (
 	DoubtsLevel = 10
 	// LineageLevel has regions and landings go by what a history is known to hold, and not by its positions or dates.
 	LineageLevel = 11
-	// ReplacementsLevel ends the keys and the rows of landings of a history that was replaced, and copies the records of deleted branches in pages.
+	// ReplacementsLevel keeps keys through any number of resets, ends those and the rows of landings of a history that was replaced,
+	// and copies the records of deleted branches in pages.
 	ReplacementsLevel = 12
 
 	// OldestLevel and NewestLevel bound the levels at which this build works with other processes.
