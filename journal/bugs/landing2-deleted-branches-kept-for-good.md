@@ -26,7 +26,7 @@ With 150,000 records of 670 bytes, on a very busy machine, the peak resident mem
 **Wrong guesses.** To drop the records would let their commits land again, and to fold them into one date would refuse old commits on every new branch.
 
 **Cost.** The records still take disk space without a bound. A refill that is cut short leaves its table until the next copy or a purge.
-Each save reads the `.rewinds` file, and a restore needs it. An earlier release ignores it, and doubts every saved commit instead. A backup that an earlier release made is still read whole.
+Each save reads the `.rewinds` file. An earlier release [refuses the manifest that names it](backup11-old-release-drops-rewinds-file.md). A backup that an earlier release made is still read whole.
 
 **Tests.** `TestTheRecordsOfDeletedBranchesAreNotAllInMemoryAtOnce`, `TestTheReceiverOfASnapshotHoldsFewRecordsOfDeletedBranches`, `TestRecordsThatAreAddedAheadShowOnlyWithTheirSnapshot`,
 `TestABackupHoldsFewRecordsOfDeletedBranches`, `TestRecordsOfDeletedBranchesGoToAFileBesideTheManifest`, `TestTheRecordsOfDeletedBranchesCrossInPages` and `TestAFailback/many-deleted-branches`. No test bounds the memory of a restore's gateway.

@@ -164,15 +164,24 @@ func (s *Server) replacing(c *call, r replacement) (*pb.Push, error) {
 	if err != nil {
 		return nil, err
 	}
-	for size := 0; len(rewinds) > 0 && size < maxCarriedBytes; rewinds = rewinds[1:] {
-		push.Rewinds, size = append(push.Rewinds, rewinds[0]), size+rewinds[0].SizeVT()
-	}
+	push.Rewinds = oneEntryOfRewinds(rewinds, added)
 	rows, err := s.lackedRows(c.Context(), c.repo, r.rows)
 	for size := 0; len(rows) > 0 && size < maxCarriedBytes; rows = rows[1:] {
 		push.Consumed, size = append(push.Consumed, rows[0]), size+rows[0].SizeVT()
 	}
-	push.Replace.Unfinished = push.Replace.Unfinished || len(rewinds) > 0 || len(rows) > 0
+	push.Replace.Unfinished = push.Replace.Unfinished || len(push.Rewinds) < len(rewinds) || len(rows) > 0
 	return push, err
+}
+
+// oneEntryOfRewinds returns the first of those that are lacked, and all that have a branch of added: after one entry, nothing shows what was watched before.
+func oneEntryOfRewinds(lacked, added []*pb.Rewinds) (carried []*pb.Rewinds) {
+	size := 0
+	for _, rewinds := range lacked {
+		if size < maxCarriedBytes || slices.ContainsFunc(added, func(r *pb.Rewinds) bool { return r.Ref == rewinds.Ref }) {
+			carried, size = append(carried, rewinds), size+rewinds.SizeVT()
+		}
+	}
+	return carried
 }
 
 // errOverOneEntry ends a search that has found enough.

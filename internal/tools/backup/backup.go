@@ -221,7 +221,7 @@ func (s *saver) update(ctx context.Context, f folder, name string, mode Mode, fa
 	if err != nil || mode == trusting { // The earlier states may be all that is sound.
 		return v, err
 	}
-	v.checkEarlier = func() error { return f.checkEarlier(name, mode) }
+	v.checkEarlier = func() error { return s.checkEarlier(f, name, mode) }
 	v.untidy, err = s.tidy(ctx, f, name, mode)
 	return v, err
 }

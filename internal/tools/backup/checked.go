@@ -17,7 +17,9 @@ const (
 	// wholeLayout is that of the releases which knew no base and no partial bundle. They would remove bundles that forks need.
 	// They refuse a file of a later layout, and each of their runs begins by reading the catalog, which each of ours begins by writing.
 	wholeLayout, layout = 2, 3
-	checksumStart       = "{\n  \"checksum\": \""
+	// filedLayout is only for a manifest that names a file of Rewinds. The releases that know no such file would drop it, and so must refuse the manifest.
+	filedLayout   = 4
+	checksumStart = "{\n  \"checksum\": \""
 )
 
 var errDamaged = errors.New("damaged")
@@ -43,14 +45,19 @@ type header struct {
 
 func (h *header) fileHeader() *header { return h }
 
-type jsonFile interface{ fileHeader() *header }
+func (*header) neededLayout() int { return layout }
+
+type jsonFile interface {
+	fileHeader() *header
+	neededLayout() int
+}
 
 func withChecksum(rest []byte) []byte {
 	return fmt.Appendf(nil, "%s%x\",\n%s", checksumStart, sha256.Sum256(rest), rest)
 }
 
 func putJSON(f folder, name string, value jsonFile) error {
-	value.fileHeader().Layout = layout
+	value.fileHeader().Layout = value.neededLayout()
 	text, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
@@ -74,7 +81,7 @@ func readJSON(f folder, file string, into jsonFile) error {
 		decoder.DisallowUnknownFields()
 	}
 	switch err, found := decoder.Decode(into), into.fileHeader(); {
-	case checked && found.Layout != layout && found.Layout != wholeLayout:
+	case checked && (found.Layout < wholeLayout || found.Layout > filedLayout):
 		return fmt.Errorf("%s has layout %d, which this version cannot read", file, found.Layout)
 	case err != nil:
 		return fmt.Errorf("%s is %w: %v", file, errDamaged, err) //nolint:errorlint // An early end of the file is not transient.

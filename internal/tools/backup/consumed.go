@@ -116,7 +116,7 @@ func (f folder) removeStrayLandings(repo string, manifests map[string]manifest) 
 // lackedLandings returns m with only the files of which the repository, which there describes, may lack a row.
 // If it has exactly the rows of an earlier backup, as a standby does, those are the later files.
 func (r remote) lackedLandings(ctx context.Context, f folder, m manifest, there types.Description) (manifest, error) {
-	if len(m.Landings) == 0 || (manifest{Description: there}).follows(m) { // It saw all that itself.
+	if len(m.Landings) == 0 {
 		return manifest{}, nil
 	}
 	if there.Generation == 0 || !there.Deleted.IsZero() {

@@ -14,15 +14,19 @@ import (
 )
 
 // checkEarlier names each manifest that is set aside, and whose states could not all be restored.
-func (f folder) checkEarlier(repo string, mode Mode) error {
+func (t *Transfer) checkEarlier(f folder, repo string, mode Mode) error {
 	kept, err := f.manifests(repo)
 	kept, _ = splitExpired(kept)
 	delete(kept, manifestName)
 	check := f.checker(repo, mode)
 	for _, name := range slices.Sorted(maps.Keys(kept)) {
-		if damage := cmp.Or(check(kept[name]), kept[name].flaw()); isLoss(damage) {
+		if damage := cmp.Or(check(kept[name].withoutPast()), kept[name].flaw()); isLoss(damage) {
 			err = errors.Join(err, fmt.Errorf("earlier states cannot be restored, as %w: put it back from a copy, "+
 				"or give them up by removing %s and the bundles that only it names", damage, name))
+		} else if damage != nil {
+			return damage
+		} else if damage = check(kept[name].pastOnly()); isLoss(damage) {
+			t.note(repo, "%v; the states of %s can be restored without it, but then %s", damage, name, doubtsAll)
 		} else if damage != nil {
 			return damage
 		}

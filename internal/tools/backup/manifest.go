@@ -33,6 +33,8 @@ type manifest struct {
 	Expired bool `json:"expired,omitempty"`
 	// Tombstones are the generations of this name that backups have found deleted, in any cluster. Earlier releases recorded none.
 	Tombstones []uint64 `json:"tombstones,omitempty"`
+	// lost is set by lackedPast, and says why it has left out a file of Rewinds or of rows.
+	lost error
 }
 
 // startOf returns when a generation began.

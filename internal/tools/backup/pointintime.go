@@ -138,9 +138,9 @@ func (r *rollback) fromBackup(ctx context.Context, at Point, dir string, why err
 	}
 	goal, err := f.refs(state)
 	if err == nil && r.DryRun {
-		err = f.rehearse(ctx, state)
+		err = f.rehearse(ctx, state.withoutPast())
 	} else if err == nil { // An earlier state's verdict does not stop it, as this one may not need what that lacks.
-		err = f.checker(state.Name, Checked)(state)
+		err = f.checker(state.Name, Checked)(state.withoutPast())
 	}
 	if err != nil {
 		return err

@@ -162,18 +162,18 @@ func (r restorer) run(ctx context.Context) (changed bool, _ error) {
 // What says what that changes. It is empty if there has the references and the settings already.
 func (r restorer) replace(ctx context.Context, goal refs, there types.Description, what string) (changed bool, _ error) {
 	there.Settings = r.saved.Settings // It ends with their default branch and landing.
-	lacksRewinds, err := r.to.lacksRewinds(ctx, r.from, r.saved, there)
+	past, err := r.to.lackedPast(ctx, r.from, r.saved, there)
 	if err != nil {
 		return false, err
 	}
-	landings, err := r.to.lackedLandings(ctx, r.from, r.saved, there)
+	lacksRewinds, err := r.to.lacksRewinds(ctx, r.from, past, there)
 	if err != nil {
 		return false, err
 	}
 	needsStage := what != "" || lacksRewinds
-	changed = needsStage || len(landings.Landings) > 0 || there.Position < r.saved.Position // Any other jump is not reported as a change.
+	changed = needsStage || len(past.Landings) > 0 || there.Position < r.saved.Position // Any other jump is not reported as a change.
 	if r.to.DryRun {
-		err := r.from.rehearse(ctx, r.saved)
+		err := cmp.Or(r.from.rehearse(ctx, r.saved.withoutPast()), advise(r.from.check(r.saved.pastOnly(), Checked), "a restore can do without it, but then "+doubtsAll))
 		if err == nil && changed {
 			r.to.note(r.to.name, "would %s", cmp.Or(what, "only raise its positions, or add what the backup remembers of landings and forced pushes"))
 		}
@@ -190,19 +190,22 @@ func (r restorer) replace(ctx context.Context, goal refs, there types.Descriptio
 	if needsStage {
 		stage, err := r.to.fillStage(ctx, fmt.Sprint(r.saved.Generation, r.saved.Version), goal, r.unbundler(ctx))
 		if err == nil && lacksRewinds {
-			err = r.to.eachLackedRewinds(ctx, r.from, r.saved, there, stage.rewindsAdder(ctx))
+			err = r.to.eachLackedRewinds(ctx, r.from, past, there, stage.rewindsAdder(ctx))
 		}
 		if err == nil {
-			err = stage.addLeftOut(ctx, r.from, landings)
+			err = stage.addLeftOut(ctx, r.from, past)
 		}
 		if request.Stage = stage.generation; err != nil {
 			return false, err
 		}
 	}
-	if err = r.to.replace(ctx, goal, request); err == nil {
-		return changed, r.to.addLandings(ctx, r.from, landings) // There may be too many for one write.
+	if err = r.to.replace(ctx, goal, request); err != nil {
+		return changed && transient(err), err
 	}
-	return changed && transient(err), err
+	if err = r.to.addLandings(ctx, r.from, past); err == nil && past.lost != nil { // There may be too many rows for one write.
+		err = fmt.Errorf("its references and settings are restored, but %s, as %v", doubtsAll, past.lost) //nolint:errorlint // A retry would not help.
+	}
+	return changed, err
 }
 
 // perSecond is more entries than a repository makes in a second.

@@ -75,23 +75,28 @@ func (r remote) lacksRewinds(ctx context.Context, f folder, saved manifest, ther
 }
 
 // unwatched returns Rewinds that doubt every commit from before a backup, for the branches that some settings watch and of which it knows nothing.
-// An earlier release saved no Rewinds at all.
+// An earlier release saved no Rewinds at all, and a file that is lost may have been about any branch.
 func (m manifest) unwatched(under types.Settings) []*pb.Rewinds {
 	always := func(s types.Settings) []string {
 		return protocol.AlwaysWatched(branches + types.UnescapeRef(*s.DefaultBranch))
 	}
 	var refs []string
-	if !m.hasRewinds() || *under.Landing && !*m.Settings.Landing {
+	knowsNone := !m.hasRewinds() || m.lost != nil
+	if knowsNone || *under.Landing && !*m.Settings.Landing {
 		refs = append(refs, protocol.Branches)
 	}
-	if !m.hasRewinds() {
+	if knowsNone {
 		refs = append(refs, always(under)...)
 	} else {
 		refs = append(refs, missing(always(under), always(m.Settings))...)
 	}
 	var doubts []*pb.Rewinds
-	for i := 0; i < len(refs) && len(m.Bundles) > 0; i++ {
-		doubts = append(doubts, &pb.Rewinds{Ref: refs[i], WholeFrom: m.pastEveryCommit()})
+	for _, ref := range refs {
+		if m.lost != nil { // A commit that came and went between two runs is in no state, so no state's time bounds it.
+			doubts = append(doubts, &pb.Rewinds{Ref: ref, WholeFrom: max(time.Now().Unix()+1, m.pastEveryCommit())})
+		} else if len(m.Bundles) > 0 {
+			doubts = append(doubts, &pb.Rewinds{Ref: ref, WholeFrom: m.pastEveryCommit()})
+		}
 	}
 	return doubts
 }
@@ -101,11 +106,15 @@ func (m manifest) pastEveryCommit() int64 { return m.stamp().Saved.Add(time.Seco
 
 // addPast gives a repository, which there describes, all that a saved one remembers of landings and forced pushes.
 func (r remote) addPast(ctx context.Context, f folder, saved manifest, there types.Description) error {
-	landings, err := r.lackedLandings(ctx, f, saved, there)
+	past, err := r.lackedPast(ctx, f, saved, there)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(r.eachLackedRewinds(ctx, f, saved, there, r.rewindsAdder(ctx)), r.addLandings(ctx, f, landings))
+	err = cmp.Or(r.eachLackedRewinds(ctx, f, past, there, r.rewindsAdder(ctx)), r.addLandings(ctx, f, past))
+	if err == nil && past.lost != nil {
+		r.note(r.name, "%v, so %s", past.lost, doubtsAll)
+	}
+	return err
 }
 
 func (r remote) rewindsAdder(ctx context.Context) func(types.RewindsPage) error {

@@ -25,8 +25,15 @@ var errManyRewinds = errors.New("the manifest would hold too many rewinds")
 // rewindsFile has a page of Rewinds on each line, in order.
 type rewindsFile struct {
 	stored
-	// Changed are those that differ since. A release that knows no such file must not take them for all: it then doubts every saved commit.
+	// Changed are those that differ since.
 	Changed []types.RewindsPage `json:"changed,omitempty"`
+}
+
+func (m manifest) neededLayout() int {
+	if m.RewindsFile != nil {
+		return filedLayout
+	}
+	return layout
 }
 
 func (m manifest) hasRewinds() bool { return m.Rewinds != nil || m.RewindsFile != nil }
