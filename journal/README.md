@@ -18,6 +18,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A returning zone stayed away from groups that needed it](bugs/overload-returning-zone-waits-beside-silent-node.md)
 - [A switch between earlier releases can leave a purged repository in an unsent fork](bugs/regions8-old-primary-purge-makes-unsent-fork.md)
 - [After a plain `git pull` from far behind, other pushers sent the branch's history again](bugs/clients10-pull-merge-makes-pushers-resend.md)
+- [After a snapshot, keys that cross ahead of their writes count in a forced switch](bugs/regions-put-back-keys-cross-early.md)
 - [After the loss of a state folder, a sound majority waits for a dead member](bugs/lost-state-folder-forgets-an-absence.md)
 - [An old primary takes the lead back if a clock was ahead at its promotion](bugs/geo10-fast-clock-lets-old-primary-win.md)
 - [An overload changes coordinators with no fault](bugs/overload-changes-coordinators.md)
@@ -199,6 +200,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A live repository stayed marked as deleted in the backup](bugs/live-repo-stays-marked-deleted.md)
 - [A long chain's states were listed without their base](bugs/operator-long-chain-loses-states.md)
 - [A long fast-forward had every replica hold the history in between](bugs/storage2-far-fast-forward-holds-history.md)
+- [A lost file of records blocked the restore of sound bundles](bugs/backup11-lost-records-block-a-restore.md)
 - [A lost folder of a backup was forgotten in silence if its repository was then deleted](bugs/backup3-follow-forgets-lost-folder.md)
 - [A lost rollback made no unsent fork](bugs/regions5-lost-rollback-makes-no-unsent-fork.md)
 - [A machine that is put back revives a revoked token while the only other holder is down](bugs/old-machine-revives-token.md)
@@ -314,6 +316,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A restore left out a repository whose manifest was lost](bugs/user-restore-skips-lost-manifest.md)
 - [A restore made an unwatched branch the default, and a secret landed on it](bugs/restored-default-branch-unwatched.md)
 - [A restore missed the lost folder of a repository that nobody had deleted](bugs/catalog-takes-any-tombstone.md)
+- [A restore of several entries forgot that its default branch had not been watched](bugs/backup11-long-restore-forgets-newly-watched.md)
 - [A restore or an import could undo an admin's change of settings](bugs/restore-undoes-concurrent-settings.md)
 - [A restore over a purged name renumbered its earlier events](bugs/restore-renumbers-events.md)
 - [A restore said nothing of a repository that --follow could not save](bugs/tools2-follow-never-lists-unsaved-repository.md)
@@ -384,6 +387,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A young cursor of the cluster's feed got 410 after one node was down for long](bugs/feed-cursor-expires-after-outage.md)
 - [About one clone in a hundred through Caddy was cut off](bugs/clients2-caddy-cuts-clones.md)
 - [Adding a machine undid the edits of cluster.json](bugs/init-undoes-own-certificate.md)
+- [After 33 resets, a keyed retry gave a position that was never shown](bugs/geo11-retry-gives-wrong-position-after-33-resets.md)
 - [After `control restore`, a lone survivor could not be reopened](bugs/reopen-after-restore-waits.md)
 - [After `control restore`, an empty node confirmed a revoked token](bugs/empty-node-revives-token.md)
 - [After a delete, commits that were never on the branch could not land](bugs/landing3-delete-refuses-newer-commits.md)
@@ -423,6 +427,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [An advertisement named commits that had been forced off a second time](bugs/forge-k28-same-commits-forced-off-twice.md)
 - [An amended copy of a commit had its landing acknowledged and dropped](bugs/forge-amended-copy-swallows-landing.md)
 - [An API body that took over 30 s to arrive got 400](bugs/slow-api-body-gets-400.md)
+- [An earlier release dropped a backup's file of what was forced off](bugs/backup11-old-release-drops-rewinds-file.md)
 - [An earlier release's backup deleted the bundles that a fork needed](bugs/operator-earlier-tool-destroys-fork.md)
 - [An early answer of the primary's ended a follower's gateway](bugs/review-follower-reads-reused-body.md)
 - [An empty folder's answer ended the wait for its volume](bugs/core-old-disk-late-mount.md)
