@@ -16,6 +16,7 @@ import (
 //   - One cluster writes all of a timeline. So a history that includes a position includes the earlier ones of its timeline.
 //   - An entry counts, for its keys and for webhooks, only while the past includes it. So it may be carried before its references cross.
 //   - A position may have been used twice. So no entry counts from before a copy that was not known to go on from the state before it.
+//     What such a copy carries early counts only once it has voided those entries.
 
 // recentPast is how many timelines a past has however old they are. A follower that has missed more resets may keep pushes that did cross.
 const recentPast = 16
@@ -143,6 +144,15 @@ func isVoid(s *pb.State, index uint64) bool {
 	return index <= s.GetMeta().GetOrigin().GetVoidThrough()
 }
 
+// AwaitsCopy reports whether an entry carries others for a copy that has not replaced a state's history, and may never.
+// The past may include their positions for other writes. So they neither count, nor hide an earlier entry with the same key.
+func AwaitsCopy(s *pb.State, e *pb.Entry) bool {
+	return slices.ContainsFunc(e.GetPushes(), func(v *pb.Voted) bool {
+		awaited := v.Push.GetReplace().GetAwaitsVoidThrough()
+		return awaited != 0 && awaited != s.GetMeta().GetOrigin().GetVoidThrough()
+	})
+}
+
 // IsInHistory reports whether a state's history includes a push that KeyedIn found in the entry with a number, by the rules of a level.
 func IsInHistory(s *pb.State, keyed *pb.Voted, index uint64, level uint32) bool {
 	past := PastOf(s)
@@ -161,7 +171,7 @@ func IsInHistory(s *pb.State, keyed *pb.Voted, index uint64, level uint32) bool 
 
 // HistoryIn returns what a stored entry has of a state's history: the entries that it carries, or else itself. Each names its timeline.
 func HistoryIn(s *pb.State, e *pb.Entry) (entries []*pb.Entry) {
-	if isVoid(s, e.Position) {
+	if isVoid(s, e.Position) || AwaitsCopy(s, e) {
 		return nil
 	}
 	if at := OwnPlace(s, e.Position); at != nil {

@@ -17,7 +17,7 @@ import (
 // Keyed implements replica.View.
 func (v *View) Keyed(key string) (*pb.Voted, uint64, error) {
 	for _, logged := range slices.Backward(v.state.newest) {
-		if voted := protocol.KeyedIn(logged.Entry, key); voted != nil {
+		if voted := protocol.KeyedIn(logged.Entry, key); voted != nil && !protocol.AwaitsCopy(v.state.row.State, logged.Entry) {
 			return voted, logged.Entry.Position, nil
 		}
 	}
@@ -36,7 +36,7 @@ func (v *View) Keyed(key string) (*pb.Voted, uint64, error) {
 		if stored, err = v.entry(positions[i]); stored == nil {
 			break
 		}
-		if voted := protocol.KeyedIn(stored.Entry, key); voted != nil {
+		if voted := protocol.KeyedIn(stored.Entry, key); voted != nil && !protocol.AwaitsCopy(v.state.row.State, stored.Entry) {
 			return voted, positions[i], nil
 		}
 	}

@@ -3,6 +3,8 @@ package regions_test
 import (
 	"errors"
 	"fmt"
+	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -19,44 +21,98 @@ import (
 	"quorate/test/harness"
 )
 
-func TestKeysThatCrossAheadOfTheirWritesAfterASnapshotDoNotCount(t *testing.T) {
-	t.Parallel()
-	a, b := start(t, small...), prepare(t)
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", a.Port)})
-	var cutsPacks, asked atomic.Bool
+// cutCopy is a follower whose copy of app can be stopped between its keys and its references.
+type cutCopy struct {
+	t                *testing.T
+	a, b             *harness.Cluster
+	cutsPacks, asked atomic.Bool
+}
+
+func startCutCopy(t *testing.T) *cutCopy {
+	c := &cutCopy{t: t, a: start(t, small...), b: prepare(t)}
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", c.a.Port)})
+	proxy.ErrorLog = log.New(io.Discard, "", 0) // The primary is often down.
 	link := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if path.Base(r.URL.Path) == "pack" && cutsPacks.Load() {
-			asked.Store(true)
+		if path.Base(r.URL.Path) == "pack" && c.cutsPacks.Load() {
+			c.asked.Store(true)
 			panic(http.ErrAbortHandler)
 		}
 		proxy.ServeHTTP(w, r)
 	}))
-	defer link.Close()
-	defer killAll(b)
-	b.Up(append([]string{"--controls=1", "--groups=64", "--follow", a.Dir, "--primary-url", link.URL}, small...)...)
-	work := a.NewRepo("app")
-	tip := advance(work, a)
-	putBack := snapshot(t, a)
-	commitEach(a, map[string]string{}, "lost1", "lost2", "lost3")
-	awaitSameList(t, a, b, "")
-	b.Kill("gateway1")
-	putBack()
+	t.Cleanup(func() {
+		killAll(c.b)
+		link.Close()
+	})
+	c.b.Up(append([]string{"--controls=1", "--groups=64", "--follow", c.a.Dir, "--primary-url", link.URL}, small...)...)
+	return c
+}
 
+// carryEarly makes a branch with a key at the primary, and starts the follower's gateway, which gets only as far as that key.
+func (c *cutCopy) carryEarly(key, tip string) {
 	var updates []string // They are too many for the keys to go in the entry that moves the references.
-	for i := range 2000 {
+	for i := range 2100 {
 		updates = append(updates, fmt.Sprintf(`{"ref": "refs/ci/%0200d", "old": "%040d", "new": %q}`, i, 0, tip))
 	}
-	a.REST(a.Token, 0).Call("POST repos/app/-/refs", `{"updates": [`+strings.Join(updates, ",")+`]}`, "Idempotency-Key", "large").Is(200)
-	commitWithKey(a, "instead", "instead").Is(200)
-	cutsPacks.Store(true)
+	c.a.REST(c.a.Token, 0).Call("POST repos/app/-/refs", `{"updates": [`+strings.Join(updates, ",")+`]}`, "Idempotency-Key", "large").Is(200)
+	commitWithKey(c.a, key, key).Is(200)
+	c.cutsPacks.Store(true)
+	c.b.Start("gateway1")
+	require.Eventually(c.t, c.asked.Load, harness.Timeout, 10*time.Millisecond)
+}
+
+func TestKeysThatCrossAheadOfTheirWritesAfterASnapshotCountOnlyWithThem(t *testing.T) {
+	t.Parallel()
+	for _, finishes := range []bool{false, true} {
+		t.Run(fmt.Sprint("finishes=", finishes), func(t *testing.T) {
+			t.Parallel()
+			c := startCutCopy(t)
+			a, b, work := c.a, c.b, c.a.NewRepo("app")
+			tip := advance(work, a)
+			commitWithKey(a, "kept", "kept").Is(200)
+			putBack := snapshot(t, a)
+			commitEach(a, map[string]string{}, "lost1", "lost2", "lost3")
+			awaitSameList(t, a, b, "")
+			b.Kill("gateway1")
+			putBack()
+			c.carryEarly("instead", tip)
+			if finishes {
+				c.cutsPacks.Store(false)
+				awaitSameList(t, a, b, "")
+			}
+			lose(a, b)
+
+			require.Equal(t, finishes, work.Git("ls-remote", b.Remote(0, "app"), "instead") != "")
+			for _, key := range []string{"kept", "instead"} { // A write that ran twice would find its branch there.
+				commitWithKey(b, key, key).Is(200)
+				require.NotEmpty(t, work.Git("ls-remote", b.Remote(0, "app"), key), "the retry is told of a write that is not there")
+			}
+		})
+	}
+}
+
+func TestKeysThatCrossAheadOfWritesThatASnapshotThenUndoesDoNotCount(t *testing.T) {
+	t.Parallel()
+	c := startCutCopy(t)
+	a, b, work := c.a, c.b, c.a.NewRepo("app")
+	tip := advance(work, a)
+	putBack := snapshot(t, a)
+	awaitSameList(t, a, b, "")
+	b.Kill("gateway1")
+	work.Commit("large", "file", noise(4<<20)) // A small pack would come with the changes.
+	work.Git("push", a.Remote(0, "app"), "main")
+	c.carryEarly("lost", tip)
+	b.Kill("gateway1")
+	putBack()
+	commitEach(a, map[string]string{}, "instead1", "instead2", "instead3")
+	c.cutsPacks.Store(false)
 	b.Start("gateway1")
-	require.Eventually(t, asked.Load, harness.Timeout, 10*time.Millisecond)
+	awaitSameList(t, a, b, "")
 	lose(a, b)
 
-	commitWithKey(b, "instead", "instead").Is(200)
+	commitWithKey(b, "lost", "lost").Is(200)
 	var broken error
-	if work.Git("ls-remote", b.Remote(0, "app"), "instead") == "" {
+	if work.Git("ls-remote", b.Remote(0, "app"), "lost") == "" {
 		broken = errors.New("the retry is told of a write that is not there")
 	}
-	knownissue.Expect(t, "regions-put-back-keys-cross-early", "not there", broken)
+	knownissue.Expect(t, "regions-early-keys-outlast-put-back", "not there", broken)
 }

@@ -137,7 +137,11 @@ func (c *copying) carry() error {
 			size += page.Entries[n].SizeVT()
 		}
 		c.carried, page.Entries = page.Entries[:n], page.Entries[n:]
-		if err := c.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: c.local.Meta}, nil); err != nil {
+		push := &pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: c.local.Meta}
+		if c.voidThrough != c.local.Meta.GetOrigin().GetVoidThrough() && c.control.Level() >= protocol.ReplacementsLevel {
+			push.Replace = &pb.Replace{AwaitsVoidThrough: c.voidThrough}
+		}
+		if err := c.commit(push, nil); err != nil {
 			return err
 		}
 	}

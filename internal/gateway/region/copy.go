@@ -149,6 +149,7 @@ func (c *copying) commit(push *pb.Push, pack io.Reader) error {
 	push.Replace = &pb.Replace{
 		At: protocol.ContentsID(c.local), Digest: digestAfter(c.local.GetDigest(), push.Updates), Verbatim: true,
 		Carried: c.carried, Marks: c.takeMarks(push.Meta), DropsRows: push.Replace.GetDropsRows(),
+		AwaitsVoidThrough: push.Replace.GetAwaitsVoidThrough(),
 	}
 	answer := c.Pushes.Copy(c.ctx, c.repo, c.local.GetPosition(), push, pack, c.Memory)
 	if err := errorIn(answer); err != nil {

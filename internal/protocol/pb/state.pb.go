@@ -2839,9 +2839,11 @@ type Replace struct {
 	// States that led to the one that it copies. No rule reads them, and earlier releases keep them as they are.
 	Marks []*Mark `protobuf:"bytes,7,rep,name=marks,proto3" json:"marks,omitempty"`
 	// From level 12, in a verbatim write: its Consumed rows replace all that the repository has.
-	DropsRows     bool `protobuf:"varint,8,opt,name=drops_rows,json=dropsRows,proto3" json:"drops_rows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DropsRows bool `protobuf:"varint,8,opt,name=drops_rows,json=dropsRows,proto3" json:"drops_rows,omitempty"`
+	// From level 12, if not zero: what it carries counts only while Origin.void_through is this.
+	AwaitsVoidThrough uint64 `protobuf:"varint,9,opt,name=awaits_void_through,json=awaitsVoidThrough,proto3" json:"awaits_void_through,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Replace) Reset() {
@@ -2928,6 +2930,13 @@ func (x *Replace) GetDropsRows() bool {
 		return x.DropsRows
 	}
 	return false
+}
+
+func (x *Replace) GetAwaitsVoidThrough() uint64 {
+	if x != nil {
+		return x.AwaitsVoidThrough
+	}
+	return 0
 }
 
 // Allowance is the room that a gateway has found under a repository's quota. The coordinator holds pushes to it.
@@ -3808,7 +3817,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x8f\x02\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xbf\x02\n" +
 	"\aReplace\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\fR\x02at\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1e\n" +
@@ -3821,7 +3830,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\acarried\x18\x06 \x03(\v2\x17.quorate.protocol.EntryR\acarried\x12,\n" +
 	"\x05marks\x18\a \x03(\v2\x16.quorate.protocol.MarkR\x05marks\x12\x1d\n" +
 	"\n" +
-	"drops_rows\x18\b \x01(\bR\tdropsRows\"\x81\x01\n" +
+	"drops_rows\x18\b \x01(\bR\tdropsRows\x12.\n" +
+	"\x13awaits_void_through\x18\t \x01(\x04R\x11awaitsVoidThrough\"\x81\x01\n" +
 	"\tAllowance\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1f\n" +

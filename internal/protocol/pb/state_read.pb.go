@@ -983,6 +983,8 @@ func (m *Replace) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 8:
 			m.DropsRows = r.Varint() != 0
+		case 9:
+			m.AwaitsVoidThrough = r.Varint()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

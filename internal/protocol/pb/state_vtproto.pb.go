@@ -865,6 +865,7 @@ func (m *Replace) CloneVT() *Replace {
 	r.AtAnyState = m.AtAnyState
 	r.Verbatim = m.Verbatim
 	r.DropsRows = m.DropsRows
+	r.AwaitsVoidThrough = m.AwaitsVoidThrough
 	if rhs := m.At; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2421,6 +2422,9 @@ func (this *Replace) EqualVT(that *Replace) bool {
 		}
 	}
 	if this.DropsRows != that.DropsRows {
+		return false
+	}
+	if this.AwaitsVoidThrough != that.AwaitsVoidThrough {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5188,6 +5192,11 @@ func (m *Replace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsVoidThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitsVoidThrough))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.DropsRows {
 		i--
 		if m.DropsRows {
@@ -6909,6 +6918,9 @@ func (m *Replace) SizeVT() (n int) {
 	}
 	if m.DropsRows {
 		n += 2
+	}
+	if m.AwaitsVoidThrough != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AwaitsVoidThrough))
 	}
 	n += len(m.unknownFields)
 	return n
