@@ -18,11 +18,11 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A returning zone stayed away from groups that needed it](bugs/overload-returning-zone-waits-beside-silent-node.md)
 - [A switch between earlier releases can leave a purged repository in an unsent fork](bugs/regions8-old-primary-purge-makes-unsent-fork.md)
 - [After a plain `git pull` from far behind, other pushers sent the branch's history again](bugs/clients10-pull-merge-makes-pushers-resend.md)
-- [After a snapshot, keys that cross ahead of their writes count in a forced switch](bugs/regions-put-back-keys-cross-early.md)
 - [After the loss of a state folder, a sound majority waits for a dead member](bugs/lost-state-folder-forgets-an-absence.md)
 - [An old primary takes the lead back if a clock was ahead at its promotion](bugs/geo10-fast-clock-lets-old-primary-win.md)
 - [An overload changes coordinators with no fault](bugs/overload-changes-coordinators.md)
 - [Groups close when two refilled folders are swapped for their earlier ones](bugs/core-folders-swapped.md)
+- [Keys that crossed ahead of their writes outlast a snapshot that undoes those](bugs/regions-early-keys-outlast-put-back.md)
 - [Positions fall if a clock is behind a restore that nothing remembers](bugs/wrong-clock-lets-positions-fall.md)
 - [With nearly half of the nodes long dead, a power cut waits for an operator](bugs/record11-power-cut-beside-dead-nodes-refuses-all.md)
 
@@ -305,6 +305,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A restarted node stays out of a group for long after a slow network has recovered](bugs/lost-question-waits-for-round-trips.md)
 - [A restarted node waited for a disk that `status` did not name](bugs/wait-that-status-does-not-name.md)
 - [A restarted node waited for ever for a peer whose disk hung](bugs/hung-disk-blocks-restart.md)
+- [A restarted node waited for voters that were up, and never read them](bugs/last12-restarted-voter-reads-too-few.md)
 - [A restarted replica was out for the whole walk of a far landing](bugs/cold-replica-replays-far-landing.md)
 - [A restore brings back a key that was removed here, if another cluster removed it too](bugs/removed-key-returns-by-other-removal.md)
 - [A restore changes a default branch whose short name starts with `refs/heads/`](bugs/restore-changes-default-branch.md)
@@ -416,6 +417,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [After a restore in slices, sound commits were too old to land](bugs/sliced-restore-refuses-landings.md)
 - [After a rotation of keys, `promote --dir` failed at the follower](bugs/retired-token-stops-promotion.md)
 - [After a run was killed in its expiry, later runs missed the bundles that it had removed](bugs/packs-killed-expiry-fails-later-runs.md)
+- [After a snapshot, keys that crossed ahead of their writes counted in a forced switch](bugs/regions-put-back-keys-cross-early.md)
 - [After an undelete, a repository's feed had none of its earlier pushes](bugs/undelete-hides-events.md)
 - [After an upgrade, a restore to an expired time pushes a purged predecessor's contents](bugs/expired-time-takes-old-generation.md)
 - [After any reopening, a returning node left its groups without asking their members](bugs/record5-old-reopening-hides-lost-push.md)
@@ -634,6 +636,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [With control and two of four nodes down, gateways refused everything](bugs/half-the-nodes-confirm-no-rights.md)
 - [With control down, a first restore blocked its repository and then failed](bugs/restore-without-control-blocks.md)
 - [With five replicas, a reboot during the refill of two disks stalls it](bugs/two-refills-deadlock.md)
+- [With five replicas, a silent peer's revocation was not waited for](bugs/last12-five-replicas-silent-peer-revoked-token-returns.md)
 - [With its last megabyte gone, a node settled no entry and took no purge](bugs/last-megabyte.md)
 - [With landing on, each delete of a branch read 16,384 commits](bugs/landing3-each-delete-reads-16384-commits.md)
 - [With landing on, the records of all deleted branches were in memory at once](bugs/landing2-deleted-branches-kept-for-good.md)
@@ -777,6 +780,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [What the fixes cost a push](cost-of-the-fixes.md)
 - [What the fixes of level 10 cost](cost-of-level-10.md)
 - [What the fixes of level 11 cost](cost-of-level-11.md)
+- [What the fixes of level 12 cost](cost-of-level-12.md)
 - [What the fixes of level 9 cost a push](cost-of-level-9.md)
 - [What the store does for a small push, around its check](lean-store.md)
 - [Where a push waits, and what limits a saturated node](where-a-push-waits.md)

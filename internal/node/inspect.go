@@ -51,10 +51,7 @@ func (n *node) isTrusted(r *recovery.Recovery) bool {
 
 // awaitedVoters is roles.Options.AwaitedVoters.
 func (n *node) awaitedVoters(r *recovery.Recovery) []string {
-	if n.isTrusted(r) {
-		return nil
-	}
-	return slices.DeleteFunc(n.control.UnreadVoters(n.voter()), func(node string) bool { return n.network.UpFor(node) > 0 })
+	return n.control.AwaitedVoters(n.voter(), n.isTrusted(r), func(node string) bool { return n.network.UpFor(node) > 0 })
 }
 
 func (n *node) tables(digest uint64, offered []byte) []byte {

@@ -102,7 +102,7 @@ type node struct {
 	examined, stopping atomic.Bool
 	// The examination found the disk new, or one that had been replaced.
 	newDisk, returned bool
-	// renewed is newDisk, unless the cluster was founded with this disk.
+	// renewed is clustermap.Voter.Renewed as of the start. A disk with which the cluster was founded has lost nothing.
 	renewed bool
 	cluster *cluster
 	// oldDisk has been shown to be an old copy. That no longer matters once the node has recovered.

@@ -68,11 +68,27 @@ func (f *notesFile) startOn(disk uint64, dropNotes bool) error {
 	return err
 }
 
+// keepRenewed reports whether a disk was renewed in this run, or in an earlier one that did not get back its rights.
+func (f *notesFile) keepRenewed(disk uint64, inThisRun bool) bool {
+	if inThisRun {
+		f.setRenewed(disk)
+	}
+	return f.read().RenewedDisk == disk
+}
+
+// setRenewed notes a disk that has yet to get back its rights, or with zero that there is none.
+func (f *notesFile) setRenewed(disk uint64) {
+	if f.read().RenewedDisk != disk {
+		_ = f.change(func(saved *pb.Notes) { saved.RenewedDisk = disk }) // It logs a failure, and tries again.
+	}
+}
+
 // change goes on trying after a failure, since peers rely on the notes that the file had.
 func (f *notesFile) change(edit func(*pb.Notes)) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.contents = &pb.Notes{Notes: f.contents.Notes, Disks: f.contents.Disks, OldDisk: f.contents.OldDisk, FirstDisk: f.contents.FirstDisk}
+	was := f.contents
+	f.contents = &pb.Notes{Notes: was.Notes, Disks: was.Disks, OldDisk: was.OldDisk, FirstDisk: was.FirstDisk, RenewedDisk: was.RenewedDisk}
 	edit(f.contents)
 	err := f.write()
 	switch {

@@ -35,6 +35,7 @@ func (n *node) recoveryOptions() (recovery.Options, error) {
 		waived: make(chan struct{}, 1),
 	}
 	err := n.notes.startOn(n.store.Watermark().Disk, n.returned)
+	n.renewed = n.notes.keepRenewed(n.store.Watermark().Disk, n.renewed)
 	saved := n.notes.read()
 	return recovery.Options{
 		Cluster: n.cluster, NewDisk: n.newDisk, Notes: saved.Notes, FormerDisks: saved.Disks,

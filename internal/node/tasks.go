@@ -49,7 +49,9 @@ func (n *node) doTasks(ctx context.Context, set *roles.Set, moved *batch[*pb.Con
 	tasks.Go(func() { n.clock.Follow(ctx, n.control, n.cfg.Name, inspect.NewClient(peers).Tables) })
 	tasks.Go(func() {
 		n.control.CompleteTables(ctx, n.voter().Peer)
-		n.control.CompareTables(ctx, n.voter(), inspect.NewClient(peers).Tables)
+		if n.control.CompareTables(ctx, n.voter(), inspect.NewClient(peers).Tables); ctx.Err() == nil {
+			n.notes.setRenewed(0)
+		}
 	})
 	tasks.Go(func() { n.keepReporting(ctx) })
 	tasks.Go(func() { n.keepMeasuring(ctx) })

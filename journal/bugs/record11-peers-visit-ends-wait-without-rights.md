@@ -6,7 +6,7 @@ State: fixed. Found by the independent test of the fixes to rights. `bbd1f11f` h
 
 **Cause.** The visitor's answer about their groups ended the wait. But only gateways and control took rights from node to node.
 
-**Fix.** Until it has read a verified control, a restarted voter reads the tables of each peer that it hears from. It counts as waiting while it makes a majority with those that it has met and not read, and those that share no group with it.
+**Fix.** Until it has read a verified control, a restarted voter counts as waiting while it makes a majority with those that it has met and not read, and those that share no group with it. It reads the tables of each of those that answers.
 
 **Cost.** One call to each such peer after a start. If control cannot be verified, a peer that leaves within a quarter of a second is waited for.
 

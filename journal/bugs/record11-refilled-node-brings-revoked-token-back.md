@@ -6,10 +6,10 @@ State: fixed. Found by the independent test of the fixes to rights. `bbd1f11f` h
 
 **Cause.** Holding a group made a disk count, though a refill needs only a majority of that group, and brings no rights.
 
-**Fix.** A node whose disk has a new id counts on no peer that it has not read, and `--trust-disks` does not end that wait.
+**Fix.** A node whose disk has a new id counts on no peer that it has not read, and `--trust-disks` does not end that wait. Its state folder says so until it has read a verified control.
 
-**Limit.** The node knows that only until its next start. If control is still not verified by then, it waits as any restarted node does. That is by reading.
+**Wrong guess.** That knowing it until the next start was enough. A second test restarted the node, and the token pushed.
 
 **Cost.** None beyond [its sibling's](record11-peers-visit-ends-wait-without-rights.md).
 
-**Test.** `TestARefilledNodeCountsOnNoPeerThatItHasNotRead`.
+**Test.** `TestARefilledNodeCountsOnNoPeerThatItHasNotRead` and `TestARefilledNodeStillWaitsForRightsAfterARestart`.

@@ -35,7 +35,7 @@ type Voter struct {
 	Waits bool
 	// Trusted reports whether an operator's word ends its waits.
 	Trusted func() bool
-	// Renewed says that its disk has a new id since this start, so it has lost what it held.
+	// Renewed says that its disk has got a new id since it last read a verified control, so it has lost what it held.
 	Renewed bool
 	// Met reports whether it has heard from a node since this start.
 	Met func(node string) bool

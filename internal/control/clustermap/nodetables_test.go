@@ -2,6 +2,7 @@ package clustermap
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
 )
 
 // drainedNode returns the saved map of a node that completed its tables while it held groups, and holds none now.
@@ -97,12 +99,8 @@ func TestARestartedNodeWaitsWhileItsPeersMayAllHaveMissedAChange(t *testing.T) {
 
 func TestTheOnlyNodeWaitsForNoOther(t *testing.T) {
 	t.Parallel()
-	view := placed(3, 6)
-	row := Revise(votersRow, view.Row(votersRow))
-	row.Value = []byte(`[["node1"]]`)
-	node := withoutControl(t, 3)
-	node.publish(row)
-	require.False(t, heardFrom(t, node, plainVoter(protocol.Peer{Node: "node1", Disk: view.Node("node1").GetDisk()})).waits)
+	node := withVoters(t, `[["node1"]]`)
+	require.False(t, heardFrom(t, node, firstNodeOf(node)).waits)
 }
 
 func firstNodeOf(node *Client) Voter {
@@ -119,7 +117,7 @@ func TestAPeerThatHasAnsweredCountsOnlyOnceItsRightsAreRead(t *testing.T) {
 	self.Met = func(node string) bool { return node == "node2" }
 	require.True(t, heardFrom(t, node, self).waits)
 
-	node.readPeers(t.Context(), self, func(_ context.Context, name string, digest uint64, offered []byte) ([]byte, error) {
+	node.readVoter(t.Context(), "node2", func(_ context.Context, name string, digest uint64, offered []byte) ([]byte, error) {
 		return peer.Tables(plainVoter(protocol.Peer{Node: name, Disk: peer.View().Node(name).GetDisk()}), digest, offered), nil
 	})
 	require.False(t, heardFrom(t, node, self).waits)
@@ -136,4 +134,50 @@ func TestARefilledNodeCountsOnNoPeerThatItHasNotRead(t *testing.T) {
 	require.True(t, heardFrom(t, node, self).waits)
 	node.readVoters.Store("node3", true)
 	require.False(t, heardFrom(t, node, self).waits)
+}
+
+func withVoters(t *testing.T, list string) *Client {
+	node := withoutControl(t, 3)
+	row := Revise(votersRow, node.View().Row(votersRow))
+	row.Value = []byte(list)
+	node.publish(row)
+	return node
+}
+
+func TestANodeThatIsNoVoterWaitsForNone(t *testing.T) {
+	t.Parallel()
+	node := withVoters(t, `[["node7", "node8", "node9"]]`)
+	down := func(string) bool { return false }
+	require.Empty(t, node.AwaitedVoters(firstNodeOf(node), false, down))
+	node = withVoters(t, `[["node1", "node8", "node9"]]`)
+	require.Equal(t, []string{"node8", "node9"}, node.AwaitedVoters(firstNodeOf(node), false, down))
+}
+
+// Node4 and node5 share no group with it, and node5 is unsure of its own rights.
+func TestARestartedVoterReadsEveryOneThatAnswers(t *testing.T) {
+	t.Parallel()
+	node, other := withVoters(t, `[["node1", "node2", "node3", "node4", "node5"]]`), withoutControl(t, 3)
+	self := firstNodeOf(node)
+	require.Equal(t, []string{"node4", "node5"}, node.UnreadVoters(self))
+	go node.CompareTables(t.Context(), self, func(ctx context.Context, name string, digest uint64, offered []byte) ([]byte, error) {
+		if name != "node5" {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return other.Tables(plainVoter(protocol.Peer{Node: name, Disk: 5}), digest, offered), nil
+	})
+	eventually(t, "read", func() bool { return node.UnreadVoters(self) == nil })
+}
+
+func TestAGroupOfFiveThatAMajorityHasAnsweredExcusesNoSilentMember(t *testing.T) {
+	t.Parallel()
+	config := &pb.Config{Version: 1}
+	for disk := range uint64(5) {
+		config.Members = append(config.Members, &pb.Member{Node: fmt.Sprint("node", disk+1), Disk: disk + 1})
+	}
+	configs, self := []*pb.Config{config}, plainVoter(protocol.Peer{Node: "node1", Disk: 1})
+	self.Met = func(node string) bool { return node != "node5" }
+	require.Empty(t, self.awaitedIn(configs))
+	self.Met = func(node string) bool { return node != "node4" && node != "node5" }
+	require.Equal(t, map[string]bool{"node4": true, "node5": true}, self.awaitedIn(configs))
 }

@@ -7,26 +7,25 @@ import (
 	"time"
 
 	"quorate/internal/base/wake"
-	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
 )
 
 // A voter that restarts may have lost a change of the tables, of which its groups' answers (rule 20) say nothing.
 // It gets that back from a verified control, or from enough of the other voters that one of them must have it.
 
-// readPeersEvery is short, as a peer may not stay.
-const readPeersEvery = 250 * time.Millisecond
+// readVotersEvery is short, as a peer may not stay.
+const readVotersEvery = 250 * time.Millisecond
 
-// UnreadVoters returns the voters that alone may have a change which this node has lost, or nil if they and it are too few to have taken one.
+// UnreadVoters returns the voters that alone may have a change which this one has lost, or nil if they and it are too few to have taken one.
 func (c *Client) UnreadVoters(self Voter) []string {
 	if c.compared.Load() {
 		return nil
 	}
 	view := c.View()
-	voters, peers := view.voters(), view.peersOf(self.Peer)
+	voters, awaited := view.voters(), self.awaitedIn(view.Configs())
 	unread := slices.DeleteFunc(voters.nodes(), func(node string) bool {
 		_, read := c.readVoters.Load(node)
-		// Rule 20 has the node wait for a silent peer, unless the two took no change together. A disk that is refilled waits for nobody.
-		return node == self.Node || read || peers[node] && !self.Renewed && !self.Met(node)
+		return node == self.Node || read || awaited[node]
 	})
 	if len(unread) == 0 || !voters.majority(func(node string) bool { return node == self.Node || slices.Contains(unread, node) }) {
 		return nil
@@ -34,52 +33,66 @@ func (c *Client) UnreadVoters(self Voter) []string {
 	return unread
 }
 
-// peersOf returns the nodes that share a group with a disk.
-func (v *View) peersOf(disk protocol.Peer) map[string]bool {
-	peers := map[string]bool{}
-	for _, config := range v.Configs() {
-		if members := config.GetMembers(); slices.ContainsFunc(members, disk.Is) {
-			for _, m := range members {
-				peers[m.Node] = m.Node != disk.Node
+// AwaitedVoters returns the UnreadVoters that are down, for the status. Nobody asks a node that is no voter, so that waits for none.
+func (c *Client) AwaitedVoters(self Voter, trusted bool, up func(node string) bool) []string {
+	if trusted || !c.View().isVoter(self.Node) {
+		return nil
+	}
+	return slices.DeleteFunc(c.UnreadVoters(self), up)
+}
+
+func (v *View) isVoter(node string) bool { return slices.Contains(v.voters().nodes(), node) }
+
+// awaitedIn returns the silent peers that rule 20 has a node wait for, unless the two took no change together.
+// A group waits for none if a majority has answered, and a disk that is refilled waits for nobody.
+func (v Voter) awaitedIn(configs []*pb.Config) map[string]bool {
+	awaited := map[string]bool{}
+	for _, config := range configs {
+		members := config.GetMembers()
+		if v.Renewed || !slices.ContainsFunc(members, v.Is) {
+			continue
+		}
+		silent := slices.DeleteFunc(slices.Clone(members), func(m *pb.Member) bool { return m.Node == v.Node || v.Met(m.Node) })
+		if answered := len(members) - 1 - len(silent); 2*answered <= len(members) {
+			for _, m := range silent {
+				awaited[m.Node] = true
 			}
 		}
 	}
-	return peers
+	return awaited
 }
 
-// CompareTables returns once the node is a voter that has read a verified control, or when ctx ends. Meanwhile it reads its peers.
+// CompareTables returns once the node is a voter that has read a verified control, or when ctx ends. Meanwhile it reads the UnreadVoters.
 func (c *Client) CompareTables(ctx context.Context, self Voter, ask askTables) {
-	if c.Await(ctx, func(v *View) bool { return slices.Contains(v.voters().nodes(), self.Node) }) != nil {
+	if c.Await(ctx, func(v *View) bool { return v.isVoter(self.Node) }) != nil {
 		return
 	}
 	var reading sync.WaitGroup
 	reading.Go(func() {
-		for wake.After(ctx, readPeersEvery) == nil && !c.compared.Load() {
-			c.readPeers(ctx, self, ask)
+		var asking sync.Map // One that hangs must not hold up the others.
+		for wake.After(ctx, readVotersEvery) == nil && !c.compared.Load() {
+			for _, node := range c.UnreadVoters(self) {
+				if _, underWay := asking.LoadOrStore(node, true); !underWay {
+					reading.Go(func() {
+						defer asking.Delete(node)
+						c.readVoter(ctx, node, ask)
+					})
+				}
+			}
 		}
 	})
 	_ = c.compareUnless(ctx, func(*View) bool { return false }) // It fails only as ctx ends.
 	reading.Wait()
 }
 
-// readPeers takes in the tables of each voter among the node's peers that it has met, once in a run.
-func (c *Client) readPeers(ctx context.Context, self Voter, ask askTables) {
+// readVoter takes in another's tables. One that is unsure of its own counts too, as it has no more to give.
+func (c *Client) readVoter(ctx context.Context, node string, ask askTables) {
 	ctx, cancel := context.WithTimeout(ctx, tablesLease)
 	defer cancel()
-	view, relay := c.View(), &Relay{Client: c, Ask: ask}
-	peers := view.peersOf(self.Peer)
-	var asking sync.WaitGroup
-	for _, node := range view.voters().nodes() {
-		if _, read := c.readVoters.Load(node); !read && peers[node] && self.Met(node) {
-			asking.Go(func() {
-				_, digest := view.tables()
-				if heard, _ := relay.askNode(ctx, node, digest, nil); heard.sure {
-					c.readVoters.Store(node, true)
-				}
-			})
-		}
+	_, digest := c.View().tables()
+	if heard, _ := (&Relay{Client: c, Ask: ask}).askNode(ctx, node, digest, nil); heard.node != "" {
+		c.readVoters.Store(node, true)
 	}
-	asking.Wait()
 }
 
 // compareUnless takes in the tables of a verified control, once in a run. It tries for as long as there is a need.

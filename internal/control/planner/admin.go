@@ -201,6 +201,7 @@ func (a *Admin) Trust(ctx context.Context, request types.TrustRequest) error {
 	if !request.AcceptLoss {
 		return fmt.Errorf("%w: nothing can prove that the data of %s was not put back from a snapshot or a backup. If it was, the pushes "+
 			"that were acknowledged since, and that only the awaited nodes have, are lost, and other pushes take their place. "+
+			"A right that was revoked since works again until one of those nodes returns. "+
 			"The same goes for groups that have moved since control's map of them: these nodes get them, and what only a missing node has is lost. "+
 			"Start the awaited nodes on their own volumes if you can, or else repeat this with --accept-loss", clustermap.ErrRefused, report.Few(names))
 	}

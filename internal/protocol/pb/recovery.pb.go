@@ -174,7 +174,9 @@ type Notes struct {
 	// A disk that some process has shown to be an old copy (rule 16).
 	OldDisk uint64 `protobuf:"fixed64,3,opt,name=old_disk,json=oldDisk,proto3" json:"old_disk,omitempty"`
 	// The id that the node has reported for a cluster's first map, until its disk has taken one.
-	FirstDisk     uint64 `protobuf:"fixed64,4,opt,name=first_disk,json=firstDisk,proto3" json:"first_disk,omitempty"`
+	FirstDisk uint64 `protobuf:"fixed64,4,opt,name=first_disk,json=firstDisk,proto3" json:"first_disk,omitempty"`
+	// A disk that took the place of another, until the node has read the rights of a verified control.
+	RenewedDisk   uint64 `protobuf:"fixed64,5,opt,name=renewed_disk,json=renewedDisk,proto3" json:"renewed_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +235,13 @@ func (x *Notes) GetOldDisk() uint64 {
 func (x *Notes) GetFirstDisk() uint64 {
 	if x != nil {
 		return x.FirstDisk
+	}
+	return 0
+}
+
+func (x *Notes) GetRenewedDisk() uint64 {
+	if x != nil {
+		return x.RenewedDisk
 	}
 	return 0
 }
@@ -529,13 +538,14 @@ const file_internal_protocol_pb_recovery_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05joint\x18\x03 \x01(\bR\x05joint\x12\x1d\n" +
 	"\n" +
-	"after_loss\x18\x04 \x01(\x04R\tafterLoss\"\x85\x01\n" +
+	"after_loss\x18\x04 \x01(\x04R\tafterLoss\"\xa8\x01\n" +
 	"\x05Notes\x12,\n" +
 	"\x05notes\x18\x01 \x03(\v2\x16.quorate.protocol.NoteR\x05notes\x12\x14\n" +
 	"\x05disks\x18\x02 \x03(\x06R\x05disks\x12\x19\n" +
 	"\bold_disk\x18\x03 \x01(\x06R\aoldDisk\x12\x1d\n" +
 	"\n" +
-	"first_disk\x18\x04 \x01(\x06R\tfirstDisk\"w\n" +
+	"first_disk\x18\x04 \x01(\x06R\tfirstDisk\x12!\n" +
+	"\frenewed_disk\x18\x05 \x01(\x06R\vrenewedDisk\"w\n" +
 	"\aDeclare\x12*\n" +
 	"\x04note\x18\x01 \x01(\v2\x16.quorate.protocol.NoteR\x04note\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x120\n" +

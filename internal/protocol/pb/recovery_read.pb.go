@@ -92,6 +92,8 @@ func (m *Notes) ReadFields(r *protoread.Reader) {
 			m.OldDisk = r.Fixed64()
 		case 4:
 			m.FirstDisk = r.Fixed64()
+		case 5:
+			m.RenewedDisk = r.Fixed64()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

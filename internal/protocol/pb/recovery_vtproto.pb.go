@@ -71,6 +71,7 @@ func (m *Notes) CloneVT() *Notes {
 	r := new(Notes)
 	r.OldDisk = m.OldDisk
 	r.FirstDisk = m.FirstDisk
+	r.RenewedDisk = m.RenewedDisk
 	if rhs := m.Notes; rhs != nil {
 		tmpContainer := make([]*Note, len(rhs))
 		for k, v := range rhs {
@@ -295,6 +296,9 @@ func (this *Notes) EqualVT(that *Notes) bool {
 		return false
 	}
 	if this.FirstDisk != that.FirstDisk {
+		return false
+	}
+	if this.RenewedDisk != that.RenewedDisk {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -583,6 +587,12 @@ func (m *Notes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RenewedDisk != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RenewedDisk))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.FirstDisk != 0 {
 		i -= 8
@@ -936,6 +946,9 @@ func (m *Notes) SizeVT() (n int) {
 		n += 9
 	}
 	if m.FirstDisk != 0 {
+		n += 9
+	}
+	if m.RenewedDisk != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
