@@ -6,6 +6,7 @@ import (
 	"quorate/internal/consensus/recovery"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
 )
 
 // listed returns the groups whose repositories the node can list in full, and the version that it has promised to each.
@@ -40,7 +41,7 @@ func (n *node) nodesVersion() uint64 { return n.control.View().NodesVersion() }
 func (n *node) voter() clustermap.Voter {
 	return clustermap.Voter{
 		Peer: protocol.Peer{Node: n.cfg.Name, Disk: n.store.Watermark().Disk}, Waits: !n.recovered.Load(), Renewed: n.renewed,
-		Trusted: func() bool { return false }, Met: func(node string) bool { return n.network.HeardOf(node) != nil },
+		Trusted: func() bool { return false }, Met: func(m *pb.Member) bool { return n.network.HeardOf(m.Node).GetDisk() == m.Disk },
 	}
 }
 

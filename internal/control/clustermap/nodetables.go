@@ -37,8 +37,8 @@ type Voter struct {
 	Trusted func() bool
 	// Renewed says that its disk has got a new id since it last read a verified control, so it has lost what it held.
 	Renewed bool
-	// Met reports whether it has heard from a node since this start.
-	Met func(node string) bool
+	// Met reports whether it has heard from a member, on the disk that the group names, since this start.
+	Met func(*pb.Member) bool
 	// Absent lists those that it would not wait for, and that would not wait for it.
 	Absent []protocol.Peer
 }

@@ -34,7 +34,7 @@ func restartedNode(t *testing.T, file string) *Client {
 
 // plainVoter is not trusted, and has met nobody.
 func plainVoter(self protocol.Peer) Voter {
-	return Voter{Peer: self, Trusted: func() bool { return false }, Met: func(string) bool { return false }}
+	return Voter{Peer: self, Trusted: func() bool { return false }, Met: func(*pb.Member) bool { return false }}
 }
 
 func heardFrom(t *testing.T, node *Client, self Voter) answer {
@@ -114,7 +114,7 @@ func TestAPeerThatHasAnsweredCountsOnlyOnceItsRightsAreRead(t *testing.T) {
 	revocation := &Row{Key: valueRows + "revoked/token", Version: 1, Value: []byte("{}")}
 	peer.publish(revocation)
 	self := firstNodeOf(node)
-	self.Met = func(node string) bool { return node == "node2" }
+	self.Met = func(m *pb.Member) bool { return m.Node == "node2" }
 	require.True(t, heardFrom(t, node, self).waits)
 
 	node.readVoter(t.Context(), "node2", func(_ context.Context, name string, digest uint64, offered []byte) ([]byte, error) {
@@ -176,8 +176,8 @@ func TestAGroupOfFiveThatAMajorityHasAnsweredExcusesNoSilentMember(t *testing.T)
 		config.Members = append(config.Members, &pb.Member{Node: fmt.Sprint("node", disk+1), Disk: disk + 1})
 	}
 	configs, self := []*pb.Config{config}, plainVoter(protocol.Peer{Node: "node1", Disk: 1})
-	self.Met = func(node string) bool { return node != "node5" }
+	self.Met = func(m *pb.Member) bool { return m.Node != "node5" }
 	require.Empty(t, self.awaitedIn(configs))
-	self.Met = func(node string) bool { return node != "node4" && node != "node5" }
+	self.Met = func(m *pb.Member) bool { return m.Node != "node4" && m.Node != "node5" }
 	require.Equal(t, map[string]bool{"node4": true, "node5": true}, self.awaitedIn(configs))
 }

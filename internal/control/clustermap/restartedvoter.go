@@ -52,7 +52,7 @@ func (v Voter) awaitedIn(configs []*pb.Config) map[string]bool {
 		if v.Renewed || !slices.ContainsFunc(members, v.Is) {
 			continue
 		}
-		silent := slices.DeleteFunc(slices.Clone(members), func(m *pb.Member) bool { return m.Node == v.Node || v.Met(m.Node) })
+		silent := slices.DeleteFunc(slices.Clone(members), func(m *pb.Member) bool { return m.Node == v.Node || v.Met(m) })
 		if answered := len(members) - 1 - len(silent); 2*answered <= len(members) {
 			for _, m := range silent {
 				awaited[m.Node] = true

@@ -109,7 +109,7 @@ func (s *stub) start(control *clustermap.Client, keys *tls.Config) {
 	s.peers = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(s.peers))), func(peer string) bool { return peer == name })
 	s.control, s.ControlTables = control, func(digest uint64, offered []byte) []byte {
 		return control.Tables(clustermap.Voter{
-			Peer: protocol.Peer{Node: name, Disk: s.node.Disk}, Trusted: func() bool { return false }, Met: func(string) bool { return false },
+			Peer: protocol.Peer{Node: name, Disk: s.node.Disk}, Trusted: func() bool { return false }, Met: func(*pb.Member) bool { return false },
 		}, digest, offered)
 	}
 	patience := health.Defaults()
