@@ -136,6 +136,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A follower purged a repository that its reopened primary had lost](bugs/regions-reopened-primary-drops-pushes.md)
 - [A follower said that a repository was blocked while it copied it](bugs/regions-k1-never-blocked-is-blocked.md)
 - [A follower sent one purge twice](bugs/regions-passed-purge-applies-twice.md)
+- [A follower that nobody had removed could never be promoted](bugs/last13-unknown-follower-can-never-be-promoted.md)
 - [A follower that was a term ahead of its new primary threw pushes away](bugs/regions-ahead-follower-drops-pushes.md)
 - [A follower with a shorter `history` destroyed a deleted repository everywhere](bugs/geo10-follower-history-destroys-deleted.md)
 - [A follower's gateways never finished copying many rights](bugs/regions2-gateways-livelock-copying-rights.md)
@@ -285,6 +286,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A reopening after a forgotten one hid lost pushes from the backup](bugs/second-reopening-hides-loss-from-backup.md)
 - [A repair dropped the commits that only the history kept](bugs/storage-repair-forgets-history.md)
 - [A repaired replica abstained on keyed writes for 30 hours](bugs/core6-repaired-replica-refuses-keys.md)
+- [A repeated `regions remove` stopped the other cluster, and took the lead with no reset](bugs/last13-repeated-remove-stops-the-other-cluster.md)
 - [A replica behind a slow link never caught up](bugs/core2-slow-link-never-catches-up.md)
 - [A replica that was overruled could not take a long history](bugs/overruled-replica-with-long-history.md)
 - [A replica was shown as current before that was on its disk](bugs/current-before-durable.md)

@@ -7,7 +7,7 @@ A removed follower was cut off, restarted and promoted. When the link returned, 
 
 **Cause.** Only a gateway's memory had the primary's refusal. And nothing but stopping the removed region ended its claim.
 
-**Fix.** A follower stores the refusal in its record, until its primary accepts it or the term ends. Removing a region again raises the primary's term past that region's.
+**Fix.** A follower stores the refusal in its record, until its primary accepts it or the term ends. Removing a region again has the primary forget its addresses.
 
 **Cost.** A restart no longer lets a removed follower be promoted. Two clusters that were split that way under an earlier release need one more `regions remove` at the former primary, which refuses clients from its upgrade until then.
 

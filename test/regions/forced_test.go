@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"path"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,7 +46,7 @@ func TestAPrimaryThatRemovedItsSuccessorServesOnlyWithoutIt(t *testing.T) {
 func TestRemovingARegionAgainChoosesAgainstItsPromotion(t *testing.T) {
 	t.Parallel()
 	a, b, work := pairWithApp(t, new(relay.Link))
-	name := nameOf(t, b)
+	name, former := nameOf(t, b), nameOf(t, a)
 	b.Kill("gateway1")
 	a.Quorate("regions", "remove", name)
 	lose(a, b)
@@ -54,7 +55,33 @@ func TestRemovingARegionAgainChoosesAgainstItsPromotion(t *testing.T) {
 	a.Quorate("regions", "remove", name)
 	awaitStatus(t, a, "Healthy.")
 	advance(work, a)
-	awaitStatus(t, b, "has been removed")
+	awaitStatus(t, b, "refuses this one")
+
+	b.Quorate("regions", "remove", former)
+	awaitStatus(t, b, "Healthy.")
+	advance(work, a)
+}
+
+// The primary is put back to before it had this follower, so it refuses one that nobody has removed.
+func TestAFollowerThatItsPrimaryDoesNotKnowCanStillBeForced(t *testing.T) {
+	t.Parallel()
+	a, b, _ := pairWithApp(t, new(relay.Link))
+	killAll(b) // Or it would give the primary the new follower's row.
+	putBack := snapshot(t, a)
+	c := prepare(t)
+	defer killAll(c)
+	c.Up(append([]string{"--controls=1", "--groups=64", "--follow", a.Dir}, small...)...)
+	awaitSameList(t, a, c, "")
+	c.Kill("gateway1")
+	putBack()
+	c.Start("gateway1")
+	awaitStatus(t, c, "has been removed")
+	time.Sleep(3 * time.Second) // A removal is stored within a second.
+	killAll(a)
+	c.Kill("gateway1")
+	c.Start("gateway1")
+	awaitStatus(t, c, "cannot reach its primary")
+	c.Quorate("promote", "--accept-loss")
 }
 
 func TestARemovedFollowerRemembersThatThroughARestart(t *testing.T) {

@@ -82,7 +82,7 @@ func (r *Region) answerHello(secret string, theirs *regionpb.Hello) (*regionpb.H
 		return r.hello(r.standing.Load()), nil
 	}
 	ours := r.hello(r.standing.Load())
-	return &regionpb.Hello{Term: ours.Term, Primary: ours.Primary, Refuses: true}, nil
+	return &regionpb.Hello{Term: ours.Term, Primary: ours.Primary, Refuses: true, Removed: s.hasRemoved(secret)}, nil
 }
 
 // claimFor returns what a greeting's MACs cover.

@@ -43,6 +43,12 @@ func (r *Region) memberWith(secret string) string {
 	return ""
 }
 
+// hasRemoved reports whether a secret is that of a removed region.
+func (s *standing) hasRemoved(secret string) bool {
+	hash := hashOf(secret)
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.members)), func(m types.Member) bool { return m.Removed && m.SecretHash == hash })
+}
+
 // Vouches is auth.Access.IsRegion.
 func (r *Region) Vouches(secret string) bool { return r.memberWith(secret) != "" }
 
@@ -104,7 +110,7 @@ func (r *Region) Enrol(ctx context.Context, request types.EnrolRequest) (e types
 	return e, err
 }
 
-// Remove ends a follower's access for good. If that was done before and it leads all the same, this is the operator's choice against it.
+// Remove ends a follower's access for good. If that was done before and it leads all the same, it is no longer asked: the two are then separate clusters.
 func (r *Region) Remove(ctx context.Context, name string) error {
 	s := r.standing.Load()
 	if s != nil && name == s.Primary {
@@ -112,11 +118,11 @@ func (r *Region) Remove(ctx context.Context, name string) error {
 	} else if !s.leads() {
 		return errCutOff
 	}
-	if rival := r.addresses.termLedBy(name); s != nil && rival > s.Term {
-		defer r.addresses.hurry()
-		return r.change(ctx, during(s.Term, func(own *record) { own.Term = nextTerm(rival) }))
-	}
-	return r.editMember(ctx, name, func(m *types.Member) { m.Removed = true })
+	return r.editMember(ctx, name, func(m *types.Member) {
+		if m.Removed = true; s != nil && r.addresses.termLedBy(name) > s.Term {
+			m.URLs = []string{}
+		}
+	})
 }
 
 // memberIn returns the region that a shared row describes, if it is of that table.

@@ -59,7 +59,7 @@ type record struct {
 	Declined uint64 `json:"declined,omitempty"`
 	// Fencing says that this region was the primary, and that some gateway of its may still acknowledge writes. It copies nothing meanwhile.
 	Fencing bool `json:"fencing,omitempty"`
-	// Refused says that Primary last answered that this region is no member. A removed one gets no rows, and must remember that through a restart.
+	// Refused says that Primary last answered that it has removed this region. A removed one gets no rows, and must remember that through a restart.
 	Refused bool `json:"refused,omitempty"`
 }
 
@@ -153,9 +153,9 @@ func (r *Region) maintain() {
 		if stored, _ := r.records.Get(recordRow); s.Fencing || s.Term > max(stored.Term, r.enrolled.Term) {
 			r.start("storing the primary", r.storePrimary)
 		}
-		if said := r.addresses.lastWordOf(s.Primary); !s.leads() && age(said.at) < lookLasts && said.hello.GetRefuses() != s.Refused {
+		if said := r.addresses.lastWordOf(s.Primary); !s.leads() && age(said.at) < lookLasts && said.hello.GetRemoved() != s.Refused {
 			r.start("storing a removal", func(ctx context.Context) error {
-				return r.change(ctx, during(s.Term, func(own *record) { own.Refused = said.hello.GetRefuses() }))
+				return r.change(ctx, during(s.Term, func(own *record) { own.Refused = said.hello.GetRemoved() }))
 			})
 		}
 		if r.control.HasBorrowed() {

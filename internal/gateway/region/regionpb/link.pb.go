@@ -45,6 +45,8 @@ type Hello struct {
 	// How many groups the sender has, and how many of them have no quorum.
 	Groups     uint32 `protobuf:"varint,10,opt,name=groups,proto3" json:"groups,omitempty"`
 	GroupsDown uint32 `protobuf:"varint,11,opt,name=groups_down,json=groupsDown,proto3" json:"groups_down,omitempty"`
+	// With refuses, that the caller has been removed, and is not just unknown there.
+	Removed bool `protobuf:"varint,12,opt,name=removed,proto3" json:"removed,omitempty"`
 	// The authorities that a follower's gateway trusts, in PEM, if its row of the table of members is behind them.
 	Authorities   []byte `protobuf:"bytes,20,opt,name=authorities,proto3" json:"authorities,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -156,6 +158,13 @@ func (x *Hello) GetGroupsDown() uint32 {
 		return x.GroupsDown
 	}
 	return 0
+}
+
+func (x *Hello) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 func (x *Hello) GetAuthorities() []byte {
@@ -1393,7 +1402,7 @@ var File_internal_gateway_region_regionpb_link_proto protoreflect.FileDescriptor
 
 const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\n" +
-	"+internal/gateway/region/regionpb/link.proto\x12\x0equorate.region\x1a internal/protocol/pb/state.proto\"\xb7\x02\n" +
+	"+internal/gateway/region/regionpb/link.proto\x12\x0equorate.region\x1a internal/protocol/pb/state.proto\"\xd1\x02\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1a\n" +
@@ -1407,7 +1416,8 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x06groups\x18\n" +
 	" \x01(\rR\x06groups\x12\x1f\n" +
 	"\vgroups_down\x18\v \x01(\rR\n" +
-	"groupsDown\x12 \n" +
+	"groupsDown\x12\x18\n" +
+	"\aremoved\x18\f \x01(\bR\aremoved\x12 \n" +
 	"\vauthorities\x18\x14 \x01(\fR\vauthorities\"<\n" +
 	"\x05Yield\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +

@@ -38,6 +38,8 @@ func (m *Hello) ReadFields(r *protoread.Reader) {
 			m.Groups = uint32(r.Varint())
 		case 11:
 			m.GroupsDown = uint32(r.Varint())
+		case 12:
+			m.Removed = r.Varint() != 0
 		case 20:
 			m.Authorities = r.Bytes()
 		default:

@@ -32,6 +32,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.InDoubt = m.InDoubt
 	r.Groups = m.Groups
 	r.GroupsDown = m.GroupsDown
+	r.Removed = m.Removed
 	if rhs := m.Primary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -652,6 +653,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.GroupsDown != that.GroupsDown {
+		return false
+	}
+	if this.Removed != that.Removed {
 		return false
 	}
 	if string(this.Authorities) != string(that.Authorities) {
@@ -1483,6 +1487,16 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.Removed {
+		i--
+		if m.Removed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.GroupsDown != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupsDown))
@@ -2979,6 +2993,9 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.GroupsDown != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupsDown))
+	}
+	if m.Removed {
+		n += 2
 	}
 	l = len(m.Authorities)
 	if l > 0 {
