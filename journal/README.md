@@ -17,6 +17,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A prune does not free a full replica that has missed many references](bugs/many-references-keep-pruned-disk-full.md)
 - [A returning zone stayed away from groups that needed it](bugs/overload-returning-zone-waits-beside-silent-node.md)
 - [A switch between earlier releases can leave a purged repository in an unsent fork](bugs/regions8-old-primary-purge-makes-unsent-fork.md)
+- [A switch in one of two clusters that have removed each other stops the other](bugs/last15-switch-stops-the-separate-cluster.md)
 - [After a plain `git pull` from far behind, other pushers sent the branch's history again](bugs/clients10-pull-merge-makes-pushers-resend.md)
 - [After the loss of a state folder, a sound majority waits for a dead member](bugs/lost-state-folder-forgets-an-absence.md)
 - [An old primary takes the lead back if a clock was ahead at its promotion](bugs/geo10-fast-clock-lets-old-primary-win.md)
@@ -236,6 +237,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A position fell across a planned switch](bugs/regions-k1-position-falls.md)
 - [A pre-receive webhook's second page skipped commits, so a secret got in](bugs/inspection-page-skips-secret.md)
 - [A prefix follower told Git LFS that other repositories did not exist](bugs/regions-cache-has-no-lfs.md)
+- [A primary served nothing from seven seconds after a repeated `regions remove`](bugs/last15-primary-hangs-after-repeated-remove.md)
 - [A primary that was half upgraded or rolled back kept its follower unhealthy](bugs/regions6-primary-rollback-wedges-follower.md)
 - [A primary that was paused across a forced promotion served its old state](bugs/regions-k2-paused-primary.md)
 - [A primary that was put back confused a follower's keys](bugs/copy3-put-back-primary-confuses-keys.md)
@@ -576,6 +578,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Replacing a region's authority cut the regions apart at a later restart](bugs/regions5-new-authority-cuts-regions-later.md)
 - [Requests were refused while a replica that had trailed a storm caught up](bugs/record-k20-slow-node-trails-landings.md)
 - [Restoring an old snapshot of control deleted repositories](bugs/operator-old-snapshot-destroys.md)
+- [Retiring a signing key made a removed follower forget its removal](bugs/last15-retired-key-erases-stored-removal.md)
 - [Slices showed hidden history to every reader](bugs/user-import-slices-show-hidden.md)
 - [Small edits of a large file took a repository to six times its quota](bugs/storage-small-edits-pass-quota.md)
 - [SSH could not reach a forge's name with a space](bugs/user-ssh-name-with-space.md)

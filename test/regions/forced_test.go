@@ -18,6 +18,7 @@ import (
 	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/node"
+	"quorate/internal/tools/knownissue"
 	"quorate/internal/tools/relay"
 	"quorate/test/harness"
 )
@@ -59,7 +60,20 @@ func TestRemovingARegionAgainChoosesAgainstItsPromotion(t *testing.T) {
 
 	b.Quorate("regions", "remove", former)
 	awaitStatus(t, b, "Healthy.")
+	time.Sleep(8 * time.Second) // Every look from before the removals has then run out.
 	advance(work, a)
+	advance(work, b)
+
+	c := prepare(t)
+	defer killAll(c)
+	c.Up(append([]string{"--controls=1", "--groups=64", "--follow", a.Dir}, small...)...)
+	awaitSameList(t, a, c, "")
+	promote(t, c)
+	awaitSameList(t, c, a, "")
+	promote(t, a)
+	time.Sleep(8 * time.Second)
+	_, err := work.Try(nil, "ls-remote", b.Remote(0, "app"))
+	knownissue.Expect(t, "last15-switch-stops-the-separate-cluster", "refuses this one", err)
 }
 
 // The primary is put back to before it had this follower, so it refuses one that nobody has removed.

@@ -40,3 +40,10 @@ func TestWhoseGreetingCounts(t *testing.T) {
 	_, err = greet(ours, types.Member{Name: "the region that had this address"})
 	require.ErrorIs(t, err, errNoMember, "that stops no primary")
 }
+
+func TestOnlyAnAnswerThatAcceptsAFollowerEndsItsRemoval(t *testing.T) {
+	require.True(t, record{}.isRefusedAfter(&regionpb.Hello{Refuses: true, Removed: true}))
+	require.False(t, record{}.isRefusedAfter(&regionpb.Hello{Refuses: true}))
+	require.True(t, record{Refused: true}.isRefusedAfter(&regionpb.Hello{Refuses: true}))
+	require.False(t, record{Refused: true}.isRefusedAfter(&regionpb.Hello{}))
+}

@@ -14,6 +14,7 @@ import (
 	"quorate/internal/base/wake"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/region/regionpb"
 )
 
 const (
@@ -63,6 +64,11 @@ type record struct {
 	Refused bool `json:"refused,omitempty"`
 }
 
+// isRefusedAfter is Refused as of an answer of the primary's. One that has retired its keys no longer knows whom it refuses.
+func (r record) isRefusedAfter(answer *regionpb.Hello) bool {
+	return answer.GetRemoved() || r.Refused && answer.GetRefuses()
+}
+
 // under returns the record for a new term, whose primary may be the region itself.
 func (own record) under(primary string, term uint64) record {
 	fencing := primary != own.Self && (own.Fencing || own.Primary == own.Self)
@@ -79,7 +85,7 @@ type claim struct {
 type standing struct {
 	record
 	members map[string]types.Member
-	// rivals says that another region could be promoted, even if only because it has not heard of its removal.
+	// rivals says that another region could be promoted, even if only because it has not heard of its removal. One that is no longer asked is none.
 	rivals bool
 }
 
@@ -113,7 +119,7 @@ func (r *Region) restate() {
 		}
 	}
 	for name, m := range s.members {
-		s.rivals = s.rivals || name != s.Self && len(m.Prefixes) == 0
+		s.rivals = s.rivals || name != s.Self && len(m.Prefixes) == 0 && (!m.Removed || len(m.URLs) > 0)
 	}
 	r.standing.Store(s)
 	r.changed.Fire()
@@ -153,9 +159,10 @@ func (r *Region) maintain() {
 		if stored, _ := r.records.Get(recordRow); s.Fencing || s.Term > max(stored.Term, r.enrolled.Term) {
 			r.start("storing the primary", r.storePrimary)
 		}
-		if said := r.addresses.lastWordOf(s.Primary); !s.leads() && age(said.at) < lookLasts && said.hello.GetRemoved() != s.Refused {
+		said := r.addresses.lastWordOf(s.Primary)
+		if refused := s.isRefusedAfter(said.hello); !s.leads() && age(said.at) < lookLasts && refused != s.Refused {
 			r.start("storing a removal", func(ctx context.Context) error {
-				return r.change(ctx, during(s.Term, func(own *record) { own.Refused = said.hello.GetRemoved() }))
+				return r.change(ctx, during(s.Term, func(own *record) { own.Refused = refused }))
 			})
 		}
 		if r.control.HasBorrowed() {
