@@ -24,6 +24,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [An overload changes coordinators with no fault](bugs/overload-changes-coordinators.md)
 - [Groups close when two refilled folders are swapped for their earlier ones](bugs/core-folders-swapped.md)
 - [Keys that crossed ahead of their writes outlast a snapshot that undoes those](bugs/regions-early-keys-outlast-put-back.md)
+- [Once the keys are retired, a removed follower can be forced, and stops the primary](bugs/last16-removed-follower-forgets-after-retirement.md)
 - [Positions fall if a clock is behind a restore that nothing remembers](bugs/wrong-clock-lets-positions-fall.md)
 - [With nearly half of the nodes long dead, a power cut waits for an operator](bugs/record11-power-cut-beside-dead-nodes-refuses-all.md)
 

@@ -2,6 +2,7 @@ package region
 
 import (
 	"encoding/json"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,7 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/auth/authtest"
 	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/tools/knownissue"
 )
 
 func TestWhoseGreetingCounts(t *testing.T) {
@@ -46,4 +48,29 @@ func TestOnlyAnAnswerThatAcceptsAFollowerEndsItsRemoval(t *testing.T) {
 	require.False(t, record{}.isRefusedAfter(&regionpb.Hello{Refuses: true}))
 	require.True(t, record{Refused: true}.isRefusedAfter(&regionpb.Hello{Refuses: true}))
 	require.False(t, record{Refused: true}.isRefusedAfter(&regionpb.Hello{}))
+}
+
+func TestARemovedFollowerKnowsThatThoughTheKeysHaveBeenRetired(t *testing.T) {
+	const issue = "last16-removed-follower-forgets-after-retirement"
+	forgets := func(refused bool) error {
+		if refused {
+			return nil
+		}
+		return errors.New("the follower could be promoted after a restart")
+	}
+	primarys, _ := authtest.NewAccess(t)
+	retired, _ := authtest.NewAccess(t)
+	east, removed := types.Member{Name: "east", SecretHash: hashOf("east's")}, types.Member{Name: "west", SecretHash: hashOf("west's"), Removed: true}
+	r := &Region{Parts: Parts{Access: primarys}}
+	r.standing.Store(&standing{record: record{Self: "east", Term: 5, Primary: "east"}, members: map[string]types.Member{"east": east, "west": removed}})
+	h := &regionpb.Hello{Term: 5, To: "east"}
+	h.Macs = retired.MACs(claimFor(east, h))
+	answer, err := r.answerHello("west's", h)
+	require.NoError(t, err)
+
+	wasDown := record{Self: "west", Term: 5, Primary: "east"}
+	knownissue.Expect(t, issue, "could be promoted", forgets(wasDown.isRefusedAfter(answer)))
+	knew := record{Self: "west", Term: 5, Primary: "east", Refused: true}
+	require.True(t, knew.isRefusedAfter(answer))
+	knownissue.Expect(t, issue, "could be promoted", forgets(knew.under("north", 6).isRefusedAfter(answer)))
 }

@@ -65,8 +65,8 @@ type record struct {
 }
 
 // isRefusedAfter is Refused as of an answer of the primary's. One that has retired its keys no longer knows whom it refuses.
-func (r record) isRefusedAfter(answer *regionpb.Hello) bool {
-	return answer.GetRemoved() || r.Refused && answer.GetRefuses()
+func (own record) isRefusedAfter(answer *regionpb.Hello) bool {
+	return answer.GetRemoved() || own.Refused && answer.GetRefuses()
 }
 
 // under returns the record for a new term, whose primary may be the region itself.
