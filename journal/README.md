@@ -377,6 +377,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A switch hid from a follower that its primary was put back](bugs/unsent-put-back-before-switch-makes-no-fork.md)
 - [A switch to a region that runs 5331d214 made needless unsent forks](bugs/regions5-planned-switch-in-upgrade-makes-unsent-fork.md)
 - [A switch to a region whose clock was behind dropped owed calls](bugs/geo10-slow-clock-drops-owed-calls.md)
+- [A test of a long branch's delete failed once in 64 runs](bugs/test-of-a-long-delete-fails-on-a-boundary.md)
 - [A token could not list its own repositories](bugs/forge-list-refuses-own-glob.md)
 - [A trim that a snapshot overtook made a short history pass for whole](bugs/overtaken-trim-forgets-short-history.md)
 - [A valid request with from was refused beside a prune](bugs/forge-from-beside-prune.md)

@@ -48,6 +48,9 @@ func TestTheDeleteOfALongBranchWaitsForItsIndex(t *testing.T) {
 	const long, firstDate, commits = "refs/heads/long", 1_600_000_000, 3000
 	n, client := started(t, Options{Level: func() uint32 { return protocol.LineageLevel }})
 	n.alter(demo, func(m *pb.Meta) { m.Settings = &pb.Settings{Landing: true} })
+	if err := n.indexLandings(demo); err != nil { // The default branch's random commit may begin a segment.
+		require.ErrorAs(t, err, new(maintenance.NotYet))
+	}
 	var script bytes.Buffer
 	for i := range commits {
 		fmt.Fprintf(&script, "commit %s\ncommitter A <a@b> %d +0000\ndata 0\n\n", long, firstDate+i)
