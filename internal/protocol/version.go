@@ -25,10 +25,12 @@ const (
 	// ReplacementsLevel keeps keys through any number of resets, ends those and the rows of landings of a history that was replaced,
 	// and copies the records of deleted branches in pages.
 	ReplacementsLevel = 12
+	// Level13 is that of release 0.8.0.
+	Level13 = 13
 
 	// OldestLevel and NewestLevel bound the levels at which this build works with other processes.
 	OldestLevel = RegionsLevel
-	NewestLevel = ReplacementsLevel
+	NewestLevel = Level13
 )
 
 // Versions is the range of levels whose messages a process speaks. Two processes talk if their ranges overlap.
