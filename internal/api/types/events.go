@@ -17,6 +17,8 @@ const (
 	Reset = "reset"
 	// Copy is the op of a write by which a follower took in any number of its primary's.
 	Copy = "copy"
+	// Table is the op of a write to one of the server's own tables, such as that of Git LFS's files. Its event has no updates.
+	Table = "table"
 	// RegionPusher is whom history names for such a write, and for the reset of a promotion.
 	RegionPusher = "region"
 )
@@ -71,6 +73,8 @@ func FeedEventsOf(repo string, entry *pb.Entry) []FeedEvent {
 			OnBehalfOf: v.Push.OnBehalfOf,
 		}
 		switch {
+		case v.Push.Op == pb.Op_OP_UPDATE && len(v.Push.Updates) == 1 && protocol.IsTable(v.Push.Updates[0].Ref):
+			event.Op = Table
 		case protocol.IsVerbatim(v.Push) && v.Push.NewTimeline.GetPromotion(): // The history before it is this cluster's own.
 		case protocol.IsVerbatim(v.Push):
 			event.Op = Copy
@@ -81,6 +85,9 @@ func FeedEventsOf(repo string, entry *pb.Entry) []FeedEvent {
 			event.Head, event.Settings = EscapeRef(v.Push.Meta.GetHead()), changeOf(v.Push.OldSettings, v.Push.Meta.GetSettings())
 		}
 		for i, u := range protocol.Changes(v) {
+			if protocol.IsTable(u.Ref) {
+				continue
+			}
 			size := max(len(u.Old), len(u.New))
 			update := Update{Ref: EscapeRef(u.Ref), Old: HexID(u.Old, size), New: new(HexID(u.New, size))}
 			if i < len(v.Forced) && v.Forced[i] != pb.Forced_FORCED_UNKNOWN {

@@ -1207,7 +1207,7 @@ components:
       required: [position, op, pusher, time, updates]
       properties:
         position: {$ref: "#/components/schemas/Count"}
-        op: {type: string, enum: [push, update, land, create, delete, undelete, purge, prune, configure, expire, gap, reset, copy], x-go-type: string}
+        op: {type: string, enum: [push, update, land, create, delete, undelete, purge, prune, configure, expire, gap, reset, copy, table], x-go-type: string}
         timeline: {type: string, description: "In a reset, the random id of the timeline that it begins."}
         reopened: {type: boolean, description: "In a reset, that a reopening or a handover caused it, rather than a restore."}
         pusher: {type: string}

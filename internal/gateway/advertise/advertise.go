@@ -75,7 +75,7 @@ func askedToPush(s *gateway.Session) refs.Selection {
 
 // toldToPusher returns the references of a push's advertisement.
 func toldToPusher(view *refs.View, asked refs.Selection) refs.Selection {
-	return Narrowed(view, asked).Without(protocol.HiddenFromPushers(view.State.Meta.Settings))
+	return view.WithoutTables(Narrowed(view, asked).Without(protocol.HiddenFromPushers(view.State.Meta.Settings)))
 }
 
 func (svc *Service) advertisePush(s *gateway.Session) error {
@@ -89,7 +89,7 @@ func (svc *Service) advertisePush(s *gateway.Session) error {
 	defer listing.Release()
 	listing.Offer(offers[view.IDBytes()].push)
 	listing.AddRefs(view, toldToPusher(view, asked), refs.Unpeeled)
-	if shown(view, s.Transfer).Has(view.Head().Name) {
+	if shown(view, s).Has(view.Head().Name) {
 		listing.Add(view.Haves())
 	}
 	return end(s, listing, view)
@@ -106,7 +106,7 @@ func (svc *Service) advertiseFetch(s *gateway.Session) error {
 	if !s.Stateful {
 		capabilities += " no-done"
 	}
-	visible := shown(view, s.Transfer)
+	visible := shown(view, s)
 	if visible.Has(head.Name) {
 		capabilities += " symref=HEAD:" + head.Name
 	}
@@ -118,12 +118,12 @@ func (svc *Service) advertiseFetch(s *gateway.Session) error {
 	return end(s, listing, view)
 }
 
-// shown returns the references that a reader may be told of.
-func shown(view *refs.View, seeHidden bool) refs.Selection {
-	if seeHidden {
-		return refs.Everything
+// shown returns the references that a session may be told of. To Git, an admin is a reader unless it is copying the repository.
+func shown(view *refs.View, s *gateway.Session) refs.Selection {
+	if s.Transfer {
+		return view.Seen(refs.FullSight)
 	}
-	return refs.Everything.Without(view.State.GetMeta().GetSettings().GetHiddenFromFetch())
+	return view.Seen(refs.ReadersSight)
 }
 
 // openForFetch reads the references only after any wait, so that a racer builds on the newest.
@@ -187,7 +187,7 @@ func (svc *Service) ListRefs(s *gateway.Session, q *wire.Request) error {
 	}
 	listing := refs.NewListing()
 	defer listing.Release()
-	visible := shown(view, s.Transfer)
+	visible := shown(view, s)
 	if head := view.Head(); selection.Has("HEAD") && visible.Has(head.Name) && (head.ID != "" || (q.Unborn && q.Symrefs)) {
 		listing.Add(string(q.AppendHead(make([]byte, 0, 128), head.ID, head.Name)))
 	}
@@ -201,13 +201,13 @@ func (svc *Service) ListRefs(s *gateway.Session, q *wire.Request) error {
 }
 
 // Refs implements handlers.Repos.
-func (svc *Service) Refs(ctx context.Context, repo, prefix, after string, limit int, seeHidden bool) (*pb.State, []*pb.Ref, error) {
+func (svc *Service) Refs(ctx context.Context, repo, prefix, after string, limit int, sight refs.Sight) (*pb.State, []*pb.Ref, error) {
 	_, view, err := svc.repos.Refs.Current(ctx, repo, refs.Select([]string{prefix}))
 	if err != nil {
 		return nil, nil, err
 	}
 	var page []*pb.Ref
-	visible := shown(view, seeHidden)
+	visible := view.Seen(sight)
 	for ref := range view.From(max(prefix, after+"\x00")) {
 		if len(page) == limit || !strings.HasPrefix(ref.Name, prefix) {
 			break

@@ -129,7 +129,7 @@ func (s *Server) checkBranch(c *call, push *pb.Push) (*pb.State, error) {
 
 // valueOf returns a current state, and a reference's value in it or nil.
 func (s *Server) valueOf(c *call, ref string) (state *pb.State, id []byte, err error) {
-	state, refs, err := s.Repos.Refs(c.Context(), c.repo, ref, "", 1, c.admin())
+	state, refs, err := s.Repos.Refs(c.Context(), c.repo, ref, "", 1, c.sight())
 	if err == nil {
 		err = c.readable(state)
 	}

@@ -20,6 +20,7 @@ import (
 	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/connlimit"
+	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/region"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git/signing"
@@ -44,7 +45,7 @@ type Repos interface {
 	// Refs returns a current state of repo and, from the same snapshot, up to
 	// limit references that start with prefix and sort after
 	// after. If the repository does not exist, the state says so.
-	Refs(ctx context.Context, repo, prefix, after string, limit int, seeHidden bool) (*pb.State, []*pb.Ref, error)
+	Refs(ctx context.Context, repo, prefix, after string, limit int, sight refs.Sight) (*pb.State, []*pb.Ref, error)
 	// Head returns a current state of repo and the branch that HEAD points to in it, which has no id if it does not exist.
 	Head(ctx context.Context, repo string) (*pb.State, *pb.Ref, error)
 }

@@ -16,6 +16,7 @@ import (
 	"quorate/internal/base/admission"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
 )
 
@@ -41,6 +42,17 @@ func (c *call) admin() bool { return c.token.Allows(c.repo, auth.Admin) }
 
 // transfer reports whether an admin is importing or restoring, and so copies names as they are.
 func (c *call) transfer() bool { return c.Header.Get(types.TransferHeader) != "" && c.admin() }
+
+// sight returns which references the caller may be told of.
+func (c *call) sight() refs.Sight {
+	switch {
+	case c.transfer():
+		return refs.FullSight
+	case c.admin():
+		return refs.AdminsSight
+	}
+	return refs.ReadersSight
+}
 
 func problem(status int, format string, args ...any) *types.Error {
 	return types.Errorf(status, format, args...)

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
+	"quorate/internal/gateway/refs"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -48,7 +50,7 @@ func (s *Server) startFromParent(c *call, request types.CreateRequest, push *pb.
 	}
 	meta := push.Meta
 	meta.ForkOf = parent.repo
-	state, head, refs, err := s.forkedRefs(parent, which)
+	state, head, forked, err := s.forkedRefs(parent, which)
 	if err != nil {
 		return err
 	}
@@ -60,7 +62,7 @@ func (s *Server) startFromParent(c *call, request types.CreateRequest, push *pb.
 	if request.DefaultBranch == "" {
 		meta.Head = cmp.Or(head, meta.Head)
 	}
-	for _, ref := range refs {
+	for _, ref := range forked {
 		push.Updates = append(push.Updates, &pb.Update{Ref: ref.Name, New: ref.Id})
 	}
 	return nil
@@ -72,11 +74,21 @@ func (s *Server) forkedRefs(parent *call, which string) (state *pb.State, branch
 	if !protocol.HidesFromReaders(state.GetMeta().GetSettings(), head.GetName()) { // Even from an admin, as the fork would show it to all.
 		branch = head.GetName()
 	}
-	var refs []*pb.Ref
-	if err == nil && which == "all" {
-		state, refs, err = s.Repos.Refs(parent.Context(), parent.repo, "refs/", "", math.MaxInt, false)
-	} else if which == "default" && len(head.GetId()) > 0 {
-		refs = []*pb.Ref{head}
+	// The tables are listed with the branches or after them, so they have the rows for all that those point to.
+	prefix := protocol.InheritedTableRefs
+	if which == "all" {
+		prefix = "refs/"
+	}
+	var listed []*pb.Ref
+	if err == nil {
+		var later *pb.State
+		later, listed, err = s.Repos.Refs(parent.Context(), parent.repo, prefix, "", math.MaxInt, refs.FullSight)
+		if which == "all" || len(listed) > 0 {
+			state = later
+		}
+	}
+	if which == "default" && len(head.GetId()) > 0 {
+		listed = slices.Insert(listed, 0, head)
 	}
 	if err != nil {
 		return nil, "", nil, err
@@ -87,9 +99,9 @@ func (s *Server) forkedRefs(parent *call, which string) (state *pb.State, branch
 	case settings.GetBlocked(): // Even to an admin, as the fork would not be.
 		return nil, "", nil, problem(http.StatusForbidden, "%s is blocked", parent.repo)
 	}
-	for _, ref := range refs {
+	for _, ref := range listed {
 		wanted := strings.HasPrefix(ref.Name, branches) || strings.HasPrefix(ref.Name, tags)
-		if wanted && !protocol.Hides(state.Meta.Settings, ref.Name) {
+		if wanted && !protocol.Hides(state.Meta.Settings, ref.Name) || strings.HasPrefix(ref.Name, protocol.InheritedTableRefs) {
 			forked = append(forked, ref)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"quorate/internal/base/admission"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/refs"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -40,7 +41,7 @@ var (
 	newValue = bytes.Repeat([]byte{2}, 20)
 )
 
-func (m *moving) Refs(_ context.Context, _, name, _ string, _ int, _ bool) (*pb.State, []*pb.Ref, error) {
+func (m *moving) Refs(_ context.Context, _, name, _ string, _ int, _ refs.Sight) (*pb.State, []*pb.Ref, error) {
 	ref := &pb.Ref{Name: name, Id: m.values[0]}
 	m.values = m.values[1:]
 	return existing, []*pb.Ref{ref}, nil

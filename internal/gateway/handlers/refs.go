@@ -35,7 +35,7 @@ func (s *Server) listRefs(c *call) error {
 	if sort := cmp.Or(c.query("sort"), "name"); commits || sort != "name" {
 		return s.listRefsWithCommits(c, sort, limit)
 	}
-	state, refs, err := s.Repos.Refs(c.Context(), c.repo, types.UnescapeRef(c.query("prefix")), types.UnescapeRef(c.query("after")), limit+1, c.admin())
+	state, refs, err := s.Repos.Refs(c.Context(), c.repo, types.UnescapeRef(c.query("prefix")), types.UnescapeRef(c.query("after")), limit+1, c.sight())
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"quorate/internal/auth/authtest"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/refs"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -53,7 +54,7 @@ func (w overtaken) Head(ctx context.Context, repo string) (*pb.State, *pb.Ref, e
 	return state, nil, err
 }
 
-func (w overtaken) Refs(ctx context.Context, repo, _, _ string, _ int, _ bool) (*pb.State, []*pb.Ref, error) {
+func (w overtaken) Refs(ctx context.Context, repo, _, _ string, _ int, _ refs.Sight) (*pb.State, []*pb.Ref, error) {
 	state, _, err := w.Head(ctx, repo)
 	return state, nil, err
 }

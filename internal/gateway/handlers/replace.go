@@ -17,6 +17,7 @@ import (
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/refs"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -98,14 +99,14 @@ func (s *Server) readReplacement(c *call) (r replacement, err error) {
 		return r, err
 	}
 	name := protocol.StageOf(c.repo)
-	stage, refs, err := s.Repos.Refs(c.Context(), name, "refs/", "", math.MaxInt, true)
+	stage, staged, err := s.Repos.Refs(c.Context(), name, "refs/", "", math.MaxInt, refs.FullSight)
 	if err != nil {
 		return r, err
 	}
 	if !protocol.Exists(stage) || stage.Meta.Generation != r.Stage || stage.Meta.Format != r.meta.Format || !protocol.SameDigest(stage.Digest, r.digest) {
 		return r, errStageChanged
 	}
-	r.stage, r.refs = &pb.Staging{Generation: r.Stage, Position: stage.Position}, refs
+	r.stage, r.refs = &pb.Staging{Generation: r.Stage, Position: stage.Position}, staged
 	r.rows, err = s.allRows(c.Context(), name, stage.Consumed.GetCount())
 	return r, err
 }
@@ -120,7 +121,7 @@ func versionOf(state *pb.State) string {
 
 // replacing returns the push that takes the repository from its present state to the replacement, or as far as one entry can.
 func (s *Server) replacing(c *call, r replacement) (*pb.Push, error) {
-	state, present, err := s.Repos.Refs(c.Context(), c.repo, "refs/", "", math.MaxInt, true)
+	state, present, err := s.Repos.Refs(c.Context(), c.repo, "refs/", "", math.MaxInt, refs.FullSight)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/refs"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -37,7 +38,7 @@ func (s *Server) openStage(c *call) error {
 	if err != nil {
 		return err
 	}
-	target, refs, err := s.Repos.Refs(c.Context(), c.repo, "refs/", "", s.Repos.Limits().MaxUpdates, true)
+	target, present, err := s.Repos.Refs(c.Context(), c.repo, "refs/", "", s.Repos.Limits().MaxUpdates, refs.FullSight)
 	if err != nil {
 		return err
 	}
@@ -47,9 +48,9 @@ func (s *Server) openStage(c *call) error {
 		Stage: fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, request.Source, format, target.GetMeta().GetGeneration(), target.GetDigest()))),
 	}
 	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta}
-	if protocol.Exists(target) && len(refs) > 0 && target.Meta.Format == format {
+	if protocol.Exists(target) && len(present) > 0 && target.Meta.Format == format {
 		meta.ForkOf, meta.ForkPosition = c.repo, target.Position
-		push.Updates, _ = gateway.OneEntryOf(s.Repos.Limits(), protocol.UpdatesBetween(nil, refs))
+		push.Updates, _ = gateway.OneEntryOf(s.Repos.Limits(), protocol.UpdatesBetween(nil, present))
 	}
 	stage := c.onStage()
 	state, _, err := s.state(c.Context(), stage.repo)

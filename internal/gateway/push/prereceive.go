@@ -71,6 +71,9 @@ func (w *write) lookUpKey() progress {
 
 // askWebhooks asks each pre-receive webhook that has not already agreed to w.
 func (w *write) askWebhooks() progress {
+	if w.table {
+		return nextStep
+	}
 	if generation := w.view.State.Meta.Generation; generation != w.approvedIn { // It is another repository, with another history.
 		w.approved, w.approvedIn = nil, generation
 	}

@@ -30,7 +30,7 @@ type usage struct {
 func (w *write) checkQuota() progress {
 	state := w.view.State
 	quota, sent, added := state.GetMeta().GetSettings().GetQuotaBytes(), w.pack.about.GetSize(), w.pack.addedBytes()
-	if quota == 0 || added == 0 || w.transfer {
+	if quota == 0 || added == 0 || w.transfer || w.table { // A table's feature asks for room itself, as releasing a lock must always work.
 		return nextStep
 	}
 	size, position, err := router.SizeBytes(w.ctx, w.Repos.Cluster, w.repo)

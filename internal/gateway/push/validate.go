@@ -2,9 +2,7 @@ package push
 
 import (
 	"slices"
-	"strings"
 
-	"quorate/internal/api/types"
 	"quorate/internal/consensus/policy"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/advertise"
@@ -80,8 +78,9 @@ func (w *write) checkRights() progress {
 		if err := w.writable.Check(u.Ref); err != nil {
 			return w.end(decided(reject(pb.Verdict_DENIED, u.Ref, err.Error()), 0))
 		}
-		if len(u.New) > 0 && strings.HasPrefix(u.Ref, types.SliceRefs) && !w.transfer { // Only admins see its events.
-			return w.end(decided(reject(pb.Verdict_DENIED, u.Ref, types.SliceRefs+" is reserved for imports and restores"), 0))
+		reserved := len(u.New) > 0 && protocol.IsReserved(u.Ref) || protocol.IsTable(u.Ref)
+		if reserved && !w.transfer && !w.table {
+			return w.end(decided(reject(pb.Verdict_DENIED, u.Ref, protocol.ReservedRefs+" is reserved for the server's own use"), 0))
 		}
 	}
 	return nextStep

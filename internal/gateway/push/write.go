@@ -66,6 +66,8 @@ type write struct {
 	options  []string
 	// transfer says that an admin is importing or restoring. Restores and staged are the session's.
 	transfer, restores, staged bool
+	// table says that this gateway is writing one, which no webhook is asked about.
+	table bool
 	// keepAlive, unless nil, begins the client's answer before the push can apply.
 	keepAlive *gateway.KeepAlive
 
@@ -94,12 +96,22 @@ type attempt struct {
 
 // Write implements handlers.Repos.
 func (svc *Service) Write(ctx context.Context, repo string, push *pb.Push, pack []byte) router.Answer {
-	ctx, r := svc.Requests.BeginPart(ctx, request.Write, repo)
+	return (&write{Service: svc, ctx: ctx, repo: repo, push: push}).runWith(pack)
+}
+
+// WriteTable implements tables.Repos.
+func (svc *Service) WriteTable(ctx context.Context, repo string, push *pb.Push, pack []byte) router.Answer {
+	return (&write{Service: svc, ctx: ctx, repo: repo, push: push, table: true}).runWith(pack)
+}
+
+// runWith is run for a write that the gateway has made itself, as a part of another request.
+func (w *write) runWith(pack []byte) router.Answer {
+	var r *request.Request
+	w.ctx, r = w.Requests.BeginPart(w.ctx, request.Write, w.repo)
 	defer r.Finish()
-	w := &write{Service: svc, ctx: ctx, repo: repo, push: push}
 	defer w.pack.discard()
-	if int64(len(pack)) > int64(svc.limits.MaxPackBytes) {
-		return failed(svc.packTooLarge())
+	if int64(len(pack)) > int64(w.limits.MaxPackBytes) {
+		return failed(w.packTooLarge())
 	}
 	if len(pack) > 0 {
 		w.pack.about, w.pack.inline = protocol.InlinePack(pack), pack

@@ -169,8 +169,8 @@ func (g *parts) Write(ctx context.Context, repo string, push *pb.Push, pack []by
 }
 
 // Refs is for the API.
-func (g *parts) Refs(ctx context.Context, repo, prefix, after string, limit int, seeHidden bool) (*pb.State, []*pb.Ref, error) {
-	return g.advertiser.Refs(ctx, repo, prefix, after, limit, seeHidden)
+func (g *parts) Refs(ctx context.Context, repo, prefix, after string, limit int, sight refs.Sight) (*pb.State, []*pb.Ref, error) {
+	return g.advertiser.Refs(ctx, repo, prefix, after, limit, sight)
 }
 
 // Limits is for the API.

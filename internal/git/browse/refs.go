@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"quorate/internal/git"
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
@@ -33,6 +34,9 @@ func (r *reader) refs(q *pb.Browse_Refs, limit int) error {
 	after := dated{Browsed_Ref: &pb.Browsed_Ref{Name: q.After, Seconds: q.AfterSeconds}}
 	var best []dated // In order, and one more than a page at most.
 	err := r.eachRef(string(q.Prefix), from, func(ref *pb.Ref) (more bool, err error) {
+		if protocol.IsTable(ref.Name) {
+			return true, nil
+		}
 		d, err := r.date(ref)
 		if err != nil || len(q.After) > 0 && order(d, after) <= 0 {
 			return true, err

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/pack"
+	"quorate/internal/protocol"
 )
 
 const (
@@ -150,7 +151,7 @@ func (r *reader) ref(name string) (_ git.ID, err error) {
 			return git.ID{}, err
 		}
 	}
-	if !git.ValidRefName(name) || r.hidden(name) {
+	if !git.ValidRefName(name) || r.hidden(name) || protocol.IsTable(name) && r.repo.Hidden != nil {
 		return git.ID{}, nil
 	}
 	id, err := r.repo.Refs.Ref(name)

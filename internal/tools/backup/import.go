@@ -69,7 +69,7 @@ func (i *importer) run(ctx context.Context, source string) error {
 		if err != nil {
 			return err
 		}
-		if goal.refs = goal.refs.withoutSlices(); i.head == "" {
+		if goal.refs = goal.refs.withoutSlices().withoutTables(); i.head == "" {
 			return i.create(ctx, from, goal)
 		}
 		return i.mirror(ctx, from, goal)
@@ -86,7 +86,7 @@ func (i *importer) run(ctx context.Context, source string) error {
 	}
 	listed, err := o.list(ctx)
 	listed.head = cmp.Or(listed.head, i.head)
-	listed.refs = listed.refs.withoutSlices()
+	listed.refs = listed.refs.withoutSlices().withoutTables()
 	if err != nil {
 		return err
 	} else if listed.head == i.head && maps.Equal(listed.refs, i.present) {
@@ -123,6 +123,7 @@ func (i *importer) look(ctx context.Context) (err error) {
 	i.head = branches + types.UnescapeRef(*i.there.Settings.DefaultBranch)
 	if i.format, err = parseFormat(i.there.ObjectFormat); err == nil {
 		i.present, err = i.refs(ctx)
+		i.present = i.present.withoutTables()
 	}
 	return err
 }
@@ -230,7 +231,7 @@ func (i *importer) moveHead(ctx context.Context, head string) error {
 // compare requires the cluster's references to be goal.
 func (r remote) compare(ctx context.Context, goal refs) error {
 	present, err := r.refs(ctx)
-	if differences := present.changes(goal); err == nil && len(differences) > 0 {
+	if differences := present.withoutTables().changes(goal.withoutTables()); err == nil && len(differences) > 0 {
 		return fmt.Errorf("changed in the cluster meanwhile: %s", naming(differences))
 	}
 	return err

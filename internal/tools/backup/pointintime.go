@@ -145,7 +145,7 @@ func (r *rollback) fromBackup(ctx context.Context, at Point, dir string, why err
 	if err != nil {
 		return err
 	}
-	goal = goal.withoutSlices()
+	goal = goal.withoutSlices().withTablesOf(r.present) // Files that were uploaded since must be there if this is undone.
 	updates := r.present.changes(goal)
 	if !r.DryRun { // These come first, so that no landing finds the branches without them.
 		if err := r.addPast(ctx, f, state, r.there); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/git"
+	"quorate/internal/protocol"
 )
 
 const branches = "refs/heads/"
@@ -33,6 +34,24 @@ func (r refs) add(line string) {
 }
 
 func (r refs) names() []string { return slices.Sorted(maps.Keys(r)) }
+
+// withTablesOf returns r with the tables of other, wherever that has them.
+func (r refs) withTablesOf(other refs) refs {
+	r = maps.Clone(r)
+	for name, id := range other {
+		if protocol.IsTable(name) {
+			r[name] = id
+		}
+	}
+	return r
+}
+
+// withoutTables returns r without what only the cluster writes, which an import neither brings nor removes.
+func (r refs) withoutTables() refs {
+	r = maps.Clone(r)
+	maps.DeleteFunc(r, func(name, _ string) bool { return protocol.IsTable(name) })
+	return r
+}
 
 // ids returns, each once, the values of the references that start with prefix.
 func (r refs) ids(prefix string) (ids []string) {

@@ -1,0 +1,28 @@
+package protocol
+
+import "strings"
+
+// A table is a feature's rows, kept as the files of a commit under a reserved reference. To the replicas it is a reference
+// like any other, so deletes, purges, prunes, backups, restores and followers carry it with no code of their own.
+//
+// Invariants:
+//   - Only gateways and an admin's restore write a table. No client is told of its reference, and its writes make no event of references.
+//   - A table holds only what every reader of the repository may know. Its objects are not confined as those of hidden
+//     references are, which would slow every push.
+const (
+	// ReservedRefs starts the names that no client may create or move. A reference that an earlier release stored there
+	// can still be listed, fetched and deleted, unless it is under TableRefs.
+	ReservedRefs = "refs/quorate/"
+	// TableRefs starts the name of every table.
+	TableRefs = ReservedRefs + "tables/"
+	// InheritedTableRefs starts the names of the tables that a new fork takes from its parent.
+	InheritedTableRefs = TableRefs + "inherited/"
+)
+
+// IsReserved reports whether a reference is under ReservedRefs, or has the name of that folder and so would clash with all under it.
+func IsReserved(ref string) bool {
+	return strings.HasPrefix(ref, ReservedRefs) || ref == ReservedRefs[:len(ReservedRefs)-1]
+}
+
+// IsTable reports whether a reference holds a table.
+func IsTable(ref string) bool { return strings.HasPrefix(ref, TableRefs) }
