@@ -20,6 +20,7 @@ type fixedFlags struct {
 	Port       int    `placeholder:"7400" help:"The first gateway's port, from which the others are counted."`
 	Groups     uint32 `placeholder:"16384" help:"How many groups the repositories are spread over. They can be doubled later."`
 	Replicas   int    `placeholder:"3" help:"Copies of each repository, from 1 to 7. Three survive the loss of one, and five of two. 'control set' changes it later."`
+	LFSStore   string `name:"lfs-store" placeholder:"s3://BUCKET/PATH" help:"Where the files of Git LFS are kept. The default of up is a folder, and a follower takes its primary's."`
 	TrustDisks *bool  `help:"Say that no node's disk is ever put back to an older copy. 'control set' changes it later."`
 }
 

@@ -171,8 +171,9 @@ func (a *Access) AsOf(began time.Time) *Access {
 }
 
 var (
-	errKey     = errors.New("the token's signing key is not of this cluster")
-	errRetired = errors.New("the token's signing key is retired")
+	errKey      = errors.New("the token's signing key is not of this cluster")
+	errRetired  = errors.New("the token's signing key is retired")
+	errNotValid = errors.New("the token is not valid")
 )
 
 // Verify checks the expiry, as it must for a cached token.
@@ -184,21 +185,11 @@ func (a *Access) parse(secret string) (*Token, error) {
 		return nil, errors.New("give a token, as the password or as a bearer token")
 	}
 	var c claims
-	var id string
-	_, err := parser.ParseWithClaims(secret, &c, func(t *jwt.Token) (any, error) {
-		id, _ = t.Header["kid"].(string)
-		if key := a.key(id); key != nil {
-			return key.Public(), nil
-		}
-		return nil, errKey
-	})
-	switch {
-	case a.retired(id):
-		return nil, errRetired
-	case errors.Is(err, errKey):
-		return nil, errKey
-	case err != nil || c.ExpiresAt == nil:
-		return nil, errors.New("the token is not valid")
+	id, err := a.parseSigned(secret, &c)
+	if err != nil {
+		return nil, err
+	} else if c.ExpiresAt == nil {
+		return nil, errNotValid
 	}
 	grant := Grant{Subject: c.Subject, Repo: c.Repo, Scope: c.Scope, Refs: c.Refs, Also: c.Also, Issuers: c.Issuers}
 	if grant.Issuers == nil { // Tokens of the first version name only their issuers' ids.
@@ -207,6 +198,26 @@ func (a *Access) parse(secret string) (*Token, error) {
 		}
 	}
 	return &Token{Grant: grant, ID: c.ID, Expires: c.ExpiresAt.UTC(), Key: id, InspectsPush: c.Push, ancestors: c.Ancestors, makersKeys: c.Keys}, nil
+}
+
+// parseSigned fills in the claims of a text that one of the cluster's keys has signed, and returns that key's id.
+func (a *Access) parseSigned(text string, c jwt.Claims) (id string, _ error) {
+	_, err := parser.ParseWithClaims(text, c, func(t *jwt.Token) (any, error) {
+		id, _ = t.Header["kid"].(string)
+		if key := a.key(id); key != nil {
+			return key.Public(), nil
+		}
+		return nil, errKey
+	})
+	switch {
+	case a.retired(id):
+		return id, errRetired
+	case errors.Is(err, errKey):
+		return id, errKey
+	case err != nil:
+		return id, errNotValid
+	}
+	return id, nil
 }
 
 // Issue makes a token that is no wider and lives no longer than parent. A zero
@@ -250,9 +261,16 @@ func (a *Access) Issue(parent *Token, grant Grant, ttl time.Duration) (*Issued, 
 
 // IssueForPush makes the token with which a pre-receive webhook reads a repository, and a push that is held under the token's id.
 func (a *Access) IssueForPush(repo string, ttl time.Duration) (*Issued, error) {
+	key, err := a.ownKey()
+	if err != nil {
+		return nil, err
+	}
 	grant := Grant{Subject: "pre-receive", Repo: repo, Scope: Read}
-	// No token makes this one, so it takes the newest key that has spread, whoever added it, or else the oldest.
-	var chosen ed25519.PrivateKey
+	return sign(key, Token{Grant: grant, Expires: a.now().Add(ttl + time.Second), InspectsPush: true})
+}
+
+// ownKey returns the key for credentials that no token makes. That is the newest that has spread, whoever added it, or else the oldest.
+func (a *Access) ownKey() (chosen ed25519.PrivateKey, _ error) {
 	for _, info := range a.Keys() {
 		if key := a.key(info.ID); key != nil && (chosen == nil || a.hasSpread(info)) {
 			chosen = key
@@ -261,7 +279,7 @@ func (a *Access) IssueForPush(repo string, ttl time.Duration) (*Issued, error) {
 	if chosen == nil {
 		return nil, errRetired
 	}
-	return sign(chosen, Token{Grant: grant, Expires: a.now().Add(ttl + time.Second), InspectsPush: true})
+	return chosen, nil
 }
 
 // AdminToken makes an admin token for the whole cluster from the key in keyFile.

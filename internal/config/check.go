@@ -16,6 +16,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"quorate/internal/base/bucket"
 	"quorate/internal/base/memory"
 	"quorate/internal/base/visible"
 )
@@ -109,6 +110,13 @@ func (f *Gateway) check(c *checker) {
 	c.require(f.Stop.Notice.Duration >= 0, "stop.notice", "must not be negative")
 	c.require(f.Stop.Drain.Duration >= 0, "stop.drain", "must not be negative")
 	c.url("lfs_url", f.LFSURL)
+	c.url("ssh.http_url", f.SSH.HTTPURL)
+	if bucket.IsURL(f.LFSStore) {
+		err := bucket.Valid(f.LFSStore)
+		c.require(err == nil, "lfs_store", fmt.Sprint(err))
+	} else if f.LFSStore != "" {
+		c.path("lfs_store", &f.LFSStore)
+	}
 	f.Forge.check(c)
 	f.Limits.check(c)
 	f.Health.check(c)
@@ -142,6 +150,7 @@ func (l *Limits) check(c *checker) {
 	c.require(l.MaxUpdateBytes > 0, "limits.max_update_bytes", "must be positive")
 	c.require(l.MaxRefNameBytes > 0 && l.MaxRefNameBytes <= 32768, "limits.max_ref_name_bytes", "must be from 1 to 32768")
 	c.require(l.MaxFetchRequestBytes > 0, "limits.max_fetch_request_bytes", "must be positive")
+	c.require(l.MaxLFSFileBytes > 0 && l.MaxLFSFileBytes <= bucket.MaxStreamBytes, "limits.max_lfs_file_bytes", "must be from 1 byte to 78 GiB")
 	c.require(l.IdleTime.Duration >= time.Second, "limits.idle_time", "must be at least 1s")
 	c.require(l.RequestTime.Duration >= time.Second, "limits.request_time", "must be at least 1s")
 	c.require(l.GreetingTime.Duration >= time.Second, "limits.greeting_time", "must be at least 1s")

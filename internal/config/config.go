@@ -145,6 +145,8 @@ type Gateway struct {
 	Stop   Stop   `toml:"stop"`
 	// LFSURL is the Git LFS server of repositories that name none. In it, {repo} stands for the name.
 	LFSURL string `toml:"lfs_url"`
+	// LFSStore is where the cluster itself keeps their files: s3://BUCKET/PATH, or a folder that all gateways share.
+	LFSStore string `toml:"lfs_store"`
 	// Spool is the folder in which large packs wait. Empty is the state folder.
 	Spool    string   `toml:"spool"`
 	Health   Health   `toml:"health"`
@@ -196,6 +198,8 @@ type SSH struct {
 	Listen string `toml:"listen"`
 	// HostKey is a file of private keys in OpenSSH's format, the same on every gateway.
 	HostKey string `toml:"host_key"`
+	// HTTPURL is where an SSH client's Git LFS reaches the cluster. Empty is https:// and the host of the client's remote.
+	HTTPURL string `toml:"http_url"`
 }
 
 // Limits bounds what a client may ask of a gateway.
@@ -206,6 +210,7 @@ type Limits struct {
 	MaxUpdateBytes       Size `toml:"max_update_bytes"`
 	MaxRefNameBytes      int  `toml:"max_ref_name_bytes"`
 	MaxFetchRequestBytes Size `toml:"max_fetch_request_bytes"`
+	MaxLFSFileBytes      Size `toml:"max_lfs_file_bytes"`
 	// IdleTime is how long a client may neither send nor read when it is its turn.
 	IdleTime Duration `toml:"idle_time"`
 	// RequestTime is how long a request may take, apart from the time that its bytes earn.
@@ -262,7 +267,7 @@ func DefaultGateway() *Gateway {
 		Limits: Limits{
 			MaxPackBytes: 8 << 30, MaxUpdates: 250_000, MaxUpdateBytes: 32 << 20, MaxRefNameBytes: 3072, MaxFetchRequestBytes: 64 << 20,
 			IdleTime: Duration{10 * time.Minute}, GreetingTime: Duration{30 * time.Second}, KeepAliveTime: Duration{2 * time.Minute},
-			MaxConnections: 16384, RequestTime: Duration{time.Hour},
+			MaxLFSFileBytes: 16 << 30, MaxConnections: 16384, RequestTime: Duration{time.Hour},
 			SpoolBytes: 64 << 30, QueueTime: Duration{5 * time.Second}, RaceWait: Duration{5 * time.Second},
 		},
 		Forge:    Forge{Timeout: Duration{5 * time.Second}, Cache: Duration{10 * time.Second}},

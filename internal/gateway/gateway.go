@@ -49,7 +49,7 @@ type Services struct {
 	Advertise func(s *Session, service string) error
 	// Push and Fetch answer one request that follows an advertisement.
 	Push, Fetch func(*Session) error
-	// LFSServer returns where Git LFS clients are sent.
+	// LFSServer returns where Git LFS clients are sent, which is empty if the cluster serves them itself.
 	LFSServer func(*Session) (string, error)
 }
 

@@ -3,15 +3,22 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"strings"
 
+	"quorate/internal/auth"
 	"quorate/internal/consensus/router"
 )
 
 // ErrNoLFS is for a repository whose large files are kept nowhere.
-var ErrNoLFS = errors.New("this server does not store Git LFS files, and names no LFS server for this repository: set lfs.url in .lfsconfig, or ask an admin to set the repository's lfs_url")
+var ErrNoLFS = errors.New("this server does not store Git LFS files, and names no LFS server for this repository: " +
+	"set lfs.url in .lfsconfig, or ask an admin to set the gateways' lfs_store or the repository's lfs_url")
+
+// ErrLFSNotFinalized is for a cluster that may yet be rolled back to a release which does not serve them.
+var ErrLFSNotFinalized = fmt.Errorf("%w: this server stores Git LFS files only once an admin has run `quorate control finalize`", auth.ErrForbidden)
 
 // LFSServer returns the URL of the Git LFS server that the session's repository names, or else the one that usual makes of its name.
+// It is empty if there is neither.
 func (r *Repos) LFSServer(s *Session, usual string) (string, error) {
 	if err := r.ready(s); err != nil {
 		return "", err
@@ -24,9 +31,6 @@ func (r *Repos) LFSServer(s *Session, usual string) (string, error) {
 		return "", err
 	}
 	server := cmp.Or(state.Meta.Settings.GetLfsUrl(), usual)
-	if server == "" {
-		return "", ErrNoLFS
-	}
 	// A valid name needs no escaping.
 	return strings.TrimSuffix(strings.ReplaceAll(server, "{repo}", s.Repo), "/"), nil
 }

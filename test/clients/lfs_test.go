@@ -19,6 +19,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/config"
+	"quorate/internal/git"
+	"quorate/internal/tools/s3test"
+	"quorate/test/harness"
 )
 
 // lfsServer keeps files in memory, for anybody.
@@ -55,16 +58,63 @@ func lfsServer(t *testing.T) (url string, files *sync.Map) {
 	return server.URL, files
 }
 
-func TestOtherClientsLFS(t *testing.T) {
-	f := newForge(t)
-	withLFS := func(t *testing.T, w way) *stage {
-		s := f.stage(t, w)
-		s.work.Env = append(s.work.Env, "GIT_CONFIG_PARAMETERS='core.hooksPath="+t.TempDir()+"'")
-		s.work.Git("lfs", "install", "--local")
-		s.work.Git("config", "lfs.sshtransfer", "never")
-		s.work.Commit("large", ".gitattributes", "*.bin filter=lfs -text\n", "a.bin", s.name)
-		return s
+// withLFS returns a stage whose work tree has a commit with a file in Git LFS. The file has the repository's name in it.
+func (f *forge) withLFS(t *testing.T, w way) *stage {
+	s := f.stage(t, w)
+	s.env = append(s.env, "GIT_CONFIG_PARAMETERS='core.hooksPath="+t.TempDir()+"'")
+	s.work.Env = s.env
+	s.work.Git("lfs", "install", "--local")
+	s.work.Commit("large", ".gitattributes", "*.bin filter=lfs -text\n", "a.bin", s.name)
+	return s
+}
+
+func TestOtherClientsLFSFilesAndLocks(t *testing.T) {
+	s3test.Start(t)
+	for name, flags := range map[string][]string{"folder": nil, "bucket": {"--lfs-store=s3://" + s3test.Plain + "/lfs"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newForge(t, flags...)
+			for _, w := range []way{{}, {ssh: true, format: git.SHA256}} {
+				s, large := f.withLFS(t, w), noise(1, 20<<20)
+				files := []string{"large.bin", large, "empty.bin", ""}
+				for i := range 120 { // More than one batch.
+					files = append(files, fmt.Sprint(i, ".bin"), fmt.Sprint("file ", i))
+				}
+				s.work.Commit("more", files...)
+				s.work.Git("push", "origin", "main")
+
+				clone := s.clone()
+				clone.Git("lfs", "install", "--local")
+				clone.Git("lfs", "pull")
+				for i := 0; i < len(files); i += 2 {
+					pulled, err := os.ReadFile(filepath.Join(clone.Dir, files[i]))
+					require.NoError(t, err)
+					require.Equal(t, harness.LFSID(files[i+1]), harness.LFSID(string(pulled)), files[i])
+				}
+				raw := f.LFS(f.Quorate("token", "create", "--subject=bob", "--scope=write", "--repo", s.name), 1, s.name)
+				path := "objects/" + harness.LFSID(large)
+				require.Equal(t, large[len(large)-9:], raw.Call("GET "+path, "", "Range", "bytes=-9").Is(http.StatusPartialContent).Body)
+				for _, wrong := range []string{"small", large[:len(large)-1] + "x"} {
+					raw.Call("PUT "+path, wrong).Is(http.StatusUnprocessableEntity)
+				}
+				require.True(t, raw.Has(large))
+
+				s.work.Git("lfs", "lock", "a.bin")
+				raw.Lock("0.bin")
+				require.Regexp(t, `0\.bin\s+bob`, clone.Git("lfs", "locks"))
+				s.work.Commit("change", "0.bin", "changed")
+				require.Contains(t, s.fails(s.work, "-c", "lfs.locksverify=true", "push", "origin", "main"), "failed to push")
+				s.fails(s.work, "lfs", "unlock", "0.bin")
+				s.work.Git("lfs", "unlock", "--force", "0.bin")
+				s.work.Git("lfs", "unlock", "a.bin")
+				s.work.Git("-c", "lfs.locksverify=true", "push", "origin", "main")
+			}
+		})
 	}
+}
+
+func TestOtherClientsLFSIsSentToANamedServer(t *testing.T) {
+	f := newForge(t)
 	requireStored := func(s *stage, files *sync.Map) {
 		s.work.Git("push", "origin", "main")
 		_, stored := files.Load(fmt.Sprintf("%x", sha256.Sum256([]byte(s.name))))
@@ -74,8 +124,9 @@ func TestOtherClientsLFS(t *testing.T) {
 		s.work.Git("lfs", "fsck", "--objects")
 	}
 	own, ownFiles := lfsServer(t)
+	f.restartGateway(t, func(cfg *config.Gateway) { cfg.LFSStore = "" })
 	for _, w := range []way{{}, {ssh: true}} {
-		s := withLFS(t, w)
+		s := f.withLFS(t, w)
 		_, err := s.work.Try(nil, "-c", "lfs.locksverify=false", "push", "origin", "main")
 		require.ErrorContains(t, err, "this server does not store Git LFS files")
 		f.Quorate("repo", "settings", s.name, "--lfs-url", own+"/{repo}")
@@ -83,7 +134,7 @@ func TestOtherClientsLFS(t *testing.T) {
 	}
 	usual, usualFiles := lfsServer(t)
 	f.restartGateway(t, func(cfg *config.Gateway) { cfg.LFSURL = usual + "/{repo}" })
-	s := withLFS(t, way{})
+	s := f.withLFS(t, way{})
 	requireStored(s, usualFiles)
 
 	imported := f.Try("import", "team/imported", s.work.Dir)

@@ -134,8 +134,8 @@ func TestTheForgeDecidesWhoMayDoWhat(t *testing.T) {
 	require.Contains(t, other.Git("ls-remote", "origin"), otherTip)
 	require.Contains(t, work.Git("ls-remote", remotes("team/app")[0]), tip)
 	refused("could not read Username", "ls-remote", c.URLs[0]+"/team/app.git")
-	// So does Git LFS. No LFS server is named here, which only a client that is let in is told.
-	for name, status := range map[string]int{"team/app": http.StatusUnauthorized, "ada/app": http.StatusNotImplemented} {
+	// So does Git LFS. The batch has no body, which only a client that is let in is told.
+	for name, status := range map[string]int{"team/app": http.StatusUnauthorized, "ada/app": http.StatusUnprocessableEntity} {
 		batch, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.URLs[0]+"/"+name+".git/info/lfs/objects/batch", nil)
 		require.NoError(t, err)
 		answer, err := http.DefaultClient.Do(batch)

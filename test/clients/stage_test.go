@@ -112,8 +112,8 @@ type forge struct {
 	repos   atomic.Int32
 }
 
-func newForge(t *testing.T) *forge {
-	f := &forge{Cluster: harness.Start(t)}
+func newForge(t *testing.T, flags ...string) *forge {
+	f := &forge{Cluster: harness.Start(t, flags...)}
 	var key ssh.Signer
 	key, f.keyFile = newKey(t)
 	register(t, f.Cluster, key, auth.SSHKey{Grant: auth.Grant{Subject: "ada", Repo: "*", Scope: auth.Write}})

@@ -152,7 +152,7 @@ func TestWhatAFollowerPassesOnGetsThePrimarysAnswer(t *testing.T) {
 		return text + wire.FlushPacket
 	}
 	const fetch, push = "Content-Type: application/x-git-upload-pack-request\nGit-Protocol: version=2\n", "Content-Type: application/x-git-receive-pack-request\n"
-	require.Equal(t, 501, same("POST /app.git/info/lfs/objects/batch", "", "{}"))
+	require.Equal(t, 422, same("POST /app.git/info/lfs/objects/batch", "", "{}"))
 	a.Quorate("repo", "settings", "app", "--lfs-url=https://lfs.example.com/{repo}")
 	require.Equal(t, 307, same("POST /app.git/info/lfs/objects/batch?a=b", "", "{}"))
 	for _, repo := range []string{" /app.git/", " /missing.git/"} {

@@ -26,6 +26,7 @@ var (
 
 // Bucket is a tree of files.
 type Bucket interface {
+	Streamer
 	// Location returns a key's path or URL, for messages.
 	Location(key string) string
 	Open(ctx context.Context, key string) (io.ReadCloser, error)

@@ -64,12 +64,18 @@ type httpConn struct {
 	promised, begun bool
 	// proxied is set for a push whose connection may not be its client's own.
 	proxied bool
+	// lfs is set for a call of Git LFS.
+	lfs bool
 }
 
 func (c *httpConn) controller() *http.ResponseController { return http.NewResponseController(c.w) }
 
 func (c *httpConn) Reauthorize(s *gateway.Session) error {
-	token, repo, err := c.access.AsOf(c.began).Admit(c.r, c.name, gateway.ScopeOf(c.route.service))
+	admit := (*auth.Access).Admit
+	if c.lfs {
+		admit = (*auth.Access).AdmitLFS
+	}
+	token, repo, err := admit(c.access.AsOf(c.began), c.r, c.name, gateway.ScopeOf(c.route.service))
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ import (
 	"quorate/internal/base/loop"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/connlimit"
+	"quorate/internal/gateway/lfs"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
 	"quorate/internal/protocol"
@@ -38,6 +39,7 @@ const (
 // Handler serves Git's smart HTTP.
 type Handler struct {
 	Services gateway.Services
+	LFS      *lfs.Service
 	Access   *auth.Access
 	// Memory bounds what requests hold.
 	Memory *admission.Budget
@@ -81,15 +83,15 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		*c = httpConn{}
 		conns.Put(c)
 	}()
-	path, _, lfs := strings.Cut(r.URL.Path, lfsPath)
+	path, _, ofLFS := strings.Cut(r.URL.Path, lfsPath)
 	var token *auth.Token
 	var denied error
 	switch {
 	case route != nil:
 		token, repo, denied = h.Access.Admit(r, repo, gateway.ScopeOf(route.service))
-	case lfs:
+	case ofLFS:
 		c.name = gateway.RepoOf(path)
-		token, repo, denied = h.Access.Admit(r, c.name, auth.Read)
+		token, repo, denied = h.Access.AdmitLFS(r, c.name, auth.Read)
 	default:
 		token, denied = h.Access.Authenticate(r)
 	}
@@ -99,12 +101,12 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	record.Subject, record.Repo = token.Subject, repo
 	connlimit.Identify(ctx, token.Holder())
-	lfs = lfs && route == nil
-	if lfs || err == nil && route.method == http.MethodGet { // Git's POST comes with the credentials that its GET took.
+	ofLFS = ofLFS && route == nil
+	if ofLFS || err == nil && route.method == http.MethodGet { // Git's POST comes with the credentials that its GET took.
 		err = h.checkUnambiguous(ctx, c, repo)
 	}
-	if lfs && err == nil {
-		h.serveLFS(ctx, c, &token.Grant, repo)
+	if ofLFS && err == nil {
+		h.serveLFS(ctx, c, token, repo)
 		return
 	}
 	if err == nil {
@@ -120,6 +122,8 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c.finish(record, err)
 }
 
+const challenge = `Basic realm="Quorate"`
+
 func deny(w http.ResponseWriter, record *request.Request, err error) {
 	gateway.End(record, err)
 	refuse(w, err.Error(), statusOf(err))
@@ -128,7 +132,7 @@ func deny(w http.ResponseWriter, record *request.Request, err error) {
 func refuse(w http.ResponseWriter, reason string, status int) {
 	switch status {
 	case http.StatusUnauthorized:
-		w.Header().Set("WWW-Authenticate", `Basic realm="Quorate"`)
+		w.Header().Set("WWW-Authenticate", challenge)
 	case http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", "1")
 	}

@@ -4,40 +4,116 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/url"
 	"strings"
 	"time"
 
 	"quorate/internal/auth"
+	"quorate/internal/base/admission"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/lfs"
+	"quorate/internal/gateway/offloop"
 	"quorate/internal/gateway/request"
 )
 
 // lfsPath is what Git LFS puts between a repository's URL and its own calls.
 const lfsPath = ".git/info/lfs/"
 
-// serveLFS redirects a call of Git LFS to the repository's server. It stores nothing, and whoever may read may ask.
-func (h *Handler) serveLFS(ctx context.Context, c *httpConn, grant *auth.Grant, repo string) {
+// serveLFS answers a call of Git LFS, or redirects it to the server that is named for the repository.
+func (h *Handler) serveLFS(ctx context.Context, c *httpConn, token *auth.Token, repo string) {
 	w, r := c.w, c.r
-	c.route = &openFetch // It needs the same rights.
+	c.route, c.lfs = &openFetch, true // To begin with, it needs the same rights.
 	_, call, _ := strings.Cut(r.URL.Path, lfsPath)
 	s := &gateway.Session{Ctx: ctx, Repo: repo, Conn: c}
 	record := request.From(ctx)
 	c.began = time.Now()
 	record.Call = r.Method + " " + r.URL.Path
 	w.Header()["Cache-Control"] = noCache
-	server, err := "", cmp.Or(gateway.Authorize(grant, gateway.UploadPack, s.Repo), s.CheckDoubt(h.Access))
+	server, err := "", cmp.Or(gateway.Authorize(&token.Grant, gateway.UploadPack, s.Repo), s.CheckDoubt(h.Access))
 	if err == nil {
 		server, err = h.Services.LFSServer(s)
 	}
-	if err == nil {
+	switch {
+	case err != nil:
+	case server != "":
 		w.Header().Set("Location", server+(&url.URL{Path: "/" + call, RawQuery: r.URL.RawQuery}).String())
 		w.WriteHeader(http.StatusTemporaryRedirect)
-		return
+	default:
+		err = offloop.Do(func() error { return h.answerLFS(s, c, token.Holder(), call) })
 	}
+	if err != nil {
+		refuseLFS(w, record, err)
+	}
+}
+
+func (h *Handler) answerLFS(s *gateway.Session, c *httpConn, holder, call string) error {
+	record := request.From(s.Ctx)
+	record.Operation = request.API
+	// Git LFS does not send a batch again after every refusal, and a transfer follows one. So a stopping gateway finishes them all.
+	leave, err := h.Drain.Enter(request.Push)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	memory := h.Memory.ForHolder(s.Repo, holder)
+	defer memory.Release()
+	if err := memory.Take(gateway.SessionBytes); err != nil {
+		return err
+	}
+	base := h.origin(c.r)
+	base.Path = "/" + c.name + strings.TrimSuffix(lfsPath, "/")
+	return h.LFS.Serve(&lfs.Call{
+		Ctx: s.Ctx, Request: c.r, Body: c, Answer: Paced{c.w, record, c.idle}, Repo: s.Repo, Base: base, Path: call, Memory: &memory,
+		Authorize: func(scope auth.Scope) (*auth.Token, error) {
+			service := gateway.UploadPack
+			if scope == auth.Write {
+				service = gateway.ReceivePack
+			}
+			token, repo, err := h.Access.AsOf(c.began).AdmitLFS(c.r, c.name, scope)
+			if err != nil {
+				return nil, err
+			}
+			err = cmp.Or(s.Grant(&token.Grant, service, repo), s.CheckDoubt(h.Access))
+			record.Subject = token.Subject
+			return token, err
+		},
+	})
+}
+
+// origin returns the scheme and the host by which a request's client knows the server. Anyone may set a proxy's
+// headers for that, as only the answer to that same request depends on them.
+func (h *Handler) origin(r *http.Request) *url.URL {
+	first := func(name string) string {
+		value, _, _ := strings.Cut(r.Header.Get(name), ",")
+		return strings.TrimSpace(value)
+	}
+	origin := &url.URL{Scheme: "http", Host: cmp.Or(first("X-Forwarded-Host"), r.Host)}
+	// The client sends its credentials there, so a proxy that does not say is taken to end TLS.
+	if scheme := first("X-Forwarded-Proto"); scheme == "https" || scheme == "" && (r.TLS != nil || h.BehindProxy) {
+		origin.Scheme = "https"
+	}
+	return origin
+}
+
+func refuseLFS(w http.ResponseWriter, record *request.Request, err error) {
 	gateway.End(record, err)
-	w.Header().Set("Content-Type", "application/vnd.git-lfs+json")
-	w.WriteHeader(statusOf(err))
-	_ = json.NewEncoder(w).Encode(map[string]string{"message": gateway.Explain(record, err), "request_id": record.ID})
+	refusal, isOwn := errors.AsType[*lfs.Refusal](err)
+	if !isOwn {
+		refusal = &lfs.Refusal{Status: statusOf(err), Message: gateway.Explain(record, err)}
+	}
+	switch {
+	case errors.Is(err, admission.ErrBusy): // Git LFS tries again after this status. One 503 would fail the whole push.
+		refusal.Status = http.StatusTooManyRequests
+		w.Header().Set("Retry-After", "1")
+	case refusal.Status == http.StatusUnauthorized:
+		w.Header().Set("WWW-Authenticate", challenge)
+	}
+	w.Header().Set("Content-Type", lfs.MediaType)
+	w.WriteHeader(refusal.Status)
+	_ = json.NewEncoder(w).Encode(struct {
+		*lfs.Refusal
+		RequestID string `json:"request_id"`
+	}{refusal, record.ID})
 }

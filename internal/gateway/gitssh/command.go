@@ -3,10 +3,8 @@ package gitssh
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"regexp"
 	"strings"
 	"time"
 
@@ -71,9 +69,8 @@ func (s *Server) serveChannel(ctx context.Context, client *ssh.ServerConn, c *ss
 }
 
 func (c *command) run(ctx context.Context, line string) error {
-	if lfs := lfsCommand.FindStringSubmatch(line); lfs != nil {
-		c.service, c.name = gateway.UploadPack, gateway.RepoOf(strings.Trim(lfs[1], `'"`))
-		return c.step(ctx, request.Other, c.nameLFSServer)
+	if words := lfsCommand.FindStringSubmatch(line); words != nil {
+		return c.authenticateLFS(ctx, words[1], words[2])
 	}
 	service, err := parseCommand(c.session, line)
 	if err != nil {
@@ -97,18 +94,6 @@ func (c *command) run(ctx context.Context, line string) error {
 		return nil
 	}
 	return err
-}
-
-// lfsCommand finds the name before the operation. Git LFS does not quote it as Git does.
-var lfsCommand = regexp.MustCompile(`^git-lfs-authenticate +(.+) +(?:download|upload)\b`)
-
-// nameLFSServer gives no credentials: the client has its own for that server.
-func (c *command) nameLFSServer() error {
-	server, err := c.server.Services.LFSServer(c.session)
-	if err != nil {
-		return err
-	}
-	return json.NewEncoder(c.session).Encode(map[string]string{"href": server})
 }
 
 // step runs serve if the client may, and returns what the client is to be told.

@@ -35,6 +35,8 @@ var errNotGit = wire.Error("this server has no shell: it runs only git-upload-pa
 type Options struct {
 	Services gateway.Services
 	Access   *auth.Access
+	// HTTPURL is where Git LFS is sent. If it is empty, Git LFS goes to https:// and the host of its remote.
+	HTTPURL  string
 	HostKeys []ssh.Signer
 	// Memory bounds what commands hold.
 	Memory *admission.Budget

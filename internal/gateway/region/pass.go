@@ -28,11 +28,13 @@ const (
 	Own
 )
 
-// Call is a request to the API that has arrived whole.
+// Call is a request to the API, or one of Git LFS.
 type Call struct {
 	// Request's Body has been read, into Content.
 	*http.Request
 	Content []byte
+	// Stream, unless nil, is a body that is passed on as it arrives, in place of Content.
+	Stream io.Reader
 	// Repo may be empty.
 	Repo string
 	// Reads says that it changes nothing, and so may be sent twice.
@@ -65,7 +67,9 @@ func (r *Region) pass(s *standing, call Call) (*http.Response, error) {
 	request := &http.Request{Method: call.Method, URL: &url.URL{Path: call.URL.Path, RawPath: call.URL.RawPath, RawQuery: query}, Header: call.Header.Clone()}
 	dropHopHeaders(request.Header)
 	request.Header.Set("X-Forwarded-For", githttp.ClientAddress(call.Context()))
-	setBody(request, call.Content)
+	if setBody(request, call.Content); call.Stream != nil && call.ContentLength != 0 {
+		request.Body, request.ContentLength = io.NopCloser(call.Stream), call.ContentLength
+	}
 	response, err := primary{Region: r, standing: s, key: call.Repo, repeats: call.Reads, long: true}.RoundTrip(request.WithContext(call.Context()))
 	if errors.Is(err, gateway.ErrUnknown) {
 		return nil, types.Errorf(http.StatusGatewayTimeout, "%v", err)

@@ -120,7 +120,8 @@ func (r *Region) askLFSServer(s *standing, session *gateway.Session) (string, er
 		return "", err
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusTemporaryRedirect && response.Header[githttp.RequestIDHeader] != nil {
+	answered := response.StatusCode == http.StatusTemporaryRedirect || response.StatusCode == http.StatusNoContent
+	if answered && response.Header[githttp.RequestIDHeader] != nil { // With no Location, the primary serves them itself.
 		return strings.TrimSuffix(response.Header.Get("Location"), "/"), nil
 	}
 	var refusal struct {

@@ -23,9 +23,11 @@ import (
 	"quorate/internal/gateway/advertise"
 	"quorate/internal/gateway/fetch"
 	"quorate/internal/gateway/githttp"
+	"quorate/internal/gateway/lfs"
 	"quorate/internal/gateway/push"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
+	"quorate/internal/gateway/tables"
 	"quorate/internal/git/signing"
 	"quorate/internal/process/telemetry"
 	"quorate/internal/protocol"
@@ -94,6 +96,7 @@ type parts struct {
 	advertiser    *advertise.Service
 	pushes        *push.Service
 	services      gateway.Services
+	lfs           *lfs.Service
 	http          *githttp.Handler
 	// tryingSpool is set while fault tries the spool.
 	tryingSpool atomic.Bool
@@ -128,7 +131,7 @@ func assemble(o options) *parts {
 		advertiser: advertise.New(repos, limits.RaceWait.Duration),
 	}
 	g.pushes = push.New(push.Options{
-		Config: o.Config, Repos: repos, Advertiser: g.advertiser, Stager: o.Stager, Map: o.Map, Access: o.Access, Browse: g.browseBriefly,
+		Config: o.Config, Repos: repos, Advertiser: g.advertiser, Stager: o.Stager, Map: o.Map, Access: o.Access, Browse: g.BrowseBriefly,
 		Spool: g.spool, Rules: o.Rules, WatchedFrom: o.WatchedFrom, PreReceive: o.PreReceive, Requests: g.requests, Log: o.Log,
 		Signing: o.Signing,
 	})
@@ -139,16 +142,18 @@ func assemble(o options) *parts {
 	g.Transfers = gateway.Transfers{Repos: repos, Streams: o.Reads, Packs: packs}
 	fetches := &fetch.Service{Repos: repos, Advertiser: g.advertiser, Streams: o.Reads, Erasures: erasures, Packs: packs, Limits: limits}
 	g.services = gateway.Services{Advertise: g.advertiser.Advertise, Push: g.pushes.Receive, Fetch: fetches.Upload}
-	g.services.LFSServer = func(s *gateway.Session) (string, error) { return repos.LFSServer(s, o.Config.LFSURL) }
+	g.services.LFSServer = g.lfsServer
+	g.lfs = &lfs.Service{Cluster: cluster, Tables: &tables.Tables{Repos: g}, Store: &lfs.Store{Location: o.Config.LFSStore}, Limits: limits}
+	g.lfs.PassOn = func(*lfs.Call, bool) (bool, error) { return false, nil }
 	g.http = &githttp.Handler{
-		Services: g.services, Access: o.Access, Memory: g.memory, IdleTime: limits.IdleTime.Duration,
+		Services: g.services, LFS: g.lfs, Access: o.Access, Memory: g.memory, IdleTime: limits.IdleTime.Duration,
 		BehindProxy: o.Config.BehindProxy, Requests: g.requests, Drain: &g.drain, Gate: gate, Exists: repos.Exists,
 	}
 	return g
 }
 
-// browseBriefly is push.Options.Browse.
-func (g *parts) browseBriefly(ctx context.Context, repo string, q *pb.Browse) (*pb.Reading, error) {
+// BrowseBriefly is for pushes and tables.
+func (g *parts) BrowseBriefly(ctx context.Context, repo string, q *pb.Browse) (*pb.Reading, error) {
 	held := g.memory.For(repo)
 	defer held.Release()
 	reading, body, err := g.Browse(ctx, repo, q, &held, func(state *pb.State) error {
@@ -166,6 +171,11 @@ func (g *parts) browseBriefly(ctx context.Context, repo string, q *pb.Browse) (*
 // Write is for the API.
 func (g *parts) Write(ctx context.Context, repo string, push *pb.Push, pack []byte) router.Answer {
 	return g.pushes.Write(ctx, repo, push, pack)
+}
+
+// WriteTable is for tables.
+func (g *parts) WriteTable(ctx context.Context, repo string, push *pb.Push, pack []byte) router.Answer {
+	return g.pushes.WriteTable(ctx, repo, push, pack)
 }
 
 // Refs is for the API.

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/handlers"
+	"quorate/internal/gateway/lfs"
 	"quorate/internal/gateway/offloop"
 	"quorate/internal/gateway/region"
 	"quorate/internal/gateway/request"
@@ -25,6 +26,7 @@ func (g *parts) join(r *region.Region, cluster router.Cluster, hooks *feed.Clust
 	}
 	g.Access.IsRegion, g.Access.Refresh = r.Vouches, r.Refresh
 	g.Transfers.Repos.AwaitCopy, g.Transfers.Repos.PrepareRead = r.AwaitCopy, r.PrepareRead
+	g.lfs.PassOn = func(c *lfs.Call, writes bool) (bool, error) { return g.passOnLFS(r, c, writes) }
 	g.services = r.Services(g.services)
 	g.http.Services = g.services
 }

@@ -163,7 +163,7 @@ func Check(cfg *config.Gateway) error {
 	if cfg.SSH.Listen != "" {
 		_, badSSH = auth.HostKeys(cfg.SSH.HostKey)
 	}
-	return errors.Join(badToken, badHTTPS, badForge, badFollow, badSSH)
+	return errors.Join(badToken, badHTTPS, badForge, badFollow, checkLFSStore(cfg), badSSH)
 }
 
 func listen(address string) (*net.TCPListener, error) {
@@ -224,7 +224,7 @@ func (g *parts) listenSSH() (stop func(), err error) {
 		return nil, err
 	}
 	return gitssh.Serve(connlimit.Listen(gitssh.AcknowledgePromptly(listener), g.Config.Limits.MaxConnections), gitssh.Options{
-		Services: g.services, Access: g.Access, HostKeys: hostKeys,
+		Services: g.services, Access: g.Access, HostKeys: hostKeys, HTTPURL: g.Config.SSH.HTTPURL,
 		Memory: g.memory, IdleTime: g.Config.Limits.IdleTime.Duration, GreetingTime: g.Config.Limits.GreetingTime.Duration,
 		Requests: g.requests, Drain: &g.drain, Log: g.Log,
 	}).Close, nil

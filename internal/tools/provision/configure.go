@@ -36,6 +36,9 @@ func (f *Folder) configure(p Process) error {
 			gateway.Follow = followFile
 		}
 		gateway.SSH.Listen, gateway.SSH.HostKey = p.listen(p.SecondPort), hostKey
+		if gateway.LFSStore = f.Plan.LFSStore; gateway.LFSStore != "" && !f.Plan.BehindProxy {
+			gateway.SSH.HTTPURL = f.Plan.url(p)
+		}
 		if f.Plan.https() {
 			gateway.HTTPS.Cert, gateway.HTTPS.Key = "https.crt", "https.key"
 		}

@@ -90,7 +90,7 @@ func (f *Folder) Save() error {
 		}
 	}
 	if f.Fresh() && f.Plan.Local {
-		if err := writeFile(f.UnfoundedFile(), nil); err != nil {
+		if err := errors.Join(writeFile(f.UnfoundedFile(), nil), f.makeLFSFolder()); err != nil {
 			return err
 		}
 	}

@@ -19,6 +19,7 @@ type Fixed struct {
 	Port     int
 	Groups   uint32
 	Replicas int
+	LFSStore string
 	// TrustDisks is nil if nothing was said.
 	TrustDisks *bool
 }
@@ -29,7 +30,7 @@ func (f *Folder) Fix(local bool, want Fixed) error {
 	if f.Fresh() {
 		*plan = Plan{Local: local, Port: cmp.Or(want.Port, DefaultPort), Groups: want.Groups, Replicas: want.Replicas}
 		plan.TrustDisks = want.TrustDisks != nil && *want.TrustDisks
-		return nil
+		return f.chooseLFSStore(want.LFSStore)
 	}
 	have := plan.control()
 	switch {
@@ -41,6 +42,8 @@ func (f *Folder) Fix(local bool, want Fixed) error {
 		return fmt.Errorf("this cluster was made with --groups %d; only `quorate control set --groups` can change that", have.Groups)
 	case want.Replicas != 0 && want.Replicas != have.Replicas:
 		return fmt.Errorf("this cluster was made with --replicas %d: to change that, use quorate control set --replicas", have.Replicas)
+	case want.LFSStore != "" && want.LFSStore != plan.LFSStore:
+		return errors.New("--lfs-store is for a new cluster: to change it, set lfs_store in each gateway's file")
 	case !local && want.TrustDisks != nil && *want.TrustDisks != have.TrustDisks:
 		return fmt.Errorf("this cluster was made with --trust-disks=%t: to change that, use quorate control set --trust-disks", have.TrustDisks)
 	}

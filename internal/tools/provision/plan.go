@@ -33,7 +33,9 @@ type Plan struct {
 	Root string `json:"root,omitempty"`
 	// BehindProxy says that gateways speak plain HTTP.
 	BehindProxy bool `json:"behind_proxy,omitempty"`
-	Port        int  `json:"port"`
+	// LFSStore is the gateways' lfs_store.
+	LFSStore string `json:"lfs_store,omitempty"`
+	Port     int    `json:"port"`
 	// Groups and Replicas are zero for the defaults.
 	Groups     uint32    `json:"groups,omitempty"`
 	Replicas   int       `json:"replicas,omitempty"`
@@ -52,8 +54,10 @@ type Process struct {
 	Name string    `json:"name"`
 	Role auth.Role `json:"role"`
 	Machine
-	Port        int `json:"port"`
-	MetricsPort int `json:"metrics_port"`
+	// LFSStore is the gateways' lfs_store.
+	LFSStore    string `json:"lfs_store,omitempty"`
+	Port        int    `json:"port"`
+	MetricsPort int    `json:"metrics_port"`
 	// SecondPort is a gateway's for SSH, and a control's for other controls.
 	SecondPort int `json:"second_port,omitempty"`
 }
@@ -73,14 +77,17 @@ func (p *Plan) Of(role auth.Role) []Process {
 
 // URLs returns the address of each gateway.
 func (p *Plan) URLs() (urls []string) {
-	scheme := "http://"
-	if p.https() {
-		scheme = "https://"
-	}
 	for _, gateway := range p.Of(auth.Gateway) {
-		urls = append(urls, scheme+gateway.Address(gateway.Port))
+		urls = append(urls, p.url(gateway))
 	}
 	return urls
+}
+
+func (p *Plan) url(gateway Process) string {
+	if p.https() {
+		return "https://" + gateway.Address(gateway.Port)
+	}
+	return "http://" + gateway.Address(gateway.Port)
 }
 
 func (p *Plan) https() bool { return !p.Local && !p.BehindProxy }

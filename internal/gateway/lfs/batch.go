@@ -1,0 +1,149 @@
+package lfs
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/auth"
+	"quorate/internal/gateway/tables"
+)
+
+const (
+	// maxBatch leaves one key of a read for the repository's usage. Git LFS sends a hundred files at a time.
+	maxBatch = tables.MaxKeys - 1
+	// parallelChecks is how many files of a batch the store is asked about at once.
+	parallelChecks = 16
+	// actionLife is how long a client may wait before it acts on a batch's answer. It then asks again.
+	actionLife = time.Hour
+)
+
+type batchRequest struct {
+	Operation string    `json:"operation"`
+	Transfers []string  `json:"transfers"`
+	Objects   []pointer `json:"objects"`
+	HashAlgo  string    `json:"hash_algo"`
+}
+
+func (r batchRequest) uploads() bool { return r.Operation == "upload" }
+
+func (r batchRequest) scope() auth.Scope {
+	if r.uploads() {
+		return auth.Write
+	}
+	return auth.Read
+}
+
+// pointer is what a commit says of a file.
+type pointer struct {
+	ID   string `json:"oid"`
+	Size int64  `json:"size"`
+}
+
+// batchItem has neither actions nor an error for a file that need not be uploaded.
+type batchItem struct {
+	pointer
+	Authenticated bool              `json:"authenticated,omitempty"`
+	Actions       map[string]Action `json:"actions,omitempty"`
+	Error         *itemError        `json:"error,omitempty"`
+}
+
+type itemError struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+}
+
+// Action tells a client where to send a request, and with which credentials.
+type Action struct {
+	Href      string            `json:"href,omitempty"`
+	Header    map[string]string `json:"header,omitempty"`
+	ExpiresIn int               `json:"expires_in,omitempty"`
+}
+
+// batch answers every file that it is asked about, as a client waits for good for one that is left out.
+func (s *Service) batch(c *Call, r batchRequest) error {
+	switch {
+	case !r.uploads() && r.Operation != "download":
+		return invalid("operation must be upload or download")
+	case len(r.Transfers) > 0 && !slices.Contains(r.Transfers, "basic"):
+		return invalid("the only transfer is basic")
+	case r.HashAlgo != "" && r.HashAlgo != "sha256":
+		return refuse(http.StatusConflict, "the only hash_algo is sha256")
+	case len(r.Objects) > maxBatch:
+		return refuse(http.StatusRequestEntityTooLarge, "a batch may have at most %d files: lower lfs.transfer.batchSize", maxBatch)
+	case r.uploads() && c.meta.Settings.GetReadOnly():
+		return errReadOnly
+	}
+	keys := []string{usageKey(c.Repo)}
+	for _, p := range r.Objects {
+		if isID(p.ID) {
+			keys = append(keys, p.ID)
+		}
+	}
+	rows, err := s.Tables.Get(c.Ctx, c.table(filesRef), keys)
+	if err != nil {
+		return err
+	}
+	var room int64
+	if r.uploads() {
+		if room, err = s.room(c, rows); err != nil {
+			return err
+		}
+	}
+	items := make([]batchItem, len(r.Objects))
+	var checks errgroup.Group
+	checks.SetLimit(parallelChecks)
+	for i, p := range r.Objects {
+		checks.Go(func() (err error) {
+			items[i], err = s.answerItem(c, r, p, rows, room)
+			return err
+		})
+	}
+	if err := checks.Wait(); err != nil {
+		return err
+	}
+	return c.reply(http.StatusOK, map[string]any{"transfer": "basic", "hash_algo": "sha256", "objects": items})
+}
+
+func (s *Service) answerItem(c *Call, r batchRequest, p pointer, rows tables.Rows, room int64) (batchItem, error) {
+	refused := func(why *Refusal) (batchItem, error) {
+		return batchItem{pointer: p, Error: &itemError{why.Status, why.Message}}, nil
+	}
+	if !isID(p.ID) || p.Size < 0 {
+		return refused(invalid("oid must be a SHA-256 in lower-case hexadecimal, and size may not be negative"))
+	}
+	switch f, found, err := fileIn(rows, p.ID); {
+	case err != nil:
+		return batchItem{}, err
+	case found && f.Size != p.Size:
+		return refused(invalid("the file with this oid has %d bytes", f.Size))
+	case !found && !r.uploads():
+		return refused(errNoFile)
+	case !found:
+		if why := s.checkSize(c, p.Size, room); why != nil {
+			return refused(why)
+		}
+	case r.uploads(): // With no action the client would drop its copy in time, so the row alone is not enough.
+		if err := s.checkStored(c.Ctx, c.Repo, f); !errors.Is(err, errLost) {
+			return batchItem{pointer: p}, err
+		}
+	}
+	action := c.action(p.ID)
+	return batchItem{pointer: p, Authenticated: action.Header != nil, Actions: map[string]Action{r.Operation: action}}, nil
+}
+
+// action has the client transfer a file with the credentials that it has just shown. Each transfer checks them again.
+func (c *Call) action(id string) Action {
+	life := actionLife
+	if !c.token.Expires.IsZero() {
+		life = min(life, time.Until(c.token.Expires))
+	}
+	action := Action{Href: c.Base.String() + "/objects/" + id, ExpiresIn: max(1, int(life.Seconds()))}
+	if credentials := c.Request.Header.Get("Authorization"); credentials != "" {
+		action.Header = map[string]string{"Authorization": credentials}
+	}
+	return action
+}

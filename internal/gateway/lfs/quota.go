@@ -1,0 +1,66 @@
+package lfs
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"net/http"
+
+	"github.com/dustin/go-humanize"
+
+	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/tables"
+)
+
+// usage is the row that adds up what was uploaded to one repository. A fork inherits its parent's too, and never reads that.
+type usage struct {
+	Bytes int64 `json:"bytes"`
+}
+
+// usageKey is no file's id, as it is not hexadecimal.
+func usageKey(repo string) string { return fmt.Sprintf("used%x", sha256.Sum256([]byte(repo))) }
+
+func usageIn(rows tables.Rows, repo string) (usage, error) {
+	if rows[usageKey(repo)] == nil {
+		return usage{}, nil
+	}
+	return decodeRow[usage](rows[usageKey(repo)])
+}
+
+// allowance returns how many bytes of files the repository may have, which is what its Git objects leave of its quota.
+func (s *Service) allowance(c *Call) (int64, error) {
+	quota := c.meta.Settings.GetQuotaBytes()
+	if quota == 0 {
+		return math.MaxInt64, nil
+	}
+	size, _, err := router.SizeBytes(c.Ctx, s.Cluster, c.Repo)
+	return int64(min(quota-min(size, quota), math.MaxInt64)), err
+}
+
+// room returns how many more bytes of files the repository may take, given its rows.
+func (s *Service) room(c *Call, rows tables.Rows) (int64, error) {
+	used, err := usageIn(rows, c.Repo)
+	if err != nil {
+		return 0, err
+	}
+	allowed, err := s.allowance(c)
+	return allowed - used.Bytes, err
+}
+
+// overQuota does not say what is used, as only an admin may see the size of a fork or of a repository with hidden references.
+// Git LFS does not try again after this status.
+func (c *Call) overQuota(size int64) *Refusal {
+	return refuse(http.StatusInsufficientStorage, "over quota: the repository may hold %s of Git objects and LFS files, and has no room for %s more",
+		humanize.IBytes(c.meta.Settings.GetQuotaBytes()), humanize.IBytes(uint64(size)))
+}
+
+// checkSize refuses a file that is too large for this gateway, or for the room that the repository has.
+func (s *Service) checkSize(c *Call, size, room int64) *Refusal {
+	switch limit := int64(s.Limits.MaxLFSFileBytes); {
+	case size > limit:
+		return refuse(http.StatusRequestEntityTooLarge, "the size of this file is over the limit of %d (limits.max_lfs_file_bytes)", limit)
+	case size > room:
+		return c.overQuota(size)
+	}
+	return nil
+}

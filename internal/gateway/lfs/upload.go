@@ -1,0 +1,140 @@
+package lfs
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"hash"
+	"io"
+	"math"
+	"net/http"
+
+	"quorate/internal/gateway/tables"
+)
+
+var errBadID = invalid("a file's id is a SHA-256 in lower-case hexadecimal")
+
+// upload stores a file, and then gives the repository its row.
+func (s *Service) upload(c *Call, id string) error {
+	switch {
+	case !isID(id):
+		return errBadID
+	case c.meta.Settings.GetReadOnly():
+		return errReadOnly
+	}
+	rows, err := s.Tables.Get(c.Ctx, c.table(filesRef), []string{id, usageKey(c.Repo)})
+	if err != nil {
+		return err
+	}
+	// A file that has a row is written over itself. That mends a lost or damaged one for every fork that shares it.
+	f, found, err := fileIn(rows, id)
+	room := int64(math.MaxInt64)
+	if err == nil && !found {
+		f = file{ID: id, Suffix: rand.Text(), isNew: true}
+		room, err = s.room(c, rows)
+	}
+	if err != nil {
+		return err
+	}
+	if f.Size, err = s.store(c, f, c.Body, c.Request.ContentLength, room); err != nil {
+		return err
+	}
+	if err := s.add(c, f); err != nil {
+		return err
+	}
+	c.Answer.WriteHeader(http.StatusOK)
+	return nil
+}
+
+// store makes a file durable, if its contents match its id and fit the room. Otherwise it changes nothing.
+// Length is below zero if it is not known.
+func (s *Service) store(c *Call, f file, contents io.Reader, length, room int64) (size int64, _ error) {
+	if why := s.checkSize(c, max(length, 0), room); why != nil {
+		return 0, why
+	}
+	store, err := s.Store.Open()
+	if err != nil {
+		return 0, err
+	}
+	if err := c.Memory.Take(store.StreamBytes(length)); err != nil {
+		return 0, err
+	}
+	in := &checked{contents: contents, id: f.ID, length: length, sum: sha256.New()}
+	in.checkSize = func(size int64) *Refusal { return s.checkSize(c, size, room) }
+	if length == 0 && in.check(true) != nil { // The store would not read it.
+		return 0, in.failure
+	}
+	err = store.Stream(c.Ctx, f.key(c.Repo), in, length)
+	return in.size, cmp.Or(in.failure, err)
+}
+
+// checked passes on a file as it arrives. It fails in place of giving the last bytes of a wrong one, so the store never has that whole.
+type checked struct {
+	contents     io.Reader
+	id           string
+	length, size int64
+	sum          hash.Hash
+	checkSize    func(int64) *Refusal
+	failure      error
+}
+
+func (r *checked) Read(p []byte) (int, error) {
+	n, err := r.contents.Read(p)
+	r.sum.Write(p[:n])
+	r.size += int64(n)
+	if !errors.Is(err, io.EOF) {
+		r.failure = cmp.Or(r.failure, err)
+	}
+	if r.check(err != nil || r.size == r.length) != nil {
+		return 0, errNotStored
+	}
+	return n, err
+}
+
+// errNotStored is what the store is told. The cause may be io.ErrUnexpectedEOF, which it could take for the end of a short last part.
+var errNotStored = errors.New("the upload is refused")
+
+func (r *checked) check(ended bool) error {
+	if r.failure != nil {
+		return r.failure
+	}
+	if why := r.checkSize(r.size); why != nil {
+		r.failure = why
+	} else if ended && hex.EncodeToString(r.sum.Sum(nil)) != r.id {
+		r.failure = invalid("the %d bytes that arrived have the SHA-256 %x, which is not the file's id", r.size, r.sum.Sum(nil))
+	}
+	return r.failure
+}
+
+// add gives the repository a row for a stored file, unless it has one.
+func (s *Service) add(c *Call, f file) error {
+	if err := c.Recheck(); err != nil {
+		return err
+	}
+	allowed, err := s.allowance(c)
+	if err != nil {
+		return err
+	}
+	var named file
+	err = s.Tables.Update(c.Ctx, c.table(filesRef), []string{f.ID, usageKey(c.Repo)}, func(rows tables.Rows) (_ tables.Rows, err error) {
+		var found bool
+		if named, found, err = fileIn(rows, f.ID); found || err != nil {
+			return nil, err
+		}
+		used, err := usageIn(rows, c.Repo)
+		if err == nil && f.Size > allowed-used.Bytes {
+			err = c.overQuota(f.Size)
+		}
+		named = f
+		return tables.Rows{f.ID: encodeRow(f), usageKey(c.Repo): encodeRow(usage{used.Bytes + f.Size})}, err
+	})
+	// Another upload of the same file may have come first, or other files may have taken the room.
+	if _, refused := errors.AsType[*Refusal](err); f.isNew && (refused || err == nil && named.Suffix != f.Suffix) {
+		store, _ := s.Store.Open()                                    // It has been opened for this file.
+		_ = store.Remove(context.WithoutCancel(c.Ctx), f.key(c.Repo)) // If this fails the file only takes room.
+	}
+	return err
+}
