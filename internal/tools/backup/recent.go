@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/base/freespace"
 )
 
 // recentFor also bounds how long a fork's chain keeps what a relative's prune has destroyed.
@@ -129,9 +131,7 @@ func (r *recentChains) keep(repo string, u *unbundled) {
 
 // trim removes the chains that have not been used for recentFor, and the oldest of any that are too many.
 func (r *recentChains) trim() {
-	var disk unix.Statfs_t
-	_ = unix.Statfs(os.TempDir(), &disk) // Then nothing counts as free.
-	free := int64(disk.Bavail) * disk.Bsize
+	free, _ := freespace.In(os.TempDir()) // If that fails, nothing counts as free.
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for e := r.byAge.Front(); e != nil; e = r.byAge.Front() {
