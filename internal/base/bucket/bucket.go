@@ -39,6 +39,7 @@ type Bucket interface {
 	Remove(ctx context.Context, key string) error
 
 	// Lock keeps out every other process that calls it, until Close or until this process ends.
+	// It comes before any Claim, and refuses a server on which claims would not work.
 	Lock(ctx context.Context) error
 	// Claim calls do with a view for changing dir. Even if this process is paused until it has lost the lock,
 	// the view replaces nothing that a later claim has written. Open a file in the view before you replace it.
@@ -46,6 +47,8 @@ type Bucket interface {
 
 	// OldVersions lists what is still stored of removed and replaced files whose keys start with prefix.
 	OldVersions(ctx context.Context, prefix string) ([]Remnant, error)
+	// KeepNoVersions is for a file that is rewritten all day. A claim that replaces it destroys the version that it has replaced.
+	KeepNoVersions(key string)
 	// Uploads lists the unfinished files whose keys start with prefix, if List does not show those.
 	Uploads(ctx context.Context, prefix string) ([]Remnant, error)
 

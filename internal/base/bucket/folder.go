@@ -175,6 +175,8 @@ func (f *folder) sync(dir string) error {
 
 func (*folder) OldVersions(context.Context, string) ([]Remnant, error) { return nil, nil }
 
+func (*folder) KeepNoVersions(string) {}
+
 func (*folder) Uploads(context.Context, string) ([]Remnant, error) { return nil, nil }
 
 func (f *folder) Close() {

@@ -40,6 +40,7 @@ type lease struct {
 }
 
 func (s *s3) Lock(ctx context.Context) error {
+	s.KeepNoVersions(lockKey)
 	l := &lease{bucket: s, owner: rand.Text(), view: s.view()}
 	if err := l.take(ctx); err != nil {
 		return fmt.Errorf("cannot lock %s: %w", s.Location("."), err)
@@ -71,28 +72,16 @@ func (l *lease) take(ctx context.Context) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := l.write(ctx); err != nil {
+	if err := l.bucket.probe(ctx); err != nil {
 		return err
 	}
-	return l.requireConditions(ctx)
-}
-
-// requireConditions makes two writes that must fail. Some servers ignore a condition that they do not know.
-func (l *lease) requireConditions(ctx context.Context) error {
-	asNew, asOther := l.bucket.view(), l.bucket.view()
-	asOther.seen.Store(lockKey, strings.Repeat("0", 32))
-	for _, view := range []*s3{asNew, asOther} {
-		if err := view.putLock(ctx, unlocked); err == nil {
-			return errors.New("the server ignores If-Match or If-None-Match on a write")
-		} else if !errors.Is(err, ErrOvertaken) {
-			return err
-		}
-	}
-	return nil
+	l.view.bareETags = l.bucket.bareETags
+	return l.write(ctx)
 }
 
 func (s *s3) putLock(ctx context.Context, text string) error {
-	return s.upload(ctx, lockKey, strings.NewReader(text), int64(len(text)))
+	_, err := s.putText(ctx, lockKey, text)
+	return err
 }
 
 // write gives the file new contents, and so a new ETag.

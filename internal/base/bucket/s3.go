@@ -28,9 +28,16 @@ type s3 struct {
 	client       minio.Core
 	bucket, path string
 	lease        *lease
-	// seen is set in the view of a claim. It has the ETag of each file that the view has opened or written.
+	// bareETags is set by Lock for a server that takes an ETag in If-Match only without its quotes, as Ceph's does.
+	bareETags bool
+	// unversioned has the keys that KeepNoVersions was given.
+	unversioned *sync.Map
+	// seen is set in the view of a claim. It has the version of each file that the view has opened or written.
 	seen *sync.Map
 }
+
+// version is one state of a file. It has an id only in a bucket that keeps versions.
+type version struct{ etag, id string }
 
 func parseURL(location string) (name, under string, _ error) {
 	rest, isS3 := strings.CutPrefix(location, "s3://")
@@ -56,16 +63,19 @@ func openS3(location string) (Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &s3{client: minio.Core{Client: client}, bucket: name, path: under}, nil
+	return &s3{client: minio.Core{Client: client}, bucket: name, path: under, unversioned: &sync.Map{}}, nil
 }
 
 func (s *s3) Location(key string) string { return "s3://" + path.Join(s.bucket, s.path, key) }
 
-// request calls do with a key's name in the S3 bucket, and words its failure.
+// object returns a key's name in the S3 bucket.
+func (s *s3) object(key string) string { return path.Join("/", s.path, key)[1:] }
+
+// request calls do with a key's object, and words its failure.
 func (s *s3) request(key string, do func(object string) error) error {
 	err := errors.New("path escapes from parent")
 	if fs.ValidPath(path.Clean(key)) {
-		err = do(path.Join("/", s.path, key)[1:])
+		err = do(s.object(key))
 	}
 	network, _ := errors.AsType[*net.OpError](err)
 	switch answer := minio.ToErrorResponse(err); {
@@ -90,7 +100,7 @@ func (s *s3) Open(ctx context.Context, key string) (body io.ReadCloser, _ error)
 	err := s.request(key, func(object string) (err error) {
 		var info minio.ObjectInfo
 		if body, info, _, err = s.client.GetObject(ctx, s.bucket, object, minio.GetObjectOptions{}); err == nil && s.seen != nil {
-			s.seen.LoadOrStore(key, info.ETag)
+			s.seen.LoadOrStore(key, version{info.ETag, info.VersionID})
 		}
 		return err
 	})
@@ -148,29 +158,58 @@ func (s *s3) Put(ctx context.Context, dir string, write Writer) error {
 	if err := errors.Join(err, s.lease.confirm(ctx)); err != nil {
 		return err
 	}
-	return s.upload(ctx, path.Join(dir, name), io.NewSectionReader(file, 0, size), size)
+	_, err = s.upload(ctx, path.Join(dir, name), io.NewSectionReader(file, 0, size), size)
+	return err
+}
+
+func (s *s3) putText(ctx context.Context, key, text string) (version, error) {
+	return s.upload(ctx, key, strings.NewReader(text), int64(len(text)))
 }
 
 // upload, in a claim, replaces only what the claim has seen. A new file in parts is not fenced, so its name must be unique.
-func (s *s3) upload(ctx context.Context, key string, body io.ReadSeeker, size int64) error {
+func (s *s3) upload(ctx context.Context, key string, body io.ReadSeeker, size int64) (written version, err error) {
 	options := minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true, DisableMultipart: size <= singlePutBytes}
+	var replaced version
 	if s.seen != nil {
-		if etag, exists := s.seen.Load(key); exists {
-			options.SetMatchETag(etag.(string))
+		if seen, exists := s.seen.Load(key); exists {
+			replaced = seen.(version)
+			s.matchETag(&options, replaced.etag)
 			options.DisableMultipart = true
 		} else if options.DisableMultipart {
 			options.SetMatchETagExcept("*")
 		}
 	}
-	return s.request(key, func(object string) error {
-		done, err := s.client.Client.PutObject(ctx, s.bucket, object, body, size, options)
-		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-			return ErrOvertaken
-		} else if err == nil && s.seen != nil {
-			s.seen.Store(key, done.ETag)
-		}
-		return err
-	})
+	put := func() error {
+		return s.request(key, func(object string) error {
+			done, err := s.client.Client.PutObject(ctx, s.bucket, object, body, size, options)
+			if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+				return ErrOvertaken
+			}
+			written = version{done.ETag, done.VersionID}
+			return err
+		})
+	}
+	if options.DisableMultipart {
+		err = put()
+	} else {
+		err = s.withUploadNote(ctx, key, put)
+	}
+	if err != nil || s.seen == nil {
+		return written, err
+	}
+	s.seen.Store(key, written)
+	if _, unversioned := s.unversioned.Load(key); unversioned && replaced.id != written.id {
+		s.dropVersion(ctx, key, replaced.id)
+	}
+	return written, nil
+}
+
+func (s *s3) matchETag(options *minio.PutObjectOptions, etag string) {
+	options.SetMatchETag(etag)
+	if s.bareETags {
+		// The client has no way to leave out the quotes, and a transport would come after the signature. Header shares its values with options.
+		options.Header()["If-Match"][0] = etag
+	}
 }
 
 // Remove is fenced only by the lease, as many servers have no conditional deletes. So a name that is removed should not be used again.
@@ -196,47 +235,17 @@ func (s *s3) view() *s3 {
 	return &view
 }
 
+func (s *s3) outsideClaim() *s3 {
+	plain := *s
+	plain.seen = nil
+	return &plain
+}
+
 func (s *s3) Claim(ctx context.Context, _ string, do func(Bucket) error) error {
 	if err := s.lease.confirm(ctx); err != nil {
 		return err
 	}
 	return do(s.view())
-}
-
-func (s *s3) OldVersions(ctx context.Context, prefix string) (all []Remnant, _ error) {
-	err := s.request(".", func(top string) error {
-		for found := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: under(top) + prefix, Recursive: true, WithVersions: true}) {
-			key := strings.TrimPrefix(found.Key, under(top))
-			switch {
-			case minio.ToErrorResponse(found.Err).StatusCode == http.StatusNotImplemented: // This server keeps no versions.
-			case found.Err != nil:
-				return found.Err
-			case !found.IsLatest && !found.IsDeleteMarker:
-				all = append(all, Remnant{key, found.LastModified, func(ctx context.Context) error { return s.removeVersion(ctx, key, found.VersionID) }})
-			}
-		}
-		return ctx.Err()
-	})
-	return all, err
-}
-
-func (s *s3) Uploads(ctx context.Context, prefix string) (all []Remnant, _ error) {
-	err := s.request(".", func(top string) error {
-		for found := range s.client.ListIncompleteUploads(ctx, s.bucket, under(top)+prefix, true) {
-			if found.Err != nil {
-				return found.Err
-			}
-			all = append(all, Remnant{Key: strings.TrimPrefix(found.Key, under(top)), Destroy: func(ctx context.Context) error {
-				err := s.client.AbortMultipartUpload(ctx, s.bucket, found.Key, found.UploadID)
-				if minio.ToErrorResponse(err).Code == minio.NoSuchUpload {
-					return nil
-				}
-				return err
-			}})
-		}
-		return ctx.Err()
-	})
-	return all, err
 }
 
 func (s *s3) Close() { s.lease.release() }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"sync"
 	"time"
 
@@ -71,6 +72,7 @@ func (t *Transfer) newSaver(ctx context.Context, location string, options Option
 		return nil, err
 	}
 	s := &saver{Transfer: t, Options: options, folder: newFolder(ctx, t.wrap(b))}
+	b.KeepNoVersions(path.Join(followDir, checkpointName))
 	if err = b.Lock(ctx); errors.Is(err, bucket.ErrLocked) {
 		err = fmt.Errorf("another backup is using %s", location)
 	} else if err == nil {

@@ -33,7 +33,8 @@ func (s *saver) dropUploads(repos []string) error {
 	for _, upload := range uploads {
 		dir := path.Dir(upload.Key)
 		_, ours := slices.BinarySearch(repos, strings.TrimSuffix(dir, repoSuffix))
-		if !strings.HasSuffix(upload.Key, bundleSuffix) || !ours && len(s.membersOf(strings.TrimSuffix(dir, poolSuffix))) == 0 {
+		written := slices.Contains([]string{bundleSuffix, landingsSuffix, rewindsSuffix, ".json"}, path.Ext(upload.Key))
+		if !written || !ours && len(s.membersOf(strings.TrimSuffix(dir, poolSuffix))) == 0 {
 			continue
 		}
 		// If it is this run's own, it has ended by the time of the claim.
@@ -56,7 +57,7 @@ func (f folder) remnantsOf(family string) (copies []Copy, _ error) {
 			}
 		}
 		for _, upload := range uploads {
-			copies = append(copies, Copy{f.Location(upload.Key), "the bucket keeps the parts of its unfinished upload: run quorate backup, and abort that upload if it stays"})
+			copies = append(copies, Copy{f.Location(upload.Key), "the bucket may keep the parts of its unfinished upload: run quorate backup, and abort that upload if it stays"})
 		}
 	}
 	return slices.Compact(copies), nil

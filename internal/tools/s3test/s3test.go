@@ -1,4 +1,4 @@
-// Package s3test runs a real S3 server, SeaweedFS, on loopback for a test.
+// Package s3test runs a real S3 server, SeaweedFS, on loopback for a test, and can give it the quirks of other servers.
 package s3test
 
 import (
