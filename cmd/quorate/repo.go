@@ -336,13 +336,14 @@ func (c *repoUpdate) Run(s *session) error {
 
 type repoEvents struct {
 	repoName
-	After uint64 `placeholder:"POSITION" help:"Show only what came after this position."`
+	Cursor string `xor:"start" placeholder:"ID" help:"Show only what came after the event with this id, or after this cursor. It fails if that event has been undone."`
+	After  uint64 `xor:"start" placeholder:"POSITION" help:"Show only what came after this position."`
 }
 
 func (c *repoEvents) Run(s *session) error {
-	all := types.EventPage{Events: []types.Event{}, Next: c.After}
+	all := types.EventPage{Events: []types.Event{}, Next: c.After, Cursor: c.Cursor}
 	for all.Position == 0 || all.Next < all.Position {
-		page, err := s.Events(s.ctx, c.Name, all.Next, true)
+		page, err := s.NextEvents(s.ctx, c.Name, all)
 		if e, ok := errors.AsType[*types.Error](err); ok && e.Resume != nil {
 			return fmt.Errorf("%w; give --after %d", err, *e.Resume)
 		} else if err != nil {
@@ -350,7 +351,7 @@ func (c *repoEvents) Run(s *session) error {
 		}
 		// Stop at the end that the first page saw, as a busy repository has no other.
 		all.Generation, all.Position = page.Generation, cmp.Or(all.Position, page.Position)
-		all.Events, all.Next = append(all.Events, page.Events...), page.Next
+		all.Events, all.Next, all.Cursor = append(all.Events, page.Events...), page.Next, page.Cursor
 	}
 	return output(s.json, all, func(w io.Writer) {
 		for _, e := range all.Events {

@@ -175,7 +175,9 @@ func HistoryIn(s *pb.State, e *pb.Entry) (entries []*pb.Entry) {
 		return nil
 	}
 	if at := OwnPlace(s, e.Position); at != nil {
-		return []*pb.Entry{{Position: e.Position, Offset: e.Offset, Timeline: at.Timeline, TimeMs: e.TimeMs, Pushes: e.Pushes, NewTimeline: e.NewTimeline}}
+		return []*pb.Entry{{
+			Position: e.Position, Offset: e.Offset, Id: e.Id, Parent: e.Parent, Timeline: at.Timeline, TimeMs: e.TimeMs, Pushes: e.Pushes, NewTimeline: e.NewTimeline,
+		}}
 	}
 	past := PastOf(s)
 	for carried := range carriedBy(e) {

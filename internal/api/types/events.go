@@ -52,7 +52,7 @@ func resetOf(repo string, entry *pb.Entry) (events []FeedEvent) {
 	if e.Generation == 0 {
 		return nil
 	}
-	e.Timeline = fmt.Sprintf("%016x", reset.Id)
+	e.ID, e.Timeline = FormatCursor(protocol.MarkBefore(entry)), fmt.Sprintf("%016x", reset.Id)
 	return []FeedEvent{e}
 }
 
@@ -60,9 +60,10 @@ func generationOf(v *pb.Voted) uint64 {
 	return cmp.Or(v.Outcome.Meta.GetGeneration(), v.Push.Generation)
 }
 
-// FeedEventsOf returns every event of an entry.
+// FeedEventsOf returns every event of an entry. Their parent is the state before them, which may have had no event.
 func FeedEventsOf(repo string, entry *pb.Entry) []FeedEvent {
 	events := resetOf(repo, entry)
+	id, parent := FormatCursor(protocol.MarkAfter(entry)), FormatCursor(protocol.MarkBefore(entry))
 	for _, v := range entry.Pushes {
 		if v.Outcome.Verdict != pb.Verdict_ACCEPTED || v.Push.Op == pb.Op_OP_DELIVERED {
 			continue
@@ -70,7 +71,7 @@ func FeedEventsOf(repo string, entry *pb.Entry) []FeedEvent {
 		event := Event{
 			Position: uint64(protocol.ShownEntry(entry)), Op: strings.ToLower(strings.TrimPrefix(v.Push.Op.String(), "OP_")),
 			Pusher: v.Push.Pusher, IssuedBy: v.Push.Issuers, Time: time.UnixMilli(v.Push.TimeMs).UTC(), Updates: []Update{}, Options: v.Push.Options,
-			OnBehalfOf: v.Push.OnBehalfOf,
+			OnBehalfOf: v.Push.OnBehalfOf, ID: id, Parent: parent,
 		}
 		switch {
 		case v.Push.Op == pb.Op_OP_UPDATE && len(v.Push.Updates) == 1 && protocol.IsTable(v.Push.Updates[0].Ref):

@@ -387,7 +387,8 @@ paths:
       summary: Read the feed in order. A page never splits a position, so it may pass the limit.
       x-scope: read
       parameters:
-        - {name: after, in: query, description: A position. 0 is the creation of the repository., schema: {$ref: "#/components/schemas/Count"}}
+        - {name: cursor, in: query, description: "The id of an event, or the cursor of a page of events or of references. The page goes on from that very state, or the answer is 410.", schema: {type: string}}
+        - {name: after, in: query, description: "A position, in place of cursor. 0 is the creation of the repository. A position that was used twice goes unnoticed.", schema: {$ref: "#/components/schemas/Count"}}
         - {name: generation, in: query, description: The generation that the cursor belongs to., schema: {$ref: "#/components/schemas/Count"}}
         - {name: all, in: query, description: Include writes that change no reference., schema: {type: boolean}}
         - $ref: "#/components/parameters/limit"
@@ -741,6 +742,7 @@ components:
         conflicts: {type: array, description: "With 409 from a merge, the paths that conflict.", items: {type: string}}
         resume: {type: integer, format: int64, x-go-type: uint64, x-go-type-skip-optional-pointer: false, description: "With 410, the earliest cursor that still works."}
         cursor: {type: string, description: "With 410 from the cluster's feed after a reopening, the cursor to go on from."}
+        undone: {type: boolean, description: "With 410 from a repository's feed: its history does not include the state that the cursor names. Without it, the cluster may only have forgotten."}
         kept_since: {allOf: [{$ref: "#/components/schemas/Time"}], x-go-type: time.Time, x-omitzero: true, x-omitempty: false, description: "With 410 for a cursor that is too old, the time since which the nodes' history keeps every event."}
     CreateRequest:
       type: object
@@ -966,6 +968,7 @@ components:
       properties:
         generation: {$ref: "#/components/schemas/Count"}
         position: {$ref: "#/components/schemas/Count"}
+        cursor: {type: string, description: "From it, the repository's feed gives every change since this page's references."}
         refs: {type: array, items: {$ref: "#/components/schemas/Ref"}}
         next: {type: string}
     Update:
@@ -1207,6 +1210,8 @@ components:
       required: [position, op, pusher, time, updates]
       properties:
         position: {$ref: "#/components/schemas/Count"}
+        id: {type: string, description: "Names the state that the event led to, in every region, and is a cursor of the repository's feed. Events with one position share it. A gap has none."}
+        parent: {type: string, description: "The id of the repository's event before it in the same feed or webhook. If that is not known, the cursor of a state since that event."}
         op: {type: string, enum: [push, update, land, create, delete, undelete, purge, prune, configure, expire, gap, reset, copy, table], x-go-type: string}
         timeline: {type: string, description: "In a reset, the random id of the timeline that it begins."}
         reopened: {type: boolean, description: "In a reset, that a reopening or a handover caused it, rather than a restore."}
@@ -1264,6 +1269,7 @@ components:
         generation: {$ref: "#/components/schemas/Count"}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         next: {$ref: "#/components/schemas/Count"}
+        cursor: {type: string, description: "Where the next page starts. It names the state whose position is next."}
     Grant:
       type: object
       x-go-type: auth.Grant

@@ -343,12 +343,18 @@ type ErrorBody struct {
 
 	// Resume With 410, the earliest cursor that still works.
 	Resume *uint64 `json:"resume,omitempty"`
+
+	// Undone With 410 from a repository's feed: its history does not include the state that the cursor names. Without it, the cluster may only have forgotten.
+	Undone bool `json:"undone,omitempty"`
 }
 
 // Event defines model for Event.
 type Event struct {
 	// Head The new default branch, if the write set one.
 	Head string `json:"head,omitempty"`
+
+	// ID Names the state that the event led to, in every region, and is a cursor of the repository's feed. Events with one position share it. A gap has none.
+	ID string `json:"id,omitempty"`
 
 	// IssuedBy The subjects by whose tokens a token or key was made, from the first admin's down. Set by the server.
 	IssuedBy Issuers `json:"issued_by,omitempty"`
@@ -358,9 +364,12 @@ type Event struct {
 	Op         string `json:"op"`
 
 	// Options The push options. A repository's own feed shows them only to an admin.
-	Options  []string `json:"options,omitempty"`
-	Position Count    `json:"position"`
-	Pusher   string   `json:"pusher"`
+	Options []string `json:"options,omitempty"`
+
+	// Parent The id of the repository's event before it in the same feed or webhook. If that is not known, the cursor of a state since that event.
+	Parent   string `json:"parent,omitempty"`
+	Position Count  `json:"position"`
+	Pusher   string `json:"pusher"`
 
 	// Reopened In a reset, that a reopening or a handover caused it, rather than a restore.
 	Reopened bool `json:"reopened,omitempty"`
@@ -379,6 +388,8 @@ type Event struct {
 
 // EventPage defines model for EventPage.
 type EventPage struct {
+	// Cursor Where the next page starts. It names the state whose position is next.
+	Cursor     string  `json:"cursor,omitempty"`
 	Events     []Event `json:"events"`
 	Generation Count   `json:"generation"`
 	Next       Count   `json:"next"`
@@ -817,6 +828,8 @@ type Ref struct {
 
 // RefPage defines model for RefPage.
 type RefPage struct {
+	// Cursor From it, the repository's feed gives every change since this page's references.
+	Cursor     string `json:"cursor,omitempty"`
 	Generation Count  `json:"generation"`
 	Next       string `json:"next,omitempty"`
 	Position   Count  `json:"position"`
@@ -1475,7 +1488,10 @@ type DescribeRepoParams struct {
 
 // ListEventsParams defines parameters for ListEvents.
 type ListEventsParams struct {
-	// After A position. 0 is the creation of the repository.
+	// Cursor The id of an event, or the cursor of a page of events or of references. The page goes on from that very state, or the answer is 410.
+	Cursor string `form:"cursor,omitempty" json:"cursor,omitempty"`
+
+	// After A position, in place of cursor. 0 is the creation of the repository. A position that was used twice goes unnoticed.
 	After Count `form:"after,omitempty" json:"after,omitempty"`
 
 	// Generation The generation that the cursor belongs to.

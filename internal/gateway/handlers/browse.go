@@ -190,7 +190,8 @@ func (s *Server) listRefsWithCommits(c *call, sort string, limit int) error {
 		what.After, what.AfterSeconds = []byte(name), seconds
 	}
 	return s.ask(c, &pb.Browse{Limit: uint32(limit), What: &pb.Browse_Refs_{Refs: what}}, func(a answer) error {
-		page, commits := types.RefPage{Generation: a.state.Meta.Generation, Position: a.position, Refs: []types.Ref{}}, a.commits(a.Commits)
+		page := types.RefPage{Generation: a.state.Meta.Generation, Position: a.position, Cursor: types.CursorOf(a.state), Refs: []types.Ref{}}
+		commits := a.commits(a.Commits)
 		for _, found := range a.Refs {
 			ref := types.Ref{Ref: types.EscapeRef(string(found.Name)), ID: hex.EncodeToString(found.Id), Peeled: hex.EncodeToString(found.Peeled)}
 			if found.Commit != nil {

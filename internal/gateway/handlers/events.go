@@ -2,30 +2,25 @@ package handlers
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"net/http"
 	"strings"
-	"time"
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/consensus/router"
 	"quorate/internal/protocol"
-	"quorate/internal/protocol/pb"
 )
 
 // pageUpdates ends a page early, so that a run of huge pushes cannot fill memory.
 const pageUpdates = 10_000
 
-var errCursor = problem(http.StatusGone, "the cursor is not of this repository's present generation: start again from 0")
-
 func (s *Server) listEvents(c *call) error {
-	cursor, afterErr := c.number("after")
+	from, fromErr := c.start()
 	generation, generationErr := c.number("generation")
 	all, allErr := c.flag("all")
 	limit, err := c.limit(types.MaxPage)
-	if err := cmp.Or(afterErr, generationErr, allErr, err); err != nil {
+	if err := cmp.Or(fromErr, generationErr, allErr, err); err != nil {
 		return err
 	}
 	state, place, err := s.state(c.Context(), c.repo)
@@ -35,14 +30,12 @@ func (s *Server) listEvents(c *call) error {
 	if err := c.readable(state); err != nil {
 		return err
 	}
-	after, present, err := router.IndexOf(c.Context(), s.Cluster, place, protocol.Position(cursor))
-	switch {
-	case err != nil:
-		return err
-	case c.query("generation") != "" && generation != state.Meta.Generation:
+	if c.query("generation") != "" && generation != state.Meta.Generation {
 		return errCursor
-	case !present:
-		return abandoned(place, protocol.Position(cursor))
+	}
+	after, err := s.indexOf(c.Context(), place, state, from)
+	if err != nil {
+		return err
 	}
 	next, err := s.eventsAfter(c.Context(), place, state, after)
 	if err != nil {
@@ -51,7 +44,7 @@ func (s *Server) listEvents(c *call) error {
 
 	// Reading stops at state's position, so a delete meanwhile lets no later generation in.
 	page := types.EventPage{Generation: state.Meta.Generation, Position: shown(state), Events: []types.Event{}}
-	page.Next = page.Position // Any entry that follows the cursor is read.
+	page.Next, page.Cursor = page.Position, types.CursorOf(state) // Any entry that follows the cursor is read.
 	updates := 0
 	hidden := func(u types.Update) bool {
 		// A slice names a commit that only a hidden reference may reach, and its event outlives it.
@@ -71,8 +64,11 @@ func (s *Server) listEvents(c *call) error {
 			if !room() {
 				break
 			}
+			if from.mark == nil && from.position > 0 { // The reader gave only a position, and this entry follows it.
+				from.mark = protocol.NewMark(from.position, entry.Parent)
+			}
 			for _, event := range types.EventsOf(entry, all) {
-				if event.Position <= cursor { // The cursor is that of the entry's reset.
+				if event.IsReset() && event.Position <= uint64(from.position) { // The cursor is that of this reset.
 					continue
 				}
 				if !c.admin() {
@@ -85,7 +81,7 @@ func (s *Server) listEvents(c *call) error {
 					page.Events, updates = append(page.Events, event), updates+len(event.Updates)
 				}
 			}
-			next, page.Next = entry.Position, uint64(protocol.ShownEntry(entry))
+			next, page.Next, page.Cursor = entry.Position, uint64(protocol.ShownEntry(entry)), types.FormatCursor(protocol.MarkAfter(entry))
 		}
 	}
 	if !c.token.Allows(c.repo, auth.Write) { // A writer needs the old values to undo a push.
@@ -94,56 +90,19 @@ func (s *Server) listEvents(c *call) error {
 			return err
 		}
 	}
+	chain(page.Events, types.FormatCursor(from.mark))
 	return reply(c, http.StatusOK, page)
 }
 
-// abandoned answers a cursor that is not of the repository's history.
-func abandoned(place router.Place, cursor protocol.Position) error {
-	next := place.Timelines.After(cursor)
-	switch {
-	case next == nil:
-		return problem(http.StatusGone, "the cursor is past the repository's position, which is %d", place.Shown())
-	case !next.Reopened: // It is another cluster's, from before a restore.
-		return errCursor
+// chain makes each event the child of the one that the reader is shown before it, and the first that of its cursor.
+// What was left out between them is then no gap to the reader.
+func chain(events []types.Event, parent string) {
+	for i := range events {
+		if i == 0 {
+			parent = cmp.Or(parent, events[i].Parent)
+		} else if events[i].ID != events[i-1].ID {
+			parent = events[i-1].ID
+		}
+		events[i].Parent = parent
 	}
-	e := problem(http.StatusGone, "the repository was reopened or handed over at position %d, and pushes may be lost: list the references, and resume from there", protocol.StartOf(next))
-	e.Resume = new(uint64(place.Shown()))
-	return e
-}
-
-// eventsAfter returns the entry after which a page begins. The feed reaches back past an undelete,
-// which keeps the references, and never to an earlier repository of the name.
-func (s *Server) eventsAfter(ctx context.Context, place router.Place, state *pb.State, after uint64) (uint64, error) {
-	if after >= state.Born {
-		return after, nil
-	}
-	switch first, created, err := router.FirstEntry(ctx, s.Cluster, place, state); {
-	case err != nil:
-		return 0, err
-	case !created && after < first-1:
-		return 0, s.trimmed(ctx, place, first-2)
-	case created && after != 0 && after < first:
-		return 0, errCursor
-	default:
-		return max(after, first-1), nil
-	}
-}
-
-// trimmed tells a reader where history begins, which is past gone.
-func (s *Server) trimmed(ctx context.Context, place router.Place, gone uint64) error {
-	last, err := router.LastTrimmed(ctx, s.Cluster, place, gone)
-	if err != nil {
-		return err
-	}
-	resume, err := router.ShownAt(ctx, s.Cluster, place, last)
-	if err != nil {
-		return err
-	}
-	retention, err := router.Retention(ctx, s.Cluster, place)
-	if err != nil {
-		return err
-	}
-	e := problem(http.StatusGone, "events up to position %d are no longer kept: list the references, and resume from there", resume)
-	e.Resume, e.KeptSince = new(uint64(resume)), time.Now().Add(-retention).UTC()
-	return e
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/api/types"
+	"quorate/internal/protocol/feedpb"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/feed"
 )
@@ -30,6 +31,7 @@ func (s *Server) feedPage(c *call, cursor string) error {
 		return err
 	}
 	reader := *s.Feed
+	reader.Chain = feedpb.Chain_CHAIN_EVENTS
 	if reader.Shard, err = feed.ParseShard(c.query("shard")); err != nil {
 		return invalid("%v", err)
 	}

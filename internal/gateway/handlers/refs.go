@@ -44,7 +44,7 @@ func (s *Server) listRefs(c *call) error {
 	} else if err != nil {
 		return err
 	}
-	page := types.RefPage{Generation: state.Meta.Generation, Position: shown(state), Refs: []types.Ref{}}
+	page := types.RefPage{Generation: state.Meta.Generation, Position: shown(state), Cursor: types.CursorOf(state), Refs: []types.Ref{}}
 	if len(refs) > limit {
 		refs, page.Next = refs[:limit], types.EscapeRef(refs[limit-1].Name)
 	}

@@ -36,6 +36,15 @@ func (w *world) events(after uint64) types.EventPage {
 	return ask[types.EventPage](w, fmt.Sprint("GET repos/a/-/events?limit=1000&after=", after), "", http.StatusOK)
 }
 
+// withoutParents drops what depends on where a page began.
+func withoutParents(events []types.Event) (bare []types.Event) {
+	for _, e := range events {
+		e.Parent = ""
+		bare = append(bare, e)
+	}
+	return bare
+}
+
 // overtaken is a world in which a repository's group is reopened just after its state has been read.
 type overtaken struct{ *world }
 
@@ -82,7 +91,10 @@ func TestOnlyACursorOfAnAbandonedTimelineIsGone(t *testing.T) {
 	require.Len(t, page.Events, 3)
 	kept, reset, pushed := page.Events[0], page.Events[1], page.Events[2]
 	require.EqualValues(t, 4, kept.Position)
-	require.Equal(t, types.Event{Op: types.Reset, Position: reset.Position, Time: reset.Time, Timeline: "0000000000000abc", Reopened: true, Updates: []types.Update{}}, reset)
+	require.Equal(t, types.Event{
+		Op: types.Reset, Position: reset.Position, ID: pushed.Parent, Parent: kept.ID, Time: reset.Time, Timeline: "0000000000000abc", Reopened: true,
+		Updates: []types.Update{},
+	}, reset)
 	require.Equal(t, pushed.Position, page.Next)
 	for _, lost := range []uint64{5, 7, reset.Position - 1} {
 		require.Equal(t, page.Position, *ask[types.Error](w, fmt.Sprint("GET repos/a/-/events?after=", lost), "", http.StatusGone).Resume)
@@ -106,8 +118,8 @@ func TestACursorThatAHandoverMayHaveGivenToAnotherPushIsGone(t *testing.T) {
 			paged = append(paged, page.Events...)
 		}
 		require.Len(t, paged, 5)
-		require.Equal(t, w.events(0).Events, paged, "a reader that comes afterwards is never refused")
-		require.Equal(t, paged[4:], w.events(paged[3].Position).Events, "the reset's position names the state that survived")
+		require.Equal(t, withoutParents(w.events(0).Events), withoutParents(paged), "a reader that comes afterwards is never refused")
+		require.Equal(t, withoutParents(paged[4:]), withoutParents(w.events(paged[3].Position).Events), "the reset's position names the state that survived")
 	}
 }
 
@@ -128,7 +140,7 @@ func TestEventsKeepTheirPositionsThroughMoreResetsThanAStateKeeps(t *testing.T) 
 
 	w.trimmed = 5
 	resume := *ask[types.Error](w, "GET repos/a/-/events?after=102", "", http.StatusGone).Resume
-	require.Equal(t, all[4:], w.events(resume).Events)
+	require.Equal(t, withoutParents(all[4:]), withoutParents(w.events(resume).Events))
 }
 
 func TestShowKeepsTheJumpOfAnEarlierReleasesReopening(t *testing.T) {

@@ -80,6 +80,9 @@ func (r *Region) toCarry(state *pb.State, stored *pb.Entry, past protocol.Past) 
 				short.Pushes = append(short.Pushes, shortened(v, keyed))
 			}
 		}
+		if owed { // Its events have the same ids, whichever region makes the calls.
+			short.Id, short.Parent = e.Id, e.Parent
+		}
 		if owed || len(short.Pushes) > 0 {
 			carried = append(carried, short)
 		}

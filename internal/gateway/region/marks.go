@@ -3,6 +3,7 @@ package region
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"quorate/internal/consensus/router"
@@ -49,7 +50,7 @@ func marksFrom(state *pb.State) uint64 {
 
 // originIn returns the Origin that a verbatim write has set, or nil for any other entry.
 func originIn(entry *pb.Entry) *pb.Origin {
-	if len(entry.Pushes) == 0 || !protocol.IsVerbatim(entry.Pushes[0].Push) {
+	if len(entry.GetPushes()) == 0 || !protocol.IsVerbatim(entry.Pushes[0].Push) {
 		return nil
 	}
 	return entry.Pushes[0].Outcome.Meta.GetOrigin()
@@ -79,15 +80,39 @@ func (r *Region) findCopy(ctx context.Context, answer *regionpb.Changes, now con
 	if wanted == nil || wanted.Position > uint64(protocol.Shown(now.state)) || protocol.IsPartlyCopied(now.state) {
 		return nil
 	}
-	marks, err := r.marksAt(ctx, now, wanted.Position)
+	marks, _, err := r.marksAt(ctx, now, wanted.Position)
 	answer.Found = slices.ContainsFunc(marks, wanted.EqualVT)
 	answer.Disowned = !answer.Found && len(marks) > 0 && (len(q.Past) == 0 || protocol.PastOf(now.state).Includes(q.Past[len(q.Past)-1]))
 	return err
 }
 
-func (r *Region) marksAt(ctx context.Context, now contents, position uint64) (marks []*pb.Mark, _ error) {
+// FindCopied looks for a state from before this region took a repository over, which a client's cursor names. If it is found,
+// the entries past after have every later change. The first may have earlier ones too, if they crossed together.
+// Disowned says that the history has another state at that position.
+func (r *Region) FindCopied(ctx context.Context, place router.Place, state *pb.State, wanted *pb.Mark) (after uint64, found, disowned bool, _ error) {
+	if origin := state.Meta.Origin; wanted.EqualVT(protocol.NewMark(protocol.Position(origin.Shown), origin.Id)) {
+		return origin.HeldAt, true, false, nil
+	}
+	marks, after, err := r.marksAt(ctx, contents{state: state, place: place}, wanted.Position)
+	if err != nil || !slices.ContainsFunc(marks, wanted.EqualVT) {
+		return 0, false, len(marks) > 0, err
+	}
+	// The first entries of a copy that takes several still show the position before it.
+	for ; after > 0; after-- {
+		entry, err := router.Entry(ctx, r.Cluster, place, after)
+		if errors.Is(err, router.ErrTrimmed) {
+			return 0, false, false, nil
+		} else if origin := originIn(entry); err != nil || !origin.GetFollows() || len(origin.Digest) > 0 {
+			return after, err == nil, false, err
+		}
+	}
+	return 0, true, false, nil
+}
+
+// marksAt returns the marks that the history has for a position, and the last entry that is not past it.
+func (r *Region) marksAt(ctx context.Context, now contents, position uint64) (marks []*pb.Mark, last uint64, _ error) {
 	if present := markOf(summarize("", now.state)); present.GetPosition() == position {
-		return []*pb.Mark{present}, nil
+		return []*pb.Mark{present}, now.state.Position, nil
 	}
 	from := marksFrom(now.state)
 	last, err := router.SearchEntries(ctx, r.Cluster, now.place, now.state.Position, func(entry *pb.Entry) bool {
@@ -101,7 +126,7 @@ func (r *Region) marksAt(ctx context.Context, now contents, position uint64) (ma
 			marks = append(marks, marksIn(now.state, entry)...)
 		})
 	}
-	return slices.DeleteFunc(marks, func(m *pb.Mark) bool { return m.Position != position }), err
+	return slices.DeleteFunc(marks, func(m *pb.Mark) bool { return m.Position != position }), last, err
 }
 
 // lastMarks returns the last that the entries up to a number have, back to a position.

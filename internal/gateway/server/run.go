@@ -111,7 +111,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	access.AwaitChanges, access.InDoubt, access.AuthorityFile = relay.Await, relay.InDoubt, cfg.TLS.CA
 
 	hooks.Feed = &feed.Reader{
-		Nodes: feed.Remote(nodes), Disks: func() []protocol.Peer { return ctl.View().Disks() },
+		Cluster: cluster, Level: ctl.Level, Nodes: feed.Remote(nodes), Disks: func() []protocol.Peer { return ctl.View().Disks() },
 		Up: func(node string) bool { return ctl.View().Node(node) != nil && up(node) }, // The name may come from a cursor, and up dials.
 	}
 

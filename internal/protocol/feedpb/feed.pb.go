@@ -24,6 +24,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Chain says which earlier event is an event's parent.
+type Chain int32
+
+const (
+	// The reader does not look at parents.
+	Chain_CHAIN_NONE   Chain = 0
+	Chain_CHAIN_EVENTS Chain = 1
+	// Only the events that webhooks hear of count.
+	Chain_CHAIN_CALLS Chain = 2
+)
+
+// Enum value maps for Chain.
+var (
+	Chain_name = map[int32]string{
+		0: "CHAIN_NONE",
+		1: "CHAIN_EVENTS",
+		2: "CHAIN_CALLS",
+	}
+	Chain_value = map[string]int32{
+		"CHAIN_NONE":   0,
+		"CHAIN_EVENTS": 1,
+		"CHAIN_CALLS":  2,
+	}
+)
+
+func (x Chain) Enum() *Chain {
+	p := new(Chain)
+	*p = x
+	return p
+}
+
+func (x Chain) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Chain) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_feedpb_feed_proto_enumTypes[0].Descriptor()
+}
+
+func (Chain) Type() protoreflect.EnumType {
+	return &file_internal_protocol_feedpb_feed_proto_enumTypes[0]
+}
+
+func (x Chain) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Chain.Descriptor instead.
+func (Chain) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{0}
+}
+
 // Cursor names a set of delivered events. Readers store it, so its field numbers and Link's are a stored format.
 type Cursor struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -39,7 +91,9 @@ type Cursor struct {
 	// Unless it is unset, the cursor says nothing of other repositories.
 	Shard *Shard `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The term in which the cluster had last been promoted, or one if it only had other regions. Gateways add it for clients. Earlier releases' cursors do not say.
-	Promoted      uint64 `protobuf:"varint,16,opt,name=promoted,proto3" json:"promoted,omitempty"`
+	Promoted uint64 `protobuf:"varint,16,opt,name=promoted,proto3" json:"promoted,omitempty"`
+	// Gateways add it too, once the reader has had an event.
+	Newest        *Newest `protobuf:"bytes,17,opt,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -123,6 +177,92 @@ func (x *Cursor) GetPromoted() uint64 {
 	return 0
 }
 
+func (x *Cursor) GetNewest() *Newest {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
+}
+
+// Newest is the newest entry that a reader has had. A cluster that lacks it has been put back to a snapshot.
+type Newest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Repo  string                 `protobuf:"bytes,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	// The entry's number, the first eight bytes of its id, and its time.
+	Index  uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Id     uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
+	TimeMs int64  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The id of the last session in which the cluster was seen to have it.
+	Session       uint64 `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Newest) Reset() {
+	*x = Newest{}
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Newest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Newest) ProtoMessage() {}
+
+func (x *Newest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Newest.ProtoReflect.Descriptor instead.
+func (*Newest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Newest) GetRepo() string {
+	if x != nil {
+		return x.Repo
+	}
+	return ""
+}
+
+func (x *Newest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Newest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Newest) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Newest) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
 // Shard is the repositories whose family's hash, divided by count, leaves index.
 type Shard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -134,7 +274,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[1]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -146,7 +286,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[1]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -159,7 +299,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Shard) GetIndex() uint32 {
@@ -189,7 +329,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[2]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +341,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[2]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +354,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Link) GetBeganMs() int64 {
@@ -257,7 +397,7 @@ type Place struct {
 
 func (x *Place) Reset() {
 	*x = Place{}
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[3]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +409,7 @@ func (x *Place) String() string {
 func (*Place) ProtoMessage() {}
 
 func (x *Place) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[3]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +422,7 @@ func (x *Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Place.ProtoReflect.Descriptor instead.
 func (*Place) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Place) GetDisk() uint64 {
@@ -342,7 +482,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[4]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +494,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[4]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +507,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Change) GetSequence() uint64 {
@@ -418,7 +558,7 @@ type Trimmed struct {
 
 func (x *Trimmed) Reset() {
 	*x = Trimmed{}
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[5]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +570,7 @@ func (x *Trimmed) String() string {
 func (*Trimmed) ProtoMessage() {}
 
 func (x *Trimmed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[5]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +583,7 @@ func (x *Trimmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trimmed.ProtoReflect.Descriptor instead.
 func (*Trimmed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Trimmed) GetSequence() uint64 {
@@ -469,14 +609,15 @@ type ReadRequest struct {
 	ToEnd bool   `protobuf:"varint,4,opt,name=to_end,json=toEnd,proto3" json:"to_end,omitempty"`
 	Shard *Shard `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
 	// every_entry has a page end the wait even if its entries make no event.
-	EveryEntry    bool `protobuf:"varint,10,opt,name=every_entry,json=everyEntry,proto3" json:"every_entry,omitempty"`
+	EveryEntry    bool  `protobuf:"varint,10,opt,name=every_entry,json=everyEntry,proto3" json:"every_entry,omitempty"`
+	Chain         Chain `protobuf:"varint,11,opt,name=chain,proto3,enum=quorate.feed.Chain" json:"chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[6]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +629,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[6]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +642,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadRequest) GetCursor() string {
@@ -546,6 +687,13 @@ func (x *ReadRequest) GetEveryEntry() bool {
 	return false
 }
 
+func (x *ReadRequest) GetChain() Chain {
+	if x != nil {
+		return x.Chain
+	}
+	return Chain_CHAIN_NONE
+}
+
 type Page struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Histories []*History             `protobuf:"bytes,1,rep,name=histories,proto3" json:"histories,omitempty"`
@@ -563,7 +711,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[7]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +723,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[7]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +736,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Page) GetHistories() []*History {
@@ -646,7 +794,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[8]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +806,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[8]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +819,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FollowRequest) GetOpen() *Open {
@@ -712,7 +860,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[9]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +872,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[9]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +885,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Open) GetDisk() uint64 {
@@ -793,7 +941,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[10]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +953,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[10]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +966,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ack) GetPage() uint64 {
@@ -853,7 +1001,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[11]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +1013,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[11]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +1026,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Batch) GetChanges() []*Change {
@@ -926,7 +1074,7 @@ type PositionsRequest struct {
 
 func (x *PositionsRequest) Reset() {
 	*x = PositionsRequest{}
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[12]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1086,7 @@ func (x *PositionsRequest) String() string {
 func (*PositionsRequest) ProtoMessage() {}
 
 func (x *PositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[12]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1099,7 @@ func (x *PositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsRequest.ProtoReflect.Descriptor instead.
 func (*PositionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PositionsRequest) GetAt() *Place {
@@ -977,7 +1125,7 @@ type PositionList struct {
 
 func (x *PositionList) Reset() {
 	*x = PositionList{}
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[13]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1137,7 @@ func (x *PositionList) String() string {
 func (*PositionList) ProtoMessage() {}
 
 func (x *PositionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[13]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1150,7 @@ func (x *PositionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionList.ProtoReflect.Descriptor instead.
 func (*PositionList) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PositionList) GetPositions() []uint64 {
@@ -1017,13 +1165,14 @@ type EntriesRequest struct {
 	Spans []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The answer takes no more entries once it is this large.
 	MaxBytes      uint64 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	Chain         Chain  `protobuf:"varint,3,opt,name=chain,proto3,enum=quorate.feed.Chain" json:"chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EntriesRequest) Reset() {
 	*x = EntriesRequest{}
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[14]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1184,7 @@ func (x *EntriesRequest) String() string {
 func (*EntriesRequest) ProtoMessage() {}
 
 func (x *EntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[14]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1197,7 @@ func (x *EntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntriesRequest.ProtoReflect.Descriptor instead.
 func (*EntriesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EntriesRequest) GetSpans() []*Span {
@@ -1065,6 +1214,13 @@ func (x *EntriesRequest) GetMaxBytes() uint64 {
 	return 0
 }
 
+func (x *EntriesRequest) GetChain() Chain {
+	if x != nil {
+		return x.Chain
+	}
+	return Chain_CHAIN_NONE
+}
+
 // Span is the entries of a repository from after one position through another.
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1077,7 +1233,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[15]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1245,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[15]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1258,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Span) GetRepo() string {
@@ -1135,15 +1291,17 @@ type History struct {
 	LostThrough uint64 `protobuf:"varint,4,opt,name=lost_through,json=lostThrough,proto3" json:"lost_through,omitempty"`
 	LostShown   uint64 `protobuf:"varint,8,opt,name=lost_shown,json=lostShown,proto3" json:"lost_shown,omitempty"`
 	// The repository's present position, if the span goes past it. That happens only if its group was reopened.
-	End           *uint64 `protobuf:"varint,5,opt,name=end,proto3,oneof" json:"end,omitempty"`
-	Failed        bool    `protobuf:"varint,6,opt,name=failed,proto3" json:"failed,omitempty"`
+	End    *uint64 `protobuf:"varint,5,opt,name=end,proto3,oneof" json:"end,omitempty"`
+	Failed bool    `protobuf:"varint,6,opt,name=failed,proto3" json:"failed,omitempty"`
+	// For each entry, the parent of its first event, or an empty mark if it has none. There are none without a Chain, or from release 0.7.0.
+	Parents       []*pb.Mark `protobuf:"bytes,9,rep,name=parents,proto3" json:"parents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[16]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1313,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[16]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1326,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *History) GetRepo() string {
@@ -1213,6 +1371,13 @@ func (x *History) GetFailed() bool {
 	return false
 }
 
+func (x *History) GetParents() []*pb.Mark {
+	if x != nil {
+		return x.Parents
+	}
+	return nil
+}
+
 type HistoryList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of the spans. Those at the end are left out if the answer is too large.
@@ -1223,7 +1388,7 @@ type HistoryList struct {
 
 func (x *HistoryList) Reset() {
 	*x = HistoryList{}
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[17]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1400,7 @@ func (x *HistoryList) String() string {
 func (*HistoryList) ProtoMessage() {}
 
 func (x *HistoryList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[17]
+	mi := &file_internal_protocol_feedpb_feed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1413,7 @@ func (x *HistoryList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryList.ProtoReflect.Descriptor instead.
 func (*HistoryList) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_feedpb_feed_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HistoryList) GetHistories() []*History {
@@ -1262,7 +1427,7 @@ var File_internal_protocol_feedpb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_feedpb_feed_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/feedpb/feed.proto\x12\fquorate.feed\x1a internal/protocol/pb/state.proto\"\x8c\x02\n" +
+	"#internal/protocol/feedpb/feed.proto\x12\fquorate.feed\x1a internal/protocol/pb/state.proto\"\xba\x02\n" +
 	"\x06Cursor\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12(\n" +
@@ -1272,10 +1437,17 @@ const file_internal_protocol_feedpb_feed_proto_rawDesc = "" +
 	"reopenings\x88\x01\x01\x12!\n" +
 	"\tdoublings\x18\x0f \x01(\rH\x01R\tdoublings\x88\x01\x01\x12)\n" +
 	"\x05shard\x18\x05 \x01(\v2\x13.quorate.feed.ShardR\x05shard\x12\x1a\n" +
-	"\bpromoted\x18\x10 \x01(\x04R\bpromotedB\r\n" +
+	"\bpromoted\x18\x10 \x01(\x04R\bpromoted\x12,\n" +
+	"\x06newest\x18\x11 \x01(\v2\x14.quorate.feed.NewestR\x06newestB\r\n" +
 	"\v_reopeningsB\f\n" +
 	"\n" +
-	"_doublings\"3\n" +
+	"_doublings\"u\n" +
+	"\x06Newest\x12\x12\n" +
+	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x18\n" +
+	"\asession\x18\x05 \x01(\x06R\asession\"3\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"E\n" +
@@ -1298,7 +1470,7 @@ const file_internal_protocol_feedpb_feed_proto_rawDesc = "" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\">\n" +
 	"\aTrimmed\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
-	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"\xb7\x01\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"\xe2\x01\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x17\n" +
@@ -1307,7 +1479,8 @@ const file_internal_protocol_feedpb_feed_proto_rawDesc = "" +
 	"\x05shard\x18\x05 \x01(\v2\x13.quorate.feed.ShardR\x05shard\x12\x1f\n" +
 	"\vevery_entry\x18\n" +
 	" \x01(\bR\n" +
-	"everyEntry\"\xc1\x01\n" +
+	"everyEntry\x12)\n" +
+	"\x05chain\x18\v \x01(\x0e2\x13.quorate.feed.ChainR\x05chain\"\xc1\x01\n" +
 	"\x04Page\x123\n" +
 	"\thistories\x18\x01 \x03(\v2\x15.quorate.feed.HistoryR\thistories\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
@@ -1341,14 +1514,15 @@ const file_internal_protocol_feedpb_feed_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\v2\x13.quorate.feed.PlaceR\x02at\x12\x14\n" +
 	"\x05repos\x18\x02 \x03(\tR\x05repos\",\n" +
 	"\fPositionList\x12\x1c\n" +
-	"\tpositions\x18\x01 \x03(\x04R\tpositions\"W\n" +
+	"\tpositions\x18\x01 \x03(\x04R\tpositions\"\x82\x01\n" +
 	"\x0eEntriesRequest\x12(\n" +
 	"\x05spans\x18\x01 \x03(\v2\x12.quorate.feed.SpanR\x05spans\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"J\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x12)\n" +
+	"\x05chain\x18\x03 \x01(\x0e2\x13.quorate.feed.ChainR\x05chain\"J\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x04R\athrough\"\xd5\x01\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\"\x87\x02\n" +
 	"\aHistory\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x121\n" +
 	"\aentries\x18\x03 \x03(\v2\x17.quorate.protocol.EntryR\aentries\x12!\n" +
@@ -1356,10 +1530,16 @@ const file_internal_protocol_feedpb_feed_proto_rawDesc = "" +
 	"\n" +
 	"lost_shown\x18\b \x01(\x04R\tlostShown\x12\x15\n" +
 	"\x03end\x18\x05 \x01(\x04H\x00R\x03end\x88\x01\x01\x12\x16\n" +
-	"\x06failed\x18\x06 \x01(\bR\x06failedB\x06\n" +
+	"\x06failed\x18\x06 \x01(\bR\x06failed\x120\n" +
+	"\aparents\x18\t \x03(\v2\x16.quorate.protocol.MarkR\aparentsB\x06\n" +
 	"\x04_endJ\x04\b\x02\x10\x03J\x04\b\a\x10\b\"B\n" +
 	"\vHistoryList\x123\n" +
-	"\thistories\x18\x01 \x03(\v2\x15.quorate.feed.HistoryR\thistories2\xbb\x02\n" +
+	"\thistories\x18\x01 \x03(\v2\x15.quorate.feed.HistoryR\thistories*:\n" +
+	"\x05Chain\x12\x0e\n" +
+	"\n" +
+	"CHAIN_NONE\x10\x00\x12\x10\n" +
+	"\fCHAIN_EVENTS\x10\x01\x12\x0f\n" +
+	"\vCHAIN_CALLS\x10\x022\xbb\x02\n" +
 	"\x04Feed\x125\n" +
 	"\x04Read\x12\x19.quorate.feed.ReadRequest\x1a\x12.quorate.feed.Page\x12/\n" +
 	"\x03End\x12\x13.quorate.feed.Place\x1a\x13.quorate.feed.Place\x12>\n" +
@@ -1379,61 +1559,69 @@ func file_internal_protocol_feedpb_feed_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_feedpb_feed_proto_rawDescData
 }
 
-var file_internal_protocol_feedpb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_protocol_feedpb_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_protocol_feedpb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_protocol_feedpb_feed_proto_goTypes = []any{
-	(*Cursor)(nil),           // 0: quorate.feed.Cursor
-	(*Shard)(nil),            // 1: quorate.feed.Shard
-	(*Link)(nil),             // 2: quorate.feed.Link
-	(*Place)(nil),            // 3: quorate.feed.Place
-	(*Change)(nil),           // 4: quorate.feed.Change
-	(*Trimmed)(nil),          // 5: quorate.feed.Trimmed
-	(*ReadRequest)(nil),      // 6: quorate.feed.ReadRequest
-	(*Page)(nil),             // 7: quorate.feed.Page
-	(*FollowRequest)(nil),    // 8: quorate.feed.FollowRequest
-	(*Open)(nil),             // 9: quorate.feed.Open
-	(*Ack)(nil),              // 10: quorate.feed.Ack
-	(*Batch)(nil),            // 11: quorate.feed.Batch
-	(*PositionsRequest)(nil), // 12: quorate.feed.PositionsRequest
-	(*PositionList)(nil),     // 13: quorate.feed.PositionList
-	(*EntriesRequest)(nil),   // 14: quorate.feed.EntriesRequest
-	(*Span)(nil),             // 15: quorate.feed.Span
-	(*History)(nil),          // 16: quorate.feed.History
-	(*HistoryList)(nil),      // 17: quorate.feed.HistoryList
-	(*pb.Entry)(nil),         // 18: quorate.protocol.Entry
+	(Chain)(0),               // 0: quorate.feed.Chain
+	(*Cursor)(nil),           // 1: quorate.feed.Cursor
+	(*Newest)(nil),           // 2: quorate.feed.Newest
+	(*Shard)(nil),            // 3: quorate.feed.Shard
+	(*Link)(nil),             // 4: quorate.feed.Link
+	(*Place)(nil),            // 5: quorate.feed.Place
+	(*Change)(nil),           // 6: quorate.feed.Change
+	(*Trimmed)(nil),          // 7: quorate.feed.Trimmed
+	(*ReadRequest)(nil),      // 8: quorate.feed.ReadRequest
+	(*Page)(nil),             // 9: quorate.feed.Page
+	(*FollowRequest)(nil),    // 10: quorate.feed.FollowRequest
+	(*Open)(nil),             // 11: quorate.feed.Open
+	(*Ack)(nil),              // 12: quorate.feed.Ack
+	(*Batch)(nil),            // 13: quorate.feed.Batch
+	(*PositionsRequest)(nil), // 14: quorate.feed.PositionsRequest
+	(*PositionList)(nil),     // 15: quorate.feed.PositionList
+	(*EntriesRequest)(nil),   // 16: quorate.feed.EntriesRequest
+	(*Span)(nil),             // 17: quorate.feed.Span
+	(*History)(nil),          // 18: quorate.feed.History
+	(*HistoryList)(nil),      // 19: quorate.feed.HistoryList
+	(*pb.Entry)(nil),         // 20: quorate.protocol.Entry
+	(*pb.Mark)(nil),          // 21: quorate.protocol.Mark
 }
 var file_internal_protocol_feedpb_feed_proto_depIdxs = []int32{
-	2,  // 0: quorate.feed.Cursor.links:type_name -> quorate.feed.Link
-	1,  // 1: quorate.feed.Cursor.shard:type_name -> quorate.feed.Shard
-	1,  // 2: quorate.feed.ReadRequest.shard:type_name -> quorate.feed.Shard
-	16, // 3: quorate.feed.Page.histories:type_name -> quorate.feed.History
-	9,  // 4: quorate.feed.FollowRequest.open:type_name -> quorate.feed.Open
-	10, // 5: quorate.feed.FollowRequest.ack:type_name -> quorate.feed.Ack
-	2,  // 6: quorate.feed.Open.links:type_name -> quorate.feed.Link
-	3,  // 7: quorate.feed.Open.start:type_name -> quorate.feed.Place
-	1,  // 8: quorate.feed.Open.shard:type_name -> quorate.feed.Shard
-	3,  // 9: quorate.feed.Open.covered:type_name -> quorate.feed.Place
-	3,  // 10: quorate.feed.Ack.at:type_name -> quorate.feed.Place
-	4,  // 11: quorate.feed.Batch.changes:type_name -> quorate.feed.Change
-	3,  // 12: quorate.feed.Batch.at:type_name -> quorate.feed.Place
-	3,  // 13: quorate.feed.PositionsRequest.at:type_name -> quorate.feed.Place
-	15, // 14: quorate.feed.EntriesRequest.spans:type_name -> quorate.feed.Span
-	18, // 15: quorate.feed.History.entries:type_name -> quorate.protocol.Entry
-	16, // 16: quorate.feed.HistoryList.histories:type_name -> quorate.feed.History
-	6,  // 17: quorate.feed.Feed.Read:input_type -> quorate.feed.ReadRequest
-	3,  // 18: quorate.feed.Feed.End:input_type -> quorate.feed.Place
-	8,  // 19: quorate.feed.Feed.Follow:input_type -> quorate.feed.FollowRequest
-	12, // 20: quorate.feed.Feed.Positions:input_type -> quorate.feed.PositionsRequest
-	14, // 21: quorate.feed.Feed.Entries:input_type -> quorate.feed.EntriesRequest
-	7,  // 22: quorate.feed.Feed.Read:output_type -> quorate.feed.Page
-	3,  // 23: quorate.feed.Feed.End:output_type -> quorate.feed.Place
-	11, // 24: quorate.feed.Feed.Follow:output_type -> quorate.feed.Batch
-	13, // 25: quorate.feed.Feed.Positions:output_type -> quorate.feed.PositionList
-	17, // 26: quorate.feed.Feed.Entries:output_type -> quorate.feed.HistoryList
-	22, // [22:27] is the sub-list for method output_type
-	17, // [17:22] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 0: quorate.feed.Cursor.links:type_name -> quorate.feed.Link
+	3,  // 1: quorate.feed.Cursor.shard:type_name -> quorate.feed.Shard
+	2,  // 2: quorate.feed.Cursor.newest:type_name -> quorate.feed.Newest
+	3,  // 3: quorate.feed.ReadRequest.shard:type_name -> quorate.feed.Shard
+	0,  // 4: quorate.feed.ReadRequest.chain:type_name -> quorate.feed.Chain
+	18, // 5: quorate.feed.Page.histories:type_name -> quorate.feed.History
+	11, // 6: quorate.feed.FollowRequest.open:type_name -> quorate.feed.Open
+	12, // 7: quorate.feed.FollowRequest.ack:type_name -> quorate.feed.Ack
+	4,  // 8: quorate.feed.Open.links:type_name -> quorate.feed.Link
+	5,  // 9: quorate.feed.Open.start:type_name -> quorate.feed.Place
+	3,  // 10: quorate.feed.Open.shard:type_name -> quorate.feed.Shard
+	5,  // 11: quorate.feed.Open.covered:type_name -> quorate.feed.Place
+	5,  // 12: quorate.feed.Ack.at:type_name -> quorate.feed.Place
+	6,  // 13: quorate.feed.Batch.changes:type_name -> quorate.feed.Change
+	5,  // 14: quorate.feed.Batch.at:type_name -> quorate.feed.Place
+	5,  // 15: quorate.feed.PositionsRequest.at:type_name -> quorate.feed.Place
+	17, // 16: quorate.feed.EntriesRequest.spans:type_name -> quorate.feed.Span
+	0,  // 17: quorate.feed.EntriesRequest.chain:type_name -> quorate.feed.Chain
+	20, // 18: quorate.feed.History.entries:type_name -> quorate.protocol.Entry
+	21, // 19: quorate.feed.History.parents:type_name -> quorate.protocol.Mark
+	18, // 20: quorate.feed.HistoryList.histories:type_name -> quorate.feed.History
+	8,  // 21: quorate.feed.Feed.Read:input_type -> quorate.feed.ReadRequest
+	5,  // 22: quorate.feed.Feed.End:input_type -> quorate.feed.Place
+	10, // 23: quorate.feed.Feed.Follow:input_type -> quorate.feed.FollowRequest
+	14, // 24: quorate.feed.Feed.Positions:input_type -> quorate.feed.PositionsRequest
+	16, // 25: quorate.feed.Feed.Entries:input_type -> quorate.feed.EntriesRequest
+	9,  // 26: quorate.feed.Feed.Read:output_type -> quorate.feed.Page
+	5,  // 27: quorate.feed.Feed.End:output_type -> quorate.feed.Place
+	13, // 28: quorate.feed.Feed.Follow:output_type -> quorate.feed.Batch
+	15, // 29: quorate.feed.Feed.Positions:output_type -> quorate.feed.PositionList
+	19, // 30: quorate.feed.Feed.Entries:output_type -> quorate.feed.HistoryList
+	26, // [26:31] is the sub-list for method output_type
+	21, // [21:26] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_feedpb_feed_proto_init() }
@@ -1442,19 +1630,20 @@ func file_internal_protocol_feedpb_feed_proto_init() {
 		return
 	}
 	file_internal_protocol_feedpb_feed_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_protocol_feedpb_feed_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_protocol_feedpb_feed_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_feedpb_feed_proto_rawDesc), len(file_internal_protocol_feedpb_feed_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   18,
+			NumEnums:      1,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_internal_protocol_feedpb_feed_proto_goTypes,
 		DependencyIndexes: file_internal_protocol_feedpb_feed_proto_depIdxs,
+		EnumInfos:         file_internal_protocol_feedpb_feed_proto_enumTypes,
 		MessageInfos:      file_internal_protocol_feedpb_feed_proto_msgTypes,
 	}.Build()
 	File_internal_protocol_feedpb_feed_proto = out.File

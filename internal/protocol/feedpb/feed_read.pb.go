@@ -40,6 +40,38 @@ func (m *Cursor) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 16:
 			m.Promoted = r.Varint()
+		case 17:
+			if m.Newest == nil {
+				m.Newest = new(Newest)
+			}
+			outer := r.Enter()
+			m.Newest.ReadFields(r)
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Newest) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Newest) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Repo = r.Text()
+		case 2:
+			m.Index = r.Varint()
+		case 3:
+			m.Id = r.Fixed64()
+		case 4:
+			m.TimeMs = int64(r.Varint())
+		case 5:
+			m.Session = r.Fixed64()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -183,6 +215,8 @@ func (m *ReadRequest) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 10:
 			m.EveryEntry = r.Varint() != 0
+		case 11:
+			m.Chain = Chain(r.Varint())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -420,6 +454,8 @@ func (m *EntriesRequest) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 2:
 			m.MaxBytes = r.Varint()
+		case 3:
+			m.Chain = Chain(r.Varint())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -454,6 +490,7 @@ func (m *History) UnmarshalVT(data []byte) error {
 }
 
 func (m *History) ReadFields(r *protoread.Reader) {
+	var blockParents []pb.Mark
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -472,6 +509,12 @@ func (m *History) ReadFields(r *protoread.Reader) {
 			m.End = new(r.Varint())
 		case 6:
 			m.Failed = r.Varint() != 0
+		case 9:
+			item := protoread.Take(r, &blockParents)
+			m.Parents = append(protoread.Room(r, m.Parents), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

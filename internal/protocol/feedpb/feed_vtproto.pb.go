@@ -28,6 +28,7 @@ func (m *Cursor) CloneVT() *Cursor {
 	r.Home = m.Home
 	r.Shard = m.Shard.CloneVT()
 	r.Promoted = m.Promoted
+	r.Newest = m.Newest.CloneVT()
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -51,6 +52,27 @@ func (m *Cursor) CloneVT() *Cursor {
 }
 
 func (m *Cursor) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Newest) CloneVT() *Newest {
+	if m == nil {
+		return (*Newest)(nil)
+	}
+	r := new(Newest)
+	r.Repo = m.Repo
+	r.Index = m.Index
+	r.Id = m.Id
+	r.TimeMs = m.TimeMs
+	r.Session = m.Session
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Newest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -167,6 +189,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.ToEnd = m.ToEnd
 	r.Shard = m.Shard.CloneVT()
 	r.EveryEntry = m.EveryEntry
+	r.Chain = m.Chain
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -351,6 +374,7 @@ func (m *EntriesRequest) CloneVT() *EntriesRequest {
 	}
 	r := new(EntriesRequest)
 	r.MaxBytes = m.MaxBytes
+	r.Chain = m.Chain
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -411,6 +435,17 @@ func (m *History) CloneVT() *History {
 	if rhs := m.End; rhs != nil {
 		tmpVal := *rhs
 		r.End = &tmpVal
+	}
+	if rhs := m.Parents; rhs != nil {
+		tmpContainer := make([]*pb.Mark, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *pb.Mark }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*pb.Mark)
+			}
+		}
+		r.Parents = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -487,11 +522,45 @@ func (this *Cursor) EqualVT(that *Cursor) bool {
 	if this.Promoted != that.Promoted {
 		return false
 	}
+	if !this.Newest.EqualVT(that.Newest) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Cursor) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Cursor)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Newest) EqualVT(that *Newest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Repo != that.Repo {
+		return false
+	}
+	if this.Index != that.Index {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	if this.TimeMs != that.TimeMs {
+		return false
+	}
+	if this.Session != that.Session {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Newest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Newest)
 	if !ok {
 		return false
 	}
@@ -659,6 +728,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 		return false
 	}
 	if this.EveryEntry != that.EveryEntry {
+		return false
+	}
+	if this.Chain != that.Chain {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -944,6 +1016,9 @@ func (this *EntriesRequest) EqualVT(that *EntriesRequest) bool {
 	if this.MaxBytes != that.MaxBytes {
 		return false
 	}
+	if this.Chain != that.Chain {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1021,6 +1096,27 @@ func (this *History) EqualVT(that *History) bool {
 	if this.LostShown != that.LostShown {
 		return false
 	}
+	if len(this.Parents) != len(that.Parents) {
+		return false
+	}
+	for i, vx := range this.Parents {
+		vy := that.Parents[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &pb.Mark{}
+			}
+			if q == nil {
+				q = &pb.Mark{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*pb.Mark) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1094,6 +1190,18 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Newest != nil {
+		size, err := m.Newest.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
+	}
 	if m.Promoted != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Promoted))
 		i--
@@ -1145,6 +1253,68 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Cluster))
 		i--
 		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Newest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Newest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Newest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Session != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Session))
+		i--
+		dAtA[i] = 0x29
+	}
+	if m.TimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Id != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Id))
+		i--
+		dAtA[i] = 0x19
+	}
+	if m.Index != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Repo) > 0 {
+		i -= len(m.Repo)
+		copy(dAtA[i:], m.Repo)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Repo)))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -1447,6 +1617,11 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Chain != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Chain))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.EveryEntry {
 		i--
@@ -2001,6 +2176,11 @@ func (m *EntriesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Chain != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Chain))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.MaxBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBytes))
 		i--
@@ -2100,6 +2280,30 @@ func (m *History) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Parents) > 0 {
+		for iNdEx := len(m.Parents) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Parents[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Parents[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x4a
+		}
 	}
 	if m.LostShown != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostShown))
@@ -2236,6 +2440,36 @@ func (m *Cursor) SizeVT() (n int) {
 	}
 	if m.Promoted != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Promoted))
+	}
+	if m.Newest != nil {
+		l = m.Newest.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Newest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Repo)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Index != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	if m.Id != 0 {
+		n += 9
+	}
+	if m.TimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
+	}
+	if m.Session != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2374,6 +2608,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	}
 	if m.EveryEntry {
 		n += 2
+	}
+	if m.Chain != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Chain))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2567,6 +2804,9 @@ func (m *EntriesRequest) SizeVT() (n int) {
 	if m.MaxBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBytes))
 	}
+	if m.Chain != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Chain))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2624,6 +2864,18 @@ func (m *History) SizeVT() (n int) {
 	}
 	if m.LostShown != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostShown))
+	}
+	if len(m.Parents) > 0 {
+		for _, e := range m.Parents {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n

@@ -13,6 +13,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/router"
 	"quorate/internal/protocol"
+	"quorate/internal/protocol/feedpb"
 	"quorate/internal/protocol/pb"
 )
 
@@ -32,6 +33,9 @@ var (
 type Delivery struct {
 	Repository string `json:"repository"`
 	Generation uint64 `json:"generation"`
+	// ID is that of its last event, or of the reset that it stands for. Parent is that of its first, and its events have none missing between them.
+	ID     string `json:"id,omitempty"`
+	Parent string `json:"parent,omitempty"`
 	// LostThrough, if set, says that events up to that position have left history undelivered, or may have been undone.
 	LostThrough uint64        `json:"lost_through,omitempty"`
 	Events      []types.Event `json:"events"`
@@ -107,7 +111,7 @@ func (d debt) reread(ctx context.Context, cluster router.Cluster) (lag, error) {
 		}
 		return lag{After: l.After, Through: through, events: []types.FeedEvent{gapEvent(place.Repo, through)}}, nil
 	}
-	h, err := readHistory(ctx, cluster, place, after, min(after+min(maxUpdates, uint64(l.Through-l.After)), place.Position))
+	h, err := readHistory(ctx, cluster, place, after, min(after+min(maxUpdates, uint64(l.Through-l.After)), place.Position), feedpb.Chain_CHAIN_CALLS)
 	through := protocol.Position(h.LostShown)
 	if n := len(h.Entries); n > 0 {
 		through = protocol.ShownEntry(h.Entries[n-1])
@@ -129,7 +133,7 @@ func withPushes(entries []*pb.Entry, wanted func(*pb.Push) bool) (chosen []*pb.E
 				pushes = append(pushes, &pb.Voted{Push: &pb.Push{Op: v.Push.Op, NewTimeline: v.Push.NewTimeline}, Outcome: v.Outcome})
 			}
 		}
-		chosen = append(chosen, &pb.Entry{Position: e.Position, Offset: e.Offset, NewTimeline: e.NewTimeline, Pushes: pushes})
+		chosen = append(chosen, &pb.Entry{Position: e.Position, Offset: e.Offset, Id: e.Id, Parent: e.Parent, NewTimeline: e.NewTimeline, Pushes: pushes})
 	}
 	return chosen
 }
@@ -142,13 +146,15 @@ func (l lag) firstCall() (d *Delivery, through protocol.Position) {
 		case !isForWebhooks(e):
 			continue
 		case d == nil && isLoss(e):
-			return &Delivery{e.Repository, e.Generation, e.Position, []types.Event{}}, protocol.Position(e.Position)
+			d = &Delivery{Repository: e.Repository, Generation: e.Generation, ID: e.ID, LostThrough: e.Position, Events: []types.Event{}}
+			return d, protocol.Position(e.Position)
 		case d == nil:
-			d = &Delivery{Repository: e.Repository, Generation: e.Generation}
-		case e.Position != uint64(through) && (updates >= maxUpdates || isLoss(e) || e.Generation != d.Generation):
+			d = &Delivery{Repository: e.Repository, Generation: e.Generation, Parent: e.Parent}
+		case e.Position != uint64(through) && (updates >= maxUpdates || isLoss(e) || e.Generation != d.Generation || e.Parent != d.ID):
 			return d, through
 		}
 		d.Events, updates, through = append(d.Events, e.Event), updates+len(e.Updates), protocol.Position(e.Position)
+		d.ID = e.ID
 	}
 	return d, l.Through
 }

@@ -1,8 +1,10 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 
 	"quorate/internal/api/types"
@@ -24,6 +26,7 @@ func (d debt) rereadCarried(ctx context.Context, cluster router.Cluster) (lag, e
 	})
 	// Found has the entries that follow the lag's start with none missing, unless a reset says so. Next is the first after a missing one.
 	var found []*pb.Entry
+	var firstIn uint64 // The entry that carries the first of them.
 	through, next := d.After, protocol.Position(origin.Shown)+1
 	for err == nil && after < last && len(found) < maxUpdates {
 		var page []*pb.Entry
@@ -32,7 +35,7 @@ func (d debt) rereadCarried(ctx context.Context, cluster router.Cluster) (lag, e
 			after = stored.Position
 			for _, e := range protocol.HistoryIn(d.state, stored) {
 				if at := protocol.ShownEntry(e); at == through+1 || at > through && slices.ContainsFunc(types.EventsOf(e, false), types.Event.IsReset) {
-					found, through = append(found, e), at
+					found, through, firstIn = append(found, e), at, cmp.Or(firstIn, stored.Position)
 				} else if at > through {
 					next = min(next, at)
 				}
@@ -42,10 +45,28 @@ func (d debt) rereadCarried(ctx context.Context, cluster router.Cluster) (lag, e
 	if len(found) == 0 {
 		return lag{After: d.After, Through: next - 1, events: []types.FeedEvent{gapEvent(d.place.Repo, next-1)}}, err
 	}
+	earlier := d.carriedBefore(found[0], entriesBack(ctx, cluster, d.place, firstIn))
+	h := &feedpb.History{Repo: d.place.Repo, Entries: found, Parents: parentsOf(feedpb.Chain_CHAIN_CALLS, found, earlier)}
 	if d.hears != nil {
-		found = withPushes(found, d.hears)
+		h.Entries = withPushes(found, d.hears)
 	}
-	return lag{After: d.After, Through: through, events: eventsOf(&feedpb.History{Repo: d.place.Repo, Entries: found})}.past(d.After), err
+	return lag{After: d.After, Through: through, events: eventsOf(h)}.past(d.After), err
+}
+
+// carriedBefore yields what some stored entries have of the history before a carried one. Both go from newer to older.
+func (d debt) carriedBefore(next *pb.Entry, stored iter.Seq[*pb.Entry]) iter.Seq[*pb.Entry] {
+	return func(yield func(*pb.Entry) bool) {
+		before := protocol.ShownEntry(next)
+		for carrier := range stored {
+			for _, e := range slices.Backward(protocol.HistoryIn(d.state, carrier)) {
+				if at := protocol.ShownEntry(e); at < before {
+					if before = at; !yield(e) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 // positionSince returns the After of a lag that has a time in its place.

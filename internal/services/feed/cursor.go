@@ -53,13 +53,21 @@ func parseCursor(text string) (cursor, error) {
 	return c, ErrBadCursor
 }
 
-// withPromotion returns a cursor that names a term. One that starts a reader off stays as it is.
 func withPromotion(text string, term uint64) string {
+	return edited(text, func(c *feedpb.Cursor) { c.Promoted = term })
+}
+
+func withNewest(text string, newest *feedpb.Newest) string {
+	return edited(text, func(c *feedpb.Cursor) { c.Newest = newest })
+}
+
+// edited changes what gateways add to a node's cursor. One that starts a reader off stays as it is.
+func edited(text string, edit func(*feedpb.Cursor)) string {
 	c, err := parseCursor(text)
-	if err != nil || len(c.Links) == 0 || c.Promoted == term {
+	if err != nil || len(c.Links) == 0 {
 		return text
 	}
-	c.Promoted = term
+	edit(c.Cursor)
 	return formatCursor(c.Cursor)
 }
 

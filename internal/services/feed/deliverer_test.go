@@ -153,7 +153,8 @@ func TestAWebhookIsToldOfEveryReopening(t *testing.T) {
 	told := r.deliver(t)
 	require.Len(t, told, 2, "it is told though no push follows")
 	require.EqualValues(t, 2, told[0].Events[0].Position)
-	require.Equal(t, feed.Delivery{Repository: "app", Generation: 1, LostThrough: first, Events: []types.Event{}}, told[1])
+	resetID := types.FormatCursor(protocol.NewMark(first, r.entries[1].Id))
+	require.Equal(t, feed.Delivery{Repository: "app", Generation: 1, ID: resetID, LostThrough: first, Events: []types.Event{}}, told[1])
 
 	r.reopen(second)
 	r.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE}, r.current().Meta.CloneVT())

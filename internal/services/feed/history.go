@@ -14,10 +14,11 @@ import (
 
 // readHistory returns the first of the entries from after one position through another, which must not be past the place.
 // They are committed, so one replica's word is enough.
-func readHistory(ctx context.Context, cluster router.Cluster, place router.Place, after, through uint64) (*feedpb.History, error) {
+func readHistory(ctx context.Context, cluster router.Cluster, place router.Place, after, through uint64, chain feedpb.Chain) (*feedpb.History, error) {
 	reading, err := router.Entries(ctx, cluster, place, after, through-after)
 	h := &feedpb.History{Repo: place.Repo, Entries: reading.GetEntries()}
 	if !errors.Is(err, router.ErrTrimmed) {
+		h.Parents = parentsOf(chain, h.Entries, entriesBack(ctx, cluster, place, after))
 		return h, err
 	}
 	if _, place, err = router.Current(ctx, cluster, place.Repo); err != nil {
@@ -32,7 +33,7 @@ func readHistory(ctx context.Context, cluster router.Cluster, place router.Place
 }
 
 // readSpan reads a span for a session. It asks the node's own replica first, and needs no quorum unless the group has been reopened or handed over.
-func (s *Service) readSpan(ctx context.Context, span *feedpb.Span) *feedpb.History {
+func (s *Service) readSpan(ctx context.Context, span *feedpb.Span, chain feedpb.Chain) *feedpb.History {
 	config := s.Map.Config(s.Map.Group(span.Repo))
 	place := router.Place{Repo: span.Repo, Position: span.Through, Nodes: protocol.NodesOf(config)}
 	if i := slices.Index(place.Nodes, s.Self.Node); i > 0 {
@@ -45,7 +46,7 @@ func (s *Service) readSpan(ctx context.Context, span *feedpb.Span) *feedpb.Histo
 		place.Position, place.Reopening = current.Position, current.Reopening
 	}
 	if through := min(span.Through, place.Position); err == nil && span.After < through {
-		h, err = readHistory(ctx, s.Cluster, place, span.After, through)
+		h, err = readHistory(ctx, s.Cluster, place, span.After, through, chain)
 	}
 	if err != nil {
 		return &feedpb.History{Failed: true}
@@ -62,8 +63,12 @@ func eventsOf(histories ...*feedpb.History) []types.FeedEvent {
 		if h.LostThrough > 0 {
 			events = append(events, gapEvent(h.Repo, protocol.Position(h.LostShown)))
 		}
-		for _, entry := range h.Entries {
-			events = append(events, types.FeedEventsOf(h.Repo, entry)...)
+		for i, entry := range h.Entries {
+			own := types.FeedEventsOf(h.Repo, entry)
+			if i < len(h.Parents) {
+				setParent(own, h.Parents[i])
+			}
+			events = append(events, own...)
 		}
 	}
 	return events

@@ -38,6 +38,7 @@ func (s *Service) Read(ctx context.Context, request *feedpb.ReadRequest) (*feedp
 			return nil, err
 		}
 	}
+	session.chain = request.Chain
 	if request.ToEnd && session.ends == nil {
 		session.ends = s.logEnds(ctx, true)
 	}

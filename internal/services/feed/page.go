@@ -242,7 +242,7 @@ func (r *repoProgress) reader(silent map[*source]bool, reading map[*source][]*re
 func (p *page) readEntries(ctx context.Context, reading map[*source][]*repoProgress) {
 	var calls sync.WaitGroup
 	for src, repos := range reading {
-		request := &feedpb.EntriesRequest{}
+		request := &feedpb.EntriesRequest{Chain: p.session.chain}
 		for _, r := range repos {
 			request.Spans = append(request.Spans, &feedpb.Span{Repo: r.name, After: r.delivered, Through: r.wanted})
 			request.MaxBytes += (r.wanted - r.delivered) * maxPageBytes / uint64(p.limit)
@@ -274,8 +274,9 @@ func (p *page) deliver(change logged) {
 			r.delivered = h.LostThrough
 		}
 		for ; len(h.Entries) > 0 && h.Entries[0].Position <= change.To && p.hasRoom(); h.Entries = h.Entries[1:] {
-			p.add(&feedpb.History{Repo: r.name, Entries: h.Entries[:1]})
-			r.delivered = h.Entries[0].Position
+			linked := min(len(h.Parents), 1)
+			p.add(&feedpb.History{Repo: r.name, Entries: h.Entries[:1], Parents: h.Parents[:linked]})
+			r.delivered, h.Parents = h.Entries[0].Position, h.Parents[linked:]
 		}
 	}
 	if r == nil || r.delivered >= change.To || r.read != nil && r.read.End != nil && r.delivered >= *r.read.End {

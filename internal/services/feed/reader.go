@@ -12,8 +12,10 @@
 // Pages go on without the disks that do not answer. One that lacks the word of a majority of some group is marked as incomplete.
 //
 //	reader.go    a gateway's side: it passes a request to the cursor's node
+//	newest.go    how a gateway notices that the whole cluster was put back to a snapshot
 //	home.go      that node's sessions; session.go and page.go are one of them
 //	service.go   what every node answers to sessions; follower.go sends a shard's changes, and history.go reads the entries
+//	parents.go   finds the event before each, by which a reader tells that it has missed none
 //	engine.go    calls post-receive webhooks, for repohooks.go on nodes and relay.go on a gateway
 package feed
 
@@ -74,6 +76,10 @@ func Remote(client *streams.Client) Nodes {
 // Reader reads the feed at a gateway. It keeps no state, so any gateway can serve any page.
 type Reader struct {
 	Nodes Nodes
+	// Cluster is asked whether it still has what the reader has had. If it is nil, cursors do not name that.
+	// Nor do they before level 13, as a gateway of release 0.7.0 would start a new session for each such cursor.
+	Cluster router.Cluster
+	Level   func() uint32
 	// Disks returns every node's present disk.
 	Disks func() []protocol.Peer
 	// Up reports whether a node is answering.
@@ -82,6 +88,8 @@ type Reader struct {
 	Shard *feedpb.Shard
 	// EveryEntry has a page name each repository whose position has moved. If its entries make no event, it gets one with only the name.
 	EveryEntry bool
+	// Chain says which parents the events get.
+	Chain feedpb.Chain
 }
 
 // Read returns the events that follow a cursor. An empty cursor is the start of what is kept.
@@ -152,8 +160,8 @@ func (r *Reader) askNodes(ctx context.Context, text string, limit int, deadline 
 		asked = append(asked, node)
 		var page *feedpb.Page
 		request := &feedpb.ReadRequest{
-			Cursor: text, Shard: r.Shard, Limit: uint32(limit), WaitMs: uint32(max(time.Until(deadline), 0).Milliseconds()), ToEnd: toEnd,
-			EveryEntry: r.EveryEntry,
+			Cursor: withNewest(text, nil), Shard: r.Shard, Limit: uint32(limit), WaitMs: uint32(max(time.Until(deadline), 0).Milliseconds()), ToEnd: toEnd,
+			EveryEntry: r.EveryEntry, Chain: r.Chain,
 		}
 		err = r.Nodes(ctx, node, true, func(ctx context.Context, stub feedpb.FeedClient) (err error) {
 			page, err = stub.Read(ctx, request)
@@ -164,6 +172,8 @@ func (r *Reader) askNodes(ctx context.Context, text string, limit int, deadline 
 		}
 		if page.GetReopened() {
 			err = ErrReopened
+		} else if err == nil {
+			page, err = r.checkNewest(ctx, at.Newest, page)
 		}
 		switch {
 		case err == nil && !ended(ctx) && len(page.Histories) == 0 && !page.More && namesNoNode(page.Cursor):

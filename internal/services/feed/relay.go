@@ -16,6 +16,7 @@ import (
 	"quorate/internal/base/wake"
 	"quorate/internal/consensus/router"
 	"quorate/internal/protocol"
+	"quorate/internal/protocol/feedpb"
 	"quorate/internal/protocol/pb"
 )
 
@@ -54,8 +55,10 @@ type relay struct {
 func relayFeed(ctx context.Context, feed *Reader, cluster router.Cluster, client *webhook.Client,
 	hook func() *pb.Webhook, list Lister, checkpoint *atomic.Pointer[string],
 ) {
+	reader := *feed
+	reader.Chain = feedpb.Chain_CHAIN_CALLS
 	r := &relay{
-		feed: feed, hook: hook, list: list, lags: map[string]lag{}, failing: map[string]bool{},
+		feed: &reader, hook: hook, list: list, lags: map[string]lag{}, failing: map[string]bool{},
 		rereads: rate.NewLimiter(failingReads, clusterCalls), shrunk: make(chan struct{}, 1),
 	}
 	r.engine = newEngine(r, client, clusterCalls, slog.Default())

@@ -200,7 +200,7 @@ func (s *Service) Entries(ctx context.Context, request *feedpb.EntriesRequest) (
 			break
 		}
 		reads.Go(func() error {
-			histories[i] = s.readSpan(ctx, span)
+			histories[i] = s.readSpan(ctx, span, request.Chain)
 			read.Add(uint64(histories[i].SizeVT()))
 			return nil
 		})

@@ -42,6 +42,7 @@ type session struct {
 	ctx   context.Context
 	close context.CancelFunc
 	shard *feedpb.Shard
+	chain feedpb.Chain
 	// starts is nil unless this is its cursor's first session.
 	starts map[uint64]*feedpb.Place
 	// ends is nil unless the reader wants all that the disks had logged at one moment. It has those that said where that was.

@@ -255,6 +255,7 @@ func (c *Client) Describe(ctx context.Context, name string, params types.Describ
 // ListEvents calls GET /repos/{name}/-/events. Read the feed in order. A page never splits a position, so it may pass the limit.
 func (c *Client) ListEvents(ctx context.Context, name string, params types.ListEventsParams, headers ...Header) (types.EventPage, error) {
 	r := call{method: "GET", path: expand("/repos/{name}/-/events", name), headers: headers, query: url.Values{}}
+	add(r.query, "cursor", params.Cursor)
 	add(r.query, "after", params.After)
 	add(r.query, "generation", params.Generation)
 	add(r.query, "all", params.All)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"net/http"
 
 	"quorate/internal/api/types"
 )
@@ -15,6 +16,19 @@ func (c *Client) UpdateRefs(ctx context.Context, repo, key string, updates ...ty
 // Events returns the largest page of a repository's feed that follows after. With all, it has every kind of write.
 func (c *Client) Events(ctx context.Context, repo string, after uint64, all bool) (types.EventPage, error) {
 	return c.ListEvents(ctx, repo, types.ListEventsParams{After: after, All: all, Limit: types.MaxPage})
+}
+
+// NextEvents returns the page that follows one. It goes on from that very state, or fails with 410.
+// While a cluster is upgraded from release 0.7.0, a gateway may give or take no cursor. The position then has to do.
+func (c *Client) NextEvents(ctx context.Context, repo string, last types.EventPage) (page types.EventPage, err error) {
+	params := types.ListEventsParams{Cursor: last.Cursor, Generation: last.Generation, All: true, Limit: types.MaxPage}
+	if last.Cursor != "" {
+		if page, err = c.ListEvents(ctx, repo, params); Status(err) != http.StatusBadRequest || last.Next == 0 {
+			return page, err
+		}
+	}
+	params.Cursor, params.After = "", last.Next
+	return c.ListEvents(ctx, repo, params)
 }
 
 // Refs yields the references that start with prefix. Each page is of its own position.

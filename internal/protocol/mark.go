@@ -1,0 +1,25 @@
+package protocol
+
+import "quorate/internal/protocol/pb"
+
+// NewMark returns the mark of the state with a position and an id. It is nil if the id is not known.
+func NewMark(shown Position, id []byte) *pb.Mark {
+	if len(id) == 0 {
+		return nil
+	}
+	return &pb.Mark{Position: uint64(shown), Id: ShortID(id)}
+}
+
+// MarkOf returns the mark of a state. A copy has that of its origin, and none until it is whole.
+func MarkOf(s *pb.State) *pb.Mark {
+	if Follows(s) {
+		return NewMark(Shown(s), s.Meta.Origin.Id)
+	}
+	return NewMark(Shown(s), s.GetId())
+}
+
+// MarkAfter returns the mark of the state that an entry leads to.
+func MarkAfter(e *pb.Entry) *pb.Mark { return NewMark(ShownEntry(e), e.Id) }
+
+// MarkBefore returns the mark of the state that an entry applies to. If the entry has a reset, the position is the reset's own.
+func MarkBefore(e *pb.Entry) *pb.Mark { return NewMark(ShownEntry(e)-1, e.Parent) }
