@@ -30,9 +30,10 @@ var errNotKept = errors.New("the kept history does not reach back that far")
 // A reference that was first changed after that listing comes out as it was listed, so a restore leaves it alone.
 func (r remote) refsAt(ctx context.Context, there types.Summary, listed refs, position uint64) (refs, error) {
 	before := refs{}
-	for end := uint64(0); end == 0 || position < end; {
-		params := types.ListEventsParams{After: position, Generation: there.Generation, All: true, Limit: types.MaxPage}
-		page, err := r.Client.ListEvents(ctx, r.name, params)
+	page := types.EventPage{Generation: there.Generation, Next: position}
+	for end := uint64(0); end == 0 || page.Next < end; {
+		var err error
+		page, err = r.Client.NextEvents(ctx, r.name, page)
 		if client.Status(err) == http.StatusGone {
 			return nil, errNotKept
 		} else if err != nil {
@@ -49,7 +50,7 @@ func (r remote) refsAt(ctx context.Context, there types.Summary, listed refs, po
 				}
 			}
 		}
-		position, end = page.Next, cmp.Or(end, page.Position)
+		end = cmp.Or(end, page.Position)
 	}
 	goal := maps.Clone(listed)
 	maps.Copy(goal, before)
@@ -82,11 +83,11 @@ func (r remote) positionAt(ctx context.Context, there types.Description, at time
 	var since time.Time
 	var restore restoreUnderWay
 	nextPush := uint64(math.MaxUint64)
-	for after := uint64(0); after < there.Position; {
-		page, err := r.Client.ListEvents(ctx, r.name, types.ListEventsParams{After: after, Generation: there.Generation, All: true, Limit: types.MaxPage})
-		if gone, ok := errors.AsType[*types.Error](err); ok && gone.Resume != nil && after == 0 {
-			if after = *gone.Resume; !gone.KeptSince.IsZero() && !at.Before(gone.KeptSince) { // All that was dropped is older still.
-				position = after
+	for last := (types.EventPage{Generation: there.Generation}); last.Next < there.Position; {
+		page, err := r.Client.NextEvents(ctx, r.name, last)
+		if gone, ok := errors.AsType[*types.Error](err); ok && gone.Resume != nil && last.Next == 0 {
+			if last.Next = *gone.Resume; !gone.KeptSince.IsZero() && !at.Before(gone.KeptSince) { // All that was dropped is older still.
+				position = last.Next
 			}
 			restore.unknown = true
 			continue
@@ -118,7 +119,7 @@ func (r remote) positionAt(ctx context.Context, there types.Description, at time
 		if nextPush <= there.Position && !restore.unknown && len(page.Events) > 0 && page.Events[len(page.Events)-1].Time.After(at.Add(longestWrite)) {
 			break
 		}
-		after = page.Next
+		last = page
 	}
 	if position == 0 || restore.began && restore.after == 0 {
 		return 0, errNotKept

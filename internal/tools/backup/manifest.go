@@ -35,54 +35,12 @@ type manifest struct {
 	Tombstones []uint64 `json:"tombstones,omitempty"`
 	// lost is set by lackedPast, and says why it has left out a file of Rewinds or of rows.
 	lost error
+	// undone is set if the cluster has said that its history lacks the last state. See hasUndone.
+	undone bool
 }
 
 // startOf returns when a generation began.
 func startOf(generation uint64) time.Time { return time.UnixMilli(int64(generation)) }
-
-// series names one unbroken history of a repository: its generation and, once its group has been reopened, its lineage.
-func (m manifest) series() string {
-	if lineage := reopenings(m.Description); lineage > 0 {
-		return fmt.Sprint(m.Generation, ".", lineage)
-	}
-	return fmt.Sprint(m.Generation)
-}
-
-// follows reports whether m's history includes all of last's. If not, last's bundles may be the only copy of some pushes.
-func (m manifest) follows(last manifest) bool {
-	// A handover keeps the series and raises the position, though it may lose pushes. So does a reopening after a forgotten one.
-	if slices.ContainsFunc(m.Reopened, func(at time.Time) bool { return !slices.ContainsFunc(last.Reopened, at.Equal) }) {
-		return false
-	}
-	return !m.lostInSwitch(last) && m.series() == last.series() && m.Position >= last.reached() && (m.Position > last.Position || m.Version == last.Version)
-}
-
-// reached returns a position that nothing in m is past. Its references were listed after its description, and may have later pushes.
-func (m manifest) reached() uint64 { return max(m.Position, m.stamp().Position) }
-
-func (m manifest) switchedSince(last manifest) bool {
-	return m.InheritedThrough != last.InheritedThrough || !m.Promoted.Equal(last.Promoted)
-}
-
-// lostInSwitch reports whether regions have been switched since last, and nothing shows that all of last crossed each time.
-// A forced switch, too, keeps the series and raises the position.
-func (m manifest) lostInSwitch(last manifest) bool {
-	// Earlier releases did not record what was inherited, but each switch changes the offset too.
-	switch {
-	case !m.switchedSince(last), m.PositionOffset == last.PositionOffset, m.InheritedThrough == last.reached():
-		return false
-	case m.InheritedThrough < last.reached():
-		return true
-	case len(m.Timelines) == 0: // A gateway of an earlier release tells only of the last switch.
-		return false
-	}
-	i := slices.IndexFunc(m.Timelines, func(t types.Timeline) bool { return t.Through >= last.reached() })
-	if n := len(last.Timelines); i >= 0 && n > 0 {
-		return m.Timelines[i].ID != last.Timelines[n-1].ID
-	}
-	// A manifest of an earlier release names no timeline, so its position may lie between two. None lies before timeline zero.
-	return i < 0 || m.Timelines[i].Through != last.reached() && m.Timelines[i].ID != "0"
-}
 
 // stored is a file that a manifest names.
 type stored struct {
@@ -122,6 +80,8 @@ type bundle struct {
 type stamp struct {
 	Saved    time.Time `json:"saved,omitzero"`
 	Position uint64    `json:"position,omitempty"`
+	// Version is the repository's at Position, if writes came between its description and the listing of its references.
+	Version string `json:"version,omitempty"`
 }
 
 // stamp is that of m's last state.

@@ -20,7 +20,7 @@ func TestAPositionWhoseStateHasExpiredIsNotGivenAnOlderOne(t *testing.T) {
 	put := func(name string, replaced time.Time, positions ...uint64) {
 		m := manifest{Description: types.Description{Summary: there}, Replaced: replaced}
 		for _, p := range positions {
-			m.Bundles = append(m.Bundles, bundle{stored: stored{File: fmt.Sprint(p, ".bundle")}, stamp: stamp{day(p), p}})
+			m.Bundles = append(m.Bundles, bundle{stored: stored{File: fmt.Sprint(p, ".bundle")}, stamp: stamp{Saved: day(p), Position: p}})
 		}
 		require.NoError(t, f.claim("app"+repoSuffix, func(f folder) error { return f.putManifest(m, name) }))
 	}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"reflect"
 	"slices"
 	"time"
 
@@ -38,6 +37,11 @@ func (s *saver) save(ctx context.Context, f folder, now types.Description, mode 
 		return false, errors.New("its restore has not finished, so its backup is left as it is")
 	}
 	last, err := f.manifest(now.Name)
+	if err == nil {
+		if last.undone, err = s.hasUndone(ctx, last, now); err != nil {
+			return false, err
+		}
+	}
 	// After a prune the chain starts afresh, so that the destroyed objects leave the backup too.
 	goesOn := manifest{Description: now}.follows(last) && last.Pruned.Equal(now.Pruned)
 	if mode == trusting && !goesOn {
@@ -144,7 +148,7 @@ func (s *saver) commit(ctx context.Context, f folder, last, m manifest, mends bo
 func (s *saver) mend(ctx context.Context, f folder, last, m manifest) error {
 	damaged, sound := last.lastBundle(), &m.Bundles[len(m.Bundles)-1]
 	m.Empty = last.Empty
-	sound.Saved, sound.Position = cmp.Or(damaged.Saved, sound.Saved), damaged.Position
+	sound.Saved, sound.Position, sound.Version = cmp.Or(damaged.Saved, sound.Saved), damaged.Position, damaged.Version
 	last.Expired = true
 	if err := f.keepUntilExpiry(last); err != nil {
 		return err
@@ -194,11 +198,10 @@ func (s *saver) addBundle(ctx context.Context, f folder, m *manifest, next plann
 	if err != nil {
 		return err
 	}
-	all, position, err := r.refsUnder(ctx, m.Description)
+	all, listed, err := r.refsUnder(ctx, m.Description)
 	if err != nil {
 		return err
 	}
-	listed := stamp{time.Now().UTC(), position}
 	if err := s.saveRewinds(ctx, f, r, m); err != nil {
 		return err
 	}
@@ -275,18 +278,4 @@ func (s *saver) fetchBundle(ctx context.Context, f folder, r remote, m *manifest
 		return nil
 	})
 	return err
-}
-
-// refsUnder returns references that held together with an earlier description's generation and settings,
-// and a position that they are not past.
-func (r remote) refsUnder(ctx context.Context, was types.Description) (_ refs, position uint64, _ error) {
-	all, err := r.refs(ctx)
-	var now types.Description
-	if err == nil {
-		now, err = r.Client.Describe(ctx, r.name, types.DescribeRepoParams{Secrets: true})
-	}
-	if err == nil && (!(manifest{Description: now}).follows(manifest{Description: was}) || !reflect.DeepEqual(now.Settings, was.Settings)) {
-		err = fmt.Errorf("it was deleted, or its settings changed, meanwhile: %w", errTransient)
-	}
-	return all, now.Position, err
 }

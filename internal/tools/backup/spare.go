@@ -60,10 +60,10 @@ type writes struct {
 
 func (i *importer) othersWrites(ctx context.Context, after uint64) (writes, error) {
 	w := writes{updates: map[string][]update{}}
-	for {
-		page, err := i.Client.Events(ctx, i.name, after, true)
+	for last := (types.EventPage{Next: after}); ; {
+		page, err := i.Client.NextEvents(ctx, i.name, last)
 		if e, ok := errors.AsType[*types.Error](err); ok && e.Resume != nil {
-			after, w.forgotten = *e.Resume, true
+			last, w.forgotten = types.EventPage{Next: *e.Resume}, true
 			continue
 		}
 		for _, event := range page.Events {
@@ -72,7 +72,7 @@ func (i *importer) othersWrites(ctx context.Context, after uint64) (writes, erro
 		if err != nil || page.Next >= page.Position {
 			return w, err
 		}
-		after = page.Next
+		last = page
 	}
 }
 
