@@ -83,6 +83,9 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		*c = httpConn{}
 		conns.Put(c)
 	}()
+	if err == nil && c.answersProbe() {
+		return
+	}
 	path, _, ofLFS := strings.Cut(r.URL.Path, lfsPath)
 	var token *auth.Token
 	var denied error

@@ -125,7 +125,11 @@ func (c *command) step(ctx context.Context, operation request.Operation, serve f
 		record.Operation = request.Other
 	case err != nil:
 		gateway.End(record, err)
-		return errors.New(gateway.Explain(record, err))
+		text := gateway.Explain(record, err)
+		if errors.Is(err, gateway.ErrNoRepository) || errors.Is(err, auth.ErrNotFound) {
+			text += " (no such repository)" // SSH has no status for this, so go-git looks for words that it knows.
+		}
+		return errors.New(text)
 	}
 	return err
 }

@@ -26,18 +26,26 @@ func report(s *gateway.Session, p *wire.Push, answer router.Answer, message stri
 	case answer.Status == router.Refused && s.MayBeCopy: // The first send may even be in flight still.
 		return reportUnknown(s, p, message, refusedCopy(reasonOf(answer)))
 	case answer.Outcome.GetVerdict() != pb.Verdict_ACCEPTED:
+		if !p.Report {
+			return unreported(p, answer)
+		}
 		if answer.Status == router.Refused {
 			answer.Err = errors.New(gateway.Explain(request.From(s.Ctx), answer.Err))
 		}
 		r.Reason = reasons(p.Updates, answer)
-		if !p.Report {
-			return errors.New("push failed: " + r.Reason(culprit(p.Updates, answer.Outcome)))
-		}
 	case answer.Outcome.Landed != nil:
 		r.Landed = cmp.Or(answer.Outcome.LandedBefore, answer.Outcome.Landed)
 		r.Message = joinLines(message, answer.Outcome.Reason, fmt.Sprintf("landed on %s as %x", r.Landed.Ref, r.Landed.New))
 	}
 	return s.Answer(p.AppendReport(make([]byte, 0, 256), r))
+}
+
+// unreported returns the error for a failed push that asked for no report. Its kind says whose fault that is, and so gives the HTTP status.
+func unreported(p *wire.Push, answer router.Answer) error {
+	if answer.Status == router.Refused {
+		return fmt.Errorf("push failed: %w", answer.Err)
+	}
+	return wire.Error("push failed: " + reasons(p.Updates, answer)(culprit(p.Updates, answer.Outcome)))
 }
 
 // reportUnknown sends no report, as either would claim too much.
