@@ -32,7 +32,7 @@ func parseJSON[T any](t *testing.T, text string) (value T) {
 
 func TestCommandLineWithoutACluster(t *testing.T) {
 	t.Parallel()
-	require.Contains(t, harness.Run(t, nil, "--version").OK(t), "quorate ")
+	require.Regexp(t, `^quorate \d+\.\d+\.\d+$`, harness.Run(t, nil, "--version").OK(t), "it was built with no word of its commit")
 	require.Contains(t, harness.Run(t, nil).OK(t), "Usage: quorate")
 	require.Equal(t, "undelete", harness.Run(t, []string{"COMP_LINE=quorate repo und"}).OK(t))
 	harness.Run(t, nil, "repo", "list").Fails(t, "give --dir, or set QUORATE_URL")

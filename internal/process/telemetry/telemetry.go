@@ -27,12 +27,25 @@ var buildInfo = promauto.NewGaugeVec(prometheus.GaugeOpts{
 	Name: "quorate_build_info", Help: "Always 1. The labels say what this process is.",
 }, []string{"name", "role", "version"})
 
-// Version returns the version that the Go toolchain stamped on the binary.
+// release is the number of the release that this source is, or is to become.
+const release = "0.8.0"
+
+// Version returns the release's number and, if the Go toolchain stamped it on the binary, the commit: "0.8.0 (6adb15dc)".
 func Version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+	stamp := map[string]string{}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			stamp[setting.Key] = setting.Value
+		}
 	}
-	return "(devel)"
+	switch commit := stamp["vcs.revision"]; {
+	case commit == "":
+		return release
+	case stamp["vcs.modified"] == "true":
+		return fmt.Sprintf("%s (%.8s, modified)", release, commit)
+	default:
+		return fmt.Sprintf("%s (%.8s)", release, commit)
+	}
 }
 
 // Start sets slog's default logger, which never waits, and serves metrics and profiles until stop is called.
