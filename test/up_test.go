@@ -171,11 +171,21 @@ func TestUpInTheForegroundStopsTheClusterWhenInterrupted(t *testing.T) {
 	requireAllStopped(t, c)
 }
 
+// pathWithGit3Defaults returns a PATH whose Git makes SHA-256 repositories, with reftable if it has that.
+func pathWithGit3Defaults(t *testing.T) string {
+	installed, err := exec.LookPath("git")
+	require.NoError(t, err)
+	dir := t.TempDir()
+	script := "#!/bin/sh\nGIT_DEFAULT_HASH=sha256 GIT_DEFAULT_REF_FORMAT=reftable exec '" + installed + "' \"$@\"\n"
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "git"), []byte(script), 0o700))
+	return "PATH=" + dir + ":" + os.Getenv("PATH")
+}
+
 func TestDemoRunsToItsEndAndCleansUp(t *testing.T) {
 	t.Parallel()
 	harness.ReserveLoad(t)
 	scratch := t.TempDir()
-	out := harness.Run(t, []string{"TMPDIR=" + scratch}, "demo").OK(t)
+	out := harness.Run(t, []string{"TMPDIR=" + scratch, pathWithGit3Defaults(t)}, "demo").OK(t)
 	require.Contains(t, out, `299 were told "cannot lock ref"`)
 	require.Contains(t, out, "verified")
 	left, err := os.ReadDir(scratch)

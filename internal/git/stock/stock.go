@@ -23,6 +23,8 @@ import (
 
 var defaultConfig = []string{
 	"core.hooksPath=" + os.DevNull, "gc.auto=0", "maintenance.auto=false",
+	// Before Git 2.42, a repository that sets this to true overrides GIT_NO_REPLACE_OBJECTS.
+	"core.useReplaceRefs=false",
 	// Git must walk whatever is stored. The limit on depth is a setting, and older releases applied it to each push alone.
 	"core.maxTreeDepth=2147483647",
 	// These keep a search for deltas inside the memory limit. By default each core may hold ten files of 512 MiB.
@@ -73,7 +75,7 @@ func (g Git) Command(ctx context.Context, args ...string) *Cmd {
 func (g Git) environment() []string {
 	env := []string{
 		"PATH=" + os.Getenv("PATH"), "LC_ALL=C", "HOME=" + os.DevNull,
-		"GIT_CONFIG_NOSYSTEM=1", "GIT_CONFIG_GLOBAL=" + os.DevNull, "GIT_ATTR_NOSYSTEM=1",
+		"GIT_CONFIG_NOSYSTEM=1", "GIT_CONFIG_GLOBAL=" + os.DevNull, "GIT_ATTR_NOSYSTEM=1", "GIT_TEMPLATE_DIR=",
 		"GIT_TERMINAL_PROMPT=0", "GIT_NO_REPLACE_OBJECTS=1", "GIT_NO_LAZY_FETCH=1",
 	}
 	if g.Dir != "" {

@@ -1,11 +1,8 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -72,27 +69,18 @@ func (rules hideRules) prefixOf(name string) string {
 
 // hideRules returns the rules in the repository's own configuration.
 func (l local) hideRules(ctx context.Context) (fetch, push hideRules, _ error) {
-	// Processes are most of a small repository's cost, and few have such a setting.
-	text, err := os.ReadFile(filepath.Join(l.Dir, "config"))
-	if text = bytes.ToLower(text); err == nil && !bytes.Contains(text, []byte("hiderefs")) && !bytes.Contains(text, []byte("include")) {
-		return nil, nil, nil
-	}
-	listing, err := l.Output(ctx, nil, "config", "--null", "--get-regexp", `^(transfer|uploadpack|receive)\.hiderefs$`)
-	if err != nil && !answeredNo(err) {
-		return nil, nil, err
-	}
-	for setting := range strings.SplitSeq(string(listing), "\x00") {
-		key, value, found := strings.Cut(setting, "\n")
-		name, exposes := strings.CutPrefix(value, "!")
+	settings, err := l.ownSettings(ctx, "hiderefs", `^(transfer|uploadpack|receive)\.hiderefs$`)
+	for _, s := range settings {
+		name, exposes := strings.CutPrefix(*s.value, "!")
 		rule := hideRule{strings.TrimRight(strings.TrimPrefix(name, "^"), "/"), exposes}
-		if found && key != "receive.hiderefs" {
+		if s.key != "receive.hiderefs" {
 			fetch = append(fetch, rule)
 		}
-		if found && key != "uploadpack.hiderefs" {
+		if s.key != "uploadpack.hiderefs" {
 			push = append(push, rule)
 		}
 	}
-	return fetch, push, nil
+	return fetch, push, err
 }
 
 // hide has the cluster hide what the source does, before any such reference arrives. It uncovers nothing.

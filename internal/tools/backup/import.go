@@ -60,29 +60,42 @@ func (i *importer) run(ctx context.Context, source string) error {
 	if err := i.look(ctx); err != nil {
 		return err
 	}
-	var o origin
-	mirror := func(from local) error {
-		goal, err := from.contents(ctx)
-		if err == nil && len(goal.refs) == 0 && o.url != "" {
-			goal.format, err = o.format(ctx)
-		}
-		if err != nil {
-			return err
-		}
-		if goal.refs = goal.refs.withoutSlices().withoutTables(); i.head == "" {
-			return i.create(ctx, from, goal)
-		}
-		return i.mirror(ctx, from, goal)
+	dir := gitDir(source)
+	if dir == "" {
+		return i.withOrigin(ctx, source, func(o origin) error { return i.fetch(ctx, o) })
 	}
-	if dir := gitDir(source); dir != "" {
-		return mirror(openLocal(dir))
+	from := openLocal(dir)
+	goal, err := from.contents(ctx)
+	if err == nil {
+		err = i.copy(ctx, from, goal)
 	}
-	o, err := newOrigin(source)
 	if err != nil {
 		return err
 	}
+	return i.noteHookScripts(ctx, from)
+}
+
+// copy makes the repository like one that has the whole history.
+func (i *importer) copy(ctx context.Context, from local, goal contents) error {
+	if goal.refs = goal.refs.withoutSlices().withoutTables(); i.head == "" {
+		return i.create(ctx, from, goal)
+	}
+	return i.mirror(ctx, from, goal)
+}
+
+// fetch imports from a URL.
+func (i *importer) fetch(ctx context.Context, o origin) error {
 	if len(i.present) == 0 || i.clones {
-		return o.withClone(ctx, mirror)
+		return o.withClone(ctx, func(from local) error {
+			goal, err := from.contents(ctx)
+			if err == nil && len(goal.refs) == 0 {
+				goal.format, err = o.format(ctx)
+			}
+			if err != nil {
+				return err
+			}
+			return i.copy(ctx, from, goal)
+		})
 	}
 	listed, err := o.list(ctx)
 	listed.head = cmp.Or(listed.head, i.head)

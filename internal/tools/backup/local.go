@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"quorate/internal/git"
@@ -99,7 +100,8 @@ func (l local) contents(ctx context.Context) (c contents, err error) {
 	// Processes are most of a small repository's cost, and a plain one's files say the rest.
 	text, _ := os.ReadFile(filepath.Join(l.Dir, "HEAD"))
 	c.head = strings.TrimSpace(strings.TrimPrefix(string(text), "ref: "))
-	if id := c.refs[c.head]; id != "" && strings.HasPrefix(c.head, branches) && !exists(l.Dir, "shallow") && !exists(l.Dir, "commondir") {
+	plain := strings.HasPrefix(c.head, branches) && !l.mayBeAlias(c.head) && !exists(l.Dir, "shallow") && !exists(l.Dir, "commondir")
+	if id := c.refs[c.head]; id != "" && plain {
 		if len(id) == 2*git.SHA256.Size() {
 			c.format = git.SHA256
 		}
@@ -109,15 +111,51 @@ func (l local) contents(ctx context.Context) (c contents, err error) {
 	return c, err
 }
 
+// mayBeAlias reports whether a reference may name another, which Git would follow. Such a one is never packed.
+func (l local) mayBeAlias(ref string) bool {
+	file := filepath.Join(l.Dir, ref)
+	info, err := os.Lstat(file)
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	text, err := os.ReadFile(file)
+	return err != nil || !info.Mode().IsRegular() || bytes.HasPrefix(text, []byte("ref:"))
+}
+
+// commonDir returns the folder that has the references and hooks. A linked work tree's is not its own.
+func (l local) commonDir(ctx context.Context) (string, error) {
+	if exists(l.Dir, "refs") && !exists(l.Dir, "commondir") {
+		return l.Dir, nil
+	}
+	common, err := l.Output(ctx, nil, "rev-parse", "--path-format=absolute", "--git-common-dir")
+	return strings.TrimSuffix(string(common), "\n"), err
+}
+
+// ownSettings returns the settings, with values, in the repository's own configuration whose keys match a pattern. Each must have word in it.
+func (l local) ownSettings(ctx context.Context, word, pattern string) (settings []setting, _ error) {
+	// Processes are most of a small repository's cost, and few have such a setting.
+	text, err := os.ReadFile(filepath.Join(l.Dir, "config"))
+	mentions := func(word string) bool { return bytes.Contains(bytes.ToLower(text), []byte(word)) }
+	if err == nil && !mentions(word) && !mentions("include") && !mentions("worktreeconfig") {
+		return nil, nil
+	}
+	listing, err := l.Output(ctx, nil, "config", "--null", "--show-scope", "--get-regexp", pattern)
+	if err != nil && !answeredNo(err) {
+		return nil, err
+	}
+	for fields := range slices.Chunk(strings.Split(string(listing), "\x00"), 2) {
+		if key, value, found := strings.Cut(fields[len(fields)-1], "\n"); found && fields[0] != "command" {
+			settings = append(settings, setting{key, &value})
+		}
+	}
+	return settings, nil
+}
+
 // checkRefFolders fails if a folder of references cannot be listed. Git takes such a folder to be empty.
 func (l local) checkRefFolders(ctx context.Context) error {
-	dir := l.Dir
-	if !exists(dir, "refs") || exists(dir, "commondir") {
-		common, err := l.Output(ctx, nil, "rev-parse", "--path-format=absolute", "--git-common-dir")
-		if err != nil {
-			return err
-		}
-		dir = strings.TrimSuffix(string(common), "\n")
+	dir, err := l.commonDir(ctx)
+	if err != nil {
+		return err
 	}
 	return filepath.WalkDir(dir+"/refs/", func(_ string, _ fs.DirEntry, err error) error {
 		if errors.Is(err, fs.ErrNotExist) { // The source may be in use.

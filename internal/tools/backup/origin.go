@@ -11,13 +11,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
+	"time"
 
 	"quorate/internal/git"
 	"quorate/internal/git/stock"
 )
 
-// origin is a source that Git must fetch from. Git runs with the user's own
-// configuration, credential helpers and SSH keys, but without the cluster's token.
+// origin is a source that Git must fetch from. Git runs with no more of the operator's configuration than reaches it.
 type origin struct {
 	url        string
 	flags, env []string
@@ -26,12 +27,38 @@ type origin struct {
 // helper hands Git the credentials that were in a URL, where its children's arguments would show them.
 const helper = `!f() { printf 'username=%s\npassword=%s\n' "$SOURCE_USER" "$SOURCE_PASSWORD"; }; f`
 
-func newOrigin(address string) (origin, error) {
-	o := origin{url: address, flags: []string{"-c", "gc.auto=0", "-c", "maintenance.auto=false", "-c", "core.hooksPath=" + os.DevNull}}
-	o.env = slices.DeleteFunc(os.Environ(), func(v string) bool {
-		name, _, _ := strings.Cut(v, "=")
-		return strings.HasPrefix(name, "QUORATE_") || name == "GIT_DIR" || name == "GIT_WORK_TREE" || name == "GIT_OBJECT_DIRECTORY"
-	})
+// withOrigin calls use with the source at an address.
+func (i *importer) withOrigin(ctx context.Context, address string, use func(origin) error) error {
+	dir, err := tempDir("quorate-source-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	file := filepath.Join(dir, "config")
+	o, err := newOrigin(address, reachingEnvironment(file))
+	if err != nil {
+		return err
+	}
+	reaching, rewriting, err := operatorsSettings(ctx, o.url)
+	if err == nil {
+		err = writeSettings(file, reaching)
+	}
+	// A rewritten URL may be the only way in, as from HTTPS to SSH. But it may also name a mirror, with other contents.
+	if err == nil && len(rewriting) > 0 && !o.answers(ctx) {
+		i.note(i.name, "Git cannot read %s as it is written, so your url.*.insteadOf setting was applied to it", o.url)
+		err = writeSettings(file, append(reaching, rewriting...))
+	}
+	if err != nil {
+		return err
+	}
+	return use(o)
+}
+
+func newOrigin(address string, env []string) (origin, error) {
+	o := origin{url: address, env: env, flags: []string{
+		"-c", "gc.auto=0", "-c", "maintenance.auto=false", "-c", "core.hooksPath=" + os.DevNull,
+		"-c", "init.defaultBranch=master", // A clone's guess where the source names no branch, which would differ between versions of Git.
+	}}
 	if !strings.HasPrefix(address, "http://") && !strings.HasPrefix(address, "https://") {
 		return o, nil
 	}
@@ -50,10 +77,27 @@ func newOrigin(address string) (origin, error) {
 	return o, nil
 }
 
+// answerTime is for a host whose packets a firewall drops.
+const answerTime = 30 * time.Second
+
+// answers reports whether the source can be read without asking the user anything.
+func (o origin) answers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	cmd := stock.Git{Limits: stock.Unknown.Limits()}.Command(ctx, append(slices.Clip(o.flags), noRepository, "ls-remote", "--heads", "--", o.url)...)
+	cmd.Env, cmd.SysProcAttr = o.env, &syscall.SysProcAttr{Setsid: true} // With no terminal, neither Git nor SSH can prompt.
+	return cmd.Run() == nil
+}
+
 func (o origin) git(ctx context.Context, input []byte, args ...string) ([]byte, error) {
+	return runGit(ctx, o.env, input, slices.Concat(o.flags, args)...)
+}
+
+// runGit keeps Git in this process group, unlike stock.Git, so that it can prompt for a password.
+func runGit(ctx context.Context, env []string, input []byte, args ...string) ([]byte, error) {
 	var out bytes.Buffer
-	cmd := exec.CommandContext(ctx, "git", slices.Concat(o.flags, args)...)
-	cmd.Env, cmd.Stdin, cmd.Stdout = o.env, bytes.NewReader(input), &out
+	cmd := exec.CommandContext(ctx, "git", args...)
+	cmd.Env, cmd.Stdin, cmd.Stdout = env, bytes.NewReader(input), &out
 	err := stock.Run(&stock.Cmd{Cmd: cmd, Limits: stock.Unknown.Limits()})
 	if err != nil {
 		_, said, _ := strings.Cut(err.Error(), strings.Join(cmd.Args, " ")+": ")
@@ -64,7 +108,7 @@ func (o origin) git(ctx context.Context, input []byte, args ...string) ([]byte, 
 
 // list returns the references and HEAD, but cannot tell the format.
 func (o origin) list(ctx context.Context) (contents, error) {
-	listing, err := o.git(ctx, nil, "ls-remote", "--symref", "--", o.url)
+	listing, err := o.git(ctx, nil, noRepository, "ls-remote", "--symref", "--", o.url)
 	c := contents{refs: parseRefs(listing)}
 	for line := range strings.Lines(string(listing)) {
 		if rest, ok := strings.CutPrefix(line, "ref: "+branches); ok && strings.HasSuffix(rest, "\tHEAD\n") {
@@ -80,7 +124,7 @@ func (o origin) format(ctx context.Context) (format git.Format, _ error) {
 	err := withScratch(git.SHA1, noBranch, func(scratch local) error {
 		trace := filepath.Join(scratch.Dir, "packets")
 		o.env = append(slices.Clip(o.env), "GIT_TRACE_PACKET="+trace)
-		if _, err := o.git(ctx, nil, "-c", "protocol.version=2", "ls-remote", "--", o.url); err != nil {
+		if _, err := o.git(ctx, nil, noRepository, "ls-remote", "--", o.url); err != nil {
 			return err
 		}
 		packets, err := os.ReadFile(trace)

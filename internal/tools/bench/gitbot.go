@@ -49,7 +49,7 @@ func (m *Monorepo) gitClient(r *run, number int, self identity, dir string) *git
 // newGitBot clones the repository's main into dir.
 func (m *Monorepo) newGitBot(ctx context.Context, r *run, number int, dir string) (*gitBot, error) {
 	b := m.gitClient(r, number, m.bots[number], dir)
-	if _, err := b.command(ctx, "", "init", "--quiet", "--bare"); err != nil {
+	if _, err := b.command(ctx, "", "init", "--quiet", "--bare", "--object-format=sha1"); err != nil {
 		return nil, err
 	}
 	return b, b.fetch(ctx)

@@ -140,7 +140,7 @@ func (d *demo) pushAndClone() error {
 	if _, err := d.api.Create(d.ctx, demoRepo, types.CreateRequest{}); err != nil {
 		return err
 	}
-	if _, err := d.git("", "init", "--initial-branch=main", "work"); err != nil {
+	if _, err := d.git("", "init", "--object-format=sha1", "--initial-branch=main", "work"); err != nil {
 		return err
 	}
 	if err := d.push(greeting); err != nil {
