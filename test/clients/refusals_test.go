@@ -53,10 +53,10 @@ func TestClientsUnderstandWhatIsRefused(t *testing.T) {
 	})
 	t.Run("a push that asks for no report is told that the fault is its own", func(t *testing.T) {
 		s := f.stage(t, way{})
-		create := wire.Append(nil, strings.Repeat("0", 40), " ", s.publish(1).String(), " ", trunk)
-		pack := s.work.Pack("main")
-		for reason, sent := range map[string][]byte{"already at your value": pack, "pack is": pack[:len(pack)-1]} {
-			status, text := postAs(t, "other", s.url, slices.Concat(create, []byte(wire.FlushPacket), sent))
+		tip, pack := s.publish(1), s.work.Pack("main")
+		for ref, reason := range map[string]string{trunk: "already at your value", trunk + "/inner": "exists"} {
+			create := wire.Append(nil, strings.Repeat("0", 40), " ", tip.String(), " ", ref)
+			status, text := postAs(t, "other", s.url, slices.Concat(create, []byte(wire.FlushPacket), pack))
 			require.Equal(t, http.StatusBadRequest, status, text)
 			require.Contains(t, text, reason)
 		}
