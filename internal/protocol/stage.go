@@ -27,6 +27,11 @@ func CutStage(name string) (target string, isStage bool) { return strings.CutSuf
 // IsStage reports whether a name is a stage's.
 func IsStage(name string) bool { return strings.HasSuffix(name, stageSuffix) }
 
+// SharesWithRelative reports whether the stage of a repository began as a fork of another one. Only a fork may take its packs.
+func SharesWithRelative(repo string, stage *pb.Meta) bool {
+	return IsFork(stage) && stage.ForkOf != repo
+}
+
 // ValidStoredName is ValidRepoName, but accepts a stage's name too.
 func ValidStoredName(name string) error {
 	target, _ := CutStage(name)

@@ -2,11 +2,13 @@ package store
 
 import (
 	"bytes"
+	"crypto/rand"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/protocol/pb"
+	"quorate/internal/store/forks"
 	"quorate/internal/store/objects"
 )
 
@@ -23,6 +25,22 @@ func TestAForkLinksToASiblingThatStillLinksToTheirPurgedParent(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, linked)
 	require.True(t, n.purges.Of(second).GetPrune(), "it must give up the purged packs too")
+}
+
+func TestAForkGoesOnSharingWhatOnlyItsSiblingHas(t *testing.T) {
+	n, client := withBulk(t)
+	n.proposeFork().commit()
+	bulk := make([]byte, 2*forks.MinRelinkedBytes)
+	_, _ = rand.Read(bulk)
+	client.Commit("what the parent has lost", "lost", string(bulk))
+	n.stageHead(demoFork, client).commit()
+	const second = demo + "~second"
+	n.proposeForkFrom(second, demoFork).commit()
+	for _, repo := range []string{demo, demoFork, second} {
+		require.NoError(t, n.repack(repo, nil))
+	}
+	require.Equal(t, 2, n.largePacks())
+	n.requireSound(second)
 }
 
 // setAsideForLastPack damages a repository's newest pack, and has that found.

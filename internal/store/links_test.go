@@ -21,19 +21,22 @@ import (
 const demoFork = demo + "~fork"
 
 // proposeFork runs the push that makes a fork of demo's main.
-func (n *node) proposeFork() proposal {
+func (n *node) proposeFork() proposal { return n.proposeForkFrom(demoFork, demo) }
+
+// proposeForkFrom is proposeFork for a fork that takes its objects and its main from any relative, as after a restore.
+func (n *node) proposeForkFrom(fork, donor string) proposal {
 	meta := &pb.Meta{Generation: 7, StorageId: 7, Head: main, ForkOf: demo}
-	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta, Updates: []*pb.Update{{Ref: main, New: n.ref(demo, main).Bytes()}}}
-	linked, _, err := n.Link(demoFork, meta, false)
+	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta, Updates: []*pb.Update{{Ref: main, New: n.ref(donor, main).Bytes()}}}
+	linked, _, err := n.Link(fork, &pb.Meta{StorageId: meta.StorageId, ForkOf: donor}, false)
 	require.NoError(n.t, err)
 	require.True(n.t, linked)
-	v := n.view(demoFork)
+	v := n.view(fork)
 	defer v.Close()
 	check, err := v.CheckFork(push, meta)
 	require.NoError(n.t, err)
 	_, _, err = check.Target(push.Updates[0].New)
 	require.NoError(n.t, err)
-	return n.propose(demoFork, push, &pb.Outcome{Meta: meta}, check)
+	return n.propose(fork, push, &pb.Outcome{Meta: meta}, check)
 }
 
 // withBulk returns a node whose demo has a pack that is worth sharing.

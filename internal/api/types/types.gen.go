@@ -1074,10 +1074,15 @@ type Snapshot struct {
 
 // StageRequest defines model for StageRequest.
 type StageRequest struct {
+	// ForkOf A relative whose objects a new stage shares. It needs admin scope over * and level 13, and the repository must be a fork or become one.
+	ForkOf       string `json:"fork_of,omitempty"`
 	ObjectFormat Format `json:"object_format,omitempty"`
 
 	// Source Stands for what it will be filled from. A stage of another source is destroyed.
 	Source string `json:"source"`
+
+	// Updates With fork_of, the references that a new stage starts with, as far as one push can hold them. The relative must have their objects.
+	Updates []Update `json:"updates,omitempty"`
 }
 
 // Status defines model for Status.

@@ -4,10 +4,14 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 
 	"quorate/internal/api/types"
+	"quorate/internal/auth"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/refs"
+	"quorate/internal/git"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -28,7 +32,7 @@ func (c *call) onStage() *call {
 	return &stage
 }
 
-// openStage makes the stage a fork of a repository that has references, so that only what is new need be sent.
+// openStage makes the stage a fork of a repository that has references, or of the relative that is asked for, so that only what is new need be sent.
 func (s *Server) openStage(c *call) error {
 	request, err := decode[types.StageRequest](c)
 	if err != nil {
@@ -48,7 +52,11 @@ func (s *Server) openStage(c *call) error {
 		Stage: fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, request.Source, format, target.GetMeta().GetGeneration(), target.GetDigest()))),
 	}
 	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta}
-	if protocol.Exists(target) && len(present) > 0 && target.Meta.Format == format {
+	if request.ForkOf != "" || len(request.Updates) > 0 {
+		if err := s.startFromRelative(c, request, target, push); err != nil {
+			return err
+		}
+	} else if protocol.Exists(target) && len(present) > 0 && target.Meta.Format == format {
 		meta.ForkOf, meta.ForkPosition = c.repo, target.Position
 		push.Updates, _ = gateway.OneEntryOf(s.Repos.Limits(), protocol.UpdatesBetween(nil, present))
 	}
@@ -71,8 +79,39 @@ func (s *Server) openStage(c *call) error {
 		}
 		state = &pb.State{Meta: answer.Outcome.Meta}
 	}
-	return reply(c, http.StatusOK, types.Summary{Name: stage.repo, Generation: state.Meta.Generation, ObjectFormat: request.ObjectFormat})
+	return reply(c, http.StatusOK, types.Summary{Name: stage.repo, Generation: state.Meta.Generation, ObjectFormat: git.Format(format).String()})
 }
+
+// startFromRelative has push, which creates a stage, link a relative's packs and name some of their objects.
+// It can name any, even a hidden one or one of a third relative. So only an admin of everything may ask for it.
+func (s *Server) startFromRelative(c *call, request types.StageRequest, target *pb.State, push *pb.Push) error {
+	if err := c.need(auth.Everything, auth.Admin); err != nil {
+		return err
+	}
+	updates, err := parseUpdates(request.Updates)
+	switch {
+	case protocol.ValidRepoName(request.ForkOf) != nil || !protocol.MayBeForkOf(c.repo, request.ForkOf):
+		return invalid("fork_of must name another repository of the same family")
+	case err != nil:
+		return err
+	case s.Control.Level() < protocol.Level13: // A node of 0.7.0 links a stage only to its target's packs.
+		return problem(http.StatusConflict, "fork_of needs level %d: run quorate control finalize", protocol.Level13)
+	case target.GetMeta().GetStorageId() != 0 && !protocol.IsFork(target.Meta):
+		return errNoFork
+	}
+	relative, _, err := s.state(c.Context(), request.ForkOf)
+	if err != nil {
+		return err
+	} else if !protocol.Exists(relative) || relative.Meta.Format != push.Meta.Format { // A caller that tries again finds another.
+		return errStageNotReady
+	}
+	push.Meta.ForkOf, push.Meta.ForkPosition = request.ForkOf, relative.Position
+	push.Updates, _ = gateway.OneEntryOf(s.Repos.Limits(), updates)
+	slices.SortFunc(push.Updates, func(a, b *pb.Update) int { return strings.Compare(a.Ref, b.Ref) })
+	return nil
+}
+
+var errNoFork = problem(http.StatusConflict, "the repository is no fork, so it cannot take a stage that shares a relative's objects")
 
 var errStageNotReady = problem(http.StatusServiceUnavailable, "another run, a repair or a prune has got in the way of the stage: try again")
 

@@ -10,11 +10,12 @@ import (
 
 // Adopt gives a repository the objects of its stage, on meta's storage id, if the stage is here in that generation.
 //
-// A stage links to no packs but its target's. So what the target takes becomes its own,
-// and outlasts the stage, apart from the packs of relatives that it had links to itself.
+// What the target takes becomes its own, and outlasts the stage. Only the packs of other relatives stay links.
+// A repository that is no fork would show all that those hold, so it takes nothing from a stage that began with them.
 func (f *Forks) Adopt(repo string, meta *pb.Meta, generation uint64) error {
 	suits := func(r Replica) bool {
-		return metaOf(r).GetGeneration() == generation && holdsObjectsFor(r, meta)
+		mayTake := protocol.IsFork(meta) || !protocol.SharesWithRelative(repo, metaOf(r))
+		return metaOf(r).GetGeneration() == generation && holdsObjectsFor(r, meta) && mayTake
 	}
 	stage, err := f.core.Replica(protocol.StageOf(repo))
 	if err != nil {

@@ -95,7 +95,7 @@ func (f *Forks) blames(donor Replica, err error) bool {
 // DonorFor returns the relative whose packs a fork should link to, or nil. For a fork that may
 // have been damaged it checks the relative's files, as they may be the very ones that the fork had.
 func (f *Forks) DonorFor(repo string, meta *pb.Meta, damaged bool) (*Donor, error) {
-	return f.donorFor(repo, meta, func(r Replica) (bool, error) {
+	return f.donorFor(repo, meta, "", func(r Replica) (bool, error) {
 		if !damaged {
 			return true, nil
 		}
@@ -107,8 +107,8 @@ func (f *Forks) DonorFor(repo string, meta *pb.Meta, damaged bool) (*Donor, erro
 	})
 }
 
-func (f *Forks) donorFor(repo string, meta *pb.Meta, suits func(Replica) (bool, error)) (*Donor, error) {
-	name, err := f.findDonor(repo, meta, suits)
+func (f *Forks) donorFor(repo string, meta *pb.Meta, first string, suits func(Replica) (bool, error)) (*Donor, error) {
+	name, err := f.findDonor(repo, meta, first, suits)
 	if name == "" {
 		return nil, err
 	}
@@ -141,8 +141,8 @@ func (f *Forks) open(name string, suits func(Replica) bool) (*Donor, error) {
 	return &Donor{r, f, mark, pruning || linksTo(r, sought...)}, nil
 }
 
-// findDonor tries the fork's parent, the head of its family, and then other forks.
-func (f *Forks) findDonor(repo string, meta *pb.Meta, suits func(Replica) (bool, error)) (found string, err error) {
+// findDonor tries first, unless that is empty, then the fork's parent, the head of its family, and other forks.
+func (f *Forks) findDonor(repo string, meta *pb.Meta, first string, suits func(Replica) (bool, error)) (found string, err error) {
 	family := protocol.FamilyOf(repo)
 	try := func(name string) bool {
 		var r Replica
@@ -160,7 +160,7 @@ func (f *Forks) findDonor(repo string, meta *pb.Meta, suits func(Replica) (bool,
 		}
 		return !ok && err == nil
 	}
-	if !try(meta.ForkOf) || family != meta.ForkOf && !try(family) {
+	if first != "" && !try(first) || !try(meta.ForkOf) || family != meta.ForkOf && !try(family) {
 		return found, err
 	}
 	tried := 0
@@ -175,10 +175,10 @@ func (f *Forks) findDonor(repo string, meta *pb.Meta, suits func(Replica) (bool,
 }
 
 // canGive reports whether a fork may link to a replica's packs. It never takes back its own, which it may be destroying.
-// A stage links only to its target's, and no fork links to a stage's.
+// A stage links only to those of the repository that it began as a fork of, and no fork links to a stage's.
 func canGive(r Replica, fork string, meta *pb.Meta) bool {
-	target, isStage := protocol.CutStage(fork)
-	return r.Name() != fork && !protocol.IsStage(r.Name()) && (!isStage || r.Name() == target) && holdsObjectsFor(r, meta) && !linksTo(r, fork)
+	related := r.Name() != fork && !protocol.IsStage(r.Name()) && (!protocol.IsStage(fork) || r.Name() == meta.ForkOf)
+	return related && holdsObjectsFor(r, meta) && !linksTo(r, fork)
 }
 
 func holdsObjectsFor(r Replica, meta *pb.Meta) bool {

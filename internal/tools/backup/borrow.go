@@ -9,10 +9,8 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"quorate/internal/api/types"
 	"quorate/internal/protocol"
@@ -30,10 +28,6 @@ type sharing struct {
 	membersMu sync.Mutex
 	// members has each family's forks in the backup.
 	members map[string]map[string]bool
-
-	levelMu    sync.Mutex
-	level      uint32
-	levelAsked time.Time
 
 	// history is that of the last loan which needed one. The forks of a family are saved one after another.
 	history atomic.Pointer[lentHistory]
@@ -76,20 +70,6 @@ func (s *sharing) membersOf(family string) []string {
 
 // mayShare reports whether a chain may have a base. Until the cluster is finalized, the last release must be able to read the backup.
 func (s *saver) mayShare(ctx context.Context) bool { return s.isAt(ctx, protocol.RegionsLevel) }
-
-// isAt reports whether the cluster is known to have reached a level.
-func (s *saver) isAt(ctx context.Context, level uint32) bool {
-	s.levelMu.Lock()
-	defer s.levelMu.Unlock()
-	if s.level < level && time.Since(s.levelAsked) > time.Minute {
-		_ = retry(ctx, func() error { // Without an answer, the earlier form is right.
-			status, err := s.Client.GetStatus(ctx)
-			s.level, s.levelAsked = max(s.level, status.Level), time.Now()
-			return err
-		})
-	}
-	return s.level >= level
-}
 
 // lendersFirst splits sorted names in two, so that the forks find their lenders saved.
 func (l listing) lendersFirst(names []string) [][]string {
@@ -199,45 +179,15 @@ func (f folder) lends(repo string) (bool, error) {
 	return slices.ContainsFunc(listing, isNamed(lentName)), err
 }
 
-// forkPoints adds to common the newest commits that a fork has of those that the lender's tips reach. As Git does, it asks about ever more of them at a time.
+// forkPoints adds to common the newest commits that a fork has of those that the lender's tips reach.
 func (s *saver) forkPoints(ctx context.Context, fork remote, lender string, tips, common []string) ([]string, error) {
-	commits, err := s.historyOf(ctx, remote{Transfer: s.Transfer, name: lender, format: fork.format}, tips)
+	commits, err := s.historyOf(ctx, fork.relative(lender), tips)
 	if errors.Is(err, errNoObject) || errors.Is(err, errTooMany) {
 		return common, nil
 	} else if err != nil {
 		return nil, err
 	}
-	// A commit is covered if it is the parent of one that the fork has.
-	has, covered := map[string]bool{}, map[string]bool{}
-	var points []string
-	for size := 256; len(commits) > 0; size *= 4 {
-		round := commits[max(len(commits)-size, 0):]
-		commits = commits[:len(commits)-len(round)]
-		var asked []string
-		for _, commit := range round {
-			if id, _, _ := strings.Cut(commit, " "); !covered[id] {
-				asked = append(asked, id)
-			}
-		}
-		slices.Reverse(asked)
-		found, err := fork.common(ctx, asked)
-		if err != nil {
-			return nil, err
-		}
-		for _, id := range slices.Concat(found, common) {
-			has[id] = true
-		}
-		for _, commit := range slices.Backward(round) {
-			ids := strings.Fields(commit)
-			if has[ids[0]] && !covered[ids[0]] {
-				points = append(points, ids[0])
-			}
-			for _, parent := range ids[1:] {
-				covered[parent] = covered[parent] || has[ids[0]] || covered[ids[0]]
-			}
-		}
-	}
-	return points, nil
+	return fork.newestCommon(ctx, commits, common)
 }
 
 // historyOf lists the commits that tips reach, as local.commits does. It fetches no folder and no file.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -45,6 +46,13 @@ type remote struct {
 	generation uint64
 	// staged says that the objects of its pushes are in its stage.
 	staged bool
+	// start is what a new stage of it begins with.
+	start stageStart
+}
+
+// relative returns another repository of the same family and format.
+func (r remote) relative(name string) remote {
+	return remote{Transfer: r.Transfer, name: name, format: r.format}
 }
 
 func (r remote) sameGeneration() client.Header { return client.IfGeneration(r.generation) }
@@ -184,6 +192,42 @@ func (r remote) common(ctx context.Context, commits []string) (held []string, _ 
 		})
 	})
 	return held, err
+}
+
+// newestCommon returns the newest that the cluster has of some commits, which are as local.commits lists them.
+// It is known to have those in common. As Git does, it asks about ever more at a time.
+func (r remote) newestCommon(ctx context.Context, commits, common []string) ([]string, error) {
+	// A commit is covered if it is the parent of one that r has.
+	has, covered := map[string]bool{}, map[string]bool{}
+	var points []string
+	for size := 256; len(commits) > 0; size *= 4 {
+		round := commits[max(len(commits)-size, 0):]
+		commits = commits[:len(commits)-len(round)]
+		var asked []string
+		for _, commit := range round {
+			if id, _, _ := strings.Cut(commit, " "); !covered[id] {
+				asked = append(asked, id)
+			}
+		}
+		slices.Reverse(asked)
+		found, err := r.common(ctx, asked)
+		if err != nil {
+			return nil, err
+		}
+		for _, id := range slices.Concat(found, common) {
+			has[id] = true
+		}
+		for _, commit := range slices.Backward(round) {
+			ids := strings.Fields(commit)
+			if has[ids[0]] && !covered[ids[0]] {
+				points = append(points, ids[0])
+			}
+			for _, parent := range ids[1:] {
+				covered[parent] = covered[parent] || has[ids[0]] || covered[ids[0]]
+			}
+		}
+	}
+	return points, nil
 }
 
 // readBand copies the data band to its end.

@@ -85,7 +85,8 @@ func (t *Transfer) Restore(ctx context.Context, dir string, selection Selection)
 }
 
 func (t *Transfer) eachSaved(ctx context.Context, f folder, names []string, do restoreStep) (Report, error) {
-	return t.each(ctx, names, func(ctx context.Context, name string) (bool, error) {
+	senders := newSenders()
+	return t.inTurns(ctx, f.parentsFirst(names), func(ctx context.Context, name string) (bool, error) {
 		m, err := f.latest(name)
 		if err != nil {
 			return false, err
@@ -95,7 +96,7 @@ func (t *Transfer) eachSaved(ctx context.Context, f folder, names []string, do r
 			return false, err
 		}
 		m.Settings.HiddenFromFetch = new(missing(*m.Settings.HiddenFromFetch, []string{types.SliceRefs})) // An earlier release's run may have left it.
-		changed, err := do(ctx, restorer{to: to, from: f, saved: m})
+		changed, err := do(ctx, restorer{to: to, from: f, saved: m, senders: senders})
 		if errors.Is(err, fs.ErrNotExist) {
 			if now, _ := f.manifest(name); !slices.Equal(now.files(), m.files()) {
 				err = fmt.Errorf("a backup has replaced its bundles meanwhile: %w", errTransient)
@@ -109,10 +110,16 @@ type restoreStep func(context.Context, restorer) (changed bool, err error)
 
 // restorer is one attempt to restore one repository.
 type restorer struct {
-	to    remote
-	from  folder
-	saved manifest
+	to      remote
+	from    folder
+	saved   manifest
+	senders *senders
+	// present has the references of the cluster's repository, once run has found that it exists.
+	present refs
 }
+
+// source stands for the saved state, so that another run goes on with the same stage.
+func (r restorer) source() string { return fmt.Sprint(r.saved.Generation, r.saved.Version) }
 
 // run makes the cluster's repository like the saved one.
 func (r restorer) run(ctx context.Context) (changed bool, _ error) {
@@ -147,6 +154,7 @@ func (r restorer) run(ctx context.Context) (changed bool, _ error) {
 	if err != nil {
 		return false, err
 	}
+	r.present = present
 	updates, sameSettings := present.changes(goal), settings.EqualVT(had) && *there.Settings.DefaultBranch == *r.saved.Settings.DefaultBranch
 	overwrites := slices.ContainsFunc(present.withoutSlices().changes(goal), func(u update) bool { return u.old != "" })
 	switch {
@@ -184,11 +192,12 @@ func (r restorer) replace(ctx context.Context, goal refs, there types.Descriptio
 		Version: there.Version, Force: r.to.Force, Settings: r.saved.Settings, AfterPosition: r.saved.pastEveryPosition(time.Now()),
 	}
 	request.Settings.DefaultBranch = new(branches + *r.saved.Settings.DefaultBranch) // A short name may itself start so.
-	if protocol.MayBeForkOf(r.to.name, r.saved.ForkOf) {                             // The nodes then come to share its objects with its relatives.
+	if protocol.MayBeForkOf(r.to.name, r.saved.ForkOf) {
 		request.ForkOf = r.saved.ForkOf
 	}
 	if needsStage {
-		stage, err := r.to.fillStage(ctx, fmt.Sprint(r.saved.Generation, r.saved.Version), goal, r.unbundler(ctx))
+		stage, release, err := r.stage(ctx, goal, there)
+		defer release()
 		if err == nil && lacksRewinds {
 			err = r.to.eachLackedRewinds(ctx, r.from, past, there, stage.rewindsAdder(ctx))
 		}
@@ -206,6 +215,17 @@ func (r restorer) replace(ctx context.Context, goal refs, there types.Descriptio
 		err = fmt.Errorf("its references and settings are restored, but %s, as %v", doubtsAll, past.lost) //nolint:errorlint // A retry would not help.
 	}
 	return changed, err
+}
+
+// stage fills the repository's stage. The caller calls release once the stage has taken effect, or will not.
+func (r restorer) stage(ctx context.Context, goal refs, there types.Description) (_ remote, release func(), _ error) {
+	keepsStorage := there.Generation != 0 && !there.Purged && !there.Uncrossed
+	staysFork := protocol.MayBeForkOf(r.to.name, r.saved.ForkOf) && (!keepsStorage || there.ForkOf != "")
+	if staysFork && len(missing(goal.ids(""), r.present.ids(""))) > 0 && r.to.isAt(ctx, protocol.Level13) {
+		return r.stageFork(ctx, goal)
+	}
+	stage, err := r.to.fillStage(ctx, r.source(), goal, r.unbundler(ctx))
+	return stage, func() {}, err
 }
 
 // perSecond is more entries than a repository makes in a second.

@@ -51,6 +51,10 @@ type Transfer struct {
 
 	moved atomic.Int64
 
+	levelMu    sync.Mutex
+	level      uint32
+	levelAsked time.Time
+
 	mu    sync.Mutex
 	notes []Note
 }
@@ -60,6 +64,20 @@ func (t *Transfer) wrap(b bucket.Bucket) bucket.Bucket {
 		return b
 	}
 	return t.WrapBucket(b)
+}
+
+// isAt reports whether the cluster is known to have reached a level.
+func (t *Transfer) isAt(ctx context.Context, level uint32) bool {
+	t.levelMu.Lock()
+	defer t.levelMu.Unlock()
+	if t.level < level && time.Since(t.levelAsked) > time.Minute {
+		_ = retry(ctx, func() error { // Without an answer, the earlier form is right.
+			status, err := t.Client.GetStatus(ctx)
+			t.level, t.levelAsked = max(t.level, status.Level), time.Now()
+			return err
+		})
+	}
+	return t.level >= level
 }
 
 // Report is how a run ended.

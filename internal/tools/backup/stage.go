@@ -25,7 +25,9 @@ type filler func(stage remote, present refs, updates []update) (cleanup []update
 
 // fillStage returns the repository's stage, once that has exactly the references in goal.
 func (r remote) fillStage(ctx context.Context, source string, goal refs, fill filler) (remote, error) {
-	opened, err := r.Client.OpenStage(ctx, r.name, types.StageRequest{ObjectFormat: r.format.String(), Source: source})
+	request := types.StageRequest{ObjectFormat: r.format.String(), Source: source}
+	request.ForkOf, request.Updates = r.start.request(goal)
+	opened, err := r.Client.OpenStage(ctx, r.name, request)
 	if err != nil {
 		return remote{}, err
 	}
