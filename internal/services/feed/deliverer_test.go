@@ -33,6 +33,8 @@ type repo struct {
 	entries []*pb.Entry
 	trimmed uint64
 	config  *pb.Config
+	// frozen refuses to save the webhook's progress.
+	frozen bool
 }
 
 func newRepo(t *testing.T) *repo {
@@ -81,6 +83,9 @@ func (r *repo) current() *pb.State {
 }
 
 func (r *repo) Push(_ string, push *pb.Push, _ []byte) router.Answer {
+	if r.frozen {
+		return router.Answer{Status: router.Refused}
+	}
 	meta := r.current().Meta.CloneVT()
 	meta.Delivered = max(meta.Delivered, push.Meta.Delivered)
 	r.commit(push, meta)
@@ -223,4 +228,66 @@ func TestRaisingTheCursorSkipsNoPushOfTheSameEntry(t *testing.T) {
 	require.False(t, protocol.HasUndelivered(alone))
 	_, shared := protocol.NextEntry(r.current(), []*pb.Voted{raise, r.entries[1].Pushes[0]}, 1)
 	require.True(t, protocol.HasUndelivered(shared))
+}
+
+func TestACallsParentIsTheLastCallsIDWhateverCameBetween(t *testing.T) {
+	t.Parallel()
+	r := newRepo(t)
+	r.pushTimes(150)
+	calls := r.deliver(t)
+	for _, silent := range []int{0, 1, 300} {
+		for range silent {
+			r.commit(&pb.Push{Op: pb.Op_OP_UPDATE, Updates: []*pb.Update{{Ref: protocol.TableRefs + "locks", New: make([]byte, 20)}}}, nil)
+		}
+		r.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE}, r.current().Meta.CloneVT())
+		r.pushTimes(1)
+		calls = append(calls, r.deliver(t)...)
+	}
+	require.Len(t, calls, 5)
+	for i, call := range calls[1:] {
+		require.NotEmpty(t, call.Parent)
+		require.Equal(t, calls[i].ID, call.Parent)
+	}
+
+	// Once the last event has left history, the parent is the earliest state that is known.
+	r.trimmed = r.current().Position
+	kept := types.CursorOf(r.current())
+	r.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE}, r.current().Meta.CloneVT())
+	r.pushTimes(1)
+	require.Equal(t, kept, r.deliver(t)[0].Parent)
+}
+
+func TestAWebhookHearsOfAPushThatItMissedByTheParent(t *testing.T) {
+	t.Parallel()
+	r := newRepo(t)
+	r.pushTimes(1)
+	r.commit(&pb.Push{OldSettings: new(pb.Settings), Updates: []*pb.Update{{Ref: "refs/heads/while-off", New: make([]byte, 20)}}}, nil)
+	missed := types.CursorOf(r.current())
+	r.pushTimes(1)
+	calls := r.deliver(t)
+	require.Len(t, calls, 2, "no call spans a gap")
+	require.Equal(t, missed, calls[1].Parent)
+}
+
+func TestAWebhookHearsOfAReopeningThatTakesPositionsDown(t *testing.T) {
+	t.Parallel()
+	r := newRepo(t)
+	r.pushTimes(1)
+	survivor, survived := r.current(), len(r.entries)
+	r.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE, NewTimeline: &pb.Reset{Id: 1, Position: 1 << 51}}, r.current().Meta.CloneVT())
+	r.frozen = true // So the deliverer remembers how far it has come, as on a node that is behind the others.
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { r.deliverer.Run(ctx, r) })
+	defer running.Wait()
+	defer stop()
+	awaitLoss := func(through uint64) {
+		require.Eventually(t, func() bool { return len(r.heard) > 0 && (<-r.heard).LostThrough == through }, 20*time.Second, time.Millisecond)
+	}
+	awaitLoss(1 << 51)
+	r.mu.Lock()
+	r.state, r.entries = survivor, r.entries[:survived:survived]
+	r.reopen(1 << 50)
+	r.mu.Unlock()
+	awaitLoss(1 << 50)
 }

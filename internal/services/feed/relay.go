@@ -199,7 +199,9 @@ func (l lag) followedBy(later lag) lag {
 		return later
 	}
 	joined := lag{After: l.After, Through: max(l.Through, later.Through), SinceMs: l.SinceMs}
-	if len(l.events) > 0 && len(l.events) < maxHeld && len(later.events) > 0 {
+	// A reset that seems to be a repeat may be that of a reopening under a wrong clock. Reading the history again shows which.
+	mayHaveFallen := slices.ContainsFunc(later.events, func(e types.FeedEvent) bool { return e.IsReset() && e.Position <= uint64(l.Through) })
+	if len(l.events) > 0 && len(l.events) < maxHeld && len(later.events) > 0 && !mayHaveFallen {
 		joined.events = slices.Concat(l.events, later.past(l.Through).events)
 	}
 	return joined

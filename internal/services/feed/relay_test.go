@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth/webhook"
 	"quorate/internal/protocol/pb"
 )
@@ -68,4 +69,13 @@ func TestTheClustersWebhookGoesOnFromAReleasedCheckpointAndFromItsOwn(t *testing
 		stop()
 		running.Wait()
 	}
+}
+
+func TestAResetThatTakesPositionsDownIsNotTakenForARepeat(t *testing.T) {
+	event := func(op string, position uint64) []types.FeedEvent {
+		return []types.FeedEvent{{Repository: "app", Event: types.Event{Op: op, Position: position, Updates: make([]types.Update, 1)}}}
+	}
+	waiting := lagsOf(event("push", 1<<51))["app"]
+	require.Len(t, waiting.followedBy(lagsOf(event("push", 1<<50))["app"]).events, 1, "a repeat")
+	require.Empty(t, waiting.followedBy(lagsOf(event(types.Reset, 1<<50))["app"]).events, "the history must be read again")
 }

@@ -111,6 +111,9 @@ func (d *Deliverer) owed(ctx context.Context, repo string) (debt, error) {
 	if state.Meta.Delivered <= state.Meta.Origin.GetHeldAt() { // Clients saw other positions than those entries have here.
 		delivered = protocol.OwedFrom(state) - 1
 	}
+	if a.sent > place.Shown() { // A reopening under a wrong clock has taken positions down. Its reset is owed.
+		a.sent = 0
+	}
 	a.current, a.place, a.sent = state, place, max(a.sent, delivered)
 	if a.sent >= place.Shown() {
 		return debt{}, nil

@@ -92,7 +92,7 @@ type stubReader struct {
 
 func (r *stubReader) follow(d time.Duration) {
 	reader := &Reader{Nodes: r.call, Shard: r.shard, Disks: func() []protocol.Peer { return []protocol.Peer{r.home.Self} }, Up: func(string) bool { return true }}
-	r.lags = nil
+	reader.Chain, r.lags = feedpb.Chain_CHAIN_EVENTS, nil
 	for began := time.Now(); time.Since(began) < d; {
 		page, err := reader.Read(r.Context(), r.cursor, MaxPage, time.Second)
 		require.NoError(r, err)
