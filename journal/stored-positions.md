@@ -39,7 +39,7 @@ The last has a cost: each repository of such a group shows one `reset` after the
 
 ## What still rests on a clock
 
-A restore that every survivor missed, or that another cluster made, is outrun only by the clock. A handover adopts a recorded entry as it is, since it may have been acknowledged, and so [refuses its position as a cursor](bugs/handover-repeats-a-position.md).
+A restore that every survivor missed, or that another cluster made, is outrun only by the clock, so readers now [go by ids](cursors-name-an-entry.md). A handover adopts a recorded entry as it is, since it may have been acknowledged, and so [refuses its position as a cursor](bugs/handover-repeats-a-position.md).
 
 ## Known edges
 
