@@ -354,6 +354,9 @@ func (c *repoEvents) Run(s *session) error {
 		all.Events, all.Next, all.Cursor = append(all.Events, page.Events...), page.Next, page.Cursor
 	}
 	return output(s.json, all, func(w io.Writer) {
+		if all.Cursor != "" {
+			fmt.Fprintf(os.Stderr, "To see only later events, use --cursor=%s\n", all.Cursor)
+		}
 		for _, e := range all.Events {
 			who := fmt.Sprintf("%d\t%s\t%s\t%q\t%s", e.Position, e.Time.Format(eventTime), e.Pusher+forUser(e), e.IssuedBy, e.Op)
 			printEvent(w, who, e)

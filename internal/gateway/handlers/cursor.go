@@ -39,7 +39,9 @@ func (c *call) start() (start, error) {
 // indexOf returns the number of the last entry that a reader has had, or else an answer of 410.
 func (s *Server) indexOf(ctx context.Context, place router.Place, state *pb.State, from start) (uint64, error) {
 	index, present, err := router.IndexOf(ctx, s.Cluster, place, from.position)
-	if present && from.mark != nil {
+	// A handover may have given one position to two pushes, which their ids tell apart.
+	isInDoubt := place.Timelines.InDoubt(index) && place.Timelines.Shown(index) == from.position
+	if (present || isInDoubt) && from.mark != nil {
 		present, err = router.Includes(ctx, s.Cluster, place, state, index, from.mark.Id)
 	}
 	isTrimmed := errors.Is(err, router.ErrTrimmed)

@@ -111,6 +111,8 @@ func TestACursorThatAHandoverMayHaveGivenToAnotherPushIsGone(t *testing.T) {
 		w.reset("a", 4, config)
 		w.repos["a"].push(1)
 		ask[map[string]any](w, "GET repos/a/-/events?after=4", "", status)
+		require.Len(t, w.eventsAt(types.CursorOf(w.repos["a"].states[4])).Events, 2, "an id names only one of them")
+		w.refuses("4-0000000000000001")
 
 		var paged []types.Event
 		for page := (types.EventPage{Position: 1}); page.Next < page.Position; {
