@@ -49,7 +49,7 @@ func PastOf(s *pb.State) (past Past) {
 	return past
 }
 
-// Recent returns all that releases before ReplacementsLevel know of the past of a state that does not follow.
+// Recent returns the timelines that are kept however old they are.
 func (p Past) Recent() Past { return p[max(len(p)-recentPast, 0):] }
 
 // With adds the timelines that only the past of one of its earlier states still has.
@@ -153,20 +153,15 @@ func AwaitsCopy(s *pb.State, e *pb.Entry) bool {
 	})
 }
 
-// IsInHistory reports whether a state's history includes a push that KeyedIn found in the entry with a number, by the rules of a level.
-func IsInHistory(s *pb.State, keyed *pb.Voted, index uint64, level uint32) bool {
-	past := PastOf(s)
-	if level < ReplacementsLevel && !Follows(s) { // Those releases take all of the past that a copy stores.
-		past = past.Recent()
-	}
-	switch at := OwnPlace(s, index); {
+// IsInHistory reports whether a state's history includes a push that KeyedIn found in the entry with a number.
+func IsInHistory(s *pb.State, keyed *pb.Voted, index uint64) bool {
+	switch {
+	case isVoid(s, index):
+		return false
 	case keyed.CarriedFrom != nil:
-		return !isVoid(s, index) && past.IncludesCarried(keyed.CarriedFrom)
-	case level < ReplacementsLevel:
-		return isSinceAdoption(s, index) || at != nil && TimelinesOf(s).Reach(index) && past.Includes(at)
-	default:
-		return !isVoid(s, index) && at != nil
+		return PastOf(s).IncludesCarried(keyed.CarriedFrom)
 	}
+	return OwnPlace(s, index) != nil
 }
 
 // HistoryIn returns what a stored entry has of a state's history: the entries that it carries, or else itself. Each names its timeline.

@@ -67,7 +67,6 @@ func (s *Store) MendGapsWith(extend func(repo string) error, ask func(repo strin
 		s.noteIfShort(name)
 		err := extend(name)
 		if err == nil {
-			err = s.confirmHistory(name)
 			s.keeper.short.Delete(name) // The others have no more to give.
 		}
 		return errors.Join(err, mend(name))

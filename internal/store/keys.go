@@ -81,9 +81,6 @@ func (v *View) keysFrom() (*db.StoredKeysFrom, error) {
 // KeysFrom returns the field of that name for a snapshot of this replica.
 func (v *View) KeysFrom() (uint64, error) {
 	from, err := v.keysFrom()
-	if from.GetUnconfirmed() {
-		return 0, err
-	}
 	return from.GetPosition(), err
 }
 
@@ -98,7 +95,7 @@ func (c *change) keepKeysFrom() error {
 
 // setKeysFrom is for a change that installs a snapshot, with its entries from first on. Either replica's word that a key has ended is enough.
 func (c *change) setKeysFrom(snapshot *pb.Snapshot, first uint64) error {
-	if first <= max(snapshot.KeysFrom, 1) || snapshot.KeysFrom == 0 && c.wasOnlyTrimmed(snapshot) {
+	if first <= max(snapshot.KeysFrom, 1) {
 		c.batch.Delete(c.r.keys.Part(db.KeysFromPart))
 		return nil
 	}
@@ -106,18 +103,9 @@ func (c *change) setKeysFrom(snapshot *pb.Snapshot, first uint64) error {
 	if c.was.row.Diverged { // Its word may be about another history.
 		own = nil
 	}
-	c.putKeysFrom(&db.StoredKeysFrom{Position: max(own.GetPosition(), snapshot.KeysFrom, 1), Unconfirmed: snapshot.KeysFrom == 0})
+	c.putKeysFrom(&db.StoredKeysFrom{Position: max(own.GetPosition(), snapshot.KeysFrom, 1)})
 	c.s.keeper.short.Store(c.r.name, nil)
 	return err
-}
-
-// wasOnlyTrimmed reports whether an earlier release's snapshot itself shows that it lacks no key. From ProofsLevel no one clock trims a history.
-// So young entries are missing only where a full disk has skipped to a purge or a prune, and that keeps the last of them.
-func (c *change) wasOnlyTrimmed(snapshot *pb.Snapshot) bool {
-	state := snapshot.State
-	keepsNone := len(snapshot.Entries) == 0 && c.was.row.State.GetPosition() < state.GetPosition()
-	neverPurged := state.GetBorn() == 1 && state.GetMeta().GetPurgedMs() == 0
-	return c.s.options.Level() >= protocol.ProofsLevel && (keepsNone || neverPurged)
 }
 
 func (c *change) putKeysFrom(from *db.StoredKeysFrom) {
@@ -145,17 +133,6 @@ func (s *Store) noteIfShort(repo string) {
 	} else {
 		s.keeper.short.Store(repo, nil)
 	}
-}
-
-// confirmHistory follows once every other replica has given what it has. Nothing more can be learnt of an earlier release's history.
-func (s *Store) confirmHistory(repo string) error {
-	return s.update(repo, lazily, func(c *change) error {
-		from, err := (&View{s: s, r: c.r, state: c.was}).shortOf()
-		if from.GetUnconfirmed() && !s.keeper.queues[historyTask].Has(repo) { // Otherwise it is of a later copy.
-			c.batch.Delete(c.r.keys.Part(db.KeysFromPart))
-		}
-		return err
-	})
 }
 
 // noteKeysEnded takes a peer's proof that no key is honoured up to the entry with an id, which comes just before the first that is kept.

@@ -35,31 +35,6 @@ func TestOnePeersProofThatKeysHaveEndedIsEnough(t *testing.T) {
 	}
 }
 
-func TestAnEarlierReleasesSnapshotIsDoubtedOnlyIfItMayLackYoungEntries(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		level    uint32
-		purgedMs int64
-		entries  int
-		want     error
-	}{
-		"it keeps no entry":          {protocol.ProofsLevel, 1, 0, nil},
-		"it was never pruned":        {protocol.ProofsLevel, 0, 1, nil},
-		"it may have skipped":        {protocol.ProofsLevel, 1, 1, replica.ErrShortHistory},
-		"one clock may have trimmed": {protocol.RegionsLevel, 0, 0, replica.ErrShortHistory},
-	} {
-		s := newNode(t, Options{Level: func() uint32 { return c.level }}).Store
-		before := &pb.State{Position: 5, Born: 1, Meta: &pb.Meta{Generation: 2, StorageId: 2, PurgedMs: c.purgedMs}}
-		last, state := protocol.NextEntry(before, nil, time.Now().UnixMilli())
-		require.NoError(t, s.Install(demo, &pb.Snapshot{State: state, Entries: []*pb.Entry{last}[:c.entries]}))
-		v, err := s.Read(demo)
-		require.NoError(t, err)
-		_, _, err = v.Keyed("key")
-		v.Close()
-		require.ErrorIs(t, err, c.want, name)
-	}
-}
-
 // withOldAndYoungKeys returns a node whose demo has two entries that have left history, and then two young ones.
 func withOldAndYoungKeys(t *testing.T) *node {
 	t.Parallel()

@@ -1,6 +1,7 @@
 # A lost deletion or rewind makes no unsent fork under a successor that runs an earlier release
 
-State: open while the primary runs 23265a47 or earlier, and otherwise fixed.
+State: fixed. 0.8.0 works with no region that lacks marks, so the weaker proof below is deleted, and only a mark spares a fork.
+That holds for copies that an earlier release made too, as the proof is asked of the program and not of its data.
 
 **Found by** the eighth independent test of regions. One follower alone had a push that tagged a commit and fast-forwarded `main` to it. The primary was put back to a snapshot, took other pushes, and yielded.
 The successor had no mark at that position, as it ran 23265a47 or made its first copy 4,200 pushes later. The follower overwrote the push and made no fork.
@@ -21,5 +22,4 @@ A fork for each such difference would be one for [every follower that lags in a 
 With an earlier release it does so if it missed a forced push, the deletion of anything but a merged branch, or updates of over 256 references.
 It also does if it missed an update of a branch that was lately deleted or forced, or the deletion of one that was lately created with no object.
 
-**Tests.** `TestAPrimaryWithMarksIsAskedForNoWeakerProof`, `TestAnEarlierReleaseMustDescendFromEachReference`, `TestALostPushOfOnlyReferencesIsKeptUnderAnEarlierRelease`.
-`TestALostBranchThatCrossedWithOtherObjectsIsKeptUnderAnEarlierRelease` expects the failure.
+**Test.** `TestALostPushOfOnlyReferencesIsKeptWhicheverReleaseMadeTheCopies`.

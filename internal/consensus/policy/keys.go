@@ -12,17 +12,12 @@ import (
 // or a deleted repository's. The coordinator then adds its own time to the gateway's.
 // A lifetime runs from the later of the two to the earlier, so one wrong clock cannot shorten it.
 func NeedsSecondClock(push *pb.Push) bool {
-	return !Version1(push) && (push.Key != "" || push.Op == pb.Op_OP_DELETE)
+	return push.Key != "" || push.Op == pb.Op_OP_DELETE
 }
 
 func latestMs(push *pb.Push) int64 { return max(push.TimeMs, push.ReceivedMs) }
 
-func earliestMs(push *pb.Push) int64 {
-	if Version1(push) {
-		return push.TimeMs
-	}
-	return min(push.TimeMs, push.ReceivedMs)
-}
+func earliestMs(push *pb.Push) int64 { return min(push.TimeMs, push.ReceivedMs) }
 
 // KeptFromMs returns the time from which an entry's age counts: the latest that it has, so one slow
 // clock cannot shorten its keeping. History that is trimmed by it still has every key that Repeat would honour.
@@ -42,18 +37,18 @@ type History interface {
 // Repeat answers a push whose key was last used by first, at position. It
 // returns nil if first is nil, or if the key has ended and the push is a new one.
 func Repeat(state *pb.State, history History, push *pb.Push, first *pb.Voted, position uint64) (*pb.Outcome, error) {
-	if first == nil || position < state.Born && !outlivesUndelete(state, push, first.Push) ||
+	if first == nil || position < state.Born && !outlivesUndelete(state, first.Push) ||
 		earliestMs(push)-latestMs(first.Push) > protocol.KeyLifetime.Milliseconds() {
 		return nil, nil
 	}
-	if kept, err := outlivesSwitches(state, history, push, first, position); !kept || err != nil {
+	if kept, err := outlivesSwitches(state, history, first, position); !kept || err != nil {
 		return nil, err
 	}
 	if !sameRequest(first.Push, push) {
 		return reject(pb.Verdict_INVALID, "", "the idempotency key was used for another request"), nil
 	}
 	repeated := &pb.Outcome{Verdict: pb.Verdict_REPEATED, First: first.Outcome, FirstPosition: position, FirstShown: first.CarriedFrom.GetPosition()}
-	if first.CarriedFrom != nil || push.Rules.GetVersion() < protocol.ReplacementsLevel || protocol.TimelinesOf(state).Reach(position) {
+	if first.CarriedFrom != nil || protocol.TimelinesOf(state).Reach(position) {
 		return repeated, nil
 	}
 	err := history.Entries(position-1, func(e *pb.Entry) bool { // The state has forgotten its timeline.
@@ -67,11 +62,11 @@ func Repeat(state *pb.State, history History, push *pb.Push, first *pb.Voted, po
 }
 
 // outlivesSwitches reports false if a switch of regions has taken the first write back, or came before it had crossed.
-func outlivesSwitches(state *pb.State, history History, push *pb.Push, first *pb.Voted, position uint64) (bool, error) {
-	switch version := push.Rules.GetVersion(); {
-	case version < protocol.ProofsLevel || protocol.IsInHistory(state, first, position, version):
+func outlivesSwitches(state *pb.State, history History, first *pb.Voted, position uint64) (bool, error) {
+	switch {
+	case protocol.IsInHistory(state, first, position):
 		return true, nil
-	case version < protocol.DoubtsLevel || first.CarriedFrom != nil || first.Push.Rules.GetVersion() >= protocol.ProofsLevel:
+	case first.CarriedFrom != nil || first.Push.Rules.GetVersion() >= protocol.ProofsLevel:
 		return false, nil
 	}
 	return crossedWithoutPast(state, history, position)
@@ -106,17 +101,17 @@ func crossedWithoutPast(state *pb.State, history History, position uint64) (bool
 
 // outlivesUndelete reports whether first, which is from an earlier generation, was made to the contents that the repository
 // still has. A storage id is the generation that created those, and later generations are higher.
-func outlivesUndelete(state *pb.State, push, first *pb.Push) bool {
+func outlivesUndelete(state *pb.State, first *pb.Push) bool {
 	created := state.GetMeta().GetStorageId()
-	return push.Rules.GetVersion() >= 4 && created != 0 && first.Generation >= created
+	return created != 0 && first.Generation >= created
 }
 
 // sameRequest disregards whether the caller was an admin, which tells about the token and not the request.
 func sameRequest(first, push *pb.Push) bool {
-	if !Version1(push) && len(first.ComputedFrom)+len(push.ComputedFrom) > 0 {
+	if len(first.ComputedFrom)+len(push.ComputedFrom) > 0 {
 		return slices.Equal(first.ComputedFrom, push.ComputedFrom)
 	}
 	swaps := func(p *pb.Push) bool { return p.Op == pb.Op_OP_PUSH || p.Op == pb.Op_OP_UPDATE }
-	sameOp := first.Op == push.Op || !Version1(push) && swaps(first) && swaps(push)
+	sameOp := first.Op == push.Op || swaps(first) && swaps(push)
 	return sameOp && slices.EqualFunc(first.Updates, push.Updates, (*pb.Update).EqualVT)
 }

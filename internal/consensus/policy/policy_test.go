@@ -137,20 +137,18 @@ const (
 func TestOneWrongClockEndsNoKey(t *testing.T) {
 	// Each pair is the gateway's time and the coordinator's.
 	for name, test := range map[string]struct {
-		version      uint32
 		first, retry [2]int64
 		repeated     bool
 	}{
-		"within a day":                   {2, [2]int64{}, [2]int64{23 * hourMs, 23 * hourMs}, true},
-		"after a day":                    {2, [2]int64{}, [2]int64{25 * hourMs, 25 * hourMs}, false},
-		"the second gateway is ahead":    {2, [2]int64{}, [2]int64{weekMs, 0}, true},
-		"the coordinator is now ahead":   {2, [2]int64{}, [2]int64{0, weekMs}, true},
-		"the first gateway was behind":   {2, [2]int64{-weekMs, 0}, [2]int64{}, true},
-		"the coordinator was behind":     {2, [2]int64{0, -weekMs}, [2]int64{}, true},
-		"version 1 believes the gateway": {1, [2]int64{}, [2]int64{weekMs, 0}, false},
+		"within a day":                 {[2]int64{}, [2]int64{23 * hourMs, 23 * hourMs}, true},
+		"after a day":                  {[2]int64{}, [2]int64{25 * hourMs, 25 * hourMs}, false},
+		"the second gateway is ahead":  {[2]int64{}, [2]int64{weekMs, 0}, true},
+		"the coordinator is now ahead": {[2]int64{}, [2]int64{0, weekMs}, true},
+		"the first gateway was behind": {[2]int64{-weekMs, 0}, [2]int64{}, true},
+		"the coordinator was behind":   {[2]int64{0, -weekMs}, [2]int64{}, true},
 	} {
 		at := func(times [2]int64) *pb.Push {
-			push := pushOf(pb.Op_OP_PUSH, test.version, "refs/heads/main a b")
+			push := pushOf(pb.Op_OP_PUSH, 12, "refs/heads/main a b")
 			push.Key, push.TimeMs = "k", nowMs+times[0]
 			if policy.NeedsSecondClock(push) {
 				push.ReceivedMs = nowMs + times[1]
@@ -180,7 +178,6 @@ func TestAKeyIsForOneRequestWhateverTheToken(t *testing.T) {
 		return o.Verdict
 	}
 	require.Equal(t, pb.Verdict_REPEATED, verdict(pushOf(pb.Op_OP_PUSH, 2, "refs/heads/main a b")))
-	require.Equal(t, pb.Verdict_INVALID, verdict(pushOf(pb.Op_OP_PUSH, 1, "refs/heads/main a b")))
 	require.Equal(t, pb.Verdict_INVALID, verdict(pushOf(pb.Op_OP_UPDATE, 2, "refs/heads/main a c")))
 	require.Equal(t, pb.Verdict_INVALID, verdict(pushOf(pb.Op_OP_LAND, 2, "refs/heads/main a b")))
 }

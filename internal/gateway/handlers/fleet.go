@@ -134,9 +134,6 @@ func (s *Server) forgetProcess(c *call) error {
 }
 
 func (s *Server) finalizeUpgrade(c *call) error {
-	if err := s.Region.CheckFinalize(c.Context()); err != nil {
-		return err
-	}
 	finalized, err := s.Admin().Finalize(c.Context())
 	if err != nil {
 		return err

@@ -36,7 +36,7 @@ func (r *Region) Promoted() uint64 {
 
 // termFor returns the Term of a write, by which the replicas hold the region to that rule.
 func (r *Region) termFor(s *standing, repo string) uint64 {
-	if s.promoted() == 0 || r.control.Level() < protocol.ProofsLevel || !isShared(repo) || protocol.IsStage(repo) {
+	if s.promoted() == 0 || !isShared(repo) || protocol.IsStage(repo) {
 		return 0
 	}
 	return s.Promoted
@@ -101,7 +101,7 @@ func (r *Region) resetPast(ctx context.Context, theirs *regionpb.Summary) error 
 	if !unused || err != nil || theirs.Origin.GetTerm() >= r.termFor(c.standing, repo) {
 		return err
 	}
-	tombstone := r.uncrossed(theirs.Generation, time.Now().UnixMilli())
+	tombstone := uncrossed(theirs.Generation, time.Now().UnixMilli())
 	tombstone.Origin = &pb.Origin{Follows: true}
 	if err = c.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: tombstone}, nil); err == nil || errors.Is(err, errMoved) {
 		_, err = r.adopt(ctx, repo, least)

@@ -14,6 +14,9 @@ import (
 
 // A copy's entries carry those of the primary's that a successor needs: for a retry with an idempotency key, and for the calls that webhooks are owed.
 
+// keyAge is the age up to which a key is carried. The clocks may differ.
+const keyAge = protocol.KeyLifetime + time.Hour
+
 // maxAlongBytes of them go in the entry that moves the references. More go before it, in entries of their own.
 const maxAlongBytes = 256 << 10
 
@@ -115,7 +118,7 @@ func shortened(v *pb.Voted, keyed bool) *pb.Voted {
 // carryAlong has the next write take the entries, and reports false if they are too many for that.
 func (c *copying) carryAlong() bool {
 	page := c.source.Carried
-	if page == nil || c.control.Level() < protocol.ProofsLevel || !mayLead(c.standing.members[c.standing.Self]) {
+	if page == nil || !mayLead(c.standing.members[c.standing.Self]) {
 		return true
 	}
 	if page.After < page.Through || page.SizeVT() > maxAlongBytes {
@@ -141,7 +144,7 @@ func (c *copying) carry() error {
 		}
 		c.carried, page.Entries = page.Entries[:n], page.Entries[n:]
 		push := &pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: c.local.Meta}
-		if c.voidThrough != c.local.Meta.GetOrigin().GetVoidThrough() && c.control.Level() >= protocol.ReplacementsLevel {
+		if c.voidThrough != c.local.Meta.GetOrigin().GetVoidThrough() {
 			push.Replace = &pb.Replace{AwaitsVoidThrough: c.voidThrough}
 		}
 		if err := c.commit(push, nil); err != nil {

@@ -71,8 +71,6 @@ type copying struct {
 	owedFrom uint64
 	// voidThrough and marksFrom are the Origin's.
 	voidThrough, marksFrom uint64
-	// valuesCrossed is set once a primary without marks has shown that its references descend from the local ones.
-	valuesCrossed bool
 	// carried goes with the next write.
 	carried []*pb.Entry
 	// dropsRows says that the source's Rows and laterRows are all that it has, and replace the copy's from the next write of references on.
@@ -98,9 +96,6 @@ func (r *Region) copyOnce(ctx context.Context, repo string) (err error) {
 		return err
 	}
 	c.past, c.owedFrom = protocol.PastOf(c.source.State).Moved(c.standing.Primary, c.standing.Self), uint64(protocol.OwedFrom(c.source.State))
-	if err := c.seekProof(); err != nil {
-		return err
-	}
 	c.inherit()
 	for _, step := range []func() error{c.fetchRewinds, c.keepUnsent, c.purge, c.create, c.copyEarlier, c.copyRows, c.copyState} {
 		if err := step(); err != nil {

@@ -73,6 +73,10 @@ func TestOnlyProofSparesAnUnsentFork(t *testing.T) {
 	goesOn := func(self, primary string, s *pb.State, term uint64) *pb.State {
 		return pushed(adoptedIn(copyAt(self, primary, s, term-1), term), self)
 	}
+	hasItsMark := []string{
+		"behind", "purged and made again", "behind the successor", "behind a failback", "purged before a switch", "reopened with it",
+		"on its way to what the primary has", "behind, by an earlier release",
+	}
 	for name, c := range map[string]struct {
 		*copying
 		unsent bool
@@ -110,8 +114,7 @@ func TestOnlyProofSparesAnUnsentFork(t *testing.T) {
 		"ahead, by an earlier release":        {attempt("north", earlierRelease, "west", created(nil, 4), 2), true},
 	} {
 		c.source.Delta = c.local.Meta.StorageId != c.source.Summary.StorageId // That of a young repository begins at its creation.
-		c.valuesCrossed = !c.source.Delta                                     // So the positions decide. It is asked only of the same contents.
-		c.source.Found = slices.Contains([]string{"purged and made again", "purged before a switch", "behind, by an earlier release"}, name)
+		c.source.Found = slices.Contains(hasItsMark, name)
 		require.Equal(t, c.unsent, c.hasUnsent(), name)
 	}
 }
@@ -194,7 +197,7 @@ func TestACopyDatesEachValueThatItReplaces(t *testing.T) {
 func TestACarriedKeyCountsOnlyWhileTheHistoryHasItsWrite(t *testing.T) {
 	c := attempt("west", nil, "east", pushed(created(nil, 2), "one"), 1)
 	counts := func(position uint64) bool {
-		return protocol.IsInHistory(&pb.State{Position: 4, Meta: c.meta()}, &pb.Voted{CarriedFrom: &pb.Ancestor{Position: position}}, 3, protocol.NewestLevel)
+		return protocol.IsInHistory(&pb.State{Position: 4, Meta: c.meta()}, &pb.Voted{CarriedFrom: &pb.Ancestor{Position: position}}, 3)
 	}
 	require.True(t, counts(2))
 	require.False(t, counts(3), "it has come ahead of its references")
@@ -209,10 +212,9 @@ func TestAKeyOutlastsManySwitches(t *testing.T) {
 		c := attempt(regions[term%2], nil, regions[1-term%2], state, term-1)
 		c.inherit()
 		copied := &pb.State{Position: 1, Digest: state.Digest, Meta: c.meta()}
-		require.True(t, protocol.IsInHistory(copied, keyed, 1, protocol.LineageLevel), "earlier releases vote by all of a copy's past")
+		require.True(t, protocol.IsInHistory(copied, keyed, 1))
 		state = adoptedIn(copied, term)
-		require.True(t, protocol.IsInHistory(state, keyed, 1, protocol.ReplacementsLevel), "switch %d", term-1)
-		require.Equal(t, term-1 < 16, protocol.IsInHistory(state, keyed, 1, protocol.LineageLevel), "earlier releases vote by 16 timelines")
+		require.True(t, protocol.IsInHistory(state, keyed, 1), "switch %d", term-1)
 	}
 }
 
@@ -248,7 +250,7 @@ func TestAKeyOutlastsAFailbackByAnEarlierRelease(t *testing.T) {
 			history = append(history, &pb.Entry{Position: state.Position, Pushes: []*pb.Voted{{Outcome: &pb.Outcome{Meta: meta}}}})
 		}
 		at := func(level uint32) *pb.Push { return &pb.Push{Key: "key", Rules: &pb.Rules{Version: level}} }
-		outcome, err := policy.Repeat(adoptedIn(state, 3), history, at(protocol.DoubtsLevel), &pb.Voted{Push: at(protocol.RegionsLevel)}, 3)
+		outcome, err := policy.Repeat(adoptedIn(state, 3), history, at(protocol.NewestLevel), &pb.Voted{Push: at(protocol.RegionsLevel)}, 3)
 		require.NoError(t, err)
 		require.Equal(t, c.answers, outcome.GetVerdict() == pb.Verdict_REPEATED, name)
 	}

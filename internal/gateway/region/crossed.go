@@ -3,29 +3,15 @@ package region
 import (
 	"bytes"
 	"cmp"
-	"context"
-	"crypto/sha256"
-	"encoding/binary"
-	"errors"
 	"slices"
 	"sort"
-	"strings"
 
-	"quorate/internal/api/types"
-	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
 // This file has the proofs that the primary's history includes what a follower has.
-
-const (
-	// maxFastForwards is how many a primary is asked to show for one repository, as each takes a call.
-	maxFastForwards = 256
-	// emptyPackBytes is a pack's header and the longer of its checksums.
-	emptyPackBytes = 12 + sha256.Size
-)
 
 // hasUnsent reports whether the repository has references that the primary may never have had, or may have lost.
 // It says no only with proof that the primary's history includes them.
@@ -40,7 +26,7 @@ func (c *copying) hasUnsent() bool {
 		return false
 	}
 	purged := source.StorageId == 0 && source.Generation == local.Meta.Generation
-	return !c.seemsBehind() || !purged && !c.valuesCrossed
+	return !purged || !c.seemsBehind()
 }
 
 // isFound reports whether the primary's history has the very state that this region has.
@@ -52,118 +38,6 @@ func (c *copying) isFound() bool {
 // seemsBehind reports whether the primary's history includes this region's position. That alone is no proof, as a position may be used twice.
 func (c *copying) seemsBehind() bool {
 	return c.source.Summary.Generation != 0 && !c.source.Disowned && c.includes(c.local)
-}
-
-// seekProof asks further where the primary has no mark at this region's position. Every release answers these questions.
-func (c *copying) seekProof() (err error) {
-	if !c.hasUnsent() || !c.seemsBehind() {
-		return nil
-	}
-	if c.local.Meta.StorageId == c.source.Summary.StorageId {
-		if !c.source.KeepsMarks {
-			c.valuesCrossed, err = c.primaryDescends()
-		}
-	} else if c.source.Delta && isWholeCopy(summarize(c.repo, c.local)) {
-		// If a name has just been created again, an earlier release looks only for a copy of the new contents.
-		asked, answer := c.local.CloneVT(), new(regionpb.Changes)
-		asked.Meta.StorageId, asked.Digest = c.source.Summary.StorageId, nil
-		err = c.askChanges(asked, answer)
-		c.source.Found = answer.Found || answer.Delta
-	}
-	return err
-}
-
-// primaryDescends reports whether the primary's references descend from the local ones, which is all that an earlier release can show.
-func (c *copying) primaryDescends() (bool, error) {
-	have, err := c.contents()
-	if err != nil {
-		return false, err
-	}
-	unshown, err := c.lastUnshown()
-	if err != nil {
-		return false, err
-	}
-	forwards, possible := fastForwardsTo(c.source, slices.Collect(have.refs), unshown)
-	for i := 0; i < len(forwards) && possible; i++ {
-		possible, err = c.isFastForward(forwards[i])
-	}
-	return possible, err
-}
-
-// unshownWrites has the references of writes whose loss would leave the primary with every commit, and so look like lag.
-type unshownWrites map[unshownWrite]bool
-
-type unshownWrite struct {
-	ref string
-	// creates is set for a reference that came with no object, and otherwise one was deleted or forced.
-	creates bool
-}
-
-func (w unshownWrites) add(entry *pb.Entry) {
-	for _, v := range entry.Pushes {
-		for i, u := range protocol.Changes(v) {
-			if creates := len(u.Old) == 0; creates && v.Push.Pack.GetSize() <= emptyPackBytes || !creates && mayDrop(v, i, u) {
-				w[unshownWrite{u.Ref, creates}] = true
-			}
-		}
-	}
-}
-
-// lastUnshown returns those among this region's last maxNamedEntries.
-func (c *copying) lastUnshown() (_ unshownWrites, err error) {
-	found, last := unshownWrites{}, c.local.Position
-	for after := max(c.local.Born-1, last-min(last, maxNamedEntries)); err == nil && after < last; {
-		var reading *pb.Reading
-		if reading, err = router.Entries(c.ctx, c.Cluster, c.place, after, last-after); errors.Is(err, router.ErrTrimmed) {
-			after, err = router.LastTrimmed(c.ctx, c.Cluster, c.place, after)
-		}
-		for _, entry := range reading.GetEntries() {
-			found.add(entry)
-			after = entry.Position
-		}
-	}
-	return found, err
-}
-
-// fastForwardsTo returns the updates that must be fast-forwards if some references only lag behind the primary's.
-// One that the primary lacks must be a branch that was merged into HEAD's. None may be where the loss of an unshown write would have left it.
-func fastForwardsTo(source *regionpb.Changes, local []*pb.Ref, unshown unshownWrites) (forwards []*pb.Update, possible bool) {
-	head := slices.IndexFunc(source.Refs, func(ref *pb.Ref) bool { return ref.Name == source.State.GetMeta().GetHead() })
-	for _, u := range protocol.UpdatesBetween(local, source.Refs) {
-		switch {
-		case unshown[unshownWrite{ref: u.Ref, creates: len(u.New) == 0}]:
-			return nil, false
-		case len(u.Old) == 0:
-		case len(u.New) > 0:
-			forwards = append(forwards, u)
-		case head >= 0 && strings.HasPrefix(u.Ref, protocol.Branches):
-			forwards = append(forwards, &pb.Update{Ref: u.Ref, Old: u.Old, New: source.Refs[head].Id})
-		default:
-			return nil, false
-		}
-	}
-	return forwards, len(forwards) <= maxFastForwards
-}
-
-// isFastForward asks the primary for a pack of what the old value reaches and the new one does not, which must be empty.
-func (c *copying) isFastForward(u *pb.Update) (bool, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, callTimeout)
-	defer cancel()
-	var header struct{ Signature, Version, Objects uint32 }
-	q := &regionpb.PackRequest{Repo: c.repo, Generation: c.source.Summary.Generation, Wants: [][]byte{u.Old}, Haves: [][]byte{u.New}}
-	response, err := c.askForPack(ctx, q)
-	if err == nil {
-		defer response.Body.Close()
-		if err = refusalIn(response); err == nil {
-			err = binary.Read(response.Body, binary.BigEndian, &header)
-		}
-	}
-	if refusal, refused := errors.AsType[*types.Error](err); refused && strings.HasPrefix(refusal.Message, errMoved.Error()) { // Releases differ in its status.
-		return false, nil
-	} else if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) { // A large pack may never begin in time.
-		return false, nil
-	}
-	return err == nil && header.Objects == 0, err
 }
 
 // wentOnFrom reports whether an id is that of the last state that crossed to the primary.

@@ -25,7 +25,7 @@ func (c *copying) meta() *pb.Meta {
 		origin.Position = 0 // Nothing else tells the copy from a purge.
 	}
 	if from.Generation == 0 { // The primary has never had the name.
-		meta = c.uncrossed(local.GetGeneration(), cmp.Or(local.GetDeletedMs(), time.Now().UnixMilli()))
+		meta = uncrossed(local.GetGeneration(), cmp.Or(local.GetDeletedMs(), time.Now().UnixMilli()))
 		origin = &pb.Origin{Follows: true, Term: origin.Term}
 	}
 	meta.Origin, meta.Delivered, meta.Owed, meta.ExpiredBy, meta.ForkPosition = origin, 0, false, nil, 0
@@ -43,8 +43,8 @@ func (c *copying) meta() *pb.Meta {
 }
 
 // uncrossed returns the tombstone of a repository that the primary has never had.
-func (r *Region) uncrossed(generation uint64, deletedMs int64) *pb.Meta {
-	return &pb.Meta{Generation: generation, DeletedMs: deletedMs, Uncrossed: r.control.Level() >= protocol.DoubtsLevel}
+func uncrossed(generation uint64, deletedMs int64) *pb.Meta {
+	return &pb.Meta{Generation: generation, DeletedMs: deletedMs, Uncrossed: true}
 }
 
 // unfinished returns the Meta for references that the primary never had. If the region is promoted meanwhile, the repository stays blocked.

@@ -11,9 +11,10 @@ import (
 
 // This file takes a long list of Rewinds across the link in pages. Every branch that was ever deleted may have a record.
 
-// rewindsAfter returns the Rewinds that are asked for. If it may page, it stops at those that one entry holds, and then reports that there may be more.
-func (r *Region) rewindsAfter(ctx context.Context, q *regionpb.RewindsPage, mayPage bool) (all []*pb.Rewinds, more bool, _ error) {
-	for size, after := 0, q.After; !mayPage || size < maxCarriedBytes; after = all[len(all)-1].Ref {
+// rewindsAfter returns the Rewinds that are asked for. It stops at those that one entry holds,
+// and then reports that there may be more.
+func (r *Region) rewindsAfter(ctx context.Context, q *regionpb.RewindsPage) (all []*pb.Rewinds, more bool, _ error) {
+	for size, after := 0, q.After; size < maxCarriedBytes; after = all[len(all)-1].Ref {
 		state, page, err := router.ReadRewinds(ctx, r.Cluster, q.Repo, &pb.ReadRewinds{After: after})
 		if err == nil && state.GetMeta().GetStorageId() != q.Meta.GetStorageId() {
 			err = conflict("%v", errMoved)
@@ -33,7 +34,7 @@ func (r *Region) rewindsAfter(ctx context.Context, q *regionpb.RewindsPage, mayP
 
 func (r *Region) answerRewinds(ctx context.Context, q *regionpb.RewindsPage) (_ *regionpb.RewindsPage, err error) {
 	if err = protocol.ValidRepoName(q.Repo); err == nil {
-		q.Rewinds, _, err = r.rewindsAfter(ctx, q, true)
+		q.Rewinds, _, err = r.rewindsAfter(ctx, q)
 	}
 	return q, err
 }

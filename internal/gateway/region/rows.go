@@ -16,16 +16,12 @@ import (
 // copyRows brings the rows that a delta lacks. A row may come early, as it counts only once its branch reaches its result.
 // A copy that has rows of lost landings gets all of the primary's in their place, starting with the entry that moves its references.
 func (c *copying) copyRows() error {
-	replaces := c.control.Level() >= protocol.ReplacementsLevel
-	if c.source.Delta && (!replaces || c.source.State.Consumed.EqualVT(protocol.AddToTally(c.local.GetConsumed(), c.source.Rows))) {
+	if c.source.Delta && c.source.State.Consumed.EqualVT(protocol.AddToTally(c.local.GetConsumed(), c.source.Rows)) {
 		return nil
 	}
 	// Most often the copy has the first of the rows, in their order.
 	if err := c.addRows(c.local.GetConsumed().GetCount()); err != nil || c.hasRows() {
 		return err
-	}
-	if !replaces {
-		return c.addRows(0)
 	}
 	switch now, _, err := router.Current(c.ctx, c.Cluster, c.repo); {
 	case err != nil || c.source.State.Consumed.EqualVT(now.GetConsumed()): // Another gateway has added the rest.

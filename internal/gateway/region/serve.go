@@ -106,8 +106,6 @@ func (r *Region) serve(w http.ResponseWriter, call *http.Request) error {
 		return reply(w, call, r.answerRewinds)
 	case "entries":
 		return reply(w, call, r.answerEntries)
-	case "keys":
-		return reply(w, call, r.answerKeys)
 	case "backlog":
 		return reply(w, call, r.answerBacklog)
 	case "pack":

@@ -47,8 +47,6 @@ type shardPost struct {
 	changes.Progress
 	// Drained says that it has all that a primary which has yielded ever acknowledged.
 	Drained bool `json:"drained,omitempty"`
-	// HasKeys says that none of its copies lacks idempotency keys, as those from before an upgrade do.
-	HasKeys bool `json:"has_keys,omitempty"`
 }
 
 // crew is what the board showed last.
@@ -167,9 +165,7 @@ func (f *following) posts() map[string][]byte {
 		if progress.Checkpoint.Cursor == "" { // It may not have begun to run.
 			progress = sh.from
 		}
-		hasKeys, fetching := sh.keys.state() // Read last, as the page that shows the shard caught up may have begun the fetching.
-		progress.Comparing = progress.Comparing || fetching
-		posts[key], _ = json.Marshal(shardPost{f.standing.Term, f.reopenings, progress, drains && progress.CaughtUp(sh.drainsSince), hasKeys})
+		posts[key], _ = json.Marshal(shardPost{f.standing.Term, f.reopenings, progress, drains && progress.CaughtUp(sh.drainsSince)})
 	}
 	return posts
 }
@@ -223,18 +219,14 @@ func hasShardsOver(posted map[string]clustermap.Post, count int) bool {
 
 // postOf returns this term's post of a shard or, until it has one, of the shard that it was split from.
 func (f *following) postOf(posted map[string]clustermap.Post, index, count int) shardPost {
-	first := shardPost{Progress: changes.Progress{Comparing: true}, HasKeys: true}
-	for found := false; count > 0; count /= 2 {
+	for ; count > 0; count /= 2 {
 		var post shardPost
-		switch {
-		case json.Unmarshal(posted[shardKey(index%count, count)].Value, &post) != nil:
-		case post.Term == f.standing.Term && post.Reopenings == f.reopenings:
+		err := json.Unmarshal(posted[shardKey(index%count, count)].Value, &post)
+		if err == nil && post.Term == f.standing.Term && post.Reopenings == f.reopenings {
 			return post
-		case !found:
-			first.HasKeys, found = post.HasKeys, true
 		}
 	}
-	return first
+	return shardPost{Progress: changes.Progress{Comparing: true}}
 }
 
 func (f *following) takeShards(ctx context.Context, c *crew) {
@@ -263,7 +255,6 @@ type shard struct {
 	// toEnd is set before drainsSince, so every read that begins after that time goes to the feed's end.
 	toEnd       atomic.Bool
 	drainsSince time.Time
-	keys        earlierKeys
 }
 
 func (f *following) startShard(ctx context.Context, scope *regionpb.Scope, post shardPost) *shard {
@@ -274,13 +265,9 @@ func (f *following) startShard(ctx context.Context, scope *regionpb.Scope, post 
 		Sweep:  func(ctx context.Context, differs func(string)) error { return f.sweep(ctx, f.standing, scope, differs) },
 		Copied: func(changedAt time.Time) { copySeconds.Observe(time.Since(changedAt).Seconds()) },
 	}}
-	sh.keys.has = post.HasKeys
 	sh.Read = func(ctx context.Context, cursor string, wait time.Duration) (types.FeedPage, error) {
 		q, answer := &regionpb.FeedRequest{Scope: scope, Cursor: cursor, WaitMs: uint32(wait.Milliseconds()), ToEnd: sh.toEnd.Load()}, new(regionpb.FeedPage)
 		err := f.ask(ctx, f.standing, "feed", fmt.Sprint(scope.Shard), q, answer)
-		if err == nil && mayLead(f.standing.members[f.standing.Self]) {
-			sh.keys.note(answer.SendsKeys && f.control.Level() >= protocol.DoubtsLevel, func() error { return f.fetchKeys(ctx, scope) })
-		}
 		page := types.FeedPage{Cursor: answer.Cursor, More: answer.More, Incomplete: answer.Incomplete}
 		for i := range min(len(answer.Repos), len(answer.TimesMs)) {
 			page.Events = append(page.Events, types.FeedEvent{Repository: answer.Repos[i], Event: types.Event{Time: time.UnixMilli(answer.TimesMs[i])}})

@@ -39,7 +39,6 @@ func (r *Region) answerFeed(ctx context.Context, q *regionpb.FeedRequest) (_ *re
 		return nil, types.Errorf(http.StatusGone, "%v", err)
 	}
 	answer, named := &regionpb.FeedPage{Cursor: page.Cursor, More: page.More, Incomplete: page.Incomplete}, map[string]bool{}
-	answer.SendsKeys = r.control.Level() >= protocol.ProofsLevel // Until then another gateway may send changes without theirs.
 	for _, e := range page.Events {
 		if !named[e.Repository] && inScope(q.Scope, e.Repository) {
 			named[e.Repository] = true
@@ -151,8 +150,7 @@ func (r *Region) addWhole(ctx context.Context, answer *regionpb.Changes, now con
 		answer.Pack = all.Pack
 	}
 	if !protocol.SameDigest(have.RewindsDigest, now.state.RewindsDigest) || r.control.WatchedFrom(meta) != 0 {
-		mayPage := q.PagesRewinds && r.control.Level() >= protocol.ReplacementsLevel // Until then another gateway may not know the call.
-		answer.Rewinds, answer.MoreRewinds, err = r.rewindsAfter(ctx, &regionpb.RewindsPage{Repo: now.place.Repo, Meta: meta}, mayPage)
+		answer.Rewinds, answer.MoreRewinds, err = r.rewindsAfter(ctx, &regionpb.RewindsPage{Repo: now.place.Repo, Meta: meta})
 	}
 	return err
 }

@@ -67,14 +67,3 @@ func TestAnUnsentForkKeepsItsNameWhileACopyAddsRows(t *testing.T) {
 		h.add(&pb.Push{Meta: h.state.Meta, Replace: &pb.Replace{Verbatim: true}})
 	}
 }
-
-func TestAFollowersOwnEntriesTellALostDeletionFromLag(t *testing.T) {
-	deleted := &pb.Ref{Name: "refs/heads/topic", Id: bytes.Repeat([]byte{1}, 20)}
-	for theirs, lags := range map[*pb.Ref]bool{deleted: false, refAt("heads/new", 1): true} {
-		c := withDeletedBranch(deleted).attempt(t)
-		c.source = primaryWith(theirs)
-		descends, err := c.primaryDescends()
-		require.NoError(t, err)
-		require.Equal(t, lags, descends, theirs.Name)
-	}
-}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net/http"
 	"strconv"
 	"sync/atomic"
 
@@ -39,7 +38,7 @@ func (own record) owesResets(checkpoint string) bool {
 // WhileCalling runs work for each time that this region should call the cluster's webhook, until ctx ends.
 func (r *Region) WhileCalling(ctx context.Context, work func(context.Context)) {
 	for {
-		began, err := r.await(ctx, func(s *standing) bool { return r.Leads() || r.goesOnCalling(s) })
+		began, err := r.await(ctx, func(*standing) bool { return r.Leads() })
 		if err != nil || ctx.Err() != nil {
 			return
 		}
@@ -58,29 +57,10 @@ func (r *Region) WhileCalling(ctx context.Context, work func(context.Context)) {
 
 // callsWebhook stays true until a successor has taken over, so that little is left to hand it.
 func (r *Region) callsWebhook(s *standing) bool {
-	return s.leads() || s.Yielded != 0 && r.awaitsSuccessor(s) || r.goesOnCalling(s)
-}
-
-// goesOnCalling reports whether a region that has yielded makes its owed calls itself. Only a finalized successor has their events.
-func (r *Region) goesOnCalling(s *standing) bool {
-	return !s.leads() && s.Yielded != 0 && r.control.Level() < protocol.ProofsLevel
-}
-
-// CheckFinalize fails while this region has such calls left to make. Once finalized it would make no more, and its successor knows nothing of them.
-func (r *Region) CheckFinalize(ctx context.Context) error {
-	if !r.goesOnCalling(r.standing.Load()) || r.Hooks.Get().PostReceive == nil {
-		return nil
-	}
-	owed, err := r.Hooks.IsOwed(ctx)
-	if owed {
-		return conflict("the cluster's post-receive webhook has yet to take calls from this region's time as the primary. " +
-			"Run this again once it has, or turn it off to give them up")
-	}
-	return err
+	return s.leads() || s.Yielded != 0 && r.awaitsSuccessor(s)
 }
 
 func (r *Region) answerBacklog(ctx context.Context, answer *regionpb.Backlog) (_ *regionpb.Backlog, err error) {
-	answer.GoesOn = r.goesOnCalling(r.standing.Load())
 	answer.Checkpoint, err = r.Hooks.Backlog(ctx)
 	return answer, err
 }
@@ -89,13 +69,9 @@ func (r *Region) answerBacklog(ctx context.Context, answer *regionpb.Backlog) (_
 func (r *Region) openDrained(ctx context.Context, term uint64) error {
 	backlog := new(regionpb.Backlog)
 	if s := r.standing.Load(); s.Term == term && s.Phase == draining && r.Hooks.Get().MayBeOwed() {
-		err := r.ask(ctx, s, "backlog", "", backlog, backlog)
-		if e, refused := errors.AsType[*types.Error](err); err != nil && (!refused || e.Status != http.StatusNotFound) { // An earlier release goes on calling.
+		if err := r.ask(ctx, s, "backlog", "", backlog, backlog); err != nil {
 			return err
 		}
-	}
-	if backlog.GoesOn && r.control.Level() < protocol.ProofsLevel {
-		backlog.Reset()
 	}
 	return r.openWith(ctx, term, backlog.Checkpoint)
 }

@@ -53,51 +53,42 @@ func keyedAt(t *testing.T, n *nodetest.Node, key string) (*pb.Voted, error) {
 
 func TestAReplicaWhoseHistoryIsStillShortCallsNoKeyUnused(t *testing.T) {
 	t.Parallel()
-	for _, earlierRelease := range []bool{false, true} {
-		c := newCluster(t, git.SHA1)
-		c.Publish(nodetest.Repo, &pb.Push{Op: pb.Op_OP_UPDATE, Key: "key"}, &pb.Outcome{}, nil, []*nodetest.Node{c.C})
-		snapshot, err := c.peers[c.B].Snapshot("c", nodetest.Repo, c.Row(c.B))
-		require.NoError(t, err)
-		if snapshot.Entries = nil; earlierRelease {
-			snapshot.KeysFrom = 0
-		}
-		require.NoError(t, c.B.Store.Install(nodetest.Repo, snapshot))
-		snapshot, err = c.peers[c.A].Snapshot("b", nodetest.Repo, c.Row(c.A))
-		require.NoError(t, err)
-		require.NoError(t, c.A.Store.Install(nodetest.Repo, snapshot))
-		for _, n := range []*nodetest.Node{c.A, c.B} {
-			_, err := keyedAt(t, n, "key")
-			require.ErrorIs(t, err, replica.ErrShortHistory)
-		}
-
-		MendGaps(c.A.Client, c.A.Store, func(string) []string { return []string{"b", "c"} })
-		require.Eventually(t, func() bool {
-			_, err := keyedAt(t, c.A, "unused")
-			return err == nil
-		}, time.Minute, 10*time.Millisecond)
-		first, err := keyedAt(t, c.A, "key")
-		require.NoError(t, err)
-		require.NotNil(t, first)
+	c := newCluster(t, git.SHA1)
+	c.Publish(nodetest.Repo, &pb.Push{Op: pb.Op_OP_UPDATE, Key: "key"}, &pb.Outcome{}, nil, []*nodetest.Node{c.C})
+	snapshot, err := c.peers[c.B].Snapshot("c", nodetest.Repo, c.Row(c.B))
+	require.NoError(t, err)
+	snapshot.Entries = nil
+	require.NoError(t, c.B.Store.Install(nodetest.Repo, snapshot))
+	snapshot, err = c.peers[c.A].Snapshot("b", nodetest.Repo, c.Row(c.A))
+	require.NoError(t, err)
+	require.NoError(t, c.A.Store.Install(nodetest.Repo, snapshot))
+	for _, n := range []*nodetest.Node{c.A, c.B} {
+		_, err := keyedAt(t, n, "key")
+		require.ErrorIs(t, err, replica.ErrShortHistory)
 	}
+
+	MendGaps(c.A.Client, c.A.Store, func(string) []string { return []string{"b", "c"} })
+	require.Eventually(t, func() bool {
+		_, err := keyedAt(t, c.A, "unused")
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
+	first, err := keyedAt(t, c.A, "key")
+	require.NoError(t, err)
+	require.NotNil(t, first)
 }
 
 func TestACopyOfATrimmedHistoryTakesKeys(t *testing.T) {
 	t.Parallel()
-	for _, earlierRelease := range []bool{false, true} {
-		c := newCluster(t, git.SHA1)
-		c.Publish(nodetest.Repo, &pb.Push{Op: pb.Op_OP_UPDATE}, &pb.Outcome{}, nil, []*nodetest.Node{c.C})
-		snapshot, err := c.peers[c.B].Snapshot("c", nodetest.Repo, c.Row(c.B))
-		require.NoError(t, err)
-		if snapshot.Entries, snapshot.KeysFrom = nil, snapshot.State.Position+1; earlierRelease {
-			snapshot.KeysFrom = 0
-			MendGaps(c.B.Client, c.B.Store, func(string) []string { return []string{"a"} })
-		}
-		require.NoError(t, c.B.Store.Install(nodetest.Repo, snapshot))
-		require.Eventually(t, func() bool {
-			_, err := keyedAt(t, c.B, "unused")
-			return err == nil
-		}, time.Minute, 10*time.Millisecond)
-	}
+	c := newCluster(t, git.SHA1)
+	c.Publish(nodetest.Repo, &pb.Push{Op: pb.Op_OP_UPDATE}, &pb.Outcome{}, nil, []*nodetest.Node{c.C})
+	snapshot, err := c.peers[c.B].Snapshot("c", nodetest.Repo, c.Row(c.B))
+	require.NoError(t, err)
+	snapshot.Entries, snapshot.KeysFrom = nil, snapshot.State.Position+1
+	require.NoError(t, c.B.Store.Install(nodetest.Repo, snapshot))
+	require.Eventually(t, func() bool {
+		_, err := keyedAt(t, c.B, "unused")
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
 }
 
 func TestAReplicaThatSkippedEntriesOnAFullDiskTakesKeysOnceItHasRoom(t *testing.T) {

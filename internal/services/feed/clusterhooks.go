@@ -157,12 +157,6 @@ func (c *ClusterHooks) Backlog(ctx context.Context) (string, error) {
 	}
 }
 
-// IsOwed reports whether there is any such backlog.
-func (c *ClusterHooks) IsOwed(ctx context.Context) (bool, error) {
-	backlog, err := c.Backlog(ctx)
-	return HasCalls(backlog), err
-}
-
 // HasCalls reports whether a backlog has anything for the webhook.
 func HasCalls(backlog string) bool { return len(parseCheckpoint(backlog).lags) > 0 }
 

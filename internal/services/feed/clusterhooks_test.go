@@ -124,8 +124,8 @@ func (c *stubControl) hears(want map[string]string) {
 			c.push("last")
 			return false
 		}
-		owed, err := c.hooks.IsOwed(c.Context())
-		return err == nil && !owed
+		backlog, err := c.hooks.Backlog(c.Context())
+		return err == nil && !HasCalls(backlog)
 	}, time.Minute, 20*time.Millisecond)
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -145,9 +145,7 @@ type StoredKeysFrom struct {
 	// No earlier entry has a key that is still honoured.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// When the history was copied. All that it lacks is older.
-	TimeMs int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// The source ran an earlier release, which does not say what it has trimmed. So the entries from position on may be long gone.
-	Unconfirmed   bool `protobuf:"varint,3,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	TimeMs        int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,13 +192,6 @@ func (x *StoredKeysFrom) GetTimeMs() int64 {
 		return x.TimeMs
 	}
 	return 0
-}
-
-func (x *StoredKeysFrom) GetUnconfirmed() bool {
-	if x != nil {
-		return x.Unconfirmed
-	}
-	return false
 }
 
 // StoredRedated is a replica's own date for a tombstone that it has found dated in the future.
@@ -855,11 +846,10 @@ const file_internal_store_db_stored_proto_rawDesc = "" +
 	"\x0funheard_from_ms\x18\x03 \x01(\x03R\runheardFromMs\"R\n" +
 	"\vStoredEntry\x12-\n" +
 	"\x05entry\x18\x01 \x01(\v2\x17.quorate.protocol.EntryR\x05entry\x12\x14\n" +
-	"\x05packs\x18\x02 \x03(\x04R\x05packs\"g\n" +
+	"\x05packs\x18\x02 \x03(\x04R\x05packs\"K\n" +
 	"\x0eStoredKeysFrom\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12 \n" +
-	"\vunconfirmed\x18\x03 \x01(\bR\vunconfirmed\"c\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMsJ\x04\b\x03\x10\x04\"c\n" +
 	"\rStoredRedated\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -78,8 +78,6 @@ func (m *StoredKeysFrom) ReadFields(r *protoread.Reader) {
 			m.Position = r.Varint()
 		case 2:
 			m.TimeMs = int64(r.Varint())
-		case 3:
-			m.Unconfirmed = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

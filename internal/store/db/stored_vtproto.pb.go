@@ -83,7 +83,6 @@ func (m *StoredKeysFrom) CloneVT() *StoredKeysFrom {
 	r := new(StoredKeysFrom)
 	r.Position = m.Position
 	r.TimeMs = m.TimeMs
-	r.Unconfirmed = m.Unconfirmed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -384,9 +383,6 @@ func (this *StoredKeysFrom) EqualVT(that *StoredKeysFrom) bool {
 		return false
 	}
 	if this.TimeMs != that.TimeMs {
-		return false
-	}
-	if this.Unconfirmed != that.Unconfirmed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -875,16 +871,6 @@ func (m *StoredKeysFrom) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Unconfirmed {
-		i--
-		if m.Unconfirmed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
 	}
 	if m.TimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
@@ -1538,9 +1524,6 @@ func (m *StoredKeysFrom) SizeVT() (n int) {
 	}
 	if m.TimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
-	}
-	if m.Unconfirmed {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

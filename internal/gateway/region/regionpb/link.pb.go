@@ -452,7 +452,7 @@ type ChangesRequest struct {
 	Peek bool `protobuf:"varint,2,opt,name=peek,proto3" json:"peek,omitempty"`
 	// The past of what the follower has, as the primary names it.
 	Past []*pb.Ancestor `protobuf:"bytes,3,rep,name=past,proto3" json:"past,omitempty"`
-	// The follower will ask for the rest of a long list of rewinds. An earlier release sends all of it.
+	// Always set. Without it, 0.7.0 sends a long list of rewinds in one answer.
 	PagesRewinds  bool `protobuf:"varint,4,opt,name=pages_rewinds,json=pagesRewinds,proto3" json:"pages_rewinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -547,7 +547,7 @@ type Changes struct {
 	Found bool `protobuf:"varint,15,opt,name=found,proto3" json:"found,omitempty"`
 	// The states that the copy passes over, or the last of them.
 	Marks []*pb.Mark `protobuf:"bytes,16,rep,name=marks,proto3" json:"marks,omitempty"`
-	// It has looked for the copy's state among its marks. An earlier release has none.
+	// Set whenever the copy's state was looked for. Without it, 0.7.0 settles for a weaker proof than a mark.
 	KeepsMarks bool `protobuf:"varint,17,opt,name=keeps_marks,json=keepsMarks,proto3" json:"keeps_marks,omitempty"`
 	// Rewinds has only the first of them, and a RewindsPage asks for the others.
 	MoreRewinds   bool `protobuf:"varint,18,opt,name=more_rewinds,json=moreRewinds,proto3" json:"more_rewinds,omitempty"`
@@ -719,10 +719,8 @@ type Entries struct {
 	After   uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	Through uint64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
 	// What the follower has.
-	Past    []*pb.Ancestor `protobuf:"bytes,4,rep,name=past,proto3" json:"past,omitempty"`
-	Entries []*pb.Entry    `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
-	// In an answer to "keys": the primary's state, whose past is then in the place of the follower's.
-	Summary       *Summary `protobuf:"bytes,6,opt,name=summary,proto3" json:"summary,omitempty"`
+	Past          []*pb.Ancestor `protobuf:"bytes,4,rep,name=past,proto3" json:"past,omitempty"`
+	Entries       []*pb.Entry    `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,19 +790,10 @@ func (x *Entries) GetEntries() []*pb.Entry {
 	return nil
 }
 
-func (x *Entries) GetSummary() *Summary {
-	if x != nil {
-		return x.Summary
-	}
-	return nil
-}
-
 // Backlog asks a primary that has yielded what the cluster's post-receive webhook has yet to take, and is the answer.
 type Backlog struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Checkpoint string                 `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	// It makes those calls itself too, as its upgrade is not finalized.
-	GoesOn        bool `protobuf:"varint,2,opt,name=goes_on,json=goesOn,proto3" json:"goes_on,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint    string                 `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,13 +833,6 @@ func (x *Backlog) GetCheckpoint() string {
 		return x.Checkpoint
 	}
 	return ""
-}
-
-func (x *Backlog) GetGoesOn() bool {
-	if x != nil {
-		return x.GoesOn
-	}
-	return false
 }
 
 type PackRequest struct {
@@ -1206,9 +1188,7 @@ type FeedPage struct {
 	Cursor  string   `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	More    bool     `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	// Some group has not been heard, so the page does not show that the reader is up to date.
-	Incomplete bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
-	// The primary answers the question "keys". Earlier releases do not.
-	SendsKeys     bool `protobuf:"varint,6,opt,name=sends_keys,json=sendsKeys,proto3" json:"sends_keys,omitempty"`
+	Incomplete    bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1274,13 +1254,6 @@ func (x *FeedPage) GetMore() bool {
 func (x *FeedPage) GetIncomplete() bool {
 	if x != nil {
 		return x.Incomplete
-	}
-	return false
-}
-
-func (x *FeedPage) GetSendsKeys() bool {
-	if x != nil {
-		return x.SendsKeys
 	}
 	return false
 }
@@ -1467,19 +1440,17 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x05marks\x18\x10 \x03(\v2\x16.quorate.protocol.MarkR\x05marks\x12\x1f\n" +
 	"\vkeeps_marks\x18\x11 \x01(\bR\n" +
 	"keepsMarks\x12!\n" +
-	"\fmore_rewinds\x18\x12 \x01(\bR\vmoreRewinds\"\xe3\x01\n" +
+	"\fmore_rewinds\x18\x12 \x01(\bR\vmoreRewinds\"\xb6\x01\n" +
 	"\aEntries\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12.\n" +
 	"\x04past\x18\x04 \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\x121\n" +
-	"\aentries\x18\x05 \x03(\v2\x17.quorate.protocol.EntryR\aentries\x121\n" +
-	"\asummary\x18\x06 \x01(\v2\x17.quorate.region.SummaryR\asummary\"B\n" +
+	"\aentries\x18\x05 \x03(\v2\x17.quorate.protocol.EntryR\aentriesJ\x04\b\x06\x10\a\"/\n" +
 	"\aBacklog\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\tR\n" +
-	"checkpoint\x12\x17\n" +
-	"\agoes_on\x18\x02 \x01(\bR\x06goesOn\"\xae\x01\n" +
+	"checkpointJ\x04\b\x02\x10\x03\"\xae\x01\n" +
 	"\vPackRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x1e\n" +
 	"\n" +
@@ -1506,7 +1477,7 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x05scope\x18\x01 \x01(\v2\x15.quorate.region.ScopeR\x05scope\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x15\n" +
-	"\x06to_end\x18\x04 \x01(\bR\x05toEnd\"\xa6\x01\n" +
+	"\x06to_end\x18\x04 \x01(\bR\x05toEnd\"\x8d\x01\n" +
 	"\bFeedPage\x12\x14\n" +
 	"\x05repos\x18\x01 \x03(\tR\x05repos\x12\x19\n" +
 	"\btimes_ms\x18\x02 \x03(\x03R\atimesMs\x12\x16\n" +
@@ -1514,9 +1485,7 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
-	"incomplete\x12\x1d\n" +
-	"\n" +
-	"sends_keys\x18\x06 \x01(\bR\tsendsKeys\"j\n" +
+	"incompleteJ\x04\b\x06\x10\a\"j\n" +
 	"\vListRequest\x12+\n" +
 	"\x05scope\x18\x01 \x01(\v2\x15.quorate.region.ScopeR\x05scope\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x18\n" +
@@ -1584,18 +1553,17 @@ var file_internal_gateway_region_regionpb_link_proto_depIdxs = []int32{
 	24, // 13: quorate.region.Changes.marks:type_name -> quorate.protocol.Mark
 	18, // 14: quorate.region.Entries.past:type_name -> quorate.protocol.Ancestor
 	25, // 15: quorate.region.Entries.entries:type_name -> quorate.protocol.Entry
-	4,  // 16: quorate.region.Entries.summary:type_name -> quorate.region.Summary
-	21, // 17: quorate.region.Rows.rows:type_name -> quorate.protocol.Consumed
-	26, // 18: quorate.region.RewindsPage.meta:type_name -> quorate.protocol.Meta
-	23, // 19: quorate.region.RewindsPage.rewinds:type_name -> quorate.protocol.Rewinds
-	12, // 20: quorate.region.FeedRequest.scope:type_name -> quorate.region.Scope
-	12, // 21: quorate.region.ListRequest.scope:type_name -> quorate.region.Scope
-	4,  // 22: quorate.region.ListPage.repos:type_name -> quorate.region.Summary
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	21, // 16: quorate.region.Rows.rows:type_name -> quorate.protocol.Consumed
+	26, // 17: quorate.region.RewindsPage.meta:type_name -> quorate.protocol.Meta
+	23, // 18: quorate.region.RewindsPage.rewinds:type_name -> quorate.protocol.Rewinds
+	12, // 19: quorate.region.FeedRequest.scope:type_name -> quorate.region.Scope
+	12, // 20: quorate.region.ListRequest.scope:type_name -> quorate.region.Scope
+	4,  // 21: quorate.region.ListPage.repos:type_name -> quorate.region.Summary
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_region_regionpb_link_proto_init() }

@@ -312,13 +312,6 @@ func (m *Entries) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			item.ReadFields(r)
 			r.Leave(outer)
-		case 6:
-			if m.Summary == nil {
-				m.Summary = new(Summary)
-			}
-			outer := r.Enter()
-			m.Summary.ReadFields(r)
-			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -336,8 +329,6 @@ func (m *Backlog) ReadFields(r *protoread.Reader) {
 		switch r.Field() {
 		case 1:
 			m.Checkpoint = r.Text()
-		case 2:
-			m.GoesOn = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -501,8 +492,6 @@ func (m *FeedPage) ReadFields(r *protoread.Reader) {
 			m.More = r.Varint() != 0
 		case 5:
 			m.Incomplete = r.Varint() != 0
-		case 6:
-			m.SendsKeys = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

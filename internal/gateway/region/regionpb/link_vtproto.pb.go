@@ -335,7 +335,6 @@ func (m *Entries) CloneVT() *Entries {
 	r.Repo = m.Repo
 	r.After = m.After
 	r.Through = m.Through
-	r.Summary = m.Summary.CloneVT()
 	if rhs := m.Past; rhs != nil {
 		tmpContainer := make([]*pb.Ancestor, len(rhs))
 		for k, v := range rhs {
@@ -375,7 +374,6 @@ func (m *Backlog) CloneVT() *Backlog {
 	}
 	r := new(Backlog)
 	r.Checkpoint = m.Checkpoint
-	r.GoesOn = m.GoesOn
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -545,7 +543,6 @@ func (m *FeedPage) CloneVT() *FeedPage {
 	r.Cursor = m.Cursor
 	r.More = m.More
 	r.Incomplete = m.Incomplete
-	r.SendsKeys = m.SendsKeys
 	if rhs := m.Repos; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1109,9 +1106,6 @@ func (this *Entries) EqualVT(that *Entries) bool {
 			}
 		}
 	}
-	if !this.Summary.EqualVT(that.Summary) {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1129,9 +1123,6 @@ func (this *Backlog) EqualVT(that *Backlog) bool {
 		return false
 	}
 	if this.Checkpoint != that.Checkpoint {
-		return false
-	}
-	if this.GoesOn != that.GoesOn {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1373,9 +1364,6 @@ func (this *FeedPage) EqualVT(that *FeedPage) bool {
 		return false
 	}
 	if this.Incomplete != that.Incomplete {
-		return false
-	}
-	if this.SendsKeys != that.SendsKeys {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2255,16 +2243,6 @@ func (m *Entries) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Summary != nil {
-		size, err := m.Summary.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x32
-	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Entries[iNdEx]).(interface {
@@ -2362,16 +2340,6 @@ func (m *Backlog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.GoesOn {
-		i--
-		if m.GoesOn {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
 	}
 	if len(m.Checkpoint) > 0 {
 		i -= len(m.Checkpoint)
@@ -2766,16 +2734,6 @@ func (m *FeedPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SendsKeys {
-		i--
-		if m.SendsKeys {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
 	}
 	if m.Incomplete {
 		i--
@@ -3312,10 +3270,6 @@ func (m *Entries) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Summary != nil {
-		l = m.Summary.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3329,9 +3283,6 @@ func (m *Backlog) SizeVT() (n int) {
 	l = len(m.Checkpoint)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.GoesOn {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3515,9 +3466,6 @@ func (m *FeedPage) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Incomplete {
-		n += 2
-	}
-	if m.SendsKeys {
 		n += 2
 	}
 	n += len(m.unknownFields)
