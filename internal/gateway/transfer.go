@@ -60,12 +60,17 @@ type Transfers struct {
 	Repos   *Repos
 	Streams PackStreams
 	Packs   *spool.Spool
+	// BringFiles is lfs.Service.Bring.
+	BringFiles func(ctx context.Context, t Transfer, known [][]byte, held *admission.Reservation) error
 }
 
 // Transfer implements handlers.Repos.
 func (t Transfers) Transfer(ctx context.Context, wanted Transfer, held *admission.Reservation) ([]byte, error) {
 	defer request.From(ctx).Start(request.Read).Stop()
 	haves, err := t.haves(ctx, wanted)
+	if err == nil {
+		err = t.BringFiles(ctx, wanted, haves, held)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -37,7 +37,7 @@ func TestAFileCountsOnlyOnceItMatchesItsIDAndIsStored(t *testing.T) {
 
 	// The store loses it. A client that still has it must be asked for it again.
 	require.NoError(t, os.Remove(storedFiles(t, c)[0]))
-	second.Call("GET "+path, "").Is(http.StatusServiceUnavailable, "lost this file")
+	second.Call("GET "+path, "").Is(http.StatusGone, "lost this file")
 	second.Batch("upload", file).Is(http.StatusOK, `"actions"`)
 	second.Upload(file)
 	require.True(t, first.Has(file))

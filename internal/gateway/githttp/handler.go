@@ -180,7 +180,7 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 		protocol.IsStage(repo) && grant.Allows(auth.Everything, auth.Admin)
 	s.Staged = s.Transfer && header[types.StagedHeader] != nil
 	if s.Transfer && !grant.Allows(repo, auth.Admin) {
-		return fmt.Errorf("%w: %s needs admin scope over %s", auth.ErrForbidden, types.TransferHeader, repo)
+		return errTransferNeedsAdmin(repo)
 	}
 	if s.Transfer {
 		if s.Generation, err = types.GenerationIn(header); err != nil {
@@ -220,6 +220,10 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 		return errEncoding
 	}
 	return h.Services.Serve(s, service)
+}
+
+func errTransferNeedsAdmin(repo string) error {
+	return fmt.Errorf("%w: %s needs admin scope over %s", auth.ErrForbidden, types.TransferHeader, repo)
 }
 
 // staleReads returns nil unless the request is of a fetch that allows them.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/base/admission"
 	"quorate/internal/gateway"
@@ -32,10 +33,17 @@ func (h *Handler) serveLFS(ctx context.Context, c *httpConn, token *auth.Token, 
 	record.Call = r.Method + " " + r.URL.Path
 	w.Header()["Cache-Control"] = noCache
 	server, err := "", cmp.Or(gateway.Authorize(&token.Grant, gateway.UploadPack, s.Repo), s.CheckDoubt(h.Access))
-	if err == nil {
+	s.Transfer = r.Header[types.TransferHeader] != nil
+	if err == nil && s.Transfer && !token.Allows(repo, auth.Admin) {
+		err = errTransferNeedsAdmin(repo)
+	}
+	// A backup and a restore are for the cluster's own files, wherever clients are sent.
+	if err == nil && (!s.Transfer || r.Header.Get(types.TransferHeader) == types.TransferAsImport) {
 		server, err = h.Services.LFSServer(s)
 	}
 	switch {
+	case s.Transfer && (server != "" || errors.Is(err, gateway.ErrLFSNotFinalized)):
+		err = gateway.ErrNoLFS
 	case err != nil:
 	case server != "":
 		w.Header().Set("Location", server+(&url.URL{Path: "/" + call, RawQuery: r.URL.RawQuery}).String())
@@ -66,6 +74,7 @@ func (h *Handler) answerLFS(s *gateway.Session, c *httpConn, holder, call string
 	base.Path = "/" + c.name + strings.TrimSuffix(lfsPath, "/")
 	return h.LFS.Serve(&lfs.Call{
 		Ctx: s.Ctx, Request: c.r, Body: c, Answer: Paced{c.w, record, c.idle}, Repo: s.Repo, Base: base, Path: call, Memory: &memory,
+		Transfer: s.Transfer,
 		Authorize: func(scope auth.Scope) (*auth.Token, error) {
 			service := gateway.UploadPack
 			if scope == auth.Write {
@@ -107,6 +116,8 @@ func refuseLFS(w http.ResponseWriter, record *request.Request, err error) {
 	case errors.Is(err, admission.ErrBusy): // Git LFS tries again after this status. One 503 would fail the whole push.
 		refusal.Status = http.StatusTooManyRequests
 		w.Header().Set("Retry-After", "1")
+	case errors.Is(err, lfs.ErrLost):
+		refusal.Status = http.StatusGone
 	case refusal.Status == http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", challenge)
 	}

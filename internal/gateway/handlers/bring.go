@@ -10,6 +10,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/lfs"
 	"quorate/internal/git"
 	"quorate/internal/protocol/pb"
 )
@@ -92,7 +93,9 @@ func (s *Server) packFrom(source, target *call, updates []*pb.Update) ([]byte, e
 	first.Commits = append(first.Commits, replaced...)
 	wanted.Offered = first
 	pack, err := s.Repos.Transfer(source.Context(), wanted, target.held)
-	if errors.Is(err, gateway.ErrTransferTooLarge) {
+	if refusal, ofLFS := errors.AsType[*lfs.Refusal](err); ofLFS && refusal.Status != http.StatusUnprocessableEntity {
+		return nil, problem(http.StatusForbidden, "%v", err) // As for any push that is over the quota.
+	} else if ofLFS || errors.Is(err, gateway.ErrTransferTooLarge) {
 		return nil, problem(http.StatusUnprocessableEntity, "%v", err)
 	}
 	return pack, err

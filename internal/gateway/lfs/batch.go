@@ -10,6 +10,8 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/gateway/tables"
+	"quorate/internal/git"
+	"quorate/internal/protocol"
 )
 
 const (
@@ -22,10 +24,10 @@ const (
 )
 
 type batchRequest struct {
-	Operation string    `json:"operation"`
-	Transfers []string  `json:"transfers"`
-	Objects   []pointer `json:"objects"`
-	HashAlgo  string    `json:"hash_algo"`
+	Operation string           `json:"operation"`
+	Transfers []string         `json:"transfers"`
+	Objects   []git.LFSPointer `json:"objects"`
+	HashAlgo  string           `json:"hash_algo"`
 }
 
 func (r batchRequest) uploads() bool { return r.Operation == "upload" }
@@ -37,15 +39,9 @@ func (r batchRequest) scope() auth.Scope {
 	return auth.Read
 }
 
-// pointer is what a commit says of a file.
-type pointer struct {
-	ID   string `json:"oid"`
-	Size int64  `json:"size"`
-}
-
 // batchItem has neither actions nor an error for a file that need not be uploaded.
 type batchItem struct {
-	pointer
+	git.LFSPointer
 	Authenticated bool              `json:"authenticated,omitempty"`
 	Actions       map[string]Action `json:"actions,omitempty"`
 	Error         *itemError        `json:"error,omitempty"`
@@ -74,7 +70,7 @@ func (s *Service) batch(c *Call, r batchRequest) error {
 		return refuse(http.StatusConflict, "the only hash_algo is sha256")
 	case len(r.Objects) > maxBatch:
 		return refuse(http.StatusRequestEntityTooLarge, "a batch may have at most %d files: lower lfs.transfer.batchSize", maxBatch)
-	case r.uploads() && c.meta.Settings.GetReadOnly():
+	case r.uploads() && c.isReadOnly():
 		return errReadOnly
 	}
 	keys := []string{usageKey(c.Repo)}
@@ -83,7 +79,7 @@ func (s *Service) batch(c *Call, r batchRequest) error {
 			keys = append(keys, p.ID)
 		}
 	}
-	rows, err := s.Tables.Get(c.Ctx, c.table(filesRef), keys)
+	rows, err := s.Tables.Get(c.Ctx, c.table(protocol.LFSFilesRef), keys)
 	if err != nil {
 		return err
 	}
@@ -108,9 +104,9 @@ func (s *Service) batch(c *Call, r batchRequest) error {
 	return c.reply(http.StatusOK, map[string]any{"transfer": "basic", "hash_algo": "sha256", "objects": items})
 }
 
-func (s *Service) answerItem(c *Call, r batchRequest, p pointer, rows tables.Rows, room int64) (batchItem, error) {
+func (s *Service) answerItem(c *Call, r batchRequest, p git.LFSPointer, rows tables.Rows, room int64) (batchItem, error) {
 	refused := func(why *Refusal) (batchItem, error) {
-		return batchItem{pointer: p, Error: &itemError{why.Status, why.Message}}, nil
+		return batchItem{LFSPointer: p, Error: &itemError{why.Status, why.Message}}, nil
 	}
 	if !isID(p.ID) || p.Size < 0 {
 		return refused(invalid("oid must be a SHA-256 in lower-case hexadecimal, and size may not be negative"))
@@ -127,12 +123,12 @@ func (s *Service) answerItem(c *Call, r batchRequest, p pointer, rows tables.Row
 			return refused(why)
 		}
 	case r.uploads(): // With no action the client would drop its copy in time, so the row alone is not enough.
-		if err := s.checkStored(c.Ctx, c.Repo, f); !errors.Is(err, errLost) {
-			return batchItem{pointer: p}, err
+		if err := s.checkStored(c.Ctx, c.Repo, f); !errors.Is(err, ErrLost) {
+			return batchItem{LFSPointer: p}, err
 		}
 	}
 	action := c.action(p.ID)
-	return batchItem{pointer: p, Authenticated: action.Header != nil, Actions: map[string]Action{r.Operation: action}}, nil
+	return batchItem{LFSPointer: p, Authenticated: action.Header != nil, Actions: map[string]Action{r.Operation: action}}, nil
 }
 
 // action has the client transfer a file with the credentials that it has just shown. Each transfer checks them again.

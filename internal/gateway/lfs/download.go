@@ -9,6 +9,7 @@ import (
 	"quorate/internal/base/bucket"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
+	"quorate/internal/protocol"
 )
 
 var errNoFile = refuse(http.StatusNotFound, "this repository has no such file: whoever committed it must upload it, with git lfs push --all")
@@ -18,7 +19,7 @@ func (s *Service) download(c *Call, id string) error {
 	if !isID(id) {
 		return errBadID
 	}
-	rows, err := s.Tables.Get(c.Ctx, c.table(filesRef), []string{id})
+	rows, err := s.Tables.Get(c.Ctx, c.table(protocol.LFSFilesRef), []string{id})
 	if err != nil {
 		return err
 	}

@@ -2,21 +2,15 @@ package lfs
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path"
 	"regexp"
-	"strings"
 
 	"quorate/internal/gateway/tables"
 	"quorate/internal/protocol"
 )
-
-// filesRef is the table of a repository's files, by their ids. A fork starts with its parent's rows, and so shares those files.
-// The table also has a row for each repository that has uploaded to it, with the bytes that count against that one's quota.
-const filesRef = protocol.InheritedTableRefs + "lfs"
 
 var (
 	// isID matches a file's id, which is the SHA-256 of its bytes.
@@ -24,7 +18,7 @@ var (
 	isSuffix = regexp.MustCompile(`^[A-Z2-7]{26}$`).MatchString
 )
 
-// file is a row of that table.
+// file is a row of protocol.LFSFilesRef.
 type file struct {
 	ID   string `json:"-"`
 	Size int64  `json:"size"`
@@ -48,20 +42,14 @@ func fileIn(rows tables.Rows, id string) (_ file, found bool, _ error) {
 
 // key returns where a repository's file is in the store.
 func (f file) key(repo string) string {
-	return path.Join(familyFolder(repo), f.ID[:2], f.ID+"."+f.Suffix)
+	return path.Join(protocol.LFSFolder(repo), f.ID[:2], f.ID+"."+f.Suffix)
 }
 
-// familyFolder is one name of under 255 bytes. Its hash keeps Acme/app and acme/app apart on a disk that ignores case.
-func familyFolder(repo string) string {
-	family := protocol.FamilyOf(repo)
-	return fmt.Sprintf("%s+%.8x", strings.ReplaceAll(family, "/", "~"), sha256.Sum256([]byte(family)))
-}
-
-// errLost is the operator's to mend, and the log has its key.
-var errLost = errors.New("the store has lost this file, or this gateway's lfs_store is not the one that it was uploaded to; " +
+// ErrLost is the operator's to mend, and the log has its key.
+var ErrLost = errors.New("the store has lost this file, or this gateway's lfs_store is not the one that it was uploaded to; " +
 	"if you have a copy, upload it again with git lfs push --all")
 
-// checkStored returns errLost unless the store has a file that a row names.
+// checkStored returns ErrLost unless the store has a file that a row names.
 func (s *Service) checkStored(ctx context.Context, repo string, f file) error {
 	store, err := s.Store.Open()
 	if err != nil {
@@ -69,7 +57,7 @@ func (s *Service) checkStored(ctx context.Context, repo string, f file) error {
 	}
 	info, err := store.Stat(ctx, f.key(repo))
 	if errors.Is(err, fs.ErrNotExist) || err == nil && info.Size != f.Size {
-		return fmt.Errorf("%s: %w", f.key(repo), errLost)
+		return fmt.Errorf("%s: %w", f.key(repo), ErrLost)
 	}
 	return err
 }

@@ -62,6 +62,8 @@ type Call struct {
 	Base   *url.URL
 	Path   string
 	Memory *admission.Reservation
+	// Transfer says that an admin is importing, saving or restoring, which no block and no quota stops.
+	Transfer bool
 	// Authorize checks, as of now, that the client has a scope over Repo.
 	Authorize func(auth.Scope) (*auth.Token, error)
 
@@ -105,6 +107,8 @@ func (s *Service) Serve(c *Call) error {
 	case c.Path == "": // A follower asks this, to learn whether clients are sent to another server.
 		c.Answer.WriteHeader(http.StatusNoContent)
 		return nil
+	case call == "GET admin" && c.Transfer:
+		return s.serveAdmin(c)
 	case call == "POST objects" && rest == "batch":
 		return withRequest(s, c, s.batch)
 	case call == "GET objects", call == "HEAD objects":
@@ -120,8 +124,10 @@ func (s *Service) Serve(c *Call) error {
 	case call == "POST locks" && unlocks:
 		return withRequest(s, c, func(c *Call, r unlockRequest) error { return s.unlock(c, lockID, r) })
 	}
-	return refuse(http.StatusNotFound, "Git LFS has no such call")
+	return errNoCall
 }
+
+var errNoCall = refuse(http.StatusNotFound, "Git LFS has no such call")
 
 // scoped is the body of a request, which says what the request needs.
 type scoped interface{ scope() auth.Scope }
@@ -151,20 +157,31 @@ func (s *Service) here(c *Call, scope auth.Scope, answer func() error) error {
 	if answered, err := s.PassOn(c, scope != auth.Read); answered || err != nil {
 		return err
 	}
+	if err := s.open(c); err != nil {
+		return err
+	}
+	return answer()
+}
+
+// open reads what the repository is now.
+func (s *Service) open(c *Call) error {
 	state, _, err := router.Current(c.Ctx, s.Cluster, c.Repo)
 	switch {
 	case err != nil:
 		return err
 	case !protocol.Exists(state):
 		return gateway.ErrNoRepository
-	case state.Meta.Settings.GetBlocked():
+	case state.Meta.Settings.GetBlocked() && !c.Transfer:
 		return gateway.ErrBlocked
 	}
 	c.meta = state.Meta
-	return answer()
+	return nil
 }
 
 var errReadOnly = refuse(http.StatusForbidden, "the repository is read-only")
+
+// isReadOnly spares a restore, which only brings the files of rows that are there.
+func (c *Call) isReadOnly() bool { return c.meta.Settings.GetReadOnly() && !c.Transfer }
 
 func (c *Call) table(ref string) tables.Table {
 	return tables.Table{Repo: c.Repo, Generation: c.meta.Generation, Ref: ref}

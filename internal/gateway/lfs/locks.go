@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"path"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -165,21 +166,20 @@ func (s *Service) findLock(c *Call, file, id string) (page, error) {
 	return page{Locks: []Lock{lock}}, err
 }
 
+var isCursor = regexp.MustCompile(`^([0-9a-f]{1,64}~)?$`).MatchString
+
 func (s *Service) pageOfLocks(c *Call, cursor string, limit int) (page, error) {
-	if limit < 0 || cursor != "" && !isID(cursor) {
+	if limit < 0 || !isCursor(cursor) {
 		return page{}, invalid("limit may not be negative, and cursor must be the next_cursor of the page before")
 	}
-	limit = min(cmp.Or(limit, usualPage), maxPage)
-	keys, rows, err := s.Tables.List(c.Ctx, c.table(locksRef), git.Format(c.meta.Format), cursor, limit+1)
+	listing := tables.Listing{Format: git.Format(c.meta.Format), After: cursor, Limit: min(cmp.Or(limit, usualPage), maxPage)}
+	listed, err := s.Tables.List(c.Ctx, c.table(locksRef), listing)
 	if err != nil {
 		return page{}, err
 	}
-	found := page{Locks: []Lock{}}
-	if len(keys) > limit {
-		keys, found.Next = keys[:limit], keys[limit-1]
-	}
-	for _, key := range keys {
-		lock, err := decodeRow[Lock](rows[key])
+	found := page{Locks: []Lock{}, Next: listed.Next}
+	for _, key := range listed.Keys {
+		lock, err := decodeRow[Lock](listed.Rows[key])
 		if err != nil {
 			return page{}, err
 		}

@@ -30,7 +30,7 @@ func usageIn(rows tables.Rows, repo string) (usage, error) {
 // allowance returns how many bytes of files the repository may have, which is what its Git objects leave of its quota.
 func (s *Service) allowance(c *Call) (int64, error) {
 	quota := c.meta.Settings.GetQuotaBytes()
-	if quota == 0 {
+	if quota == 0 || c.Transfer {
 		return math.MaxInt64, nil
 	}
 	size, _, err := router.SizeBytes(c.Ctx, s.Cluster, c.Repo)

@@ -5,12 +5,13 @@ import (
 	"sync"
 
 	"quorate/internal/base/bucket"
+	"quorate/internal/gateway"
 )
 
 // Store is where the files are. It is opened on first use, as a gateway must take pushes even while it is out of reach.
 // It is safe for concurrent use.
 type Store struct {
-	// Location is a folder or an S3 URL.
+	// Location is a folder or an S3 URL, or empty if the gateway has no store.
 	Location string
 
 	mu     sync.Mutex
@@ -19,6 +20,9 @@ type Store struct {
 
 // Open returns the store. It makes no folder, as a missing one may be a volume that is not mounted.
 func (s *Store) Open() (bucket.Bucket, error) {
+	if s.Location == "" {
+		return nil, gateway.ErrNoLFS
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.opened == nil {

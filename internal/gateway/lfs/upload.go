@@ -13,6 +13,7 @@ import (
 	"net/http"
 
 	"quorate/internal/gateway/tables"
+	"quorate/internal/protocol"
 )
 
 var errBadID = invalid("a file's id is a SHA-256 in lower-case hexadecimal")
@@ -22,10 +23,10 @@ func (s *Service) upload(c *Call, id string) error {
 	switch {
 	case !isID(id):
 		return errBadID
-	case c.meta.Settings.GetReadOnly():
+	case c.isReadOnly():
 		return errReadOnly
 	}
-	rows, err := s.Tables.Get(c.Ctx, c.table(filesRef), []string{id, usageKey(c.Repo)})
+	rows, err := s.Tables.Get(c.Ctx, c.table(protocol.LFSFilesRef), []string{id, usageKey(c.Repo)})
 	if err != nil {
 		return err
 	}
@@ -40,6 +41,9 @@ func (s *Service) upload(c *Call, id string) error {
 		return err
 	}
 	if f.Size, err = s.store(c, f, c.Body, c.Request.ContentLength, room); err != nil {
+		return err
+	}
+	if err := c.Recheck(); err != nil {
 		return err
 	}
 	if err := s.add(c, f); err != nil {
@@ -109,32 +113,48 @@ func (r *checked) check(ended bool) error {
 	return r.failure
 }
 
-// add gives the repository a row for a stored file, unless it has one.
-func (s *Service) add(c *Call, f file) error {
-	if err := c.Recheck(); err != nil {
-		return err
-	}
+// add gives the repository a row for each of some stored files that has none, if they all fit its quota.
+func (s *Service) add(c *Call, files ...file) error {
 	allowed, err := s.allowance(c)
 	if err != nil {
 		return err
 	}
-	var named file
-	err = s.Tables.Update(c.Ctx, c.table(filesRef), []string{f.ID, usageKey(c.Repo)}, func(rows tables.Rows) (_ tables.Rows, err error) {
-		var found bool
-		if named, found, err = fileIn(rows, f.ID); found || err != nil {
-			return nil, err
+	keys := []string{usageKey(c.Repo)}
+	for _, f := range files {
+		keys = append(keys, f.ID)
+	}
+	var unnamed []file
+	err = s.Tables.Update(c.Ctx, c.table(protocol.LFSFilesRef), keys, func(rows tables.Rows) (tables.Rows, error) {
+		changed, added := tables.Rows{}, int64(0)
+		unnamed = nil
+		for _, f := range files {
+			switch named, found, err := fileIn(rows, f.ID); {
+			case err != nil:
+				return nil, err
+			case !found:
+				changed[f.ID], added = encodeRow(f), added+f.Size
+			case named.Suffix != f.Suffix: // Another upload of the same file has come first.
+				unnamed = append(unnamed, f)
+			}
 		}
 		used, err := usageIn(rows, c.Repo)
-		if err == nil && f.Size > allowed-used.Bytes {
-			err = c.overQuota(f.Size)
+		if err != nil || len(changed) == 0 {
+			return nil, err
+		} else if added > allowed-used.Bytes {
+			return nil, c.overQuota(added)
 		}
-		named = f
-		return tables.Rows{f.ID: encodeRow(f), usageKey(c.Repo): encodeRow(usage{used.Bytes + f.Size})}, err
+		changed[usageKey(c.Repo)] = encodeRow(usage{used.Bytes + added})
+		return changed, nil
 	})
-	// Another upload of the same file may have come first, or other files may have taken the room.
-	if _, refused := errors.AsType[*Refusal](err); f.isNew && (refused || err == nil && named.Suffix != f.Suffix) {
-		store, _ := s.Store.Open()                                    // It has been opened for this file.
-		_ = store.Remove(context.WithoutCancel(c.Ctx), f.key(c.Repo)) // If this fails the file only takes room.
+	if _, overQuota := errors.AsType[*Refusal](err); overQuota {
+		unnamed = files
+	} else if err != nil { // The rows may yet be written.
+		return err
+	}
+	for _, f := range unnamed {
+		if store, failed := s.Store.Open(); f.isNew && failed == nil {
+			_ = store.Remove(context.WithoutCancel(c.Ctx), f.key(c.Repo)) // If this fails the file only takes room.
+		}
 	}
 	return err
 }

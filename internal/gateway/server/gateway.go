@@ -144,6 +144,7 @@ func assemble(o options) *parts {
 	g.services = gateway.Services{Advertise: g.advertiser.Advertise, Push: g.pushes.Receive, Fetch: fetches.Upload}
 	g.services.LFSServer = g.lfsServer
 	g.lfs = &lfs.Service{Cluster: cluster, Tables: &tables.Tables{Repos: g}, Store: &lfs.Store{Location: o.Config.LFSStore}, Limits: limits}
+	g.BringFiles = g.lfs.Bring
 	g.lfs.PassOn = func(*lfs.Call, bool) (bool, error) { return false, nil }
 	g.http = &githttp.Handler{
 		Services: g.services, LFS: g.lfs, Access: o.Access, Memory: g.memory, IdleTime: limits.IdleTime.Duration,

@@ -11,7 +11,6 @@ package tables
 
 import (
 	"context"
-	"encoding/hex"
 	"fmt"
 	"path"
 	"slices"
@@ -73,6 +72,12 @@ func (ts *Tables) Get(ctx context.Context, t Table, keys []string) (Rows, error)
 	return rows, err
 }
 
+// Exists reports whether a table has ever been written.
+func (ts *Tables) Exists(ctx context.Context, t Table) (bool, error) {
+	_, commit, err := ts.get(ctx, t, t.Ref, nil)
+	return len(commit) > 0, err
+}
+
 // get returns rows as of a revision, and its commit, which is nil if the table has never been written.
 func (ts *Tables) get(ctx context.Context, t Table, rev string, keys []string) (_ Rows, commit []byte, _ error) {
 	paths := make([]string, len(keys))
@@ -131,33 +136,4 @@ func (ts *Tables) ask(ctx context.Context, t Table, q *pb.Browse) (*pb.Browsed, 
 	default:
 		return reading.Browsed, nil
 	}
-}
-
-// List returns, in order, the first keys that sort after a key, and their rows. Format is the repository's.
-func (ts *Tables) List(ctx context.Context, t Table, format git.Format, after string, limit int) (keys []string, _ Rows, _ error) {
-	// Each pass goes one folder deeper, and keeps the prefixes of keys that could be on the page. No folder is empty,
-	// so each gives at least one row, apart from the one that leads to after.
-	rev, prefixes := t.Ref, []string{""}
-	for level := 0; level <= depth; level++ {
-		paths := make([]string, len(prefixes))
-		for i, prefix := range prefixes {
-			paths[i] = "/" + strings.Join(strings.Split(prefix, ""), "/")
-		}
-		folders, commit, err := ts.read(ctx, t, rev, paths, git.Tree)
-		if err != nil || len(commit) == 0 {
-			return nil, nil, err
-		}
-		rev, keys = hex.EncodeToString(commit), nil
-		for i, folder := range folders {
-			for entry := format.Entries(folder); entry.Exists(); entry.Next() {
-				if key := prefixes[i] + string(entry.Name()); key > after || level < depth && strings.HasPrefix(after, key) {
-					keys = append(keys, key)
-				}
-			}
-		}
-		prefixes = keys[:min(len(keys), limit+1)]
-	}
-	keys = keys[:min(len(keys), limit)]
-	rows, _, err := ts.get(ctx, t, rev, keys)
-	return keys, rows, err
 }

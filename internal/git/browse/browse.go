@@ -226,6 +226,8 @@ func (r *reader) dispatch(q *pb.Browse) error {
 		return r.objects(q.Revs, what.Objects)
 	case *pb.Browse_Refs_:
 		return r.refs(what.Refs, int(q.Limit))
+	case *pb.Browse_Pointers_:
+		return r.pointers(q.Revs, what.Pointers)
 	case *pb.Browse_Additions_:
 		return r.additions(what.Additions, int(q.Limit))
 	}

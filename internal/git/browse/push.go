@@ -47,6 +47,8 @@ var errPageFull = errors.New("the page is full")
 // could bring a secret that no reference reaches, and the next could name it unseen.
 type additions struct {
 	*reader
+	// take is given each object once.
+	take  func(object, path) error
 	limit int
 	// after is the last object of the page before, until the walk has passed it.
 	after []byte
@@ -65,6 +67,7 @@ func (r *reader) additions(what *pb.Browse_Additions, limit int) error {
 		return invalid("only the token of a pre-receive webhook has a push to list")
 	}
 	a := &additions{reader: r, limit: limit, after: what.After, listed: sha256.New(), before: what.Listed, seen: map[git.ID]bool{}}
+	a.take = a.addToPage
 	err := a.addReplaced()
 	for i := 0; i < len(r.repo.Pushed) && err == nil; i++ {
 		err = a.tip(r.repo.Pushed[i])
@@ -216,12 +219,16 @@ func (a *additions) files(tree git.ID, former []git.ID, at path) error {
 	return err
 }
 
-// list adds an object to the page, unless it has been listed.
+// list takes an object, unless it has been listed.
 func (a *additions) list(o object, at path) error {
 	if a.seen[o.id] {
 		return nil
 	}
 	a.seen[o.id] = true
+	return a.take(o, at)
+}
+
+func (a *additions) addToPage(o object, at path) error {
 	if len(a.Added) == a.limit || a.listedBytes >= MaxPageBytes {
 		return errPageFull
 	}

@@ -70,7 +70,7 @@ func (x Browse_Refs_Order) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Browse_Refs_Order.Descriptor instead.
 func (Browse_Refs_Order) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 5, 0}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 6, 0}
 }
 
 type Browse_Merge_Method int32
@@ -122,7 +122,7 @@ func (x Browse_Merge_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Browse_Merge_Method.Descriptor instead.
 func (Browse_Merge_Method) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 11, 0}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 12, 0}
 }
 
 type Browsed_Failure int32
@@ -208,6 +208,7 @@ type Browse struct {
 	//	*Browse_Commit_
 	//	*Browse_Merge_
 	//	*Browse_Additions_
+	//	*Browse_Pointers_
 	What          isBrowse_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -398,6 +399,15 @@ func (x *Browse) GetAdditions() *Browse_Additions {
 	return nil
 }
 
+func (x *Browse) GetPointers() *Browse_Pointers {
+	if x != nil {
+		if x, ok := x.What.(*Browse_Pointers_); ok {
+			return x.Pointers
+		}
+	}
+	return nil
+}
+
 type isBrowse_What interface {
 	isBrowse_What()
 }
@@ -446,6 +456,10 @@ type Browse_Additions_ struct {
 	Additions *Browse_Additions `protobuf:"bytes,51,opt,name=additions,proto3,oneof"`
 }
 
+type Browse_Pointers_ struct {
+	Pointers *Browse_Pointers `protobuf:"bytes,60,opt,name=pointers,proto3,oneof"`
+}
+
 func (*Browse_Raw_) isBrowse_What() {}
 
 func (*Browse_Tree_) isBrowse_What() {}
@@ -467,6 +481,8 @@ func (*Browse_Commit_) isBrowse_What() {}
 func (*Browse_Merge_) isBrowse_What() {}
 
 func (*Browse_Additions_) isBrowse_What() {}
+
+func (*Browse_Pointers_) isBrowse_What() {}
 
 // Browsed answers a Browse. On a stream, the bytes of a large file or an archive follow it.
 type Browsed struct {
@@ -497,7 +513,9 @@ type Browsed struct {
 	Conflicts [][]byte         `protobuf:"bytes,18,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	Added     []*Browsed_Added `protobuf:"bytes,50,rep,name=added,proto3" json:"added,omitempty"`
 	// A hash of the ids in added and in all pages before it, unless this is the last.
-	Listed        []byte `protobuf:"bytes,51,opt,name=listed,proto3" json:"listed,omitempty"`
+	Listed []byte `protobuf:"bytes,51,opt,name=listed,proto3" json:"listed,omitempty"`
+	// The ids of the files that Pointers has found. One may come several times.
+	LfsIds        [][]byte `protobuf:"bytes,60,rep,name=lfs_ids,json=lfsIds,proto3" json:"lfs_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +669,59 @@ func (x *Browsed) GetListed() []byte {
 	return nil
 }
 
+func (x *Browsed) GetLfsIds() [][]byte {
+	if x != nil {
+		return x.LfsIds
+	}
+	return nil
+}
+
+// Pointers asks for the files of Git LFS that the revs lead to or, if there are none, that any reference does. From level 13.
+type Browse_Pointers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Commits whose history may be left out. Those that the repository lacks are passed over.
+	Known         [][]byte `protobuf:"bytes,1,rep,name=known,proto3" json:"known,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Browse_Pointers) Reset() {
+	*x = Browse_Pointers{}
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Browse_Pointers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Browse_Pointers) ProtoMessage() {}
+
+func (x *Browse_Pointers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Browse_Pointers.ProtoReflect.Descriptor instead.
+func (*Browse_Pointers) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *Browse_Pointers) GetKnown() [][]byte {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
 // Additions asks for the commits, tags and blobs that the push adds.
 type Browse_Additions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -664,7 +735,7 @@ type Browse_Additions struct {
 
 func (x *Browse_Additions) Reset() {
 	*x = Browse_Additions{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[2]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +747,7 @@ func (x *Browse_Additions) String() string {
 func (*Browse_Additions) ProtoMessage() {}
 
 func (x *Browse_Additions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[2]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +760,7 @@ func (x *Browse_Additions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Additions.ProtoReflect.Descriptor instead.
 func (*Browse_Additions) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 0}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 1}
 }
 
 func (x *Browse_Additions) GetAfter() []byte {
@@ -715,7 +786,7 @@ type Browse_Raw struct {
 
 func (x *Browse_Raw) Reset() {
 	*x = Browse_Raw{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[3]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +798,7 @@ func (x *Browse_Raw) String() string {
 func (*Browse_Raw) ProtoMessage() {}
 
 func (x *Browse_Raw) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[3]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +811,7 @@ func (x *Browse_Raw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Raw.ProtoReflect.Descriptor instead.
 func (*Browse_Raw) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 1}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 2}
 }
 
 // Tree asks for the folder at path in revs[0].
@@ -753,7 +824,7 @@ type Browse_Tree struct {
 
 func (x *Browse_Tree) Reset() {
 	*x = Browse_Tree{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[4]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +836,7 @@ func (x *Browse_Tree) String() string {
 func (*Browse_Tree) ProtoMessage() {}
 
 func (x *Browse_Tree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[4]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +849,7 @@ func (x *Browse_Tree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Tree.ProtoReflect.Descriptor instead.
 func (*Browse_Tree) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 2}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 3}
 }
 
 func (x *Browse_Tree) GetLastCommits() bool {
@@ -798,7 +869,7 @@ type Browse_Log struct {
 
 func (x *Browse_Log) Reset() {
 	*x = Browse_Log{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[5]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +881,7 @@ func (x *Browse_Log) String() string {
 func (*Browse_Log) ProtoMessage() {}
 
 func (x *Browse_Log) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[5]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +894,7 @@ func (x *Browse_Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Log.ProtoReflect.Descriptor instead.
 func (*Browse_Log) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 3}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 4}
 }
 
 func (x *Browse_Log) GetFirstParent() bool {
@@ -847,7 +918,7 @@ type Browse_Objects struct {
 
 func (x *Browse_Objects) Reset() {
 	*x = Browse_Objects{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[6]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +930,7 @@ func (x *Browse_Objects) String() string {
 func (*Browse_Objects) ProtoMessage() {}
 
 func (x *Browse_Objects) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[6]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +943,7 @@ func (x *Browse_Objects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Objects.ProtoReflect.Descriptor instead.
 func (*Browse_Objects) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 4}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 5}
 }
 
 func (x *Browse_Objects) GetPaths() [][]byte {
@@ -910,7 +981,7 @@ type Browse_Refs struct {
 
 func (x *Browse_Refs) Reset() {
 	*x = Browse_Refs{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[7]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +993,7 @@ func (x *Browse_Refs) String() string {
 func (*Browse_Refs) ProtoMessage() {}
 
 func (x *Browse_Refs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[7]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1006,7 @@ func (x *Browse_Refs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Refs.ProtoReflect.Descriptor instead.
 func (*Browse_Refs) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 5}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 6}
 }
 
 func (x *Browse_Refs) GetPrefix() []byte {
@@ -979,7 +1050,7 @@ type Browse_Compare struct {
 
 func (x *Browse_Compare) Reset() {
 	*x = Browse_Compare{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[8]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1062,7 @@ func (x *Browse_Compare) String() string {
 func (*Browse_Compare) ProtoMessage() {}
 
 func (x *Browse_Compare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[8]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1075,7 @@ func (x *Browse_Compare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Compare.ProtoReflect.Descriptor instead.
 func (*Browse_Compare) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 6}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 7}
 }
 
 func (x *Browse_Compare) GetPatches() bool {
@@ -1030,7 +1101,7 @@ type Browse_Blame struct {
 
 func (x *Browse_Blame) Reset() {
 	*x = Browse_Blame{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1113,7 @@ func (x *Browse_Blame) String() string {
 func (*Browse_Blame) ProtoMessage() {}
 
 func (x *Browse_Blame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1126,7 @@ func (x *Browse_Blame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Blame.ProtoReflect.Descriptor instead.
 func (*Browse_Blame) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 7}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 8}
 }
 
 // Archive asks for the files at path in revs[0].
@@ -1069,7 +1140,7 @@ type Browse_Archive struct {
 
 func (x *Browse_Archive) Reset() {
 	*x = Browse_Archive{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1152,7 @@ func (x *Browse_Archive) String() string {
 func (*Browse_Archive) ProtoMessage() {}
 
 func (x *Browse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1165,7 @@ func (x *Browse_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Archive.ProtoReflect.Descriptor instead.
 func (*Browse_Archive) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 8}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 9}
 }
 
 func (x *Browse_Archive) GetFormat() string {
@@ -1122,7 +1193,7 @@ type Browse_Commit struct {
 
 func (x *Browse_Commit) Reset() {
 	*x = Browse_Commit{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1205,7 @@ func (x *Browse_Commit) String() string {
 func (*Browse_Commit) ProtoMessage() {}
 
 func (x *Browse_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1218,7 @@ func (x *Browse_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Commit.ProtoReflect.Descriptor instead.
 func (*Browse_Commit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 9}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 10}
 }
 
 func (x *Browse_Commit) GetAuthorship() *Browse_Authorship {
@@ -1179,7 +1250,7 @@ type Browse_Change struct {
 
 func (x *Browse_Change) Reset() {
 	*x = Browse_Change{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1262,7 @@ func (x *Browse_Change) String() string {
 func (*Browse_Change) ProtoMessage() {}
 
 func (x *Browse_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1275,7 @@ func (x *Browse_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Change.ProtoReflect.Descriptor instead.
 func (*Browse_Change) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 10}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 11}
 }
 
 func (x *Browse_Change) GetPath() []byte {
@@ -1255,7 +1326,7 @@ type Browse_Merge struct {
 
 func (x *Browse_Merge) Reset() {
 	*x = Browse_Merge{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1338,7 @@ func (x *Browse_Merge) String() string {
 func (*Browse_Merge) ProtoMessage() {}
 
 func (x *Browse_Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1351,7 @@ func (x *Browse_Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Merge.ProtoReflect.Descriptor instead.
 func (*Browse_Merge) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 11}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 12}
 }
 
 func (x *Browse_Merge) GetAuthorship() *Browse_Authorship {
@@ -1318,7 +1389,7 @@ type Browse_Authorship struct {
 
 func (x *Browse_Authorship) Reset() {
 	*x = Browse_Authorship{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1401,7 @@ func (x *Browse_Authorship) String() string {
 func (*Browse_Authorship) ProtoMessage() {}
 
 func (x *Browse_Authorship) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1414,7 @@ func (x *Browse_Authorship) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Authorship.ProtoReflect.Descriptor instead.
 func (*Browse_Authorship) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 12}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 13}
 }
 
 func (x *Browse_Authorship) GetAuthor() []byte {
@@ -1388,7 +1459,7 @@ type Browsed_Added struct {
 
 func (x *Browsed_Added) Reset() {
 	*x = Browsed_Added{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1471,7 @@ func (x *Browsed_Added) String() string {
 func (*Browsed_Added) ProtoMessage() {}
 
 func (x *Browsed_Added) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1532,7 @@ type Browsed_Object struct {
 
 func (x *Browsed_Object) Reset() {
 	*x = Browsed_Object{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1544,7 @@ func (x *Browsed_Object) String() string {
 func (*Browsed_Object) ProtoMessage() {}
 
 func (x *Browsed_Object) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1612,7 @@ type Browsed_Person struct {
 
 func (x *Browsed_Person) Reset() {
 	*x = Browsed_Person{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1624,7 @@ func (x *Browsed_Person) String() string {
 func (*Browsed_Person) ProtoMessage() {}
 
 func (x *Browsed_Person) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1668,7 @@ type Browsed_Ref struct {
 
 func (x *Browsed_Ref) Reset() {
 	*x = Browsed_Ref{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1680,7 @@ func (x *Browsed_Ref) String() string {
 func (*Browsed_Ref) ProtoMessage() {}
 
 func (x *Browsed_Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1745,7 @@ type Browsed_Comparison struct {
 
 func (x *Browsed_Comparison) Reset() {
 	*x = Browsed_Comparison{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1757,7 @@ func (x *Browsed_Comparison) String() string {
 func (*Browsed_Comparison) ProtoMessage() {}
 
 func (x *Browsed_Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1837,7 @@ type Browsed_File struct {
 
 func (x *Browsed_File) Reset() {
 	*x = Browsed_File{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1849,7 @@ func (x *Browsed_File) String() string {
 func (*Browsed_File) ProtoMessage() {}
 
 func (x *Browsed_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1964,7 @@ type Browsed_Lines struct {
 
 func (x *Browsed_Lines) Reset() {
 	*x = Browsed_Lines{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1976,7 @@ func (x *Browsed_Lines) String() string {
 func (*Browsed_Lines) ProtoMessage() {}
 
 func (x *Browsed_Lines) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2031,7 @@ var File_internal_protocol_pb_browse_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_browse_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/pb/browse.proto\x12\x10quorate.protocol\"\xe8\x0f\n" +
+	"!internal/protocol/pb/browse.proto\x12\x10quorate.protocol\"\xcb\x10\n" +
 	"\x06Browse\x12\x12\n" +
 	"\x04revs\x18\x01 \x03(\fR\x04revs\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x12\n" +
@@ -1981,7 +2052,10 @@ const file_internal_protocol_pb_browse_proto_rawDesc = "" +
 	"\aarchive\x18\x11 \x01(\v2 .quorate.protocol.Browse.ArchiveH\x00R\aarchive\x129\n" +
 	"\x06commit\x18\x12 \x01(\v2\x1f.quorate.protocol.Browse.CommitH\x00R\x06commit\x126\n" +
 	"\x05merge\x18\x13 \x01(\v2\x1e.quorate.protocol.Browse.MergeH\x00R\x05merge\x12B\n" +
-	"\tadditions\x183 \x01(\v2\".quorate.protocol.Browse.AdditionsH\x00R\tadditions\x1a9\n" +
+	"\tadditions\x183 \x01(\v2\".quorate.protocol.Browse.AdditionsH\x00R\tadditions\x12?\n" +
+	"\bpointers\x18< \x01(\v2!.quorate.protocol.Browse.PointersH\x00R\bpointers\x1a \n" +
+	"\bPointers\x12\x14\n" +
+	"\x05known\x18\x01 \x03(\fR\x05known\x1a9\n" +
 	"\tAdditions\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\fR\x05after\x12\x16\n" +
 	"\x06listed\x18\x02 \x01(\fR\x06listed\x1a\x05\n" +
@@ -2043,7 +2117,7 @@ const file_internal_protocol_pb_browse_proto_rawDesc = "" +
 	"\tcommitter\x18\x02 \x01(\fR\tcommitter\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\fR\amessage\x12!\n" +
 	"\fsigning_seed\x18\x04 \x01(\fR\vsigningSeedB\x06\n" +
-	"\x04what\"\xf0\x0e\n" +
+	"\x04what\"\x89\x0f\n" +
 	"\aBrowsed\x12;\n" +
 	"\afailure\x18\x01 \x01(\x0e2!.quorate.protocol.Browsed.FailureR\afailure\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +
@@ -2066,7 +2140,8 @@ const file_internal_protocol_pb_browse_proto_rawDesc = "" +
 	"\x04pack\x18\x11 \x01(\fR\x04pack\x12\x1c\n" +
 	"\tconflicts\x18\x12 \x03(\fR\tconflicts\x125\n" +
 	"\x05added\x182 \x03(\v2\x1f.quorate.protocol.Browsed.AddedR\x05added\x12\x16\n" +
-	"\x06listed\x183 \x01(\fR\x06listed\x1aS\n" +
+	"\x06listed\x183 \x01(\fR\x06listed\x12\x17\n" +
+	"\alfs_ids\x18< \x03(\fR\x06lfsIds\x1aS\n" +
 	"\x05Added\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +
@@ -2140,66 +2215,68 @@ func file_internal_protocol_pb_browse_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_browse_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_pb_browse_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_protocol_pb_browse_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_protocol_pb_browse_proto_goTypes = []any{
 	(Browse_Refs_Order)(0),     // 0: quorate.protocol.Browse.Refs.Order
 	(Browse_Merge_Method)(0),   // 1: quorate.protocol.Browse.Merge.Method
 	(Browsed_Failure)(0),       // 2: quorate.protocol.Browsed.Failure
 	(*Browse)(nil),             // 3: quorate.protocol.Browse
 	(*Browsed)(nil),            // 4: quorate.protocol.Browsed
-	(*Browse_Additions)(nil),   // 5: quorate.protocol.Browse.Additions
-	(*Browse_Raw)(nil),         // 6: quorate.protocol.Browse.Raw
-	(*Browse_Tree)(nil),        // 7: quorate.protocol.Browse.Tree
-	(*Browse_Log)(nil),         // 8: quorate.protocol.Browse.Log
-	(*Browse_Objects)(nil),     // 9: quorate.protocol.Browse.Objects
-	(*Browse_Refs)(nil),        // 10: quorate.protocol.Browse.Refs
-	(*Browse_Compare)(nil),     // 11: quorate.protocol.Browse.Compare
-	(*Browse_Blame)(nil),       // 12: quorate.protocol.Browse.Blame
-	(*Browse_Archive)(nil),     // 13: quorate.protocol.Browse.Archive
-	(*Browse_Commit)(nil),      // 14: quorate.protocol.Browse.Commit
-	(*Browse_Change)(nil),      // 15: quorate.protocol.Browse.Change
-	(*Browse_Merge)(nil),       // 16: quorate.protocol.Browse.Merge
-	(*Browse_Authorship)(nil),  // 17: quorate.protocol.Browse.Authorship
-	(*Browsed_Added)(nil),      // 18: quorate.protocol.Browsed.Added
-	(*Browsed_Object)(nil),     // 19: quorate.protocol.Browsed.Object
-	(*Browsed_Person)(nil),     // 20: quorate.protocol.Browsed.Person
-	(*Browsed_Ref)(nil),        // 21: quorate.protocol.Browsed.Ref
-	(*Browsed_Comparison)(nil), // 22: quorate.protocol.Browsed.Comparison
-	(*Browsed_File)(nil),       // 23: quorate.protocol.Browsed.File
-	(*Browsed_Lines)(nil),      // 24: quorate.protocol.Browsed.Lines
+	(*Browse_Pointers)(nil),    // 5: quorate.protocol.Browse.Pointers
+	(*Browse_Additions)(nil),   // 6: quorate.protocol.Browse.Additions
+	(*Browse_Raw)(nil),         // 7: quorate.protocol.Browse.Raw
+	(*Browse_Tree)(nil),        // 8: quorate.protocol.Browse.Tree
+	(*Browse_Log)(nil),         // 9: quorate.protocol.Browse.Log
+	(*Browse_Objects)(nil),     // 10: quorate.protocol.Browse.Objects
+	(*Browse_Refs)(nil),        // 11: quorate.protocol.Browse.Refs
+	(*Browse_Compare)(nil),     // 12: quorate.protocol.Browse.Compare
+	(*Browse_Blame)(nil),       // 13: quorate.protocol.Browse.Blame
+	(*Browse_Archive)(nil),     // 14: quorate.protocol.Browse.Archive
+	(*Browse_Commit)(nil),      // 15: quorate.protocol.Browse.Commit
+	(*Browse_Change)(nil),      // 16: quorate.protocol.Browse.Change
+	(*Browse_Merge)(nil),       // 17: quorate.protocol.Browse.Merge
+	(*Browse_Authorship)(nil),  // 18: quorate.protocol.Browse.Authorship
+	(*Browsed_Added)(nil),      // 19: quorate.protocol.Browsed.Added
+	(*Browsed_Object)(nil),     // 20: quorate.protocol.Browsed.Object
+	(*Browsed_Person)(nil),     // 21: quorate.protocol.Browsed.Person
+	(*Browsed_Ref)(nil),        // 22: quorate.protocol.Browsed.Ref
+	(*Browsed_Comparison)(nil), // 23: quorate.protocol.Browsed.Comparison
+	(*Browsed_File)(nil),       // 24: quorate.protocol.Browsed.File
+	(*Browsed_Lines)(nil),      // 25: quorate.protocol.Browsed.Lines
 }
 var file_internal_protocol_pb_browse_proto_depIdxs = []int32{
-	6,  // 0: quorate.protocol.Browse.raw:type_name -> quorate.protocol.Browse.Raw
-	7,  // 1: quorate.protocol.Browse.tree:type_name -> quorate.protocol.Browse.Tree
-	8,  // 2: quorate.protocol.Browse.log:type_name -> quorate.protocol.Browse.Log
-	9,  // 3: quorate.protocol.Browse.objects:type_name -> quorate.protocol.Browse.Objects
-	10, // 4: quorate.protocol.Browse.refs:type_name -> quorate.protocol.Browse.Refs
-	11, // 5: quorate.protocol.Browse.compare:type_name -> quorate.protocol.Browse.Compare
-	12, // 6: quorate.protocol.Browse.blame:type_name -> quorate.protocol.Browse.Blame
-	13, // 7: quorate.protocol.Browse.archive:type_name -> quorate.protocol.Browse.Archive
-	14, // 8: quorate.protocol.Browse.commit:type_name -> quorate.protocol.Browse.Commit
-	16, // 9: quorate.protocol.Browse.merge:type_name -> quorate.protocol.Browse.Merge
-	5,  // 10: quorate.protocol.Browse.additions:type_name -> quorate.protocol.Browse.Additions
-	2,  // 11: quorate.protocol.Browsed.failure:type_name -> quorate.protocol.Browsed.Failure
-	19, // 12: quorate.protocol.Browsed.objects:type_name -> quorate.protocol.Browsed.Object
-	19, // 13: quorate.protocol.Browsed.commits:type_name -> quorate.protocol.Browsed.Object
-	21, // 14: quorate.protocol.Browsed.refs:type_name -> quorate.protocol.Browsed.Ref
-	22, // 15: quorate.protocol.Browsed.comparison:type_name -> quorate.protocol.Browsed.Comparison
-	24, // 16: quorate.protocol.Browsed.blame:type_name -> quorate.protocol.Browsed.Lines
-	18, // 17: quorate.protocol.Browsed.added:type_name -> quorate.protocol.Browsed.Added
-	0,  // 18: quorate.protocol.Browse.Refs.order:type_name -> quorate.protocol.Browse.Refs.Order
-	17, // 19: quorate.protocol.Browse.Commit.authorship:type_name -> quorate.protocol.Browse.Authorship
-	15, // 20: quorate.protocol.Browse.Commit.changes:type_name -> quorate.protocol.Browse.Change
-	17, // 21: quorate.protocol.Browse.Merge.authorship:type_name -> quorate.protocol.Browse.Authorship
-	1,  // 22: quorate.protocol.Browse.Merge.method:type_name -> quorate.protocol.Browse.Merge.Method
-	20, // 23: quorate.protocol.Browsed.Object.author:type_name -> quorate.protocol.Browsed.Person
-	20, // 24: quorate.protocol.Browsed.Object.committer:type_name -> quorate.protocol.Browsed.Person
-	23, // 25: quorate.protocol.Browsed.Comparison.files:type_name -> quorate.protocol.Browsed.File
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	7,  // 0: quorate.protocol.Browse.raw:type_name -> quorate.protocol.Browse.Raw
+	8,  // 1: quorate.protocol.Browse.tree:type_name -> quorate.protocol.Browse.Tree
+	9,  // 2: quorate.protocol.Browse.log:type_name -> quorate.protocol.Browse.Log
+	10, // 3: quorate.protocol.Browse.objects:type_name -> quorate.protocol.Browse.Objects
+	11, // 4: quorate.protocol.Browse.refs:type_name -> quorate.protocol.Browse.Refs
+	12, // 5: quorate.protocol.Browse.compare:type_name -> quorate.protocol.Browse.Compare
+	13, // 6: quorate.protocol.Browse.blame:type_name -> quorate.protocol.Browse.Blame
+	14, // 7: quorate.protocol.Browse.archive:type_name -> quorate.protocol.Browse.Archive
+	15, // 8: quorate.protocol.Browse.commit:type_name -> quorate.protocol.Browse.Commit
+	17, // 9: quorate.protocol.Browse.merge:type_name -> quorate.protocol.Browse.Merge
+	6,  // 10: quorate.protocol.Browse.additions:type_name -> quorate.protocol.Browse.Additions
+	5,  // 11: quorate.protocol.Browse.pointers:type_name -> quorate.protocol.Browse.Pointers
+	2,  // 12: quorate.protocol.Browsed.failure:type_name -> quorate.protocol.Browsed.Failure
+	20, // 13: quorate.protocol.Browsed.objects:type_name -> quorate.protocol.Browsed.Object
+	20, // 14: quorate.protocol.Browsed.commits:type_name -> quorate.protocol.Browsed.Object
+	22, // 15: quorate.protocol.Browsed.refs:type_name -> quorate.protocol.Browsed.Ref
+	23, // 16: quorate.protocol.Browsed.comparison:type_name -> quorate.protocol.Browsed.Comparison
+	25, // 17: quorate.protocol.Browsed.blame:type_name -> quorate.protocol.Browsed.Lines
+	19, // 18: quorate.protocol.Browsed.added:type_name -> quorate.protocol.Browsed.Added
+	0,  // 19: quorate.protocol.Browse.Refs.order:type_name -> quorate.protocol.Browse.Refs.Order
+	18, // 20: quorate.protocol.Browse.Commit.authorship:type_name -> quorate.protocol.Browse.Authorship
+	16, // 21: quorate.protocol.Browse.Commit.changes:type_name -> quorate.protocol.Browse.Change
+	18, // 22: quorate.protocol.Browse.Merge.authorship:type_name -> quorate.protocol.Browse.Authorship
+	1,  // 23: quorate.protocol.Browse.Merge.method:type_name -> quorate.protocol.Browse.Merge.Method
+	21, // 24: quorate.protocol.Browsed.Object.author:type_name -> quorate.protocol.Browsed.Person
+	21, // 25: quorate.protocol.Browsed.Object.committer:type_name -> quorate.protocol.Browsed.Person
+	24, // 26: quorate.protocol.Browsed.Comparison.files:type_name -> quorate.protocol.Browsed.File
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_browse_proto_init() }
@@ -2219,16 +2296,17 @@ func file_internal_protocol_pb_browse_proto_init() {
 		(*Browse_Commit_)(nil),
 		(*Browse_Merge_)(nil),
 		(*Browse_Additions_)(nil),
+		(*Browse_Pointers_)(nil),
 	}
-	file_internal_protocol_pb_browse_proto_msgTypes[12].OneofWrappers = []any{}
-	file_internal_protocol_pb_browse_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_protocol_pb_browse_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_protocol_pb_browse_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_browse_proto_rawDesc), len(file_internal_protocol_pb_browse_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

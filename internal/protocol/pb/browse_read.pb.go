@@ -172,6 +172,36 @@ func (m *Browse) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			choice.Additions.ReadFields(r)
 			r.Leave(outer)
+		case 60:
+			choice, _ := m.What.(*Browse_Pointers_)
+			if choice == nil || choice.Pointers == nil {
+				both := new(struct {
+					choice  Browse_Pointers_
+					message Browse_Pointers
+				})
+				choice = &both.choice
+				m.What, choice.Pointers = choice, &both.message
+			}
+			outer := r.Enter()
+			choice.Pointers.ReadFields(r)
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Browse_Pointers) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Browse_Pointers) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Known = append(protoread.Room(r, m.Known), r.Bytes())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -521,6 +551,8 @@ func (m *Browsed) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 51:
 			m.Listed = r.Bytes()
+		case 60:
+			m.LfsIds = append(protoread.Room(r, m.LfsIds), r.Bytes())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

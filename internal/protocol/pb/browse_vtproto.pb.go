@@ -17,6 +17,31 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+func (m *Browse_Pointers) CloneVT() *Browse_Pointers {
+	if m == nil {
+		return (*Browse_Pointers)(nil)
+	}
+	r := new(Browse_Pointers)
+	if rhs := m.Known; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Known = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Browse_Pointers) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *Browse_Additions) CloneVT() *Browse_Additions {
 	if m == nil {
 		return (*Browse_Additions)(nil)
@@ -461,6 +486,15 @@ func (m *Browse_Additions_) CloneVT() isBrowse_What {
 	return r
 }
 
+func (m *Browse_Pointers_) CloneVT() isBrowse_What {
+	if m == nil {
+		return (*Browse_Pointers_)(nil)
+	}
+	r := new(Browse_Pointers_)
+	r.Pointers = m.Pointers.CloneVT()
+	return r
+}
+
 func (m *Browsed_Added) CloneVT() *Browsed_Added {
 	if m == nil {
 		return (*Browsed_Added)(nil)
@@ -778,6 +812,15 @@ func (m *Browsed) CloneVT() *Browsed {
 		copy(tmpBytes, rhs)
 		r.Listed = tmpBytes
 	}
+	if rhs := m.LfsIds; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.LfsIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -789,6 +832,31 @@ func (m *Browsed) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (this *Browse_Pointers) EqualVT(that *Browse_Pointers) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Known) != len(that.Known) {
+		return false
+	}
+	for i, vx := range this.Known {
+		vy := that.Known[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Browse_Pointers) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Browse_Pointers)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *Browse_Additions) EqualVT(that *Browse_Additions) bool {
 	if this == that {
 		return true
@@ -1438,6 +1506,31 @@ func (this *Browse_Additions_) EqualVT(thatIface isBrowse_What) bool {
 	return true
 }
 
+func (this *Browse_Pointers_) EqualVT(thatIface isBrowse_What) bool {
+	that, ok := thatIface.(*Browse_Pointers_)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Pointers, that.Pointers; p != q {
+		if p == nil {
+			p = &Browse_Pointers{}
+		}
+		if q == nil {
+			q = &Browse_Pointers{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Browsed_Added) EqualVT(that *Browsed_Added) bool {
 	if this == that {
 		return true
@@ -1829,6 +1922,15 @@ func (this *Browsed) EqualVT(that *Browsed) bool {
 	if string(this.Listed) != string(that.Listed) {
 		return false
 	}
+	if len(this.LfsIds) != len(that.LfsIds) {
+		return false
+	}
+	for i, vx := range this.LfsIds {
+		vy := that.LfsIds[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1839,6 +1941,48 @@ func (this *Browsed) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (m *Browse_Pointers) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Browse_Pointers) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Browse_Pointers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Known) > 0 {
+		for iNdEx := len(m.Known) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Known[iNdEx])
+			copy(dAtA[i:], m.Known[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Known[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Browse_Additions) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2812,6 +2956,27 @@ func (m *Browse_Additions_) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Browse_Pointers_) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Browse_Pointers_) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Pointers != nil {
+		size, err := m.Pointers.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Browsed_Added) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3340,6 +3505,17 @@ func (m *Browsed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LfsIds) > 0 {
+		for iNdEx := len(m.LfsIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LfsIds[iNdEx])
+			copy(dAtA[i:], m.LfsIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LfsIds[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if len(m.Listed) > 0 {
 		i -= len(m.Listed)
 		copy(dAtA[i:], m.Listed)
@@ -3514,6 +3690,22 @@ func (m *Browsed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
+}
+
+func (m *Browse_Pointers) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Known) > 0 {
+		for _, b := range m.Known {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
 }
 
 func (m *Browse_Additions) SizeVT() (n int) {
@@ -3929,6 +4121,18 @@ func (m *Browse_Additions_) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Browse_Pointers_) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Pointers != nil {
+		l = m.Pointers.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Browsed_Added) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4231,6 +4435,12 @@ func (m *Browsed) SizeVT() (n int) {
 	l = len(m.Listed)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.LfsIds) > 0 {
+		for _, b := range m.LfsIds {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n

@@ -79,7 +79,8 @@ func (t *Transfer) Erase(ctx context.Context, e Erasure) ([]Copy, error) {
 		found, failure := inBackup(ctx, dir, e)
 		copies, err = append(copies, found...), errors.Join(err, failure)
 	}
-	return copies, err
+	files, failure := t.lfsCopies(ctx, e)
+	return append(copies, files...), errors.Join(err, failure)
 }
 
 // prune leaves a purged repository as it is.

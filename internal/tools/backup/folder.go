@@ -159,7 +159,7 @@ func (f folder) folders() (names []string, _ error) {
 				case entry.Type.IsRegular():
 				case isRepo: // A link is listed, so that it fails by its name if it leads out.
 					names = append(names, name)
-				case entry.Type.IsDir() && dir != "lost+found":
+				case entry.Type.IsDir() && dir != "lost+found" && dir != lfsFolder:
 					inner = append(inner, dir)
 				}
 			}

@@ -69,6 +69,9 @@ func (i *importer) run(ctx context.Context, source string) error {
 	if err == nil {
 		err = i.copy(ctx, from, goal)
 	}
+	if err == nil {
+		err = i.importLFS(ctx, from, goal.refs.withoutSlices())
+	}
 	if err != nil {
 		return err
 	}

@@ -25,6 +25,10 @@ type manifest struct {
 	RewindsFile *rewindsFile        `json:"rewinds_file,omitempty"`
 	// Landings have the rows of the last state or later.
 	Landings []landingsFile `json:"landings,omitempty"`
+	// LFS is the commit of the table of Git LFS's files in the last state, if that has one.
+	// The backup has all the files that it names, unless LFSLacking is set.
+	LFS        string `json:"lfs,omitempty"`
+	LFSLacking bool   `json:"lfs_lacking,omitempty"`
 	// Empty is set if the chain began with a state that had no reference.
 	Empty stamp `json:"empty,omitzero"`
 	// Replaced is set in the manifest of a chain that a new one has replaced.

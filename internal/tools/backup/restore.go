@@ -33,7 +33,12 @@ func (s Selection) takes(m manifest) bool { return len(s.Names) > 0 || m.Deleted
 func (s Selection) step(ctx context.Context, r restorer) (changed bool, _ error) {
 	switch {
 	case s.takes(r.saved):
-		return r.run(ctx)
+		changed, err := r.run(ctx)
+		if err != nil {
+			return changed, err
+		}
+		uploaded, err := r.restoreLFS(ctx)
+		return changed || uploaded, err
 	case s.Deleted:
 		return false, nil
 	}

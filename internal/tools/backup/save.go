@@ -74,7 +74,7 @@ func (s *saver) save(ctx context.Context, f folder, now types.Description, mode 
 		case last.firstWith(misordered) >= 0 && mode == Checked:
 			s.note(now.Name, "stock Git cannot read one of its bundles, so the repository is saved afresh")
 		case last.Version == now.Version && !s.isOutdated(last) && last.hasRewinds() && last.Deleted.IsZero():
-			return false, nil
+			return false, s.saveLFS(ctx, last, last.lfsSaved(), mode)
 		default:
 			m.Bundles, m.Empty, m.Landings, m.RewindsFile = last.Bundles, last.Empty, last.Landings, last.RewindsFile
 		}
@@ -84,6 +84,10 @@ func (s *saver) save(ctx context.Context, f folder, now types.Description, mode 
 	}
 	if err := s.addBundle(ctx, f, &m, plannedBundle{first: last.Generation == 0, mode: mode}); err != nil {
 		return false, err
+	}
+	lfsErr := s.saveLFS(ctx, m, last.lfsSaved(), mode)
+	if lfsErr != nil { // A store that is down, or has lost a file, must not cost the commits their backup. The next save tries again.
+		m.LFSLacking = true
 	}
 	m, unverified := s.verifyNext(ctx, f, m, mode)
 	if damage := cmp.Or(m.flaw(), unverified); isLoss(damage) {
@@ -97,7 +101,7 @@ func (s *saver) save(ctx context.Context, f folder, now types.Description, mode 
 		return false, fmt.Errorf("%w: %w", damage, errTransient)
 	}
 	// If Git could not run, as in a full $TMPDIR, the state is still better than none. Every save fails until it has its verdict.
-	return true, cmp.Or(s.commit(ctx, f, last, m, mends), unverified)
+	return true, cmp.Or(s.commit(ctx, f, last, m, mends), unverified, lfsErr)
 }
 
 // isOutdated reports whether a manifest lacks a checksum or a verdict, or would let in a release that knows nothing of its forks.
@@ -202,6 +206,7 @@ func (s *saver) addBundle(ctx context.Context, f folder, m *manifest, next plann
 	if err != nil {
 		return err
 	}
+	m.LFS = all[protocol.LFSFilesRef]
 	if err := s.saveRewinds(ctx, f, r, m); err != nil {
 		return err
 	}

@@ -84,8 +84,9 @@ func (l local) survey(ctx context.Context, format git.Format, wants, haves []str
 	if odd > maxOddities {
 		notes = append(notes, fmt.Sprintf("there are %d more such objects; git fsck lists them", odd-maxOddities))
 	}
-	if lfs {
-		notes = append(notes, "it keeps files in Git LFS, and only their pointers were imported: copy the files with `git lfs fetch --all` and `git lfs push --all`, and name their server in the setting lfs_url")
+	if lfs && l.lfsFiles() == "" {
+		notes = append(notes, "it keeps files in Git LFS, and only their pointers were imported: "+
+			"run `git lfs fetch --all` in a mirror clone and import that, or name their server in the setting lfs_url")
 	}
 	return notes, err
 }

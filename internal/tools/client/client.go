@@ -156,6 +156,10 @@ func (c *Client) send(request *http.Request) (io.ReadCloser, error) {
 	defer response.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
 	e := &types.Error{Status: response.StatusCode}
+	var ofLFS struct{ Message string }
+	if json.Unmarshal(text, &ofLFS) == nil {
+		e.Message = ofLFS.Message
+	}
 	if json.Unmarshal(text, e) != nil || e.Message == "" {
 		e.Message = fmt.Sprintf("%s: %.500s", response.Status, bytes.TrimSpace(text))
 	}

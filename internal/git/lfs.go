@@ -1,0 +1,31 @@
+package git
+
+import (
+	"bytes"
+	"regexp"
+	"strconv"
+)
+
+// MaxLFSPointerBytes is the size of the largest blob that Git LFS takes for a pointer.
+const MaxLFSPointerBytes = 1023
+
+// LFSPointer is what a commit has in place of a file that Git LFS keeps.
+type LFSPointer struct {
+	// ID is the SHA-256 of the file, in hexadecimal.
+	ID   string `json:"oid"`
+	Size int64  `json:"size"`
+}
+
+// lfsPointer also takes what Git LFS reads but no longer writes: its earlier names, CRLF, and blank lines.
+var lfsPointer = regexp.MustCompile(`^version (?:https://git-lfs\.github\.com/spec/v1|https://hawser\.github\.com/spec/v1|http://git-media\.io/v/2)` +
+	`[\r\n]+(?:ext-\S+ \S+[\r\n]+)*oid sha256:([0-9a-f]{64})[\r\n]+size ([0-9]+)$`)
+
+// ParseLFSPointer returns the pointer that a blob is, if it is one.
+func ParseLFSPointer(blob []byte) (_ LFSPointer, ok bool) {
+	fields := lfsPointer.FindSubmatch(bytes.TrimSpace(blob))
+	if fields == nil || len(blob) > MaxLFSPointerBytes {
+		return LFSPointer{}, false
+	}
+	size, err := strconv.ParseInt(string(fields[2]), 10, 64)
+	return LFSPointer{string(fields[1]), size}, err == nil
+}

@@ -1,0 +1,18 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strings"
+)
+
+// LFSFilesRef is the table of a repository's files of Git LFS, by their ids. A fork starts with its parent's rows, and so shares those files.
+// The table also has a row for each repository that has uploaded to it, with the bytes that count against that one's quota.
+const LFSFilesRef = InheritedTableRefs + "lfs"
+
+// LFSFolder returns the folder that has the files of a repository's family, in the store or in a backup.
+// It is one name of under 255 bytes. Its hash keeps Acme/app and acme/app apart on a disk that ignores case.
+func LFSFolder(repo string) string {
+	family := FamilyOf(repo)
+	return fmt.Sprintf("%s+%.8x", strings.ReplaceAll(family, "/", "~"), sha256.Sum256([]byte(family)))
+}
