@@ -8,10 +8,10 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"quorate/internal/base/loop"
+	"quorate/internal/base/pemfile"
 	"quorate/internal/config"
 )
 
@@ -145,14 +145,14 @@ func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, name string) e
 
 func watchKeyPair(cert, key string) (*watched[tls.Certificate], error) {
 	return watch(func() (*tls.Certificate, error) {
-		pair, err := tls.LoadX509KeyPair(cert, key)
+		pair, err := pemfile.KeyPair(cert, key)
 		return &pair, err
 	}, cert, key)
 }
 
 // ReadPool reads a file of trusted certificates.
 func ReadPool(path string) (*x509.CertPool, error) {
-	text, err := os.ReadFile(path)
+	text, err := pemfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

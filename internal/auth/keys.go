@@ -12,9 +12,10 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"os"
 
 	"golang.org/x/crypto/ssh"
+
+	"quorate/internal/base/pemfile"
 )
 
 // NewTokenKey returns the text of a new key file for signing tokens.
@@ -46,7 +47,7 @@ func NewHostKey() (text []byte, err error) {
 
 // HostKeys reads a file of one or more SSH private keys.
 func HostKeys(path string) (keys []ssh.Signer, _ error) {
-	text, err := os.ReadFile(path)
+	text, err := pemfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +68,7 @@ func encodeKey(key crypto.Signer) ([]byte, error) {
 }
 
 func readKey[K crypto.Signer](path string) (key K, err error) {
-	text, err := os.ReadFile(path)
+	text, err := pemfile.Read(path)
 	if err != nil {
 		return key, err
 	}

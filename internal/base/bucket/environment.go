@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/base/pemfile"
 	"quorate/internal/base/silence"
 
 	"github.com/minio/minio-go/v7"
@@ -58,7 +59,7 @@ func newTransport() (*http.Transport, error) {
 	}
 	silence.Limit(transport, maxSilence)
 	if file := os.Getenv("AWS_CA_BUNDLE"); file != "" {
-		text, err := os.ReadFile(file)
+		text, err := pemfile.Read(file)
 		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
 		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(text) {
 			return nil, fmt.Errorf("AWS_CA_BUNDLE: %w", cmp.Or(err, errors.New("the file has no certificate")))

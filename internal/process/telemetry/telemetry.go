@@ -2,7 +2,6 @@
 package telemetry
 
 import (
-	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
@@ -20,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"quorate/internal/base/pemfile"
 	"quorate/internal/config"
 )
 
@@ -58,7 +58,7 @@ func Start(p *config.Process, role string) (stop func(), _ error) {
 	promauto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "quorate_certificate_expiry_timestamp_seconds", Help: "When the process's certificate file expires. 0 if it cannot be read.",
 	}, func() float64 {
-		pair, err := tls.LoadX509KeyPair(p.TLS.Cert, p.TLS.Key)
+		pair, err := pemfile.KeyPair(p.TLS.Cert, p.TLS.Key)
 		if err != nil {
 			return 0
 		}

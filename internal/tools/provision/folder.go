@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -152,7 +153,7 @@ func readJSON[T any](path string, value *T) error {
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(text, value); err != nil {
+	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), value); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
