@@ -12,12 +12,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/alecthomas/kong"
 
 	"quorate/internal/auth"
+	"quorate/internal/base/list"
+	"quorate/internal/base/pemfile"
 	"quorate/internal/tools/client"
 	"quorate/internal/tools/provision"
 )
@@ -38,18 +41,22 @@ func (f *clusterFlags) folder() string {
 	return cmp.Or(f.Dir, defaultDir)
 }
 
+// givenToken allows for a token that was read from a file.
+func givenToken() string { return strings.Trim(os.Getenv("QUORATE_TOKEN"), "\ufeff \t\r\n") }
+
 // cluster returns the gateways' URLs, the token and the path of the CA file, if there is one.
 func (f *clusterFlags) cluster() (*provision.Cluster, error) {
 	dir := f.folder()
 	if dir == "" {
 		c := &provision.Cluster{
-			URLs:  strings.Split(os.Getenv("QUORATE_URL"), ","),
-			Token: strings.TrimSpace(os.Getenv("QUORATE_TOKEN")), CA: os.Getenv("QUORATE_CA"),
+			URLs:  list.Split(os.Getenv("QUORATE_URL")),
+			Token: givenToken(), CA: os.Getenv("QUORATE_CA"),
 		}
-		for _, url := range c.URLs {
-			if !strings.HasPrefix(url, "http://") && !strings.HasPrefix(url, "https://") {
-				return nil, errors.New("QUORATE_URL must start with http:// or https://")
-			}
+		notHTTP := func(url string) bool {
+			return !strings.HasPrefix(url, "http://") && !strings.HasPrefix(url, "https://")
+		}
+		if len(c.URLs) == 0 || slices.ContainsFunc(c.URLs, notHTTP) {
+			return nil, errors.New("each URL in QUORATE_URL must start with http:// or https://")
 		}
 		if c.Token == "" && os.Getenv("QUORATE_PROCESS_KEY") == "" {
 			return nil, errors.New("QUORATE_URL is set, but QUORATE_TOKEN is not")
@@ -61,8 +68,8 @@ func (f *clusterFlags) cluster() (*provision.Cluster, error) {
 		return nil, fmt.Errorf("there is no cluster in %s: give --dir, or set QUORATE_URL and QUORATE_TOKEN", dir)
 	}
 	// Someone who sets a narrow token must not act with the default folder's admin token.
-	if f.Dir == "" {
-		c.Token = cmp.Or(os.Getenv("QUORATE_TOKEN"), c.Token)
+	if f.Dir == "" && os.Getenv("QUORATE_TOKEN") != "" {
+		c.Token = givenToken()
 	}
 	if c.CA != "" {
 		c.CA = filepath.Join(dir, c.CA)
@@ -96,7 +103,7 @@ func (f *clusterFlags) client() (*client.Client, error) {
 // processKey returns a key of the cluster's processes, or nil if the user has none.
 func (f *clusterFlags) processKey() (*tls.Certificate, error) {
 	if cert, key := os.Getenv("QUORATE_PROCESS_CERT"), os.Getenv("QUORATE_PROCESS_KEY"); cert != "" || key != "" {
-		pair, err := tls.LoadX509KeyPair(cert, key)
+		pair, err := pemfile.KeyPair(cert, key)
 		if err != nil {
 			return nil, fmt.Errorf("QUORATE_PROCESS_CERT and QUORATE_PROCESS_KEY: %w", err)
 		}

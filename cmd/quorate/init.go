@@ -26,11 +26,11 @@ type fixedFlags struct {
 
 type initCommand struct {
 	folderFlag
-	Nodes           []string `arg:"" optional:"" name:"host[@zone]" help:"The machines that store repositories."`
+	Nodes           []string `arg:"" optional:"" name:"host[@zone]" type:"hosts" help:"The machines that store repositories."`
 	NodesPerMachine int      `default:"1" help:"How many nodes each of those machines is to have."`
 	PlannedNodes    int      `placeholder:"N" help:"How many nodes the cluster may grow to, from which the number of groups is chosen. The default is twice the first nodes."`
-	Controls        []string `placeholder:"HOST" help:"The machines that run control. The default is three of the others, in different zones."`
-	Gateways        []string `placeholder:"HOST" help:"The machines that run a gateway. The default is the same."`
+	Controls        []string `type:"hosts" placeholder:"HOST,..." help:"The machines that run control. The default is three of the others, in different zones."`
+	Gateways        []string `type:"hosts" placeholder:"HOST,..." help:"The machines that run a gateway. The default is the same."`
 	Root            string   `placeholder:"/var/lib/quorate" help:"Where the machines keep data."`
 	BehindProxy     bool     `help:"Gateways speak plain HTTP, to a proxy that ends TLS."`
 	fixedFlags

@@ -85,7 +85,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 
-	parser := kong.Must(&commands{},
+	parser := kong.Must(&commands{}, append(listMappers(),
 		kong.Name("quorate"),
 		kong.Description("A replicated Git store. To see it work, run: quorate demo"),
 		kong.Vars{"version": "quorate " + telemetry.Version(), "dir": defaultDir},
@@ -93,7 +93,7 @@ func main() {
 		refuseURLs("path"), refuseURLs("existingdir"),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-	)
+	)...)
 	kongplete.Complete(parser)
 	args := os.Args[1:]
 	if len(args) == 0 {

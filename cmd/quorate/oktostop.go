@@ -10,7 +10,7 @@ import (
 
 type okToStopCommand struct {
 	clusterFlags
-	Names []string      `arg:"" name:"name" help:"Machines, zones or processes that are to be stopped together."`
+	Names []string      `arg:"" name:"name" type:"phrases" help:"Machines, zones or processes that are to be stopped together."`
 	Wait  time.Duration `placeholder:"D" help:"Ask again until they can be stopped, for at most this long, such as 10m."`
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"quorate/internal/api/types"
+	"quorate/internal/base/pemfile"
 	"quorate/internal/tools/client"
 )
 
@@ -89,7 +90,7 @@ type regionsAddressCommand struct {
 }
 
 func (c *regionsAddressCommand) Run(s *session) error {
-	return s.done(s.ReaddressRegion(s.ctx, types.Member{Name: c.Name, URLs: c.URLs, CA: string(c.CA)}), "Changed.")
+	return s.done(s.ReaddressRegion(s.ctx, types.Member{Name: c.Name, URLs: c.URLs, CA: pemfile.Tidy(string(c.CA))}), "Changed.")
 }
 
 type regionsRemoveCommand struct {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"quorate/internal/api/types"
+	"quorate/internal/base/list"
 	"quorate/internal/config"
 	"quorate/internal/protocol"
 	"quorate/internal/tools/backup"
@@ -227,14 +227,14 @@ func (c *repoSettings) Run(s *session) error {
 	return s.printSettings(s.Configure(s.ctx, c.Name, patch))
 }
 
-// prefixes returns the prefixes in lists that commas divide, or nil if the flag was not given.
+// prefixes returns the prefixes in some lists, or nil if the flag was not given.
 func prefixes(lists []refName) *[]string {
 	if lists == nil {
 		return nil
 	}
 	all := []string{}
-	for _, list := range lists {
-		all = append(all, strings.FieldsFunc(string(list), func(c rune) bool { return c == ',' })...)
+	for _, text := range lists {
+		all = append(all, list.Split(string(text))...)
 	}
 	return &all
 }
@@ -279,13 +279,14 @@ type repoProtect struct {
 	repoPattern
 	NoForce  bool     `help:"Allow only fast-forwards."`
 	NoDelete bool     `help:"Forbid deletes."`
-	Pusher   []string `placeholder:"SUBJECT" help:"Allow only these pushers, in place of any earlier list."`
+	Pusher   []string `type:"phrases" placeholder:"SUBJECT,..." help:"Allow only these pushers, in place of any earlier list."`
 }
 
-func (c *repoProtect) Run(s *session, line *kong.Context) error {
-	given := slices.ContainsFunc(line.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "pusher" })
-	if given && len(c.Pusher) == 0 {
-		return errors.New("--pusher is empty: name a subject, or leave the flag out")
+func (c *repoProtect) Run(s *session) error {
+	for _, pusher := range c.Pusher {
+		if strings.Contains(pusher, " ") {
+			fmt.Fprintf(os.Stderr, "%q is taken as one pusher. Put commas between several.\n", pusher)
+		}
 	}
 	return s.printSettings(s.Protect(s.ctx, c.Name, types.Protection{Pattern: string(c.Pattern), NoForce: c.NoForce, NoDelete: c.NoDelete, Pushers: c.Pusher}))
 }

@@ -23,9 +23,9 @@ type tokenCommand struct {
 }
 
 type grantFlags struct {
-	Repo  []string `sep:"none" placeholder:"GLOB" help:"The repositories, required unless the scope is status. * matches any run of characters, / too. It may be repeated."`
+	Repo  []string `placeholder:"GLOB" help:"The repositories, required unless the scope is status. * matches any run of characters, / too. It may be repeated."`
 	Scope once     `required:"" enum:"read,write,admin,status" placeholder:"read|write|admin|status" help:"What may be done, to all of them."`
-	Ref   []string `sep:"none" placeholder:"REF" help:"Write only this reference, or with a final / or *, this prefix. It may be repeated."`
+	Ref   []string `type:"refs" placeholder:"REF" help:"Write only this reference, or with a final / or *, this prefix. It may be repeated."`
 }
 
 // AfterApply is called by kong.

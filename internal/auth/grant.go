@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"quorate/internal/base/list"
 	"quorate/internal/base/visible"
 	"quorate/internal/protocol"
 )
@@ -122,6 +123,16 @@ func (g *Grant) check() error {
 		return fmt.Errorf("%w: subject %w", ErrInvalid, err)
 	}
 	return nil
+}
+
+// checkTyped is check for a new grant. Git would allow a list of references as one name, which would then match nothing.
+func (g *Grant) checkTyped() error {
+	for _, p := range g.Permissions() {
+		if i := slices.IndexFunc(p.Refs, list.IsRefs); i >= 0 {
+			return fmt.Errorf("%w: refs has %+q, which looks like a list: give each by itself", ErrInvalid, p.Refs[i])
+		}
+	}
+	return g.check()
 }
 
 // CheckSubject returns an error, worded to follow the name of a field, unless s may name a pusher.

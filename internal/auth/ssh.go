@@ -75,7 +75,7 @@ func (a *Access) AddSSHKey(ctx context.Context, by *Token, row SSHKey) (SSHKey, 
 	if err != nil {
 		return row, err
 	}
-	if err := row.check(); err != nil {
+	if err := row.checkTyped(); err != nil {
 		return row, err
 	}
 	row.PublicKey, row.Fingerprint = authorizedKey(key), ssh.FingerprintSHA256(key)

@@ -223,7 +223,7 @@ func (a *Access) parseSigned(text string, c jwt.Claims) (id string, _ error) {
 // Issue makes a token that is no wider and lives no longer than parent. A zero
 // ttl is DefaultTTL, or what is left of the parent's life.
 func (a *Access) Issue(parent *Token, grant Grant, ttl time.Duration) (*Issued, error) {
-	if err := grant.check(); err != nil {
+	if err := grant.checkTyped(); err != nil {
 		return nil, err
 	}
 	for _, p := range grant.Permissions() {

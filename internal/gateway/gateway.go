@@ -16,6 +16,7 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/base/admission"
+	"quorate/internal/base/list"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/git/wire"
 	"quorate/internal/protocol"
@@ -196,8 +197,8 @@ func RepoOf(path string) string { return strings.TrimSuffix(strings.Trim(path, "
 
 // ParsePrefixes reads the lists with which a pusher narrows its advertisement.
 func ParsePrefixes(lists ...string) (prefixes []string, err error) {
-	for _, list := range lists {
-		for prefix := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' || r == ' ' }) {
+	for _, text := range lists {
+		for _, prefix := range list.Split(text) {
 			if !strings.HasPrefix(prefix, "refs/") {
 				return nil, wire.Error("each prefix of a narrow advertisement must start with refs/")
 			}

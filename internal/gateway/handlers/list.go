@@ -15,6 +15,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
+	"quorate/internal/base/list"
 	"quorate/internal/base/wake"
 	"quorate/internal/consensus/router"
 	"quorate/internal/protocol"
@@ -157,7 +158,9 @@ func (s *Server) tryPage(ctx context.Context, listing inspect.Listing, partial b
 
 // listed returns the glob that a listing asks for, and the start of all its names. Without a prefix in the query, that is all that the caller may read.
 func (c *call) listed() (prefix, glob string, _ error) {
-	if prefix := c.query("prefix"); prefix != "" {
+	if prefix := c.query("prefix"); list.HasSeparator(prefix) {
+		return "", "", invalid("prefix takes the start of one name, and %.200q looks like a list: ask for each in turn", prefix)
+	} else if prefix != "" {
 		return prefix, prefix + "*", nil
 	}
 	var globs []string

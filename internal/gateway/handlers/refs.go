@@ -29,7 +29,7 @@ func (c *call) readable(state *pb.State) error {
 func (s *Server) listRefs(c *call) error {
 	commits, commitsErr := c.flag("commits")
 	limit, err := c.limit(types.MaxPage)
-	if err := cmp.Or(commitsErr, err); err != nil {
+	if err := cmp.Or(commitsErr, err, oneRef("prefix", c.query("prefix"))); err != nil {
 		return err
 	}
 	if sort := cmp.Or(c.query("sort"), "name"); commits || sort != "name" {

@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/base/admission"
+	"quorate/internal/base/list"
 	"quorate/internal/base/visible"
 	"quorate/internal/config"
 	"quorate/internal/gateway"
@@ -191,10 +192,14 @@ func (c *call) replacePrefixes(field string, prefixes, requested *[]string) erro
 	if requested == nil {
 		return nil
 	}
+	had := *prefixes
 	*prefixes = nil
 	for i, text := range *requested {
 		prefix, err := c.refName(field, text)
 		if err != nil {
+			return err
+		}
+		if err := oneRef(field, text); err != nil && !c.transfer() && !slices.Contains(had, prefix) {
 			return err
 		}
 		if !git.ValidRefName(prefix + "x") {
@@ -205,10 +210,21 @@ func (c *call) replacePrefixes(field string, prefixes, requested *[]string) erro
 	return nil
 }
 
+// oneRef refuses a list where one reference, prefix or pattern belongs. Git would allow it as a name, and it would match nothing.
+func oneRef(field, text string) error {
+	if list.IsRefs(text) {
+		return invalid("%s has %.200q, which looks like a list: give each by itself", field, text)
+	}
+	return nil
+}
+
 // addProtection adds the rule, in place of any with its pattern.
 func (c *call) addProtection(s *pb.Settings, p types.Protection) error {
 	pattern, err := c.refName("pattern", p.Pattern)
 	if err != nil {
+		return err
+	}
+	if err := oneRef("pattern", p.Pattern); err != nil && !c.transfer() {
 		return err
 	}
 	for _, pusher := range p.Pushers {
