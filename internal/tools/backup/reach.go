@@ -18,9 +18,10 @@ var (
 	reachingKey = regexp.MustCompile(`^((credential|http|ssh|user)\..*|core\.(askpass|gitproxy|sshcommand)|protocol\.(.*\.)?allow|safe\.directory)$`)
 	// askingHeader matches a header that asks a server for another answer, such as a stale one.
 	askingHeader = regexp.MustCompile(`(?i)^(Quorate-|Git-Protocol:)`)
-	// reachingVariable matches the same among Git's variables, and those such as GIT_TOKEN, which a credential helper may read.
+	// reachingVariable matches the same among Git's variables, the traces of a connection,
+	// and those such as GIT_TOKEN, which a credential helper may read.
 	reachingVariable = regexp.MustCompile(
-		`^GIT_((SSH|SSL|PROXY|HTTP|TCP).*|ALLOW_PROTOCOL|EXEC_PATH|TERMINAL_PROMPT|.*(USER|LOGIN|PASS|TOKEN|SECRET|CRED|AUTH).*|.*(KEY|PAT))$`)
+		`^GIT_((SSH|SSL|PROXY|HTTP|TCP|CURL|TRACE_CURL).*|TRACE|ALLOW_PROTOCOL|EXEC_PATH|TERMINAL_PROMPT|.*(USER|LOGIN|PASS|TOKEN|SECRET|CRED|AUTH).*|.*(KEY|PAT))$`)
 	rewritingKey = regexp.MustCompile(`^url\..*\.insteadof$`)
 )
 
