@@ -37,6 +37,8 @@ type Bucket interface {
 	Put(ctx context.Context, dir string, write Writer) error
 	// Remove deletes a file, if it is there.
 	Remove(ctx context.Context, key string) error
+	// IgnoresCase reports whether keys that differ only in case name one file. It cannot tell in a folder that is empty.
+	IgnoresCase() bool
 
 	// Lock keeps out every other process that calls it, until Close or until this process ends.
 	// It comes before any Claim, and refuses a server on which claims would not work.

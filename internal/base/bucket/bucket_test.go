@@ -112,6 +112,14 @@ func TestAnOvertakenClaimOfAFolderRemovesNothing(t *testing.T) {
 	require.Equal(t, "later", read(t, b, "a/file"))
 }
 
+func TestTwoSpellingsOfANameShowThatAFolderHeedsCase(t *testing.T) {
+	b := open(t, t.TempDir())
+	for _, name := range []string{"file", "FILE", "File"} {
+		require.NoError(t, b.Put(t.Context(), ".", text(name, name)))
+		require.False(t, b.IgnoresCase())
+	}
+}
+
 func TestAFolderIsLockedOnceOrNotAtAll(t *testing.T) {
 	dir := t.TempDir()
 	first := open(t, dir)

@@ -97,6 +97,23 @@ func (f *folder) has(key string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+// IgnoresCase looks for a file by a spelling that is not listed, so it needs no permission to write.
+func (f *folder) IgnoresCase() bool {
+	entries, _ := fs.ReadDir(f.root.FS(), ".") // Any other call meets the failure too.
+	listed := map[string]bool{}
+	for _, entry := range entries {
+		listed[entry.Name()] = true
+	}
+	for _, entry := range entries {
+		for _, other := range []string{strings.ToUpper(entry.Name()), strings.ToLower(entry.Name())} {
+			if _, err := f.root.Lstat(other); !listed[other] && f.has(entry.Name()) {
+				return err == nil
+			}
+		}
+	}
+	return false
+}
+
 // partial returns a new name for a file on its way into dir or out of it.
 func (f *folder) partial(dir string) string {
 	if f.stage != "" {

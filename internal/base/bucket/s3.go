@@ -248,4 +248,6 @@ func (s *s3) Claim(ctx context.Context, _ string, do func(Bucket) error) error {
 	return do(s.view())
 }
 
+func (*s3) IgnoresCase() bool { return false }
+
 func (s *s3) Close() { s.lease.release() }

@@ -72,14 +72,25 @@ func (t *Transfer) newSaver(ctx context.Context, location string, options Option
 		return nil, err
 	}
 	s := &saver{Transfer: t, Options: options, folder: newFolder(ctx, t.wrap(b))}
+	var ignoresCase bool
 	b.KeepNoVersions(path.Join(followDir, checkpointName))
 	if err = b.Lock(ctx); errors.Is(err, bucket.ErrLocked) {
 		err = fmt.Errorf("another backup is using %s", location)
 	} else if err == nil {
 		err = s.claimTop(ctx, func(f folder) (err error) {
+			ignoresCase = f.IgnoresCase() // The claim has put something there to go by.
 			s.retention, err = f.retention(options.Keep)
 			return err
 		})
+	}
+	if err == nil {
+		err = retry(ctx, func() (err error) {
+			s.folder, err = s.folder.withSpellings(ignoresCase)
+			return err
+		})
+	}
+	if err == nil && s.folder.spellings != nil && s.folder.spellings.unmarked {
+		err = s.claimTop(ctx, func(f folder) error { return putJSON(f, caseMarkName, &header{}) })
 	}
 	if err != nil {
 		b.Close()

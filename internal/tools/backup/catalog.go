@@ -134,6 +134,7 @@ func (f folder) catalog() (catalog, error) {
 }
 
 func (f folder) withFolders(all catalog) (catalog, error) {
+	maps.DeleteFunc(all, f.spellings.isMisspelling)
 	names, err := f.folders()
 	for _, name := range names {
 		if entry, listed := all[name]; listed || !f.isForeign(name) {

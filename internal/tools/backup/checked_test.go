@@ -10,7 +10,7 @@ import (
 )
 
 func TestEveryFlippedBitOfAManifestIsFound(t *testing.T) {
-	f, err := openFolder(t.Context(), t.TempDir())
+	f, err := new(Transfer).openFolder(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	defer f.Close()
 	file := f.Location(fileOf("app", manifestName))

@@ -39,7 +39,7 @@ type Copy struct {
 // Erase prunes a repository unless it is purged, waits until every replica has destroyed the objects, and returns the copies that remain.
 func (t *Transfer) Erase(ctx context.Context, e Erasure) ([]Copy, error) {
 	for _, dir := range e.Backups { // A wrong folder is refused before anything is destroyed.
-		if err := requireBackup(ctx, dir); err != nil {
+		if err := t.requireBackup(ctx, dir); err != nil {
 			return nil, err
 		}
 	}
@@ -76,7 +76,7 @@ func (t *Transfer) Erase(ctx context.Context, e Erasure) ([]Copy, error) {
 		copies = append(copies, slices.DeleteFunc(onNode(n), func(c Copy) bool { return slices.Contains(copies, c) })...)
 	}
 	for _, dir := range e.Backups {
-		found, failure := inBackup(ctx, dir, e)
+		found, failure := t.inBackup(ctx, dir, e)
 		copies, err = append(copies, found...), errors.Join(err, failure)
 	}
 	files, failure := t.lfsCopies(ctx, e)

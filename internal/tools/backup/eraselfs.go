@@ -25,7 +25,7 @@ func (t *Transfer) lfsCopies(ctx context.Context, e Erasure) (copies []Copy, _ e
 		err = nil
 	}
 	for _, location := range e.Backups {
-		saved, failed := savedLFS(ctx, location, e.Repo)
+		saved, failed := t.savedLFS(ctx, location, e.Repo)
 		stored, err = append(stored, saved...), errors.Join(err, failed)
 	}
 	if err != nil || len(stored) == 0 {
@@ -53,8 +53,8 @@ func (t *Transfer) lfsCopies(ctx context.Context, e Erasure) (copies []Copy, _ e
 }
 
 // savedLFS lists a family's files in a backup.
-func savedLFS(ctx context.Context, location, repo string) (saved []types.LFSStored, _ error) {
-	f, err := openFolder(ctx, location)
+func (t *Transfer) savedLFS(ctx context.Context, location, repo string) (saved []types.LFSStored, _ error) {
+	f, err := t.openFolder(ctx, location)
 	if err != nil {
 		return nil, err
 	}

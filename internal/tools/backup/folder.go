@@ -31,6 +31,7 @@ type folder struct {
 	// misordered has the keys of the bundles in which unbundle has met a delta before its base.
 	misordered *sync.Map
 	lastBase   *baseCache
+	spellings  *spellings
 	// claimed is set while this run may write in one folder of it.
 	claimed *claimed
 }
@@ -45,9 +46,20 @@ type claimed struct {
 }
 
 // openFolder is for reading, which needs no lock: a reader checks all that it reads.
-func openFolder(ctx context.Context, location string) (folder, error) {
+func (t *Transfer) openFolder(ctx context.Context, location string) (f folder, _ error) {
 	b, err := bucket.Open(location)
-	return newFolder(ctx, b), err
+	if err != nil {
+		return f, err
+	}
+	b = t.wrap(b)
+	err = retry(ctx, func() (err error) {
+		f, err = newFolder(ctx, b).withSpellings(b.IgnoresCase())
+		return err
+	})
+	if err != nil {
+		b.Close()
+	}
+	return f, err
 }
 
 func newFolder(ctx context.Context, b bucket.Bucket) folder {
@@ -145,7 +157,16 @@ func (c *claimed) replace(name string, with *bucket.Info) {
 }
 
 // folders lists the repositories that have a folder.
-func (f folder) folders() (names []string, _ error) {
+func (f folder) folders() ([]string, error) {
+	names, err := f.dirs(func(dir string) bool { return strings.HasSuffix(f.spellings.owner(dir), repoSuffix) })
+	for i, dir := range names {
+		names[i] = strings.TrimSuffix(f.spellings.owner(dir), repoSuffix)
+	}
+	return names, err
+}
+
+// dirs returns the folders that are wanted, at any depth, and does not look inside them.
+func (f folder) dirs(wanted func(dir string) bool) (found []string, _ error) {
 	for dirs := []string{"."}; len(dirs) > 0; {
 		listings, err := readAll(dirs, f.list)
 		if err != nil {
@@ -154,11 +175,10 @@ func (f folder) folders() (names []string, _ error) {
 		var inner []string
 		for i, listing := range listings {
 			for _, entry := range listing {
-				dir := path.Join(dirs[i], entry.Name)
-				switch name, isRepo := strings.CutSuffix(dir, repoSuffix); {
+				switch dir := path.Join(dirs[i], entry.Name); {
 				case entry.Type.IsRegular():
-				case isRepo: // A link is listed, so that it fails by its name if it leads out.
-					names = append(names, name)
+				case wanted(dir): // A link is listed, so that it fails by its name if it leads out.
+					found = append(found, dir)
 				case entry.Type.IsDir() && dir != "lost+found" && dir != lfsFolder:
 					inner = append(inner, dir)
 				}
@@ -166,7 +186,7 @@ func (f folder) folders() (names []string, _ error) {
 		}
 		dirs = inner
 	}
-	return names, nil
+	return found, nil
 }
 
 // readAll calls read for several items at once, and returns the results in order.

@@ -50,7 +50,7 @@ type rollback struct {
 // history if that reaches the point. Otherwise it takes the last state before the point from dir, unless that is empty.
 func (t *Transfer) RestoreTo(ctx context.Context, name string, at Point, dir string) (Rollback, error) {
 	if dir != "" { // A wrong one is refused even if it is not needed today.
-		f, err := openFolder(ctx, dir)
+		f, err := t.openFolder(ctx, dir)
 		if err != nil {
 			return Rollback{}, err
 		}
@@ -114,7 +114,7 @@ func (r *rollback) fromHistory(ctx context.Context, at Point) (err error) {
 
 // fromBackup is given the reason why the history would not do.
 func (r *rollback) fromBackup(ctx context.Context, at Point, dir string, why error) error {
-	f, err := openFolder(ctx, dir)
+	f, err := r.openFolder(ctx, dir)
 	if err != nil {
 		return err
 	}

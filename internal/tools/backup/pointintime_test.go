@@ -11,7 +11,7 @@ import (
 )
 
 func TestAPositionWhoseStateHasExpiredIsNotGivenAnOlderOne(t *testing.T) {
-	f, err := openFolder(t.Context(), t.TempDir())
+	f, err := new(Transfer).openFolder(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	defer f.Close()
 	there := types.Summary{Name: "app", Generation: 1, ObjectFormat: "sha1"}

@@ -50,12 +50,11 @@ func (t *Transfer) Restore(ctx context.Context, dir string, selection Selection)
 	if prefix := selection.Prefix; t.Force && !t.DryRun && prefix != "" && !strings.HasSuffix(prefix, "/") {
 		return Report{}, fmt.Errorf("--force would overwrite every name that starts with %s: name the repositories, or end the prefix with /", prefix)
 	}
-	f, err := openFolder(ctx, dir)
+	f, err := t.openFolder(ctx, dir)
 	if err != nil {
 		return Report{}, err
 	}
 	defer f.Close()
-	f.Bucket = t.wrap(f.Bucket)
 	names, deleted, err := f.selected(selection)
 	if err != nil {
 		return Report{}, fmt.Errorf("%s: %w", dir, err)

@@ -61,7 +61,7 @@ func TestABackupHoldsFewRecordsOfDeletedBranches(t *testing.T) {
 		cluster.ServeHTTP(w, r)
 	}))
 	defer server.Close()
-	top, err := openFolder(t.Context(), t.TempDir())
+	top, err := new(Transfer).openFolder(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	defer top.Close()
 	s := &saver{Transfer: &Transfer{Client: client.New([]string{server.URL}, "", nil)}}
@@ -85,7 +85,7 @@ func TestRecordsOfDeletedBranchesGoToAFileBesideTheManifest(t *testing.T) {
 	for i := range 30_000 {
 		cluster.all = append(cluster.all, &pb.Rewinds{Ref: fmt.Sprintf("refs/heads/%0200d", i), WholeFrom: 1})
 	}
-	f, err := openFolder(t.Context(), dir)
+	f, err := new(Transfer).openFolder(t.Context(), dir)
 	require.NoError(t, err)
 	defer f.Close()
 	var m manifest

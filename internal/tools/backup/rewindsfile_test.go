@@ -8,7 +8,7 @@ import (
 
 func TestOnlyAManifestWithAFileOfRewindsKeepsEarlierReleasesOut(t *testing.T) {
 	t.Parallel()
-	f, err := openFolder(t.Context(), t.TempDir())
+	f, err := new(Transfer).openFolder(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	defer f.Close()
 	m := chainOf("app", []bundle{})

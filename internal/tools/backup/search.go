@@ -16,8 +16,8 @@ import (
 )
 
 // requireBackup refuses a folder that no backup was written to, such as an empty mount point or the one above a backup.
-func requireBackup(ctx context.Context, dir string) error {
-	f, err := openFolder(ctx, dir)
+func (t *Transfer) requireBackup(ctx context.Context, dir string) error {
+	f, err := t.openFolder(ctx, dir)
 	if err != nil {
 		return err
 	}
@@ -36,8 +36,8 @@ func requireBackup(ctx context.Context, dir string) error {
 
 // inBackup returns the files that have, or may have, any of the objects. It goes by the folder for a repository's relatives,
 // as the cluster no longer has the objects of one that was purged or rewritten.
-func inBackup(ctx context.Context, dir string, e Erasure) (copies []Copy, _ error) {
-	f, err := openFolder(ctx, dir)
+func (t *Transfer) inBackup(ctx context.Context, dir string, e Erasure) (copies []Copy, _ error) {
+	f, err := t.openFolder(ctx, dir)
 	if err != nil {
 		return nil, err
 	}
