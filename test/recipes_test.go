@@ -56,7 +56,7 @@ func cook(t *testing.T, script string, files map[string]string, env ...string) (
 	require.NoError(t, os.Symlink(scripts, filepath.Join(dir, "scripts")))
 	require.NoError(t, os.Symlink(harness.Binary, filepath.Join(dir, "quorate")))
 	cmd := exec.CommandContext(t.Context(), "bash", "-e", "-o", "pipefail", "-c", script)
-	cmd.Dir, cmd.Env = dir, append(env, "HOME="+dir, "PATH="+dir+":"+os.Getenv("PATH"), "LANG=C.UTF-8")
+	cmd.Dir, cmd.Env = dir, append([]string{"HOME=" + dir, "PATH=" + dir + ":" + os.Getenv("PATH"), "LANG=C.UTF-8"}, env...)
 	out, err := cmd.CombinedOutput()
 	require.NoError(t, err, "%s\n%s", script, out)
 	return dir

@@ -17,6 +17,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"quorate/internal/base/bucket"
+	"quorate/internal/base/list"
 	"quorate/internal/base/memory"
 	"quorate/internal/base/visible"
 )
@@ -235,5 +236,6 @@ func (c *checker) dial(key, address string) {
 	if host, ok := c.listen(key, address); ok {
 		c.require(host != "" && !net.ParseIP(host).IsUnspecified(), key,
 			fmt.Sprintf("others cannot dial %q: name this machine's host or address", address))
+		c.require(!list.HasSeparator(host), key, fmt.Sprintf("%q looks like a list: give each host:port its own quotes", address))
 	}
 }

@@ -82,6 +82,7 @@ func TestMistakesNameTheirLineAndKey(t *testing.T) {
 		{config.DefaultNode(), `listen = "7440"`, `q.toml:11: listen: "7440" is not host:port`},
 		{config.DefaultNode(), `listen = "h:70000"`, "q.toml:11: listen: "},
 		{config.DefaultNode(), `listen = "0.0.0.0:7440"`, "q.toml: advertise: others cannot dial"},
+		{config.DefaultNode(), `advertise = "a,b:7440"`, "looks like a list"},
 		{config.DefaultGateway(), `listen = ":7400"`, "q.toml:11: listen: tokens would cross the network in the clear"},
 		{config.DefaultGateway(), "[https]\ncert = 'absent'\nkey = 'pem'", "q.toml:12: https.cert: open "},
 		{config.DefaultGateway(), "[ssh]\nlisten = ':22'", "q.toml: ssh.host_key: must be set"},

@@ -92,11 +92,11 @@ func TestAnImportStoresItsSourceWhateverGitIsTold(t *testing.T) {
 			return []string{"GIT_CONFIG_NOSYSTEM=0", "GIT_CONFIG_SYSTEM=" + s.file(s.TempDir()+"/config", hides, 0o600)}
 		}),
 		"included": twice(func(s source) []string {
-			return []string{s.global("[include]\npath = " + s.file(s.TempDir()+"/more", hides, 0o600))}
+			return []string{s.global("[includeIf \"gitdir:/work/\"]\npath = other\n[include]\npath = " + s.file(s.TempDir()+"/more", hides, 0o600))}
 		}),
 		"namespace": twice(func(source) []string { return []string{"GIT_NAMESPACE=inner"} }),
 		"parameters": twice(func(source) []string {
-			return []string{"GIT_CONFIG_PARAMETERS='remote.origin.fetch=^refs/pull/*'"}
+			return []string{"GIT_CONFIG_PARAMETERS='remote.origin.uploadpack=git -c transfer.hideRefs=refs/pull upload-pack'"}
 		}),
 		"mirror": twice(func(s source) []string {
 			mirror := gittest.New(s, git.SHA1)

@@ -26,7 +26,8 @@ var (
 )
 
 // noRepository, as Git's folder, keeps it from the configuration of a repository that the command is run in.
-const noRepository = "--git-dir=" + os.DevNull + "/none"
+// Its parent must exist, or a condition such as includeIf "gitdir:~/work/" is fatal.
+const noRepository = "--git-dir=/proc/none"
 
 // setting is one of Git's. A value of nil stands for a key alone, which means true.
 type setting struct {
