@@ -63,8 +63,9 @@ func hide(t *testing.T, work *gittest.Repo, s secret) *harness.Cluster {
 // probe is a request. Its path has REPO in place of the repository's name.
 type probe struct{ name, method, path, body, protocol string }
 
-// varying matches what differs between two clusters whatever they hold. A change of coordinator can add a position.
-var varying = regexp.MustCompile(`"(generation|position)":\d+`)
+// varying matches what differs between two clusters whatever they hold. A change of coordinator can add a position,
+// and a cursor hashes the random id of every push before it.
+var varying = regexp.MustCompile(`"(generation|position)":\d+|"cursor":"\d+-[0-9a-f]{16}"`)
 
 func (p probe) send(t *testing.T, c *harness.Cluster, token, repo string) string {
 	path := strings.ReplaceAll(p.path, "REPO", repo)
