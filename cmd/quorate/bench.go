@@ -30,6 +30,9 @@ type benchCommand struct {
 	Race     raceCommand     `cmd:"" help:"Rounds of pushes from one old value."`
 	Monorepo monorepoCommand `cmd:"" help:"Bots that all commit to main in a large repository."`
 	Contend  contendCommand  `cmd:"" help:"Many clients in one repository, a branch each."`
+	CI       ciCommand       `cmd:"" name:"ci" help:"A merge queue, whose candidates each start many checkouts at once."`
+	Agents   agentsCommand   `cmd:"" help:"Many tenants' short-lived forks."`
+	Large    largeCommand    `cmd:"" help:"Pushes of many megabytes."`
 	Browse   browseCommand   `cmd:"" help:"Reads of the API, against git on a local clone."`
 	Check    checkCommand    `cmd:"" help:"Check a saved history again."`
 	Merge    mergeCommand    `cmd:"" help:"Add up the JSON reports of generators that ran together."`
@@ -58,6 +61,24 @@ type contendCommand struct {
 	loadFlags
 }
 
+type ciCommand struct {
+	Workload bench.CI `embed:""`
+	loadFlags
+}
+
+type agentsCommand struct {
+	Workload bench.Agents `embed:""`
+	loadFlags
+}
+
+type largeCommand struct {
+	Workload bench.Large `embed:""`
+	loadFlags
+}
+
+func (c *ciCommand) Run(ctx context.Context) error       { return c.drive(ctx, &c.Workload) }
+func (c *agentsCommand) Run(ctx context.Context) error   { return c.drive(ctx, &c.Workload) }
+func (c *largeCommand) Run(ctx context.Context) error    { return c.drive(ctx, &c.Workload) }
 func (c *fleetCommand) Run(ctx context.Context) error    { return c.drive(ctx, &c.Workload) }
 func (c *raceCommand) Run(ctx context.Context) error     { return c.drive(ctx, &c.Workload) }
 func (c *monorepoCommand) Run(ctx context.Context) error { return c.drive(ctx, &c.Workload) }

@@ -15,6 +15,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -23,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/protocol"
+	"quorate/internal/tools/bench/content"
 	"quorate/internal/tools/bench/history"
 	"quorate/internal/tools/bench/report"
 	"quorate/internal/tools/bench/smart"
@@ -33,7 +35,8 @@ type Options struct {
 	Duration  time.Duration `default:"10s" help:"How long to measure."`
 	Warmup    time.Duration `default:"2s" help:"Load before that, which is checked but not measured."`
 	Timeout   time.Duration `default:"10s" help:"When a client gives up, and what a failure is charged."`
-	Reads     int           `default:"5" help:"Listings and incremental fetches for each push."`
+	Reads     int           `default:"5" help:"Listings and incremental fetches for each push. The workloads ci, agents and large have none."`
+	Retries   int           `help:"In fleet and ci, run a command that failed again, up to this many times, after about 1, 2, 4 ... seconds. Each try is counted."`
 	Seed      uint64        `default:"1" help:"Fixes the arrivals, repositories, kinds and sizes."`
 	Prefix    string        `default:"bench/" help:"What repository names begin with. Generators that run at once each need their own, or their own --part."`
 	Connect   string        `enum:"none,pushes,all" default:"none" help:"Which commands open a connection of their own and get a 401 first, as Git does without a proxy: ${enum}."`
@@ -47,6 +50,8 @@ type Options struct {
 	Waits     string        `type:"path" placeholder:"FILE" help:"Save every wait, for 'bench split'."`
 }
 
+const maxRetries = 10
+
 // Validate reports a setting that makes no sense.
 func (o *Options) Validate() error {
 	switch {
@@ -54,6 +59,8 @@ func (o *Options) Validate() error {
 		return errors.New("--duration and --timeout must be positive")
 	case o.Warmup < 0 || o.Reads < 0 || o.Every < 0:
 		return errors.New("--warmup, --reads and --every cannot be negative")
+	case o.Retries < 0 || o.Retries > maxRetries:
+		return fmt.Errorf("--retries takes a number from 0 to %d", maxRetries)
 	case o.Window.To > o.Duration:
 		return errors.New("--window must end within --duration")
 	}
@@ -80,7 +87,7 @@ type Target struct {
 	Patient bool
 }
 
-// Workload is one kind of traffic: a Fleet, Race, Monorepo or Contend. It serves one run.
+// Workload is one kind of traffic: a Fleet, Race, Monorepo, Contend, CI, Agents or Large. It serves one run.
 type Workload interface {
 	Validate() error
 	// setUp makes the repositories, and returns the workload's name and theirs.
@@ -108,6 +115,9 @@ type run struct {
 	crowds  []report.Crowd
 	clones  []report.Clones
 	landing *report.Landing
+	// unpacker reads the packs of checkouts, whose bytes checkedOut counts.
+	unpacker   content.Unpacker
+	checkedOut atomic.Int64
 	// folders are removed when the run ends.
 	folders []string
 
@@ -190,7 +200,7 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 	result.RoundTripMs, result.Crowds, result.Clones, result.Landing = observed.roundTripMs, r.crowds, r.clones, r.landing
 	result.Workload, result.Repos, result.Server = name, repos, cmp.Or(target.Baseline, "quorate")
 	result.Start, result.Cores, result.Check = r.zero, cores, record.Check()
-	result.Idle, result.Stolen = idle, stolen
+	result.Idle, result.Stolen, result.CheckedOutMB = idle, stolen, float64(r.checkedOut.Load())/1e6
 	if result.Rows[0].Pushes.WaitMs.Count == 0 {
 		err = errors.New("no push was due after the warm-up, so the figures mean nothing: raise --duration")
 	}
@@ -265,6 +275,40 @@ func (r *run) rng(stream int) *rand.Rand { return rand.New(rand.NewPCG(r.Seed, u
 // label returns text that no other change has.
 func (r *run) label() string { return r.id + "-" + strconv.FormatUint(r.labels.Add(1), 36) }
 
+// tenant returns the prefix with a tenant's number in its first part, so that bench/ becomes bench-t7/.
+func (r *run) tenant(number string) string {
+	first, rest, _ := strings.Cut(r.Prefix, "/")
+	return first + "-t" + number + "/" + rest
+}
+
+// retrying runs a command, and runs it again after each failure as far as --retries allows.
+func (r *run) retrying(rng *rand.Rand, due time.Duration, command func(due time.Duration) smart.Outcome) smart.Outcome {
+	for try := 0; ; try++ {
+		outcome := command(due)
+		if outcome == smart.Acknowledged || outcome == smart.Lost || try == r.Retries {
+			return outcome
+		}
+		due = r.now() + time.Duration((0.5+rng.Float64())*float64(time.Second<<try))
+		if due >= r.Duration || !r.waitUntil(context.Background(), due) {
+			return outcome
+		}
+	}
+}
+
+// evenLoop starts work at even gaps, whatever became of earlier work, and waits for all of it.
+func (r *run) evenLoop(ctx context.Context, perSecond float64, work func(number int, due time.Duration)) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for number := 0; ; number++ {
+		seconds := float64(number)/perSecond - r.Warmup.Seconds()
+		due := time.Duration(seconds * float64(time.Second))
+		if seconds >= r.Duration.Seconds() || r.cutShort(ctx) || !r.waitUntil(ctx, due) {
+			return
+		}
+		wg.Go(func() { work(number, due) })
+	}
+}
+
 // closedLoop runs clients that each take one step after another. A step reports whether the
 // server answered; a client that got no answer pauses, rather than spin on a dead server.
 func (r *run) closedLoop(ctx context.Context, clients int, newClient func(client int, rng *rand.Rand) (step func() bool)) {
@@ -305,6 +349,9 @@ func (r *run) onNodes(ctx context.Context) (func(repo int32) bool, error) {
 	}
 	touched := make([]bool, len(r.repos))
 	err := r.parallel(ctx, len(r.repos), func(ctx context.Context, i int) error {
+		if r.repos[i].removed {
+			return nil
+		}
 		return r.persist(ctx, func(s *smart.Session) error {
 			body, err := s.Call(http.MethodGet, "repos/"+r.repos[i].name, "")
 			if err != nil {

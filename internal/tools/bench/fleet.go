@@ -25,6 +25,11 @@ const usualConnections = 16_000
 // or one stall would lengthen its listings for the rest of the run.
 const usualWriters, surplusAfter = 64, time.Second
 
+// maxBranches bounds a repository's writers in an open loop. Further pushes race for those writers' branches, so that none
+// waits in the generator. With a branch for every push in flight, a slow second would lengthen every listing, which
+// slows the next second more, until the busiest repository's listings and their history fill the generator's memory.
+const maxBranches = 128
+
 var errNoConnection = errors.New("not sent: all of the generator's connections are in use")
 
 // maxAgedAtOnce bounds the histories that the set-up pushes at one time.
@@ -36,7 +41,8 @@ type Fleet struct {
 	Rate        float64 `help:"Pushes a second, in an open loop. Without it the loop is closed."`
 	Clients     int     `default:"64" help:"Clients of the closed loop."`
 	Zipf        float64 `default:"1" help:"How uneven the repositories' shares are; 0 is even."`
-	Writers     int     `help:"The most pushes in flight to one repository, each to its own branch. By default 64 in a closed loop, and any number in an open one."`
+	Tenants     int     `help:"Deal the repositories out among this many tenants, so that bench/r7 may become bench-t2/r7."`
+	Writers     int     `help:"The most pushes in flight to one repository, each to its own branch. By default 64 in a closed loop. An open loop has any number, which share 128 branches."`
 	Connections int     `help:"The most commands that the open loop has in flight, by default 16,000. Further ones fail unsent."`
 	InTurn      bool    `help:"Take the repositories one after another, so as to touch them all."`
 	Twice       bool    `help:"Push twice to each repository, one push at a time, and report first and second pushes apart."`
@@ -81,19 +87,22 @@ type fleetSlot struct {
 
 type fleetRepo struct {
 	*repository
-	view  *history.View
+	view *history.View
+	// turns, unless nil, bounds the pushes in flight.
 	turns chan struct{}
 
 	mu      sync.Mutex
 	writers int
+	// left has the writers that deleted their references, whose names are used again.
+	left []*writer
 	// idle is a stack, so a repository has no more branches than it ever had pushes at once.
 	idle []*writer
 }
 
 // Validate reports a setting that makes no sense.
 func (f *Fleet) Validate() error {
-	if f.Repos < 1 || f.Clients < 1 || f.Writers < 0 || f.Connections < 0 || f.Rate < 0 || f.Zipf < 0 {
-		return errors.New("--repos and --clients must be positive, and --writers, --connections, --rate and --zipf cannot be negative")
+	if f.Repos < 1 || f.Clients < 1 || f.Writers < 0 || f.Tenants < 0 || f.Connections < 0 || f.Rate < 0 || f.Zipf < 0 {
+		return errors.New("--repos and --clients must be positive, and --writers, --tenants, --connections, --rate and --zipf cannot be negative")
 	}
 	if f.Aged < 0 || f.Commits < 0 || f.Refs < 0 || f.Commits > 0 && f.Aged == 0 || f.Refs > 0 && f.Commits == 0 {
 		return errors.New("--refs needs --commits, which needs --aged, and none can be negative")
@@ -104,7 +113,13 @@ func (f *Fleet) Validate() error {
 	return nil
 }
 
-func (f *Fleet) name(r *run, i int) string { return r.Prefix + "r" + strconv.Itoa(f.Part.rank(i)) }
+func (f *Fleet) name(r *run, i int) string {
+	rank := f.Part.rank(i)
+	if f.Tenants > 0 {
+		return r.tenant(strconv.Itoa(rank%f.Tenants)) + "r" + strconv.Itoa(rank)
+	}
+	return r.Prefix + "r" + strconv.Itoa(rank)
+}
 
 // age returns the past of this part's repository i, if it has one.
 func (f *Fleet) age(i int) (a age, aged bool) {
@@ -130,7 +145,6 @@ func (f *Fleet) setUp(ctx context.Context, r *run) (name, repos string, err erro
 	}
 	if f.Rate > 0 {
 		f.Connections = cmp.Or(f.Connections, usualConnections)
-		f.Writers = cmp.Or(f.Writers, f.Connections)
 	}
 	f.opened = make([]fleetSlot, len(f.shares))
 	r.Seed += uint64(f.Part.index) << 32 // Or the parts' arrivals would come in step.
@@ -141,10 +155,14 @@ func (f *Fleet) setUp(ctx context.Context, r *run) (name, repos string, err erro
 		a.tree()
 		aged = append(aged, i)
 	}
-	if f.Reuse {
-		return "fleet", r.Prefix + "r*", f.checkSetUp(ctx, r)
+	repos = r.Prefix + "r*"
+	if f.Tenants > 0 {
+		repos = r.tenant("*") + "r*"
 	}
-	return "fleet", r.Prefix + "r*", f.create(ctx, r, aged)
+	if f.Reuse {
+		return "fleet", repos, f.checkSetUp(ctx, r)
+	}
+	return "fleet", repos, f.create(ctx, r, aged)
 }
 
 func (f *Fleet) create(ctx context.Context, r *run, aged []int) error {
@@ -206,7 +224,10 @@ func (f *Fleet) open(r *run, i int) *fleetRepo {
 			repo = r.open(name, firstChange(name, smallShape))
 		}
 		repo.mainStays = true
-		slot.repo = &fleetRepo{repository: repo, view: repo.all, turns: make(chan struct{}, cmp.Or(f.Writers, usualWriters))}
+		slot.repo = &fleetRepo{repository: repo, view: repo.all}
+		if f.Writers > 0 || f.Rate == 0 {
+			slot.repo.turns = make(chan struct{}, cmp.Or(f.Writers, usualWriters))
+		}
 		if f.Narrow {
 			slot.repo.view = r.narrow(repo, mainRef, "refs/heads/work/", "refs/tags/work/")
 		}
@@ -216,20 +237,34 @@ func (f *Fleet) open(r *run, i int) *fleetRepo {
 
 func (f *Fleet) push(r *run, rng *rand.Rand, due time.Duration) smart.Outcome {
 	repo := f.pick(r, rng)
-	o := r.operation(due, repo.repository, repo.view)
-	repo.turns <- struct{}{}
-	defer func() { <-repo.turns }()
+	return r.retrying(rng, due, func(due time.Duration) smart.Outcome {
+		return repo.push(r.operation(due, repo.repository, repo.view), rng)
+	})
+}
+
+func (repo *fleetRepo) push(o *operation, rng *rand.Rand) smart.Outcome {
+	if repo.turns != nil {
+		repo.turns <- struct{}{}
+		defer func() { <-repo.turns }()
+	}
 	w, surplus := repo.takeWriter()
+	if w == nil {
+		return newWriter(1+rng.IntN(maxBranches)).push(o, rng)
+	}
+	defer repo.giveBack(w, surplus)
 	if surplus {
 		return w.leave(o, rng)
 	}
-	defer repo.giveBack(w)
 	return w.push(o, rng)
 }
 
 func (f *Fleet) read(r *run, rng *rand.Rand, due time.Duration) {
 	repo := f.pick(r, rng)
-	r.operation(due, repo.repository, repo.view).read(rng)
+	r.retrying(rng, due, func(due time.Duration) smart.Outcome {
+		o := r.operation(due, repo.repository, repo.view)
+		o.read(rng)
+		return o.sample.Outcome
+	})
 }
 
 // drop fails an arrival without sending it.
@@ -241,10 +276,18 @@ func (f *Fleet) drop(r *run, rng *rand.Rand, due time.Duration) {
 	o.fail(r.now(), errNoConnection)
 }
 
+// takeWriter returns nil if every branch that the repository may have has a push in flight.
 func (repo *fleetRepo) takeWriter() (w *writer, surplus bool) {
 	repo.mu.Lock()
 	defer repo.mu.Unlock()
-	if len(repo.idle) == 0 {
+	switch {
+	case len(repo.idle) > 0:
+	case len(repo.left) > 0:
+		w, repo.left = repo.left[len(repo.left)-1], repo.left[:len(repo.left)-1]
+		return w, false
+	case repo.turns == nil && repo.writers == maxBranches:
+		return nil, false
+	default:
 		repo.writers++
 		return newWriter(repo.writers), false
 	}
@@ -256,10 +299,12 @@ func (repo *fleetRepo) takeWriter() (w *writer, surplus bool) {
 	return w, surplus
 }
 
-func (repo *fleetRepo) giveBack(w *writer) {
+func (repo *fleetRepo) giveBack(w *writer, left bool) {
 	repo.mu.Lock()
 	defer repo.mu.Unlock()
-	if w.last != nil { // One that never got an advertisement has no branch.
+	if left || w.last == nil { // One that never got an advertisement has no branch.
+		repo.left = append(repo.left, w)
+	} else {
 		w.idleSince, repo.idle = time.Now(), append(repo.idle, w)
 	}
 }

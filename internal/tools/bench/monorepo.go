@@ -2,10 +2,8 @@ package bench
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -60,13 +58,10 @@ func (m *Monorepo) Validate() error {
 	} else if m.Scale > 0 {
 		m.Shape = shapeAt(m.Scale)
 	}
-	files := 1
-	for _, width := range m.Shape {
-		files *= width
-		if width < 1 || width > maxWidth || files > maxFiles {
-			return fmt.Errorf("--shape takes widths from 1 to %d, for at most %d files", maxWidth, maxFiles)
-		}
+	if !m.Shape.Within(maxWidth, maxFiles) {
+		return fmt.Errorf("--shape takes widths from 1 to %d, for at most %d files", maxWidth, maxFiles)
 	}
+	files := m.Shape.Files()
 	switch {
 	case m.Bots < 0 || m.Engineers < 0 || m.Refs < 0 || m.Backoff < 0 || m.Rate < 0 || m.MaxPack < 0:
 		return errors.New("--bots, --engineers, --refs, --backoff, --rate and --max-pack cannot be negative")
@@ -148,20 +143,12 @@ func (m *Monorepo) setUpRace(ctx context.Context, r *run) (err error) {
 // identities returns a group's members. Unless each has a subject, as none has with stock Git, they use the run's token.
 func (m *Monorepo) identities(ctx context.Context, r *run, group string, count int, each bool) ([]identity, error) {
 	members := slices.Repeat([]identity{{group: group}}, count)
-	if !each || r.baseline {
+	if !each {
 		return members, nil
 	}
-	return members, r.parallel(ctx, count, func(ctx context.Context, i int) error {
-		return r.persist(ctx, func(s *smart.Session) error {
-			body, err := s.Call(http.MethodPost, "tokens", fmt.Sprintf(`{"subject": "%s-%d", "repo": %q, "scope": "write"}`, group, i, m.repo.name))
-			if err != nil {
-				return fmt.Errorf("making a token: %w", err)
-			}
-			var issued struct{ Token string }
-			err = json.Unmarshal(body, &issued)
-			members[i].token = issued.Token
-			return err
-		})
+	return members, r.parallel(ctx, count, func(ctx context.Context, i int) (err error) {
+		members[i].token, err = r.token(ctx, fmt.Sprint(group, "-", i), m.repo.name, "write")
+		return err
 	})
 }
 

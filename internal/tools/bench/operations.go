@@ -84,6 +84,8 @@ type proposal struct {
 	change *content.Change
 	// landing says that the one update asks for change to be replayed on main.
 	landing bool
+	// packed, unless nil, is a pack that was made beforehand, and is sent in place of change's.
+	packed *bytes.Buffer
 }
 
 func (p proposal) pack(out *bytes.Buffer) int32 {
@@ -115,7 +117,13 @@ func (o *operation) push(propose func(smart.Listing) proposal) smart.Outcome {
 		o.view.Listed(get, listing)
 		return smart.Lost
 	}
-	o.sample.PackBytes = p.pack(&s.Pack)
+	if p.packed == nil {
+		o.sample.PackBytes = p.pack(&s.Pack)
+	} else {
+		own := s.Pack
+		defer func() { s.Pack = own }()
+		s.Pack, o.sample.PackBytes = *p.packed, int32(p.packed.Len())
+	}
 
 	post := history.Push{Span: history.Span{Call: o.now()}, Updates: p.updates}
 	answer := s.Push(o.repo.name, p.updates)

@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -41,6 +42,8 @@ type repository struct {
 	learning sync.Mutex
 	// mainStays says that the workload never moves main.
 	mainStays bool
+	// removed says that it has had its final read, and may have been deleted since.
+	removed bool
 }
 
 // firstChange follows from the name alone, so a later run knows what an earlier one set up.
@@ -132,38 +135,56 @@ func (r *run) createOwn(ctx context.Context, workload, settings string, shape co
 	return r.open(name, first), r.create(ctx, name, settings, first)
 }
 
-// closeAll makes the final read of every repository that the run touched:
-// all its references, and the objects of its last acknowledged change.
+// closeAll makes the final read of every repository that the run touched and did not remove.
 func (r *run) closeAll(ctx context.Context) error {
 	var unreadable atomic.Bool
 	return r.parallel(ctx, len(r.repos), func(ctx context.Context, i int) error {
 		// One such breach fails the run, and waiting for each of the rest could take hours.
-		if unreadable.Load() {
+		if unreadable.Load() || r.repos[i].removed {
 			return nil
 		}
-		repo := r.repos[i]
-		err := r.persist(ctx, func(s *smart.Session) error {
-			call := r.now()
-			listing, err := s.List(repo.name, nil)
-			if err != nil {
-				return repo.judge(err)
-			}
-			repo.all.Closed(history.Span{Call: call, Return: r.now()}, listing)
-			if err := repo.learn(listing); err != nil {
-				repo.history.Breached(history.LostPush, "%v", err)
-				return nil
-			}
-			if now := listing.Value(mainRef); repo.mainStays && now != repo.first.Commit.ID {
-				repo.history.Breached(history.LostPush, "%s was set up at %s and is at %s", mainRef, repo.first.Commit.ID, now)
-			}
-			return repo.judge(repo.fetch(s, repo.latest.Load()))
-		})
-		if err != nil {
+		if err := r.close(ctx, r.repos[i]); err != nil {
 			unreadable.Store(true)
-			repo.history.Breached(history.Unreadable, "%v", err)
+			r.repos[i].history.Breached(history.Unreadable, "%v", err)
 		}
 		return nil
 	})
+}
+
+// close makes the final read of a repository: all its references, and the objects of its last acknowledged change.
+func (r *run) close(ctx context.Context, repo *repository) error {
+	return r.persist(ctx, func(s *smart.Session) error {
+		call := r.now()
+		listing, err := s.List(repo.name, nil)
+		if err != nil {
+			return repo.judge(err)
+		}
+		repo.all.Closed(history.Span{Call: call, Return: r.now()}, listing)
+		if err := repo.learn(listing); err != nil {
+			repo.history.Breached(history.LostPush, "%v", err)
+			return nil
+		}
+		if now := listing.Value(mainRef); repo.mainStays && now != repo.first.Commit.ID {
+			repo.history.Breached(history.LostPush, "%s was set up at %s and is at %s", mainRef, repo.first.Commit.ID, now)
+		}
+		return repo.judge(repo.fetch(s, repo.latest.Load()))
+	})
+}
+
+// token issues a token for the repositories that match a glob. Stock Git has only the run's, so there it returns none.
+func (r *run) token(ctx context.Context, subject, glob, scope string) (string, error) {
+	if r.baseline {
+		return "", nil
+	}
+	var issued struct{ Token string }
+	err := r.persist(ctx, func(s *smart.Session) error {
+		body, err := s.Call(http.MethodPost, "tokens", fmt.Sprintf(`{"subject": %q, "repo": %q, "scope": %q}`, subject, glob, scope))
+		if err != nil {
+			return fmt.Errorf("making a token: %w", err)
+		}
+		return json.Unmarshal(body, &issued)
+	})
+	return issued.Token, err
 }
 
 // judge returns the error of a read, after recording it if it is a wrong answer. A run asks only for

@@ -24,6 +24,17 @@ func (s Shape) Files() int {
 	return files
 }
 
+// Within reports whether every width is from 1 to maxWidth, for at most maxFiles files.
+func (s Shape) Within(maxWidth, maxFiles int) bool {
+	files := 1
+	for _, width := range s {
+		if files *= width; width < 1 || width > maxWidth || files > maxFiles {
+			return false
+		}
+	}
+	return true
+}
+
 func (s Shape) build(label string, fill func() text) *node {
 	if len(s) == 0 {
 		return newFile(fill(), text{}, label)

@@ -2,6 +2,7 @@ package content
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"strconv"
 
@@ -27,6 +28,17 @@ func NewTree(shape Shape) *Tree {
 	return &Tree{shape, shape.build("", func() text {
 		short, _ := sharedCorpus().cut(rng, 1+rng.IntN(2*meanTextBytes))
 		return short
+	})}
+}
+
+// NewSourceTree returns a tree whose files have the sizes of source code: log-normal, and 3 KB on average once deflated.
+// They are cut at any byte, so that a server which repacks them finds few deltas.
+func NewSourceTree(shape Shape) *Tree {
+	const medianBytes, sigma, maxBytes = 3000, 1.3, 1 << 20
+	rng, plain := rand.New(rand.NewPCG(uint64(shape.Files()), 1)), sharedCorpus().plain
+	return &Tree{shape, shape.build("", func() text {
+		size := 1 + int(min(medianBytes*math.Exp(sigma*rng.NormFloat64()), maxBytes))
+		return text{plain: plain[rng.IntN(len(plain)-size):][:size]}
 	})}
 }
 
@@ -72,19 +84,40 @@ func (p *Past) Extend(out *bytes.Buffer, count int) []ID {
 		w.whole(n)
 	}
 	for len(ids) < count {
-		label := p.label + " " + strconv.Itoa(p.made+len(ids))
-		change := p.last.Edit(p.rng, p.rng.IntN(p.tree.Files()), overheadBytes+p.rng.IntN(meanTextBytes), label)
+		change := p.next(p.made + len(ids))
 		w.change(change, maxDeltaDepth)
-		p.last, ids = change.Commit, append(ids, change.Commit.ID)
+		ids = append(ids, change.Commit.ID)
 	}
 	w.finish()
 	p.made += count
 	return ids
 }
 
+func (p *Past) next(number int) *Change {
+	label := p.label + " " + strconv.Itoa(number)
+	change := p.last.Edit(p.rng, p.rng.IntN(p.tree.Files()), overheadBytes+p.rng.IntN(meanTextBytes), label)
+	p.last = change.Commit
+	return change
+}
+
+func (p *Past) restored() *Commit {
+	return newCommit(p.tree.root, rootTime, p.label+" restored", p.last.ID)
+}
+
+// Recall returns the last change of a Past of that many commits, and all of its commits and folders, without packing it.
+func (t *Tree) Recall(label string, commits int) (tip *Change, blobless []ID) {
+	p := NewPast(t, label, commits)
+	blobless = p.last.Skeleton()
+	for number := 1; number < commits; number++ {
+		blobless = append(blobless, p.next(number).Skeleton()...)
+	}
+	tip = t.Tip(label, p.restored().ID)
+	return tip, append(append(blobless, tip.Parent.ID), tip.Skeleton()...)
+}
+
 // Close fills out with a pack of two last commits, and returns the change from one to the other.
 func (p *Past) Close(out *bytes.Buffer) *Change {
-	restored := newCommit(p.tree.root, rootTime, p.label+" restored", p.last.ID)
+	restored := p.restored()
 	tip := p.tree.Tip(p.label, restored.ID)
 	w := newPackWriter(out, len(p.tree.shape)+3)
 	w.commit(restored)

@@ -113,9 +113,9 @@ func (c *Change) base(id ID) (git.Object, bool) {
 
 // readEntries puts those that it recognizes into objects, and returns the rest.
 func readEntries(data []byte, known *Change, objects Objects) ([]packEntry, error) {
-	end := len(data) - sha1.Size
-	if end < packHeaderBytes || !bytes.HasPrefix(data, []byte("PACK\x00\x00\x00\x02")) || sha1.Sum(data[:end]) != [sha1.Size]byte(data[end:]) {
-		return nil, errors.New("the pack's header or checksum is wrong")
+	end, err := packEnd(data)
+	if err != nil {
+		return nil, err
 	}
 	inflater := inflaters.Get().(io.ReadCloser)
 	defer inflaters.Put(inflater)
@@ -128,21 +128,37 @@ func readEntries(data []byte, known *Change, objects Objects) ([]packEntry, erro
 			_, _ = r.Seek(int64(sent.bytes), io.SeekCurrent)
 			continue
 		}
-		if err := e.read(r, inflater); err != nil {
+		size, err := e.readHeader(r)
+		if err == nil {
+			err = e.inflate(r, inflater, size)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("object at %d: %w", e.offset, err)
 		}
 		entries = append(entries, e)
 	}
 	if r.Len() > 0 {
-		return nil, errors.New("the pack goes on after its last object")
+		return nil, errTrailingBytes
 	}
 	return entries, nil
 }
 
-func (e *packEntry) read(r *bytes.Reader, inflater io.Reader) error {
+var errTrailingBytes = errors.New("the pack goes on after its last object")
+
+// packEnd checks a pack's header and checksum, and returns where its entries end.
+func packEnd(data []byte) (int, error) {
+	end := len(data) - sha1.Size
+	if end < packHeaderBytes || !bytes.HasPrefix(data, []byte("PACK\x00\x00\x00\x02")) || sha1.Sum(data[:end]) != [sha1.Size]byte(data[end:]) {
+		return 0, errors.New("the pack's header or checksum is wrong")
+	}
+	return end, nil
+}
+
+// readHeader returns the size of what follows, once inflated.
+func (e *packEntry) readHeader(r *bytes.Reader) (size uint64, err error) {
 	// The first byte of this number has the kind in bits 4 to 6.
 	header, err := binary.ReadUvarint(r)
-	size := header>>7<<4 | header&15
+	size = header>>7<<4 | header&15
 	e.Kind = git.Kind(header >> 4 & 7)
 	switch {
 	case err != nil:
@@ -155,9 +171,10 @@ func (e *packEntry) read(r *bytes.Reader, inflater io.Reader) error {
 		distance, err = gitbinary.ReadVariableWidthInt(r)
 		e.baseOffset = e.offset - int(distance)
 	}
-	if err != nil {
-		return err
-	}
+	return size, err
+}
+
+func (e *packEntry) inflate(r *bytes.Reader, inflater io.Reader, size uint64) error {
 	// The object's id vouches for its content, so zlib's header and sum are passed over.
 	const zlibHeaderBytes, zlibSumBytes = 2, 4
 	_, _ = r.Seek(zlibHeaderBytes, io.SeekCurrent)
@@ -171,7 +188,7 @@ func (e *packEntry) read(r *bytes.Reader, inflater io.Reader) error {
 	if n, err := inflater.Read(e.Data[size : size+1]); n > 0 || !errors.Is(err, io.EOF) {
 		return errors.New("longer than its header says")
 	}
-	_, err = r.Seek(zlibSumBytes, io.SeekCurrent)
+	_, err := r.Seek(zlibSumBytes, io.SeekCurrent)
 	return err
 }
 

@@ -24,6 +24,7 @@ const (
 	TornPush       Kind = "a push of several references appeared in part"
 	NotFound       Kind = "a repository or a commit that had been acknowledged was not found"
 	BadPack        Kind = "a fetched pack does not hold what was asked for"
+	NotDeleted     Kind = "a repository was served after its deletion had been acknowledged"
 	BadLanding     Kind = "a landing is not on its branch exactly once, as pushed"
 	Unreadable     Kind = "the final read failed"
 )

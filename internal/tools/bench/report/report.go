@@ -102,6 +102,8 @@ type Report struct {
 	Clones []Clones `json:"clones,omitempty"`
 	// Landing is set if the server landed the commits.
 	Landing *Landing `json:"landing,omitempty"`
+	// CheckedOutMB is the size of the packs that checkouts received, warm-up included.
+	CheckedOutMB float64 `json:"checked_out_mb,omitempty"`
 	// Timeline has a row for each second.
 	Timeline  []Row     `json:"timeline"`
 	PackBytes Histogram `json:"pack_bytes"`
@@ -165,6 +167,7 @@ func (r *Report) Merge(other *Report) error {
 	r.RoundTripMs.merge(other.RoundTripMs)
 	r.LateMs.merge(other.LateMs)
 	r.Cores += other.Cores
+	r.CheckedOutMB += other.CheckedOutMB
 	r.Idle, r.Stolen, r.Dropped = min(r.Idle, other.Idle), max(r.Stolen, other.Stolen), r.Dropped+other.Dropped
 	if r.Errors == nil {
 		r.Errors = map[string]int{}

@@ -29,6 +29,9 @@ func (r *Report) WriteText(out io.Writer, timeline bool) {
 	for _, c := range r.Clones {
 		fmt.Fprintf(out, "%s clones: %d, p50 %.1f s, max %.1f s\n", c.Kind, c.TookMs.Count, c.TookMs.Quantile(0.5)/1000, c.TookMs.Max/1000)
 	}
+	if r.CheckedOutMB > 0 {
+		fmt.Fprintf(out, "checked out: %.0f MB\n", r.CheckedOutMB)
+	}
 	fmt.Fprintf(out, "bare round trip: p50 %.2f ms, p99 %.2f ms\n", r.RoundTripMs.Quantile(0.5), r.RoundTripMs.Quantile(0.99))
 	fmt.Fprintf(out, "packs: p50 %.0f B, p99 %.0f B, max %.0f B\n", r.PackBytes.Quantile(0.5), r.PackBytes.Quantile(0.99), r.PackBytes.Max)
 	r.writeGenerator(out)

@@ -11,10 +11,13 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net"
 	"net/http"
+	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -228,6 +231,8 @@ type request struct {
 	headers   string
 	pack      []byte
 	anonymous bool
+	// sink, unless nil, takes the pack in the answer.
+	sink Sink
 }
 
 // errUnsent wraps a failure before any byte of a request left.
@@ -262,14 +267,26 @@ func (s *Session) once(r request, into *bytes.Buffer) (err error) {
 	if err != nil {
 		s.conn.gateway.failed()
 	}
-	if err != nil || response.Close {
-		s.conn.Close()
-		s.conn = nil
+	if err != nil || response.Close || isRefusal(response.StatusCode) {
+		s.hangUp()
 	}
 	if err == nil && response.StatusCode >= http.StatusMultipleChoices {
 		return &StatusError{response.StatusCode, strings.TrimSpace(into.String())}
 	}
 	return err
+}
+
+// isRefusal reports whether a status is one that a server in trouble gives. Git exits at that, and so its next
+// try needs a new connection. A client that kept its connection would make refusals look cheaper than they are.
+func isRefusal(code int) bool {
+	return code >= http.StatusInternalServerError || code == http.StatusTooManyRequests
+}
+
+func (s *Session) hangUp() {
+	if s.conn != nil {
+		s.conn.Close()
+		s.conn = nil
+	}
 }
 
 // status is what matters of a response once its body is read.
@@ -289,7 +306,10 @@ func (s *Session) exchange(r request, into *bytes.Buffer) (status, error) {
 	} else if !r.anonymous {
 		s.head = append(s.head, g.credentials...)
 	}
-	if r.method != http.MethodGet {
+	chunked := len(r.pack) > postBufferBytes
+	if chunked {
+		s.head = append(s.head, "Transfer-Encoding: chunked\r\n"...)
+	} else if r.method != http.MethodGet {
 		s.head = append(strconv.AppendInt(append(s.head, "Content-Length: "...), int64(len(s.body)+len(r.pack)), 10), "\r\n"...)
 	}
 	s.head = append(s.head, "\r\n"...)
@@ -297,26 +317,48 @@ func (s *Session) exchange(r request, into *bytes.Buffer) (status, error) {
 		return status{}, err
 	}
 	// A server may answer and hang up before it has read everything, so the answer is read either way.
-	_, writeErr := (&net.Buffers{s.head, s.body, r.pack}).WriteTo(s.conn.Conn)
+	writeErr := s.send(r.pack, chunked)
 	response, err := http.ReadResponse(s.conn.reader, nil)
 	if err != nil {
 		return status{}, err
 	}
 	defer response.Body.Close()
 	into.Reset()
+	if r.sink != nil && response.StatusCode == http.StatusOK {
+		err = readBody(response, func(body io.Reader) (int64, error) { return 0, divertPack(body, into, r.sink) })
+		return status{response.StatusCode, response.Close || writeErr != nil}, err
+	}
 	// A buffer that grew by itself would double, and 700 bots each hold megabytes.
 	if size := int(min(response.ContentLength, maxGrowBytes)) + bytes.MinRead; size > into.Cap() {
 		*into = *bytes.NewBuffer(make([]byte, 0, size+size/16))
 	}
-	err = readBody(response, into)
+	err = readBody(response, into.ReadFrom)
 	return status{response.StatusCode, response.Close || writeErr != nil}, err
+}
+
+// send writes the session's head and body, and then pack.
+func (s *Session) send(pack []byte, chunked bool) error {
+	if !chunked {
+		_, err := (&net.Buffers{s.head, s.body, pack}).WriteTo(s.conn.Conn)
+		return err
+	}
+	out := bufio.NewWriterSize(s.conn.Conn, 2*maxPacketBytes) // It keeps its first error for Flush.
+	chunks := httputil.NewChunkedWriter(out)
+	_, _ = out.Write(s.head)
+	_, _ = chunks.Write(s.body)
+	for piece := range slices.Chunk(pack, maxPacketBytes) {
+		_, _ = chunks.Write(piece)
+	}
+	_ = chunks.Close()
+	_, _ = out.WriteString("\r\n")
+	return out.Flush()
 }
 
 var inflaters = sync.Pool{New: func() any { return new(gzip.Reader) }}
 
-func readBody(response *http.Response, into *bytes.Buffer) error {
+func readBody(response *http.Response, read func(io.Reader) (int64, error)) error {
 	if response.Header.Get("Content-Encoding") != "gzip" {
-		_, err := into.ReadFrom(response.Body)
+		_, err := read(response.Body)
 		return err
 	}
 	inflater := inflaters.Get().(*gzip.Reader)
@@ -324,7 +366,7 @@ func readBody(response *http.Response, into *bytes.Buffer) error {
 	if err := inflater.Reset(response.Body); err != nil {
 		return err
 	}
-	_, err := into.ReadFrom(inflater)
+	_, err := read(inflater)
 	return err
 }
 

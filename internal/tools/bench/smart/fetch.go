@@ -4,7 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"strconv"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
 
 	"quorate/internal/git/wire"
 	"quorate/internal/tools/bench/content"
@@ -33,17 +38,36 @@ func (s *Session) command(repo, command string, arguments ...string) (request, e
 }
 
 // Fetch returns the pack that leads from haves to want. Arguments are those of protocol 2, such as thin-pack.
-// Like Git, it says "done" only if the server is not ready after the first round.
 func (s *Session) Fetch(repo string, want content.ID, haves []content.ID, arguments ...string) ([]byte, error) {
+	return s.fetch(repo, nil, []content.ID{want}, haves, arguments)
+}
+
+// Sink takes a pack as it arrives. It is reset if the request is sent again.
+type Sink interface {
+	io.Writer
+	Reset()
+}
+
+// FetchInto is Fetch for a pack that is too large for each of a thousand sessions to hold.
+func (s *Session) FetchInto(sink Sink, repo string, wants, haves []content.ID, arguments ...string) error {
+	_, err := s.fetch(repo, sink, wants, haves, arguments)
+	return err
+}
+
+// fetch, like Git, says "done" only if the server is not ready after the first round.
+func (s *Session) fetch(repo string, sink Sink, wants, haves []content.ID, arguments []string) ([]byte, error) {
 	r, err := s.command(repo, wire.CommandFetch, arguments...)
 	if err != nil {
 		return nil, err
 	}
+	r.sink = sink
 	s.body = wire.Append(wire.Append(s.body, "no-progress\n"), "ofs-delta\n")
 	if !s.NoTags {
 		s.body = wire.Append(s.body, "include-tag\n")
 	}
-	s.body = wire.AppendID(s.body, "want ", want[:], "\n")
+	for _, want := range wants {
+		s.body = wire.AppendID(s.body, "want ", want[:], "\n")
+	}
 	for _, have := range haves {
 		s.body = wire.AppendID(s.body, "have ", have[:], "\n")
 	}
@@ -54,7 +78,7 @@ func (s *Session) Fetch(repo string, want content.ID, haves []content.ID, argume
 			s.body = wire.Append(s.body, "done\n")
 		}
 		s.body = append(s.body, wire.FlushPacket...)
-		if err := s.repeatable(r, &s.answer); err != nil {
+		if err := s.post(r); err != nil {
 			return nil, err
 		}
 		for rest := s.answer.Bytes(); len(rest) > 0; {
@@ -69,6 +93,63 @@ func (s *Session) Fetch(repo string, want content.ID, haves []content.ID, argume
 		}
 	}
 	return nil, fmt.Errorf("no pack: %.200s", bytes.TrimSpace(s.answer.Bytes()))
+}
+
+// gzipAboveBytes is the size beyond which Git compresses a request to fetch.
+const gzipAboveBytes = 1024
+
+var deflaters = sync.Pool{New: func() any {
+	w, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
+	return w
+}}
+
+// post sends the session's body, and leaves it as it was.
+func (s *Session) post(r request) error {
+	if plain := s.body; len(plain) > gzipAboveBytes {
+		var packed bytes.Buffer
+		w := deflaters.Get().(*gzip.Writer)
+		w.Reset(&packed)
+		_, _ = w.Write(plain) // It writes to memory.
+		_ = w.Close()
+		deflaters.Put(w)
+		s.body, r.headers = packed.Bytes(), r.headers+"Content-Encoding: gzip\r\n"
+		defer func() { s.body = plain }()
+	}
+	return s.repeatable(r, &s.answer)
+}
+
+// maxPacketBytes is the most that four hexadecimal digits can announce.
+const maxPacketBytes = 1<<16 - 1
+
+var packetRooms = sync.Pool{New: func() any { return new([maxPacketBytes]byte) }}
+
+// divertPack copies the data band of an answer to sink, and its other packets to rest.
+func divertPack(answer io.Reader, rest *bytes.Buffer, sink Sink) error {
+	room := packetRooms.Get().(*[maxPacketBytes]byte)
+	defer packetRooms.Put(room)
+	sink.Reset()
+	for {
+		header := room[:packetHeaderBytes]
+		if _, err := io.ReadFull(answer, header); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		size, err := strconv.ParseUint(string(header), 16, 16)
+		if err != nil {
+			return fmt.Errorf("%q does not begin a packet", header)
+		}
+		packet := room[:max(int(size), packetHeaderBytes)]
+		payload := packet[packetHeaderBytes:]
+		if _, err := io.ReadFull(answer, payload); err != nil {
+			return err
+		}
+		if len(payload) == 0 || wire.Band(payload[0]) != wire.BandData {
+			rest.Write(packet)
+		} else if _, err := sink.Write(payload[1:]); err != nil {
+			return err
+		}
+	}
 }
 
 // joinBand gathers the data band in place.

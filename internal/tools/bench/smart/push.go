@@ -46,7 +46,8 @@ type Answer struct {
 	Reported bool
 }
 
-// postBufferBytes is Git's http.postBuffer. Before a request that it could not send again, Git sends an empty one.
+// postBufferBytes is Git's http.postBuffer. Git sends a larger request in chunks, and, as it could not
+// send that again, an empty one first.
 const postBufferBytes = 1 << 20
 
 // Push sends updates, with the session's Pack unless all are deletes. It sends them once.
@@ -81,7 +82,11 @@ func (s *Session) Push(repo string, updates []Update) Answer {
 	var status *StatusError
 	switch {
 	case err == nil:
-		return parseReport(report, updates)
+		answer := parseReport(report, updates)
+		if answer.Outcome == Refused {
+			s.hangUp() // See isRefusal.
+		}
+		return answer
 	case errors.Is(err, errUnsent),
 		errors.As(err, &status) && (status.Code < http.StatusInternalServerError || status.Code == http.StatusServiceUnavailable):
 		return Answer{Outcome: Refused, Reason: err.Error()}
