@@ -21,6 +21,7 @@ func TestNothingThatIsNeededIsRemoved(t *testing.T) {
 		"lost-retention":  aLostRetentionExpiresNothing,
 		"earlier-release": aReleaseThatKnowsNoForksIsKeptOut,
 		"killed-expiry":   aKilledExpiryIsFinished,
+		"lost-landings":   aDeletedRepositoryOutlivesItsLandings,
 		"old-versions":    oldVersionsAreDestroyedInTheEnd,
 	})
 }
@@ -78,6 +79,19 @@ func aForkWithALostBundleKeepsItsBase(f family) {
 	f.save()
 	require.Contains(f, f.states(), state)
 	require.NoFileExists(f, lent)
+}
+
+func aDeletedRepositoryOutlivesItsLandings(f family) {
+	only := f.push(parent, "only")
+	f.save()
+	f.destroy("purge", parent)
+	f.edit(f.file(parent, "manifest.json"), func(m map[string]any) {
+		m["landings"] = []any{map[string]any{"file": "lost.landings", "bytes": 1, "count": 1}}
+	})
+	report, err := f.transfer(nil).Backup(f.Context(), f.dir, backup.Options{Prefix: f.name})
+	require.NoError(f, outcome(report, err))
+	require.Contains(f, fmt.Sprint(report.Notes), "lost.landings")
+	require.Contains(f, f.states(), only)
 }
 
 func aLostRetentionExpiresNothing(f family) {

@@ -25,13 +25,22 @@ func (t *Transfer) checkEarlier(f folder, repo string, mode Mode) error {
 				"or give them up by removing %s and the bundles that only it names", damage, name))
 		} else if damage != nil {
 			return damage
-		} else if damage = check(kept[name].pastOnly()); isLoss(damage) {
-			t.note(repo, "%v; the states of %s can be restored without it, but then %s", damage, name, doubtsAll)
-		} else if damage != nil {
+		} else if damage = t.checkPast(check, name, kept[name]); damage != nil {
 			return damage
 		}
 	}
 	return err
+}
+
+// checkPast is for a manifest that no run can save afresh. If it has lost a file of landings or of Rewinds, that is only named:
+// its states can do without, and the one way to end a failure would be to remove them.
+func (t *Transfer) checkPast(check func(manifest) error, file string, m manifest) error {
+	damage := check(m.pastOnly())
+	if isLoss(damage) {
+		t.note(m.Name, "%v; the states of %s can be restored without it, but then %s", damage, file, doubtsAll)
+		return nil
+	}
+	return damage
 }
 
 // keepUntilExpiry sets a chain aside for its earlier states.

@@ -25,10 +25,10 @@ func (t *Transfer) keep(f folder, name string, tombstone types.Summary, mode Mod
 		return false, false, err
 	}
 	marked = changed || !m.Deleted.IsZero()
-	if err := f.check(m, mode); err != nil {
+	if err := f.check(m.withoutPast(), mode); err != nil {
 		return changed, marked, fmt.Errorf("%w, and the cluster no longer has the repository", err)
 	}
-	return changed, marked, nil
+	return changed, marked, t.checkPast(f.checker(name, mode), manifestName, m)
 }
 
 // save brings one repository's backup up to now or later. Family is how its family is locked.
