@@ -25,10 +25,10 @@ const usualConnections = 16_000
 // or one stall would lengthen its listings for the rest of the run.
 const usualWriters, surplusAfter = 64, time.Second
 
-// maxBranches bounds a repository's writers in an open loop. Further pushes race for those writers' branches, so that none
-// waits in the generator. With a branch for every push in flight, a slow second would lengthen every listing, which
+// maxWriters bounds a repository's writers in an open loop. Further pushes race for one of sharedBranches others, so that
+// none waits in the generator. With a branch for every push in flight, a slow second would lengthen every listing, which
 // slows the next second more, until the busiest repository's listings and their history fill the generator's memory.
-const maxBranches = 128
+const maxWriters, sharedBranches = 256, 64
 
 var errNoConnection = errors.New("not sent: all of the generator's connections are in use")
 
@@ -42,7 +42,7 @@ type Fleet struct {
 	Clients     int     `default:"64" help:"Clients of the closed loop."`
 	Zipf        float64 `default:"1" help:"How uneven the repositories' shares are; 0 is even."`
 	Tenants     int     `help:"Deal the repositories out among this many tenants, so that bench/r7 may become bench-t2/r7."`
-	Writers     int     `help:"The most pushes in flight to one repository, each to its own branch. By default 64 in a closed loop. An open loop has any number, which share 128 branches."`
+	Writers     int     `help:"The most pushes in flight to one repository, each to its own branch. By default 64 in a closed loop. An open loop has any number, and those beyond 256 race for shared branches."`
 	Connections int     `help:"The most commands that the open loop has in flight, by default 16,000. Further ones fail unsent."`
 	InTurn      bool    `help:"Take the repositories one after another, so as to touch them all."`
 	Twice       bool    `help:"Push twice to each repository, one push at a time, and report first and second pushes apart."`
@@ -249,7 +249,7 @@ func (repo *fleetRepo) push(o *operation, rng *rand.Rand) smart.Outcome {
 	}
 	w, surplus := repo.takeWriter()
 	if w == nil {
-		return newWriter(1+rng.IntN(maxBranches)).push(o, rng)
+		return newWriter(maxWriters+1+rng.IntN(sharedBranches)).push(o, rng)
 	}
 	defer repo.giveBack(w, surplus)
 	if surplus {
@@ -276,7 +276,7 @@ func (f *Fleet) drop(r *run, rng *rand.Rand, due time.Duration) {
 	o.fail(r.now(), errNoConnection)
 }
 
-// takeWriter returns nil if every branch that the repository may have has a push in flight.
+// takeWriter returns nil if every writer that the repository may have has a push in flight.
 func (repo *fleetRepo) takeWriter() (w *writer, surplus bool) {
 	repo.mu.Lock()
 	defer repo.mu.Unlock()
@@ -285,7 +285,7 @@ func (repo *fleetRepo) takeWriter() (w *writer, surplus bool) {
 	case len(repo.left) > 0:
 		w, repo.left = repo.left[len(repo.left)-1], repo.left[:len(repo.left)-1]
 		return w, false
-	case repo.turns == nil && repo.writers == maxBranches:
+	case repo.turns == nil && repo.writers == maxWriters:
 		return nil, false
 	default:
 		repo.writers++

@@ -17,7 +17,7 @@ import (
 
 // The server answers no push until more are in flight than there are branches, so a generator that queued would time out.
 func TestAStallNeitherQueuesPushesNorLengthensListings(t *testing.T) {
-	const inFlight = 2 * maxBranches
+	const inFlight = 2 * maxWriters
 	var loading atomic.Bool
 	var held atomic.Int32
 	var branches sync.Map
@@ -43,7 +43,7 @@ func TestAStallNeitherQueuesPushesNorLengthensListings(t *testing.T) {
 	target.Progress = func(phase string) { loading.Store(phase != "setting up") }
 	options := brief
 	options.Reads = 0
-	result := drive(t, target, options, &Fleet{Repos: 1, Rate: 2000, Clients: 1, MaxPack: 2000})
+	result := drive(t, target, options, &Fleet{Repos: 1, Rate: 4000, Clients: 1, MaxPack: 2000})
 	require.Empty(t, result.Check.Breaches)
 	require.Empty(t, result.Errors)
 	require.Greater(t, result.Check.Pushes, inFlight)
@@ -51,7 +51,8 @@ func TestAStallNeitherQueuesPushesNorLengthensListings(t *testing.T) {
 	for range branches.Range {
 		count++
 	}
-	require.Equal(t, maxBranches, count)
+	require.Greater(t, count, maxWriters)
+	require.LessOrEqual(t, count, maxWriters+sharedBranches)
 }
 
 func TestARefusalEndsItsConnection(t *testing.T) {
