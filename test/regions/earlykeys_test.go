@@ -1,7 +1,6 @@
 package regions_test
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -15,9 +14,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/tools/knownissue"
+	"quorate/internal/tools/relay"
 	"quorate/test/harness"
 )
 
@@ -90,11 +90,16 @@ func TestKeysThatCrossAheadOfTheirWritesAfterASnapshotCountOnlyWithThem(t *testi
 	}
 }
 
-func TestKeysThatCrossAheadOfWritesThatASnapshotThenUndoesDoNotCount(t *testing.T) {
+func TestKeysAndEventsThatCrossAheadOfWritesThatASnapshotThenUndoesDoNotCount(t *testing.T) {
 	t.Parallel()
-	c := startCutCopy(t)
+	c, hooks := startCutCopy(t), newReceiver(t)
 	a, b, work := c.a, c.b, c.a.NewRepo("app")
-	tip := advance(work, a)
+	allowWebhooks(t, a)
+	allowWebhooks(t, b)
+	tip, kept := advance(work, a), map[string]string{}
+	hooks.down.Store(true)
+	a.REST(a.Token, 0).Call("PATCH repos/app/-/settings", hooks.setting("/own")).Is(200)
+	commitEach(a, kept, "before")
 	putBack := snapshot(t, a)
 	awaitSameList(t, a, b, "")
 	b.Kill("gateway1")
@@ -103,16 +108,81 @@ func TestKeysThatCrossAheadOfWritesThatASnapshotThenUndoesDoNotCount(t *testing.
 	c.carryEarly("lost", tip)
 	b.Kill("gateway1")
 	putBack()
-	commitEach(a, map[string]string{}, "instead1", "instead2", "instead3")
+	commitEach(a, kept, "instead1", "instead2", "instead3")
+	c.cutsPacks.Store(false)
+	b.Start("gateway1")
+	awaitSameList(t, a, b, "")
+	require.Empty(t, listedUnsent(t, b), "no reference of the lost writes had crossed")
+	killAll(a)
+	b.Quorate("promote", "--accept-loss")
+
+	hooks.down.Store(false)
+	hooks.await(t, "/own/app", "before", "instead1", "instead2", "instead3", "list")
+	assertRetries(t, b, kept, "lost")
+}
+
+// A follower that has a lost write misses the forced switch and the failback. The primary's entries still lead from its state.
+func TestAFollowerThatMissesAFailbackKeepsNothingOfALostWrite(t *testing.T) {
+	t.Parallel()
+	for _, hadIt := range []bool{false, true} {
+		t.Run(fmt.Sprint("hadIt=", hadIt), func(t *testing.T) {
+			t.Parallel()
+			link := new(relay.Link)
+			a, b, work := pairWithApp(t, link)
+			away, kept := follow(t, a, link, small...), map[string]string{}
+			a.Quorate("repo", "settings", "app", "--landing")
+			commitEach(a, kept, "before")
+			base := work.ID("main").String()
+			advance(work, a)
+			for _, c := range []*harness.Cluster{b, away} {
+				awaitSameList(t, a, c, "")
+				awaitStatus(t, c, "Healthy.")
+			}
+			if b.Kill("gateway1"); !hadIt {
+				away.Kill("gateway1")
+			}
+			commitWithKey(a, "lost", "lost").Is(200)
+			if hadIt {
+				awaitSameList(t, a, away, "")
+				away.Kill("gateway1")
+			}
+			work.Git("reset", "--hard", base)
+			work.Commit("lost", "landed", "landed")
+			work.Git("push", a.Remote(0, "app"), "main:refs/land/main")
+			lose(a, b)
+			commitEach(b, kept, "instead")
+			a.Up()
+			promote(t, a)
+			commitEach(a, kept, "after")
+			rows := func(c *harness.Cluster) string {
+				return c.REST(a.Token, 0).Call("GET repos/app/-/landings", "").Is(200).Body
+			}
+			wanted := rows(a)
+
+			away.Up()
+			promote(t, away)
+			assert.Equal(t, wanted, rows(away))
+			assertRetries(t, away, kept, "lost")
+		})
+	}
+}
+
+// A first copy of a young repository begins at its creation, whatever an earlier attempt has left.
+func TestKeysThatCrossAheadOfAFirstCopyDoNotOutlastASnapshot(t *testing.T) {
+	t.Parallel()
+	c := startCutCopy(t)
+	awaitStatus(t, c.b, "Healthy.")
+	c.b.Kill("gateway1")
+	a, b, work, kept := c.a, c.b, c.a.NewRepo("app"), map[string]string{}
+	putBack := snapshot(t, a)
+	work.Commit("large", "file", noise(4<<20))
+	c.carryEarly("lost", advance(work, a))
+	b.Kill("gateway1")
+	putBack()
+	commitEach(a, kept, "instead1", "instead2", "instead3")
 	c.cutsPacks.Store(false)
 	b.Start("gateway1")
 	awaitSameList(t, a, b, "")
 	lose(a, b)
-
-	commitWithKey(b, "lost", "lost").Is(200)
-	var broken error
-	if work.Git("ls-remote", b.Remote(0, "app"), "lost") == "" {
-		broken = errors.New("the retry is told of a write that is not there")
-	}
-	knownissue.Expect(t, "regions-early-keys-outlast-put-back", "not there", broken)
+	assertRetries(t, b, kept, "lost")
 }

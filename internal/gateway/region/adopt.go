@@ -128,6 +128,7 @@ func adopted(state *pb.State, term uint64) *pb.Meta {
 		origin.PurgedMs, origin.OwnPurgedMs = pruned, meta.PurgedMs
 	}
 	origin.Follows, origin.Term, origin.CrossedIn, origin.HeldAt = false, term, origin.Term, state.Position
+	origin.CarriedTo = nil                                     // The reset ends the timeline, so no history that goes on from here has those positions.
 	if meta.Delivered = state.Position; origin.OwedFrom != 0 { // See protocol.OwedFrom.
 		meta.Delivered, meta.Owed = state.Position-1, true
 	}

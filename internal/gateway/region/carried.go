@@ -1,6 +1,7 @@
 package region
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"time"
@@ -13,6 +14,13 @@ import (
 )
 
 // A copy's entries carry those of the primary's that a successor needs: for a retry with an idempotency key, and for the calls that webhooks are owed.
+//
+// A carried entry counts once the copy's past includes its position. A primary that is put back to a snapshot uses positions again,
+// so a position alone does not show that the write is there.
+//
+// Invariant: a copy keeps the entries that it has only if the primary's history has, by its id, the last state that they lead to.
+// That is the copy's own state or, if entries have crossed ahead of their references, Origin.CarriedTo.
+// Otherwise it voids them all, and takes them again.
 
 // keyAge is the age up to which a key is carried. The clocks may differ.
 const keyAge = protocol.KeyLifetime + time.Hour
@@ -40,7 +48,9 @@ func (r *Region) firstCarried(ctx context.Context, now contents, past protocol.P
 	if err != nil || after == now.state.Position {
 		return nil, err
 	}
-	return r.fillCarried(ctx, now.state, now.place, &regionpb.Entries{Repo: now.place.Repo, After: after, Through: now.state.Position, Past: past})
+	return r.fillCarried(ctx, now.state, now.place, &regionpb.Entries{
+		Repo: now.place.Repo, After: after, Through: now.state.Position, ThroughId: now.state.Id, Past: past,
+	})
 }
 
 func (r *Region) answerEntries(ctx context.Context, q *regionpb.Entries) (*regionpb.Entries, error) {
@@ -51,7 +61,14 @@ func (r *Region) answerEntries(ctx context.Context, q *regionpb.Entries) (*regio
 	if err != nil || q.Through > state.GetPosition() {
 		return nil, cmp.Or(err, errMoved)
 	}
-	return r.fillCarried(ctx, state, place, q)
+	if _, err := r.fillCarried(ctx, state, place, q); err != nil {
+		return nil, err
+	}
+	last, err := router.Entry(ctx, r.Cluster, place, q.Through)
+	if err == nil && len(q.ThroughId) > 0 && !bytes.Equal(last.Id, q.ThroughId) { // It was put back since the first page.
+		err = conflict("%v", errMoved)
+	}
+	return q, err
 }
 
 func (r *Region) fillCarried(ctx context.Context, state *pb.State, place router.Place, page *regionpb.Entries) (*regionpb.Entries, error) {
@@ -143,13 +160,28 @@ func (c *copying) carry() error {
 			size += page.Entries[n].SizeVT()
 		}
 		c.carried, page.Entries = page.Entries[:n], page.Entries[n:]
-		push := &pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: c.local.Meta}
-		if c.voidThrough != c.local.Meta.GetOrigin().GetVoidThrough() {
-			push.Replace = &pb.Replace{AwaitsVoidThrough: c.voidThrough}
-		}
-		if err := c.commit(push, nil); err != nil {
+		c.claimFamily() // The write would fail that of another gateway, which may be bringing the objects.
+		if err := c.write(c.aheadOfRefs(), nil); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// aheadOfRefs returns a write for entries that cross before their references, which records the state that they lead to.
+func (c *copying) aheadOfRefs() *pb.Push {
+	push := &pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: c.local.Meta.CloneVT()}
+	leadsTo, unfindable := markOf(c.source.Summary), &pb.Mark{Position: c.source.Summary.Shown}
+	if c.voidThrough != push.Meta.Origin.GetVoidThrough() { // If this attempt fails, the next must void the earlier entries too.
+		push.Replace, leadsTo = &pb.Replace{AwaitsVoidThrough: c.voidThrough}, unfindable
+	}
+	if c.control.Level() < protocol.Level13 {
+		return push
+	}
+	if c.source.Summary.Shown > c.carriedTo.GetPosition() { // An earlier attempt may have carried more of the same history.
+		c.carriedTo = cmp.Or(leadsTo, unfindable)
+	}
+	push.Meta.Origin = cmp.Or(push.Meta.Origin, new(pb.Origin))
+	push.Meta.Origin.CarriedTo = c.carriedTo
+	return push
 }

@@ -2,6 +2,7 @@ package region
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,23 +67,35 @@ type copying struct {
 	local  *pb.State
 	place  router.Place
 	source *regionpb.Changes
+	// askedAsGoal says that the source is an answer to asGoal.
+	askedAsGoal bool
 	// past and owedFrom are those of the primary's present state.
 	past     protocol.Past
 	owedFrom uint64
-	// voidThrough and marksFrom are the Origin's.
+	// voidThrough, marksFrom and carriedTo are the Origin's.
 	voidThrough, marksFrom uint64
+	carriedTo              *pb.Mark
 	// carried goes with the next write.
 	carried []*pb.Entry
 	// dropsRows says that the source's Rows and laterRows are all that it has, and replace the copy's from the next write of references on.
 	dropsRows bool
 	// laterRows and laterRewinds follow the source's.
 	laterRows, laterRewinds spool
+	// release is nil until the attempt has claimed its family.
+	release func()
+}
+
+func (c *copying) close() {
+	c.laterRows.close()
+	c.laterRewinds.close()
+	if c.release != nil {
+		c.release()
+	}
 }
 
 func (r *Region) copyOnce(ctx context.Context, repo string) (err error) {
 	c := &copying{Region: r, ctx: ctx, repo: repo, source: new(regionpb.Changes)}
-	defer c.laterRows.close()
-	defer c.laterRewinds.close()
+	defer c.close()
 	if c.local, c.place, err = router.Current(ctx, r.Cluster, repo); err != nil {
 		return err
 	}
@@ -105,47 +118,71 @@ func (r *Region) copyOnce(ctx context.Context, repo string) (err error) {
 	return nil
 }
 
-// askSource asks the primary for its state. It leaves out the keys and events at positions that the copy has had. Unless it has found
-// the copy's very state, those may have been other writes', so it is asked again for all. One that disowns the state sends all at once.
+// askSource asks the primary for its state. The answer leaves out the keys and events at positions that the copy has had.
+// If the copy cannot keep its own, the primary is asked again for all. One that disowns the state sends all at once.
 func (c *copying) askSource() error {
-	err := c.askChanges(c.local, c.source)
-	if s := c.source; err != nil || s.State.GetMeta().GetStorageId() == 0 || s.Delta || s.Disowned || c.isFound() || len(protocol.PastOf(c.local)) == 0 {
+	if err := c.askChanges(c.local, c.source); err != nil {
 		return err
 	}
-	c.source = new(regionpb.Changes)
-	err = c.askChangesWith(c.local, nil, c.source)
+	have := summarize(c.repo, c.local)
+	hasHadNone := len(protocol.PastOf(c.local)) == 0 && !isWholeCopy(have)
+	if c.source.State.GetMeta().GetStorageId() == 0 || c.source.Disowned || hasHadNone || c.keepsEntries() {
+		return nil
+	}
+	c.source, c.askedAsGoal = new(regionpb.Changes), true
+	err := c.askChangesWith(asGoal(have), nil, c.source)
 	c.source.Disowned = false // Without a past, it could not tell the copy's timeline from another.
 	return err
 }
 
-// inherit keeps this region's marks, keys and events only if the primary's history is known to go on from its state.
+// asGoal describes a state only by its mark. The primary then looks it up, and starts no delta there.
+func asGoal(have *regionpb.Summary) *regionpb.Summary {
+	s := have.CloneVT()
+	s.Origin = cmp.Or(s.Origin, new(pb.Origin))
+	s.Id, s.Origin.Id, s.Origin.Goal = nil, nil, markOf(have)
+	return s
+}
+
+// keepsEntries reports whether the primary's history has the writes of all the keys and events that the copy has.
+func (c *copying) keepsEntries() bool {
+	return c.isFound() && (c.local.GetMeta().GetOrigin().GetCarriedTo() == nil || c.source.FoundCarried)
+}
+
+// inherit keeps this region's marks, keys and events only as far as the primary's history is known to go on from them.
 func (c *copying) inherit() {
+	origin := c.local.GetMeta().GetOrigin()
 	c.voidThrough, c.marksFrom = c.local.GetPosition(), c.local.GetPosition()+1
 	if c.isFound() {
-		c.voidThrough, c.marksFrom = c.local.GetMeta().GetOrigin().GetVoidThrough(), marksFrom(c.local)
-		c.past = c.past.With(protocol.PastOf(c.local))
+		c.marksFrom, c.past = marksFrom(c.local), c.past.With(protocol.PastOf(c.local))
+	}
+	if c.keepsEntries() {
+		c.voidThrough, c.carriedTo = origin.GetVoidThrough(), origin.GetCarriedTo()
 	}
 	c.past = c.past.Trimmed(time.Now(), keyAge)
 }
 
 // askChanges asks the primary what has changed since a state of this region's.
 func (c *copying) askChanges(since *pb.State, answer *regionpb.Changes) error {
-	return c.askChangesWith(since, protocol.PastOf(since).Moved(c.standing.Self, c.standing.Primary), answer)
+	return c.askChangesWith(summarize(c.repo, since), protocol.PastOf(since).Moved(c.standing.Self, c.standing.Primary), answer)
 }
 
-func (c *copying) askChangesWith(since *pb.State, past protocol.Past, answer *regionpb.Changes) error {
-	q := &regionpb.ChangesRequest{Have: summarize(c.repo, since), Past: past, PagesRewinds: true}
+func (c *copying) askChangesWith(have *regionpb.Summary, past protocol.Past, answer *regionpb.Changes) error {
+	q := &regionpb.ChangesRequest{Have: have, Past: past, PagesRewinds: true}
 	return c.ask(c.ctx, c.standing, "changes", c.repo, q, answer)
 }
 
-// commit makes a verbatim write, if the repository is still as this attempt knows it.
+// commit is write for a step towards the primary's state. The step that reaches it takes the marks.
 func (c *copying) commit(push *pb.Push, pack io.Reader) error {
-	push.Pusher = pusher
-	push.Replace = &pb.Replace{
-		At: protocol.ContentsID(c.local), Digest: digestAfter(c.local.GetDigest(), push.Updates), Verbatim: true,
-		Carried: c.carried, Marks: c.takeMarks(push.Meta), DropsRows: push.Replace.GetDropsRows(),
-		AwaitsVoidThrough: push.Replace.GetAwaitsVoidThrough(),
-	}
+	push.Replace = &pb.Replace{Marks: c.takeMarks(push.Meta), DropsRows: push.Replace.GetDropsRows()}
+	return c.write(push, pack)
+}
+
+// write makes a verbatim write, if the repository is still as this attempt knows it.
+func (c *copying) write(push *pb.Push, pack io.Reader) error {
+	replace := cmp.Or(push.Replace, new(pb.Replace))
+	replace.At, replace.Digest = protocol.ContentsID(c.local), digestAfter(c.local.GetDigest(), push.Updates)
+	replace.Verbatim, replace.Carried = true, c.carried
+	push.Pusher, push.Replace = pusher, replace
 	answer := c.Pushes.Copy(c.ctx, c.repo, c.local.GetPosition(), push, pack, c.Memory)
 	if err := errorIn(answer); err != nil {
 		return err

@@ -31,8 +31,9 @@ func (c *copying) hasUnsent() bool {
 
 // isFound reports whether the primary's history has the very state that this region has.
 func (c *copying) isFound() bool {
-	return c.source.Found || c.source.Delta && c.local.GetMeta().GetStorageId() == c.source.Summary.StorageId ||
-		c.wentOnFrom(summarize(c.repo, c.local).Id)
+	have := summarize(c.repo, c.local)
+	_, _, startsAtIt := entryOf(have, c.source.State) // A delta from the repository's creation shows nothing about the copy.
+	return c.source.Found || c.source.Delta && startsAtIt && !c.askedAsGoal || c.wentOnFrom(have.Id)
 }
 
 // seemsBehind reports whether the primary's history includes this region's position. That alone is no proof, as a position may be used twice.

@@ -82,33 +82,43 @@ func (d *delta) endStep() {
 	d.rows, d.carried, d.marks, d.packBytes = nil, nil, nil, 0
 }
 
-// startOf returns the entry after which a copy may be in a history and, if that is known, the entry's id.
-func startOf(have *regionpb.Summary, now *pb.State) (after uint64, id []byte, found bool) {
-	switch meta := now.Meta; {
-	case protocol.Follows(now): // Its entries are not those that clients have seen.
+// entryOf returns the entry of a history that may have a copy's state, and the id that it must have if that is still to be checked.
+//
+// Only the entries since this region last took the repository over are sure to be history. An earlier one may be a write
+// that a forced switch lost, and that this region then undid as a follower.
+func entryOf(have *regionpb.Summary, now *pb.State) (index uint64, id []byte, found bool) {
+	switch origin := now.GetMeta().GetOrigin(); {
+	case origin.GetFollows() || have.StorageId != now.GetMeta().GetStorageId(): // A copy's entries are not those that clients have seen.
 		return 0, nil, false
-	case meta.Origin.GetHeldAt() > 0 && len(have.Id) > 0 && bytes.Equal(meta.Origin.Id, have.Id): // It is from before a promotion.
-		after = meta.Origin.HeldAt
-	case isWholeCopy(have):
-		after, id = have.Position, have.Id
-	case protocol.SameDigest(have.Digest, nil) && meta.Generation == meta.StorageId && !protocol.IsFork(meta) && isRecent(int64(meta.Generation)) &&
-		now.Born > meta.Origin.GetHeldAt():
-		after = now.Born - 1
+	case origin.GetHeldAt() > 0 && len(have.Id) > 0 && bytes.Equal(origin.Id, have.Id): // It is from before a promotion.
+		return origin.HeldAt, nil, true
 	default:
-		return 0, nil, false
+		return have.Position, have.Id, isWholeCopy(have) && have.Position > origin.GetHeldAt()
 	}
-	return after, id, after < now.Position && now.Position-after <= maxDeltaEntries
+}
+
+// startOf is entryOf, or else the start of a young repository for a copy with no references.
+// A delta has only the Rewinds that its entries set, so it cannot bring a doubt about the time before they were kept.
+func startOf(have *regionpb.Summary, now *pb.State, watchedFrom int64) (after uint64, id []byte, found bool) {
+	meta := now.Meta
+	isYoung := meta.Generation == meta.StorageId && !protocol.IsFork(meta) && isRecent(int64(meta.Generation)) &&
+		!protocol.Follows(now) && now.Born > meta.Origin.GetHeldAt() && watchedFrom == 0
+	if after, id, found = entryOf(have, now); !found && isYoung && protocol.SameDigest(have.Digest, nil) {
+		after, id, found = now.Born-1, nil, true
+	}
+	return after, id, found && after < now.Position && now.Position-after <= maxDeltaEntries
 }
 
 func isRecent(ms int64) bool { return time.Since(time.UnixMilli(ms)) < protocol.ReadersGrace }
 
 // stepsFrom returns what has changed since the copy's state, or nil unless the history has that state and it is not far back.
 func (r *Region) stepsFrom(ctx context.Context, now contents, have *regionpb.Summary) ([]*regionpb.Changes, error) {
-	after, id, found := startOf(have, now.state)
+	watchedFrom := r.control.WatchedFrom(now.state.Meta)
+	after, id, found := startOf(have, now.state, watchedFrom)
 	if !found {
 		return nil, nil
 	}
-	d := &delta{updates: map[string]*pb.Update{}, rewinds: map[string]*pb.Rewinds{}, watchedFrom: r.control.WatchedFrom(now.state.Meta)}
+	d := &delta{updates: map[string]*pb.Update{}, rewinds: map[string]*pb.Rewinds{}, watchedFrom: watchedFrom}
 	var entries []*pb.Entry
 	var pruned uint64
 	for size := 0; after < now.state.Position; id = nil {

@@ -77,13 +77,26 @@ func marksIn(state *pb.State, entry *pb.Entry) (marks []*pb.Mark) {
 func (r *Region) findCopy(ctx context.Context, answer *regionpb.Changes, now contents, q *regionpb.ChangesRequest) error {
 	answer.KeepsMarks = true
 	wanted := markOf(q.Have)
-	if wanted == nil || wanted.Position > uint64(protocol.Shown(now.state)) || protocol.IsPartlyCopied(now.state) {
-		return nil
-	}
-	marks, _, err := r.marksAt(ctx, now, wanted.Position)
+	marks, err := r.marksBeside(ctx, now, wanted)
 	answer.Found = slices.ContainsFunc(marks, wanted.EqualVT)
 	answer.Disowned = !answer.Found && len(marks) > 0 && (len(q.Past) == 0 || protocol.PastOf(now.state).Includes(q.Past[len(q.Past)-1]))
 	return err
+}
+
+// findCarried says whether this region's history has the state that a follower's entries lead to, if they are ahead of its references.
+func (r *Region) findCarried(ctx context.Context, answer *regionpb.Changes, now contents, wanted *pb.Mark) error {
+	marks, err := r.marksBeside(ctx, now, wanted)
+	answer.FoundCarried = slices.ContainsFunc(marks, wanted.EqualVT)
+	return err
+}
+
+// marksBeside returns the marks that this region's history has at the position of another region's, which may be nil.
+func (r *Region) marksBeside(ctx context.Context, now contents, theirs *pb.Mark) ([]*pb.Mark, error) {
+	if theirs == nil || theirs.Position > uint64(protocol.Shown(now.state)) || protocol.IsPartlyCopied(now.state) {
+		return nil, nil
+	}
+	marks, _, err := r.marksAt(ctx, now, theirs.Position)
+	return marks, err
 }
 
 // FindCopied looks for a state from before this region took a repository over, which a client's cursor names. If it is found,
@@ -150,7 +163,7 @@ func (r *Region) lastMarks(ctx context.Context, now contents, through, since uin
 
 // takeMarks returns those for a write of a Meta. They go with the one that reaches the primary's references, as none may come early.
 func (c *copying) takeMarks(meta *pb.Meta) (marks []*pb.Mark) {
-	if len(c.source.GetMarks()) > 0 && meta != c.local.GetMeta() && len(meta.Origin.GetDigest()) > 0 && mayLead(c.standing.members[c.standing.Self]) {
+	if len(c.source.GetMarks()) > 0 && len(meta.Origin.GetDigest()) > 0 && mayLead(c.standing.members[c.standing.Self]) {
 		marks, c.source.Marks = c.source.Marks, nil
 	}
 	return marks

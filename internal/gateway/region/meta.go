@@ -18,6 +18,9 @@ func (c *copying) meta() *pb.Meta {
 		Earlier: handedDown(meta.GetOrigin()), Past: c.past.Through(from.Shown), PurgedMs: protocol.PrunedMs(meta), VoidThrough: c.voidThrough,
 		MarksFrom: c.marksFrom,
 	}
+	if c.carriedTo.GetPosition() > from.Shown {
+		origin.CarriedTo = c.carriedTo
+	}
 	if c.owedFrom <= from.Shown {
 		origin.OwedFrom = c.owedFrom
 	}

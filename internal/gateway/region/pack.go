@@ -45,7 +45,7 @@ func (c *copying) commitWithObjects(push *pb.Push) error {
 	if wants, _ := wantsAndHaves(push.Updates, nil); len(wants) == 0 {
 		return c.commit(push, nil)
 	}
-	defer c.claim(c.ctx, protocol.FamilyOf(c.repo))()
+	c.claimFamily()
 	have, err := c.contents() // It fails if another gateway has brought them meanwhile.
 	if err != nil {
 		return err
@@ -63,6 +63,13 @@ func (c *copying) commitWithObjects(push *pb.Push) error {
 	pack := &download{ctx: c.ctx, ask: c.askForPack, question: q, hash: sha256.New(), idleTime: c.config.Limits.IdleTime.Duration}
 	defer pack.hangUp()
 	return c.commit(push, pack)
+}
+
+// claimFamily keeps other gateways from large copies of the repository and its relatives, until this attempt ends.
+func (c *copying) claimFamily() {
+	if c.release == nil {
+		c.release = c.claim(c.ctx, protocol.FamilyOf(c.repo))
+	}
 }
 
 func (c *copying) askForPack(ctx context.Context, q *regionpb.PackRequest) (*http.Response, error) {

@@ -19,6 +19,7 @@ func (c *copying) copyRows() error {
 	if c.source.Delta && c.source.State.Consumed.EqualVT(protocol.AddToTally(c.local.GetConsumed(), c.source.Rows)) {
 		return nil
 	}
+	c.source.Rows = nil // The tally does not vouch for them, so they may be of lost landings.
 	// Most often the copy has the first of the rows, in their order.
 	if err := c.addRows(c.local.GetConsumed().GetCount()); err != nil || c.hasRows() {
 		return err
@@ -62,7 +63,7 @@ func (c *copying) addRows(from uint64) error {
 		if err != nil {
 			return err
 		}
-		if err := c.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: c.local.Meta, Consumed: rows}, nil); err != nil {
+		if err := c.write(&pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: c.local.Meta, Consumed: rows}, nil); err != nil {
 			return err
 		}
 		from += uint64(len(rows))

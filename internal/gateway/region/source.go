@@ -69,15 +69,17 @@ func (r *Region) answerChanges(ctx context.Context, q *regionpb.ChangesRequest) 
 		return nil, err
 	}
 	answer.State, answer.Summary = cmp.Or(now.state, &pb.State{}), summarize(repo, now.state)
-	sameStorage := have.StorageId == answer.Summary.StorageId
-	if !sameStorage {
+	if err := r.findCarried(ctx, answer, now, have.Origin.GetCarriedTo()); err != nil {
+		return nil, err
+	}
+	if have.StorageId != answer.Summary.StorageId {
 		have = &regionpb.Summary{}
 	}
 	var steps []*regionpb.Changes
 	if answer.Summary.StorageId != 0 {
 		steps, err = r.stepsFrom(ctx, now, have)
 	}
-	if err == nil && (steps == nil || !sameStorage) {
+	if _, _, startsAtCopy := entryOf(have, now.state); err == nil && (steps == nil || !startsAtCopy) {
 		err = r.trace(ctx, answer, now, q, steps)
 	}
 	if err != nil || answer.Summary.StorageId == 0 {
@@ -91,7 +93,7 @@ func (r *Region) answerChanges(ctx context.Context, q *regionpb.ChangesRequest) 
 	r.addPacks(ctx, now, steps)
 	last := steps[len(steps)-1]
 	last.Summary, last.Rights, last.State, last.Earlier = answer.Summary, answer.Rights, answer.State, steps[:len(steps)-1]
-	last.Found, last.Disowned = answer.Found, answer.Disowned
+	last.Found, last.FoundCarried, last.Disowned = answer.Found, answer.FoundCarried, answer.Disowned
 	return last, nil
 }
 

@@ -1199,7 +1199,10 @@ type Origin struct {
 	// The first of this cluster's entries since which each copy is known to have gone on from the state before. Earlier releases set none.
 	MarksFrom uint64 `protobuf:"varint,22,opt,name=marks_from,json=marksFrom,proto3" json:"marks_from,omitempty"`
 	// While a copy has no id, the state that it is on its way to.
-	Goal          *Mark `protobuf:"bytes,23,opt,name=goal,proto3" json:"goal,omitempty"`
+	Goal *Mark `protobuf:"bytes,23,opt,name=goal,proto3" json:"goal,omitempty"`
+	// From level 13, if entries have crossed ahead of their references: the state that they lead to.
+	// It has no id while they await a copy that voids this cluster's earlier entries. No rule reads it.
+	CarriedTo     *Mark `protobuf:"bytes,24,opt,name=carried_to,json=carriedTo,proto3" json:"carried_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1342,6 +1345,13 @@ func (x *Origin) GetMarksFrom() uint64 {
 func (x *Origin) GetGoal() *Mark {
 	if x != nil {
 		return x.Goal
+	}
+	return nil
+}
+
+func (x *Origin) GetCarriedTo() *Mark {
+	if x != nil {
+		return x.CarriedTo
 	}
 	return nil
 }
@@ -3667,7 +3677,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\rfork_position\x18Q \x01(\x04R\fforkPosition\x12\x15\n" +
 	"\x05stage\x18\x8c\x01 \x01(\tR\x05stage\x121\n" +
 	"\x06origin\x18\x96\x01 \x01(\v2\x18.quorate.protocol.OriginR\x06origin\x12\x1d\n" +
-	"\tuncrossed\x18\xaa\x01 \x01(\bR\tuncrossed\"\xde\x03\n" +
+	"\tuncrossed\x18\xaa\x01 \x01(\bR\tuncrossed\"\x95\x04\n" +
 	"\x06Origin\x12\x18\n" +
 	"\afollows\x18\x01 \x01(\bR\afollows\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x0e\n" +
@@ -3687,7 +3697,9 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\rown_purged_ms\x18\x15 \x01(\x03R\vownPurgedMs\x12\x1d\n" +
 	"\n" +
 	"marks_from\x18\x16 \x01(\x04R\tmarksFrom\x12*\n" +
-	"\x04goal\x18\x17 \x01(\v2\x16.quorate.protocol.MarkR\x04goal\"2\n" +
+	"\x04goal\x18\x17 \x01(\v2\x16.quorate.protocol.MarkR\x04goal\x125\n" +
+	"\n" +
+	"carried_to\x18\x18 \x01(\v2\x16.quorate.protocol.MarkR\tcarriedTo\"2\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"z\n" +
@@ -4005,58 +4017,59 @@ var file_internal_protocol_pb_state_proto_depIdxs = []int32{
 	13, // 12: quorate.protocol.Meta.origin:type_name -> quorate.protocol.Origin
 	15, // 13: quorate.protocol.Origin.past:type_name -> quorate.protocol.Ancestor
 	14, // 14: quorate.protocol.Origin.goal:type_name -> quorate.protocol.Mark
-	12, // 15: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
-	24, // 16: quorate.protocol.State.consumed:type_name -> quorate.protocol.Tally
-	18, // 17: quorate.protocol.State.timelines:type_name -> quorate.protocol.Timeline
-	18, // 18: quorate.protocol.Reset.inherited:type_name -> quorate.protocol.Timeline
-	22, // 19: quorate.protocol.Rewinds.skips:type_name -> quorate.protocol.Skip
-	21, // 20: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
-	1,  // 21: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
-	26, // 22: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
-	27, // 23: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
-	28, // 24: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
-	12, // 25: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
-	11, // 26: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
-	33, // 27: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
-	32, // 28: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
-	21, // 29: quorate.protocol.Push.rewinds:type_name -> quorate.protocol.Rewinds
-	23, // 30: quorate.protocol.Push.consumed:type_name -> quorate.protocol.Consumed
-	19, // 31: quorate.protocol.Push.new_timeline:type_name -> quorate.protocol.Reset
-	30, // 32: quorate.protocol.Push.staging:type_name -> quorate.protocol.Staging
-	31, // 33: quorate.protocol.Push.replace:type_name -> quorate.protocol.Replace
-	35, // 34: quorate.protocol.Replace.carried:type_name -> quorate.protocol.Entry
-	14, // 35: quorate.protocol.Replace.marks:type_name -> quorate.protocol.Mark
-	2,  // 36: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
-	20, // 37: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
-	20, // 38: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
-	26, // 39: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
-	12, // 40: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
-	33, // 41: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
-	26, // 42: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
-	25, // 43: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
-	23, // 44: quorate.protocol.Outcome.consumed:type_name -> quorate.protocol.Consumed
-	29, // 45: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
-	33, // 46: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
-	3,  // 47: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
-	15, // 48: quorate.protocol.Voted.carried_from:type_name -> quorate.protocol.Ancestor
-	34, // 49: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
-	19, // 50: quorate.protocol.Entry.new_timeline:type_name -> quorate.protocol.Reset
-	7,  // 51: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
-	35, // 52: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
-	17, // 53: quorate.protocol.Row.state:type_name -> quorate.protocol.State
-	36, // 54: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
-	17, // 55: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
-	20, // 56: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
-	35, // 57: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
-	21, // 58: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
-	39, // 59: quorate.protocol.Snapshot.consumed:type_name -> quorate.protocol.Snapshot.ConsumedEntry
-	35, // 60: quorate.protocol.Snapshot.successor:type_name -> quorate.protocol.Entry
-	23, // 61: quorate.protocol.Snapshot.ConsumedEntry.value:type_name -> quorate.protocol.Consumed
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	14, // 15: quorate.protocol.Origin.carried_to:type_name -> quorate.protocol.Mark
+	12, // 16: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
+	24, // 17: quorate.protocol.State.consumed:type_name -> quorate.protocol.Tally
+	18, // 18: quorate.protocol.State.timelines:type_name -> quorate.protocol.Timeline
+	18, // 19: quorate.protocol.Reset.inherited:type_name -> quorate.protocol.Timeline
+	22, // 20: quorate.protocol.Rewinds.skips:type_name -> quorate.protocol.Skip
+	21, // 21: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
+	1,  // 22: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
+	26, // 23: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
+	27, // 24: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
+	28, // 25: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
+	12, // 26: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
+	11, // 27: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
+	33, // 28: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
+	32, // 29: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
+	21, // 30: quorate.protocol.Push.rewinds:type_name -> quorate.protocol.Rewinds
+	23, // 31: quorate.protocol.Push.consumed:type_name -> quorate.protocol.Consumed
+	19, // 32: quorate.protocol.Push.new_timeline:type_name -> quorate.protocol.Reset
+	30, // 33: quorate.protocol.Push.staging:type_name -> quorate.protocol.Staging
+	31, // 34: quorate.protocol.Push.replace:type_name -> quorate.protocol.Replace
+	35, // 35: quorate.protocol.Replace.carried:type_name -> quorate.protocol.Entry
+	14, // 36: quorate.protocol.Replace.marks:type_name -> quorate.protocol.Mark
+	2,  // 37: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
+	20, // 38: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
+	20, // 39: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
+	26, // 40: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
+	12, // 41: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
+	33, // 42: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
+	26, // 43: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
+	25, // 44: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
+	23, // 45: quorate.protocol.Outcome.consumed:type_name -> quorate.protocol.Consumed
+	29, // 46: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
+	33, // 47: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
+	3,  // 48: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
+	15, // 49: quorate.protocol.Voted.carried_from:type_name -> quorate.protocol.Ancestor
+	34, // 50: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
+	19, // 51: quorate.protocol.Entry.new_timeline:type_name -> quorate.protocol.Reset
+	7,  // 52: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
+	35, // 53: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
+	17, // 54: quorate.protocol.Row.state:type_name -> quorate.protocol.State
+	36, // 55: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
+	17, // 56: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
+	20, // 57: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
+	35, // 58: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
+	21, // 59: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
+	39, // 60: quorate.protocol.Snapshot.consumed:type_name -> quorate.protocol.Snapshot.ConsumedEntry
+	35, // 61: quorate.protocol.Snapshot.successor:type_name -> quorate.protocol.Entry
+	23, // 62: quorate.protocol.Snapshot.ConsumedEntry.value:type_name -> quorate.protocol.Consumed
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_state_proto_init() }

@@ -387,6 +387,13 @@ func (m *Origin) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			m.Goal.ReadFields(r)
 			r.Leave(outer)
+		case 24:
+			if m.CarriedTo == nil {
+				m.CarriedTo = new(Mark)
+			}
+			outer := r.Enter()
+			m.CarriedTo.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

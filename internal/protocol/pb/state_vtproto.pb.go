@@ -309,6 +309,7 @@ func (m *Origin) CloneVT() *Origin {
 	r.OwnPurgedMs = m.OwnPurgedMs
 	r.MarksFrom = m.MarksFrom
 	r.Goal = m.Goal.CloneVT()
+	r.CarriedTo = m.CarriedTo.CloneVT()
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1668,6 +1669,9 @@ func (this *Origin) EqualVT(that *Origin) bool {
 		return false
 	}
 	if !this.Goal.EqualVT(that.Goal) {
+		return false
+	}
+	if !this.CarriedTo.EqualVT(that.CarriedTo) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3685,6 +3689,18 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CarriedTo != nil {
+		size, err := m.CarriedTo.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.Goal != nil {
 		size, err := m.Goal.MarshalToSizedBufferVT(dAtA[:i])
@@ -6334,6 +6350,10 @@ func (m *Origin) SizeVT() (n int) {
 	}
 	if m.Goal != nil {
 		l = m.Goal.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CarriedTo != nil {
+		l = m.CarriedTo.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)

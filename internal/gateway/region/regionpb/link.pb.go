@@ -550,7 +550,9 @@ type Changes struct {
 	// Set whenever the copy's state was looked for. Without it, 0.7.0 settles for a weaker proof than a mark.
 	KeepsMarks bool `protobuf:"varint,17,opt,name=keeps_marks,json=keepsMarks,proto3" json:"keeps_marks,omitempty"`
 	// Rewinds has only the first of them, and a RewindsPage asks for the others.
-	MoreRewinds   bool `protobuf:"varint,18,opt,name=more_rewinds,json=moreRewinds,proto3" json:"more_rewinds,omitempty"`
+	MoreRewinds bool `protobuf:"varint,18,opt,name=more_rewinds,json=moreRewinds,proto3" json:"more_rewinds,omitempty"`
+	// Its history has the state that the copy's Origin.carried_to names.
+	FoundCarried  bool `protobuf:"varint,19,opt,name=found_carried,json=foundCarried,proto3" json:"found_carried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +713,13 @@ func (x *Changes) GetMoreRewinds() bool {
 	return false
 }
 
+func (x *Changes) GetFoundCarried() bool {
+	if x != nil {
+		return x.FoundCarried
+	}
+	return false
+}
+
 // Entries is a page of such entries, and asks for the next.
 type Entries struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -719,8 +728,10 @@ type Entries struct {
 	After   uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	Through uint64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
 	// What the follower has.
-	Past          []*pb.Ancestor `protobuf:"bytes,4,rep,name=past,proto3" json:"past,omitempty"`
-	Entries       []*pb.Entry    `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
+	Past    []*pb.Ancestor `protobuf:"bytes,4,rep,name=past,proto3" json:"past,omitempty"`
+	Entries []*pb.Entry    `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The id of the entry numbered through, so that every page is of one history.
+	ThroughId     []byte `protobuf:"bytes,7,opt,name=through_id,json=throughId,proto3" json:"through_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +797,13 @@ func (x *Entries) GetPast() []*pb.Ancestor {
 func (x *Entries) GetEntries() []*pb.Entry {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *Entries) GetThroughId() []byte {
+	if x != nil {
+		return x.ThroughId
 	}
 	return nil
 }
@@ -1419,7 +1437,7 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x04have\x18\x01 \x01(\v2\x17.quorate.region.SummaryR\x04have\x12\x12\n" +
 	"\x04peek\x18\x02 \x01(\bR\x04peek\x12.\n" +
 	"\x04past\x18\x03 \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\x12#\n" +
-	"\rpages_rewinds\x18\x04 \x01(\bR\fpagesRewinds\"\xcb\x05\n" +
+	"\rpages_rewinds\x18\x04 \x01(\bR\fpagesRewinds\"\xf0\x05\n" +
 	"\aChanges\x121\n" +
 	"\asummary\x18\x01 \x01(\v2\x17.quorate.region.SummaryR\asummary\x12\x16\n" +
 	"\x06rights\x18\x02 \x01(\x06R\x06rights\x12-\n" +
@@ -1440,13 +1458,16 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x05marks\x18\x10 \x03(\v2\x16.quorate.protocol.MarkR\x05marks\x12\x1f\n" +
 	"\vkeeps_marks\x18\x11 \x01(\bR\n" +
 	"keepsMarks\x12!\n" +
-	"\fmore_rewinds\x18\x12 \x01(\bR\vmoreRewinds\"\xb6\x01\n" +
+	"\fmore_rewinds\x18\x12 \x01(\bR\vmoreRewinds\x12#\n" +
+	"\rfound_carried\x18\x13 \x01(\bR\ffoundCarried\"\xd5\x01\n" +
 	"\aEntries\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12.\n" +
 	"\x04past\x18\x04 \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\x121\n" +
-	"\aentries\x18\x05 \x03(\v2\x17.quorate.protocol.EntryR\aentriesJ\x04\b\x06\x10\a\"/\n" +
+	"\aentries\x18\x05 \x03(\v2\x17.quorate.protocol.EntryR\aentries\x12\x1d\n" +
+	"\n" +
+	"through_id\x18\a \x01(\fR\tthroughIdJ\x04\b\x06\x10\a\"/\n" +
 	"\aBacklog\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\tR\n" +

@@ -278,6 +278,8 @@ func (m *Changes) ReadFields(r *protoread.Reader) {
 			m.KeepsMarks = r.Varint() != 0
 		case 18:
 			m.MoreRewinds = r.Varint() != 0
+		case 19:
+			m.FoundCarried = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -312,6 +314,8 @@ func (m *Entries) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			item.ReadFields(r)
 			r.Leave(outer)
+		case 7:
+			m.ThroughId = r.Bytes()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

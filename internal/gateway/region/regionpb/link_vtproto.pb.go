@@ -222,6 +222,7 @@ func (m *Changes) CloneVT() *Changes {
 	r.Found = m.Found
 	r.KeepsMarks = m.KeepsMarks
 	r.MoreRewinds = m.MoreRewinds
+	r.FoundCarried = m.FoundCarried
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.State }); ok {
 			r.State = vtpb.CloneVT()
@@ -356,6 +357,11 @@ func (m *Entries) CloneVT() *Entries {
 			}
 		}
 		r.Entries = tmpContainer
+	}
+	if rhs := m.ThroughId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ThroughId = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1039,6 +1045,9 @@ func (this *Changes) EqualVT(that *Changes) bool {
 	if this.MoreRewinds != that.MoreRewinds {
 		return false
 	}
+	if this.FoundCarried != that.FoundCarried {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1105,6 +1114,9 @@ func (this *Entries) EqualVT(that *Entries) bool {
 				return false
 			}
 		}
+	}
+	if string(this.ThroughId) != string(that.ThroughId) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1934,6 +1946,18 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FoundCarried {
+		i--
+		if m.FoundCarried {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.MoreRewinds {
 		i--
 		if m.MoreRewinds {
@@ -2242,6 +2266,13 @@ func (m *Entries) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ThroughId) > 0 {
+		i -= len(m.ThroughId)
+		copy(dAtA[i:], m.ThroughId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ThroughId)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
@@ -3226,6 +3257,9 @@ func (m *Changes) SizeVT() (n int) {
 	if m.MoreRewinds {
 		n += 3
 	}
+	if m.FoundCarried {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3269,6 +3303,10 @@ func (m *Entries) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.ThroughId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
