@@ -40,3 +40,16 @@ The first two figures are from a design review of the earlier build, on a busy m
 - Nothing deletes files or drops rows, so a purged family's files stay and an erased file still counts against the quota. A sweep must allow for deleted forks, for regions, and for a restore drill that points a second cluster at the same bucket.
 - Nothing checks that all gateways and regions have the same store.
 - An import from a URL brings no files.
+
+## Figures
+
+These are single runs on a busy machine, with three nodes and two gateways on three cores and a folder as the store.
+
+| Work | Time |
+|---|---|
+| Upload 1 GiB; download it | 2.7 s; 0.6 s. The gateway's peak memory was 77 MB |
+| `git push` with 2,000 small files | 4.3 s, in about 550 writes of the table, which took 3.7 MiB before a repack |
+| `git lfs fetch` of those | 1.1 s |
+| `git lfs lock` | 38 ms |
+
+The seven cases of Git LFS 3.8.1's `git-lfs-test-server-api` passed.

@@ -40,6 +40,7 @@ type commands struct {
 	SigningKey signingKeyCommand `cmd:"" group:"Operating" help:"Print the public key that signs the server's commits, as a line of Git's allowedSignersFile."`
 	Events     eventsCommand     `cmd:"" group:"Operating" help:"Show or follow the changes of every repository."`
 	Webhooks   webhooksCommand   `cmd:"" group:"Operating" help:"Show or set the webhooks of every repository."`
+	Hooks      hooksCommand      `cmd:"" group:"Operating" help:"Run Git's hook scripts for the cluster's pushes."`
 	Export     exportCommand     `cmd:"" group:"Operating" help:"Write a stopped node's replica as a bare repository."`
 	Verify     verifyCommand     `cmd:"" group:"Operating" help:"Check that all replicas are sound and equal."`
 

@@ -38,6 +38,9 @@ const (
 	StagedHeader = "Quorate-Staged"
 )
 
+// MaxExcerptItems bounds the depth and the references of an excerpt. It is more than the memory of one question holds.
+const MaxExcerptItems = 1_000_000
+
 // SliceRefs starts the names of the references that hold, in a stage, a history which is sent in several pushes.
 // Each ends in its commit's id. Earlier releases made them in the repository itself.
 const SliceRefs = "refs/quorate/slices/"

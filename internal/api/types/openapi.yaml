@@ -366,6 +366,16 @@ paths:
       responses:
         "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/PushedObjectPage"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /repos/{name}/-/excerpt:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    post:
+      operationId: readExcerpt
+      summary: Read what a hook script needs, for the push of a pre-receive webhook's token or for some updates that have applied.
+      x-scope: read
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ExcerptRequest"}}}}
+      responses:
+        "200": {description: "The lines 'repository NAME', 'format HASH', 'head REF', 'ref ID REF' and 'shallow ID', then an empty line, and then a pack.", content: {application/octet-stream: {schema: {type: string, format: binary}}}}
+        default: {$ref: "#/components/responses/Error"}
   /repos/{name}/-/merge:
     parameters: [{$ref: "#/components/parameters/name"}]
     post:
@@ -1103,6 +1113,13 @@ components:
       properties:
         rev: {type: string}
         path: {type: string}
+    ExcerptRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        updates: {type: array, items: {$ref: "#/components/schemas/Update"}, description: "Those of an event. A value that no reference reaches now is passed over."}
+        depth: {type: integer, minimum: 0, maximum: 1000000, description: How many older commits to add behind the default branch and each value of the updates.}
+        max_refs: {type: integer, minimum: 0, maximum: 1000000, description: "How many other references to add: branches, then tags, then the rest."}
     ObjectsRequest:
       type: object
       additionalProperties: false

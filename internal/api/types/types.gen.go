@@ -396,6 +396,18 @@ type EventPage struct {
 	Position   Count   `json:"position"`
 }
 
+// ExcerptRequest defines model for ExcerptRequest.
+type ExcerptRequest struct {
+	// Depth How many older commits to add behind the default branch and each value of the updates.
+	Depth int `json:"depth,omitempty"`
+
+	// MaxRefs How many other references to add: branches, then tags, then the rest.
+	MaxRefs int `json:"max_refs,omitempty"`
+
+	// Updates Those of an event. A value that no reference reaches now is passed over.
+	Updates []Update `json:"updates,omitempty"`
+}
+
 // Failure defines model for Failure.
 type Failure struct {
 	// Embedded struct due to allOf(#/components/schemas/Verification)

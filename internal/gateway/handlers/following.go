@@ -23,6 +23,7 @@ func handlingOf(r route) region.Handling {
 	area, _, _ := strings.Cut(r.path, "/")
 	switch r.method + " " + strings.TrimPrefix(r.path, repoPath) {
 	case "GET /-/archive", "GET /-/blame", "GET /-/commits", "GET /-/compare", "GET /-/raw", "GET /-/refs", "GET /-/tree", "POST /-/objects",
+		"POST /-/excerpt",
 		"GET /-/settings", "GET /-/remains":
 		return region.Read
 	case "GET ", "POST /-/verify":

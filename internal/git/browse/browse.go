@@ -85,12 +85,14 @@ type Dir interface {
 	VerifyUnpacked(context.Context, *stock.Unpacked, git.IDSet) error
 }
 
-// Answer is the answer to a question. It does not depend on its Repo staying open, and must be closed.
+// Answer is the answer to a question. It must be closed.
 type Answer struct {
 	*pb.Browsed
 	// Body, unless nil, writes the bytes of a file or an archive.
-	Body    func(context.Context, io.Writer) error
-	cleanup []func()
+	Body func(context.Context, io.Writer) error
+	// ReadsRepo says that the Repo must stay open for Body. Otherwise the answer does not depend on it.
+	ReadsRepo bool
+	cleanup   []func()
 }
 
 // Close frees what Body needs.
@@ -228,6 +230,8 @@ func (r *reader) dispatch(q *pb.Browse) error {
 		return r.refs(what.Refs, int(q.Limit))
 	case *pb.Browse_Pointers_:
 		return r.pointers(q.Revs, what.Pointers)
+	case *pb.Browse_Excerpt_:
+		return r.excerpt(what.Excerpt)
 	case *pb.Browse_Additions_:
 		return r.additions(what.Additions, int(q.Limit))
 	}

@@ -48,8 +48,10 @@ var errPageFull = errors.New("the page is full")
 type additions struct {
 	*reader
 	// take is given each object once.
-	take  func(object, path) error
-	limit int
+	take func(object, path) error
+	// compared, unless nil, is given each folder that is walked, and the earlier versions of those and of the files that are taken.
+	compared func(git.ID) error
+	limit    int
 	// after is the last object of the page before, until the walk has passed it.
 	after []byte
 	// listed hashes the ids that the walk has come to, and before is what that came to on the page before.
@@ -182,6 +184,9 @@ func (a *additions) files(tree git.ID, former []git.ID, at path) error {
 		return nil
 	}
 	a.seen[tree] = true
+	if err := a.compare(append(slices.Clip(former), tree)); err != nil {
+		return err
+	}
 	frame := itemBytes * (1 + len(former)) // Trees can be stacked very deep.
 	if err := a.hold(frame); err != nil {
 		return err
@@ -213,8 +218,17 @@ func (a *additions) files(tree git.ID, former []git.ID, at path) error {
 		case e.Kind() == git.Tree:
 			err = a.files(e.ID(), versions, append(at, e.Name()))
 		case e.Kind() == git.Blob:
-			err = a.list(object{e.ID(), git.Blob}, append(at, e.Name()))
+			if err = a.compare(versions); err == nil {
+				err = a.list(object{e.ID(), git.Blob}, append(at, e.Name()))
+			}
 		}
+	}
+	return err
+}
+
+func (a *additions) compare(ids []git.ID) (err error) {
+	for i := 0; a.compared != nil && i < len(ids) && err == nil; i++ {
+		err = a.compared(ids[i])
 	}
 	return err
 }

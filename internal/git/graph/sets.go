@@ -2,6 +2,8 @@ package graph
 
 import (
 	"cmp"
+	"iter"
+	"math/bits"
 	"slices"
 
 	"quorate/internal/git"
@@ -24,6 +26,19 @@ func (s *Set) Add(c Commit) bool {
 	isNew := !s.Has(c)
 	(*s)[c/64] |= 1 << (c % 64)
 	return isNew
+}
+
+// All yields the set's commits in order of number.
+func (s Set) All() iter.Seq[Commit] {
+	return func(yield func(Commit) bool) {
+		for i, word := range s {
+			for ; word != 0; word &= word - 1 {
+				if !yield(Commit(64*i + bits.TrailingZeros64(word))) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Remove takes c out of the set.

@@ -70,7 +70,7 @@ func (x Browse_Refs_Order) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Browse_Refs_Order.Descriptor instead.
 func (Browse_Refs_Order) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 6, 0}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 7, 0}
 }
 
 type Browse_Merge_Method int32
@@ -122,7 +122,7 @@ func (x Browse_Merge_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Browse_Merge_Method.Descriptor instead.
 func (Browse_Merge_Method) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 12, 0}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 13, 0}
 }
 
 type Browsed_Failure int32
@@ -209,6 +209,7 @@ type Browse struct {
 	//	*Browse_Merge_
 	//	*Browse_Additions_
 	//	*Browse_Pointers_
+	//	*Browse_Excerpt_
 	What          isBrowse_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -408,6 +409,15 @@ func (x *Browse) GetPointers() *Browse_Pointers {
 	return nil
 }
 
+func (x *Browse) GetExcerpt() *Browse_Excerpt {
+	if x != nil {
+		if x, ok := x.What.(*Browse_Excerpt_); ok {
+			return x.Excerpt
+		}
+	}
+	return nil
+}
+
 type isBrowse_What interface {
 	isBrowse_What()
 }
@@ -460,6 +470,10 @@ type Browse_Pointers_ struct {
 	Pointers *Browse_Pointers `protobuf:"bytes,60,opt,name=pointers,proto3,oneof"`
 }
 
+type Browse_Excerpt_ struct {
+	Excerpt *Browse_Excerpt `protobuf:"bytes,61,opt,name=excerpt,proto3,oneof"`
+}
+
 func (*Browse_Raw_) isBrowse_What() {}
 
 func (*Browse_Tree_) isBrowse_What() {}
@@ -483,6 +497,8 @@ func (*Browse_Merge_) isBrowse_What() {}
 func (*Browse_Additions_) isBrowse_What() {}
 
 func (*Browse_Pointers_) isBrowse_What() {}
+
+func (*Browse_Excerpt_) isBrowse_What() {}
 
 // Browsed answers a Browse. On a stream, the bytes of a large file or an archive follow it.
 type Browsed struct {
@@ -676,6 +692,69 @@ func (x *Browsed) GetLfsIds() [][]byte {
 	return nil
 }
 
+// Excerpt asks for what a hook script needs: for the held push, or else for some updates that have applied. From level 13.
+type Browse_Excerpt struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Updates []*Update              `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
+	// How many commits to add behind the default branch and behind each value of the updates.
+	Depth uint32 `protobuf:"varint,2,opt,name=depth,proto3" json:"depth,omitempty"`
+	// How many references to add besides those.
+	MaxRefs       uint32 `protobuf:"varint,3,opt,name=max_refs,json=maxRefs,proto3" json:"max_refs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Browse_Excerpt) Reset() {
+	*x = Browse_Excerpt{}
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Browse_Excerpt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Browse_Excerpt) ProtoMessage() {}
+
+func (x *Browse_Excerpt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Browse_Excerpt.ProtoReflect.Descriptor instead.
+func (*Browse_Excerpt) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *Browse_Excerpt) GetUpdates() []*Update {
+	if x != nil {
+		return x.Updates
+	}
+	return nil
+}
+
+func (x *Browse_Excerpt) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+func (x *Browse_Excerpt) GetMaxRefs() uint32 {
+	if x != nil {
+		return x.MaxRefs
+	}
+	return 0
+}
+
 // Pointers asks for the files of Git LFS that the revs lead to or, if there are none, that any reference does. From level 13.
 type Browse_Pointers struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -687,7 +766,7 @@ type Browse_Pointers struct {
 
 func (x *Browse_Pointers) Reset() {
 	*x = Browse_Pointers{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[2]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +778,7 @@ func (x *Browse_Pointers) String() string {
 func (*Browse_Pointers) ProtoMessage() {}
 
 func (x *Browse_Pointers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[2]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +791,7 @@ func (x *Browse_Pointers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Pointers.ProtoReflect.Descriptor instead.
 func (*Browse_Pointers) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 0}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 1}
 }
 
 func (x *Browse_Pointers) GetKnown() [][]byte {
@@ -735,7 +814,7 @@ type Browse_Additions struct {
 
 func (x *Browse_Additions) Reset() {
 	*x = Browse_Additions{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[3]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +826,7 @@ func (x *Browse_Additions) String() string {
 func (*Browse_Additions) ProtoMessage() {}
 
 func (x *Browse_Additions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[3]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +839,7 @@ func (x *Browse_Additions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Additions.ProtoReflect.Descriptor instead.
 func (*Browse_Additions) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 1}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 2}
 }
 
 func (x *Browse_Additions) GetAfter() []byte {
@@ -786,7 +865,7 @@ type Browse_Raw struct {
 
 func (x *Browse_Raw) Reset() {
 	*x = Browse_Raw{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[4]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +877,7 @@ func (x *Browse_Raw) String() string {
 func (*Browse_Raw) ProtoMessage() {}
 
 func (x *Browse_Raw) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[4]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +890,7 @@ func (x *Browse_Raw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Raw.ProtoReflect.Descriptor instead.
 func (*Browse_Raw) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 2}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 3}
 }
 
 // Tree asks for the folder at path in revs[0].
@@ -824,7 +903,7 @@ type Browse_Tree struct {
 
 func (x *Browse_Tree) Reset() {
 	*x = Browse_Tree{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[5]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +915,7 @@ func (x *Browse_Tree) String() string {
 func (*Browse_Tree) ProtoMessage() {}
 
 func (x *Browse_Tree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[5]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +928,7 @@ func (x *Browse_Tree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Tree.ProtoReflect.Descriptor instead.
 func (*Browse_Tree) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 3}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 4}
 }
 
 func (x *Browse_Tree) GetLastCommits() bool {
@@ -869,7 +948,7 @@ type Browse_Log struct {
 
 func (x *Browse_Log) Reset() {
 	*x = Browse_Log{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[6]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +960,7 @@ func (x *Browse_Log) String() string {
 func (*Browse_Log) ProtoMessage() {}
 
 func (x *Browse_Log) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[6]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +973,7 @@ func (x *Browse_Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Log.ProtoReflect.Descriptor instead.
 func (*Browse_Log) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 4}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 5}
 }
 
 func (x *Browse_Log) GetFirstParent() bool {
@@ -918,7 +997,7 @@ type Browse_Objects struct {
 
 func (x *Browse_Objects) Reset() {
 	*x = Browse_Objects{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[7]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1009,7 @@ func (x *Browse_Objects) String() string {
 func (*Browse_Objects) ProtoMessage() {}
 
 func (x *Browse_Objects) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[7]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1022,7 @@ func (x *Browse_Objects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Objects.ProtoReflect.Descriptor instead.
 func (*Browse_Objects) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 5}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 6}
 }
 
 func (x *Browse_Objects) GetPaths() [][]byte {
@@ -981,7 +1060,7 @@ type Browse_Refs struct {
 
 func (x *Browse_Refs) Reset() {
 	*x = Browse_Refs{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[8]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1072,7 @@ func (x *Browse_Refs) String() string {
 func (*Browse_Refs) ProtoMessage() {}
 
 func (x *Browse_Refs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[8]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1085,7 @@ func (x *Browse_Refs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Refs.ProtoReflect.Descriptor instead.
 func (*Browse_Refs) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 6}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 7}
 }
 
 func (x *Browse_Refs) GetPrefix() []byte {
@@ -1050,7 +1129,7 @@ type Browse_Compare struct {
 
 func (x *Browse_Compare) Reset() {
 	*x = Browse_Compare{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1141,7 @@ func (x *Browse_Compare) String() string {
 func (*Browse_Compare) ProtoMessage() {}
 
 func (x *Browse_Compare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1154,7 @@ func (x *Browse_Compare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Compare.ProtoReflect.Descriptor instead.
 func (*Browse_Compare) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 7}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 8}
 }
 
 func (x *Browse_Compare) GetPatches() bool {
@@ -1101,7 +1180,7 @@ type Browse_Blame struct {
 
 func (x *Browse_Blame) Reset() {
 	*x = Browse_Blame{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1192,7 @@ func (x *Browse_Blame) String() string {
 func (*Browse_Blame) ProtoMessage() {}
 
 func (x *Browse_Blame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1205,7 @@ func (x *Browse_Blame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Blame.ProtoReflect.Descriptor instead.
 func (*Browse_Blame) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 8}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 9}
 }
 
 // Archive asks for the files at path in revs[0].
@@ -1140,7 +1219,7 @@ type Browse_Archive struct {
 
 func (x *Browse_Archive) Reset() {
 	*x = Browse_Archive{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1231,7 @@ func (x *Browse_Archive) String() string {
 func (*Browse_Archive) ProtoMessage() {}
 
 func (x *Browse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1244,7 @@ func (x *Browse_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Archive.ProtoReflect.Descriptor instead.
 func (*Browse_Archive) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 9}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 10}
 }
 
 func (x *Browse_Archive) GetFormat() string {
@@ -1193,7 +1272,7 @@ type Browse_Commit struct {
 
 func (x *Browse_Commit) Reset() {
 	*x = Browse_Commit{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1284,7 @@ func (x *Browse_Commit) String() string {
 func (*Browse_Commit) ProtoMessage() {}
 
 func (x *Browse_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1297,7 @@ func (x *Browse_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Commit.ProtoReflect.Descriptor instead.
 func (*Browse_Commit) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 10}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 11}
 }
 
 func (x *Browse_Commit) GetAuthorship() *Browse_Authorship {
@@ -1250,7 +1329,7 @@ type Browse_Change struct {
 
 func (x *Browse_Change) Reset() {
 	*x = Browse_Change{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1341,7 @@ func (x *Browse_Change) String() string {
 func (*Browse_Change) ProtoMessage() {}
 
 func (x *Browse_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1354,7 @@ func (x *Browse_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Change.ProtoReflect.Descriptor instead.
 func (*Browse_Change) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 11}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 12}
 }
 
 func (x *Browse_Change) GetPath() []byte {
@@ -1326,7 +1405,7 @@ type Browse_Merge struct {
 
 func (x *Browse_Merge) Reset() {
 	*x = Browse_Merge{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1417,7 @@ func (x *Browse_Merge) String() string {
 func (*Browse_Merge) ProtoMessage() {}
 
 func (x *Browse_Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1430,7 @@ func (x *Browse_Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Merge.ProtoReflect.Descriptor instead.
 func (*Browse_Merge) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 12}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 13}
 }
 
 func (x *Browse_Merge) GetAuthorship() *Browse_Authorship {
@@ -1389,7 +1468,7 @@ type Browse_Authorship struct {
 
 func (x *Browse_Authorship) Reset() {
 	*x = Browse_Authorship{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1480,7 @@ func (x *Browse_Authorship) String() string {
 func (*Browse_Authorship) ProtoMessage() {}
 
 func (x *Browse_Authorship) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1493,7 @@ func (x *Browse_Authorship) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Browse_Authorship.ProtoReflect.Descriptor instead.
 func (*Browse_Authorship) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 13}
+	return file_internal_protocol_pb_browse_proto_rawDescGZIP(), []int{0, 14}
 }
 
 func (x *Browse_Authorship) GetAuthor() []byte {
@@ -1459,7 +1538,7 @@ type Browsed_Added struct {
 
 func (x *Browsed_Added) Reset() {
 	*x = Browsed_Added{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1550,7 @@ func (x *Browsed_Added) String() string {
 func (*Browsed_Added) ProtoMessage() {}
 
 func (x *Browsed_Added) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1611,7 @@ type Browsed_Object struct {
 
 func (x *Browsed_Object) Reset() {
 	*x = Browsed_Object{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1623,7 @@ func (x *Browsed_Object) String() string {
 func (*Browsed_Object) ProtoMessage() {}
 
 func (x *Browsed_Object) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1691,7 @@ type Browsed_Person struct {
 
 func (x *Browsed_Person) Reset() {
 	*x = Browsed_Person{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1703,7 @@ func (x *Browsed_Person) String() string {
 func (*Browsed_Person) ProtoMessage() {}
 
 func (x *Browsed_Person) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1747,7 @@ type Browsed_Ref struct {
 
 func (x *Browsed_Ref) Reset() {
 	*x = Browsed_Ref{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1759,7 @@ func (x *Browsed_Ref) String() string {
 func (*Browsed_Ref) ProtoMessage() {}
 
 func (x *Browsed_Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1824,7 @@ type Browsed_Comparison struct {
 
 func (x *Browsed_Comparison) Reset() {
 	*x = Browsed_Comparison{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1836,7 @@ func (x *Browsed_Comparison) String() string {
 func (*Browsed_Comparison) ProtoMessage() {}
 
 func (x *Browsed_Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1916,7 @@ type Browsed_File struct {
 
 func (x *Browsed_File) Reset() {
 	*x = Browsed_File{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1928,7 @@ func (x *Browsed_File) String() string {
 func (*Browsed_File) ProtoMessage() {}
 
 func (x *Browsed_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2043,7 @@ type Browsed_Lines struct {
 
 func (x *Browsed_Lines) Reset() {
 	*x = Browsed_Lines{}
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2055,7 @@ func (x *Browsed_Lines) String() string {
 func (*Browsed_Lines) ProtoMessage() {}
 
 func (x *Browsed_Lines) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_browse_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_browse_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2110,7 @@ var File_internal_protocol_pb_browse_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_browse_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/pb/browse.proto\x12\x10quorate.protocol\"\xcb\x10\n" +
+	"!internal/protocol/pb/browse.proto\x12\x10quorate.protocol\x1a internal/protocol/pb/state.proto\"\xf9\x11\n" +
 	"\x06Browse\x12\x12\n" +
 	"\x04revs\x18\x01 \x03(\fR\x04revs\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x12\n" +
@@ -2053,7 +2132,12 @@ const file_internal_protocol_pb_browse_proto_rawDesc = "" +
 	"\x06commit\x18\x12 \x01(\v2\x1f.quorate.protocol.Browse.CommitH\x00R\x06commit\x126\n" +
 	"\x05merge\x18\x13 \x01(\v2\x1e.quorate.protocol.Browse.MergeH\x00R\x05merge\x12B\n" +
 	"\tadditions\x183 \x01(\v2\".quorate.protocol.Browse.AdditionsH\x00R\tadditions\x12?\n" +
-	"\bpointers\x18< \x01(\v2!.quorate.protocol.Browse.PointersH\x00R\bpointers\x1a \n" +
+	"\bpointers\x18< \x01(\v2!.quorate.protocol.Browse.PointersH\x00R\bpointers\x12<\n" +
+	"\aexcerpt\x18= \x01(\v2 .quorate.protocol.Browse.ExcerptH\x00R\aexcerpt\x1an\n" +
+	"\aExcerpt\x122\n" +
+	"\aupdates\x18\x01 \x03(\v2\x18.quorate.protocol.UpdateR\aupdates\x12\x14\n" +
+	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x19\n" +
+	"\bmax_refs\x18\x03 \x01(\rR\amaxRefs\x1a \n" +
 	"\bPointers\x12\x14\n" +
 	"\x05known\x18\x01 \x03(\fR\x05known\x1a9\n" +
 	"\tAdditions\x12\x14\n" +
@@ -2215,68 +2299,72 @@ func file_internal_protocol_pb_browse_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_browse_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_pb_browse_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_protocol_pb_browse_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_protocol_pb_browse_proto_goTypes = []any{
 	(Browse_Refs_Order)(0),     // 0: quorate.protocol.Browse.Refs.Order
 	(Browse_Merge_Method)(0),   // 1: quorate.protocol.Browse.Merge.Method
 	(Browsed_Failure)(0),       // 2: quorate.protocol.Browsed.Failure
 	(*Browse)(nil),             // 3: quorate.protocol.Browse
 	(*Browsed)(nil),            // 4: quorate.protocol.Browsed
-	(*Browse_Pointers)(nil),    // 5: quorate.protocol.Browse.Pointers
-	(*Browse_Additions)(nil),   // 6: quorate.protocol.Browse.Additions
-	(*Browse_Raw)(nil),         // 7: quorate.protocol.Browse.Raw
-	(*Browse_Tree)(nil),        // 8: quorate.protocol.Browse.Tree
-	(*Browse_Log)(nil),         // 9: quorate.protocol.Browse.Log
-	(*Browse_Objects)(nil),     // 10: quorate.protocol.Browse.Objects
-	(*Browse_Refs)(nil),        // 11: quorate.protocol.Browse.Refs
-	(*Browse_Compare)(nil),     // 12: quorate.protocol.Browse.Compare
-	(*Browse_Blame)(nil),       // 13: quorate.protocol.Browse.Blame
-	(*Browse_Archive)(nil),     // 14: quorate.protocol.Browse.Archive
-	(*Browse_Commit)(nil),      // 15: quorate.protocol.Browse.Commit
-	(*Browse_Change)(nil),      // 16: quorate.protocol.Browse.Change
-	(*Browse_Merge)(nil),       // 17: quorate.protocol.Browse.Merge
-	(*Browse_Authorship)(nil),  // 18: quorate.protocol.Browse.Authorship
-	(*Browsed_Added)(nil),      // 19: quorate.protocol.Browsed.Added
-	(*Browsed_Object)(nil),     // 20: quorate.protocol.Browsed.Object
-	(*Browsed_Person)(nil),     // 21: quorate.protocol.Browsed.Person
-	(*Browsed_Ref)(nil),        // 22: quorate.protocol.Browsed.Ref
-	(*Browsed_Comparison)(nil), // 23: quorate.protocol.Browsed.Comparison
-	(*Browsed_File)(nil),       // 24: quorate.protocol.Browsed.File
-	(*Browsed_Lines)(nil),      // 25: quorate.protocol.Browsed.Lines
+	(*Browse_Excerpt)(nil),     // 5: quorate.protocol.Browse.Excerpt
+	(*Browse_Pointers)(nil),    // 6: quorate.protocol.Browse.Pointers
+	(*Browse_Additions)(nil),   // 7: quorate.protocol.Browse.Additions
+	(*Browse_Raw)(nil),         // 8: quorate.protocol.Browse.Raw
+	(*Browse_Tree)(nil),        // 9: quorate.protocol.Browse.Tree
+	(*Browse_Log)(nil),         // 10: quorate.protocol.Browse.Log
+	(*Browse_Objects)(nil),     // 11: quorate.protocol.Browse.Objects
+	(*Browse_Refs)(nil),        // 12: quorate.protocol.Browse.Refs
+	(*Browse_Compare)(nil),     // 13: quorate.protocol.Browse.Compare
+	(*Browse_Blame)(nil),       // 14: quorate.protocol.Browse.Blame
+	(*Browse_Archive)(nil),     // 15: quorate.protocol.Browse.Archive
+	(*Browse_Commit)(nil),      // 16: quorate.protocol.Browse.Commit
+	(*Browse_Change)(nil),      // 17: quorate.protocol.Browse.Change
+	(*Browse_Merge)(nil),       // 18: quorate.protocol.Browse.Merge
+	(*Browse_Authorship)(nil),  // 19: quorate.protocol.Browse.Authorship
+	(*Browsed_Added)(nil),      // 20: quorate.protocol.Browsed.Added
+	(*Browsed_Object)(nil),     // 21: quorate.protocol.Browsed.Object
+	(*Browsed_Person)(nil),     // 22: quorate.protocol.Browsed.Person
+	(*Browsed_Ref)(nil),        // 23: quorate.protocol.Browsed.Ref
+	(*Browsed_Comparison)(nil), // 24: quorate.protocol.Browsed.Comparison
+	(*Browsed_File)(nil),       // 25: quorate.protocol.Browsed.File
+	(*Browsed_Lines)(nil),      // 26: quorate.protocol.Browsed.Lines
+	(*Update)(nil),             // 27: quorate.protocol.Update
 }
 var file_internal_protocol_pb_browse_proto_depIdxs = []int32{
-	7,  // 0: quorate.protocol.Browse.raw:type_name -> quorate.protocol.Browse.Raw
-	8,  // 1: quorate.protocol.Browse.tree:type_name -> quorate.protocol.Browse.Tree
-	9,  // 2: quorate.protocol.Browse.log:type_name -> quorate.protocol.Browse.Log
-	10, // 3: quorate.protocol.Browse.objects:type_name -> quorate.protocol.Browse.Objects
-	11, // 4: quorate.protocol.Browse.refs:type_name -> quorate.protocol.Browse.Refs
-	12, // 5: quorate.protocol.Browse.compare:type_name -> quorate.protocol.Browse.Compare
-	13, // 6: quorate.protocol.Browse.blame:type_name -> quorate.protocol.Browse.Blame
-	14, // 7: quorate.protocol.Browse.archive:type_name -> quorate.protocol.Browse.Archive
-	15, // 8: quorate.protocol.Browse.commit:type_name -> quorate.protocol.Browse.Commit
-	17, // 9: quorate.protocol.Browse.merge:type_name -> quorate.protocol.Browse.Merge
-	6,  // 10: quorate.protocol.Browse.additions:type_name -> quorate.protocol.Browse.Additions
-	5,  // 11: quorate.protocol.Browse.pointers:type_name -> quorate.protocol.Browse.Pointers
-	2,  // 12: quorate.protocol.Browsed.failure:type_name -> quorate.protocol.Browsed.Failure
-	20, // 13: quorate.protocol.Browsed.objects:type_name -> quorate.protocol.Browsed.Object
-	20, // 14: quorate.protocol.Browsed.commits:type_name -> quorate.protocol.Browsed.Object
-	22, // 15: quorate.protocol.Browsed.refs:type_name -> quorate.protocol.Browsed.Ref
-	23, // 16: quorate.protocol.Browsed.comparison:type_name -> quorate.protocol.Browsed.Comparison
-	25, // 17: quorate.protocol.Browsed.blame:type_name -> quorate.protocol.Browsed.Lines
-	19, // 18: quorate.protocol.Browsed.added:type_name -> quorate.protocol.Browsed.Added
-	0,  // 19: quorate.protocol.Browse.Refs.order:type_name -> quorate.protocol.Browse.Refs.Order
-	18, // 20: quorate.protocol.Browse.Commit.authorship:type_name -> quorate.protocol.Browse.Authorship
-	16, // 21: quorate.protocol.Browse.Commit.changes:type_name -> quorate.protocol.Browse.Change
-	18, // 22: quorate.protocol.Browse.Merge.authorship:type_name -> quorate.protocol.Browse.Authorship
-	1,  // 23: quorate.protocol.Browse.Merge.method:type_name -> quorate.protocol.Browse.Merge.Method
-	21, // 24: quorate.protocol.Browsed.Object.author:type_name -> quorate.protocol.Browsed.Person
-	21, // 25: quorate.protocol.Browsed.Object.committer:type_name -> quorate.protocol.Browsed.Person
-	24, // 26: quorate.protocol.Browsed.Comparison.files:type_name -> quorate.protocol.Browsed.File
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	8,  // 0: quorate.protocol.Browse.raw:type_name -> quorate.protocol.Browse.Raw
+	9,  // 1: quorate.protocol.Browse.tree:type_name -> quorate.protocol.Browse.Tree
+	10, // 2: quorate.protocol.Browse.log:type_name -> quorate.protocol.Browse.Log
+	11, // 3: quorate.protocol.Browse.objects:type_name -> quorate.protocol.Browse.Objects
+	12, // 4: quorate.protocol.Browse.refs:type_name -> quorate.protocol.Browse.Refs
+	13, // 5: quorate.protocol.Browse.compare:type_name -> quorate.protocol.Browse.Compare
+	14, // 6: quorate.protocol.Browse.blame:type_name -> quorate.protocol.Browse.Blame
+	15, // 7: quorate.protocol.Browse.archive:type_name -> quorate.protocol.Browse.Archive
+	16, // 8: quorate.protocol.Browse.commit:type_name -> quorate.protocol.Browse.Commit
+	18, // 9: quorate.protocol.Browse.merge:type_name -> quorate.protocol.Browse.Merge
+	7,  // 10: quorate.protocol.Browse.additions:type_name -> quorate.protocol.Browse.Additions
+	6,  // 11: quorate.protocol.Browse.pointers:type_name -> quorate.protocol.Browse.Pointers
+	5,  // 12: quorate.protocol.Browse.excerpt:type_name -> quorate.protocol.Browse.Excerpt
+	2,  // 13: quorate.protocol.Browsed.failure:type_name -> quorate.protocol.Browsed.Failure
+	21, // 14: quorate.protocol.Browsed.objects:type_name -> quorate.protocol.Browsed.Object
+	21, // 15: quorate.protocol.Browsed.commits:type_name -> quorate.protocol.Browsed.Object
+	23, // 16: quorate.protocol.Browsed.refs:type_name -> quorate.protocol.Browsed.Ref
+	24, // 17: quorate.protocol.Browsed.comparison:type_name -> quorate.protocol.Browsed.Comparison
+	26, // 18: quorate.protocol.Browsed.blame:type_name -> quorate.protocol.Browsed.Lines
+	20, // 19: quorate.protocol.Browsed.added:type_name -> quorate.protocol.Browsed.Added
+	27, // 20: quorate.protocol.Browse.Excerpt.updates:type_name -> quorate.protocol.Update
+	0,  // 21: quorate.protocol.Browse.Refs.order:type_name -> quorate.protocol.Browse.Refs.Order
+	19, // 22: quorate.protocol.Browse.Commit.authorship:type_name -> quorate.protocol.Browse.Authorship
+	17, // 23: quorate.protocol.Browse.Commit.changes:type_name -> quorate.protocol.Browse.Change
+	19, // 24: quorate.protocol.Browse.Merge.authorship:type_name -> quorate.protocol.Browse.Authorship
+	1,  // 25: quorate.protocol.Browse.Merge.method:type_name -> quorate.protocol.Browse.Merge.Method
+	22, // 26: quorate.protocol.Browsed.Object.author:type_name -> quorate.protocol.Browsed.Person
+	22, // 27: quorate.protocol.Browsed.Object.committer:type_name -> quorate.protocol.Browsed.Person
+	25, // 28: quorate.protocol.Browsed.Comparison.files:type_name -> quorate.protocol.Browsed.File
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_browse_proto_init() }
@@ -2284,6 +2372,7 @@ func file_internal_protocol_pb_browse_proto_init() {
 	if File_internal_protocol_pb_browse_proto != nil {
 		return
 	}
+	file_internal_protocol_pb_state_proto_init()
 	file_internal_protocol_pb_browse_proto_msgTypes[0].OneofWrappers = []any{
 		(*Browse_Raw_)(nil),
 		(*Browse_Tree_)(nil),
@@ -2297,16 +2386,17 @@ func file_internal_protocol_pb_browse_proto_init() {
 		(*Browse_Merge_)(nil),
 		(*Browse_Additions_)(nil),
 		(*Browse_Pointers_)(nil),
+		(*Browse_Excerpt_)(nil),
 	}
-	file_internal_protocol_pb_browse_proto_msgTypes[13].OneofWrappers = []any{}
-	file_internal_protocol_pb_browse_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_protocol_pb_browse_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_protocol_pb_browse_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_browse_proto_rawDesc), len(file_internal_protocol_pb_browse_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -185,6 +185,45 @@ func (m *Browse) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			choice.Pointers.ReadFields(r)
 			r.Leave(outer)
+		case 61:
+			choice, _ := m.What.(*Browse_Excerpt_)
+			if choice == nil || choice.Excerpt == nil {
+				both := new(struct {
+					choice  Browse_Excerpt_
+					message Browse_Excerpt
+				})
+				choice = &both.choice
+				m.What, choice.Excerpt = choice, &both.message
+			}
+			outer := r.Enter()
+			choice.Excerpt.ReadFields(r)
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Browse_Excerpt) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Browse_Excerpt) ReadFields(r *protoread.Reader) {
+	var blockUpdates []Update
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			item := protoread.Take(r, &blockUpdates)
+			m.Updates = append(protoread.Room(r, m.Updates), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
+		case 2:
+			m.Depth = uint32(r.Varint())
+		case 3:
+			m.MaxRefs = uint32(r.Varint())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -17,6 +17,31 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+func (m *Browse_Excerpt) CloneVT() *Browse_Excerpt {
+	if m == nil {
+		return (*Browse_Excerpt)(nil)
+	}
+	r := new(Browse_Excerpt)
+	r.Depth = m.Depth
+	r.MaxRefs = m.MaxRefs
+	if rhs := m.Updates; rhs != nil {
+		tmpContainer := make([]*Update, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Updates = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Browse_Excerpt) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *Browse_Pointers) CloneVT() *Browse_Pointers {
 	if m == nil {
 		return (*Browse_Pointers)(nil)
@@ -495,6 +520,15 @@ func (m *Browse_Pointers_) CloneVT() isBrowse_What {
 	return r
 }
 
+func (m *Browse_Excerpt_) CloneVT() isBrowse_What {
+	if m == nil {
+		return (*Browse_Excerpt_)(nil)
+	}
+	r := new(Browse_Excerpt_)
+	r.Excerpt = m.Excerpt.CloneVT()
+	return r
+}
+
 func (m *Browsed_Added) CloneVT() *Browsed_Added {
 	if m == nil {
 		return (*Browsed_Added)(nil)
@@ -832,6 +866,45 @@ func (m *Browsed) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (this *Browse_Excerpt) EqualVT(that *Browse_Excerpt) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Updates) != len(that.Updates) {
+		return false
+	}
+	for i, vx := range this.Updates {
+		vy := that.Updates[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Update{}
+			}
+			if q == nil {
+				q = &Update{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.Depth != that.Depth {
+		return false
+	}
+	if this.MaxRefs != that.MaxRefs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Browse_Excerpt) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Browse_Excerpt)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *Browse_Pointers) EqualVT(that *Browse_Pointers) bool {
 	if this == that {
 		return true
@@ -1531,6 +1604,31 @@ func (this *Browse_Pointers_) EqualVT(thatIface isBrowse_What) bool {
 	return true
 }
 
+func (this *Browse_Excerpt_) EqualVT(thatIface isBrowse_What) bool {
+	that, ok := thatIface.(*Browse_Excerpt_)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Excerpt, that.Excerpt; p != q {
+		if p == nil {
+			p = &Browse_Excerpt{}
+		}
+		if q == nil {
+			q = &Browse_Excerpt{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Browsed_Added) EqualVT(that *Browsed_Added) bool {
 	if this == that {
 		return true
@@ -1941,6 +2039,61 @@ func (this *Browsed) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (m *Browse_Excerpt) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Browse_Excerpt) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Browse_Excerpt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxRefs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRefs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Depth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Depth))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Updates) > 0 {
+		for iNdEx := len(m.Updates) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Updates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Browse_Pointers) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2977,6 +3130,27 @@ func (m *Browse_Pointers_) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Browse_Excerpt_) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Browse_Excerpt_) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Excerpt != nil {
+		size, err := m.Excerpt.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Browsed_Added) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3692,6 +3866,28 @@ func (m *Browsed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Browse_Excerpt) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Updates) > 0 {
+		for _, e := range m.Updates {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Depth != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Depth))
+	}
+	if m.MaxRefs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxRefs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *Browse_Pointers) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4129,6 +4325,18 @@ func (m *Browse_Pointers_) SizeVT() (n int) {
 	_ = l
 	if m.Pointers != nil {
 		l = m.Pointers.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Browse_Excerpt_) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Excerpt != nil {
+		l = m.Excerpt.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n

@@ -29,7 +29,9 @@ func AnswerBrowse(ctx context.Context, view *store.View, encoded []byte, w io.Wr
 	if _, err := reading.MarshalToSizedBufferVT(message[4:]); err != nil {
 		return err
 	}
-	view.Close() // An archive may take minutes, and a view holds up maintenance.
+	if !answer.ReadsRepo {
+		view.Close() // An archive may take minutes, and a view holds up maintenance.
+	}
 	_, err = w.Write(message)
 	if err != nil || answer.Body == nil {
 		return err

@@ -263,6 +263,12 @@ func (c *Client) ListEvents(ctx context.Context, name string, params types.ListE
 	return fetch[types.EventPage](ctx, c, r)
 }
 
+// ReadExcerpt calls POST /repos/{name}/-/excerpt. Read what a hook script needs, for the push of a pre-receive webhook's token or for some updates that have applied.
+func (c *Client) ReadExcerpt(ctx context.Context, name string, body types.ExcerptRequest, headers ...Header) (io.ReadCloser, error) {
+	r := call{method: "POST", path: expand("/repos/{name}/-/excerpt", name), headers: headers, body: body}
+	return c.stream(ctx, r)
+}
+
 // ListLandings calls GET /repos/{name}/-/landings. List what the branches remember of the commits that landings have consumed, for a backup. Rows are only ever added, at the end.
 func (c *Client) ListLandings(ctx context.Context, name string, params types.ListLandingsParams, headers ...Header) (types.LandingsPage, error) {
 	r := call{method: "GET", path: expand("/repos/{name}/-/landings", name), headers: headers, query: url.Values{}}

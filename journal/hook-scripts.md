@@ -1,0 +1,37 @@
+# Giving a hook script a repository without keeping one
+
+## The problem
+
+A host's `pre-receive` scripts call `git rev-list` and `git diff`, so they need a repository with the push in it. An adopter's adapter kept a mirror of every repository for that.
+A mirror is a copy that `erase` misses, and a clone for each push costs the monorepo's size.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Let the webhook's token fetch the push with Git, into a partial clone | Not built. A clone without trees still has every commit. It would also have put held pushes into the fetch's caches, which are keyed by state |
+| Fetch commits lazily too | Not built. As far as I know, newer Git does not fetch a missing commit while it walks |
+| A shallow clone of a fixed depth | Not built. Git takes a shallow commit for a root and says nothing, so `rev-list NEW --not --all` would list old commits as new, and a check would pass or fail by chance |
+| One call that returns an excerpt: the push, what it changes, and the paths that make the usual walks exact | **Taken** |
+
+A test compares the excerpt with the whole repository for random updates, at depth zero. It fails when the paths are left out.
+
+## What was wrong at first
+
+The first version sent every reference, with its commit. The monorepo has 530,000, which by calculation would have passed a question's memory limit and refused every push. So the number is bounded, and a reference beyond the bound is added only if it is needed to make a walk exact.
+
+## Figures
+
+These are single runs on a machine with a load of 25 to 64, with the servers on three cores, so they show only the shape. The repository had 130,000 commits and 106,000 references.
+The push changed one file, and the script ran `rev-list --not --all` and `show --stat`.
+
+| | A whole `git push`, ms |
+|---|---|
+| No webhook | 114 to 131 |
+| No other references, and depth 0 | 175 to 233 |
+| The defaults: 5,000 references, and depth 1,000 | 1,050. Taken apart just after, the excerpt took 135 to 170, `index-pack` 109, and one `rev-list` 74 |
+| 50,000 references | 2,040 to 2,220 |
+| The defaults, for the first three pushes after an import and a restart | 5,260 to 6,800 |
+| A branch on a commit 10,000 behind | 4,480 to 5,280, and once over the timeout of 9 s |
+
+So the cost follows the push and the two bounds. The last two rows are not explained. My guess for the first is that each replica read the history, as it had no commit-graph yet. The second needs the 10,000 commits between, and was not taken apart.
