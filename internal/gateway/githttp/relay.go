@@ -6,13 +6,18 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
+
+	"go.opentelemetry.io/otel/propagation"
+	"go.opentelemetry.io/otel/trace"
 
 	"quorate/internal/api/types"
 	"quorate/internal/base/admission"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
+	"quorate/internal/protocol"
 )
 
 // mayBeCopyHeader has a push treated as one that its client may be sending for the second time. Only the first gateway can tell.
@@ -31,6 +36,7 @@ func ClientAddress(ctx context.Context) string {
 }
 
 // HeaderFor returns the header of a request that gives another gateway the same session, apart from its credentials.
+// It has all that the client chose, over HTTP or SSH. TakeAnswer is for the way back.
 func HeaderFor(s *gateway.Session) http.Header {
 	header := http.Header{"User-Agent": {gateway.Agent}, "X-Forwarded-For": {ClientAddress(s.Ctx)}, PrefixesHeader: s.Prefixes}
 	setIf := func(holds bool, name, value string) {
@@ -45,7 +51,22 @@ func HeaderFor(s *gateway.Session) http.Header {
 	setIf(s.Restores, types.TransferHeader, types.TransferAsRestore)
 	setIf(s.Staged, types.StagedHeader, "true")
 	setIf(s.Generation != 0, "If-Match", fmt.Sprintf(`"%d"`, s.Generation))
+	if s.Stale != nil {
+		header.Set(StaleReadsHeader, fmt.Sprint(s.Stale.Least)) // Position zero is as good as "any".
+	}
+	traced, format := s.Ctx, propagation.TraceContext{}
+	if c, overHTTP := s.Conn.(*httpConn); overHTTP && !trace.SpanContextFromContext(traced).IsValid() { // Tracing is off here.
+		traced = format.Extract(traced, propagation.HeaderCarrier(c.r.Header))
+	}
+	format.Inject(traced, propagation.HeaderCarrier(header))
 	return header
+}
+
+// TakeAnswer tells a session's client what the header of another gateway's answer says about its contents.
+func TakeAnswer(s *gateway.Session, header http.Header) {
+	if at, err := strconv.ParseUint(header.Get(StalePositionHeader), 10, 64); err == nil {
+		s.WarnStale(protocol.Position(at))
+	}
 }
 
 // relayedError is another gateway's refusal.

@@ -3,6 +3,7 @@ package region
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -69,4 +70,12 @@ func TestEveryPageOfCarriedEntriesIsOfOneHistory(t *testing.T) {
 	}
 	require.NoError(t, ask(h.state.Id))
 	require.True(t, wasOvertaken(ask(h.entries[0].Id)))
+}
+
+func TestAYoungRepositoryWhosePastIsInDoubtIsCopiedWhole(t *testing.T) {
+	young := pushed(created(nil, uint64(time.Now().UnixMilli())), "main")
+	for watchedFrom, isDelta := range map[int64]bool{0: true, time.Now().Unix(): false} {
+		_, _, found := startOf(new(regionpb.Summary), young, watchedFrom)
+		require.Equal(t, isDelta, found)
+	}
 }

@@ -31,7 +31,7 @@ func requestFor(s *standing, session *gateway.Session, method, path string) *htt
 }
 
 // answerTo returns the body of the primary's answer to a request of Git's, or its refusal.
-func (p primary) answerTo(request *http.Request) (io.ReadCloser, error) {
+func (p primary) answerTo(session *gateway.Session, request *http.Request) (io.ReadCloser, error) {
 	response, err := p.RoundTrip(request)
 	if err != nil {
 		return nil, err
@@ -40,6 +40,7 @@ func (p primary) answerTo(request *http.Request) (io.ReadCloser, error) {
 		response.Body.Close()
 		return nil, githttp.RefusalOf(response, err.Error(), !p.repeats)
 	}
+	githttp.TakeAnswer(session, response.Header)
 	return response.Body, nil
 }
 
@@ -88,7 +89,7 @@ func (p primary) relayRead(session *gateway.Session, request *http.Request, drop
 	if err := p.Transfers.Repos.Admit(session); err != nil {
 		return err
 	}
-	answer, err := p.answerTo(request)
+	answer, err := p.answerTo(session, request)
 	if err != nil {
 		return err
 	}
@@ -109,7 +110,7 @@ func (r *Region) relayPush(s *standing, session *gateway.Session) error {
 	request := requestFor(s, session, http.MethodPost, gateway.ReceivePack)
 	return r.Pushes.Relay(session, func(body io.Reader, size int64) (io.ReadCloser, error) {
 		request.Body, request.ContentLength = io.NopCloser(body), size
-		return primary{Region: r, standing: s, key: session.Repo, long: true}.answerTo(request)
+		return primary{Region: r, standing: s, key: session.Repo, long: true}.answerTo(session, request)
 	})
 }
 
