@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"strings"
 
 	"quorate/internal/protocol/pb"
@@ -20,6 +21,10 @@ func MayBeForkOf(repo, parent string) bool {
 
 // IsFork reports whether a repository may store objects that are not its own.
 func IsFork(meta *pb.Meta) bool { return meta.GetForkOf() != "" }
+
+// DonorOf returns the relative that is the most likely to have a fork's history. That is its parent,
+// unless a restore has found more of it elsewhere, as in a sibling that has what the parent has lost.
+func DonorOf(meta *pb.Meta) string { return cmp.Or(meta.GetForkDonor(), meta.GetForkOf()) }
 
 // MakesFork reports whether a push creates a fork with its parent's references.
 func MakesFork(push *pb.Push) bool {

@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/protocol"
 	pb "quorate/internal/protocol/pb"
 	"quorate/internal/store/db"
 	"quorate/internal/store/disk"
@@ -21,13 +22,13 @@ import (
 const demoFork = demo + "~fork"
 
 // proposeFork runs the push that makes a fork of demo's main.
-func (n *node) proposeFork() proposal { return n.proposeForkFrom(demoFork, demo) }
+func (n *node) proposeFork() proposal { return n.proposeForkFrom(demoFork, "") }
 
 // proposeForkFrom is proposeFork for a fork that takes its objects and its main from any relative, as after a restore.
 func (n *node) proposeForkFrom(fork, donor string) proposal {
-	meta := &pb.Meta{Generation: 7, StorageId: 7, Head: main, ForkOf: demo}
-	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta, Updates: []*pb.Update{{Ref: main, New: n.ref(donor, main).Bytes()}}}
-	linked, _, err := n.Link(fork, &pb.Meta{StorageId: meta.StorageId, ForkOf: donor}, false)
+	meta := &pb.Meta{Generation: 7, StorageId: 7, Head: main, ForkOf: demo, ForkDonor: donor}
+	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta, Updates: []*pb.Update{{Ref: main, New: n.ref(protocol.DonorOf(meta), main).Bytes()}}}
+	linked, _, err := n.Link(fork, meta, false)
 	require.NoError(n.t, err)
 	require.True(n.t, linked)
 	v := n.view(fork)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/store/forks"
 )
@@ -40,6 +41,14 @@ func TestOnlyThePurgeOfAForkThatHasLentPacksSearchesItsFamily(t *testing.T) {
 		require.NoError(t, n.unlink(fmt.Sprint(demo, "~", i)))
 	}
 	require.Equal(t, 1, searches, "the first after a start")
+
+	stage := protocol.StageOf(demoFork)
+	meta := &pb.Meta{Generation: 9, StorageId: 9, Head: main, ForkOf: demoFork}
+	_, _, err := n.Link(stage, meta, false)
+	require.NoError(t, err)
+	n.forks = forks.New(watchedCore{forksCore{n.Store}, func() { searches++ }}, n.purges)
+	require.NoError(t, n.unlink(stage))
+	require.Equal(t, 1, searches, "a stage's, even after a start")
 
 	n.linkTo(demoFork, demo+"~grandchild")
 	require.NoError(t, n.unlink(demoFork))

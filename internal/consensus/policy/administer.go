@@ -88,6 +88,9 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 	if push.Replace != nil {
 		replaceSettings(meta, state.GetMeta(), push)
 	}
+	if push.Replace != nil && asked.GetForkDonor() != "" {
+		meta.ForkDonor, meta.ForkPosition = asked.ForkDonor, asked.ForkPosition
+	}
 	return &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Meta: meta}
 }
 

@@ -43,8 +43,6 @@ type replacement struct {
 	stage *pb.Staging
 	refs  []*pb.Ref
 	rows  []*pb.Consumed
-	// shares says that the stage has the packs of a relative, of which only a fork knows to show no more than its own.
-	shares bool
 }
 
 func (s *Server) replaceRepo(c *call) error {
@@ -109,7 +107,9 @@ func (s *Server) readReplacement(c *call) (r replacement, err error) {
 		return r, errStageChanged
 	}
 	r.stage, r.refs = &pb.Staging{Generation: r.Stage, Position: stage.Position}, staged
-	r.shares = protocol.SharesWithRelative(c.repo, stage.Meta)
+	if protocol.SharesWithRelative(c.repo, stage.Meta) {
+		r.meta.ForkDonor, r.meta.ForkPosition = stage.Meta.ForkOf, stage.Meta.ForkPosition
+	}
 	r.rows, err = s.allRows(c.Context(), name, stage.Consumed.GetCount())
 	return r, err
 }
@@ -138,8 +138,12 @@ func (s *Server) replacing(c *call, r replacement) (*pb.Push, error) {
 		return nil, errTargetChanged
 	case state.GetMeta().GetStorageId() != 0 && state.Meta.Format != r.meta.Format:
 		return nil, problem(http.StatusConflict, "the repository has another object format: purge it first")
-	case r.shares && state.GetMeta().GetStorageId() != 0 && !protocol.IsFork(state.Meta),
-		r.shares && state.GetMeta().GetStorageId() == 0 && !protocol.IsFork(r.meta):
+	}
+	isFork := protocol.IsFork(r.meta)
+	if state.GetMeta().GetStorageId() != 0 {
+		isFork = protocol.IsFork(state.Meta)
+	}
+	if r.meta.ForkDonor != "" && !isFork { // Any other repository would show all that the donor's packs hold.
 		return nil, errNoFork
 	}
 	merged := policy.RestoredSettings(state.GetMeta(), r.meta.Settings)

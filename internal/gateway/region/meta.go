@@ -31,7 +31,7 @@ func (c *copying) meta() *pb.Meta {
 		meta = uncrossed(local.GetGeneration(), cmp.Or(local.GetDeletedMs(), time.Now().UnixMilli()))
 		origin = &pb.Origin{Follows: true, Term: origin.Term}
 	}
-	meta.Origin, meta.Delivered, meta.Owed, meta.ExpiredBy, meta.ForkPosition = origin, 0, false, nil, 0
+	meta.Origin, meta.Delivered, meta.Owed, meta.ExpiredBy, meta.ForkPosition, meta.ForkDonor = origin, 0, false, nil, 0, ""
 	meta.PositionOffset, meta.EarlierOffsets = local.GetPositionOffset(), local.GetEarlierOffsets()
 	if meta.ForkOf == local.GetForkOf() {
 		meta.ForkPosition = local.GetForkPosition()

@@ -1014,7 +1014,9 @@ type Meta struct {
 	// Set once the repository has been copied from another cluster. It outlasts a purge.
 	Origin *Origin `protobuf:"bytes,150,opt,name=origin,proto3" json:"origin,omitempty"`
 	// In a tombstone: nobody deleted the repository, but a primary that had never had it took over. From level 10.
-	Uncrossed     bool `protobuf:"varint,170,opt,name=uncrossed,proto3" json:"uncrossed,omitempty"`
+	Uncrossed bool `protobuf:"varint,170,opt,name=uncrossed,proto3" json:"uncrossed,omitempty"`
+	// In a fork that was restored, the relative whose objects it shares. Fork_position is then of that one. From level 13.
+	ForkDonor     string `protobuf:"bytes,290,opt,name=fork_donor,json=forkDonor,proto3" json:"fork_donor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1166,6 +1168,13 @@ func (x *Meta) GetUncrossed() bool {
 		return x.Uncrossed
 	}
 	return false
+}
+
+func (x *Meta) GetForkDonor() string {
+	if x != nil {
+		return x.ForkDonor
+	}
+	return ""
 }
 
 // Origin names the last state of a repository that crossed from another cluster.
@@ -3654,7 +3663,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\vquota_bytes\x183 \x01(\x04R\n" +
 	"quotaBytes\x128\n" +
 	"\tsuspended\x18< \x01(\v2\x1a.quorate.protocol.SettingsR\tsuspended\x12\x1b\n" +
-	"\traised_to\x18= \x01(\x04R\braisedTo\"\xf0\x04\n" +
+	"\traised_to\x18= \x01(\x04R\braisedTo\"\x90\x05\n" +
 	"\x04Meta\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -3677,7 +3686,9 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\rfork_position\x18Q \x01(\x04R\fforkPosition\x12\x15\n" +
 	"\x05stage\x18\x8c\x01 \x01(\tR\x05stage\x121\n" +
 	"\x06origin\x18\x96\x01 \x01(\v2\x18.quorate.protocol.OriginR\x06origin\x12\x1d\n" +
-	"\tuncrossed\x18\xaa\x01 \x01(\bR\tuncrossed\"\x95\x04\n" +
+	"\tuncrossed\x18\xaa\x01 \x01(\bR\tuncrossed\x12\x1e\n" +
+	"\n" +
+	"fork_donor\x18\xa2\x02 \x01(\tR\tforkDonor\"\x95\x04\n" +
 	"\x06Origin\x12\x18\n" +
 	"\afollows\x18\x01 \x01(\bR\afollows\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x0e\n" +

@@ -326,6 +326,8 @@ func (m *Meta) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 170:
 			m.Uncrossed = r.Varint() != 0
+		case 290:
+			m.ForkDonor = r.Text()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

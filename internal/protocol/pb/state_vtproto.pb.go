@@ -269,6 +269,7 @@ func (m *Meta) CloneVT() *Meta {
 	r.Stage = m.Stage
 	r.Origin = m.Origin.CloneVT()
 	r.Uncrossed = m.Uncrossed
+	r.ForkDonor = m.ForkDonor
 	if rhs := m.EarlierOffsets; rhs != nil {
 		tmpContainer := make([]*EarlierOffset, len(rhs))
 		for k, v := range rhs {
@@ -1585,6 +1586,9 @@ func (this *Meta) EqualVT(that *Meta) bool {
 		return false
 	}
 	if this.Uncrossed != that.Uncrossed {
+		return false
+	}
+	if this.ForkDonor != that.ForkDonor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3516,6 +3520,15 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ForkDonor) > 0 {
+		i -= len(m.ForkDonor)
+		copy(dAtA[i:], m.ForkDonor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ForkDonor)))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.Uncrossed {
 		i--
@@ -6287,6 +6300,10 @@ func (m *Meta) SizeVT() (n int) {
 	}
 	if m.Uncrossed {
 		n += 3
+	}
+	l = len(m.ForkDonor)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -120,11 +120,12 @@ func (p *peers) published(c *wholeCopy) bool {
 
 // afterLinking gives a fork what a relative here has, and has rest copy the rest. Rest is told of commits that the fork has.
 func (p *peers) afterLinking(repo string, meta *pb.Meta, damaged bool, rest func(known [][]byte) error) error {
-	parent, err := p.store.Row(meta.ForkOf)
+	donor := protocol.DonorOf(meta)
+	parent, err := p.store.Row(donor)
 	if err != nil {
 		return err
 	}
-	if p.families.awaits(meta.ForkOf, parent.State.Position, parent.Diverged || parent.State.Position < meta.ForkPosition, time.Now()) {
+	if p.families.awaits(donor, parent.State.Position, parent.Diverged || parent.State.Position < meta.ForkPosition, time.Now()) {
 		return errRelativeFirst
 	}
 	linked, known, err := p.store.Link(repo, meta, damaged)
@@ -162,6 +163,14 @@ func (p *peers) Adopt(nodes []string, repo string, meta *pb.Meta, stage *pb.Stag
 	err := p.store.Adopt(repo, meta, stage.Generation)
 	if linked(); err != nil && len(nodes) == 0 {
 		return err
+	}
+	lacking, err := p.store.Lacks(repo, meta.StorageId, meta.Format, ids)
+	if err != nil || len(lacking) == 0 {
+		return err
+	}
+	// A replica that lags often finds the stage purged. If it copied each new fork whole, a restore would fill its disk.
+	if row, err := p.store.Row(repo); err == nil && protocol.IsFork(meta) && row.State.GetMeta().GetStorageId() != meta.StorageId {
+		return p.Inherit(nodes, repo, meta, ids)
 	}
 	return p.copyLacking(nodes, repo, meta, ids, nil)
 }

@@ -1,6 +1,7 @@
 package copier
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +44,18 @@ func TestAForkThatIsBeingCreatedGivesTheObjectsThatItsParentLacksHere(t *testing
 		require.NoError(t, err)
 		require.Empty(t, lacking)
 	}
+}
+
+func TestAReplicaThatHasLostAForksStageLinksToTheDonor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, git.SHA1)
+	tip := [][]byte{c.Commit(2 << 20).Bytes()}
+	c.Push(nodetest.Main, c.A, c.B)
+	fork, meta := nodetest.Repo+"~f", c.Meta(3)
+	meta.ForkOf, meta.ForkDonor = nodetest.Repo+"~gone", nodetest.Repo
+	require.NoError(t, c.peers[c.B].Adopt([]string{"a"}, fork, meta, &pb.Staging{Generation: 1}, tip, &atomic.Bool{}))
+	lacking, err := c.B.Store.Lacks(fork, meta.StorageId, meta.Format, tip)
+	require.NoError(t, err)
+	require.Empty(t, lacking)
+	require.Zero(t, c.A.Sent.Load())
 }

@@ -95,7 +95,7 @@ func (f *Forks) blames(donor Replica, err error) bool {
 // DonorFor returns the relative whose packs a fork should link to, or nil. For a fork that may
 // have been damaged it checks the relative's files, as they may be the very ones that the fork had.
 func (f *Forks) DonorFor(repo string, meta *pb.Meta, damaged bool) (*Donor, error) {
-	return f.donorFor(repo, meta, "", func(r Replica) (bool, error) {
+	return f.donorFor(repo, meta, func(r Replica) (bool, error) {
 		if !damaged {
 			return true, nil
 		}
@@ -107,8 +107,8 @@ func (f *Forks) DonorFor(repo string, meta *pb.Meta, damaged bool) (*Donor, erro
 	})
 }
 
-func (f *Forks) donorFor(repo string, meta *pb.Meta, first string, suits func(Replica) (bool, error)) (*Donor, error) {
-	name, err := f.findDonor(repo, meta, first, suits)
+func (f *Forks) donorFor(repo string, meta *pb.Meta, suits func(Replica) (bool, error)) (*Donor, error) {
+	name, err := f.findDonor(repo, meta, suits)
 	if name == "" {
 		return nil, err
 	}
@@ -141,8 +141,14 @@ func (f *Forks) open(name string, suits func(Replica) bool) (*Donor, error) {
 	return &Donor{r, f, mark, pruning || linksTo(r, sought...)}, nil
 }
 
-// findDonor tries first, unless that is empty, then the fork's parent, the head of its family, and other forks.
-func (f *Forks) findDonor(repo string, meta *pb.Meta, first string, suits func(Replica) (bool, error)) (found string, err error) {
+// namedDonors returns the relatives that a fork knows to have had its history, the best first. If the forks that a restore has
+// started from a sibling went back to their parent, each would pack for itself the history that the parent has lost.
+func namedDonors(repo string, meta *pb.Meta) []string {
+	return slices.Compact([]string{protocol.DonorOf(meta), meta.ForkOf, protocol.FamilyOf(repo)})
+}
+
+// findDonor tries the namedDonors, and then other forks.
+func (f *Forks) findDonor(repo string, meta *pb.Meta, suits func(Replica) (bool, error)) (found string, err error) {
 	family := protocol.FamilyOf(repo)
 	try := func(name string) bool {
 		var r Replica
@@ -160,8 +166,10 @@ func (f *Forks) findDonor(repo string, meta *pb.Meta, first string, suits func(R
 		}
 		return !ok && err == nil
 	}
-	if first != "" && !try(first) || !try(meta.ForkOf) || family != meta.ForkOf && !try(family) {
-		return found, err
+	for _, name := range namedDonors(repo, meta) {
+		if !try(name) {
+			return found, err
+		}
 	}
 	tried := 0
 	listing := f.core.Repos(family+"~", "", func(name string, row *pb.Row) bool {

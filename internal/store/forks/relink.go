@@ -24,11 +24,7 @@ func (f *Forks) DonorForRepack(r Replica) (*Donor, error) {
 	if !protocol.IsFork(metaOf(r)) {
 		return nil, nil
 	}
-	present, err := f.presentDonor(r)
-	if err != nil {
-		return nil, err
-	}
-	from, err := f.donorFor(r.Name(), metaOf(r), present, f.usefulTo(r, present))
+	from, err := f.donorFor(r.Name(), metaOf(r), f.usefulTo(r))
 	if from != nil && from.pruning {
 		from.Close()
 		return nil, maintenance.ErrOvertaken
@@ -36,37 +32,11 @@ func (f *Forks) DonorForRepack(r Replica) (*Donor, error) {
 	return from, err
 }
 
-// presentDonor returns a relative that has packs of every repository whose packs a fork links to, or nothing.
-// That is the parent, unless a restore has started the fork from a sibling, for history that the parent has lost.
-// If such forks went back to their parent, each would pack that history for itself.
-func (f *Forks) presentDonor(r Replica) (string, error) {
-	var origins []string
-	for _, p := range r.Published().Packs {
-		if p.Linked() && !slices.Contains(origins, p.Origin) {
-			origins = append(origins, p.Origin)
-		}
-	}
-	if len(origins) == 0 {
-		return "", nil
-	}
-	for _, name := range append([]string{metaOf(r).ForkOf}, origins...) {
-		donor, err := f.core.Replica(name)
-		if err != nil {
-			return "", err
-		}
-		lacks := slices.ContainsFunc(origins, func(origin string) bool { return origin != name && !linksTo(donor, origin) })
-		if donor.Close(); !lacks {
-			return name, nil
-		}
-	}
-	return "", nil
-}
-
 // usefulTo returns a test for donors that have some of a fork's history, and no destroyed objects.
-// Any sibling but its present donor must link to nobody, so that the forks of a parent that is gone end up sharing one pack.
-func (f *Forks) usefulTo(r Replica, present string) func(Replica) (bool, error) {
+// Any but its namedDonors must link to nobody, so that the forks of a parent that is gone end up sharing one pack.
+func (f *Forks) usefulTo(r Replica) func(Replica) (bool, error) {
 	return func(donor Replica) (bool, error) {
-		sibling := !slices.Contains([]string{present, metaOf(r).ForkOf, protocol.FamilyOf(r.Name())}, donor.Name())
+		sibling := !slices.Contains(namedDonors(r.Name(), metaOf(r)), donor.Name())
 		if sibling && donor.Objects().HasLinks() || f.purges.Of(donor.Name()).GetPrune() {
 			return false, nil
 		}
@@ -113,11 +83,7 @@ func (f *Forks) WantsRelink(r Replica) (bool, error) {
 	if alone < max(MinRelinkedBytes, shared/4) {
 		return false, nil
 	}
-	present, err := f.presentDonor(r)
-	if err != nil {
-		return false, err
-	}
-	name, err := f.findDonor(r.Name(), metaOf(r), present, f.usefulTo(r, present))
+	name, err := f.findDonor(r.Name(), metaOf(r), f.usefulTo(r))
 	return name != "", err
 }
 

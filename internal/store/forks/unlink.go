@@ -111,7 +111,8 @@ func (f *Forks) Unlink(family string, due map[string]*db.StoredPurge) error {
 	s := f.searchesOf(family)
 	var sought []string
 	for origin, purge := range due {
-		if !purge.Moved && !purge.Inherited && s.mayHaveLent(origin) {
+		// Nobody keeps a link to a stage's pack, and a restore purges a stage for each fork.
+		if !purge.Moved && !purge.Inherited && !protocol.IsStage(origin) && s.mayHaveLent(origin) {
 			sought = append(sought, origin)
 		}
 	}
