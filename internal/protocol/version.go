@@ -29,7 +29,7 @@ const (
 	Level13 = 13
 
 	// OldestLevel and NewestLevel bound the levels at which this build works with other processes.
-	OldestLevel = RegionsLevel
+	OldestLevel = ReplacementsLevel
 	NewestLevel = Level13
 )
 

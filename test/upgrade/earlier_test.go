@@ -61,11 +61,6 @@ func (r earlierBuild) command(t *testing.T, name string) string {
 	return filepath.Join(dir, name)
 }
 
-// earlier returns the program of the release that has a level.
-func earlier(t *testing.T, level int) string {
-	return earlierBuilds[level-protocol.OldestLevel].command(t, "quorate")
-}
-
 func withEachRelease(t *testing.T, test func(*testing.T, earlierBuild)) {
 	require.GreaterOrEqual(t, len(earlierBuilds), protocol.NewestLevel-protocol.OldestLevel)
 	for _, r := range earlierBuilds {

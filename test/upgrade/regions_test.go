@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
-	"quorate/internal/protocol"
 	"quorate/internal/services/feed"
 	"quorate/test/harness"
 )
@@ -51,19 +50,14 @@ func promote(t *testing.T, c *harness.Cluster) {
 }
 
 // finalize returns once the gateway works at the new level, which it would otherwise learn a moment later.
-// It calls owed if a webhook stands in the way, and returns the level before.
-func finalize(t *testing.T, c *harness.Cluster, owed func()) (previous int) {
+func finalize(t *testing.T, c *harness.Cluster) {
 	harness.Eventually(t, func() error {
-		done, err := c.API.FinalizeUpgrade(t.Context())
-		if previous = int(done.PreviousLevel); err != nil && strings.Contains(err.Error(), "has yet to take calls") {
-			owed()
-		}
+		_, err := c.API.FinalizeUpgrade(t.Context())
 		return err
 	})
 	c.Kill("gateway1")
 	c.Up()
 	c.Quorate("status", "--wait", harness.Timeout.String())
-	return previous
 }
 
 // inEachOrder runs a test with each release as a primary, east, and its follower, west. An order is a list of words.
@@ -91,7 +85,7 @@ func TestFinalizingResetsNothingInARegionThatWasOncePromoted(t *testing.T) {
 		work.Git("push", west.Remote(0, "app"), "main")
 		before, position := work.Git("ls-remote", west.Remote(0, "app")), west.LastWrite("app")
 		for _, name := range order {
-			finalize(t, regions[name], func() {})
+			finalize(t, regions[name])
 			west.Quorate("status", "--wait", harness.Timeout.String())
 			work.Git("push", west.Remote(0, "app"), "main:"+name)
 		}
@@ -148,20 +142,16 @@ func TestASwitchDuringAnUpgradeDropsNoCallOfTheClustersWebhook(t *testing.T) {
 		east.REST(east.Token, 0).Call("PATCH webhooks", `{"post_receive": {"url": "`+server.URL+`", "secret": "0123456789abcdef"}}`).Is(http.StatusOK)
 		work := east.NewRepo("app")
 		work.Commit("one", "file", "one")
-		wanted := "refs/heads/main"
-		for i, step := range order {
+		for _, step := range order {
 			switch step {
 			case "push":
 				work.Git("push", east.Remote(0, "app"), "main")
 			case "switch":
 				promote(t, west)
 			default:
-				previous := finalize(t, regions[step], func() { hook.up.Store(true) })
-				if i == 0 && step == "east" && previous < protocol.ProofsLevel { // East hands over its calls, and west has kept no events.
-					wanted = "lost_through"
-				}
+				finalize(t, regions[step])
 			}
 		}
-		hook.await(t, wanted)
+		hook.await(t, "refs/heads/main")
 	})
 }

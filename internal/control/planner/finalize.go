@@ -36,7 +36,7 @@ func (a *Admin) Finalize(ctx context.Context) (done types.Finalized, _ error) {
 
 // finalizeFullStop finalizes, unasked, a cluster that comes from before rolling upgrades. It has no way back to keep open.
 func finalizeFullStop(v *clustermap.View) []*clustermap.Row {
-	if v.Cluster().Level >= protocol.FirstRollingLevel || levelOfNodes(v) < protocol.FirstRollingLevel {
+	if v.Cluster().Level >= protocol.OldestLevel || levelOfNodes(v) < protocol.NewestLevel {
 		return nil
 	}
 	return []*clustermap.Row{v.Finalize(levelOfNodes(v))}

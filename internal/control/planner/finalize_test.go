@@ -15,12 +15,12 @@ import (
 
 func TestOnlyAClusterFromBeforeRollingUpgradesIsFinalizedUnasked(t *testing.T) {
 	p := newPaper(t, 4, 60)
-	p.edit(t, "node1", func(n *clustermap.Node) { n.Info.Level = protocol.FirstRollingLevel - 1 })
+	p.edit(t, "node1", func(n *clustermap.Node) { n.Info.Level = protocol.OldestLevel - 1 })
 	require.Empty(t, finalizeFullStop(p.view))
 	p.edit(t, "node1", func(n *clustermap.Node) { n.State = clustermap.State_REMOVED })
 	p.write(finalizeFullStop(p.view)...)
 	require.EqualValues(t, protocol.NewestLevel, p.view.Cluster().Level)
-	p.write(p.view.Finalize(protocol.FirstRollingLevel))
+	p.write(p.view.Finalize(protocol.OldestLevel))
 	require.Empty(t, finalizeFullStop(p.view))
 }
 

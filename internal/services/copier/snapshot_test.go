@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
-	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/tools/nodetest"
 )
@@ -27,7 +26,5 @@ func TestTheReceiverOfASnapshotHoldsFewRecordsOfDeletedBranches(t *testing.T) {
 		c.RequireSound(n)
 		return (&pb.Snapshot{Rewinds: snapshot.Rewinds}).SizeVT()
 	}
-	require.Greater(t, held(c.B), 2*rewindsWindowBytes, "an earlier release must be able to read the folder")
-	c.C.Level.Store(protocol.LineageLevel)
 	require.Less(t, held(c.C), rewindsWindowBytes)
 }

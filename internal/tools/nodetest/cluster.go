@@ -131,7 +131,7 @@ func New(t *testing.T, format git.Format, serve func(*Node) streams.Service) *Cl
 	for i, name := range []string{"a", "b", "c"} {
 		n := &Node{Name: name, Dir: t.TempDir()}
 		n.Allowance.Store(Unlimited)
-		n.Level.Store(protocol.OldestLevel)
+		n.Level.Store(protocol.NewestLevel)
 		var err error
 		n.Store, err = store.Open(store.Options{Dir: n.Dir, Groups: 4, Log: Quiet, Level: n.Level.Load})
 		require.NoError(t, err)
