@@ -24,7 +24,8 @@ type followFlags struct {
 
 type promoteCommand struct {
 	clusterFlags
-	AcceptLoss bool `help:"Go on even if the primary cannot be reached. The pushes that have not been copied are then missing."`
+	AcceptLoss bool   `help:"Go on even if the primary cannot be reached. The pushes that have not been copied are then missing."`
+	Over       string `placeholder:"REGION" help:"Choose this cluster over a region whose promotion knew nothing of this one's. That region then follows it."`
 }
 
 func (*promoteCommand) Help() string {
@@ -44,7 +45,7 @@ func (c *promoteCommand) Run(s *session) error {
 			fmt.Fprintf(os.Stderr, "This follower is %s.\n", region.Progress)
 		}
 	}
-	done, err := s.PromoteRegion(s.ctx, types.PromoteRequest{AcceptLoss: c.AcceptLoss})
+	done, err := s.PromoteRegion(s.ctx, types.PromoteRequest{AcceptLoss: c.AcceptLoss, Over: c.Over})
 	if err != nil {
 		return err
 	}
@@ -52,6 +53,9 @@ func (c *promoteCommand) Run(s *session) error {
 		switch {
 		case done.Former == "":
 			fmt.Fprintln(w, "This cluster is the primary already.")
+		case c.Over != "":
+			fmt.Fprintf(w, "This cluster is the primary, without the pushes that only %s has. Once that region hears of this, it follows,\n"+
+				"and keeps those pushes: run `quorate regions unsent` there.\n", c.Over)
 		case done.Forced:
 			fmt.Fprintf(w, "This cluster is the primary, without the pushes that it had not copied. It was %s.\n"+
 				"Keep clients from %s until it can reach this cluster. It then follows, and keeps those pushes: see `quorate regions unsent`.\n", done.Progress, done.Former)

@@ -18,7 +18,6 @@ import (
 	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/node"
-	"quorate/internal/tools/knownissue"
 	"quorate/internal/tools/relay"
 	"quorate/test/harness"
 )
@@ -72,8 +71,17 @@ func TestRemovingARegionAgainChoosesAgainstItsPromotion(t *testing.T) {
 	awaitSameList(t, c, a, "")
 	promote(t, a)
 	time.Sleep(8 * time.Second)
-	_, err := work.Try(nil, "ls-remote", b.Remote(0, "app"))
-	knownissue.Expect(t, "last15-switch-stops-the-separate-cluster", "refuses this one", err)
+	advance(work, b)
+
+	d := prepare(t)
+	defer killAll(d)
+	d.Up(append([]string{"--controls=1", "--groups=64", "--follow", b.Dir}, small...)...)
+	awaitSameList(t, b, d, "")
+	promote(t, d)
+	a.Kill("gateway1")
+	a.Up()
+	advance(work, a)
+	advance(work, d)
 }
 
 // The primary is put back to before it had this follower, so it refuses one that nobody has removed.

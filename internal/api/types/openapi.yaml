@@ -1747,6 +1747,7 @@ components:
       additionalProperties: false
       properties:
         accept_loss: {type: boolean, description: Go on even if the primary cannot be reached.}
+        over: {type: string, description: "A region whose promotion knew nothing of this one's. It then follows this one, and keeps its own pushes in unsent forks."}
     Promotion:
       type: object
       additionalProperties: false

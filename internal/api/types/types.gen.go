@@ -782,6 +782,9 @@ type Process struct {
 type PromoteRequest struct {
 	// AcceptLoss Go on even if the primary cannot be reached.
 	AcceptLoss bool `json:"accept_loss,omitempty"`
+
+	// Over A region whose promotion knew nothing of this one's. It then follows this one, and keeps its own pushes in unsent forks.
+	Over string `json:"over,omitempty"`
 }
 
 // Promotion defines model for Promotion.

@@ -72,7 +72,7 @@ func (s *Server) promoteRegion(c *call) error {
 	if err != nil {
 		return err
 	}
-	done, err := s.Region.Promote(c.Context(), request.AcceptLoss)
+	done, err := s.Region.Promote(c.Context(), request)
 	if err != nil {
 		return err
 	}

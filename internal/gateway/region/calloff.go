@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/gateway/region/terms"
 )
 
 // A planned switch that cannot end is called off by the region that yielded:
@@ -26,25 +27,22 @@ func (r *Region) awaitsSuccessor(s *standing) bool {
 // callOff makes a region that has yielded the primary again.
 func (r *Region) callOff(ctx context.Context, s *standing) error {
 	declined := new(regionpb.Yield)
-	if err := r.ask(ctx, s, "decline", "", &regionpb.Yield{Term: s.Yielded}, declined); err != nil {
+	if err := r.ask(ctx, s, "decline", "", &regionpb.Yield{Term: s.Yielded, Lineage: lineage{Ancestry: s.Ancestry}.encode()}, declined); err != nil {
 		return err
 	}
 	slog.Warn("the switch is called off, and this region is the primary again", "successor", s.Primary)
 	defer r.addresses.hurry()
-	return r.changeSoon(ctx, s.Term, func(own *record) { *own = own.under(own.Self, declined.Term) })
+	return r.changeSoon(ctx, s.Term, func(own *terms.Record) { *own = own.Under(r.termIn(declined.Term, own.Self, declined.Lineage)) })
 }
 
 // decline is the successor's side of that. It may be repeated.
-func (r *Region) decline(ctx context.Context, from string, yielded, next uint64) (*regionpb.Yield, error) {
+func (r *Region) decline(ctx context.Context, from string, next uint64, q *regionpb.Yield) (*regionpb.Yield, error) {
 	declined := new(regionpb.Yield)
-	err := r.change(ctx, func(own *record) error {
-		if own.Primary == from && own.Term == yielded && own.Phase != opening {
-			*own = own.under(from, nextTerm(next))
-			own.Declined = next
-		}
-		if declined.Term = own.Term; own.Primary != from || own.Declined != next {
+	err := r.change(ctx, func(own *terms.Record) error {
+		if !own.Decline(from, q.Term, r.termIn(next, own.Self, q.Lineage), r.draw()) {
 			return errSwitching
 		}
+		declined.Term, declined.Lineage = own.Term, lineage{Ancestry: own.Ancestry}.encode()
 		return nil
 	})
 	if errors.Is(err, auth.ErrNotEverywhere) { // Its nodes may be why it cannot go on. Control has the record, so no gateway can open.

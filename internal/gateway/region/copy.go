@@ -16,6 +16,7 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/gateway/region/terms"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/reads"
@@ -31,7 +32,7 @@ const (
 // mayCopy returns the standing under which to copy. Whatever this gateway read before the call has no write of a later term.
 func (r *Region) mayCopy() (*standing, error) {
 	s, err := r.confirmed()
-	if err == nil && (s.leads() || s.Phase == opening || s.Fencing) {
+	if err == nil && (s.leads() || s.Phase == terms.Opening || s.Fencing) {
 		err = errSwitching
 	}
 	return s, err

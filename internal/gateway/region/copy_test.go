@@ -11,6 +11,7 @@ import (
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/gateway/region/terms"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -42,7 +43,7 @@ func adoptedIn(s *pb.State, term uint64) *pb.State {
 // attempt returns a region's attempt to copy a primary's state.
 func attempt(self string, local *pb.State, primary string, source *pb.State, term uint64) *copying {
 	return &copying{
-		standing: &standing{record: record{Self: self, Primary: primary, Term: term}}, repo: "app", local: local,
+		standing: &standing{Record: terms.Record{Self: self, Primary: primary, Term: term}}, repo: "app", local: local,
 		source: &regionpb.Changes{State: source, Summary: summarize("app", source)}, past: protocol.PastOf(source).Moved(primary, self),
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"time"
@@ -12,6 +13,8 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/gateway/region/terms"
+	"quorate/internal/protocol"
 )
 
 // This file is what regions say in a greeting. The news of a promotion must also pass between two regions of which one has removed the
@@ -27,6 +30,7 @@ var errNoMember = fmt.Errorf("%w: the caller is no region of this cluster's, or 
 type lastWord struct {
 	at       time.Time
 	hello    *regionpb.Hello
+	term     terms.Term
 	progress *types.CopyProgress
 }
 
@@ -35,7 +39,8 @@ func (r *Region) greet(ctx context.Context, a *address) error {
 	defer cancel()
 	s, theirs, asked := r.standing.Load(), new(regionpb.Hello), time.Now()
 	ours := r.hello(s)
-	ours.To, ours.Macs = a.region, r.Access.MACs(claimFor(s.members[a.region], ours))
+	ours.To, ours.Refuses = a.region, a.removed
+	ours.Macs = r.sign(s.members[a.region], ours)
 	call := newCall(ctx, s, "hello", ours)
 	if a.removed { // Its address may be somebody else's by now.
 		call.Header.Del("Authorization")
@@ -44,68 +49,121 @@ func (r *Region) greet(ctx context.Context, a *address) error {
 	if err == nil {
 		err = readAnswer(response, theirs)
 	}
-	if c := claimIn(theirs); err == nil && a.removed && c.term > s.Term && c.primary.SecretHash == s.members[a.region].SecretHash {
-		a.leadsIn.Store(c.term)
-		return errRefused // It was promoted before it heard of its removal. Either may have the latest pushes, and only an operator can choose.
-	} else if err != nil || a.removed {
+	if err != nil {
 		return err
 	}
+	if a.removed {
+		if primaryIn(theirs).SecretHash == s.members[a.region].SecretHash && r.meet(a.region, theirs).Wait {
+			return errRefused
+		}
+		return nil
+	}
 	a.groupsDown.Store(theirs.GroupsDown)
-	switch r.takeHello(a.region, theirs, asked); {
-	case theirs.Refuses:
+	switch wait := r.takeHello(a.region, theirs, asked).Wait; {
+	case wait && theirs.Refuses:
 		return errRefused
+	case wait:
+		return errRival
 	case theirs.InDoubt:
 		return types.Errorf(http.StatusServiceUnavailable, "%v", gateway.ErrRightsInDoubt)
+	case isOutdated(theirs):
+		return errOutdated(a.region)
 	case a.region == s.Primary && theirs.Rights != r.rights().present().sum:
 		r.start("copying the primary's rights", r.copyRights)
 	}
 	return nil
 }
 
+// isOutdated reports whether a region is at a level that this release does not work with. Release 0.7.0 names none.
+func isOutdated(h *regionpb.Hello) bool { return h.Level != 0 && h.Level < protocol.OldestLevel }
+
+func errOutdated(region string) error {
+	return conflict("the region %s is too old for this release: upgrade it to 0.7.0, and run `quorate control finalize` there", region)
+}
+
 // answerHello answers the caller who has a secret, which may be no member's.
 func (r *Region) answerHello(secret string, theirs *regionpb.Hello) (*regionpb.Hello, error) {
 	s := r.standing.Load()
+	refusal := &regionpb.Hello{Refuses: true, Removed: s.hasRemoved(secret)}
 	switch {
 	case theirs.To != "" && theirs.To != s.Self:
 		return nil, errNoMember
 	case r.Vouches(secret):
-	case r.Access.VerifyMACs(claimFor(s.members[s.Self], theirs), theirs.Macs):
-		r.hear(claimIn(theirs))
-	case theirs.To == s.Self && s.leads(): // Neither can tell whose term is the later, so the caller must not serve as the primary too.
-		return &regionpb.Hello{Refuses: true}, nil
+	case r.Access.VerifyMACs(signedPart(s.members[s.Self], theirs), theirs.Macs):
+		r.meet("", theirs)
+	case refusal.Removed, theirs.To == s.Self && s.leads(): // The caller cannot tell whose term is the later, so it must not serve too.
+		return refusal, nil
 	default:
 		return nil, errNoMember
 	}
 	if from := r.memberWith(secret); from != "" {
 		r.takeHello(from, theirs, time.Now())
 		r.takeAuthorities(from, theirs.Authorities)
+		if isOutdated(theirs) {
+			return nil, errOutdated(from)
+		}
 		return r.hello(r.standing.Load()), nil
 	}
 	ours := r.hello(r.standing.Load())
-	return &regionpb.Hello{Term: ours.Term, Primary: ours.Primary, Refuses: true, Removed: s.hasRemoved(secret)}, nil
+	refusal.Term, refusal.Primary, refusal.Lineage = ours.Term, ours.Primary, ours.Lineage
+	return refusal, nil
 }
 
-// claimFor returns what a greeting's MACs cover.
-func claimFor(to types.Member, h *regionpb.Hello) []byte {
-	return fmt.Appendf(nil, "quorate region greeting\n%s\n%d\n%s", to.SecretHash, h.Term, h.Primary)
-}
-
-// claimIn returns the zero claim for a greeting that has none.
-func claimIn(h *regionpb.Hello) claim {
-	c := claim{term: h.Term}
-	if json.Unmarshal(h.Primary, &c.primary) != nil || c.primary.Name == "" {
-		return claim{}
+// sign returns a greeting's MACs. Release 0.7.0 knows no lineage, and looks for one that leaves it out.
+func (r *Region) sign(to types.Member, h *regionpb.Hello) [][]byte {
+	macs := r.Access.MACs(signedPart(to, &regionpb.Hello{Term: h.Term, Primary: h.Primary}))
+	if len(h.Lineage) > 0 {
+		macs = append(macs, r.Access.MACs(signedPart(to, h))...)
 	}
-	return c
+	return macs
+}
+
+func signedPart(to types.Member, h *regionpb.Hello) []byte {
+	return fmt.Appendf(nil, "quorate region greeting\n%s\n%d\n%s%s", to.SecretHash, h.Term, h.Primary, h.Lineage)
+}
+
+// lineage is the part of a terms.Greeting that release 0.7.0 lacks.
+type lineage struct {
+	Ancestry terms.Ancestry `json:"ancestry,omitzero"`
+	Role     terms.Role     `json:"role,omitempty"`
+	Contests terms.Ancestor `json:"contests,omitzero"`
+}
+
+func (l lineage) encode() []byte {
+	data, _ := json.Marshal(l) // Strings and numbers always encode.
+	return data
+}
+
+func decodeLineage(data []byte) (l lineage) {
+	if json.Unmarshal(data, &l) != nil {
+		return lineage{}
+	}
+	return l
+}
+
+// primaryIn returns the zero value for a greeting that names no term.
+func primaryIn(h *regionpb.Hello) (primary types.Member) {
+	if json.Unmarshal(h.Primary, &primary) != nil {
+		return types.Member{}
+	}
+	return primary
+}
+
+func greetingIn(from string, h *regionpb.Hello) terms.Greeting {
+	l := decodeLineage(h.Lineage)
+	return terms.Greeting{
+		From: from, Term: terms.Term{Number: h.Term, Primary: primaryIn(h).Name, Ancestry: l.Ancestry},
+		Yielded: h.Yielded, Role: l.Role, Contests: l.Contests, Refuses: h.Refuses,
+	}
 }
 
 func (r *Region) hello(s *standing) *regionpb.Hello {
-	h := &regionpb.Hello{Term: s.Term, Yielded: s.Yielded, Rights: r.rights().present().sum, InDoubt: r.Access.InDoubt()}
-	primary := s.Primary
-	if s.Phase == opening { // From now on, no answer lets the last primary go on.
-		h.Term, h.Yielded, primary = s.Next, 0, s.Self
+	g := r.view(s).Greeting()
+	h := &regionpb.Hello{
+		Term: g.Term.Number, Yielded: g.Yielded, Lineage: lineage{g.Term.Ancestry, g.Role, g.Contests}.encode(),
+		Level: r.level(), Rights: r.rights().present().sum, InDoubt: r.Access.InDoubt(),
 	}
-	h.Primary, _ = json.Marshal(s.members[primary]) // Strings and numbers always encode.
+	h.Primary, _ = json.Marshal(s.members[g.Term.Primary]) // Strings and numbers always encode.
 	h.Progress, _ = json.Marshal(r.progress(s))
 	if trusted := r.newAuthorities.Load(); trusted != nil {
 		h.Authorities = *trusted
@@ -115,22 +173,44 @@ func (r *Region) hello(s *standing) *regionpb.Hello {
 	return h
 }
 
-// takeHello takes in what a member said, no earlier than a time.
-func (r *Region) takeHello(from string, theirs *regionpb.Hello, at time.Time) {
-	c := claimIn(theirs)
-	r.hear(c)
-	switch s := r.standing.Load(); {
-	case c.primary.Name == s.Self && theirs.Yielded != 0:
-		r.hearOfYield(from, theirs.Yielded, theirs.Term)
-	case c.primary.Name != from || c.term != s.Term || theirs.InDoubt:
-	case from == s.Primary: // Its row cannot be fetched from an address that is wrong.
-		if had := s.members[from]; !slices.Equal(had.URLs, c.primary.URLs) || had.CA != c.primary.CA {
-			r.borrowMember(c.primary)
-		}
-	case s.leads() && s.Self < from: // Two forced promotions have chosen the same term.
-		r.raiseTerm(s.Term, nextTerm(s.Term))
+// meet does what the terms demand after a greeting.
+func (r *Region) meet(from string, theirs *regionpb.Hello) terms.Response {
+	s, g := r.standing.Load(), greetingIn(from, theirs)
+	view := r.view(s)
+	waited, _ := r.addresses.refusedFor(from)
+	view.HasWaited = waited >= outOfReachAfter
+	response := view.Meet(g)
+	if response.Admit {
+		r.borrowMember(primaryIn(theirs))
 	}
-	said := lastWord{at: at, hello: theirs}
+	if !response.News.IsEmpty() {
+		r.hear(response.News)
+	}
+	switch {
+	case response.TakeOver:
+		r.start("taking over", func(ctx context.Context) error { return r.takeOver(ctx, s, g.Term.Number) })
+	case response.Absorb:
+		r.start("beginning a term that all regions follow", func(ctx context.Context) error {
+			return r.change(ctx, during(s.Term, func(own *terms.Record) { own.Absorb([]terms.Term{view.Readable(g.Term)}, r.draw()) }))
+		})
+	case response.Split:
+		r.start("splitting from "+from, func(ctx context.Context) error {
+			slog.Warn("a removed region is a primary, and so a separate cluster from now on", "region", from)
+			return r.editMember(ctx, from, split)
+		})
+	}
+	return response
+}
+
+// takeHello takes in what a member said, no earlier than a time.
+func (r *Region) takeHello(from string, theirs *regionpb.Hello, at time.Time) terms.Response {
+	response, primary := r.meet(from, theirs), primaryIn(theirs)
+	if s := r.standing.Load(); from == s.Primary && primary.Name == s.Primary && theirs.Term == s.Term && !theirs.InDoubt {
+		if had := s.members[from]; !slices.Equal(had.URLs, primary.URLs) || had.CA != primary.CA {
+			r.borrowMember(primary) // Its row cannot be fetched from an address that is wrong.
+		}
+	}
+	said := lastWord{at: at, hello: theirs, term: greetingIn(from, theirs).Term}
 	_ = json.Unmarshal(theirs.Progress, &said.progress) // Without it, the status shows none.
 	r.addresses.mu.Lock()
 	defer r.addresses.mu.Unlock()
@@ -138,6 +218,7 @@ func (r *Region) takeHello(from string, theirs *regionpb.Hello, at time.Time) {
 		r.addresses.reports = map[string]lastWord{}
 	}
 	r.addresses.reports[from] = said
+	return response
 }
 
 // lastWordOf returns the zero value for a region that this gateway has not heard from.

@@ -11,12 +11,13 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/gateway/region/terms"
 )
 
 // greeted returns a primary with one follower, and a function that has a greeting take some time, end, and be followed by the usual pause.
 func greeted(t *testing.T) (*Region, func(time.Duration, error)) {
 	r, a := new(Region), &address{region: "west", transport: new(http.Transport), hurry: make(chan struct{}, 1)}
-	r.standing.Store(&standing{record: record{Self: "east", Primary: "east"}, rivals: true})
+	r.standing.Store(&standing{Record: terms.Record{Self: "east", Primary: "east"}, needsLease: true})
 	require.False(t, r.Leads(), "before it knows whom to ask")
 	r.addresses.all = []*address{a}
 	r.addresses.sumLooks()
@@ -79,20 +80,7 @@ func TestAPrimaryWithoutALookTellsNoFollowerThatItsStateIsCurrent(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		r, _ := greeted(t)
 		r.standing.Load().members = map[string]types.Member{"cache": {SecretHash: hashOf("the cache's")}}
-		call := newCall(t.Context(), &standing{record: record{Secret: "the cache's"}}, "changes", new(regionpb.ChangesRequest))
+		call := newCall(t.Context(), &standing{Record: terms.Record{Secret: "the cache's"}}, "changes", new(regionpb.ChangesRequest))
 		require.ErrorIs(t, r.serve(nil, call), errSwitching)
 	})
-}
-
-func TestAFormerPrimaryIsFencingThroughAnyNumberOfTerms(t *testing.T) {
-	east := record{Self: "east", Term: 5, Primary: "east"}.after(claim{6, types.Member{Name: "west"}})
-	require.True(t, east.Fencing)
-	require.True(t, east.after(claim{7, types.Member{Name: "north"}}).Fencing)
-	require.False(t, east.under("east", 8).Fencing)
-}
-
-func TestOfTwoForcedPromotionsAtOnceOnlyTheEarlierGivesWay(t *testing.T) {
-	west := record{Self: "west", Term: 5, Primary: "east", Phase: opening, Next: 8}
-	require.Equal(t, west, west.after(claim{7, types.Member{Name: "north"}}))
-	require.Equal(t, record{Self: "west", Term: 9, Primary: "north"}, west.after(claim{9, types.Member{Name: "north"}}))
 }

@@ -18,6 +18,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/gateway/region/terms"
 	"quorate/internal/protocol"
 )
 
@@ -81,13 +82,10 @@ func (r *Region) Enrol(ctx context.Context, request types.EnrolRequest) (e types
 	if err := cmp.Or(checkMember(follower), checkMember(self)); err != nil {
 		return e, err
 	}
-	if r.control.Level() < protocol.RegionsLevel {
-		return e, conflict("a cluster can have followers only once its upgrade is finished: run `quorate control finalize`")
-	}
-	var own record
-	err := r.change(ctx, func(now *record) error {
+	var own terms.Record
+	err := r.change(ctx, func(now *terms.Record) error {
 		if now.Self == "" {
-			*now = record{Self: self.Name, Secret: rand.Text(), Term: nextTerm(0), Primary: self.Name}
+			*now = terms.Record{Self: self.Name, Secret: rand.Text(), Term: r.draw().NowMs, Primary: self.Name}
 		}
 		if own = *now; own.Primary != own.Self {
 			return conflict("this cluster is a follower: follow its primary, %s", own.Primary)
@@ -110,7 +108,7 @@ func (r *Region) Enrol(ctx context.Context, request types.EnrolRequest) (e types
 	return e, err
 }
 
-// Remove ends a follower's access for good. If that was done before and it leads all the same, it is no longer asked: the two are then separate clusters.
+// Remove ends a follower's access for good. If the region keeps this primary from serving, the two become separate clusters.
 func (r *Region) Remove(ctx context.Context, name string) error {
 	s := r.standing.Load()
 	if s != nil && name == s.Primary {
@@ -118,12 +116,14 @@ func (r *Region) Remove(ctx context.Context, name string) error {
 	} else if !s.leads() {
 		return errCutOff
 	}
-	return r.editMember(ctx, name, func(m *types.Member) {
-		if m.Removed = true; s != nil && r.addresses.termLedBy(name) > s.Term {
-			m.URLs = []string{}
-		}
-	})
+	if _, refuses := r.addresses.refusedFor(name); refuses || name == r.rivalOf(s) {
+		return r.editMember(ctx, name, split)
+	}
+	return r.editMember(ctx, name, func(m *types.Member) { m.Removed = true })
 }
+
+// split removes a region, and keeps every primary from asking it again.
+func split(m *types.Member) { m.Removed, m.URLs = true, []string{} }
 
 // memberIn returns the region that a shared row describes, if it is of that table.
 func memberIn(row *regionpb.Row) (m types.Member, ok bool) {

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/base/report"
 	"quorate/internal/base/wake"
 	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/gateway/region/terms"
 )
 
 // A planned switch takes four steps, none of which looks at a repository that has not just changed.
@@ -29,15 +30,32 @@ const (
 	switchTimeout, lossTimeout = time.Minute, 10 * time.Second
 )
 
-// Promote makes this region the primary. If it cannot do so without loss, it does so only if that is accepted.
-func (r *Region) Promote(ctx context.Context, acceptLoss bool) (types.Promotion, error) {
+// Promote makes this region the primary, and one that serves.
+func (r *Region) Promote(ctx context.Context, request types.PromoteRequest) (done types.Promotion, err error) {
 	r.AwaitLook(ctx)
+	if !r.HasOthers() {
+		return done, conflict("this cluster follows no other")
+	}
+	if request.Over != "" {
+		if _, err := r.rivalTerms(r.standing.Load(), request.Over); err != nil {
+			return done, err
+		}
+	}
+	if done, err = r.takeLead(ctx, request.AcceptLoss); err == nil && request.Over != "" {
+		done.Former, done.Forced, err = request.Over, true, r.overrule(ctx, request.Over)
+	}
+	if err != nil {
+		return done, err
+	}
+	return done, r.checkServes(ctx, done.Former == "")
+}
+
+// takeLead makes a follower the primary. If it cannot do so without loss, it does so only if that is accepted.
+func (r *Region) takeLead(ctx context.Context, acceptLoss bool) (types.Promotion, error) {
 	s := r.standing.Load()
 	switch {
-	case s == nil:
-		return types.Promotion{}, conflict("this cluster follows no other")
 	case s.leads():
-		return types.Promotion{}, r.refusal(s)
+		return types.Promotion{}, nil
 	case !mayLead(s.members[s.Self]) || r.isRemoved(s):
 		return types.Promotion{}, conflict("this follower holds only some prefixes, or has been removed, so it cannot be the primary")
 	case s.Yielded != 0 && r.awaitsSuccessor(s) && r.callOff(ctx, s) == nil && r.standing.Load().leads():
@@ -117,7 +135,7 @@ func (r *Region) checkCanLead(ctx context.Context) error {
 	if refusing := g.Closed + g.Unavailable + g.Unwritable; refusing > 0 {
 		return conflict("%d of its %d groups take no writes: see `quorate status`", refusing, g.Total)
 	}
-	return r.change(ctx, func(*record) error { return nil })
+	return r.change(ctx, func(*terms.Record) error { return nil })
 }
 
 // checkGroups fails unless every group has a majority, as draining needs in both regions.
@@ -133,23 +151,6 @@ func (r *Region) isRemoved(s *standing) bool {
 	return s.members[s.Self].Removed || s.Refused || r.addresses.lastWordOf(s.Primary).hello.GetRefuses()
 }
 
-// hearOfYield takes in a region's word that it gave up one term for this region to begin the next. The answer that said so may have been lost.
-func (r *Region) hearOfYield(from string, yielded, next uint64) {
-	r.hear(claim{yielded, r.standing.Load().members[from]})
-	switch s := r.standing.Load(); {
-	case s.Term == yielded && s.Primary == from && s.Phase == "":
-		r.start("taking over", func(ctx context.Context) error { return r.takeOver(ctx, s, next) })
-	case s.leads() && yielded < s.Term && s.Term < next: // It was forced meanwhile, by a clock that is behind.
-		r.raiseTerm(s.Term, next)
-	}
-}
-
-func (r *Region) raiseTerm(from, to uint64) {
-	r.start("raising the term", func(ctx context.Context) error {
-		return r.change(ctx, during(from, func(own *record) { own.Term = to }))
-	})
-}
-
 // takeOver has the primary yield, and begins to drain it. Unless next is zero, it only goes on with a switch to that term.
 func (r *Region) takeOver(ctx context.Context, s *standing, next uint64) error {
 	yielded := new(regionpb.Yield)
@@ -159,14 +160,19 @@ func (r *Region) takeOver(ctx context.Context, s *standing, next uint64) error {
 	if err := r.inheritRights(ctx); err != nil {
 		return err
 	}
-	return r.changeSoon(ctx, s.Term, func(own *record) {
-		if own.Phase, own.Next = cmp.Or(own.Phase, draining), max(own.Next, yielded.Term); yielded.OwesResets {
+	return r.changeSoon(ctx, s.Term, func(own *terms.Record) {
+		if own.Drain(r.termIn(yielded.Term, s.Self, yielded.Lineage)); yielded.OwesResets {
 			own.Forced = s.Term
 		}
 	})
 }
 
-// yield is the primary's side of that. It may be repeated.
+// termIn returns a term that another region has drawn.
+func (r *Region) termIn(number uint64, primary string, lineage []byte) terms.Term {
+	return r.view(r.standing.Load()).Readable(terms.Term{Number: number, Primary: primary, Ancestry: decodeLineage(lineage).Ancestry})
+}
+
+// yield is the primary's side of takeOver. It may be repeated.
 func (r *Region) yield(ctx context.Context, to string, term uint64, begins bool) (*regionpb.Yield, error) {
 	checkSuccessor := func(m types.Member) error {
 		if !mayLead(m) {
@@ -192,14 +198,12 @@ func (r *Region) yield(ctx context.Context, to string, term uint64, begins bool)
 	if err != nil {
 		return nil, err
 	}
-	yielded := &regionpb.Yield{OwesResets: r.standing.Load().owesResets(adopted)}
-	err = r.changeIf(ctx, r.members.While(to, checkSuccessor), func(own *record) error { // It may have been removed meanwhile.
-		if begins && own.Primary == own.Self && own.Term == term {
+	yielded := &regionpb.Yield{OwesResets: owesResets(r.standing.Load().Record, adopted)}
+	err = r.changeIf(ctx, r.members.While(to, checkSuccessor), func(own *terms.Record) error { // It may have been removed meanwhile.
+		if begins && own.Leads() && own.Yield(term, to, r.draw()) {
 			slog.Warn("this region yields to another, which it then follows", "primary", to)
-			*own = own.under(to, nextTerm(term))
-			own.Yielded = term
 		}
-		if yielded.Term = own.Term; own.Primary != to || own.Yielded != term {
+		if yielded.Term, yielded.Lineage = own.Term, (lineage{Ancestry: own.Ancestry}).encode(); !own.HasYielded(term, to) {
 			return errSwitching
 		}
 		return nil
@@ -220,21 +224,18 @@ func (r *Region) hearEveryGateway(ctx context.Context) error {
 	return err
 }
 
-// open ends this region's time as a follower in a term.
+// open ends a term in which this region follows, or is stopped, and begins its own.
 func (r *Region) open(ctx context.Context, term uint64) error {
 	var yielded bool
-	err := r.change(ctx, during(term, func(own *record) {
-		yielded = own.Phase == draining
-		own.Phase, own.Next = opening, cmp.Or(own.Next, nextTerm(term))
+	err := r.change(ctx, during(term, func(own *terms.Record) {
+		yielded = own.Phase == terms.Draining
+		own.Open(r.draw())
 	}))
 	if err == nil && !yielded {
 		err = wake.After(ctx, trustLasts+helloEvery) // The margin is for clocks that run at different rates.
 	}
 	if err == nil {
-		err = r.changeSoon(ctx, term, func(own *record) {
-			own.Promoted = own.Next
-			*own = own.under(own.Self, own.Next)
-		})
+		err = r.changeSoon(ctx, term, (*terms.Record).Begin)
 	}
 	return r.endOpening(ctx, term, err)
 }
@@ -244,7 +245,7 @@ func (r *Region) endOpening(ctx context.Context, term uint64, err error) error {
 	if errors.Is(err, errSwitching) { // The gateways open too, and their write reaches the view a moment before the standing.
 		_, _ = r.hold(ctx, func(s *standing) bool { return s.Term != term }) // The standing says how it has ended.
 	}
-	if !r.standing.Load().leads() {
+	if s := r.standing.Load(); !s.leads() || s.Term == term {
 		return cmp.Or(err, errSwitching)
 	}
 	if err == nil {
@@ -255,8 +256,8 @@ func (r *Region) endOpening(ctx context.Context, term uint64, err error) error {
 }
 
 // during returns an edit of the record that fails once a term has ended.
-func during(term uint64, edit func(*record)) func(*record) error {
-	return func(own *record) error {
+func during(term uint64, edit func(*terms.Record)) func(*terms.Record) error {
+	return func(own *terms.Record) error {
 		if own.Term != term {
 			return errSwitching
 		}
@@ -266,14 +267,14 @@ func during(term uint64, edit func(*record)) func(*record) error {
 }
 
 // changeSoon is change for an edit that other gateways may learn of later. One that is down would hold it up for seconds.
-func (r *Region) changeSoon(ctx context.Context, term uint64, edit func(*record)) error {
+func (r *Region) changeSoon(ctx context.Context, term uint64, edit func(*terms.Record)) error {
 	ctx, ended := context.WithCancelCause(ctx)
 	defer ended(nil)
 	go func() { ended(r.change(r.life, during(term, edit))) }()
 	made := func(s *standing) bool {
-		edited := s.record
+		edited := s.Record
 		edit(&edited)
-		return s.Term != term || edited == s.record
+		return s.Term != term || edited.Equal(s.Record)
 	}
 	if _, err := r.await(ctx, made); err != nil && !made(r.standing.Load()) {
 		return context.Cause(ctx)

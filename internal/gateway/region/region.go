@@ -1,8 +1,7 @@
 // Package region makes a cluster one of several that hold the same repositories. One is the primary, and takes every write.
 // The others follow it: they copy its changes, serve reads once they have asked it how far it is, and pass writes on to it.
 //
-// Each promotion begins a term, which is higher than every term that its region has heard of. A region that hears of a
-// higher term than its own follows that term's primary.
+// Package terms decides which region is the primary. This package stores its decisions in control, and carries its greetings.
 //
 // Invariants:
 //   - A copy moves only to a state that the primary showed after the copy was read, by a write that is conditional on what was read.
@@ -41,6 +40,7 @@ import (
 	"quorate/internal/gateway/push"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/gateway/region/terms"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/feed"
 	"quorate/internal/services/inspect"
@@ -83,16 +83,18 @@ type Region struct {
 	// Close ends life.
 	Close context.CancelFunc
 
-	records *clustermap.Table[record]
+	records *clustermap.Table[terms.Record]
 	members *clustermap.Table[types.Member]
 	// enrolled is the zero value unless the cluster was made as a follower.
 	enrolled types.Enrolment
 	// standing is nil in a cluster that has never had another region.
 	standing atomic.Pointer[standing]
 	changed  wake.Broadcast
-	// mu guards later, and orders the changes of standing.
-	mu    sync.Mutex
-	later claim
+	// mu guards news, and orders the changes of standing.
+	mu   sync.Mutex
+	news terms.News
+	// level returns the cluster's.
+	level func() uint32
 
 	rights    func() *rights
 	addresses addresses
@@ -115,8 +117,8 @@ type Region struct {
 // New returns the region of a gateway. It must be closed.
 func New(cfg *config.Gateway, control *clustermap.Client) (_ *Region, err error) {
 	r := &Region{
-		config: cfg, control: control, claimed: make(chan struct{}, 1), largePacks: make(chan struct{}, maxLargePacks),
-		records: clustermap.NewTable[record](control, recordTable), members: clustermap.NewTable[types.Member](control, memberTable),
+		config: cfg, control: control, level: control.Level, claimed: make(chan struct{}, 1), largePacks: make(chan struct{}, maxLargePacks),
+		records: clustermap.NewTable[terms.Record](control, recordTable), members: clustermap.NewTable[types.Member](control, memberTable),
 	}
 	r.rights = sync.OnceValue(func() *rights { return newRights(control) })
 	if r.enrolled, err = ReadEnrolment(cfg.Follow); err != nil {

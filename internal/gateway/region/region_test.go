@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/assert"
 
-	"quorate/internal/api/types"
 	"quorate/internal/gateway/region/regionpb"
 )
 
@@ -36,16 +35,6 @@ func TestACallerSharesOnlyARunThatBeganAfterItsCall(t *testing.T) {
 		callers.Wait()
 		require.EqualValues(t, 4, runs.Load())
 	})
-}
-
-func TestOnlyAnotherRegionsLaterTermChangesThePrimary(t *testing.T) {
-	claimBy := func(name string, term uint64) claim { return claim{term, types.Member{Name: name}} }
-	west := record{Self: "west", Term: 5, Primary: "east", Phase: draining, Next: 6}
-	require.Equal(t, west, west.after(claimBy("north", 5)))
-	require.Equal(t, west, west.after(claimBy("west", 6)), "it has yet to copy the last writes")
-	returned := record{Self: "west", Term: 4, Primary: "west"}
-	require.Equal(t, returned, returned.after(claimBy("west", 6)), "it has missed a term")
-	require.Equal(t, record{Self: "west", Term: 7, Primary: "north"}, west.after(claimBy("north", 7)))
 }
 
 func TestASweepNamesWhatDiffersAndStopsAtAFailure(t *testing.T) {

@@ -81,7 +81,7 @@ func (r *Region) serve(w http.ResponseWriter, call *http.Request) error {
 		return errNoMember
 	case verb == "decline":
 		return reply(w, call, func(ctx context.Context, q *regionpb.Yield) (*regionpb.Yield, error) {
-			return r.decline(ctx, from, q.Term, term)
+			return r.decline(ctx, from, term, q)
 		})
 	case s.leads() && term == s.Term, s.Primary == from && term == s.Yielded:
 	default:
@@ -99,7 +99,12 @@ func (r *Region) serve(w http.ResponseWriter, call *http.Request) error {
 	case "list":
 		return reply(w, call, r.listPage)
 	case "changes":
-		return reply(w, call, r.answerChanges)
+		return reply(w, call, func(ctx context.Context, q *regionpb.ChangesRequest) (*regionpb.Changes, error) {
+			if !q.Peek && !q.PagesRewinds { // No greeting tells release 0.7.0 from earlier ones, but this does.
+				return nil, errOutdated(from)
+			}
+			return r.answerChanges(ctx, q)
+		})
 	case "rows":
 		return reply(w, call, r.answerRows)
 	case "rewinds":

@@ -15,6 +15,7 @@ import (
 	"quorate/internal/base/wake"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/gateway/region/terms"
 	"quorate/internal/protocol"
 )
 
@@ -110,7 +111,7 @@ func (r *Region) follow(ctx context.Context, s *standing) {
 		f.takeShards(ctx, c)
 		r.crew.Store(c)
 		r.changed.Fire()
-		if now := r.standing.Load(); c.owners[0] == r.config.Name && (now.Phase == opening || now.Phase == draining && c.isDrained()) {
+		if now := r.standing.Load(); c.owners[0] == r.config.Name && (now.Phase == terms.Opening || now.Phase == terms.Draining && c.isDrained()) {
 			r.start("opening", func(ctx context.Context) error { return r.openDrained(ctx, s.Term) })
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +16,8 @@ import (
 	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/gateway/region/terms"
+	"quorate/internal/protocol"
 )
 
 const (
@@ -27,69 +30,27 @@ const (
 
 var errSwitching = fmt.Errorf("%w: the primary region is changing, try again shortly", admission.ErrBusy)
 
-// phase is how far a follower has come in taking over.
-type phase string
-
-const (
-	// The primary has yielded, and the last of its changes are being copied.
-	draining phase = "draining"
-	// No gateway may begin to copy. Once that is in force at all of them, the region takes writes.
-	opening phase = "opening"
-)
-
-// record is what a region knows of itself.
-type record struct {
-	Self string `json:"self"`
-	// Secret proves it to the others.
-	Secret string `json:"secret"`
-	// Term is the time of the last promotion in milliseconds, or higher if a clock was behind.
-	Term    uint64 `json:"term"`
-	Primary string `json:"primary"`
-	// Promoted is the term in which this region last took over from another.
-	Promoted uint64 `json:"promoted,omitempty"`
-	// Forced is the last term that it ended without that term's primary, or whose primary left it the resets of such a switch.
-	Forced uint64 `json:"forced,omitempty"`
-	// Backlog is the last term whose primary handed it calls that the cluster's webhook may be owed. Earlier releases drop it.
-	Backlog uint64 `json:"backlog,omitempty"`
-	// Yielded is the term that this region gave up to Primary, which may still copy from it under that term.
-	Yielded uint64 `json:"yielded,omitempty"`
-	// Phase and Next, the term that it is to begin, are set while this region takes over.
-	Phase phase  `json:"phase,omitempty"`
-	Next  uint64 `json:"next,omitempty"`
-	// Declined is the term that this region was to begin, in a switch that Primary has called off.
-	Declined uint64 `json:"declined,omitempty"`
-	// Fencing says that this region was the primary, and that some gateway of its may still acknowledge writes. It copies nothing meanwhile.
-	Fencing bool `json:"fencing,omitempty"`
-	// Refused says that Primary last answered that it has removed this region. A removed one gets no rows, and must remember that through a restart.
-	Refused bool `json:"refused,omitempty"`
-}
-
-// isRefusedAfter is Refused as of an answer of the primary's. One that has retired its keys no longer knows whom it refuses.
-func (own record) isRefusedAfter(answer *regionpb.Hello) bool {
-	return answer.GetRemoved() || own.Refused && answer.GetRefuses()
-}
-
-// under returns the record for a new term, whose primary may be the region itself.
-func (own record) under(primary string, term uint64) record {
-	fencing := primary != own.Self && (own.Fencing || own.Primary == own.Self)
-	return record{Self: own.Self, Secret: own.Secret, Term: term, Primary: primary, Promoted: own.Promoted, Forced: own.Forced, Backlog: own.Backlog, Fencing: fencing}
-}
-
-// claim is the word that another region has begun a term.
-type claim struct {
-	term    uint64
-	primary types.Member
-}
-
 // standing is the record and the members at one moment. It never changes.
 type standing struct {
-	record
+	terms.Record
 	members map[string]types.Member
-	// rivals says that another region could be promoted, even if only because it has not heard of its removal. One that is no longer asked is none.
-	rivals bool
+	// needsLease says that another region could be promoted, even if only because it has not heard of its removal.
+	needsLease bool
+	// stopped says that a rival keeps this primary from serving.
+	stopped bool
 }
 
-func (s *standing) leads() bool { return s == nil || s.Primary == s.Self }
+func (s *standing) membership(region string) terms.Membership {
+	switch m, known := s.members[region]; {
+	case !known:
+		return terms.Stranger
+	case m.Removed:
+		return terms.Removed
+	}
+	return terms.Member
+}
+
+func (s *standing) leads() bool { return s == nil || s.Leads() }
 
 // holds reports whether the region keeps a repository.
 func (s *standing) holds(repo string) bool { return hasPrefix(s.members[s.Self].Prefixes, repo) }
@@ -105,64 +66,74 @@ func mayLead(m types.Member) bool { return !m.Removed && len(m.Prefixes) == 0 }
 func (r *Region) restate() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	e := r.enrolled
-	own, stored := r.records.Get(recordRow)
-	if !stored && e.Self == "" {
+	r.restateLocked()
+}
+
+func (r *Region) restateLocked() {
+	own := r.storedRecord()
+	if own.Self == "" {
 		return
-	} else if !stored {
-		own = record{Self: e.Self, Secret: e.Secret, Term: e.Term, Primary: e.Primary}
 	}
-	s := &standing{record: own.after(r.later), members: r.members.All()}
-	for _, m := range e.Members {
+	s := &standing{Record: own.After(r.news), members: r.members.All()}
+	for _, m := range r.enrolled.Members {
 		if _, known := s.members[m.Name]; !known {
 			s.members[m.Name] = m
 		}
 	}
 	for name, m := range s.members {
-		s.rivals = s.rivals || name != s.Self && len(m.Prefixes) == 0 && (!m.Removed || len(m.URLs) > 0)
+		s.needsLease = s.needsLease || name != s.Self && len(m.Prefixes) == 0 && (!m.Removed || len(m.URLs) > 0)
 	}
+	s.stopped = terms.View{Record: s.Record, Membership: s.membership}.IsStopped()
 	r.standing.Store(s)
 	r.changed.Fire()
 }
 
-// after returns the record of a region that has heard a claim. No claim makes it lead.
-func (own record) after(c claim) record {
-	if c.term <= own.Term || c.primary.Name == own.Self || own.Phase == opening && c.term <= own.Next {
-		return own
+// hear puts news in force at this gateway. Another greeting may have overtaken it.
+func (r *Region) hear(news terms.News) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := r.standing.Load()
+	switch after := s.After(news); {
+	case after.Equal(s.Record):
+		return
+	case after.Term != s.Term:
+		slog.Warn("another region has been promoted, and this one follows it", "primary", after.Primary)
+	case after.Stop.Rival.Primary != "":
+		slog.Error("another region was promoted without knowing of this one's promotion, so this one refuses clients",
+			"rival", after.Stop.Rival.Primary)
 	}
-	return own.under(c.primary.Name, c.term)
+	r.news = r.news.With(news)
+	r.restateLocked()
 }
 
-// hear takes in the word that another region is the primary. Nobody follows a region that it has removed.
-func (r *Region) hear(c claim) {
-	s := r.standing.Load()
-	if m, known := s.members[c.primary.Name]; m.Removed || c.term < s.Term {
-		return
-	} else if !known {
-		r.borrowMember(c.primary)
+// storedRecord returns the record without the news. Until a follower's control has one, its enrolment stands in.
+func (r *Region) storedRecord() terms.Record {
+	if own, stored := r.records.Get(recordRow); stored {
+		return own
 	}
-	if s.after(c) != s.record {
-		slog.Warn("another region has been promoted, and this one follows it", "primary", c.primary.Name)
-		r.mu.Lock()
-		if c.term > r.later.term {
-			r.later = c
-		}
-		r.mu.Unlock()
-		r.restate()
-	}
+	e := r.enrolled
+	return terms.Record{Self: e.Self, Secret: e.Secret, Term: e.Term, Primary: e.Primary}
+}
+
+// isRefusedAfter is Record.Refused as of an answer of the primary's. One that has been put back may refuse without knowing whom.
+func (s *standing) isRefusedAfter(answer *regionpb.Hello) bool {
+	return answer.GetRemoved() || s.Refused && answer.GetRefuses()
 }
 
 // maintain starts the work that the standing calls for, until the gateway's life ends.
 func (r *Region) maintain() {
 	for unfinishedSince := time.Now(); wake.After(r.life, helloEvery/5) == nil; {
 		s := r.standing.Load()
-		if stored, _ := r.records.Get(recordRow); s.Fencing || s.Term > max(stored.Term, r.enrolled.Term) {
+		if s.Fencing || !s.Equal(r.storedRecord()) {
 			r.start("storing the primary", r.storePrimary)
+		}
+		if s.leads() && s.Phase == terms.Opening { // The gateway that took `promote --over` may have stopped.
+			r.start("opening", func(ctx context.Context) error { return r.open(ctx, s.Term) })
 		}
 		said := r.addresses.lastWordOf(s.Primary)
 		if refused := s.isRefusedAfter(said.hello); !s.leads() && age(said.at) < lookLasts && refused != s.Refused {
 			r.start("storing a removal", func(ctx context.Context) error {
-				return r.change(ctx, during(s.Term, func(own *record) { own.Refused = refused }))
+				return r.change(ctx, during(s.Term, func(own *terms.Record) { own.Refused = refused }))
 			})
 		}
 		if r.control.HasBorrowed() {
@@ -178,11 +149,11 @@ func (r *Region) maintain() {
 
 // storePrimary puts what this gateway has heard in force at all of them. Only then does the fencing end.
 func (r *Region) storePrimary(ctx context.Context) error {
-	var inForce record
-	if err := r.change(ctx, func(own *record) error { inForce = *own; return nil }); err != nil || !inForce.Fencing {
+	var inForce terms.Record
+	if err := r.change(ctx, func(own *terms.Record) error { inForce = *own; return nil }); err != nil || !inForce.Fencing {
 		return err
 	}
-	return r.changeSoon(ctx, inForce.Term, func(own *record) { own.Fencing = false })
+	return r.changeSoon(ctx, inForce.Term, func(own *terms.Record) { own.Fencing = false })
 }
 
 // start does some work in the background, unless that is under way. Whatever called for it does so again if it fails.
@@ -203,17 +174,17 @@ func (r *Region) start(what string, work func(context.Context) error) {
 }
 
 // change edits the record, and returns once the result is in force at every gateway.
-func (r *Region) change(ctx context.Context, edit func(*record) error) error {
+func (r *Region) change(ctx context.Context, edit func(*terms.Record) error) error {
 	return r.changeIf(ctx, nil, edit)
 }
 
-func (r *Region) changeIf(ctx context.Context, condition clustermap.Condition, edit func(*record) error) error {
-	return r.records.UpdateIf(ctx, condition, recordRow, func(own record, stored bool) (record, error) {
+func (r *Region) changeIf(ctx context.Context, condition clustermap.Condition, edit func(*terms.Record) error) error {
+	return r.records.UpdateIf(ctx, condition, recordRow, func(own terms.Record, stored bool) (terms.Record, error) {
 		if s := r.standing.Load(); !stored && s != nil {
-			own = s.record
+			own = s.Record
 		}
 		r.mu.Lock()
-		own = own.after(r.later)
+		own = own.After(r.news)
 		r.mu.Unlock()
 		err := edit(&own)
 		return own, err
@@ -258,5 +229,19 @@ func (r *Region) confirmed() (*standing, error) {
 	return r.standing.Load(), nil
 }
 
-// nextTerm returns a term that follows another. Of two promotions that know nothing of each other, the later one wins.
-func nextTerm(after uint64) uint64 { return max(after+1, uint64(time.Now().UnixMilli())) }
+// keepsAncestry is false while a gateway of release 0.7.0 may rewrite the record, and so drop what it does not know.
+func (r *Region) keepsAncestry() bool { return r.level() >= protocol.Level13 }
+
+// draw returns what a new term needs.
+func (r *Region) draw() terms.Draw {
+	d := terms.Draw{NowMs: uint64(time.Now().UnixMilli())}
+	if r.keepsAncestry() {
+		d.ID = rand.Uint64() | 1<<63 // It is never zero.
+	}
+	return d
+}
+
+// view returns what this gateway goes by in a standing.
+func (r *Region) view(s *standing) terms.View {
+	return terms.View{Record: s.Record, Membership: s.membership, HasLease: r.hasLease(s) && !r.Access.InDoubt(), KeepsAncestry: r.keepsAncestry()}
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"quorate/internal/api/types"
+	"quorate/internal/gateway/region/terms"
 )
 
 // worryingLag makes a follower's status unhealthy.
@@ -86,6 +87,7 @@ func (r *Region) regions(s *standing) (all []types.RegionStatus) {
 		case s.leads():
 			said := r.addresses.lastWordOf(m.Name)
 			status.Progress, status.Refuses = said.progressIn(s.Term), said.refuses()
+			status.Progress.Error = cmp.Or(said.rivalry(s), status.Progress.Error)
 			if err := r.addresses.failure(m.Name, started); err != nil && status.Progress.Error == "" {
 				status.Progress.Error = "the primary cannot reach it, so it cannot take over in a planned switch: " + err.Error()
 			}
@@ -98,7 +100,7 @@ func (r *Region) regions(s *standing) (all []types.RegionStatus) {
 // successor names the region that is taking over, or else is empty. Only a region that does not lead tells of its progress.
 func (r *Region) successor(s *standing) string {
 	switch said := r.addresses.lastWordOf(s.Primary); {
-	case s.leads():
+	case s.leads() && s.Phase == "":
 	case s.Phase != "" || said.hello.GetYielded() == s.Term:
 		return s.Self
 	case said.progress != nil && (s.Yielded != 0 || age(said.at) < lookLasts):
@@ -140,15 +142,20 @@ func (r *Region) trouble(s *standing) (refuses string, _ *types.Problem) {
 	}
 	const checkPrimary = "Check the link and the primary's status. If the primary is lost, see `quorate promote --help`."
 	switch said, p, refusal := r.addresses.lastWordOf(s.Primary), r.progress(s), r.refusal(s); {
+	case r.rivalOf(s) != "":
+		return types.RefusesAll, r.rivalProblem(s, r.rivalOf(s))
 	case refusal != nil:
 		return types.RefusesAll, problem("Stop whichever of the two is not to be the primary, and `quorate regions remove` it at the other.", "%v", refusal)
-	case s.leads():
-	case r.isRemoved(s):
+	case s.leads() && s.Phase == "":
+	case !s.leads() && r.isRemoved(s):
 		return types.RefusesAll, problem("Stop it. To follow again, make a new cluster with `--follow`.",
 			"this cluster has been removed from the regions of %s, and refuses clients", s.Primary)
 	case r.successor(s) != "":
 		return types.RefusesAll, problem("It ends or is called off by itself, if the link and both regions' controls work. If not, see `quorate promote --help`.",
 			"the switch to %s is unfinished, and no region serves meanwhile", r.successor(s))
+	case said.hello != nil && decodeLineage(said.hello.Lineage).Role == terms.Stopped && age(said.at) < lookLasts:
+		return types.RefusesAll, problem("See `quorate status` there.",
+			"this follower refuses clients, as its primary, %s, and another region were each made the primary without knowing of the other", s.Primary)
 	case r.addresses.choose(s.Primary, "") == nil:
 		return types.RefusesAll, problem(checkPrimary, "this follower refuses clients, as it cannot reach its primary, %s: %q",
 			s.Primary, cmp.Or(r.addresses.failure(s.Primary, started), errNotAsked))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/router"
@@ -97,7 +98,7 @@ func (c *copying) keepUnsent() error {
 // unsentMeta returns the Meta of such a fork. Its Origin has the digest that it keeps and, as HeldAt, the parent's last entry that is known to have crossed.
 func (c *copying) unsentMeta(lastGeneration, crossed uint64) *pb.Meta {
 	parent, own := c.local.Meta, protocol.OwnSettings(c.local.Meta)
-	generation := nextTerm(lastGeneration) | 1 // A fork's is odd.
+	generation := max(lastGeneration+1, uint64(time.Now().UnixMilli())) | 1 // A fork's is odd.
 	head := parent.Head
 	if protocol.IsUnfinished(parent) {
 		head = protocol.Branches + "main"

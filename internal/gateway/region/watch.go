@@ -53,15 +53,15 @@ type address struct {
 	hurry chan struct{}
 	// groupsDown is how many of its own groups the gateway there last said that it cannot reach.
 	groupsDown atomic.Uint32
-	// leadsIn is the last term that a removed region was found to lead.
-	leadsIn atomic.Uint64
 	// err is why the last greeting, or a call since, failed.
 	err error
 	// began and ended are the times of the last greeting, and worked that of the last one that succeeded.
 	began, ended, worked time.Time
 	// looked is when the last look began, and failingSince the first of the greetings that have since found nobody.
 	looked, failingSince time.Time
-	refuses              bool
+	// refusal is errRefused or errRival while the region there keeps this one from serving, as it has done since refusingSince.
+	refusal       error
+	refusingSince time.Time
 	// brief ends when a greeting fails, and long when they have failed for longPatience.
 	brief, long patience
 }
@@ -215,16 +215,16 @@ func (as *addresses) failure(region string, since time.Time) (err error) {
 	return err
 }
 
-// termLedBy returns the last term that a removed region was found to lead, or zero.
-func (as *addresses) termLedBy(region string) (term uint64) {
+// refusedFor returns how long a region has kept this gateway from serving, and whether it does.
+func (as *addresses) refusedFor(region string) (longest time.Duration, refuses bool) {
 	as.mu.Lock()
 	defer as.mu.Unlock()
 	for _, a := range as.all {
-		if a.region == region {
-			term = max(term, a.leadsIn.Load())
+		if a.region == region && a.refusal != nil {
+			longest, refuses = max(longest, time.Since(a.refusingSince)), true
 		}
 	}
-	return term
+	return longest, refuses
 }
 
 // doubt keeps calls from an address until it has answered another greeting.

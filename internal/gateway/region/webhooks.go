@@ -13,6 +13,7 @@ import (
 	"quorate/internal/base/wake"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/gateway/region/terms"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/feed"
@@ -30,7 +31,7 @@ const parallelAdoptions = 32
 const adoptJob = "adopt"
 
 // owesResets reports whether a forced switch has come since that checkpoint.
-func (own record) owesResets(checkpoint string) bool {
+func owesResets(own terms.Record, checkpoint string) bool {
 	last, _ := strconv.ParseUint(checkpoint, 10, 64) // It is empty at first.
 	return own.Forced > last
 }
@@ -68,7 +69,7 @@ func (r *Region) answerBacklog(ctx context.Context, answer *regionpb.Backlog) (_
 // openDrained is open for a region that has all of a primary which has yielded.
 func (r *Region) openDrained(ctx context.Context, term uint64) error {
 	backlog := new(regionpb.Backlog)
-	if s := r.standing.Load(); s.Term == term && s.Phase == draining && r.Hooks.Get().MayBeOwed() {
+	if s := r.standing.Load(); s.Term == term && s.Phase == terms.Draining && r.Hooks.Get().MayBeOwed() {
 		if err := r.ask(ctx, s, "backlog", "", backlog, backlog); err != nil {
 			return err
 		}
@@ -78,7 +79,7 @@ func (r *Region) openDrained(ctx context.Context, term uint64) error {
 
 // openForced is open for a region that goes on without its primary.
 func (r *Region) openForced(ctx context.Context, term uint64) error {
-	if err := r.changeSoon(ctx, term, func(own *record) { own.Forced = term }); err != nil {
+	if err := r.changeSoon(ctx, term, func(own *terms.Record) { own.Forced = term }); err != nil {
 		return err
 	}
 	return r.openWith(ctx, term, "")
@@ -87,9 +88,9 @@ func (r *Region) openForced(ctx context.Context, term uint64) error {
 // openWith is open, after which the cluster's webhook hears of a backlog and of what follows.
 func (r *Region) openWith(ctx context.Context, term uint64, backlog string) error {
 	s := r.standing.Load()
-	if neverStopped := r.callsWebhook(s) && backlog == ""; !neverStopped && s.Phase != opening {
+	if neverStopped := r.callsWebhook(s) && backlog == ""; !neverStopped && s.Phase != terms.Opening {
 		stillFollows := func() error {
-			return r.change(ctx, during(term, func(own *record) {
+			return r.change(ctx, during(term, func(own *terms.Record) {
 				if feed.HasCalls(backlog) {
 					own.Backlog = term
 				}
@@ -115,7 +116,7 @@ func (r *Region) OwesResets(ctx context.Context) bool {
 		return false
 	}
 	adopted, err := r.control.Job(adoptJob).Checkpoint(ctx)
-	return err != nil || own.owesResets(adopted)
+	return err != nil || owesResets(own, adopted)
 }
 
 // adoptOwing has one gateway adopt the repositories whose webhooks are owed calls, once after each promotion. Nodes make no calls for a copy.
@@ -129,7 +130,7 @@ func (r *Region) adoptOwing(ctx context.Context) {
 	defer done()
 	r.control.Job(adoptJob).Run(ctx, r.config.Name, func() bool { return true }, func(ctx context.Context, doneIn *atomic.Pointer[string]) {
 		for *doneIn.Load() != term {
-			if err := r.adoptAllOwing(ctx, s.owesResets(*doneIn.Load())); err == nil {
+			if err := r.adoptAllOwing(ctx, owesResets(s.Record, *doneIn.Load())); err == nil {
 				doneIn.Store(&term)
 			} else if wake.After(ctx, absentAfter) != nil {
 				return

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway/offloop"
+	"quorate/internal/gateway/region/terms"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -46,7 +47,7 @@ func (f *fenced) Push(repo string, push *pb.Push, pack []byte) router.Answer {
 	if answer.Outcome.GetVerdict() == pb.Verdict_FOLLOWS {
 		answer = r.pushAfterReset(cluster, repo, push, pack)
 	}
-	if after := r.standing.Load(); after == nil || !after.rivals {
+	if after := r.standing.Load(); after == nil || !after.needsLease {
 		return answer
 	}
 	if answer.Outcome.GetVerdict() == pb.Verdict_ACCEPTED {
@@ -79,7 +80,7 @@ func (r *Region) fenceTables(ctx context.Context, table string, write func(clust
 		return write(nil)
 	}
 	var term uint64
-	err := write(r.records.While(recordRow, func(own record) error {
+	err := write(r.records.While(recordRow, func(own terms.Record) error {
 		if term = own.Term; own.Primary != own.Self || !r.standing.Load().leads() {
 			return errSwitching
 		}
@@ -105,7 +106,7 @@ func isOwnBusiness(repo string, push *pb.Push) bool {
 // The next primary copies to the feed's end only once every gateway knows of it. So if this one does not, the write will cross.
 func (r *Region) confirm(before *standing, repo string, shown uint64) error {
 	goesOn := func(now *standing) bool { return now.leads() && (before == nil || now.Term == before.Term) }
-	if now, err := r.confirmed(); err != nil || goesOn(now) && r.hasLooked(now) {
+	if now, err := r.confirmed(); err != nil || goesOn(now) && r.isServing(now) {
 		return err
 	}
 	return offloop.Do(func() error {

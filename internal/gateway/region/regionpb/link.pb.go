@@ -38,7 +38,7 @@ type Hello struct {
 	// In a question, the region that it is meant for, and the MACs of term and primary for one that does not know the sender's secret.
 	To   string   `protobuf:"bytes,6,opt,name=to,proto3" json:"to,omitempty"`
 	Macs [][]byte `protobuf:"bytes,7,rep,name=macs,proto3" json:"macs,omitempty"`
-	// In an answer, that the caller is not a member there.
+	// The receiver is not a member where the sender is.
 	Refuses bool `protobuf:"varint,8,opt,name=refuses,proto3" json:"refuses,omitempty"`
 	// The sender's gateway may have missed a promotion of its own region.
 	InDoubt bool `protobuf:"varint,9,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
@@ -47,6 +47,10 @@ type Hello struct {
 	GroupsDown uint32 `protobuf:"varint,11,opt,name=groups_down,json=groupsDown,proto3" json:"groups_down,omitempty"`
 	// With refuses, that the caller has been removed, and is not just unknown there.
 	Removed bool `protobuf:"varint,12,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The sender's level. Release 0.7.0 and earlier ones leave it out.
+	Level uint32 `protobuf:"varint,13,opt,name=level,proto3" json:"level,omitempty"`
+	// The term's ancestry and, if the sender is its primary, whether that is serving, as JSON.
+	Lineage []byte `protobuf:"bytes,14,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The authorities that a follower's gateway trusts, in PEM, if its row of the table of members is behind them.
 	Authorities   []byte `protobuf:"bytes,20,opt,name=authorities,proto3" json:"authorities,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -167,6 +171,20 @@ func (x *Hello) GetRemoved() bool {
 	return false
 }
 
+func (x *Hello) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *Hello) GetLineage() []byte {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 func (x *Hello) GetAuthorities() []byte {
 	if x != nil {
 		return x.Authorities
@@ -180,7 +198,9 @@ type Yield struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// The primary has yet to make some of the resets that follow a forced switch, so its successor must.
-	OwesResets    bool `protobuf:"varint,2,opt,name=owes_resets,json=owesResets,proto3" json:"owes_resets,omitempty"`
+	OwesResets bool `protobuf:"varint,2,opt,name=owes_resets,json=owesResets,proto3" json:"owes_resets,omitempty"`
+	// As in Hello, for the term that the sender is in.
+	Lineage       []byte `protobuf:"bytes,3,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +247,13 @@ func (x *Yield) GetOwesResets() bool {
 		return x.OwesResets
 	}
 	return false
+}
+
+func (x *Yield) GetLineage() []byte {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 // Rights is some rows of the tables that regions share, by the table's name, a slash and the row's key.
@@ -1393,7 +1420,7 @@ var File_internal_gateway_region_regionpb_link_proto protoreflect.FileDescriptor
 
 const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\n" +
-	"+internal/gateway/region/regionpb/link.proto\x12\x0equorate.region\x1a internal/protocol/pb/state.proto\"\xd1\x02\n" +
+	"+internal/gateway/region/regionpb/link.proto\x12\x0equorate.region\x1a internal/protocol/pb/state.proto\"\x81\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1a\n" +
@@ -1408,12 +1435,15 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	" \x01(\rR\x06groups\x12\x1f\n" +
 	"\vgroups_down\x18\v \x01(\rR\n" +
 	"groupsDown\x12\x18\n" +
-	"\aremoved\x18\f \x01(\bR\aremoved\x12 \n" +
-	"\vauthorities\x18\x14 \x01(\fR\vauthorities\"<\n" +
+	"\aremoved\x18\f \x01(\bR\aremoved\x12\x14\n" +
+	"\x05level\x18\r \x01(\rR\x05level\x12\x18\n" +
+	"\alineage\x18\x0e \x01(\fR\alineage\x12 \n" +
+	"\vauthorities\x18\x14 \x01(\fR\vauthorities\"V\n" +
 	"\x05Yield\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vowes_resets\x18\x02 \x01(\bR\n" +
-	"owesResets\"E\n" +
+	"owesResets\x12\x18\n" +
+	"\alineage\x18\x03 \x01(\fR\alineage\"E\n" +
 	"\x06Rights\x12'\n" +
 	"\x04rows\x18\x01 \x03(\v2\x13.quorate.region.RowR\x04rows\x12\x12\n" +
 	"\x04sums\x18\x02 \x03(\x06R\x04sums\"-\n" +

@@ -40,6 +40,10 @@ func (m *Hello) ReadFields(r *protoread.Reader) {
 			m.GroupsDown = uint32(r.Varint())
 		case 12:
 			m.Removed = r.Varint() != 0
+		case 13:
+			m.Level = uint32(r.Varint())
+		case 14:
+			m.Lineage = r.Bytes()
 		case 20:
 			m.Authorities = r.Bytes()
 		default:
@@ -61,6 +65,8 @@ func (m *Yield) ReadFields(r *protoread.Reader) {
 			m.Term = r.Varint()
 		case 2:
 			m.OwesResets = r.Varint() != 0
+		case 3:
+			m.Lineage = r.Bytes()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

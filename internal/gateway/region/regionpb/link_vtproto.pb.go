@@ -33,6 +33,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.Groups = m.Groups
 	r.GroupsDown = m.GroupsDown
 	r.Removed = m.Removed
+	r.Level = m.Level
 	if rhs := m.Primary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -51,6 +52,11 @@ func (m *Hello) CloneVT() *Hello {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Macs = tmpContainer
+	}
+	if rhs := m.Lineage; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Lineage = tmpBytes
 	}
 	if rhs := m.Authorities; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -75,6 +81,11 @@ func (m *Yield) CloneVT() *Yield {
 	r := new(Yield)
 	r.Term = m.Term
 	r.OwesResets = m.OwesResets
+	if rhs := m.Lineage; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Lineage = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -661,6 +672,12 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if this.Removed != that.Removed {
 		return false
 	}
+	if this.Level != that.Level {
+		return false
+	}
+	if string(this.Lineage) != string(that.Lineage) {
+		return false
+	}
 	if string(this.Authorities) != string(that.Authorities) {
 		return false
 	}
@@ -684,6 +701,9 @@ func (this *Yield) EqualVT(that *Yield) bool {
 		return false
 	}
 	if this.OwesResets != that.OwesResets {
+		return false
+	}
+	if string(this.Lineage) != string(that.Lineage) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1488,6 +1508,18 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if len(m.Lineage) > 0 {
+		i -= len(m.Lineage)
+		copy(dAtA[i:], m.Lineage)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Lineage)))
+		i--
+		dAtA[i] = 0x72
+	}
+	if m.Level != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Removed {
 		i--
 		if m.Removed {
@@ -1606,6 +1638,13 @@ func (m *Yield) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Lineage) > 0 {
+		i -= len(m.Lineage)
+		copy(dAtA[i:], m.Lineage)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Lineage)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.OwesResets {
 		i--
@@ -2986,6 +3025,13 @@ func (m *Hello) SizeVT() (n int) {
 	if m.Removed {
 		n += 2
 	}
+	if m.Level != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Level))
+	}
+	l = len(m.Lineage)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	l = len(m.Authorities)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3005,6 +3051,10 @@ func (m *Yield) SizeVT() (n int) {
 	}
 	if m.OwesResets {
 		n += 2
+	}
+	l = len(m.Lineage)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -1,0 +1,86 @@
+package region
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"quorate/internal/api/types"
+	"quorate/internal/gateway/region/terms"
+)
+
+// This file is how an operator chooses between two regions that were each promoted without knowing of the other.
+
+// rivalTerms returns the rivals of this region's term that a region leads or follows, as far as this gateway has heard.
+func (r *Region) rivalTerms(s *standing, region string) (rivals []terms.Term, _ error) {
+	if !r.keepsAncestry() {
+		return nil, conflict("--over works only once this cluster's upgrade is finished: run `quorate control finalize`")
+	}
+	add := func(from string, t terms.Term) {
+		isListed := slices.ContainsFunc(rivals, func(listed terms.Term) bool { return listed.Compare(t) == terms.Same })
+		if (from == region || t.Primary == region) && t.Compare(s.Current()) == terms.Rival && !isListed {
+			rivals = append(rivals, t)
+		}
+	}
+	add("", s.Stop.Rival)
+	for name := range s.members {
+		add(name, r.addresses.lastWordOf(name).term)
+	}
+	if len(rivals) == 0 {
+		return nil, conflict("this cluster knows of no promotion of %.100q that conflicts with its own: see `quorate status`", region)
+	}
+	return rivals, nil
+}
+
+// overrule begins a term that the regions of both promotions follow.
+func (r *Region) overrule(ctx context.Context, region string) error {
+	s := r.standing.Load()
+	rivals, err := r.rivalTerms(s, region)
+	if err != nil {
+		return err
+	}
+	serving := r.view(s).IsServing()
+	slog.Warn("this region is chosen as the primary over another", "rival", region)
+	err = r.change(ctx, during(s.Term, func(own *terms.Record) { own.Overrule(rivals, serving, r.draw()) }))
+	if err != nil || serving {
+		r.addresses.hurry()
+		return err
+	}
+	return r.open(ctx, s.Term)
+}
+
+// checkServes fails if a rival has stopped a region that has become the primary, or if anything stops one that was so already.
+func (r *Region) checkServes(ctx context.Context, wasPrimary bool) error {
+	// A rival that is not serving either has yet to be heard again.
+	s, _ := r.hold(ctx, func(s *standing) bool { return s.stopped || r.rivalOf(s) == "" })
+	if rival := r.rivalOf(s); rival != "" {
+		problem := r.rivalProblem(s, rival)
+		return conflict("%s. %s", problem.What, problem.Do)
+	} else if wasPrimary {
+		return r.refusal(s)
+	}
+	return nil
+}
+
+// rivalProblem describes a primary that a rival has stopped.
+func (r *Region) rivalProblem(s *standing, rival string) *types.Problem {
+	who := "this one refuses clients"
+	if s.stopped && s.Stop.Mutual {
+		who = "both refuse clients"
+	}
+	return &types.Problem{
+		What: fmt.Sprintf("this region, %s, and %s were each made the primary without knowing of the other, so %s", s.Self, rival, who),
+		Do: fmt.Sprintf("Choose one. To keep this one, run `quorate promote --over %s` here. To keep %[1]s, run `quorate promote --over %s` there. "+
+			"The other then follows it, and keeps its own pushes in unsent forks.", rival, s.Self),
+	}
+}
+
+// rivalry returns why a member cannot follow this primary, if its term is a rival of this one's.
+func (said lastWord) rivalry(s *standing) string {
+	if said.term.Primary == s.Self || said.term.Compare(s.Claimed()) != terms.Rival {
+		return ""
+	}
+	return fmt.Sprintf("it goes by a promotion of %s that conflicts with this region's. To have it follow, run `quorate promote --over %[1]s` here",
+		said.term.Primary)
+}

@@ -1,0 +1,261 @@
+package terms
+
+import (
+	"encoding/json"
+	"flag"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var seeds = flag.Uint64("seeds", 1500, "how many schedules TestSeeds runs")
+
+// step does one random thing.
+func (w *world) step(removals bool) {
+	r, other, answered := w.regions[w.IntN(len(w.regions))], w.regions[w.IntN(len(w.regions))], w.IntN(4) > 0
+	switch n := w.IntN(100); {
+	case n < 35:
+		w.greet(r, other, answered)
+	case n < 50:
+		w.note("%s finds every other out of reach", r.name)
+		wasStopped := r.view().IsStopped()
+		for name := range r.members {
+			r.looks[name], r.waits[name] = true, 0
+		}
+		w.require(!wasStopped || !r.serves(), "a cut link ends no stop")
+	case n < 58:
+		w.store(r)
+	case n < 63:
+		w.note("%s restarts", r.name)
+		r.restart()
+	case n < 66:
+		w.note("%s is paused", r.name)
+		clear(r.looks)
+	case n < 73:
+		w.yield(r, answered)
+	case n < 76:
+		w.callOff(r, answered)
+	case n < 81 && r.own().Phase == Draining, n < 79:
+		w.open(r)
+	case n < 89:
+		w.begin(r)
+	case n < 92:
+		w.overrule(r, other.name)
+	case n < 94:
+		w.note("%s takes a snapshot", r.name)
+		r.snapshot = r.clone()
+	case n < 95:
+		w.note("%s is put back", r.name)
+		r.disk = r.snapshot.clone()
+		r.restart()
+	case n < 96:
+		r.skewMs = w.Int64N(2e9) - 1e9
+	case n < 97:
+		r.finalized = true
+	case n < 98 && len(w.regions) < 5 && r.serves():
+		w.note("%s enrols a follower", r.name)
+		w.enrol(r)
+	case removals && r.own().Leads() && r != other && r.members[other.name] != Stranger:
+		w.note("%s removes %s", r.name, other.name)
+		r.members[other.name], r.split[other.name] = Removed, r.split[other.name] || r.waits[other.name] > 0
+	}
+}
+
+// settle lets every link work, and every switch end.
+func (w *world) settle() {
+	for range 8 {
+		for _, r := range w.regions {
+			for _, other := range w.regions {
+				w.greet(r, other, true)
+			}
+			if r.own().Phase == Draining {
+				w.open(r)
+			}
+			w.begin(r)
+			w.store(r)
+		}
+	}
+}
+
+// requireOnePrimary has an operator choose any region, and name each rival once.
+func (w *world) requireOnePrimary() {
+	for _, r := range w.regions {
+		r.finalized = true
+	}
+	w.settle()
+	serving := slices.DeleteFunc(slices.Clone(w.regions), func(r *region) bool { return !r.serves() })
+	w.require(len(serving) <= 1 || !w.knowEachOther(serving), "with working links, at most one region serves")
+	leaders := slices.DeleteFunc(slices.Clone(w.regions), func(r *region) bool { return !r.own().Leads() })
+	if len(leaders) == 0 { // The primary has been put back to when it was a follower.
+		leaders = w.regions[:1]
+		w.open(leaders[0])
+		w.begin(leaders[0])
+		w.settle()
+	}
+	chosen := leaders[w.IntN(len(leaders))]
+	for _, other := range w.regions {
+		if w.overrule(chosen, other.name) {
+			w.settle()
+		}
+	}
+	w.require(chosen.serves(), "the chosen region serves")
+	for _, r := range w.regions {
+		w.require(chosen.members[r.name] == Stranger || r.own().Current().Compare(chosen.own().Current()) == Same, "all others follow it")
+		w.require(w.upgrading || chosen.members[r.name] == Stranger || r.own().Ancestry.ID == chosen.own().Ancestry.ID, "and know its ancestry")
+	}
+}
+
+// knowEachOther is false if snapshots have left no region with the address of any other.
+func (w *world) knowEachOther(regions []*region) bool {
+	return regions[0].asks(regions[1].name) || regions[1].asks(regions[0].name)
+}
+
+// run returns the promise that a schedule breaks, if any.
+func run(schedule func()) (promise broken) {
+	defer func() {
+		if failure := recover(); failure != nil {
+			var ok bool
+			if promise, ok = failure.(broken); !ok {
+				panic(failure)
+			}
+		}
+	}()
+	schedule()
+	return ""
+}
+
+func (w *world) check(t *testing.T, name any, schedule func()) {
+	t.Helper()
+	if promise := run(schedule); promise != "" {
+		t.Fatalf("%v breaks the promise that %s:\n%s", name, promise, strings.Join(w.log, "\n"))
+	}
+}
+
+func TestSeeds(t *testing.T) {
+	seen := map[string]int{}
+	for seed := range *seeds {
+		w, removals := newWorld(seed, seed%4 == 0), seed%3 == 0
+		w.check(t, seed, func() {
+			for range 30 + w.IntN(150) {
+				w.step(removals)
+			}
+			if !removals {
+				w.requireOnePrimary()
+			}
+		})
+		for event, count := range w.seen {
+			seen[event] += count
+		}
+	}
+	t.Log(seen)
+	require.Len(t, slices.Collect(maps.Keys(seen)), 8, "every kind of event has happened")
+}
+
+// force promotes a region while it is cut off.
+func (w *world) force(r *region) {
+	w.open(r)
+	w.begin(r)
+	for name := range r.members {
+		r.looks[name] = true
+	}
+}
+
+func (w *world) switchTo(r *region) {
+	w.yield(r, true)
+	w.force(r)
+}
+
+// Each scenario begins with east as the primary of west and north.
+var scenarios = map[string]func(w *world, east, west, north *region){
+	"a promotion whose clock was ahead does not win over a later one": func(w *world, _, west, north *region) {
+		west.skewMs, north.skewMs = 600_000, 0
+		w.switchTo(west)
+		w.force(north)
+		west.restart()
+		w.settle()
+		w.require(north.serves() && west.view().IsStopped(), "the serving region goes on")
+		w.overrule(north, west.name)
+		w.settle()
+		w.require(north.serves() && west.own().Primary == north.name, "one command ends a rivalry")
+	},
+	"a serving primary goes on beside a removed region, also after a restart": func(w *world, east, west, north *region) {
+		east.members[west.name] = Removed
+		w.greet(north, east, true)
+		w.force(west)
+		w.settle()
+		east.restart()
+		w.settle()
+		w.require(east.serves() && !west.serves(), "only the primary serves")
+	},
+	"a removed region's successor stops no primary": func(w *world, east, west, _ *region) {
+		east.members[west.name] = Removed
+		w.force(west)
+		w.enrol(west)
+		south := w.regions[3]
+		w.switchTo(south)
+		w.greet(south, east, true)
+		w.require(east.serves(), "the primary goes on")
+	},
+	"clusters that have removed each other ignore each other's switches": func(w *world, east, west, north *region) {
+		east.members[west.name] = Removed
+		w.force(west)
+		west.members[east.name], west.members[north.name] = Removed, Removed
+		w.enrol(east)
+		south := w.regions[3]
+		w.switchTo(south)
+		w.settle()
+		west.restart()
+		w.settle()
+		w.require(south.serves() && west.serves() && west.members[south.name] == Stranger, "both serve")
+	},
+	"a follower that is away for few enough switches follows by itself": func(w *world, east, west, north *region) {
+		for i := range 3 * MaxAncestors {
+			w.switchTo([]*region{west, east}[i%2])
+			if i%(MaxAncestors-1) == 0 {
+				w.greet(north, []*region{west, east}[i%2], true)
+				w.require(north.own().Term == west.own().Term, "the follower has the term")
+			}
+		}
+	},
+	"a region that was promoted below level 13 is followed by its number": func(w *world, east, west, north *region) {
+		w.upgrading = true
+		w.switchTo(west)
+		w.greet(north, west, true)
+		north.finalized, north.news = false, News{}
+		north.record = north.record.Under(Term{Number: west.own().Term, Primary: west.name})
+		w.force(north)
+		north.finalized = true
+		w.greet(east, north, true)
+		w.switchTo(east)
+		w.greet(west, east, true)
+		w.require(west.own().Primary == east.name, "a term from before that promotion is an ancestor")
+	},
+}
+
+func TestScenarios(t *testing.T) {
+	for name, scenario := range scenarios {
+		w := newWorld(1, false)
+		w.check(t, name, func() {
+			w.settle()
+			scenario(w, w.regions[0], w.regions[1], w.regions[2])
+		})
+	}
+}
+
+func TestTheLargestRecordFitsARowOfControl(t *testing.T) {
+	name, d := strings.Repeat("x", 63), Draw{NowMs: math.MaxInt64, ID: math.MaxUint64}
+	term := Term{Primary: name}
+	for range 2 * MaxAncestors {
+		term = d.Child(name, term)
+	}
+	own := Record{Self: name, Secret: name, Stop: Stop{Rival: term}}.Under(term)
+	own.Stop.Rival = term
+	own.Open(d)
+	data, err := json.Marshal(own)
+	require.NoError(t, err)
+	require.Less(t, len(data), 15<<10)
+}

@@ -1,0 +1,378 @@
+package terms
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+)
+
+// This file is a model of what gateways do around the terms: one gateway for each region, its control, and the links.
+// It also keeps the true ancestry of every term, by which it checks each step.
+
+// disk is what a region's control has stored.
+type disk struct {
+	record  Record
+	members map[string]Membership
+	// split has the removed regions that are no longer asked.
+	split map[string]bool
+}
+
+func (d disk) clone() disk { return disk{d.record, maps.Clone(d.members), maps.Clone(d.split)} }
+
+type region struct {
+	disk
+	snapshot disk
+	name     string
+	news     News
+	// looks has the regions that have let this one go on, and waits counts the greetings on end in which one has not.
+	looks map[string]bool
+	waits map[string]int
+	heard map[string]Term
+	// skewMs is how wrong its clock is.
+	skewMs    int64
+	finalized bool
+}
+
+func (r *region) own() Record { return r.record.After(r.news) }
+
+// asks reports whether a region greets another.
+func (r *region) asks(other string) bool {
+	return other != r.name && (r.members[other] == Member || r.members[other] == Removed && r.own().Leads() && !r.split[other])
+}
+
+func (r *region) view() View {
+	v := View{Record: r.own(), Membership: func(name string) Membership { return r.members[name] }, HasLease: true, KeepsAncestry: r.finalized}
+	for name := range r.members {
+		v.HasLease = v.HasLease && (r.looks[name] || !r.asks(name))
+	}
+	return v
+}
+
+func (r *region) serves() bool { return r.view().IsServing() }
+
+// restart loses all that control has not stored.
+func (r *region) restart() {
+	r.news, r.looks, r.waits, r.heard = News{}, map[string]bool{}, map[string]int{}, map[string]Term{}
+}
+
+// broken ends a run.
+type broken string
+
+type world struct {
+	*rand.Rand
+	regions []*region
+	nowMs   int64
+	// ancestors is the truth. It is complete only if every region has been finalized from the start.
+	ancestors map[Ancestor]map[Ancestor]bool
+	upgrading bool
+	// calledOff has the terms that no region may begin.
+	calledOff map[Ancestor]bool
+	seen      map[string]int
+	log       []string
+}
+
+func newWorld(seed uint64, upgrading bool) *world {
+	w := &world{
+		Rand: rand.New(rand.NewPCG(seed, 0)), nowMs: 1e12, upgrading: upgrading,
+		ancestors: map[Ancestor]map[Ancestor]bool{}, calledOff: map[Ancestor]bool{}, seen: map[string]int{},
+	}
+	first := w.add("r0", Term{Number: uint64(w.nowMs), Primary: "r0"}, map[string]Membership{})
+	w.enrol(first)
+	w.enrol(first)
+	return w
+}
+
+func (w *world) add(name string, t Term, members map[string]Membership) *region {
+	members[name] = Member
+	r := &region{name: name, finalized: !w.upgrading || w.IntN(2) == 0, skewMs: []int64{0, 0, -1e9, 1e9}[w.IntN(4)]}
+	r.disk = disk{Record{Self: name, Term: t.Number, Primary: t.Primary, Ancestry: t.Ancestry}, maps.Clone(members), map[string]bool{}}
+	r.snapshot = r.clone()
+	r.restart()
+	w.regions = append(w.regions, r)
+	return r
+}
+
+func (w *world) enrol(at *region) {
+	r := w.add(fmt.Sprint("r", len(w.regions)), at.own().Current(), at.members)
+	r.split, r.finalized = maps.Clone(at.split), r.finalized || at.own().Current().hasAncestry()
+}
+
+func (w *world) named(name string) *region {
+	return w.regions[slices.IndexFunc(w.regions, func(r *region) bool { return r.name == name })]
+}
+
+func (w *world) note(format string, args ...any) { w.log = append(w.log, fmt.Sprintf(format, args...)) }
+
+func (w *world) require(holds bool, promise string) {
+	if !holds {
+		panic(broken(promise))
+	}
+}
+
+func (w *world) draw(r *region) Draw {
+	w.nowMs += w.Int64N(3)
+	d := Draw{NowMs: uint64(w.nowMs + r.skewMs)}
+	if r.finalized {
+		d.ID = w.Uint64()&^(numberSpread-1) | 1<<63 // Numbers then repeat as often as they can.
+	}
+	return d
+}
+
+// born records a new term's true ancestors.
+func (w *world) born(t Term, parents ...Term) {
+	all := map[Ancestor]bool{}
+	for _, parent := range parents {
+		all[parent.asAncestor()] = true
+		maps.Copy(all, w.ancestors[parent.asAncestor()])
+		w.require(t.Number > parent.Number, "a term's number is above its parents'")
+	}
+	w.ancestors[t.asAncestor()] = all
+	w.require(len(t.Ancestry.Ancestors) <= MaxAncestors, "an ancestry is bounded")
+}
+
+func (w *world) descends(t, u Term) bool { return w.ancestors[t.asAncestor()][u.asAncestor()] }
+
+func (w *world) areRivals(t, u Term) bool {
+	return !w.upgrading && t.asAncestor() != u.asAncestor() && !w.descends(t, u) && !w.descends(u, t)
+}
+
+// change is one write to control, which stores the news too.
+func (w *world) change(r *region, edit func(*Record)) {
+	own := r.own()
+	edit(&own)
+	data, err := json.Marshal(own)
+	r.record = Record{}
+	w.require(err == nil && json.Unmarshal(data, &r.record) == nil && r.record.Equal(own), "a record is read as it was stored")
+	w.require(r.finalized || !own.Current().hasAncestry() && !own.Claimed().hasAncestry() && !own.Stop.isSet(),
+		"below level 13 nothing is stored that release 0.7.0 would drop")
+}
+
+func (w *world) store(r *region) { w.change(r, func(*Record) {}) }
+
+// meet has a region act on a greeting, as a gateway does.
+func (w *world) meet(r *region, g Greeting) Response {
+	before := r.view()
+	before.HasWaited = r.waits[g.From] >= 3
+	response := before.Meet(g)
+	if response.Admit {
+		r.members[g.Term.Primary], r.looks[g.Term.Primary] = Member, true
+	}
+	if !r.own().After(response.News).Equal(r.own()) {
+		r.news = r.news.With(response.News)
+	}
+	if r.members[g.From] == Member {
+		r.heard[g.From] = g.Term
+	}
+	if now := r.own(); now.Term != before.Term {
+		w.seen["a region follows"]++
+		w.require(!now.Leads(), "no greeting makes a region lead")
+		w.require(now.Term > before.Term, "a region's number rises")
+		w.require(w.upgrading || w.descends(now.Current(), before.Claimed()), "a region follows only a descendant of its term")
+		w.require(before.Membership(now.Primary) != Removed, "nobody follows a removed region")
+		w.require(now.Fencing || !before.Leads() && !before.Fencing, "a former primary copies nothing until it is fenced")
+	}
+	switch {
+	case response.TakeOver:
+		w.change(r, func(own *Record) { own.Drain(before.Readable(g.Term)) })
+	case response.Absorb:
+		w.seen["a primary absorbs a term"]++
+		w.change(r, func(own *Record) { own.Absorb([]Term{before.Readable(g.Term)}, w.draw(r)) })
+		w.born(r.own().Current(), before.Current(), g.Term)
+	case response.Split:
+		w.seen["clusters split"]++
+		r.split[g.From] = true
+	}
+	return response
+}
+
+// greet is a question and, unless that is lost, its answer.
+func (w *world) greet(a, b *region, answered bool) {
+	if !a.asks(b.name) {
+		return
+	}
+	w.note("%s greets %s, answered: %v", a.name, b.name, answered)
+	wasA, wasB := a.view(), b.view()
+	question, removed := wasA.Greeting(), a.members[b.name] == Removed
+	if question.Refuses = removed; removed || b.members[a.name] != Member {
+		unproven := question
+		unproven.From = ""
+		w.meet(b, unproven)
+	}
+	accepted := !removed && b.members[a.name] == Member
+	if accepted {
+		w.meet(b, question)
+	}
+	if b.members[a.name] == Removed && b.members[question.Term.Primary] == Removed {
+		w.require(b.serves() || !wasB.IsServing(), "a removed region's question stops no primary")
+	}
+	if !answered {
+		return
+	}
+	answer := b.view().Greeting()
+	if answer.Refuses = !accepted; !accepted {
+		answer.Yielded = 0
+	}
+	if removed && answer.Term.Primary != b.name {
+		a.looks[b.name] = true
+	} else if a.looks[b.name] = !w.meet(a, answer).Wait; !a.looks[b.name] {
+		a.waits[b.name]++
+	}
+	if a.looks[b.name] {
+		a.waits[b.name] = 0
+	}
+	if accepted && !b.own().Leads() == a.own().Leads() && a.own().Term == b.own().Term && a.own().Primary == b.own().Primary {
+		shareMembers(a, b)
+	}
+	w.checkMeeting(a, b, wasA, wasB, accepted)
+}
+
+// shareMembers merges the tables of a primary and its follower.
+func shareMembers(a, b *region) {
+	for _, pair := range [][2]*region{{a, b}, {b, a}} {
+		from, to := pair[0], pair[1]
+		for name, membership := range from.members {
+			if to.members[name] == Stranger {
+				to.looks[name] = true
+			}
+			if name != to.name && name != from.name {
+				to.members[name], to.split[name] = max(to.members[name], membership), to.split[name] || from.split[name]
+			}
+		}
+	}
+}
+
+// checkMeeting has the promises about two regions that have just exchanged greetings.
+func (w *world) checkMeeting(a, b *region, wasA, wasB View, accepted bool) {
+	theirs, bothLead := wasB.Claimed(), wasA.Leads() && wasB.Claimed().Primary == b.name
+	switch {
+	case a.members[b.name] == Removed:
+		w.require(a.serves() || !wasA.IsServing(), "a removed region's answer stops no primary that is serving")
+		if b.own().Leads() && bothLead && !wasA.IsServing() && (w.descends(theirs, wasA.Claimed()) || w.areRivals(theirs, wasA.Claimed())) {
+			w.seen["a removed region keeps a primary from starting"]++
+			w.require(w.upgrading || !a.looks[b.name], "a primary does not start beside a removed region that has replaced it")
+		}
+	case !accepted:
+		w.require(!a.serves() || a.members[theirs.Primary] == Removed, "a primary that a member refuses does not serve")
+	case bothLead && w.areRivals(wasA.Claimed(), theirs):
+		w.checkRivals(a, b, wasA, wasB)
+	case !w.upgrading:
+		w.require(!a.serves() || b.own().Claimed().Primary != b.name, "no primary serves on an answer of another's")
+	}
+}
+
+func (w *world) checkRivals(a, b *region, wasA, wasB View) {
+	stopped := func(r *region) bool { return r.view().IsStopped() }
+	contested := wasA.IsStopped() && wasA.Stop.Mutual || wasB.IsStopped() && wasB.Stop.Mutual
+	w.require(!a.serves() || !b.serves(), "two rivals that have met do not both serve")
+	switch {
+	case wasA.Stop.isSet() && !wasA.IsStopped(), wasB.Stop.isSet() && !wasB.IsStopped(): // The stop of a removed rival is in the way.
+	case wasA.IsServing() && wasB.IsServing():
+		w.seen["two serving rivals meet"]++
+		w.require(stopped(a) && stopped(b), "two rivals that are serving both stop")
+	case contested:
+	case wasA.IsServing():
+		w.seen["a serving rival meets another"]++
+		w.require(a.serves() && stopped(b), "of two rivals, the one that is serving goes on and the other stops")
+	case wasB.IsServing():
+		w.require(b.serves() && stopped(a), "of two rivals, the one that is serving goes on and the other stops")
+	case !wasA.IsStopped() && wasB.IsStopped():
+		w.require(a.looks[b.name], "a primary starts again beside a rival that it has stopped")
+	case !wasA.IsStopped():
+		w.require(!a.looks[b.name], "of two rivals that are not serving, neither starts")
+		w.require(stopped(a) || a.waits[b.name] <= 3, "and no cut link lets them start later")
+	}
+}
+
+// yield is the call with which a follower begins a planned switch.
+func (w *world) yield(follower *region, answered bool) {
+	was := follower.own()
+	primary := w.named(was.Primary)
+	if was.Leads() || was.Phase != "" || primary.members[follower.name] != Member || !primary.serves() || primary.own().Term != was.Term {
+		return
+	}
+	w.note("%s yields to %s, answered: %v", primary.name, follower.name, answered)
+	given := primary.own().Current()
+	w.change(primary, func(own *Record) {
+		w.require(own.Yield(was.Term, follower.name, w.draw(primary)), "a primary can yield")
+	})
+	w.born(primary.own().Current(), given)
+	w.require(!primary.serves(), "a primary that has yielded does not serve")
+	if answered {
+		w.change(follower, func(own *Record) { own.Drain(follower.view().Readable(primary.own().Current())) })
+	}
+}
+
+func (w *world) callOff(former *region, answered bool) {
+	was := former.own()
+	successor := w.named(was.Primary)
+	if was.Yielded == 0 || successor.members[former.name] != Member {
+		return
+	}
+	w.note("%s calls off its switch to %s, answered: %v", former.name, successor.name, answered)
+	before, off := successor.own(), false
+	w.change(successor, func(own *Record) {
+		off = own.Decline(former.name, was.Yielded, successor.view().Readable(was.Current()), w.draw(successor))
+	})
+	if !off {
+		return
+	}
+	if again := successor.own().Current(); again.Number != before.Term {
+		w.seen["a switch is called off"]++
+		w.born(again, was.Current())
+		w.require(before.Phase != Opening, "a successor that may have been heard as the primary does not decline")
+	}
+	if answered {
+		w.change(former, func(own *Record) { *own = own.Under(former.view().Readable(successor.own().Current())) })
+	}
+}
+
+// open is a step of a planned switch or, for a region that is not draining, begins a forced one.
+func (w *world) open(r *region) {
+	if was := r.own(); !was.Leads() && was.Phase != Opening {
+		w.note("%s opens from %q", r.name, was.Phase)
+		w.change(r, func(own *Record) { own.Open(w.draw(r)) })
+		if was.Phase == "" {
+			w.born(r.own().Claimed(), was.Current())
+		}
+		w.require(r.view().Greeting().Term.Primary == r.name, "a region that is opening names itself")
+	}
+}
+
+func (w *world) begin(r *region) {
+	if r.own().Phase == Opening {
+		w.note("%s begins", r.name)
+		wasStopped := r.view().IsStopped() && w.areRivals(r.own().Claimed(), r.own().Stop.Rival)
+		w.change(r, (*Record).Begin)
+		w.require(r.view().IsStopped() || !wasStopped, "a new term of its own ends no stop but by the rival that it overrules")
+		w.require(r.own().Promoted == r.own().Term, "a region that takes over resets its positions")
+	}
+}
+
+// rivalsOf returns what `promote --over` finds.
+func (r *region) rivalsOf(name string) (rivals []Term) {
+	add := func(from string, t Term) {
+		if (from == name || t.Primary == name) && t.Compare(r.own().Current()) == Rival {
+			rivals = append(rivals, t)
+		}
+	}
+	add("", r.own().Stop.Rival)
+	for _, from := range slices.Sorted(maps.Keys(r.heard)) {
+		add(from, r.heard[from])
+	}
+	return rivals
+}
+
+func (w *world) overrule(r *region, name string) bool {
+	was, rivals := r.view(), r.rivalsOf(name)
+	if !was.Leads() || len(rivals) == 0 || !r.finalized {
+		return false
+	}
+	w.note("%s is chosen over %s", r.name, name)
+	w.seen["an operator chooses"]++
+	w.change(r, func(own *Record) { own.Overrule(rivals, was.IsServing(), w.draw(r)) })
+	w.born(r.own().Claimed(), append(rivals, was.Claimed())...)
+	w.require(r.serves() == was.IsServing(), "a choice neither interrupts a primary, nor lets one serve before its rival's lease has ended")
+	return true
+}

@@ -1,0 +1,53 @@
+# Terms by ancestry
+
+## The problem
+
+A term was the time of its promotion, and the higher one won. Independent tests of regions left three bugs open:
+[a clock that was ahead let an old primary take the lead back](bugs/geo10-fast-clock-lets-old-primary-win.md),
+[a switch stopped a cluster that had been split off](bugs/last15-switch-stops-the-separate-cluster.md), and
+[a removed follower stopped a live primary](bugs/last16-removed-follower-forgets-after-retirement.md).
+The rules were spread over five files that also did I/O, so the simulator reached none of them.
+
+## Options for the order
+
+| Option | Why not, or why |
+|---|---|
+| A counter, as in Raft | Raft's counter works because a majority votes. Here nobody does, so a region that had two switches and was then lost beats one that was forced once, later |
+| For each region, the highest term that it led, as in a version vector | It is bounded by the number of regions. But a region that is put back to a snapshot and promoted again would claim to descend from terms that it has forgotten |
+| An id made of the number and the primary | After a snapshot, a clock that is behind gives the same number again, and the new term would pass for the forgotten one |
+| **A random id, and the ids of the last 32 ancestors** | Chosen. Three such terms fit in one row of control, which holds 16 KiB. A forgotten ancestor passes for a rival, which costs a command and loses nothing |
+
+Only the last was built. The number stays, raised above every parent's, so repositories, backups and release 0.7.0 need no change.
+
+## Rivals
+
+The first design stopped both rivals always. An old primary that merely returned would then stop the live one, so a greeting now says whether its sender is serving.
+
+- A stop is stored. Otherwise the stopped region would find its rival out of reach after two seconds, and serve.
+- An answer is made after its question has been acted on, and so says "stopped" even if its sender was serving a moment ago. The stop therefore records whether it is mutual, and a lost answer changes nothing.
+- A gateway that is starting does not know whether another of its region is serving. If it meets a rival that is starting too, it waits two seconds before it stops its region for good.
+- `promote --over` at a stopped region opens as a forced promotion does, since the rival may hold a lease.
+- A stopped region refuses reads too, as it may lack pushes that the other has acknowledged.
+
+## Splits
+
+The first design drew a new id for a cluster at a split. That fails when the two sides each remove the other once and never meet, as neither then knows of a split.
+Drawing one at every removal fails too: a primary that had removed some third region, and was lost before that crossed, would ignore its own successor.
+So each ancestor names its primary, and a stranger is ignored if its term comes from a removed region's promotion. A member is never ignored, since two members that ignored each other would both serve.
+
+A first sketch had the side that splits tell the other, which would then start. That lets a lost primary return as a second healthy one, so each side decides for itself.
+
+## The upgrade
+
+A gateway of release 0.7.0 drops what it does not know whenever it rewrites the record. So a region below level 13 stores no ancestry, and orders terms by number, as before.
+Two terms are compared by ancestry only if both have one. A term whose parent has none takes that parent's number as its root, and descends from every term up to it.
+No step happens at finalizing, so regions can finalize in any order. The cost is that a promotion made below level 13 is still ordered by its clock.
+
+A greeting now has the sender's level, but 0.7.0 sends none, and neither do earlier releases. An earlier follower is recognised by its first request for a copy.
+
+## What the simulator found
+
+It runs `region/terms` in a model of one gateway for each region, and checks each step against the true ancestry.
+Seed 364 showed a number falling. A gateway kept only the last term that it had heard of, and that one did not descend from the stored term, though each step between them did. It now keeps the steps.
+
+The model has no time, so it does not check the length of a lease, and no second gateway. `test/regions` has both.
