@@ -92,7 +92,7 @@ func (c *httpConn) Read(p []byte) (int, error) {
 		_ = c.controller().SetReadDeadline(deadline)
 	}
 	n, err := c.body.Read(p)
-	c.record.Moved(n)
+	c.record.Received(n)
 	if c.read += n; c.read > maxLoopBytes {
 		loop.Detach()
 	}

@@ -25,7 +25,7 @@ func (p Paced) Write(data []byte) (written int, _ error) {
 		if written += n; err != nil {
 			return written, err
 		}
-		p.Request.Moved(n)
+		p.Request.Sent(n)
 	}
 	return written, nil
 }

@@ -98,7 +98,7 @@ func (c *sshConn) Read(p []byte) (int, error) {
 	if !timer.Stop() {
 		return n, gateway.SlowError(record, c.idle)
 	}
-	record.Moved(n)
+	record.Received(n)
 	return n, gateway.ClientError(err)
 }
 
@@ -115,7 +115,7 @@ func (c *sshConn) Answer(data []byte) error {
 		if err != nil {
 			return fmt.Errorf("%w: %w", gateway.ErrClientGone, err)
 		}
-		c.record.Load().Moved(len(part))
+		c.record.Load().Sent(len(part))
 	}
 	return nil
 }

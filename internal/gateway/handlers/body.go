@@ -96,7 +96,7 @@ type metered struct {
 
 func (m *metered) Read(p []byte) (int, error) {
 	n, err := m.from.Read(p)
-	if m.record.Moved(n); n > 0 && !m.paid {
+	if m.record.Received(n); n > 0 && !m.paid {
 		err = cmp.Or(m.held.Take(bodyCopies*int64(n)), err)
 	}
 	return n, err

@@ -75,8 +75,20 @@ func (r *Request) Overdue() bool {
 	return deadline != 0 && time.Since(r.began) >= deadline
 }
 
-// Moved earns time for bytes that the client has sent or taken.
-func (r *Request) Moved(bytes int) {
+// Received counts bytes that the client has sent.
+func (r *Request) Received(bytes int) {
+	r.bytesIn.Add(int64(bytes))
+	r.earn(bytes)
+}
+
+// Sent counts bytes that the client has taken.
+func (r *Request) Sent(bytes int) {
+	r.bytesOut.Add(int64(bytes))
+	r.earn(bytes)
+}
+
+// earn moves the deadline on for bytes that have moved.
+func (r *Request) earn(bytes int) {
 	deadline, age := time.Duration(r.deadline.Load()), time.Since(r.began)
 	if earned := min(deadline+time.Duration(bytes)*time.Second/LeastRate, age+r.log.RequestTime); age < deadline && earned > deadline {
 		r.deadline.Store(int64(earned))

@@ -39,7 +39,7 @@ func TestOnlyBytesAtTheLeastRateKeepARequestGoing(t *testing.T) {
 				neighbour.Finish()
 				began := time.Now()
 				r.Allow(c.allowed)
-				for r.Moved(c.first); ctx.Err() == nil && time.Since(began) < forever; r.Moved(c.eachSecond) {
+				for r.Received(c.first); ctx.Err() == nil && time.Since(began) < forever; r.Sent(c.eachSecond) {
 					time.Sleep(time.Second)
 				}
 				require.InDelta(t, c.lasts, time.Since(began), float64(3*sweepGap))

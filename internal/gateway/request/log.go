@@ -175,7 +175,7 @@ func (r *Request) tallied() activity.Result {
 	return activity.Rejected
 }
 
-var lineRooms = sync.Pool{New: func() any { return new([24]slog.Attr) }}
+var lineRooms = sync.Pool{New: func() any { return new([28]slog.Attr) }}
 
 func (r *Request) writeLine(now time.Time, took time.Duration) {
 	level := slog.LevelInfo
@@ -185,7 +185,7 @@ func (r *Request) writeLine(now time.Time, took time.Duration) {
 	if !r.log.Lines.Enabled(context.Background(), level) {
 		return
 	}
-	room := lineRooms.Get().(*[24]slog.Attr)
+	room := lineRooms.Get().(*[28]slog.Attr)
 	defer lineRooms.Put(room)
 	attrs := room[:0]
 	attrs = append(attrs, slog.String("request", r.ID), slog.String("remote", r.Remote))
@@ -208,6 +208,7 @@ func (r *Request) writeLine(now time.Time, took time.Duration) {
 		text("subject", r.Subject)
 		text("outcome", r.outcome.String())
 	}
+	attrs = append(attrs, slog.Int64("bytes_in", r.bytesIn.Load()), slog.Int64("bytes_out", r.bytesOut.Load()))
 	attrs = append(attrs, slog.Duration("took", (took+time.Duration(r.spent[Advertise].Load())).Round(time.Microsecond)))
 	for phase := range phases {
 		if spent := time.Duration(r.spent[phase].Load()).Round(time.Microsecond); spent > 0 {

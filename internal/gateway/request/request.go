@@ -125,6 +125,8 @@ type Request struct {
 	// took is set by Finish. After that only Log uses the request.
 	took  time.Duration
 	spent [phases]atomic.Int64
+	// bytesIn and bytesOut count the bodies, without headers or encryption.
+	bytesIn, bytesOut atomic.Int64
 	// deadline is since began, and zero until Watch. Index is the request's place in Log.watched.
 	deadline atomic.Int64
 	index    int
