@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"quorate/internal/api/types"
@@ -24,28 +26,48 @@ type tokenCommand struct {
 
 type grantFlags struct {
 	Repo  []string `placeholder:"GLOB" help:"The repositories, required unless the scope is status. * matches any run of characters, / too. It may be repeated."`
-	Scope once     `required:"" enum:"read,write,admin,status" placeholder:"read|write|admin|status" help:"What may be done, to all of them."`
+	Scope filled   `placeholder:"read|write|admin|status" help:"What may be done, to all of them."`
+	Grant []string `placeholder:"SCOPE:GLOB" help:"A scope over a glob of its own, in place of those two or beside them. It may be repeated."`
 	Ref   []string `type:"refs" placeholder:"REF" help:"Write only this reference, or with a final / or *, this prefix. It may be repeated."`
+
+	permissions []auth.Permission
 }
 
 // AfterApply is called by kong.
 func (f *grantFlags) AfterApply() error {
-	if len(f.Repo) > 0 {
-		return nil
+	if len(f.Repo) == 0 && auth.Scope(f.Scope) == auth.Status {
+		f.Repo = []string{auth.Everything}
 	}
-	if auth.Scope(f.Scope) != auth.Status {
+	switch {
+	case f.Scope == "" && (len(f.Repo) > 0 || len(f.Grant) == 0):
+		return errors.New("missing flags: --scope=read|write|admin|status, with --repo=GLOB; or give --grant=SCOPE:GLOB")
+	case f.Scope != "" && len(f.Repo) == 0:
 		return errors.New("missing flags: --repo=GLOB")
 	}
-	f.Repo = []string{auth.Everything}
+	f.permissions = nil
+	for _, repo := range f.Repo {
+		f.permissions = append(f.permissions, auth.Permission{Repo: repo, Scope: auth.Scope(f.Scope)})
+	}
+	for _, text := range f.Grant {
+		scope, repo, found := strings.Cut(text, ":")
+		if !found {
+			return fmt.Errorf("--grant takes a scope and a glob, as in read:team/*, and %q has no colon", text)
+		}
+		f.permissions = append(f.permissions, auth.Permission{Repo: repo, Scope: auth.Scope(scope)})
+	}
+	// A grant to read needs no limit. Any other gets it, so the cluster refuses one that --ref could not confine.
+	onlyReads := !slices.ContainsFunc(f.permissions, func(p auth.Permission) bool { return p.Scope != auth.Read })
+	for i, p := range f.permissions {
+		if p.Scope != auth.Read || onlyReads {
+			f.permissions[i].Refs = f.Ref
+		}
+	}
 	return nil
 }
 
 func (f *grantFlags) grant(subject string) auth.Grant {
-	grant := auth.Grant{Subject: subject, Repo: f.Repo[0], Scope: auth.Scope(f.Scope), Refs: f.Ref}
-	for _, repo := range f.Repo[1:] {
-		grant.Also = append(grant.Also, auth.Permission{Repo: repo, Scope: grant.Scope, Refs: f.Ref})
-	}
-	return grant
+	first := f.permissions[0]
+	return auth.Grant{Subject: subject, Repo: first.Repo, Scope: first.Scope, Refs: first.Refs, Also: f.permissions[1:]}
 }
 
 type tokenCreate struct {
