@@ -48,6 +48,8 @@ type repo struct {
 	// pruneLost says that the last prune was dropped, as a push relied on what it left out. Repacking guards it.
 	pruneLost bool
 	landed    landedBranches
+	// prunedAheadMs is the Meta.PurgedMs of the last snapshot for which pruneAhead has made room.
+	prunedAheadMs atomic.Int64
 
 	pins atomic.Int32
 	// written is the log address after its last write. Until that is applied, only the state has it.

@@ -223,13 +223,26 @@ func (v *View) consumedDamage() error {
 	return fmt.Errorf("%w: what it remembers of landings does not match its digest", git.ErrDamaged)
 }
 
+// admitRows returns an error unless there is room for a state's rows from a number on. For a purge it lets them under the
+// reserve, but only if all will fit. Otherwise the first would take the room that a pruneAhead needs.
+func (c *change) admitRows(to *pb.State, first uint64, purging bool) error {
+	const rowBytes = 512 // With its indexes, in the log and then in the database.
+	if err := c.s.space.Admit(0); err == nil || !purging {
+		return err
+	}
+	if to.Meta.GetStorageId() == c.storageID() {
+		first = max(first, c.row.State.GetConsumed().GetCount())
+	}
+	return c.s.space.Allows(space.Purge, rowBytes*(max(to.GetConsumed().GetCount(), first)-first))
+}
+
 // AddConsumed durably stores rows of a snapshot, the first of which has a number. It leaves those that
 // would replace a published row to Install, and puts them in the snapshot. Purging says that the snapshot will make room.
 func (s *Store) AddConsumed(repo string, snapshot *pb.Snapshot, first uint64, rows []*pb.Consumed, purging bool) error {
-	if err := s.space.Admit(0); err != nil && (!purging || s.space.Allows(space.Purge, 0) != nil) {
-		return err
-	}
 	return s.update(repo, durably, func(c *change) error {
+		if err := c.admitRows(snapshot.State, first, purging); err != nil {
+			return err
+		}
 		c.ensureListed()
 		storageID := snapshot.State.GetMeta().GetStorageId()
 		keys := c.r.keys.Consumed(storageID)

@@ -48,7 +48,7 @@ func (v *View) repacked(ctx context.Context, from *forks.Donor, purge bool) (pac
 		if packs, err := v.extendToHistory(ctx, packs, maxOwnRemainder); !errors.Is(err, git.ErrLarge) {
 			return packs, err
 		}
-	} else if v.state.fitsGit() {
+	} else if v.state.fitsGit() && v.state.rootsAhead == nil { // Git would go by the stored references.
 		packs, err := v.repackedByGit(ctx, purge)
 		// For lack of space a purge does without Git, which first needs a copy of the thin packs, with their garbage.
 		if full := errors.Is(err, ErrFull); full && !purge || !full && !errors.Is(err, errGitFailed) || ctx.Err() != nil {

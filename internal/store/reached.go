@@ -21,6 +21,9 @@ const anyCount = math.MaxInt
 
 // keptRoots returns the values of the references, and the replaced values that the history keeps.
 func (v *View) keptRoots() ([]git.ID, error) {
+	if v.state.rootsAhead != nil {
+		return v.state.rootsAhead, nil
+	}
 	if err := v.verifyRefs(); err != nil {
 		return nil, err
 	}

@@ -221,9 +221,15 @@ func (st *repoState) isForking() bool {
 	return slices.ContainsFunc(st.row.Recorded.GetEntry().GetPushes(), func(v *pb.Voted) bool { return protocol.CreatesWithRefs(v.Push) })
 }
 
-// beginPrune starts to watch pushes, and folds what came before. It returns a
-// view of that moment with packs alone, and the log address before which the repository needs nothing.
+// beginPrune is watchAndFold for a prune that goes by the replica's own references.
 func (s *Store) beginPrune(r *repo, purge bool) (*View, uint64, error) {
+	return s.watchAndFold(r, purge, nil)
+}
+
+// watchAndFold starts to watch pushes, and folds what came before. It returns a
+// view of that moment with packs alone, and the log address before which the repository needs nothing.
+// RootsAhead, unless nil, take the place of the references, which in a diverged replica may be wrong.
+func (s *Store) watchAndFold(r *repo, purge bool, rootsAhead []git.ID) (*View, uint64, error) {
 	r.merging.Lock(s.ctx)
 	defer r.merging.Unlock()
 	r.completion.Lock(s.ctx)
@@ -240,7 +246,7 @@ func (s *Store) beginPrune(r *repo, purge bool) (*View, uint64, error) {
 		}
 	}
 	r.writing.Unlock()
-	if st.row.Diverged || st.isForking() || st.row.Recorded != nil && st.recordedChecks == nil || !purge && st.borrowingFor() > 0 {
+	if st.row.Diverged && rootsAhead == nil || st.isForking() || st.row.Recorded != nil && st.recordedChecks == nil || !purge && st.borrowingFor() > 0 {
 		return nil, 0, maintenance.ErrOvertaken
 	}
 	floor := space.Maintenance
@@ -252,6 +258,7 @@ func (s *Store) beginPrune(r *repo, purge bool) (*View, uint64, error) {
 		return nil, 0, err
 	}
 	v := r.view()
+	st.rootsAhead = rootsAhead
 	// Later objects are left out, and only a change of era, which voids the prune, can have taken any of these packs away.
 	st.objects, v.state, r.claimed = v.state.objects.Only(packs...).DownTo(floor), &st, packs
 	return v, folded, nil
@@ -316,12 +323,15 @@ func (v *View) lastPurge() (position uint64, err error) {
 		return 0, nil
 	}
 	err = v.kept(0, func(stored *db.StoredEntry) bool {
-		for _, voted := range stored.Entry.Pushes {
-			if op := voted.Push.Op; (op == pb.Op_OP_PRUNE || op == pb.Op_OP_CREATE) && voted.Outcome.Verdict == pb.Verdict_ACCEPTED {
-				position = stored.Entry.Position
-			}
+		if slices.ContainsFunc(stored.Entry.Pushes, endsFormerValues) {
+			position = stored.Entry.Position
 		}
 		return v.s.ctx.Err() == nil
 	})
 	return position, err
+}
+
+// endsFormerValues reports whether the history keeps no value that was replaced before a push.
+func endsFormerValues(v *pb.Voted) bool {
+	return (v.Push.Op == pb.Op_OP_PRUNE || v.Push.Op == pb.Op_OP_CREATE) && v.Outcome.Verdict == pb.Verdict_ACCEPTED
 }

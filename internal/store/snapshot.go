@@ -169,14 +169,20 @@ func (c *change) keepWhatGivesWay(snapshot *pb.Snapshot) error {
 			return err
 		}
 	}
-	if c.row.Diverged && c.published().Size().Objects > 0 {
-		return c.s.setAside(c.r, c.was)
+	if !c.row.Diverged || c.published().Size().Objects == 0 {
+		return nil
 	}
-	return nil
+	err := c.s.setAside(c.r, c.was)
+	if errors.Is(err, ErrFull) {
+		if pruned, _ := c.bringsPrune(snapshot); pruned { // The prune deletes such a copy, so it is not worth waiting for room.
+			return nil
+		}
+	}
+	return err
 }
 
-// DropPurged is for a sound snapshot of a later storage id, which does not fit. It drops at once the objects that installing it would.
-// It returns replica.ErrMadeRoom if they include the published ones, and the replica is then diverged until a snapshot is installed.
+// DropPurged is for a sound snapshot that does not fit. It drops at once the objects that installing it would, by a purge or a prune.
+// It returns replica.ErrMadeRoom if they include published ones, and the replica is then diverged until a snapshot is installed.
 func (s *Store) DropPurged(repo string, snapshot *pb.Snapshot) error {
 	if err := s.space.Allows(space.Last, 0); err != nil {
 		return err
@@ -211,7 +217,7 @@ func (s *Store) DropPurged(repo string, snapshot *pb.Snapshot) error {
 		return nil
 	})
 	if errors.Is(err, errNothingPurged) {
-		return nil
+		return s.pruneAhead(repo, snapshot)
 	} else if err == nil {
 		s.staged.DropCopy(repo) // It may be of what was purged.
 	}

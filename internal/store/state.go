@@ -41,6 +41,8 @@ type repoState struct {
 	indexDrops uint32
 	// era changes whenever objects are removed, which voids earlier checks.
 	era uint64
+	// rootsAhead is set only in the view of a pruneAhead, and is all that the prune keeps.
+	rootsAhead []git.ID
 }
 
 type loggedEntry struct {

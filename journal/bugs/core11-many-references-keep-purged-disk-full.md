@@ -10,7 +10,7 @@ State: fixed. No release had it.
 
 **Fix.** An `Install` that lacks room drops the purged objects too. That case now frees the disk in 2 s.
 
-**Limit.** With a prune in place of the purge, [that node stays full](many-references-keep-pruned-disk-full.md).
+**Limit.** With a prune in place of the purge, [that node stayed full](many-references-keep-pruned-disk-full.md).
 
 **Cost.** As for the copy: one failed attempt, and one `replica has diverged`.
 

@@ -176,6 +176,7 @@ var (
 	ErrNoPack = errors.New("pack is not here")
 	// ErrRecheck says that Record or Publish found objects pruned since the check.
 	ErrRecheck = errors.New("objects changed since the check")
-	// ErrMadeRoom says that a snapshot did not fit, and that the store has dropped the objects which it shows to be purged. The row is then diverged.
-	ErrMadeRoom = errors.New("a purged repository's objects were dropped to make room for its successor")
+	// ErrMadeRoom says that a snapshot did not fit, and that the store has dropped the objects which it shows to be purged or pruned.
+	// The row is then diverged.
+	ErrMadeRoom = errors.New("purged or pruned objects were dropped to make room for a snapshot")
 )

@@ -127,9 +127,14 @@ func (p *peers) copyContents(ctx context.Context, stub copierpb.SourceClient, re
 	} else if !mine.GetDiverged() && len(snapshot.Refs) > 0 && !p.store.Writable() {
 		return store.ErrFull // This spares the source the packing.
 	}
-	if err := p.copyConsumed(ctx, stub, repo, mine, snapshot); err != nil {
+	if err := p.copyObjects(ctx, c, mine, snapshot, purging); err != nil { // With them here, a prune can make room for the rows.
 		return err
 	}
+	return p.copyConsumed(ctx, stub, repo, mine, snapshot)
+}
+
+func (p *peers) copyObjects(ctx context.Context, c *copying, mine *pb.Row, snapshot *pb.Snapshot, purging bool) error {
+	repo, meta := c.repo, snapshot.State.GetMeta()
 	ownHistory := mine.GetDiverged() && mine.GetState().GetMeta().GetStorageId() != 0 && !purging // A purge ends what earlier entries keep.
 	fresh := mine.GetDiverged() || mine.GetState().GetMeta().GetStorageId() != c.storageID
 	if !protocol.IsFork(meta) || !fresh || len(snapshot.Refs) == 0 {

@@ -81,6 +81,36 @@ func TestFullDisksKeepTheirReserveAndAreFreedByAPurge(t *testing.T) {
 	}
 }
 
+func TestAPruneFreesAFullDiskThatHasMissedMoreReferencesThanFit(t *testing.T) {
+	c := trial.New(t)
+	mountImages(c, "512M")
+	work, noise := c.NewRepo("large"), make([]byte, 64<<20)
+	tip := work.Commit("first", "file", "text").String()
+	work.Git("push", "origin", "main")
+	_, _ = rand.Read(noise)
+	junk := work.Commit("junk", "noise", string(noise)).String()
+	work.Git("push", "origin", "main:junk")
+	c.Converge("large")
+	c.Stop("node1")
+	_, reserve := spaceOf(c, "node1")
+	shrink(c, "node1", 10<<20-reserve)
+
+	work.Git("push", "origin", ":junk")
+	for page := range 12 { // They take twice the room that is left.
+		var tags []types.Update
+		for i := range 2000 {
+			tags = append(tags, types.Update{Ref: fmt.Sprintf("refs/tags/%0200d/%0200d", page, i), New: &tip})
+		}
+		_, err := c.API.UpdateRefs(t.Context(), "large", "", tags...)
+		require.NoError(t, err)
+	}
+	c.Try("repo", "erase", "large", junk, "--yes", "--timeout", "1s") // It prunes, and gives up waiting for node1.
+	c.Start("node1")
+	c.Quorate("repo", "erase", "large", junk, "--yes", "--timeout", harness.Timeout.String())
+	c.AwaitHealth()
+	c.Quorate("verify")
+}
+
 func TestAFullDiskThatIsBehindStillPurges(t *testing.T) {
 	c := trial.New(t)
 	mountImages(c, "512M")
