@@ -211,8 +211,11 @@ func TestAFollowingBackupNoticesThatTheClusterWasPutBack(t *testing.T) {
 	}
 	awaitSaved()
 	putBack := snapshot(t, c)
-	lostTip := advance(work, c)
-	awaitSaved()
+	var lostTip string
+	for range 2 { // The run's first comparison may save one of them before its event has come.
+		lostTip = advance(work, c)
+		awaitSaved()
+	}
 
 	putBack() // No event follows.
 	awaitSaved()

@@ -38,8 +38,11 @@ func TestPositionsThatAReleaseWorkedOutKeepTheirMeaning(t *testing.T) {
 	for repo, reset := range resets {
 		was, all := read[types.EventPage](r, repo+".json"), eventsAfter(repo, 0)
 		require.Equal(t, was.Position+1, reset, repo)
-		require.Equal(t, was.Events, all[:len(was.Events)], repo)
 		for i, e := range was.Events {
+			e.ID, e.Parent = all[i].ID, all[i].Parent // That release gave none.
+			require.Equal(t, e, all[i], repo)
+			byID := admin.Call(fmt.Sprintf("GET repos/%s/-/events?all=true&cursor=%s", repo, e.ID), "").Is(http.StatusOK)
+			require.Equal(t, all[i+1], harness.Decode[types.EventPage](byID).Events[0], repo)
 			require.Equal(t, all[i+1], eventsAfter(repo, e.Position)[0], repo)
 		}
 	}
