@@ -183,13 +183,50 @@ var scenarios = map[string]func(w *world, east, west, north *region){
 		w.require(north.serves() && west.own().Primary == north.name, "one command ends a rivalry")
 	},
 	"a serving primary goes on beside a removed region, also after a restart": func(w *world, east, west, north *region) {
-		east.members[west.name] = Removed
-		w.greet(north, east, true)
+		east.members[west.name], north.members[west.name] = Removed, Removed
 		w.force(west)
 		w.settle()
 		east.restart()
 		w.settle()
 		w.require(east.serves() && !west.serves(), "only the primary serves")
+	},
+	"a term that repeats a number after a snapshot is no ancestor": func(w *world, east, west, north *region) {
+		west.skewMs, west.snapshot = -1e9, west.clone()
+		w.force(west)
+		w.greet(north, west, true)
+		w.switchTo(north)
+		west.disk = west.snapshot.clone()
+		west.restart()
+		w.force(west)
+		w.greet(west, north, true)
+		w.require(west.view().IsStopped() && north.view().IsStopped() && east.own().Leads(), "the two are rivals")
+	},
+	"a primary that returns can ask a successor that it has never heard of": func(w *world, east, west, _ *region) {
+		w.force(west)
+		w.enrol(west)
+		south := w.regions[3]
+		w.switchTo(south)
+		w.greet(south, east, true)
+		w.require(east.own().Primary == south.name && east.asks(south.name), "it follows that one")
+	},
+	"an answer from before a rival heard of a serving primary ends no lease": func(w *world, _, west, north *region) {
+		w.switchTo(west)
+		w.force(north)
+		west.restart()
+		w.require(!w.meet(north, west.view().Greeting()).Wait, "the serving region goes on")
+	},
+	"a follower that finalizes learns its term's ancestry": func(w *world, _, west, north *region) {
+		w.upgrading, north.finalized = true, false
+		w.switchTo(west)
+		w.greet(north, west, true)
+		north.finalized = true
+		w.greet(north, west, true)
+		w.require(north.own().Ancestry.ID == west.own().Ancestry.ID, "no clock orders its next promotion")
+	},
+	"a switch ends though the answer that began it is lost": func(w *world, _, west, _ *region) {
+		w.yield(west, false)
+		w.settle()
+		w.require(west.serves(), "the successor serves")
 	},
 	"a removed region's successor stops no primary": func(w *world, east, west, _ *region) {
 		east.members[west.name] = Removed

@@ -1,0 +1,80 @@
+//go:build mutants
+
+package terms
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Each mutant removes one rule from the shipped code, by replacing text that occurs once in a file.
+var mutants = []struct{ name, file, from, to string }{
+	{"the clock orders terms", "term.go", "if !t.hasAncestry() || a.ID == 0 {", "if true {"},
+	{"a number names a term", "term.go", "slices.Contains(t.Ancestry.Ancestors, a)",
+		"slices.ContainsFunc(t.Ancestry.Ancestors, func(b Ancestor) bool { return b.Number == a.Number })"},
+	{"a number may fall", "term.go", "if child.Number <= parent.Number {", "if false {"},
+	{"only parents are ancestors", "term.go", "slices.Compact(older)...", "older[:0]..."},
+	{"an ancestry has no bound", "term.go", "min(len(ancestry.Ancestors), MaxAncestors)", ""},
+	{"no term descends from those before an upgrade", "term.go", "a.Number <= t.Ancestry.Root || ", ""},
+	{"a former primary copies at once", "record.go", "own.Fencing || own.Leads()", "own.Fencing"},
+	{"an opening is kept quiet", "record.go", "if own.Phase == Opening {", "if false {"},
+	{"any new term ends a stop", "record.go", "next.Stop = own.Stop", "_ = next"},
+	{"a successor that is opening declines", "record.go", " && own.Phase != Opening {", " {"},
+	{"a switch is called off in a rival term", "record.go", "d.Child(from, next)", "d.Child(from, own.Current())"},
+	{"a promotion resets no position", "record.go", "own.Promoted = t.Number", ""},
+	{"a choice does not wait for the rival's lease", "record.go", "\tif serving {", "\tif true {"},
+	{"a choice interrupts a primary", "record.go", "\tif serving {", "\tif false {"},
+	{"level 12 stores an ancestry", "meet.go", "if !v.KeepsAncestry {", "if false {"},
+	{"no ancestry is learnt after finalizing", "meet.go", "own.Ancestry = t.Ancestry", "_ = t"},
+	{"a stop ends with a cut link", "meet.go", "v.HasLease && !v.IsStopped()", "v.HasLease"},
+	{"a removed region is followed", "meet.go", "case membership == Removed:", "case false:"},
+	{"a removed region stops a primary that is serving", "meet.go", "\tif v.IsServing() {", "\tif false {"},
+	{"a primary starts beside a removed successor", "meet.go", "leadsOn && order != Earlier || ", ""},
+	{"a split is not stored", "meet.go", "Response{Split: leadsOn}", "Response{}"},
+	{"a removed region's successor is followed", "meet.go", "!v.Claimed().includes(a) || ", ""},
+	{"a separate cluster's new primary is admitted", "meet.go", " || g.Refuses && order == Rival", ""},
+	{"a refusal stops no primary", "meet.go", "r.Wait = r.Wait || g.Refuses && v.Membership(g.From) == Member", ""},
+	{"a stranger is not admitted", "meet.go", "[]Term{g.Term}}, Admit: membership == Stranger}", "[]Term{g.Term}}}"},
+	{"a lost answer ends a switch", "meet.go", `Response{TakeOver: v.Phase == ""}`, "Response{}"},
+	{"two terms of one primary stay apart", "meet.go", `r.Absorb = v.Leads() && v.Phase == "" &&`, "r.Absorb = false &&"},
+	{"a rival that is serving stops nobody", "meet.go", "return stop(v.IsServing())", "return Response{}"},
+	{"only one of two serving rivals stops", "meet.go", "return stop(v.IsServing())", "return stop(false)"},
+	{"a rival that returns stops one that is serving", "meet.go", "return stop(v.IsServing())", "return stop(true)"},
+	{"a rival that is starting ends a lease", "meet.go", "case g.Role == Stopped, v.IsServing():", "case g.Role == Stopped:"},
+	{"a stopped rival keeps the other from starting", "meet.go", "case g.Role == Stopped, v.IsServing():", "case v.IsServing():"},
+	{"two rivals that are starting wait in memory alone", "meet.go", "case v.HasWaited && !v.IsStopped():", "case false:"},
+}
+
+var brokenPromise = regexp.MustCompile(`.* breaks the promise .*`)
+
+// TestMutants builds the simulator on each mutant, through an overlay so that no file changes, and demands that a promise breaks.
+func TestMutants(t *testing.T) {
+	require.True(t, t.Run("the shipped code passes the scenarios", TestScenarios))
+	require.True(t, t.Run("and the seeds", TestSeeds))
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			original, err := filepath.Abs(m.file)
+			require.NoError(t, err)
+			source, err := os.ReadFile(original)
+			require.NoError(t, err)
+			require.Equal(t, 1, strings.Count(string(source), m.from), "the mutant no longer applies")
+			mutated, overlay := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
+			replace, err := json.Marshal(map[string]map[string]string{"Replace": {original: mutated}})
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(overlay, replace, 0o600))
+			require.NoError(t, os.WriteFile(mutated, []byte(strings.Replace(string(source), m.from, m.to, 1)), 0o600))
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1",
+				"-run=Scenarios|Seeds", ".").CombinedOutput() // A mutant that does not compile fails too, so the output decides.
+			require.Regexp(t, brokenPromise, string(output), "the mutant survived")
+			t.Log(brokenPromise.FindString(string(output)))
+		})
+	}
+}
