@@ -21,6 +21,7 @@ import (
 	"quorate/internal/config"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway/region"
+	"quorate/internal/gateway/region/link"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/tools/relay"
@@ -254,7 +255,7 @@ func TestASwitchThatCannotEndIsNotBegunOrIsCalledOff(t *testing.T) {
 			// The follower's call, as if its node had died just after the checks.
 			e, err := region.ReadEnrolment(filepath.Join(b.Dir, "keys", "follow.json"))
 			require.NoError(t, err)
-			yield, err := http.NewRequestWithContext(t.Context(), http.MethodPost, a.URLs[0]+region.LinkPath+"yield", nil)
+			yield, err := http.NewRequestWithContext(t.Context(), http.MethodPost, a.URLs[0]+link.Path+"yield", nil)
 			require.NoError(t, err)
 			yield.Header = http.Header{"Authorization": {"Bearer " + e.Secret}, "Quorate-Term": {fmt.Sprint(e.Term)}}
 			response, err := http.DefaultClient.Do(yield)

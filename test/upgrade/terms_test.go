@@ -27,7 +27,9 @@ func TestRegionsSwitchAtEveryStepOfAnUpgrade(t *testing.T) {
 			out, err := exec.Command(old, append([]string{"up", "--detach"}, flags...)...).CombinedOutput()
 			require.NoError(t, err, "%s", out)
 			c.Up() // It only reads what runs.
-			t.Cleanup(func() { c.Kill(slices.DeleteFunc(slices.Clone(processes), func(name string) bool { return c.PID(name) == 0 })...) })
+			t.Cleanup(func() {
+				c.Kill(slices.DeleteFunc(slices.Clone(processes), func(name string) bool { return c.PID(name) == 0 })...)
+			})
 			return c
 		}
 		east := start()
@@ -82,8 +84,8 @@ func TestRegionsSwitchAtEveryStepOfAnUpgrade(t *testing.T) {
 		switchTo(west)
 		switchTo(east)
 		require.NotContains(t, recordOf(east), "ancestry")
-		east.Try("promote", "--over", "west").Fails(t, "control finalize")
 		upgrade(east, processes...)
+		east.Try("promote", "--over", "west").Fails(t, "control finalize")
 		finalize(east)
 		switchTo(west)
 		switchTo(east)

@@ -2,6 +2,7 @@ package types
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -64,3 +65,11 @@ func (s *Status) RegionRefuses() string {
 	}
 	return ""
 }
+
+// Holds reports whether a region keeps a repository.
+func (m Member) Holds(repo string) bool {
+	return len(m.Prefixes) == 0 || slices.ContainsFunc(m.Prefixes, func(prefix string) bool { return strings.HasPrefix(repo, prefix) })
+}
+
+// MayLead reports whether a region could be the primary.
+func (m Member) MayLead() bool { return !m.Removed && len(m.Prefixes) == 0 }

@@ -53,7 +53,7 @@ func (s *Server) indexOf(ctx context.Context, place router.Place, state *pb.Stat
 	}
 	isUndone := true
 	if from.mark.Position <= state.Meta.Origin.GetShown() { // It may be of another region, whose entries have other numbers here.
-		copied, found, disowned, err := s.Region.FindCopied(ctx, place, state, from.mark)
+		copied, found, disowned, err := s.Region.Copier().FindCopied(ctx, place, state, from.mark)
 		if found || err != nil {
 			return copied, err
 		}

@@ -65,7 +65,7 @@ func (s *Server) inRegion(c *call, chosen route) (answered bool, err error) {
 	}
 	// These two go by the numbers of entries, which in a copy are not those that clients have seen.
 	if err == nil && (chosen.path == repoPath+"/-/events" || chosen.path == repoPath+"/-/description") {
-		err = s.Region.Adopt(c.Context(), c.repo)
+		err = s.Region.Copier().Adopt(c.Context(), c.repo)
 	}
 	return err != nil, err
 }

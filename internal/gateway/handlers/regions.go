@@ -17,12 +17,12 @@ func (s *Server) Status(ctx context.Context) *types.Status {
 	return status
 }
 
-// ListStates implements region.Catalog.
+// ListStates implements copying.Catalog.
 func (s *Server) ListStates(ctx context.Context, listing inspect.Listing, each func(string, *pb.State)) (next string, _ error) {
 	return s.listPage(ctx, listing, false, each)
 }
 
-// WithUnknownPast implements region.Catalog.
+// WithUnknownPast implements copying.Catalog.
 func (s *Server) WithUnknownPast(meta *pb.Meta, after string, page []*pb.Rewinds) []*pb.Rewinds {
 	return s.withUnknownPast(meta, page, watchedIn(page, after, meta.GetHead()))
 }
@@ -81,7 +81,7 @@ func (s *Server) promoteRegion(c *call) error {
 }
 
 func (s *Server) listUnsent(c *call) error {
-	unsent, err := s.Region.Unsent(c.Context())
+	unsent, err := s.Region.Copier().Unsent(c.Context())
 	if err != nil {
 		return err
 	}

@@ -7,13 +7,14 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/base/wake"
+	"quorate/internal/gateway/region/link"
 )
 
 // Other regions check this one's HTTPS against the authorities in its row of the table of members, so that row follows `renew --authority`.
 // Only the primary writes rows. A follower asks it to in its greetings, which carry its secret.
 
 func (r *Region) watchAuthorities() {
-	for wake.After(r.life, helloEvery) == nil {
+	for wake.After(r.life, link.HelloEvery) == nil {
 		s := r.standing.Load()
 		trusted, _ := os.ReadFile(r.config.TLS.CA) // Without it the row stays as it is.
 		if known := s.members[s.Self].CA; auth.FollowRotation(known, trusted) == known {

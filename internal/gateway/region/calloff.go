@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/auth"
+	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/gateway/region/terms"
 )
@@ -20,18 +21,18 @@ const callOffAfter = 20 * time.Second
 
 // awaitsSuccessor reports whether the region that this one follows has, by its own last word, not begun the term.
 func (r *Region) awaitsSuccessor(s *standing) bool {
-	said := r.addresses.lastWordOf(s.Primary).hello
+	said := r.lastWordOf(s.Primary).hello
 	return !s.leads() && said != nil && !said.Refuses && said.Term != s.Term
 }
 
 // callOff makes a region that has yielded the primary again.
 func (r *Region) callOff(ctx context.Context, s *standing) error {
 	declined := new(regionpb.Yield)
-	if err := r.ask(ctx, s, "decline", "", &regionpb.Yield{Term: s.Yielded, Lineage: lineage{Ancestry: s.Ancestry}.encode()}, declined); err != nil {
+	if err := r.peers.Ask(ctx, &s.Record, "decline", "", &regionpb.Yield{Term: s.Yielded, Lineage: lineage{Ancestry: s.Ancestry}.encode()}, declined); err != nil {
 		return err
 	}
 	slog.Warn("the switch is called off, and this region is the primary again", "successor", s.Primary)
-	defer r.addresses.hurry()
+	defer r.peers.Hurry()
 	return r.changeSoon(ctx, s.Term, func(own *terms.Record) { *own = own.Under(r.termIn(declined.Term, own.Self, declined.Lineage)) })
 }
 
@@ -40,7 +41,7 @@ func (r *Region) decline(ctx context.Context, from string, next uint64, q *regio
 	declined := new(regionpb.Yield)
 	err := r.change(ctx, func(own *terms.Record) error {
 		if !own.Decline(from, q.Term, r.termIn(next, own.Self, q.Lineage), r.draw()) {
-			return errSwitching
+			return link.ErrSwitching
 		}
 		declined.Term, declined.Lineage = own.Term, lineage{Ancestry: own.Ancestry}.encode()
 		return nil

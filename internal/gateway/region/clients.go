@@ -10,16 +10,18 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/offloop"
+	"quorate/internal/gateway/region/copying"
+	"quorate/internal/gateway/region/link"
 	"quorate/internal/protocol"
 )
 
 // Admit holds a request that another region has passed on, until this one knows of the term for which it is meant.
 // A request only moves on to the primary of a later term, so none goes round in a circle.
 func (r *Region) Admit(request *http.Request) error {
-	if !r.HasOthers() || strings.HasPrefix(request.URL.Path, LinkPath) {
+	if !r.HasOthers() || strings.HasPrefix(request.URL.Path, link.Path) {
 		return nil
 	}
-	s, term := r.standing.Load(), termOf(request)
+	s, term := r.standing.Load(), link.TermOf(request)
 	arrived := func(s *standing) bool { return s.Term > term || s.Term == term && s.leads() }
 	if arrived(s) {
 		return nil
@@ -76,8 +78,8 @@ func (r *Region) intercept(session *gateway.Session, service string, relay relay
 	offloop.Run(func() {
 		var s *standing
 		switch s, err = r.settled(session.Ctx); {
-		case err != nil, s.leads(), !isShared(session.Repo):
-		case service == gateway.ReceivePack || !s.holds(session.Repo) || protocol.IsStage(session.Repo):
+		case err != nil, s.leads(), !copying.IsShared(session.Repo):
+		case service == gateway.ReceivePack || !s.members[s.Self].Holds(session.Repo) || protocol.IsStage(session.Repo):
 			served, err = true, relay(s, session)
 		default:
 			session.Follows = true
@@ -93,10 +95,10 @@ func (r *Region) PrepareRead(session *gateway.Session) error {
 	}
 	return offloop.Do(func() error {
 		switch s, err := r.settled(session.Ctx); {
-		case err != nil, s.leads(), !isShared(session.Repo):
+		case err != nil, s.leads(), !copying.IsShared(session.Repo):
 			return err
 		case protocol.IsStage(session.Repo):
-			return errSwitching
+			return link.ErrSwitching
 		default:
 			return r.catchUpFor(s, session)
 		}
@@ -106,7 +108,7 @@ func (r *Region) PrepareRead(session *gateway.Session) error {
 func (r *Region) catchUpFor(s *standing, session *gateway.Session) error {
 	repos := r.Transfers.Repos
 	session.Follows = true
-	if session.Stale != nil && r.addresses.failure(s.Primary, started) != nil && repos.AcceptCopy(session, errCutOff) == nil {
+	if session.Stale != nil && r.peers.Failure(s.Primary) != nil && repos.AcceptCopy(session, link.ErrCutOff) == nil {
 		return nil // It need not wait to hear the same again.
 	}
 	if err := r.Current(session.Ctx, session.Repo); err != nil {

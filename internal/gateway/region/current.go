@@ -1,33 +1,43 @@
 package region
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"strings"
 	"time"
 
 	"quorate/internal/base/wake"
-	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
-	"quorate/internal/gateway/region/regionpb"
-	"quorate/internal/protocol"
+	"quorate/internal/gateway/region/copying"
+	"quorate/internal/gateway/region/link"
 )
 
-const (
-	// ownersTurn is how long a reader leaves a copy to the gateway that owns its shard, unless a large pack is on its way there.
-	ownersTurn = 2 * time.Second
-	// A reader looks at the copy after firstLook, and then ever more rarely, down to every lastLook.
-	firstLook, lastLook = 5 * time.Millisecond, 200 * time.Millisecond
-)
+func (s *standing) promoted() uint64 {
+	if s == nil {
+		return 0
+	}
+	return s.Promoted
+}
+
+// Promoted returns the term in which this region last took over from another. That is zero if it has had no other, as a nil Region,
+// and otherwise at least one, so that no clock has to tell whether a cursor of the feed is from before its first promotion.
+func (r *Region) Promoted() uint64 {
+	if !r.HasOthers() {
+		return 0
+	}
+	return max(r.standing.Load().promoted(), 1)
+}
+
+// retryEvery paces work that fails because the primary is changing.
+const retryEvery = 100 * time.Millisecond
 
 // Current returns once this region has every write to a repository, and every change of rights, that was acknowledged before the call.
 func (r *Region) Current(ctx context.Context, repo string) error {
 	return r.acrossSwitch(ctx, func(s *standing) error {
-		if s.leads() || !isShared(repo) {
+		if s.leads() || !copying.IsShared(repo) {
 			return nil
 		}
-		return r.catchUp(ctx, s, strings.Clone(repo))
+		return r.copier.CatchUp(ctx, &s.Record, strings.Clone(repo))
 	})
 }
 
@@ -37,9 +47,9 @@ func (r *Region) AwaitCopy(ctx context.Context, repo string) error {
 		if s == nil {
 			return gateway.ErrCopying
 		} else if s.leads() {
-			return r.Adopt(ctx, strings.Clone(repo))
+			return r.copier.Adopt(ctx, strings.Clone(repo))
 		}
-		return r.catchUp(ctx, s, strings.Clone(repo))
+		return r.copier.CatchUp(ctx, &s.Record, strings.Clone(repo))
 	})
 }
 
@@ -50,52 +60,11 @@ func (r *Region) acrossSwitch(ctx context.Context, work func(*standing) error) e
 		if err == nil {
 			err = work(s)
 		}
-		if !errors.Is(err, errSwitching) || time.Since(began) > holdTime || wake.After(ctx, lastLook/2) != nil {
+		if !errors.Is(err, link.ErrSwitching) || time.Since(began) > holdTime || wake.After(ctx, retryEvery) != nil {
 			return err
 		}
 	}
 }
 
-// catchUp leaves the copying to one gateway, so that the objects cross once however many have readers.
-func (r *Region) catchUp(ctx context.Context, s *standing, repo string) error {
-	owner := r.crew.Load().ownerOf(repo)
-	owns := owner == "" || owner == r.config.Name
-	if owns && !r.copying.has(protocol.FamilyOf(repo)) { // A large pack outwaits a broken link, which a reader must not.
-		return r.sync(ctx, repo)
-	}
-	source, err := r.peek(ctx, repo)
-	if err != nil {
-		return err
-	} else if owns {
-		return r.sync(ctx, repo)
-	}
-	for began, pause := time.Now(), firstLook; ; pause = min(pause*3/2, lastLook) {
-		state, _, err := router.Current(ctx, r.Cluster, repo)
-		if copied := summarize(repo, state); err != nil || isSame(copied, source) || hasCrossed(copied, s.Term, source.Shown) && source.Generation != 0 {
-			return err
-		}
-		if c := r.crew.Load(); c == nil || time.Since(began) > ownersTurn && !c.isCopying(protocol.FamilyOf(repo)) {
-			return r.sync(ctx, repo)
-		}
-		done := r.wanted.add(repo)
-		err = wake.After(ctx, pause)
-		if done(); err != nil {
-			return err
-		}
-	}
-}
-
-// peek returns the primary's state of a repository, as of some time after the call.
-func (r *Region) peek(ctx context.Context, repo string) (*regionpb.Summary, error) {
-	return r.peeks.do(ctx, repo, func() (*regionpb.Summary, error) {
-		s, err := r.mayCopy()
-		if err != nil {
-			return nil, err
-		}
-		answer := new(regionpb.Changes)
-		if err := r.ask(r.life, s, "changes", repo, &regionpb.ChangesRequest{Have: &regionpb.Summary{Repo: repo}, Peek: true}, answer); err != nil {
-			return nil, err
-		}
-		return cmp.Or(answer.Summary, new(regionpb.Summary)), r.matchRights(r.life, answer.Rights)
-	})
-}
+// Copier returns the part of the region that copies repositories.
+func (r *Region) Copier() *copying.Copier { return r.copier }

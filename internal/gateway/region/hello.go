@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/gateway/region/terms"
 	"quorate/internal/protocol"
@@ -34,41 +36,51 @@ type lastWord struct {
 	progress *types.CopyProgress
 }
 
-func (r *Region) greet(ctx context.Context, a *address) error {
-	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
-	defer cancel()
+// watch has every address greeted of each region that could be the primary. That spreads the news of a promotion, and shows which
+// addresses work. The primary also greets those that have been removed, as one of them may take itself for the primary.
+func (r *Region) watch() {
+	for s, first := r.standing.Load(), true; r.life.Err() == nil; first = false {
+		r.peers.Keep(r.life, r.toGreet, first)
+		r.changed.Fire()
+		s, _ = r.await(r.life, func(now *standing) bool { return now != s }) // The loop sees that life has ended.
+	}
+}
+
+func (r *Region) toGreet() (all []types.Member) {
+	s := r.standing.Load()
+	for _, name := range slices.Sorted(maps.Keys(s.members)) {
+		if m := s.members[name]; name != s.Self && len(m.Prefixes) == 0 && (!m.Removed || s.leads()) {
+			all = append(all, m)
+		}
+	}
+	return all
+}
+
+func (r *Region) greet(ctx context.Context, a *link.Address) error {
 	s, theirs, asked := r.standing.Load(), new(regionpb.Hello), time.Now()
 	ours := r.hello(s)
-	ours.To, ours.Refuses = a.region, a.removed
-	ours.Macs = r.sign(s.members[a.region], ours)
-	call := newCall(ctx, s, "hello", ours)
-	if a.removed { // Its address may be somebody else's by now.
-		call.Header.Del("Authorization")
-	}
-	response, err := a.send(call)
-	if err == nil {
-		err = readAnswer(response, theirs)
-	}
-	if err != nil {
+	ours.To, ours.Refuses = a.Region, a.Removed
+	ours.Macs = r.sign(s.members[a.Region], ours)
+	if err := a.Hello(ctx, &s.Record, ours, theirs); err != nil {
 		return err
 	}
-	if a.removed {
-		if primaryIn(theirs).SecretHash == s.members[a.region].SecretHash && r.meet(a.region, theirs).Wait {
-			return errRefused
+	if a.Removed {
+		if primaryIn(theirs).SecretHash == s.members[a.Region].SecretHash && r.meet(a.Region, theirs).Wait {
+			return link.ErrRefused
 		}
 		return nil
 	}
-	a.groupsDown.Store(theirs.GroupsDown)
-	switch wait := r.takeHello(a.region, theirs, asked).Wait; {
+	a.GroupsDown.Store(theirs.GroupsDown)
+	switch wait := r.takeHello(a.Region, theirs, asked).Wait; {
 	case wait && theirs.Refuses:
-		return errRefused
+		return link.ErrRefused
 	case wait:
-		return errRival
+		return link.ErrRival
 	case theirs.InDoubt:
 		return types.Errorf(http.StatusServiceUnavailable, "%v", gateway.ErrRightsInDoubt)
 	case isOutdated(theirs):
-		return errOutdated(a.region)
-	case a.region == s.Primary && theirs.Rights != r.rights().present().sum:
+		return link.ErrOutdated
+	case a.Region == s.Primary && theirs.Rights != r.rights().present().sum:
 		r.start("copying the primary's rights", r.copyRights)
 	}
 	return nil
@@ -76,10 +88,6 @@ func (r *Region) greet(ctx context.Context, a *address) error {
 
 // isOutdated reports whether a region is at a level that this release does not work with. Release 0.7.0 names none.
 func isOutdated(h *regionpb.Hello) bool { return h.Level != 0 && h.Level < protocol.OldestLevel }
-
-func errOutdated(region string) error {
-	return conflict("the region %s is too old for this release: upgrade it to 0.7.0, and run `quorate control finalize` there", region)
-}
 
 // answerHello answers the caller who has a secret, which may be no member's.
 func (r *Region) answerHello(secret string, theirs *regionpb.Hello) (*regionpb.Hello, error) {
@@ -100,7 +108,7 @@ func (r *Region) answerHello(secret string, theirs *regionpb.Hello) (*regionpb.H
 		r.takeHello(from, theirs, time.Now())
 		r.takeAuthorities(from, theirs.Authorities)
 		if isOutdated(theirs) {
-			return nil, errOutdated(from)
+			return nil, link.ErrOutdated
 		}
 		return r.hello(r.standing.Load()), nil
 	}
@@ -177,8 +185,8 @@ func (r *Region) hello(s *standing) *regionpb.Hello {
 func (r *Region) meet(from string, theirs *regionpb.Hello) terms.Response {
 	s, g := r.standing.Load(), greetingIn(from, theirs)
 	view := r.view(s)
-	waited, _ := r.addresses.refusedFor(from)
-	view.HasWaited = waited >= outOfReachAfter
+	waited, _ := r.peers.RefusedFor(from)
+	view.HasWaited = waited >= link.OutOfReachAfter
 	response := view.Meet(g)
 	if response.Admit {
 		r.borrowMember(primaryIn(theirs))
@@ -212,18 +220,13 @@ func (r *Region) takeHello(from string, theirs *regionpb.Hello, at time.Time) te
 	}
 	said := lastWord{at: at, hello: theirs, term: greetingIn(from, theirs).Term}
 	_ = json.Unmarshal(theirs.Progress, &said.progress) // Without it, the status shows none.
-	r.addresses.mu.Lock()
-	defer r.addresses.mu.Unlock()
-	if r.addresses.reports == nil {
-		r.addresses.reports = map[string]lastWord{}
-	}
-	r.addresses.reports[from] = said
+	r.lastWords.Store(from, said)
 	return response
 }
 
 // lastWordOf returns the zero value for a region that this gateway has not heard from.
-func (as *addresses) lastWordOf(region string) lastWord {
-	as.mu.Lock()
-	defer as.mu.Unlock()
-	return as.reports[region]
+func (r *Region) lastWordOf(region string) lastWord {
+	stored, _ := r.lastWords.Load(region)
+	said, _ := stored.(lastWord)
+	return said
 }

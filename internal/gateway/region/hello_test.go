@@ -51,7 +51,7 @@ func TestWhoseGreetingCounts(t *testing.T) {
 
 	r.standing.Load().members["north"] = types.Member{Name: "north", SecretHash: hashOf("north's")}
 	_, err = r.answerHello("north's", &regionpb.Hello{Level: protocol.OldestLevel - 1})
-	require.ErrorContains(t, err, "upgrade it to 0.7.0")
+	require.ErrorContains(t, err, "upgrade it to that release")
 }
 
 func TestOnlyAnAnswerThatAcceptsAFollowerEndsItsRemoval(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"strings"
 
 	"quorate/internal/api/types"
+	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/gateway/region/terms"
 	"quorate/internal/protocol"
@@ -114,9 +115,9 @@ func (r *Region) Remove(ctx context.Context, name string) error {
 	if s != nil && name == s.Primary {
 		return conflict("%s is the primary: promote another region first", name)
 	} else if !s.leads() {
-		return errCutOff
+		return link.ErrCutOff
 	}
-	if _, refuses := r.addresses.refusedFor(name); refuses || name == r.rivalOf(s) {
+	if _, refuses := r.peers.RefusedFor(name); refuses || name == r.rivalOf(s) {
 		return r.editMember(ctx, name, split)
 	}
 	return r.editMember(ctx, name, func(m *types.Member) { m.Removed = true })
@@ -160,7 +161,7 @@ func (r *Region) Readdress(ctx context.Context, to types.Member) error {
 	case s.leads():
 		return r.editMember(ctx, to.Name, edit)
 	case to.Name != s.Primary:
-		return errCutOff
+		return link.ErrCutOff
 	default:
 		moved := s.members[s.Primary]
 		edit(&moved)
@@ -171,7 +172,7 @@ func (r *Region) Readdress(ctx context.Context, to types.Member) error {
 // findPrimary has a follower that is cut off look for its primary at other URLs. The primary's own row then has the last word.
 func (r *Region) findPrimary(ctx context.Context, moved types.Member) error {
 	r.borrowMember(moved)
-	r.keepGreeters(false)
+	r.peers.Keep(r.life, r.toGreet, false)
 	if err := r.copyRights(ctx); err != nil {
 		return types.Errorf(http.StatusGatewayTimeout, "this follower now calls those URLs, but: %v", err)
 	}
@@ -192,7 +193,7 @@ func (r *Region) borrowMember(m types.Member) {
 // The commands that end either state are then its own to answer.
 func (r *Region) IsCutOff() bool {
 	s := r.standing.Load()
-	return r.refusal(s) != nil || !s.leads() && r.addresses.failure(s.Primary, started) != nil
+	return r.refusal(s) != nil || !s.leads() && r.peers.Failure(s.Primary) != nil
 }
 
 func (r *Region) editMember(ctx context.Context, name string, edit func(*types.Member)) error {

@@ -11,6 +11,8 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/githttp"
+	"quorate/internal/gateway/region/copying"
+	"quorate/internal/gateway/region/link"
 	"quorate/internal/protocol"
 )
 
@@ -43,13 +45,13 @@ type Call struct {
 
 // Intercept returns the primary's answer to a call, whose body must be closed. If it returns nothing, this region is ready to answer.
 func (r *Region) Intercept(call Call, how Handling) (*http.Response, error) {
-	if how == Own || !isShared(call.Repo) {
+	if how == Own || !copying.IsShared(call.Repo) {
 		return nil, nil
 	}
 	switch s, err := r.settled(call.Context()); {
 	case err != nil, s.leads():
 		return nil, err
-	case how == Pass || !s.holds(call.Repo):
+	case how == Pass || !s.members[s.Self].Holds(call.Repo):
 		return r.pass(s, call)
 	case protocol.IsStage(call.Repo): // No stage is copied, but a former primary still has its own.
 		return nil, nil
@@ -70,7 +72,8 @@ func (r *Region) pass(s *standing, call Call) (*http.Response, error) {
 	if setBody(request, call.Content); call.Stream != nil && call.ContentLength != 0 {
 		request.Body, request.ContentLength = io.NopCloser(call.Stream), call.ContentLength
 	}
-	response, err := primary{Region: r, standing: s, key: call.Repo, repeats: call.Reads, long: true}.RoundTrip(request.WithContext(call.Context()))
+	primary := link.Primary{Peers: &r.peers, Own: &s.Record, Key: call.Repo, Repeats: call.Reads, Long: true}
+	response, err := primary.RoundTrip(request.WithContext(call.Context()))
 	if errors.Is(err, gateway.ErrUnknown) {
 		return nil, types.Errorf(http.StatusGatewayTimeout, "%v", err)
 	} else if err != nil {

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/base/report"
 	"quorate/internal/base/wake"
+	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/gateway/region/terms"
 )
@@ -56,7 +57,7 @@ func (r *Region) takeLead(ctx context.Context, acceptLoss bool) (types.Promotion
 	switch {
 	case s.leads():
 		return types.Promotion{}, nil
-	case !mayLead(s.members[s.Self]) || r.isRemoved(s):
+	case !s.members[s.Self].MayLead() || r.isRemoved(s):
 		return types.Promotion{}, conflict("this follower holds only some prefixes, or has been removed, so it cannot be the primary")
 	case s.Yielded != 0 && r.awaitsSuccessor(s) && r.callOff(ctx, s) == nil && r.standing.Load().leads():
 		return types.Promotion{Former: s.Primary}, nil
@@ -84,7 +85,7 @@ func (r *Region) switchOver(ctx context.Context, s *standing, patience time.Dura
 		_, err := r.await(ctx, until)
 		return err == nil
 	}
-	if _, err := r.reachRegion(ctx, s.Primary, ""); err != nil {
+	if err := r.peers.Reach(ctx, s.Primary); err != nil {
 		return fmt.Errorf("the primary, %s, cannot be reached: %w", s.Primary, err)
 	}
 	ready := func(now *standing) bool {
@@ -102,7 +103,7 @@ func (r *Region) switchOver(ctx context.Context, s *standing, patience time.Dura
 		err := r.takeOver(ctx, now, 0)
 		if _, refused := errors.AsType[*types.Error](err); refused {
 			return fmt.Errorf("the switch cannot go on: %w", err)
-		} else if err != nil && !errors.Is(err, errSwitching) {
+		} else if err != nil && !errors.Is(err, link.ErrSwitching) {
 			return fmt.Errorf("%w. The primary may have yielded, and the switch then ends by itself once the link works: run promote again to see", err)
 		}
 	}
@@ -148,13 +149,13 @@ func (r *Region) checkGroups(whose string) error {
 
 // isRemoved reports whether the primary no longer counts this follower as a member.
 func (r *Region) isRemoved(s *standing) bool {
-	return s.members[s.Self].Removed || s.Refused || r.addresses.lastWordOf(s.Primary).hello.GetRefuses()
+	return s.members[s.Self].Removed || s.Refused || r.lastWordOf(s.Primary).hello.GetRefuses()
 }
 
 // takeOver has the primary yield, and begins to drain it. Unless next is zero, it only goes on with a switch to that term.
 func (r *Region) takeOver(ctx context.Context, s *standing, next uint64) error {
 	yielded := new(regionpb.Yield)
-	if err := r.ask(ctx, s, "yield", "", &regionpb.Yield{Term: next}, yielded); err != nil {
+	if err := r.peers.Ask(ctx, &s.Record, "yield", "", &regionpb.Yield{Term: next}, yielded); err != nil {
 		return err
 	}
 	if err := r.inheritRights(ctx); err != nil {
@@ -175,7 +176,7 @@ func (r *Region) termIn(number uint64, primary string, lineage []byte) terms.Ter
 // yield is the primary's side of takeOver. It may be repeated.
 func (r *Region) yield(ctx context.Context, to string, term uint64, begins bool) (*regionpb.Yield, error) {
 	checkSuccessor := func(m types.Member) error {
-		if !mayLead(m) {
+		if !m.MayLead() {
 			return conflict("%s cannot be the primary", to)
 		}
 		return nil
@@ -184,7 +185,7 @@ func (r *Region) yield(ctx context.Context, to string, term uint64, begins bool)
 		return nil, err
 	}
 	if s := r.standing.Load(); begins && s.leads() {
-		if _, err := r.reachRegion(ctx, to, ""); err != nil {
+		if err := r.peers.Reach(ctx, to); err != nil {
 			return nil, conflict("the primary cannot reach %s, and so could not follow it: %v. See `quorate regions address --help`", to, err)
 		}
 	}
@@ -204,7 +205,7 @@ func (r *Region) yield(ctx context.Context, to string, term uint64, begins bool)
 			slog.Warn("this region yields to another, which it then follows", "primary", to)
 		}
 		if yielded.Term, yielded.Lineage = own.Term, (lineage{Ancestry: own.Ancestry}).encode(); !own.HasYielded(term, to) {
-			return errSwitching
+			return link.ErrSwitching
 		}
 		return nil
 	})
@@ -232,7 +233,7 @@ func (r *Region) open(ctx context.Context, term uint64) error {
 		own.Open(r.draw())
 	}))
 	if err == nil && !yielded {
-		err = wake.After(ctx, trustLasts+helloEvery) // The margin is for clocks that run at different rates.
+		err = wake.After(ctx, link.LeaseLasts+link.HelloEvery) // The margin is for clocks that run at different rates.
 	}
 	if err == nil {
 		err = r.changeSoon(ctx, term, (*terms.Record).Begin)
@@ -242,16 +243,16 @@ func (r *Region) open(ctx context.Context, term uint64) error {
 
 // endOpening returns how an opening has ended, whose last write gave an error or none.
 func (r *Region) endOpening(ctx context.Context, term uint64, err error) error {
-	if errors.Is(err, errSwitching) { // The gateways open too, and their write reaches the view a moment before the standing.
+	if errors.Is(err, link.ErrSwitching) { // The gateways open too, and their write reaches the view a moment before the standing.
 		_, _ = r.hold(ctx, func(s *standing) bool { return s.Term != term }) // The standing says how it has ended.
 	}
 	if s := r.standing.Load(); !s.leads() || s.Term == term {
-		return cmp.Or(err, errSwitching)
+		return cmp.Or(err, link.ErrSwitching)
 	}
 	if err == nil {
 		slog.Warn("this region is now the primary")
 	}
-	r.addresses.hurry()
+	r.peers.Hurry()
 	return nil
 }
 
@@ -259,7 +260,7 @@ func (r *Region) endOpening(ctx context.Context, term uint64, err error) error {
 func during(term uint64, edit func(*terms.Record)) func(*terms.Record) error {
 	return func(own *terms.Record) error {
 		if own.Term != term {
-			return errSwitching
+			return link.ErrSwitching
 		}
 		edit(own)
 		return nil

@@ -1,24 +1,20 @@
 // Package region makes a cluster one of several that hold the same repositories. One is the primary, and takes every write.
 // The others follow it: they copy its changes, serve reads once they have asked it how far it is, and pass writes on to it.
 //
-// Package terms decides which region is the primary. This package stores its decisions in control, and carries its greetings.
+// Three packages do the work, and each imports only those before it: terms decides which region is the primary, link reaches the others,
+// and copying copies repositories. This package joins them to control and to the gateway's clients.
 //
 // Invariants:
-//   - A copy moves only to a state that the primary showed after the copy was read, by a write that is conditional on what was read.
 //   - A gateway acknowledges a write only if its region is still the primary after the commit, or the next primary has the write.
 //   - A region takes writes only once none of its gateways can begin to copy, and copies only once none can acknowledge a write.
-//   - References are overwritten only with proof that the primary's history includes them, or once a fork keeps them.
 //
 // The files:
 //
-//	standing.go   who is the primary, and look.go whether it still is; members.go and rights.go are the tables that regions share
-//	link.go       calls another region; watch.go and hello.go greet each, and serve.go, source.go and delta.go answer
-//	shards.go     shares the feed among a follower's gateways; sweep.go compares everything
-//	copy.go       copies one repository; fork.go starts one from a relative, and unsent.go keeps what never crossed
-//	meta.go       what a copy stores; pack.go brings its objects, replaced.go its former values, and carried.go its keys and events
+//	standing.go   stores who is the primary, and lease.go says whether it may serve; members.go and rights.go are the shared tables
+//	hello.go      greets the other regions, and serve.go answers them
+//	promote.go    changes the primary; calloff.go gives up on that, rivals.go chooses between two, and webhooks.go hands over calls
 //	clients.go    decides who answers Git; current.go makes a read current, relay.go passes the rest on, and pass.go the API's calls
-//	writes.go     fences writes; promote.go changes the primary, and calloff.go gives up on that
-//	adopt.go      keeps positions rising after a switch; webhooks.go hands over their calls
+//	writes.go     fences writes
 package region
 
 import (
@@ -31,40 +27,19 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
-	"quorate/internal/base/admission"
 	"quorate/internal/base/wake"
 	"quorate/internal/config"
-	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
-	"quorate/internal/gateway"
-	"quorate/internal/gateway/push"
-	"quorate/internal/gateway/refs"
-	"quorate/internal/gateway/region/regionpb"
+	"quorate/internal/gateway/region/copying"
+	"quorate/internal/gateway/region/flights"
+	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/region/terms"
-	"quorate/internal/protocol/pb"
-	"quorate/internal/services/feed"
-	"quorate/internal/services/inspect"
 )
-
-// Catalog is what a region shares with the API. A *handlers.Server is one.
-type Catalog interface {
-	// ListStates calls each for one page of repositories, and returns the name that the next page follows, if there is one.
-	ListStates(ctx context.Context, listing inspect.Listing, each func(string, *pb.State)) (next string, _ error)
-	// WithUnknownPast returns the page of a repository's Rewinds after a name, as another cluster must know it.
-	WithUnknownPast(meta *pb.Meta, after string, page []*pb.Rewinds) []*pb.Rewinds
-}
 
 // Parts is what a Region needs of its gateway. They are set before it runs or serves.
 type Parts struct {
-	Access    *auth.Access
-	Cluster   router.Cluster
-	Transfers gateway.Transfers
-	Lister    refs.Lister
-	Pushes    *push.Service
-	Memory    *admission.Budget
-	Feed      *feed.Reader
-	Hooks     *feed.ClusterHooks
-	Catalog   Catalog
+	copying.Parts
+	Access *auth.Access
 	// Outage returns how many groups have too few nodes answering, and how many there are.
 	Outage func() (down, groups uint32)
 	// WithoutQuorum also counts those that were closed, or waited for a node, a moment ago.
@@ -96,20 +71,16 @@ type Region struct {
 	// level returns the cluster's.
 	level func() uint32
 
-	rights    func() *rights
-	addresses addresses
+	rights func() *rights
+	peers  link.Peers
+	copier *copying.Copier
+	// lastWords has what each region last said of itself, as a lastWord by its name.
+	lastWords sync.Map
 	counted   atomic.Pointer[outage]
-	crew      atomic.Pointer[crew]
 	// newAuthorities is nil unless this region's row is behind them.
 	newAuthorities atomic.Pointer[[]byte]
-	// wanted has the repositories that readers await, and copying the families whose large packs are on their way.
-	wanted, copying tally
-	// claimed has the next post made early.
-	claimed, largePacks chan struct{}
 
-	peeks  flights[*regionpb.Summary]
-	copies flights[struct{}]
-	chores flights[struct{}]
+	chores flights.Group[struct{}]
 	// failures has the error of each chore whose last run failed.
 	failures sync.Map
 }
@@ -117,7 +88,7 @@ type Region struct {
 // New returns the region of a gateway. It must be closed.
 func New(cfg *config.Gateway, control *clustermap.Client) (_ *Region, err error) {
 	r := &Region{
-		config: cfg, control: control, level: control.Level, claimed: make(chan struct{}, 1), largePacks: make(chan struct{}, maxLargePacks),
+		config: cfg, control: control, level: control.Level,
 		records: clustermap.NewTable[terms.Record](control, recordTable), members: clustermap.NewTable[types.Member](control, memberTable),
 	}
 	r.rights = sync.OnceValue(func() *rights { return newRights(control) })
@@ -125,6 +96,8 @@ func New(cfg *config.Gateway, control *clustermap.Client) (_ *Region, err error)
 		return nil, err
 	}
 	r.life, r.Close = context.WithCancel(context.Background())
+	r.peers.Greet, r.peers.Changed = r.greet, &r.changed
+	r.copier = copying.New(r.life, cfg, control, r, &r.peers, &r.Parts.Parts)
 	control.FenceTables(r.fenceTables)
 	control.OnChange(func(change clustermap.Change) {
 		if change.Other {
@@ -168,7 +141,9 @@ func (r *Region) Run() {
 			defer end()
 			_, _ = r.await(term, func(now *standing) bool { return now.Term != s.Term }) // Either way the term is over.
 		}()
-		r.follow(term, s)
+		r.copier.Follow(term, &s.Record, func() {
+			r.start("opening", func(ctx context.Context) error { return r.openDrained(ctx, s.Term) })
+		})
 		end()
 	}
 }

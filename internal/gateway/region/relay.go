@@ -13,6 +13,7 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/githttp"
+	"quorate/internal/gateway/region/link"
 	"quorate/internal/git/wire"
 )
 
@@ -31,14 +32,14 @@ func requestFor(s *standing, session *gateway.Session, method, path string) *htt
 }
 
 // answerTo returns the body of the primary's answer to a request of Git's, or its refusal.
-func (p primary) answerTo(session *gateway.Session, request *http.Request) (io.ReadCloser, error) {
+func answerTo(p link.Primary, session *gateway.Session, request *http.Request) (io.ReadCloser, error) {
 	response, err := p.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
-	if err := refusalIn(response); err != nil {
+	if err := link.RefusalIn(response); err != nil {
 		response.Body.Close()
-		return nil, githttp.RefusalOf(response, err.Error(), !p.repeats)
+		return nil, githttp.RefusalOf(response, err.Error(), !p.Repeats)
 	}
 	githttp.TakeAnswer(session, response.Header)
 	return response.Body, nil
@@ -52,7 +53,8 @@ func (r *Region) relayOpening(s *standing, session *gateway.Session, service str
 	}
 	request := requestFor(s, session, http.MethodGet, "info/refs")
 	request.URL.RawQuery = "service=" + service
-	return primary{Region: r, standing: s, key: session.Repo, repeats: true}.relayRead(session, request, session.Stateful && service == gateway.ReceivePack)
+	primary := link.Primary{Peers: &r.peers, Own: &s.Record, Key: session.Repo, Repeats: true}
+	return r.relayRead(primary, session, request, session.Stateful && service == gateway.ReceivePack)
 }
 
 func (r *Region) relayFetch(s *standing, session *gateway.Session) error {
@@ -65,7 +67,8 @@ func (r *Region) relayFetch(s *standing, session *gateway.Session) error {
 	}
 	request := requestFor(s, session, http.MethodPost, gateway.UploadPack)
 	setBody(request, question)
-	return primary{Region: r, standing: s, key: session.Repo, repeats: true, long: true}.relayRead(session, request, false)
+	primary := link.Primary{Peers: &r.peers, Own: &s.Record, Key: session.Repo, Repeats: true, Long: true}
+	return r.relayRead(primary, session, request, false)
 }
 
 // readFetch returns one request of a reader's, as it was sent.
@@ -85,11 +88,11 @@ func (r *Region) readFetch(session *gateway.Session) (_ []byte, err error) {
 }
 
 // relayRead gives a session the answer to a request that changes nothing. DropsService leaves out the service's name, which only HTTP has.
-func (p primary) relayRead(session *gateway.Session, request *http.Request, dropsService bool) error {
-	if err := p.Transfers.Repos.Admit(session); err != nil {
+func (r *Region) relayRead(p link.Primary, session *gateway.Session, request *http.Request, dropsService bool) error {
+	if err := r.Transfers.Repos.Admit(session); err != nil {
 		return err
 	}
-	answer, err := p.answerTo(session, request)
+	answer, err := answerTo(p, session, request)
 	if err != nil {
 		return err
 	}
@@ -103,20 +106,21 @@ func (p primary) relayRead(session *gateway.Session, request *http.Request, drop
 	if err == nil || errors.Is(err, gateway.ErrClientGone) {
 		return err
 	}
-	return cutOff(session.Ctx, err)
+	return link.CutOff(session.Ctx, err)
 }
 
 func (r *Region) relayPush(s *standing, session *gateway.Session) error {
 	request := requestFor(s, session, http.MethodPost, gateway.ReceivePack)
 	return r.Pushes.Relay(session, func(body io.Reader, size int64) (io.ReadCloser, error) {
 		request.Body, request.ContentLength = io.NopCloser(body), size
-		return primary{Region: r, standing: s, key: session.Repo, long: true}.answerTo(session, request)
+		return answerTo(link.Primary{Peers: &r.peers, Own: &s.Record, Key: session.Repo, Long: true}, session, request)
 	})
 }
 
 // askLFSServer learns from the primary's redirect where Git LFS clients are sent.
 func (r *Region) askLFSServer(s *standing, session *gateway.Session) (string, error) {
-	response, err := primary{Region: r, standing: s, key: session.Repo, repeats: true}.RoundTrip(requestFor(s, session, http.MethodGet, "info/lfs/"))
+	primary := link.Primary{Peers: &r.peers, Own: &s.Record, Key: session.Repo, Repeats: true}
+	response, err := primary.RoundTrip(requestFor(s, session, http.MethodGet, "info/lfs/"))
 	if err != nil {
 		return "", err
 	}
@@ -128,7 +132,7 @@ func (r *Region) askLFSServer(s *standing, session *gateway.Session) (string, er
 	var refusal struct {
 		Message string `json:"message"`
 	}
-	text, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalBytes)) // The status says enough.
-	_ = json.Unmarshal(text, &refusal)                                    // One for the credentials is plain text.
+	text, _ := io.ReadAll(io.LimitReader(response.Body, link.MaxRefusalBytes)) // The status says enough.
+	_ = json.Unmarshal(text, &refusal)                                         // One for the credentials is plain text.
 	return "", githttp.RefusalOf(response, cmp.Or(refusal.Message, string(bytes.TrimSpace(text)), response.Status), false)
 }

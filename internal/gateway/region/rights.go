@@ -137,8 +137,11 @@ func (r *Region) answerRights(ctx context.Context, theirs *regionpb.Rights) (*re
 	return &regionpb.Rights{Rows: ours.differing(theirs.Sums), Sums: ours.sums[:]}, err
 }
 
-// matchRights returns once this gateway has every row that the primary had when it gave a sum.
-func (r *Region) matchRights(ctx context.Context, theirs uint64) error {
+// RightsSum is part of copying.Region.
+func (r *Region) RightsSum() uint64 { return r.rights().present().sum }
+
+// MatchRights returns once this gateway has every row that the primary had when it gave a sum.
+func (r *Region) MatchRights(ctx context.Context, theirs uint64) error {
 	now := [2]uint64{theirs, r.rights().present().sum}
 	if merged := r.rights().merged.Load(); now[0] == now[1] || merged != nil && *merged == now {
 		return nil
@@ -148,7 +151,7 @@ func (r *Region) matchRights(ctx context.Context, theirs uint64) error {
 
 // copyRights returns once this gateway has every row that the primary had at the call.
 func (r *Region) copyRights(ctx context.Context) error {
-	_, err := r.chores.do(ctx, "an exchange of rights", func() (struct{}, error) { return struct{}{}, r.exchangeRights(r.life) })
+	_, err := r.chores.Do(ctx, "an exchange of rights", func() (struct{}, error) { return struct{}{}, r.exchangeRights(r.life) })
 	return err
 }
 
@@ -159,7 +162,7 @@ func (r *Region) exchangeRights(ctx context.Context) error {
 		return err
 	}
 	theirs := new(regionpb.Rights)
-	if err := r.ask(ctx, s, "rights", "", &regionpb.Rights{Sums: r.rights().present().sums[:]}, theirs); err != nil {
+	if err := r.peers.Ask(ctx, &s.Record, "rights", "", &regionpb.Rights{Sums: r.rights().present().sums[:]}, theirs); err != nil {
 		return err
 	}
 	borrow := func(t *sharedTable, values map[string]json.RawMessage) error { return t.Borrow(before, values) }
@@ -173,7 +176,7 @@ func (r *Region) exchangeRights(ctx context.Context) error {
 	r.rights().merged.Store(&[2]uint64{sum, ours.sum})
 	if more := ours.differing(theirs.Sums); len(more) > 0 {
 		r.start("giving the primary the rights that it lacks", func(ctx context.Context) error {
-			return r.ask(ctx, s, "rights", "", &regionpb.Rights{Rows: more}, new(regionpb.Rights))
+			return r.peers.Ask(ctx, &s.Record, "rights", "", &regionpb.Rights{Rows: more}, new(regionpb.Rights))
 		})
 	}
 	return nil
@@ -196,5 +199,5 @@ func (r *Region) inheritRights(ctx context.Context) error {
 // Refresh is auth.Access.Refresh.
 func (r *Region) Refresh() bool {
 	s := r.standing.Load()
-	return !s.leads() && r.addresses.choose(s.Primary, "") != nil && offloop.Do(func() error { return r.copyRights(r.life) }) == nil
+	return !s.leads() && r.peers.Reaches(s.Primary) && offloop.Do(func() error { return r.copyRights(r.life) }) == nil
 }

@@ -25,7 +25,7 @@ func (r *Region) rivalTerms(s *standing, region string) (rivals []terms.Term, _ 
 	}
 	add("", s.Stop.Rival)
 	for name := range s.members {
-		add(name, r.addresses.lastWordOf(name).term)
+		add(name, r.lastWordOf(name).term)
 	}
 	if len(rivals) == 0 {
 		return nil, conflict("this cluster knows of no promotion of %.100q that conflicts with its own: see `quorate status`", region)
@@ -44,7 +44,7 @@ func (r *Region) overrule(ctx context.Context, region string) error {
 	slog.Warn("this region is chosen as the primary over another", "rival", region)
 	err = r.change(ctx, during(s.Term, func(own *terms.Record) { own.Overrule(rivals, serving, r.draw()) }))
 	if err != nil || serving {
-		r.addresses.hurry()
+		r.peers.Hurry()
 		return err
 	}
 	return r.open(ctx, s.Term)

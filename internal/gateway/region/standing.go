@@ -3,18 +3,15 @@ package region
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
-	"strings"
 	"time"
 
 	"quorate/internal/api/types"
-	"quorate/internal/base/admission"
 	"quorate/internal/base/wake"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/gateway/region/terms"
 	"quorate/internal/protocol"
@@ -27,8 +24,6 @@ const (
 	// holdTime is how long a request waits for a switch of the primary to end.
 	holdTime = 30 * time.Second
 )
-
-var errSwitching = fmt.Errorf("%w: the primary region is changing, try again shortly", admission.ErrBusy)
 
 // standing is the record and the members at one moment. It never changes.
 type standing struct {
@@ -51,16 +46,6 @@ func (s *standing) membership(region string) terms.Membership {
 }
 
 func (s *standing) leads() bool { return s == nil || s.Leads() }
-
-// holds reports whether the region keeps a repository.
-func (s *standing) holds(repo string) bool { return hasPrefix(s.members[s.Self].Prefixes, repo) }
-
-func hasPrefix(prefixes []string, repo string) bool {
-	return len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(repo, prefix) })
-}
-
-// mayLead reports whether a member could be the primary.
-func mayLead(m types.Member) bool { return !m.Removed && len(m.Prefixes) == 0 }
 
 // restate works out the standing anew. A later primary counts from the moment that it is heard of, even while control is down.
 func (r *Region) restate() {
@@ -122,7 +107,7 @@ func (s *standing) isRefusedAfter(answer *regionpb.Hello) bool {
 
 // maintain starts the work that the standing calls for, until the gateway's life ends.
 func (r *Region) maintain() {
-	for unfinishedSince := time.Now(); wake.After(r.life, helloEvery/5) == nil; {
+	for unfinishedSince := time.Now(); wake.After(r.life, link.HelloEvery/5) == nil; {
 		s := r.standing.Load()
 		if s.Fencing || !s.Equal(r.storedRecord()) {
 			r.start("storing the primary", r.storePrimary)
@@ -130,8 +115,8 @@ func (r *Region) maintain() {
 		if s.leads() && s.Phase == terms.Opening { // The gateway that took `promote --over` may have stopped.
 			r.start("opening", func(ctx context.Context) error { return r.open(ctx, s.Term) })
 		}
-		said := r.addresses.lastWordOf(s.Primary)
-		if refused := s.isRefusedAfter(said.hello); !s.leads() && age(said.at) < lookLasts && refused != s.Refused {
+		said := r.lastWordOf(s.Primary)
+		if refused := s.isRefusedAfter(said.hello); !s.leads() && link.Age(said.at) < link.LookLasts && refused != s.Refused {
 			r.start("storing a removal", func(ctx context.Context) error {
 				return r.change(ctx, during(s.Term, func(own *terms.Record) { own.Refused = refused }))
 			})
@@ -158,16 +143,16 @@ func (r *Region) storePrimary(ctx context.Context) error {
 
 // start does some work in the background, unless that is under way. Whatever called for it does so again if it fails.
 func (r *Region) start(what string, work func(context.Context) error) {
-	r.chores.begin(what, func() (struct{}, error) {
+	r.chores.Begin(what, func() (struct{}, error) {
 		err := work(r.life)
 		if err != nil {
 			r.failures.Store(what, err)
 		} else {
 			r.failures.Delete(what)
 		}
-		if err != nil && !errors.Is(err, errSwitching) && r.life.Err() == nil {
+		if err != nil && !errors.Is(err, link.ErrSwitching) && r.life.Err() == nil {
 			slog.Warn("failed in "+what, "error", err)
-			_ = wake.After(r.life, helloEvery) // It only paces the next attempt.
+			_ = wake.After(r.life, link.HelloEvery) // It only paces the next attempt.
 		}
 		return struct{}{}, err
 	})
@@ -213,13 +198,43 @@ func (r *Region) hold(ctx context.Context, until func(*standing) bool) (*standin
 	defer cancel()
 	s, err := r.await(ctx, until)
 	if err != nil {
-		return s, errSwitching
+		return s, link.ErrSwitching
 	}
 	return s, nil
 }
 
 // HasOthers reports whether the cluster has ever had another region. A nil Region has not.
 func (r *Region) HasOthers() bool { return r != nil && r.standing.Load() != nil }
+
+// Own is part of copying.Region.
+func (r *Region) Own() *terms.Record { return r.standing.Load().own() }
+
+func (s *standing) own() *terms.Record {
+	if s == nil {
+		return nil
+	}
+	return &s.Record
+}
+
+// Self is part of copying.Region.
+func (r *Region) Self() types.Member {
+	s := r.standing.Load()
+	return s.members[s.Self]
+}
+
+// MayCopy is part of copying.Region.
+func (r *Region) MayCopy() (*terms.Record, error) {
+	s, err := r.mayCopy()
+	return s.own(), err
+}
+
+func (r *Region) mayCopy() (*standing, error) {
+	s, err := r.confirmed()
+	if err == nil && (s.leads() || s.Phase == terms.Opening || s.Fencing) {
+		err = link.ErrSwitching
+	}
+	return s, err
+}
 
 // confirmed returns a standing that includes every change which was in force before the call.
 func (r *Region) confirmed() (*standing, error) {

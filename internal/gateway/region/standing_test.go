@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/region/terms"
 )
 
@@ -14,7 +15,7 @@ func TestAnOpeningThatAnotherHasJustEndedSucceeds(t *testing.T) {
 		r, own := new(Region), terms.Record{Self: "west", Term: 1, Primary: "east", Phase: terms.Opening, Next: 2}
 		r.standing.Store(&standing{Record: own})
 		ended := make(chan error, 1)
-		go func() { ended <- r.endOpening(t.Context(), own.Term, errSwitching) }()
+		go func() { ended <- r.endOpening(t.Context(), own.Term, link.ErrSwitching) }()
 		synctest.Wait()
 		r.standing.Store(&standing{Record: own.Under(own.Claimed())})
 		r.changed.Fire()

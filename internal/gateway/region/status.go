@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"quorate/internal/api/types"
+	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/region/terms"
 )
 
@@ -19,13 +22,6 @@ import (
 const worryingLag = 10 * time.Second
 
 var (
-	receivedBytes = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "quorate_follower_received_bytes_total", Help: "Bytes of the primary's answers to this gateway.",
-	})
-	copySeconds = promauto.NewHistogram(prometheus.HistogramOpts{
-		Name: "quorate_follower_copy_seconds", Help: "Time from a write's arrival at the primary until the follower has committed it.",
-		Buckets: []float64{.025, .05, .1, .15, .2, .25, .3, .4, .5, .75, 1, 1.5, 2, 5, 15, 60, 600},
-	})
 	_ = promauto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "quorate_follower_lag_seconds", Help: "How far this follower is behind or, at the primary, the furthest of its followers. +Inf if that is unknown.",
 	}, worstLag)
@@ -55,25 +51,13 @@ func (r *Region) progress(s *standing) *types.CopyProgress {
 	if s.leads() {
 		return nil
 	}
-	c := r.crew.Load()
-	if c == nil || c.term != s.Term {
-		return &types.CopyProgress{Comparing: true, LagUnknown: true}
-	}
-	p, now := new(types.CopyProgress), time.Now()
-	for _, shard := range c.shards {
-		p.LagUnknown = p.LagUnknown || shard.Comparing || shard.AsOf.IsZero()
-		if shard.AsOf.IsZero() {
-			shard.AsOf = c.since
-		}
-		p.LagSeconds, p.Pending = max(p.LagSeconds, shard.Lag(now).Round(time.Millisecond).Seconds()), p.Pending+shard.Pending
-		p.Comparing, p.Error = p.Comparing || shard.Comparing, cmp.Or(p.Error, shard.Error)
-	}
-	return p
+	return r.copier.Progress(s.Term)
 }
 
 // regions describes the members. Of another follower, a follower knows nothing.
 func (r *Region) regions(s *standing) (all []types.RegionStatus) {
-	for _, m := range byName(s.members) {
+	for _, name := range slices.Sorted(maps.Keys(s.members)) {
+		m := s.members[name]
 		status := types.RegionStatus{
 			Name: m.Name, URLs: m.URLs, Prefixes: m.Prefixes, Self: m.Name == s.Self,
 			Primary: m.Name == s.Primary && s.Phase == "", Switching: m.Name == r.successor(s),
@@ -85,10 +69,10 @@ func (r *Region) regions(s *standing) (all []types.RegionStatus) {
 		case m.Removed:
 			continue
 		case s.leads():
-			said := r.addresses.lastWordOf(m.Name)
+			said := r.lastWordOf(m.Name)
 			status.Progress, status.Refuses = said.progressIn(s.Term), said.refuses()
 			status.Progress.Error = cmp.Or(said.rivalry(s), status.Progress.Error)
-			if err := r.addresses.failure(m.Name, started); err != nil && status.Progress.Error == "" {
+			if err := r.peers.Failure(m.Name); err != nil && status.Progress.Error == "" {
 				status.Progress.Error = "the primary cannot reach it, so it cannot take over in a planned switch: " + err.Error()
 			}
 		}
@@ -99,11 +83,11 @@ func (r *Region) regions(s *standing) (all []types.RegionStatus) {
 
 // successor names the region that is taking over, or else is empty. Only a region that does not lead tells of its progress.
 func (r *Region) successor(s *standing) string {
-	switch said := r.addresses.lastWordOf(s.Primary); {
+	switch said := r.lastWordOf(s.Primary); {
 	case s.leads() && s.Phase == "":
 	case s.Phase != "" || said.hello.GetYielded() == s.Term:
 		return s.Self
-	case said.progress != nil && (s.Yielded != 0 || age(said.at) < lookLasts):
+	case said.progress != nil && (s.Yielded != 0 || link.Age(said.at) < link.LookLasts):
 		return s.Primary
 	}
 	return ""
@@ -114,9 +98,9 @@ func (said lastWord) progressIn(term uint64) *types.CopyProgress {
 	if said.progress == nil || said.hello.Term != term {
 		return &types.CopyProgress{LagUnknown: true, Error: outOfTouch}
 	}
-	p, silence := *said.progress, age(said.at)
+	p, silence := *said.progress, link.Age(said.at)
 	p.LagSeconds, p.LagUnknown = p.LagSeconds+silence.Round(time.Millisecond).Seconds(), p.LagUnknown || p.Comparing
-	if silence > lookLasts {
+	if silence > link.LookLasts {
 		p.Error = outOfTouch
 	}
 	return &p
@@ -141,7 +125,7 @@ func (r *Region) trouble(s *standing) (refuses string, _ *types.Problem) {
 		return &types.Problem{What: fmt.Sprintf(format, args...), Do: do}
 	}
 	const checkPrimary = "Check the link and the primary's status. If the primary is lost, see `quorate promote --help`."
-	switch said, p, refusal := r.addresses.lastWordOf(s.Primary), r.progress(s), r.refusal(s); {
+	switch said, p, refusal := r.lastWordOf(s.Primary), r.progress(s), r.refusal(s); {
 	case r.rivalOf(s) != "":
 		return types.RefusesAll, r.rivalProblem(s, r.rivalOf(s))
 	case refusal != nil:
@@ -153,12 +137,12 @@ func (r *Region) trouble(s *standing) (refuses string, _ *types.Problem) {
 	case r.successor(s) != "":
 		return types.RefusesAll, problem("It ends or is called off by itself, if the link and both regions' controls work. If not, see `quorate promote --help`.",
 			"the switch to %s is unfinished, and no region serves meanwhile", r.successor(s))
-	case said.hello != nil && decodeLineage(said.hello.Lineage).Role == terms.Stopped && age(said.at) < lookLasts:
+	case said.hello != nil && decodeLineage(said.hello.Lineage).Role == terms.Stopped && link.Age(said.at) < link.LookLasts:
 		return types.RefusesAll, problem("See `quorate status` there.",
 			"this follower refuses clients, as its primary, %s, and another region were each made the primary without knowing of the other", s.Primary)
-	case r.addresses.choose(s.Primary, "") == nil:
+	case !r.peers.Reaches(s.Primary):
 		return types.RefusesAll, problem(checkPrimary, "this follower refuses clients, as it cannot reach its primary, %s: %q",
-			s.Primary, cmp.Or(r.addresses.failure(s.Primary, started), errNotAsked))
+			s.Primary, cmp.Or(r.peers.Failure(s.Primary), link.ErrNotAsked))
 	case said.refuses() != "":
 		return said.refuses(), problem(checkPrimary, "this follower refuses clients, as %d of the %d groups of its primary, %s, have no quorum",
 			said.hello.GroupsDown, said.hello.Groups, s.Primary)
@@ -186,8 +170,7 @@ func (r *Region) AddStatus(ctx context.Context, status *types.Status) {
 		status.Repositories = &types.Repositories{Total: status.Repositories.Total, Unavailable: status.Repositories.Total}
 	}
 	if status.ControlUp {
-		posted, _ := r.control.Board(ctx, board, nil) // Without it there is only a hint less.
-		status.KeepsUnsent = len(posted[unsentKey].Value) > 0
+		status.KeepsUnsent = r.copier.KeepsUnsent(ctx)
 	}
 }
 

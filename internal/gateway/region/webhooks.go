@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +27,9 @@ import (
 
 // parallelAdoptions leaves most of a new primary to its clients.
 const parallelAdoptions = 32
+
+// adoptAgainAfter paces the attempts while some group is down.
+const adoptAgainAfter = 3 * time.Second
 
 // adoptJob is that of adoptOwing. Its checkpoint is the last promotion after which it has ended.
 const adoptJob = "adopt"
@@ -70,7 +74,7 @@ func (r *Region) answerBacklog(ctx context.Context, answer *regionpb.Backlog) (_
 func (r *Region) openDrained(ctx context.Context, term uint64) error {
 	backlog := new(regionpb.Backlog)
 	if s := r.standing.Load(); s.Term == term && s.Phase == terms.Draining && r.Hooks.Get().MayBeOwed() {
-		if err := r.ask(ctx, s, "backlog", "", backlog, backlog); err != nil {
+		if err := r.peers.Ask(ctx, &s.Record, "backlog", "", backlog, backlog); err != nil {
 			return err
 		}
 	}
@@ -132,7 +136,7 @@ func (r *Region) adoptOwing(ctx context.Context) {
 		for *doneIn.Load() != term {
 			if err := r.adoptAllOwing(ctx, owesResets(s.Record, *doneIn.Load())); err == nil {
 				doneIn.Store(&term)
-			} else if wake.After(ctx, absentAfter) != nil {
+			} else if wake.After(ctx, adoptAgainAfter) != nil {
 				return
 			} else {
 				slog.Warn("some repositories' webhooks still wait for calls that the last primary owed them", "error", err)
@@ -149,7 +153,7 @@ func (r *Region) adoptAllOwing(ctx context.Context, forced bool) (err error) {
 		for listing, more := (inspect.Listing{Limit: types.MaxRepoPage, Deleted: deleted}), true; more && err == nil; more = listing.After != "" {
 			listing.After, err = r.Catalog.ListStates(ctx, listing, func(repo string, state *pb.State) {
 				if protocol.Follows(state) && protocol.OwedFrom(state) != 0 {
-					adopting.Go(func() error { return r.Adopt(ctx, repo) })
+					adopting.Go(func() error { return r.copier.Adopt(ctx, repo) })
 				} else if forced && state.Meta.GetStorageId() != 0 {
 					adopting.Go(func() error { return r.adoptIfHooked(ctx, repo) })
 				}
@@ -166,5 +170,5 @@ func (r *Region) adoptIfHooked(ctx context.Context, repo string) error {
 			return err
 		}
 	}
-	return r.Adopt(ctx, repo)
+	return r.copier.Adopt(ctx, repo)
 }

@@ -12,6 +12,8 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway/offloop"
+	"quorate/internal/gateway/region/copying"
+	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/region/terms"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -40,12 +42,12 @@ func (f *fenced) Push(repo string, push *pb.Push, pack []byte) router.Answer {
 		}
 	}
 	if !before.leads() {
-		return router.Answer{Status: router.Refused, Err: errSwitching}
+		return router.Answer{Status: router.Refused, Err: link.ErrSwitching}
 	}
-	push.Term = r.termFor(before, repo)
+	push.Term = copying.TermFor(before.own(), repo)
 	answer := cluster.Push(repo, push, pack)
 	if answer.Outcome.GetVerdict() == pb.Verdict_FOLLOWS {
-		answer = r.pushAfterReset(cluster, repo, push, pack)
+		answer = r.copier.PushAfterReset(cluster, repo, push, pack)
 	}
 	if after := r.standing.Load(); after == nil || !after.needsLease {
 		return answer
@@ -57,7 +59,7 @@ func (f *fenced) Push(repo string, push *pb.Push, pack []byte) router.Answer {
 	}
 	if answer.Status == router.Unknown && !protocol.IsStage(repo) {
 		repo := strings.Clone(repo) // The work outlasts its request.
-		r.chores.join("comparing "+repo, func() (struct{}, error) { return struct{}{}, r.compareAgain(r.life, repo) }, true)
+		r.chores.Queue("comparing "+repo, func() (struct{}, error) { return struct{}{}, r.compareAgain(r.life, repo) })
 	}
 	return answer
 }
@@ -65,8 +67,8 @@ func (f *fenced) Push(repo string, push *pb.Push, pack []byte) router.Answer {
 // compareAgain is for a write that may have been committed after this region became a follower and compared its repository.
 // Nothing else would find it before a failback made it current.
 func (r *Region) compareAgain(ctx context.Context, repo string) error {
-	for wake.After(ctx, helloEvery) == nil {
-		if s, err := r.confirmed(); err == nil && (s.leads() || r.sync(ctx, repo) == nil) {
+	for wake.After(ctx, link.HelloEvery) == nil {
+		if s, err := r.confirmed(); err == nil && (s.leads() || r.copier.Sync(ctx, repo) == nil) {
 			break
 		}
 	}
@@ -82,7 +84,7 @@ func (r *Region) fenceTables(ctx context.Context, table string, write func(clust
 	var term uint64
 	err := write(r.records.While(recordRow, func(own terms.Record) error {
 		if term = own.Term; own.Primary != own.Self || !r.standing.Load().leads() {
-			return errSwitching
+			return link.ErrSwitching
 		}
 		return nil
 	}))
@@ -99,7 +101,7 @@ func (r *Region) fenceTables(ctx context.Context, table string, write func(clust
 
 // isOwnBusiness reports whether a write changes nothing that another region must hear of.
 func isOwnBusiness(repo string, push *pb.Push) bool {
-	return protocol.IsVerbatim(push) || !isShared(repo) || protocol.IsStage(repo) && push.Op == pb.Op_OP_PURGE
+	return protocol.IsVerbatim(push) || !copying.IsShared(repo) || protocol.IsStage(repo) && push.Op == pb.Op_OP_PURGE
 }
 
 // confirm returns nil if a write that has been committed at a position may be acknowledged.
@@ -116,8 +118,8 @@ func (r *Region) confirm(before *standing, repo string, shown uint64) error {
 			} else if s.leads() || before == nil {
 				return errNotCrossed
 			}
-			theirs, err := r.peek(r.life, strings.Clone(repo))
-			if err == nil && !hasCrossed(theirs, before.Term, shown) {
+			theirs, err := r.copier.Peek(r.life, strings.Clone(repo))
+			if err == nil && !copying.HasCrossed(theirs, before.Term, shown) {
 				return errNotCrossed
 			}
 			return err

@@ -11,6 +11,8 @@ import (
 	"quorate/internal/gateway/lfs"
 	"quorate/internal/gateway/offloop"
 	"quorate/internal/gateway/region"
+	"quorate/internal/gateway/region/copying"
+	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/request"
 	"quorate/internal/services/feed"
 )
@@ -18,8 +20,11 @@ import (
 // join gives a region the gateway's parts, and puts it in front of Git's services.
 func (g *parts) join(r *region.Region, cluster router.Cluster, hooks *feed.ClusterHooks, rest *handlers.Server) {
 	r.Parts = region.Parts{
-		Access: g.Access, Cluster: cluster, Transfers: g.Transfers, Lister: g.Reads, Pushes: g.pushes, Memory: g.memory,
-		Feed: hooks.Feed, Hooks: hooks, Catalog: rest,
+		Parts: copying.Parts{
+			Cluster: cluster, Transfers: g.Transfers, Lister: g.Reads, Pushes: g.pushes, Memory: g.memory,
+			Feed: hooks.Feed, Hooks: hooks, Catalog: rest,
+		},
+		Access:        g.Access,
 		Outage:        func() (uint32, uint32) { return g.outage(math.MaxUint32, g.answers) },
 		WithoutQuorum: func() (uint32, uint32) { return g.outage(math.MaxUint32, g.serves(g.recentConditions(0))) },
 		Survey:        func(ctx context.Context) types.Groups { return rest.Admin().Status(ctx).Groups },
@@ -35,8 +40,8 @@ func (g *parts) join(r *region.Region, cluster router.Cluster, hooks *feed.Clust
 func (rs *routes) serveLink(w http.ResponseWriter, r *http.Request, h *endpoints) {
 	switch {
 	case rs.closed.Err() != nil:
-		region.TurnAway(w)
-	case region.IsRoutine(r.URL.Path):
+		link.TurnAway(w)
+	case link.IsRoutine(r.URL.Path):
 		offloop.Run(func() { h.region.ServeHTTP(w, r.Clone(r.Context())) })
 	default:
 		rs.serveRecorded(w, r, request.API, h.region)

@@ -16,6 +16,7 @@ import (
 	"quorate/internal/gateway/handlers"
 	"quorate/internal/gateway/offloop"
 	"quorate/internal/gateway/region"
+	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/request"
 	"quorate/internal/gateway/statuspage"
 )
@@ -113,7 +114,7 @@ func (rs *routes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Path == "/readyz":
 		offloop.Run(func() { rs.serveReady(w, h, r.URL.Query().Has("all")) })
 	case !h.admits(w, r):
-	case strings.HasPrefix(r.URL.Path, region.LinkPath):
+	case strings.HasPrefix(r.URL.Path, link.Path):
 		rs.serveLink(w, r, h)
 	case strings.HasPrefix(r.URL.Path, types.Prefix):
 		rs.serveRecorded(w, r, request.API, h.api)
