@@ -95,9 +95,6 @@ func TestAnImportStoresItsSourceWhateverGitIsTold(t *testing.T) {
 			return []string{s.global("[includeIf \"gitdir:/work/\"]\npath = other\n[include]\npath = " + s.file(s.TempDir()+"/more", hides, 0o600))}
 		}),
 		"namespace": twice(func(source) []string { return []string{"GIT_NAMESPACE=inner"} }),
-		"parameters": twice(func(source) []string {
-			return []string{"GIT_CONFIG_PARAMETERS='remote.origin.uploadpack=git -c transfer.hideRefs=refs/pull upload-pack'"}
-		}),
 		"mirror": twice(func(s source) []string {
 			mirror := gittest.New(s, git.SHA1)
 			mirror.Commit("other")
@@ -106,7 +103,7 @@ func TestAnImportStoresItsSourceWhateverGitIsTold(t *testing.T) {
 		"empty": func(s source) {
 			s.Repo = gittest.New(s, git.SHA1)
 			s.Git("symbolic-ref", "HEAD", "refs/heads/trunk")
-			s.imports("file://"+s.Dir, s.global("[protocol]\nversion = 0\n[init]\ndefaultBranch = mine\n"), "GIT_DEFAULT_HASH=sha256")
+			s.imports("file://"+s.Dir, "GIT_CONFIG_PARAMETERS='protocol.version=0' 'init.defaultBranch=mine'", "GIT_DEFAULT_HASH=sha256")
 		},
 		"replaced": func(s source) {
 			s.Git("replace", "--graft", "HEAD")
