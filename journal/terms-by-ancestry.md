@@ -26,6 +26,7 @@ The first design stopped both rivals always. An old primary that merely returned
 - A stop is stored. Otherwise the stopped region would find its rival out of reach after two seconds, and serve.
 - An answer is made after its question has been acted on, and so says "stopped" even if its sender was serving a moment ago. The stop therefore records whether it is mutual, and a lost answer changes nothing.
 - A gateway that is starting does not know whether another of its region is serving. If it meets a rival that is starting too, it waits two seconds before it stops its region for good.
+- A follower passes on that its primary is serving. Without that, a rival that reached only the follower would start. If any follower of a rival stopped it, one whose primary is lost would block every restart of the live one.
 - `promote --over` at a stopped region opens as a forced promotion does, since the rival may hold a lease.
 - A stopped region refuses reads too, as it may lack pushes that the other has acknowledged.
 

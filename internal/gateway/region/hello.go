@@ -33,6 +33,7 @@ type lastWord struct {
 	at       time.Time
 	hello    *regionpb.Hello
 	term     terms.Term
+	role     terms.Role
 	progress *types.CopyProgress
 }
 
@@ -218,7 +219,8 @@ func (r *Region) takeHello(from string, theirs *regionpb.Hello, at time.Time) te
 			r.borrowMember(primary) // Its row cannot be fetched from an address that is wrong.
 		}
 	}
-	said := lastWord{at: at, hello: theirs, term: greetingIn(from, theirs).Term}
+	g := greetingIn(from, theirs)
+	said := lastWord{at: at, hello: theirs, term: g.Term, role: g.Role}
 	_ = json.Unmarshal(theirs.Progress, &said.progress) // Without it, the status shows none.
 	r.lastWords.Store(from, said)
 	return response
@@ -229,4 +231,12 @@ func (r *Region) lastWordOf(region string) lastWord {
 	stored, _ := r.lastWords.Load(region)
 	said, _ := stored.(lastWord)
 	return said
+}
+
+// roleOfPrimary returns what a follower's primary has just said of itself, if anything.
+func (r *Region) roleOfPrimary(s *standing) terms.Role {
+	if said := r.lastWordOf(s.Primary); said.term.Primary == s.Primary && link.Age(said.at) < link.LookLasts {
+		return said.role
+	}
+	return ""
 }

@@ -1,6 +1,7 @@
 package region
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -25,8 +26,8 @@ func (r *Region) rivalOf(s *standing) string {
 	} else if s.stopped {
 		return s.Stop.Rival.Primary
 	}
-	rival, _ := r.peers.Obstacles()
-	return rival
+	speaker, _ := r.peers.Obstacles() // It may be a follower of the rival's.
+	return cmp.Or(r.lastWordOf(speaker).term.Primary, speaker)
 }
 
 // refusal returns why a primary does not serve, if another region is the cause.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"quorate/internal/api/types"
+	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/region/terms"
 )
 
@@ -52,8 +53,9 @@ func (r *Region) overrule(ctx context.Context, region string) error {
 
 // checkServes fails if a rival has stopped a region that has become the primary, or if anything stops one that was so already.
 func (r *Region) checkServes(ctx context.Context, wasPrimary bool) error {
-	// A rival that is not serving either has yet to be heard again.
-	s, _ := r.hold(ctx, func(s *standing) bool { return s.stopped || r.rivalOf(s) == "" })
+	ctx, cancel := context.WithTimeout(ctx, 2*link.OutOfReachAfter) // A rival that is not serving either has yet to be heard again.
+	defer cancel()
+	s, _ := r.await(ctx, func(s *standing) bool { return s.stopped || r.rivalOf(s) == "" })
 	if rival := r.rivalOf(s); rival != "" {
 		problem := r.rivalProblem(s, rival)
 		return conflict("%s. %s", problem.What, problem.Do)

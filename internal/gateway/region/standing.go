@@ -258,5 +258,8 @@ func (r *Region) draw() terms.Draw {
 
 // view returns what this gateway goes by in a standing.
 func (r *Region) view(s *standing) terms.View {
-	return terms.View{Record: s.Record, Membership: s.membership, HasLease: r.hasLease(s) && !r.Access.InDoubt(), KeepsAncestry: r.keepsAncestry()}
+	return terms.View{
+		Record: s.Record, Membership: s.membership, KeepsAncestry: r.keepsAncestry(),
+		HasLease: r.hasLease(s) && !r.Access.InDoubt(), PrimaryServes: r.roleOfPrimary(s) == terms.Serving,
+	}
 }

@@ -137,7 +137,7 @@ func (r *Region) trouble(s *standing) (refuses string, _ *types.Problem) {
 	case r.successor(s) != "":
 		return types.RefusesAll, problem("It ends or is called off by itself, if the link and both regions' controls work. If not, see `quorate promote --help`.",
 			"the switch to %s is unfinished, and no region serves meanwhile", r.successor(s))
-	case said.hello != nil && decodeLineage(said.hello.Lineage).Role == terms.Stopped && link.Age(said.at) < link.LookLasts:
+	case r.roleOfPrimary(s) == terms.Stopped:
 		return types.RefusesAll, problem("See `quorate status` there.",
 			"this follower refuses clients, as its primary, %s, and another region were each made the primary without knowing of the other", s.Primary)
 	case !r.peers.Reaches(s.Primary):

@@ -2,12 +2,12 @@ package terms
 
 import "slices"
 
-// Role is what the region that a greeting names as the primary says of itself.
+// Role is what a greeting says of the primary that it names.
 type Role string
 
 // The roles. A region below level 13 has no rivals, and release 0.7.0 names no role.
 const (
-	// Serving is said by a gateway that has a primary's lease.
+	// Serving is said by a gateway that has a primary's lease, and by a follower that has just heard so from its primary.
 	Serving Role = "serving"
 	// Asking is said by one that has just started or resumed, or is opening. It serves once no region stands in its way.
 	Asking Role = "asking"
@@ -47,6 +47,8 @@ type View struct {
 	HasLease bool
 	// HasWaited says that the speaker has kept this gateway waiting for long enough to have heard from any other that is serving.
 	HasWaited bool
+	// PrimaryServes says that this follower's primary has just said that it is serving.
+	PrimaryServes bool
 	// KeepsAncestry says that the region is at level 13.
 	KeepsAncestry bool
 }
@@ -64,7 +66,9 @@ func (v View) Greeting() Greeting {
 	g := Greeting{From: v.Self, Term: v.Claimed()}
 	switch {
 	case g.Term.Primary != v.Self:
-		g.Yielded = v.Yielded
+		if g.Yielded = v.Yielded; v.PrimaryServes {
+			g.Role = Serving
+		}
 	case v.IsServing():
 		g.Role = Serving
 	case !v.IsStopped():
@@ -93,6 +97,8 @@ type News struct {
 	// Stop applies to the term that the region claimed, whose number is StopIn.
 	Stop   Stop
 	StopIn uint64
+	// Ended is the rival of the stop before, if that has been removed.
+	Ended Ancestor
 }
 
 // IsEmpty reports whether nothing was heard.
@@ -102,7 +108,7 @@ func (n News) IsEmpty() bool { return len(n.Terms) == 0 && !n.Stop.isSet() }
 func (n News) With(newer News) News {
 	n.Terms = slices.Concat(n.Terms[max(0, len(n.Terms)-MaxAncestors):], newer.Terms)
 	if newer.Stop.isSet() {
-		n.Stop, n.StopIn = newer.Stop, newer.StopIn
+		n.Stop, n.StopIn, n.Ended = newer.Stop, newer.StopIn, newer.Ended
 	}
 	return n
 }
@@ -117,7 +123,7 @@ func (own Record) After(n News) Record {
 			own.Ancestry = t.Ancestry
 		}
 	}
-	if n.Stop.isSet() && n.StopIn == own.Claimed().Number && n.Stop.replaces(own.Stop) {
+	if n.Stop.isSet() && n.StopIn == own.Claimed().Number && (n.Stop.replaces(own.Stop) || own.Stop.Rival.asAncestor() == n.Ended) {
 		own.Stop = n.Stop
 	}
 	return own
@@ -210,11 +216,17 @@ func (v View) meetRival(g Greeting) Response {
 		if own.Primary != v.Self { // A follower has nothing to stop, but must not have a lease if it is promoted.
 			return Response{Wait: true}
 		}
-		return Response{News: News{Stop: Stop{g.Term, mutual}, StopIn: own.Number}, Wait: true}
+		news := News{Stop: Stop{g.Term, mutual}, StopIn: own.Number}
+		if !v.IsStopped() {
+			news.Ended = v.Stop.Rival.asAncestor()
+		}
+		return Response{News: news, Wait: true}
 	}
 	switch {
-	case g.From != g.Term.Primary, g.Refuses:
+	case g.Refuses:
 		return Response{}
+	case g.From != g.Term.Primary: // The rival may be out of this region's reach. A follower of one that is lost stops nobody.
+		return Response{Wait: g.Role == Serving && !v.IsServing()}
 	case !own.hasAncestry() || !g.Term.hasAncestry(): // The numbers are equal. Release 0.7.0 lets the first name win.
 		return Response{Absorb: v.Leads() && v.Self < g.From}
 	case g.Role == Serving:

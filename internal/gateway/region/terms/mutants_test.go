@@ -49,6 +49,10 @@ var mutants = []struct{ name, file, from, to string }{
 	{"a rival that returns stops one that is serving", "meet.go", "return stop(v.IsServing())", "return stop(true)"},
 	{"a rival that is starting ends a lease", "meet.go", "case g.Role == Stopped, v.IsServing():", "case g.Role == Stopped:"},
 	{"a stopped rival keeps the other from starting", "meet.go", "case g.Role == Stopped, v.IsServing():", "case v.IsServing():"},
+	{"a follower's word of a rival counts for nothing", "meet.go", "Wait: g.Role == Serving && !v.IsServing()", "Wait: false"},
+	{"it stops a primary that is serving", "meet.go", "g.Role == Serving && !v.IsServing()", "g.Role == Serving"},
+	{"it counts though the rival is lost", "meet.go", "g.Role == Serving && !v.IsServing()", "!v.IsServing()"},
+	{"a removed rival's stop hides the next", "meet.go", " || own.Stop.Rival.asAncestor() == n.Ended", ""},
 	{"two rivals that are starting wait in memory alone", "meet.go", "case v.HasWaited && !v.IsStopped():", "case false:"},
 }
 

@@ -26,6 +26,7 @@ func (w *world) step(removals bool) {
 		for name := range r.members {
 			r.looks[name], r.waits[name] = true, 0
 		}
+		r.servedIn = 0
 		w.require(!wasStopped || !r.serves(), "a cut link ends no stop")
 	case n < 58:
 		w.store(r)
@@ -222,6 +223,31 @@ var scenarios = map[string]func(w *world, east, west, north *region){
 		north.finalized = true
 		w.greet(north, west, true)
 		w.require(north.own().Ancestry.ID == west.own().Ancestry.ID, "no clock orders its next promotion")
+	},
+	"a primary does not start while a follower reaches its rival": func(w *world, east, west, north *region) {
+		w.force(west)
+		w.force(north)
+		w.greet(east, north, true)
+		w.greet(west, east, true)
+		w.require(west.serves(), "one that is serving goes on")
+		west.restart()
+		w.greet(west, east, true)
+		w.require(!west.looks[east.name], "one that is starting waits")
+		east.servedIn = 0
+		w.greet(west, east, true)
+		w.require(west.looks[east.name], "a follower of a lost rival stops nobody")
+	},
+	"removing one rival does not hide the next": func(w *world, east, west, north *region) {
+		west.skewMs, north.skewMs, east.skewMs = 1e9, 0, 0
+		w.force(west)
+		w.enrol(east)
+		south := w.regions[3]
+		south.skewMs, north.members[south.name] = 0, Member
+		w.force(north)
+		w.force(south)
+		w.greet(north, west, true)
+		north.members[west.name], north.split[west.name] = Removed, true
+		w.greet(north, south, true)
 	},
 	"a switch ends though the answer that began it is lost": func(w *world, _, west, _ *region) {
 		w.yield(west, false)

@@ -33,6 +33,8 @@ type region struct {
 	// skewMs is how wrong its clock is.
 	skewMs    int64
 	finalized bool
+	// servedIn is the term in which its primary last answered that it was serving.
+	servedIn uint64
 }
 
 func (r *region) own() Record { return r.record.After(r.news) }
@@ -44,6 +46,7 @@ func (r *region) asks(other string) bool {
 
 func (r *region) view() View {
 	v := View{Record: r.own(), Membership: func(name string) Membership { return r.members[name] }, HasLease: true, KeepsAncestry: r.finalized}
+	v.PrimaryServes = r.servedIn == v.Term
 	for name := range r.members {
 		v.HasLease = v.HasLease && (r.looks[name] || !r.asks(name))
 	}
@@ -219,6 +222,11 @@ func (w *world) greet(a, b *region, answered bool) {
 	} else if a.looks[b.name] = !w.meet(a, answer).Wait; !a.looks[b.name] {
 		a.waits[b.name]++
 	}
+	if a.own().Primary == b.name {
+		if a.servedIn = 0; answer.Role == Serving && answer.Term.Primary == b.name {
+			a.servedIn = answer.Term.Number
+		}
+	}
 	if a.looks[b.name] {
 		a.waits[b.name] = 0
 	}
@@ -267,7 +275,6 @@ func (w *world) checkRivals(a, b *region, wasA, wasB View) {
 	contested := wasA.IsStopped() && wasA.Stop.Mutual || wasB.IsStopped() && wasB.Stop.Mutual
 	w.require(!a.serves() || !b.serves(), "two rivals that have met do not both serve")
 	switch {
-	case wasA.Stop.isSet() && !wasA.IsStopped(), wasB.Stop.isSet() && !wasB.IsStopped(): // The stop of a removed rival is in the way.
 	case wasA.IsServing() && wasB.IsServing():
 		w.seen["two serving rivals meet"]++
 		w.require(stopped(a) && stopped(b), "two rivals that are serving both stop")
