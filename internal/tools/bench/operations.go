@@ -164,7 +164,8 @@ func (o *operation) read(rng *rand.Rand) {
 	listing, err := s.List(o.repo.name, view.Prefixes)
 	span.Return = o.now()
 	if err == nil {
-		defer view.Listed(span, listing)
+		// It is kept as its difference from the one before. After a slow fetch it would be far out of order, and large.
+		view.Listed(span, listing)
 		err = o.repo.learn(listing)
 	}
 	if err == nil && fetching {

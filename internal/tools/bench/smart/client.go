@@ -48,6 +48,8 @@ type gateway struct {
 	url     *url.URL
 	address string
 	roots   *x509.CertPool
+	// verified is the certificate that last proved to be the gateway's.
+	verified atomic.Pointer[x509.Certificate]
 	// headers go with every request, and credentials with all but the first on a new connection.
 	headers, credentials string
 	deadUntil            atomic.Int64
@@ -61,6 +63,16 @@ type connection struct {
 	net.Conn
 	reader  *bufio.Reader
 	gateway *gateway
+}
+
+// readers are kept, as an overload makes tens of thousands of connections a second.
+var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 16<<10) }}
+
+// Close may be called once.
+func (c *connection) Close() error {
+	c.reader.Reset(nil)
+	readers.Put(c.reader)
+	return c.Conn.Close()
 }
 
 // New returns a client of the gateways at those URLs. With nil roots it trusts the system's authorities.
@@ -119,18 +131,39 @@ func (g *gateway) connect(deadline time.Time, anew bool) (*connection, error) {
 		return kept, nil
 	}
 	g.mu.Unlock()
-	dialer := &net.Dialer{Timeout: dialTimeout, Deadline: deadline, Control: resetOnClose}
+	dialer := &net.Dialer{Timeout: dialTimeout, Deadline: deadline, KeepAlive: -1, Control: resetOnClose}
 	dial := dialer.Dial
 	if g.url.Scheme == "https" {
 		// X25519 is what Debian's Git offers first.
-		dial = (&tls.Dialer{NetDialer: dialer, Config: &tls.Config{RootCAs: g.roots, CurvePreferences: []tls.CurveID{tls.X25519}}}).Dial
+		config := &tls.Config{CurvePreferences: []tls.CurveID{tls.X25519}, InsecureSkipVerify: true, VerifyConnection: g.verify}
+		dial = (&tls.Dialer{NetDialer: dialer, Config: config}).Dial
 	}
 	conn, err := dial("tcp", g.address)
 	if err != nil {
 		g.failed()
 		return nil, err
 	}
-	return &connection{Conn: conn, reader: bufio.NewReaderSize(conn, 16<<10), gateway: g}, nil
+	reader := readers.Get().(*bufio.Reader)
+	reader.Reset(conn)
+	return &connection{Conn: conn, reader: reader, gateway: g}, nil
+}
+
+// verify takes the place of the usual check of a certificate's chain and name, so as to make it once for each certificate.
+// Every handshake still proves that the gateway has the key, and costs the gateway the same.
+func (g *gateway) verify(state tls.ConnectionState) error {
+	leaf := state.PeerCertificates[0] // A client's handshake has failed by now if there is none.
+	if leaf.Equal(g.verified.Load()) {
+		return nil
+	}
+	options := x509.VerifyOptions{Roots: g.roots, DNSName: g.url.Hostname(), Intermediates: x509.NewCertPool()}
+	for _, certificate := range state.PeerCertificates[1:] {
+		options.Intermediates.AddCert(certificate)
+	}
+	if _, err := leaf.Verify(options); err != nil {
+		return err
+	}
+	g.verified.Store(leaf)
+	return nil
 }
 
 // resetOnClose frees a connection's port as it closes. Otherwise the timeouts
