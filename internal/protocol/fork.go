@@ -41,8 +41,9 @@ func StoresUnreadable(meta *pb.Meta) bool {
 
 // Confines reports whether the repository may store objects that a push must find missing.
 // One from a stage names only the stage's values, which were confined there, and a copy only those of its primary.
+// Whoever restores may read every relative anyway. A stage has no commit-graph, so the check would read all history for each fork.
 func Confines(meta *pb.Meta, push *pb.Push) bool {
-	return push.Staging == nil && !IsVerbatim(push) && (IsFork(meta) || HidesObjectsFrom(meta, push))
+	return push.Staging == nil && !push.Restores && !IsVerbatim(push) && (IsFork(meta) || HidesObjectsFrom(meta, push))
 }
 
 // HidesObjectsFrom reports whether a push must find missing what only references that are hidden from readers reach.

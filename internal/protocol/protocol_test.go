@@ -130,7 +130,7 @@ func TestWithIDCopiesEveryField(t *testing.T) {
 		Id: []byte("id"), Op: pb.Op_OP_LAND, Pusher: "ci", TimeMs: 1, Generation: 2, Updates: []*pb.Update{{}},
 		Pack: &pb.Pack{}, Rules: &pb.Rules{}, Key: "key", Meta: &pb.Meta{}, OldSettings: &pb.Settings{},
 		ReceivedMs: 3, Rejected: &pb.Outcome{}, ExpiryQuorum: 2, Issuers: []string{"admin"}, Trace: []byte("trace"), ComputedFrom: []byte("body"),
-		Options: []string{"ci.skip"}, Allowance: &pb.Allowance{}, SigningKey: []byte{1}, OnBehalfOf: "ada", Rewinds: []*pb.Rewinds{{}}, NewTimeline: &pb.Reset{Id: 1}, Term: 1, Lineage: 1,
+		Options: []string{"ci.skip"}, Allowance: &pb.Allowance{}, SigningKey: []byte{1}, OnBehalfOf: "ada", Rewinds: []*pb.Rewinds{{}}, NewTimeline: &pb.Reset{Id: 1}, Term: 1, Restores: true, Lineage: 1,
 		Staging: &pb.Staging{}, Replace: &pb.Replace{}, Consumed: []*pb.Consumed{{}},
 	}
 	for field, value := range reflect.ValueOf(push).Elem().Fields() {

@@ -1,7 +1,10 @@
 package backup_test
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -13,6 +16,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/tools/backup"
+	"quorate/internal/tools/client"
 	"quorate/test/harness"
 )
 
@@ -214,4 +218,20 @@ func onlyAForkTakesARelativesObjects(f family, _ *harness.Cluster) {
 	replace := fmt.Sprintf(`{"stage": %d, "digest": %q, "settings": {}`, stage.Generation, f.c.Converge(f.name).Replicas[0].Digest)
 	api.Call("POST repos/"+f.name+"~new/-/replace", replace+"}").Is(http.StatusConflict, "is no fork")
 	api.Call("POST repos/"+f.name+"~new/-/replace", fmt.Sprintf(`%s, "fork_of": %q}`, replace, f.name)).Is(http.StatusOK)
+
+	later := f.push(parent, "later")
+	f.c.Converge(f.name)
+	api.Call("PUT repos/"+f.name+"~other/-/stage", open).Is(http.StatusOK)
+	for i, token := range []string{narrow, f.c.Token} {
+		verdict := []string{"ng", "ok"}[i] + " refs/heads/later"
+		command := fmt.Sprintf("%040d %s refs/heads/later\x00report-status", 0, later)
+		request := append(fmt.Appendf(nil, "%04x%s0000", len(command)+4, command), gittest.Pack(git.SHA1)...)
+		restorer := client.New(f.c.URLs, token, nil)
+		restorer.TransferAs = types.TransferAsRestore
+		answer, err := restorer.Transfer(f.Context(), f.name+"~other~@", "git-receive-pack", bytes.NewReader(request), int64(len(request)))
+		require.NoError(f, err)
+		report, err := io.ReadAll(answer)
+		require.NoError(f, errors.Join(err, answer.Close()))
+		require.Contains(f, string(report), verdict, "only an admin of everything may name what the stage does not reach")
+	}
 }

@@ -132,6 +132,7 @@ func (w *write) submission() *pb.Push {
 	return &pb.Push{
 		Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, TimeMs: w.nowMs(), Updates: p.Updates, Key: p.Key, ComputedFrom: p.ComputedFrom,
 		OnBehalfOf: p.OnBehalfOf, Options: w.options, Pack: w.pack.about, Rules: rules, Staging: p.Staging,
+		Restores: w.restores && rules.Version >= protocol.Level13,
 	}
 }
 

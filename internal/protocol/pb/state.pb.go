@@ -2556,7 +2556,9 @@ type Push struct {
 	// Makes OP_CREATE, OP_UNDELETE or OP_CONFIGURE a replacement, which also makes the updates and merges meta's settings (rule 21).
 	Replace *Replace `protobuf:"bytes,151,opt,name=replace,proto3" json:"replace,omitempty"`
 	// From version 9 of the rules: the term in which the cluster took over from another, if it has. See policy.CheckCopy.
-	Term          uint64 `protobuf:"varint,170,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,170,opt,name=term,proto3" json:"term,omitempty"`
+	// An admin of every repository is filling a stage from a backup. From level 13, such a push may name whatever the stage stores.
+	Restores      bool `protobuf:"varint,290,opt,name=restores,proto3" json:"restores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2785,6 +2787,13 @@ func (x *Push) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Push) GetRestores() bool {
+	if x != nil {
+		return x.Restores
+	}
+	return false
 }
 
 // Staging names a stage that has been filled.
@@ -3800,7 +3809,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x0fmax_delta_depth\x18\x04 \x01(\rR\rmaxDeltaDepth\x12,\n" +
 	"\x12max_expanded_bytes\x18\x05 \x01(\x04R\x10maxExpandedBytes\x12$\n" +
 	"\x0emax_tree_depth\x18\x06 \x01(\rR\fmaxTreeDepth\x12\x18\n" +
-	"\alenient\x18\a \x01(\bR\alenient\"\xc9\b\n" +
+	"\alenient\x18\a \x01(\bR\alenient\"\xe6\b\n" +
 	"\x04Push\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x14.quorate.protocol.OpR\x02op\x12\x16\n" +
@@ -3835,7 +3844,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"signingKey\x124\n" +
 	"\astaging\x18\x96\x01 \x01(\v2\x19.quorate.protocol.StagingR\astaging\x124\n" +
 	"\areplace\x18\x97\x01 \x01(\v2\x19.quorate.protocol.ReplaceR\areplace\x12\x13\n" +
-	"\x04term\x18\xaa\x01 \x01(\x04R\x04term\"E\n" +
+	"\x04term\x18\xaa\x01 \x01(\x04R\x04term\x12\x1b\n" +
+	"\brestores\x18\xa2\x02 \x01(\bR\brestores\"E\n" +
 	"\aStaging\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

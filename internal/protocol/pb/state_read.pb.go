@@ -933,6 +933,8 @@ func (m *Push) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 170:
 			m.Term = r.Varint()
+		case 290:
+			m.Restores = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -778,6 +778,7 @@ func (m *Push) CloneVT() *Push {
 	r.Staging = m.Staging.CloneVT()
 	r.Replace = m.Replace.CloneVT()
 	r.Term = m.Term
+	r.Restores = m.Restores
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2340,6 +2341,9 @@ func (this *Push) EqualVT(that *Push) bool {
 		return false
 	}
 	if this.Term != that.Term {
+		return false
+	}
+	if this.Restores != that.Restores {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4885,6 +4889,18 @@ func (m *Push) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Restores {
+		i--
+		if m.Restores {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Term != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
 		i--
@@ -6897,6 +6913,9 @@ func (m *Push) SizeVT() (n int) {
 	}
 	if m.Term != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
+	if m.Restores {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
