@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -126,6 +127,9 @@ func (n *node) examine(ctx context.Context) (err error) {
 		if n.control.View().Node(n.cfg.Name).GetState() == clustermap.State_REMOVED && controlErr != nil {
 			return clustermap.ErrRemoved
 		}
+		if err := n.refuseEarlierPeers(); err != nil {
+			return err
+		}
 		if n.volume.Missing() != "" { // The saved map may have been as old as the folder.
 			return errNoVolume
 		}
@@ -156,6 +160,16 @@ func (n *node) witnesses() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.control.Map().Shared(n.cfg.Name))), func(peer string) bool {
 		return view.Node(peer).GetState() == clustermap.State_REMOVED || view.Node(peer).GetLost()
 	})
+}
+
+// refuseEarlierPeers ends a node that was upgraded in a running cluster from which no upgrade rolls. It could talk to no peer.
+// If it reported to control all the same, it would look healthy, and `ok-to-stop` would approve the next machine.
+func (n *node) refuseEarlierPeers() error {
+	earlier := slices.DeleteFunc(n.witnesses(), func(peer string) bool { return !n.network.Incompatible(peer) })
+	if level := n.control.Level(); level < protocol.OldestLevel && len(earlier) > 0 {
+		return fmt.Errorf("the cluster is at level %d, and an earlier release runs on %s; %s", level, report.Few(earlier), protocol.UpgradeStep)
+	}
+	return nil
 }
 
 // keepDisk starts the disk under its id. If only peers have vouched for it, control has its say later.

@@ -30,7 +30,7 @@ func IsUncrossed(s *pb.State) bool {
 // PrunedMs returns the time of the last prune in a repository's history, or zero. Meta.PurgedMs also counts one of this cluster's that never crossed.
 func PrunedMs(meta *pb.Meta) int64 {
 	origin := meta.GetOrigin()
-	recorded := origin.GetPurgedMs() != 0 || len(origin.GetPast()) > 0 // No copy had either before ProofsLevel.
+	recorded := origin.GetPurgedMs() != 0 || len(origin.GetPast()) > 0 // No copy had either before Level9.
 	if meta.GetPurgedMs() != 0 && (origin.GetFollows() && recorded || origin.GetOwnPurgedMs() == meta.PurgedMs) {
 		return origin.PurgedMs
 	}

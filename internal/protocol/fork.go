@@ -48,5 +48,5 @@ func Confines(meta *pb.Meta, push *pb.Push) bool {
 
 // HidesObjectsFrom reports whether a push must find missing what only references that are hidden from readers reach.
 func HidesObjectsFrom(meta *pb.Meta, push *pb.Push) bool {
-	return len(meta.GetSettings().GetHiddenFromFetch()) > 0 && push.Op != pb.Op_OP_UPDATE && push.Rules.GetVersion() >= 3
+	return len(meta.GetSettings().GetHiddenFromFetch()) > 0 && push.Op != pb.Op_OP_UPDATE && !HasEarlierRules(push)
 }

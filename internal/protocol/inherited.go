@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"slices"
-
 	"quorate/internal/protocol/pb"
 )
 
@@ -51,16 +49,4 @@ func inheritedLineage(c *pb.Config) uint64 {
 		return r.InheritedLineage
 	}
 	return c.GetLineage()
-}
-
-// RaiseOffset does what their pushes did to a Meta, for a replica that runs one of them again.
-func RaiseOffset(meta *pb.Meta, index, offset uint64) {
-	if offset <= meta.PositionOffset {
-		return
-	}
-	if index > 0 {
-		all := append(slices.Clip(meta.EarlierOffsets), &pb.EarlierOffset{Through: index, Offset: meta.PositionOffset})
-		meta.EarlierOffsets = all[max(len(all)-MaxEarlierOffsets, 0):]
-	}
-	meta.PositionOffset = offset
 }

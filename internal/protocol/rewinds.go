@@ -59,9 +59,6 @@ func JoinRewinds(before, more *pb.Rewinds) *pb.Rewinds {
 	return joined
 }
 
-// HasRanges reports whether r has ranges of dates, which need DoubtsLevel.
-func HasRanges(r *pb.Rewinds) bool { return len(r.Unnamed)+len(r.Descendants) > 0 }
-
 // AreValidRewinds reports whether r has the form that the functions here rely on.
 func AreValidRewinds(r *pb.Rewinds) bool {
 	isValid := func(d Dates) bool { return d.IsValid() && len(d) <= 2*maxDateRanges }
@@ -72,20 +69,16 @@ func AreValidRewinds(r *pb.Rewinds) bool {
 // after the push never goes into WholeFrom, where it would stop every landing until then.
 func AddRewinds(before, more *pb.Rewinds, push *pb.Push) *pb.Rewinds {
 	r, now, future := JoinRewinds(before, more), push.TimeMs/1000, 0
-	for future < len(r.Dates) && r.Dates[future] > now && push.Rules.GetVersion() >= ProofsLevel {
+	for future < len(r.Dates) && r.Dates[future] > now {
 		future++
 	}
-	if push.Rules.GetVersion() < DoubtsLevel {
-		r.Unnamed, r.Descendants = nil, nil
-	} else {
-		unnamed := Dates(r.Unnamed).Widen(maxDateRanges, now)
-		for ; MaxRewound+future > maxRewoundInAll; future-- { // The furthest off go first.
-			unnamed = unnamed.Union(Dates{r.Dates[0], r.Dates[0]}).Widen(maxDateRanges, now)
-			r.Commits, r.Dates = r.Commits[1:], r.Dates[1:]
-		}
-		r.Unnamed, r.Descendants = unnamed, Dates(r.Descendants).Widen(maxDateRanges, now)
+	unnamed := Dates(r.Unnamed).Widen(maxDateRanges, now)
+	for ; MaxRewound+future > maxRewoundInAll; future-- { // The furthest off go first.
+		unnamed = unnamed.Union(Dates{r.Dates[0], r.Dates[0]}).Widen(maxDateRanges, now)
+		r.Commits, r.Dates = r.Commits[1:], r.Dates[1:]
 	}
-	if keep := min(MaxRewound+future, maxRewoundInAll); len(r.Commits) > keep {
+	r.Unnamed, r.Descendants = unnamed, Dates(r.Descendants).Widen(maxDateRanges, now)
+	if keep := MaxRewound + future; len(r.Commits) > keep {
 		r.WholeFrom = max(r.WholeFrom, r.Dates[keep]+1)
 		r.Commits, r.Dates = r.Commits[:keep], r.Dates[:keep]
 	}

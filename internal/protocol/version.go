@@ -10,28 +10,28 @@ import (
 // `quorate control finalize` raises that, once every process has a later one. Whatever an earlier build could
 // not read, or would decide differently, waits until the cluster is at its level.
 const (
-	// FirstRollingLevel is the first from which a cluster can be upgraded while it runs.
-	FirstRollingLevel = 6
-	// CompactMapsLevel has saved maps and control's checkpoint name each disk once.
-	CompactMapsLevel = 7
-	// RegionsLevel has followers, and the doubling of groups.
-	RegionsLevel = 8
-	// ProofsLevel has landings and regions skip or overwrite a change only with proof that it is kept.
-	ProofsLevel = 9
-	// DoubtsLevel records what is in doubt: unnamed commits from the future, a handover's last position, uncrossed repositories and removed disks.
-	DoubtsLevel = 10
-	// LineageLevel has regions and landings go by what a history is known to hold, and not by its positions or dates.
-	LineageLevel = 11
-	// ReplacementsLevel keeps keys through any number of resets, ends those and the rows of landings of a history that was replaced,
-	// and copies the records of deleted branches in pages.
-	ReplacementsLevel = 12
+	// Level9 began to record, at a switch of regions, how much of the earlier history a copy includes.
+	// Stored entries name their level, so their readers can tell.
+	Level9 = 9
+	// Level12 is that of release 0.7.0.
+	Level12 = 12
 	// Level13 is that of release 0.8.0.
 	Level13 = 13
 
 	// OldestLevel and NewestLevel bound the levels at which this build works with other processes.
-	OldestLevel = ReplacementsLevel
+	OldestLevel = Level12
 	NewestLevel = Level13
 )
+
+// UpgradeStep tells an operator what to do with a cluster that is at a level before OldestLevel.
+const UpgradeStep = "an upgrade to this release rolls only from 0.7.0 (6adb15dc): " +
+	"roll to that and run `quorate control finalize`, or stop every process and start them all with this release"
+
+// HasEarlierRules reports whether a push names rules from before OldestLevel, by which this build cannot decide (rule 24).
+// A node's note that a webhook has been called names no rules, as they never differed for it.
+func HasEarlierRules(push *pb.Push) bool {
+	return push.Rules.GetVersion() < OldestLevel && push.Op != pb.Op_OP_DELIVERED
+}
 
 // Versions is the range of levels whose messages a process speaks. Two processes talk if their ranges overlap.
 //
@@ -44,7 +44,11 @@ type Versions struct{ Oldest, Newest uint64 }
 func WireVersions() Versions { return Versions{Oldest: OldestLevel, Newest: NewestLevel} }
 
 // From leaves out the versions before a cluster's level, so that a process which has missed the finalizing cannot take part.
+// If the level is older than all of v, only the newest is left: the previous release would still send pushes with that level's rules.
 func (v Versions) From(level uint32) Versions {
+	if uint64(level) < v.Oldest {
+		return Versions{Oldest: v.Newest, Newest: v.Newest}
+	}
 	v.Oldest = min(max(v.Oldest, uint64(level)), v.Newest)
 	return v
 }

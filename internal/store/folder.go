@@ -21,7 +21,7 @@ import (
 const (
 	// formatVersion is the least of a folder that this build has started on.
 	formatVersion = 2
-	// tablesFormat is that of one which may have tables of Rewinds. That needs LineageLevel, so an upgrade can be rolled back until then.
+	// tablesFormat is that of one which may have tables of Rewinds.
 	tablesFormat = 3
 	newestFormat = tablesFormat
 )

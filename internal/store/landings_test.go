@@ -46,7 +46,7 @@ func TestTheLandingsIndexOutlivesARestartButNotAPrune(t *testing.T) {
 
 func TestTheDeleteOfALongBranchWaitsForItsIndex(t *testing.T) {
 	const long, firstDate, commits = "refs/heads/long", 1_600_000_000, 3000
-	n, client := started(t, Options{Level: func() uint32 { return protocol.LineageLevel }})
+	n, client := started(t, Options{})
 	n.alter(demo, func(m *pb.Meta) { m.Settings = &pb.Settings{Landing: true} })
 	if err := n.indexLandings(demo); err != nil { // The default branch's random commit may begin a segment.
 		require.ErrorAs(t, err, new(maintenance.NotYet))
@@ -59,7 +59,7 @@ func TestTheDeleteOfALongBranchWaitsForItsIndex(t *testing.T) {
 	n.run(demo, long, client.ID(long), client.Pack(long)).commit()
 
 	push := n.pushOf(demo, long, git.ID{}, nil)
-	push.Rules.Version, push.TimeMs = protocol.LineageLevel, n.now.UnixMilli()
+	push.Rules.Version, push.TimeMs = protocol.RulesVersion, n.now.UnixMilli()
 	moves := []protocol.Move{{Update: push.Updates[0], Past: 32, Future: 32}}
 	unindexed := must(must(n.view(demo).Check(push, nil, nil)).Rewind(moves))
 	require.Contains(t, unindexed[0].Dates, int64(firstDate+commits-1))

@@ -78,9 +78,9 @@ func (c *change) setRewinds(all []*pb.Rewinds) error {
 }
 
 // AddRewinds durably moves the Rewinds that a snapshot has so far to a table of its own, which no view shows before Install.
-// Earlier releases know no such table, so they stay in the snapshot until LineageLevel. They do on a full disk too, as the snapshot may make room.
+// On a full disk they stay in the snapshot, as that may make room.
 func (s *Store) AddRewinds(repo string, snapshot *pb.Snapshot) error {
-	if s.options.Level() < protocol.LineageLevel || !s.Writable() {
+	if !s.Writable() {
 		return nil
 	}
 	if err := s.raiseFormat(tablesFormat); err != nil {

@@ -15,7 +15,6 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/store/db"
 )
@@ -83,7 +82,7 @@ func TestTheRecordsOfDeletedBranchesAreNotAllInMemoryAtOnce(t *testing.T) {
 }
 
 func TestRecordsThatAreAddedAheadShowOnlyWithTheirSnapshot(t *testing.T) {
-	n, client := started(t, Options{Level: func() uint32 { return protocol.LineageLevel }})
+	n, client := started(t, Options{})
 	pushes := 0
 	rewind := func(branches int) {
 		pushes++

@@ -1,9 +1,14 @@
 package store
 
 import (
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
 	"quorate/internal/store/db"
 	"quorate/internal/store/refs"
 )
+
+// HasDroppedRules implements replica.View.
+func (*View) HasDroppedRules(push *pb.Push) bool { return protocol.HasEarlierRules(push) }
 
 // upgrade takes a folder of format 1 to the present one, which only adds to it. It indexes
 // every repository's tags, and has its ancestors traced. After a crash it starts over.

@@ -237,7 +237,11 @@ type versionError struct {
 }
 
 func (e *versionError) Error() string {
-	return fmt.Sprintf("%s speaks wire %v and this process speaks %v: upgrade the older of the two", e.peer, e.theirs, e.mine)
+	text := fmt.Sprintf("%s speaks wire %v and this process speaks %v: upgrade the older of the two", e.peer, e.theirs, e.mine)
+	if e.theirs.Oldest < protocol.OldestLevel { // Its cluster has not been finalized at that level, as far as it knows.
+		text += "; " + protocol.UpgradeStep
+	}
+	return text
 }
 
 // Incompatible reports whether a node runs, as far as the last dial shows, but has no wire version in common with this process.

@@ -129,11 +129,11 @@ func (s *site) requireNoFinalizing(lacking string) {
 	})
 }
 
-func (s *site) awaitSavedLevel(names ...string) {
+func (s *site) awaitSavedLevel(level uint32, names ...string) {
 	for _, name := range names {
 		require.Eventually(s.T, func() bool {
 			saved, err := clustermap.ReadCopy(filepath.Join(s.Dir, "state", name, "map"))
-			return err == nil && saved.Cluster().Level == protocol.NewestLevel
+			return err == nil && saved.Cluster().Level == level
 		}, harness.Timeout, 10*time.Millisecond, name)
 	}
 }
@@ -170,7 +170,7 @@ func rollForwardAndBack(t *testing.T, from earlierBuild) {
 		}
 	})
 	s.follow(1, harness.Binary, nil)
-	s.awaitSavedLevel(processesOn("1")...)
+	s.awaitSavedLevel(protocol.NewestLevel, processesOn("1")...)
 
 	s.Quorate("ok-to-stop", "--wait=100s", "node1")
 	s.Stop(processesOn("1")...)
@@ -255,4 +255,44 @@ func TestThisBuildStopsOnceALaterLevelIsFinalized(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(c.Process("node1").Data, "map-copy"), finalized.Snapshot(), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(c.Dir, "state", "gateway1", "map"), finalized.Snapshot(), 0o600))
 	requireOutdated(t, c, harness.Binary, processesOn("1")...)
+}
+
+// The cluster's level is set back, so that the previous release stands for one that was never finalized.
+func TestNoUpgradeRollsFromAnEarlierLevel(t *testing.T) {
+	t.Parallel()
+	old := earlierBuilds[0].command(t, "quorate")
+	s, cfg := newSite(t, old), config.DefaultNode()
+	work, remote := s.NewRepo("app"), s.Remote(1, "app")
+	require.NoError(t, config.Load(configOf(s.Cluster, "node1"), cfg))
+	cfg.State = t.TempDir()
+	control, err := clustermap.Connect(&cfg.Process, types.Process{})
+	require.NoError(t, err)
+	defer control.Close()
+	require.NoError(t, control.Ready(t.Context()))
+	require.NoError(t, control.Amend(t.Context(), func(v *clustermap.View) ([]*clustermap.Row, error) {
+		return []*clustermap.Row{v.Finalize(protocol.OldestLevel - 1)}, nil
+	}))
+	s.awaitSavedLevel(protocol.OldestLevel-1, processesOn("1")...)
+	work.Commit("one", "file", "one")
+	work.Git("push", remote, "main")
+	s.Try("backup", t.TempDir()).Fails(t, protocol.UpgradeStep)
+
+	s.Stop(processesOn("1")...)
+	s.StartWith(harness.Binary, "control1")
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
+	defer cancel()
+	out, err := exec.CommandContext(ctx, harness.Binary, "node", "--config", configOf(s.Cluster, "node1")).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(out), protocol.UpgradeStep)
+	work.Commit("two", "file", "two")
+	work.Git("push", remote, "main")
+
+	// A full stop goes through, though one node stays down.
+	s.Kill("control1", "node2", "control2", "gateway2", "node3", "control3", "gateway3")
+	s.StartWith(harness.Binary, "control1", "control2", "control3", "node1", "node2", "gateway2")
+	s.awaitSavedLevel(protocol.NewestLevel, "gateway2")
+	s.Up()
+	s.AwaitHealth()
+	require.Contains(t, work.Git("ls-remote", remote, "main"), work.ID("main").String())
+	s.Quorate("verify")
 }

@@ -80,7 +80,7 @@ func TestALandingThatAMajorityHasNotIndexedLetsItsChainGoAhead(t *testing.T) {
 
 func TestADeleteThatAMajorityHasNotIndexedWaitsForTheIndex(t *testing.T) {
 	b, push := newBench(), pushTo("delete", "topic")
-	push.Rules = &pb.Rules{Version: protocol.LineageLevel}
+	push.Rules = &pb.Rules{Version: protocol.RulesVersion}
 	b.submit(push)
 	for range 100 { // Far past its timeout.
 		require.True(t, b.latest(isRun).GetRun().MayDefer)

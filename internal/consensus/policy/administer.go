@@ -32,7 +32,7 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 	switch op := push.Op; {
 	case protocol.Exists(state) && (op == pb.Op_OP_CREATE || op == pb.Op_OP_UNDELETE || op == pb.Op_OP_EXPIRE && meta.Stage == ""):
 		return reject(pb.Verdict_EXISTS, "", "the repository exists")
-	case op == pb.Op_OP_CREATE && meta.GetStorageId() != 0 && !Version1(push):
+	case op == pb.Op_OP_CREATE && meta.GetStorageId() != 0:
 		return reject(pb.Verdict_EXISTS, "", "the repository is deleted, but not purged")
 	case len(push.Updates) > 0 && push.Replace == nil && !startsFork(push):
 		return reject(pb.Verdict_INVALID, "", "only a fork starts with references, each of which is new and named once")
@@ -42,7 +42,7 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 		return reject(pb.Verdict_INVALID, "", "a row of a landing must name a branch, and three commits in the repository's format")
 	case op == pb.Op_OP_CREATE:
 		// A fork that fails leaves links on its storage id. Forks' ids are odd, so no other repository inherits those.
-		if odd := nextGeneration%2 == 1; odd != protocol.IsFork(asked) && !Version1(push) {
+		if odd := nextGeneration%2 == 1; odd != protocol.IsFork(asked) {
 			nextGeneration++
 		}
 		meta = &pb.Meta{
@@ -54,7 +54,6 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 		if meta.Origin == nil && push.Term != 0 {
 			meta.Origin = &pb.Origin{Term: push.Term}
 		}
-		protocol.RaiseOffset(meta, state.GetPosition(), asked.GetPositionOffset())
 	case meta.GetStorageId() == 0:
 		return reject(pb.Verdict_NO_REPOSITORY, "", "repository not found")
 	case op == pb.Op_OP_DELETE:
@@ -63,7 +62,7 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 		meta.Generation, meta.DeletedMs, meta.ExpiredBy = nextGeneration, 0, nil
 	case op == pb.Op_OP_EXPIRE && protocol.ExpiresFromMs(meta) > asked.GetDeletedMs():
 		return reject(pb.Verdict_DENIED, "", "the repository was deleted too recently")
-	case op == pb.Op_OP_EXPIRE && !Version1(push) && len(expiredBy(meta, push)) < int(push.ExpiryQuorum):
+	case op == pb.Op_OP_EXPIRE && len(expiredBy(meta, push)) < int(push.ExpiryQuorum):
 		meta.ExpiredBy = expiredBy(meta, push)
 	case op == pb.Op_OP_PURGE || op == pb.Op_OP_EXPIRE:
 		meta = &pb.Meta{
@@ -79,7 +78,6 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 		if asked.GetSettings() != nil {
 			meta.Settings = asked.Settings
 		}
-		protocol.RaiseOffset(meta, state.GetPosition(), asked.GetPositionOffset())
 	case op == pb.Op_OP_DELIVERED:
 		meta.Delivered = max(meta.Delivered, asked.GetDelivered())
 	default:

@@ -13,7 +13,7 @@ func CheckClashes(refs Refs, push *pb.Push) (*pb.Outcome, error) {
 	if !slices.ContainsFunc(push.Updates, creates) {
 		return nil, nil
 	}
-	c := clashes{refs: refs, exists: make(map[string]bool, len(push.Updates)), inside: map[string]string{}, version1: Version1(push)}
+	c := clashes{refs: refs, exists: make(map[string]bool, len(push.Updates)), inside: map[string]string{}}
 	var folders []string
 	for _, u := range push.Updates {
 		c.exists[u.Ref] = len(u.New) > 0
@@ -41,8 +41,7 @@ func creates(u *pb.Update) bool { return len(u.Old) == 0 && len(u.New) > 0 }
 
 // clashes checks the references that one push creates. There may be hundreds of thousands, so it reads nothing twice.
 type clashes struct {
-	refs     Refs
-	version1 bool
+	refs Refs
 	// exists says whether a reference exists after the push. It has those of the push, and those that have been looked up.
 	exists map[string]bool
 	// inside has, for a new reference that is a folder so far, the first reference in it that stays.
@@ -62,9 +61,6 @@ func (c *clashes) findContents(folders []string) error {
 
 func (c *clashes) obstacle(ref string) (other string, _ error) {
 	for folder := range protocol.Folders(ref) {
-		if c.version1 && strings.Count(folder, "/") < 2 {
-			continue // It let refs/stash/x stand beside refs/stash.
-		}
 		exists, known := c.exists[folder]
 		if !known {
 			value, err := c.refs.Ref(folder)

@@ -66,13 +66,13 @@ func outlivesSwitches(state *pb.State, history History, first *pb.Voted, positio
 	switch {
 	case protocol.IsInHistory(state, first, position):
 		return true, nil
-	case first.CarriedFrom != nil || first.Push.Rules.GetVersion() >= protocol.ProofsLevel:
+	case first.CarriedFrom != nil || first.Push.Rules.GetVersion() >= protocol.Level9:
 		return false, nil
 	}
 	return crossedWithoutPast(state, history, position)
 }
 
-// crossedWithoutPast reports whether one of this cluster's entries outlived a switch that recorded no past, as none did before ProofsLevel.
+// crossedWithoutPast reports whether one of this cluster's entries outlived a switch that recorded no past, as none did before Level9.
 // The first whole copy after the entry shows where the successor went on: by its position or, once that has jumped, by its digest.
 func crossedWithoutPast(state *pb.State, history History, position uint64) (bool, error) {
 	var from, through uint64

@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - An answer depends only on the arguments: there is no I/O and no clock.
-//   - Stored entries are run again by replicas that missed them, so the verdict
+//   - Stored entries from protocol.OldestLevel on are run again by replicas that missed them, so the verdict
 //     and the reference of an answer never change within a version of the rules.
 //     A new rule applies only to pushes that name a new version. Reasons may be reworded.
 //   - A nil outcome means that the push has passed that step, and no more.
@@ -25,9 +25,6 @@ const (
 	// Landings and then a branch's name is where to push commits that are to be replayed on that branch.
 	Landings = "refs/land/"
 )
-
-// Version1 reports whether a push is checked by the first version of the rules.
-func Version1(push *pb.Push) bool { return push.Rules.GetVersion() < 2 }
 
 func reject(verdict pb.Verdict, ref, format string, args ...any) *pb.Outcome {
 	return &pb.Outcome{Verdict: verdict, Ref: ref, Reason: fmt.Sprintf(format, args...)}
@@ -105,10 +102,8 @@ func malformed(push *pb.Push) *pb.Outcome {
 // forbidden applies the settings, apart from no_force, which needs the objects.
 func forbidden(meta *pb.Meta, push *pb.Push) *pb.Outcome {
 	settings := meta.Settings
-	// Earlier releases restored by updates behind the block.
-	restores := protocol.IsUnfinished(meta) && push.Op == pb.Op_OP_UPDATE && !Version1(push) && push.Rules.Version < 6
 	switch {
-	case settings.GetBlocked() && !restores:
+	case settings.GetBlocked():
 		return reject(pb.Verdict_DENIED, "", "the repository is blocked")
 	case settings.GetReadOnly():
 		return reject(pb.Verdict_DENIED, "", "the repository is read-only")

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/consensus/policy"
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
@@ -185,7 +186,7 @@ func TestAKeyIsForOneRequestWhateverTheToken(t *testing.T) {
 func TestOneWrongClockExpiresNoRepository(t *testing.T) {
 	state := &pb.State{Meta: &pb.Meta{Generation: 1, StorageId: 1}}
 	apply := func(push *pb.Push) (kept bool) {
-		push.Rules = &pb.Rules{Version: 2}
+		push.Rules = &pb.Rules{Version: protocol.RulesVersion}
 		if o := policy.Administer(state, push); o.Verdict == pb.Verdict_ACCEPTED {
 			state = &pb.State{Meta: o.Meta}
 		}
@@ -208,12 +209,11 @@ func TestOneWrongClockExpiresNoRepository(t *testing.T) {
 
 func TestACreateSparesADeletedRepository(t *testing.T) {
 	deleted, purged := &pb.Meta{Generation: 1, StorageId: 1, DeletedMs: 1}, &pb.Meta{Generation: 1, DeletedMs: 1}
-	create := func(meta *pb.Meta, version uint32) pb.Verdict {
-		return policy.Administer(&pb.State{Position: 2, Meta: meta}, pushOf(pb.Op_OP_CREATE, version)).Verdict
+	create := func(meta *pb.Meta) pb.Verdict {
+		return policy.Administer(&pb.State{Position: 2, Meta: meta}, pushOf(pb.Op_OP_CREATE, protocol.RulesVersion)).Verdict
 	}
-	require.Equal(t, pb.Verdict_EXISTS, create(deleted, 2))
-	require.Equal(t, pb.Verdict_ACCEPTED, create(purged, 2))
-	require.Equal(t, pb.Verdict_ACCEPTED, create(deleted, 1), "stored entries must run as they did")
+	require.Equal(t, pb.Verdict_EXISTS, create(deleted))
+	require.Equal(t, pb.Verdict_ACCEPTED, create(purged))
 }
 
 // A fork that fails leaves its links on the storage id that it would have had.

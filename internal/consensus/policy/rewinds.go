@@ -12,8 +12,9 @@ import (
 
 const (
 	// rewindCommits is how many commits a push names of all that it takes off its branches, which bounds its outcome.
-	rewindCommits         = 1 << 16
-	rewindCommitsVersion8 = 4096
+	rewindCommits = 1 << 16
+	// sampledCommits is how many commits the updates of one push share for their Move.Sample.
+	sampledCommits = 4096
 	// deleteCommits is how many a deleted branch is remembered by. All its history goes, and most never come back.
 	deleteCommits = 32
 )
@@ -23,14 +24,14 @@ const (
 // A replacement may change which branches are watched, so it watches all. Nothing lands in a stage.
 func MayRewind(meta *pb.Meta, push *pb.Push, u *pb.Update) bool {
 	watched := u.Ref == meta.Head || (meta.Settings.GetLanding() || push.Replace != nil) && strings.HasPrefix(u.Ref, Branches) ||
-		push.Rules.GetVersion() >= 3 && protocol.IsUsualHead(u.Ref)
-	return watched && meta.Stage == "" && !Version1(push) && len(u.Old) > 0 && !bytes.Equal(u.Old, u.New)
+		protocol.IsUsualHead(u.Ref)
+	return watched && meta.Stage == "" && len(u.Old) > 0 && !bytes.Equal(u.Old, u.New)
 }
 
 // MayNeedIndex reports whether a replica that lacks the landing index may have to read a long history to decide a push.
 func MayNeedIndex(push *pb.Push) bool {
 	deletesBranch := func(u *pb.Update) bool { return len(u.New) == 0 && strings.HasPrefix(u.Ref, Branches) }
-	return push.Op == pb.Op_OP_LAND || push.Rules.GetVersion() >= protocol.LineageLevel && slices.ContainsFunc(push.Updates, deletesBranch)
+	return push.Op == pb.Op_OP_LAND || slices.ContainsFunc(push.Updates, deletesBranch)
 }
 
 // bringsSoundRewinds guards their digest, which a branch named twice would corrupt.
@@ -55,16 +56,13 @@ func WatchedMoves(meta *pb.Meta, push *pb.Push) (moves []protocol.Move) {
 	for i := range moves {
 		m, share := &moves[i], protocol.MaxRewound
 		m.Whole = m.Ref == meta.Head || protocol.IsUsualHead(m.Ref)
-		shareVersion8 := max(1, rewindCommitsVersion8/len(push.Updates))
-		if push.Rules.GetVersion() < protocol.ProofsLevel {
-			share = shareVersion8
-		} else if !m.Whole {
+		if !m.Whole {
 			share = min(share, max(1, rewindCommits/len(moves)))
 		}
 		m.Past, m.Future = share, share
 		if len(m.New) == 0 {
 			m.Past = min(share, deleteCommits)
-			m.Sample = min(shareVersion8, deleteCommits) // A larger one could give an earlier date, and let back what version 8 refuses.
+			m.Sample = min(max(1, sampledCommits/len(push.Updates)), deleteCommits)
 		}
 	}
 	return moves

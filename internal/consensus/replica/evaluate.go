@@ -46,8 +46,6 @@ type evaluator struct {
 	// landed holds the branches that earlier landings moved, and earlier their objects.
 	landed  map[string][]byte
 	earlier Checked
-	// rewinds holds those that earlier landings changed.
-	rewinds map[string]*pb.Rewinds
 	// consumed holds the rows that earlier pushes added.
 	consumed map[consumedKey][]*pb.Consumed
 	// won is the outcome that a majority has given the push in question, if it has.
@@ -86,13 +84,10 @@ func evaluate(view View, repo string, pushes []*pb.Push, packs [][]byte, won []*
 			v.checked = nil
 		} else if outcome.Landed != nil {
 			if e.landed == nil {
-				e.landed, e.rewinds = map[string][]byte{}, map[string]*pb.Rewinds{}
+				e.landed = map[string][]byte{}
 			}
 			e.landed[outcome.Landed.Ref], e.earlier = outcome.Landed.New, v.checked
 			e.noteConsumed(outcome.Consumed...)
-			for _, change := range outcome.Rewound {
-				e.rewinds[change.New.Ref] = change.New
-			}
 		}
 		v.Push, v.Outcome, v.Vote = push, outcome, protocol.VoteOn(repo, e.meta.GetGeneration(), push, outcome)
 	}
@@ -104,8 +99,12 @@ func evaluate(view View, repo string, pushes []*pb.Push, packs [][]byte, won []*
 
 // decide checks the cheap things first: a push that has lost costs no look at its pack.
 func (e *evaluator) decide(push *pb.Push, pack []byte, v *verdict) (*pb.Outcome, error) {
-	if push.Rules.GetVersion() > protocol.RulesVersion {
-		return nil, fmt.Errorf("this node does not know version %d of the checking rules", push.Rules.Version)
+	earlier := e.view.HasDroppedRules(push)
+	if earlier && e.won != nil {
+		return e.takeAsDecided(push, pack, v)
+	}
+	if earlier || push.Rules.GetVersion() > protocol.RulesVersion {
+		return nil, fmt.Errorf("this node does not know version %d of the checking rules", push.Rules.GetVersion())
 	}
 	if o, err := e.repeated(push); o != nil || err != nil {
 		return o, err
@@ -184,15 +183,20 @@ func (e *evaluator) repeated(push *pb.Push) (*pb.Outcome, error) {
 	return policy.Repeat(e.state, e.view, push, first, position)
 }
 
+// tipOf returns a branch's value, as earlier landings of the chain left it.
+func (e *evaluator) tipOf(branch string) ([]byte, error) {
+	if tip, chained := e.landed[branch]; chained {
+		return tip, nil
+	}
+	return e.view.Ref(branch)
+}
+
 // land replays a push on its branch, as earlier landings of the chain left it.
 func (e *evaluator) land(push *pb.Push, pack []byte, v *verdict) (_ *pb.Outcome, err error) {
 	u := push.Updates[0]
-	tip, chained := e.landed[u.Ref]
-	if !chained {
-		tip, err = e.view.Ref(u.Ref)
-		if err != nil {
-			return nil, err
-		}
+	tip, err := e.tipOf(u.Ref)
+	if err != nil {
+		return nil, err
 	}
 	if tip == nil {
 		return &pb.Outcome{Verdict: pb.Verdict_CONFLICT, Ref: u.Ref, Reason: "there is no such branch to land on"}, nil
@@ -210,20 +214,13 @@ func (e *evaluator) land(push *pb.Push, pack []byte, v *verdict) (_ *pb.Outcome,
 			return e.won, err
 		}
 	}
-	rewinds, chained := e.rewinds[u.Ref]
-	if !chained {
-		rewinds, err = e.view.Rewinds(u.Ref)
-		if err != nil {
-			return nil, err
-		}
+	rewinds, err := e.view.Rewinds(u.Ref)
+	if err != nil {
+		return nil, err
 	}
 	heeded, err := e.withUnwatched(u.Ref, rewinds)
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := v.checked.Land(tip, e.meta.Settings, heeded, e.consumedOn(u.Ref))
-	for _, change := range outcome.GetRewound() {
-		change.Old = protocol.HashRewinds(rewinds) // The digest has those that are stored.
-	}
-	return outcome, err
+	return v.checked.Land(tip, e.meta.Settings, heeded, e.consumedOn(u.Ref))
 }

@@ -29,12 +29,12 @@ type progress struct {
 }
 
 // reportRunning answers a repeated request about a push that is still being run, if the runs are getting further.
-func (p *repo) reportRunning(req request, push *pb.Push) {
+func (p *repo) reportRunning(req request) {
 	now := p.env.Now()
 	if p.progress.lookedUp.Swap(false) {
 		p.progress.seenAt = now
 	}
-	if push.Rules.GetVersion() >= 3 && now.Sub(p.progress.seenAt) < progressLasts {
+	if now.Sub(p.progress.seenAt) < progressLasts {
 		p.group.longRunAt = now
 		p.replica.refuse(req, pb.Why_RUNNING)
 	}

@@ -20,7 +20,7 @@ func (withoutIndex) Rewind([]protocol.Move) ([]*pb.Rewinds, error) { return nil,
 
 func TestAReplicaThatMissedTheVoteOnADeleteReadsNoHistory(t *testing.T) {
 	const topic = protocol.Branches + "topic"
-	push := &pb.Push{Rules: &pb.Rules{Version: protocol.LineageLevel}, Updates: []*pb.Update{{Ref: topic, Old: []byte("old")}}}
+	push := &pb.Push{Rules: &pb.Rules{Version: protocol.RulesVersion}, Updates: []*pb.Update{{Ref: topic, Old: []byte("old")}}}
 	e := evaluator{view: neverRewound{}, meta: &pb.Meta{Settings: &pb.Settings{Landing: true}}}
 	_, err := e.rewound(push, withoutIndex{})
 	require.ErrorIs(t, err, git.ErrUnindexed, "a vote is the replica's own")

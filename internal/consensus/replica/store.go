@@ -98,6 +98,8 @@ type View interface {
 	// Pack returns the inline pack of a push in the recorded or a published
 	// entry at position, or ErrNoPack.
 	Pack(position uint64, push *pb.Push) ([]byte, error)
+	// HasDroppedRules reports whether a push names rules that only earlier releases have (rule 24).
+	HasDroppedRules(*pb.Push) bool
 	// Check takes in a push's objects without making them visible: none, the
 	// inline pack, or the staged one (ErrNoPack if that is not here). Each must
 	// pass the push's rules, and all that they refer to must be published, in

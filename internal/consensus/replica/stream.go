@@ -55,7 +55,7 @@ func (p *repo) offer(req request, packed *pb.EntryWithPacks) {
 		p.acknowledge(req, false)
 	case !req.GetRecord().Unvoted || req.from.Node != p.replica.Self:
 		if askedAgain := o.asker.GetId() == req.Id; askedAgain && o.checked == nil && e.Position == p.published()+1 && len(e.Pushes) > 0 {
-			p.reportRunning(req, e.Pushes[0].Push)
+			p.reportRunning(req)
 		}
 		o.asker, o.at, o.failedDiverged = req, p.repair.wantedAt, false
 		p.hurry(o)

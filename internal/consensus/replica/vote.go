@@ -47,7 +47,7 @@ func (p *repo) vote(req request, asked *pb.Run) {
 	if same := p.runs[string(asked.Pushes[0].Id)]; same != nil && same.verdicts == nil && same.asker.Id == req.Id {
 		same.asker = req
 		if same.started {
-			p.reportRunning(req, asked.Pushes[0])
+			p.reportRunning(req)
 		}
 		return
 	}

@@ -12,9 +12,9 @@ import (
 )
 
 // largeView has a fleet in which one group of a hundred is moving.
-func largeView(level uint32, nodes, groups int) *View {
+func largeView(nodes, groups int) *View {
 	random := rand.New(rand.NewPCG(1, 1))
-	rows := []*Row{{Key: ClusterRow, Version: 1, Cluster: &Cluster{Format: Format, Level: level, Groups: uint32(groups)}}}
+	rows := []*Row{{Key: ClusterRow, Version: 1, Cluster: &Cluster{Format: Format, Level: protocol.NewestLevel, Groups: uint32(groups)}}}
 	var disks []*pb.Member
 	for n := range nodes {
 		m := &pb.Member{Node: fmt.Sprint("node", n), Disk: random.Uint64N(1 << 53)}
@@ -33,15 +33,13 @@ func largeView(level uint32, nodes, groups int) *View {
 	return viewOf(rows)
 }
 
-func TestAMapIsCompactOnlyOnceThatIsFinalized(t *testing.T) {
-	for level, format := range map[uint32]uint32{protocol.CompactMapsLevel - 1: Format, protocol.CompactMapsLevel: compactFormat} {
-		view := largeView(level, 50, 1000)
-		first, _ := parseFrame(view.Snapshot())
-		require.Equal(t, format, first.Format)
-		read, err := parseSnapshot(view.Snapshot())
-		require.NoError(t, err)
-		require.Equal(t, view.Digest(), read.Digest())
-	}
+func TestACompactMapReadsBackAsItWas(t *testing.T) {
+	view := largeView(50, 1000)
+	first, _ := parseFrame(view.Snapshot())
+	require.EqualValues(t, compactFormat, first.Format)
+	read, err := parseSnapshot(view.Snapshot())
+	require.NoError(t, err)
+	require.Equal(t, view.Digest(), read.Digest())
 }
 
 func TestACompactMapMustNameItsMembers(t *testing.T) {
@@ -51,16 +49,14 @@ func TestACompactMapMustNameItsMembers(t *testing.T) {
 
 func BenchmarkReadMap(b *testing.B) {
 	for _, size := range [][2]int{{1100, 16384}, {10000, 65536}} {
-		for _, level := range []uint32{protocol.CompactMapsLevel - 1, protocol.CompactMapsLevel} {
-			b.Run(fmt.Sprintf("nodes=%d/level=%d", size[0], level), func(b *testing.B) {
-				data := largeView(level, size[0], size[1]).Snapshot()
-				b.ReportAllocs()
-				for b.Loop() {
-					_, err := parseSnapshot(data)
-					require.NoError(b, err)
-				}
-				b.ReportMetric(float64(len(data)), "bytes")
-			})
-		}
+		b.Run(fmt.Sprintf("nodes=%d", size[0]), func(b *testing.B) {
+			data := largeView(size[0], size[1]).Snapshot()
+			b.ReportAllocs()
+			for b.Loop() {
+				_, err := parseSnapshot(data)
+				require.NoError(b, err)
+			}
+			b.ReportMetric(float64(len(data)), "bytes")
+		})
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"quorate/internal/config"
-	"quorate/internal/protocol"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -41,12 +40,7 @@ func (v *View) Snapshot() []byte {
 	return v.snapshot()
 }
 
-func (v *View) encode() []byte {
-	if v.Cluster().GetLevel() >= protocol.CompactMapsLevel {
-		return frameOf(compact(v.all()))
-	}
-	return frame(v.all())
-}
+func (v *View) encode() []byte { return frameOf(compact(v.all())) }
 
 func parseSnapshot(data []byte) (*View, error) {
 	view, _, err := parseFile(data)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"quorate/internal/protocol"
@@ -63,6 +64,17 @@ func (c *Client) UntilOutdated(ctx context.Context, work func(context.Context) e
 		err = work(ctx)
 	}
 	return cmp.Or(context.Cause(c.current), err)
+}
+
+// AwaitSupportedLevel returns once the cluster is at a level at which this build serves. After a full stop of an earlier
+// release that takes a moment, until control has heard from the nodes. Beside that release's running nodes it never happens.
+func (c *Client) AwaitSupportedLevel(ctx context.Context) error {
+	const usualWait = 3 * time.Second
+	hint := time.AfterFunc(usualWait, func() {
+		slog.Warn("waiting for control to finalize the cluster; "+protocol.UpgradeStep, "level", c.Level())
+	})
+	defer hint.Stop()
+	return c.Await(ctx, func(v *View) bool { return v.Cluster().GetLevel() >= protocol.OldestLevel })
 }
 
 // WatchedFrom returns the least Rewinds.WholeFrom of a repository's branches, or zero. One that was created

@@ -16,7 +16,6 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/control/placement"
-	"quorate/internal/protocol"
 	pb "quorate/internal/protocol/pb"
 )
 
@@ -173,11 +172,8 @@ func (a *Admin) Remove(ctx context.Context, names []string) error {
 
 // RemoveWiped is Remove, with the operator's word that the nodes' disks hold nothing any more. Until that, every erasure names them.
 func (a *Admin) RemoveWiped(ctx context.Context, names []string) error {
-	switch view, err := a.Fresh(ctx); {
-	case err != nil:
+	if _, err := a.Fresh(ctx); err != nil {
 		return err
-	case view.Cluster().Level < protocol.DoubtsLevel: // The earlier release would take a node back, and leave the word standing.
-		return fmt.Errorf("%w: the earlier release cannot record that a disk was wiped; run `quorate control finalize` first", clustermap.ErrRefused)
 	}
 	if up := slices.Sorted(maps.Keys(a.running(ctx, names))); len(up) > 0 {
 		return fmt.Errorf("%w: these nodes are up, so their disks have not been wiped: %s", clustermap.ErrRefused, report.Few(up))

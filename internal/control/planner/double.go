@@ -6,7 +6,6 @@ import (
 
 	"quorate/internal/config"
 	"quorate/internal/control/clustermap"
-	"quorate/internal/protocol"
 )
 
 // setGroups doubles the groups, unless there are that many already. A request names the number, so that a retry doubles nothing again.
@@ -17,8 +16,6 @@ func (a *Admin) setGroups(ctx context.Context, groups uint32) error {
 		return err
 	case groups != 2*v.Groups() || groups > config.MaxGroups:
 		return fmt.Errorf("%w: the %d groups can only be doubled, and to at most %d", clustermap.ErrRefused, v.Groups(), config.MaxGroups)
-	case v.Cluster().Level < protocol.RegionsLevel:
-		return fmt.Errorf("%w: the earlier release cannot double its groups; run `quorate control finalize` first", clustermap.ErrRefused)
 	}
 	// Every node restarts, and no note of an absence names the new groups yet. So they would wait for a node that is down.
 	if s := a.Status(ctx); !s.Healthy {

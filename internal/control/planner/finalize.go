@@ -3,6 +3,10 @@ package planner
 import (
 	"context"
 	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"quorate/internal/api/types"
 	"quorate/internal/base/report"
@@ -34,13 +38,38 @@ func (a *Admin) Finalize(ctx context.Context) (done types.Finalized, _ error) {
 	return done, err
 }
 
-// finalizeFullStop finalizes, unasked, a cluster that comes from before rolling upgrades. It has no way back to keep open.
-func finalizeFullStop(v *clustermap.View) []*clustermap.Row {
-	if v.Cluster().Level >= protocol.OldestLevel || levelOfNodes(v) < protocol.NewestLevel {
-		return nil
+// finalizeFullStop returns the row that finalizes, unasked, a cluster whose level is before protocol.OldestLevel. This build
+// serves nothing at such a level, so there is no way back to keep open. But the row would stop every process of the earlier release.
+// So while a node of that release may still run, there is no row, and earlier names those nodes.
+// A node that stays down holds nothing up, as it could not be removed before the cluster serves again.
+func finalizeFullStop(v *clustermap.View, conditionOf func(node string) condition) (rows []*clustermap.Row, earlier []string) {
+	upgraded := false
+	for _, n := range v.Nodes() {
+		if c := conditionOf(n.Info.Name); n.Info.Level >= protocol.NewestLevel {
+			upgraded = upgraded || c.up
+		} else if c.silence <= quietFor {
+			earlier = append(earlier, n.Info.Name)
+		}
 	}
-	return []*clustermap.Row{v.Finalize(levelOfNodes(v))}
+	if !upgraded || len(earlier) > 0 {
+		return nil, earlier
+	}
+	return []*clustermap.Row{v.Finalize(protocol.NewestLevel)}, nil
 }
+
+// leaveEarlierLevel is all that the planner does at a level before protocol.OldestLevel.
+func (p *planner) leaveEarlierLevel(ctx context.Context, v *clustermap.View) error {
+	rows, earlier := finalizeFullStop(v, p.condition)
+	if len(earlier) > 0 && time.Since(p.began) > quietFor {
+		earlierLog.Do(func() {
+			slog.Error("nodes of an earlier release are running; "+protocol.UpgradeStep, "level", v.Cluster().Level, "nodes", report.Few(earlier))
+		})
+	}
+	_, err := p.Link().Swap(ctx, v, rows, append(v.AllowsSuccessors(), p.reigning())...)
+	return err
+}
+
+var earlierLog = rate.Sometimes{Interval: time.Minute}
 
 // levelOfNodes returns the newest level that this build and every node have.
 func levelOfNodes(v *clustermap.View) uint32 {

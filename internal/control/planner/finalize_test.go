@@ -13,15 +13,29 @@ import (
 	"quorate/internal/protocol"
 )
 
-func TestOnlyAClusterFromBeforeRollingUpgradesIsFinalizedUnasked(t *testing.T) {
-	p := newPaper(t, 4, 60)
-	p.edit(t, "node1", func(n *clustermap.Node) { n.Info.Level = protocol.OldestLevel - 1 })
-	require.Empty(t, finalizeFullStop(p.view))
-	p.edit(t, "node1", func(n *clustermap.Node) { n.State = clustermap.State_REMOVED })
-	p.write(finalizeFullStop(p.view)...)
+func TestAnEarlierLevelIsFinalizedOnceNoNodeOfItsReleaseRuns(t *testing.T) {
+	p := newPaper(t, 3, 60)
+	finalize := func() ([]*clustermap.Row, []string) {
+		return finalizeFullStop(p.view, func(node string) condition { return p.conditions[node] })
+	}
+	for _, name := range []string{"node1", "node2"} {
+		p.edit(t, name, func(n *clustermap.Node) { n.Info.Level = protocol.OldestLevel })
+	}
+	p.conditions["node2"] = condition{silence: quietFor / 2} // The planner has only just begun to listen.
+	rows, earlier := finalize()
+	require.Empty(t, rows)
+	require.Equal(t, []string{"node1", "node2"}, earlier)
+
+	for name := range p.conditions {
+		p.conditions[name] = condition{silence: 2 * quietFor}
+	}
+	rows, _ = finalize()
+	require.Empty(t, rows, "no node runs this release")
+
+	p.conditions["node3"] = condition{up: true}
+	rows, _ = finalize()
+	p.write(rows...)
 	require.EqualValues(t, protocol.NewestLevel, p.view.Cluster().Level)
-	p.write(p.view.Finalize(protocol.OldestLevel))
-	require.Empty(t, finalizeFullStop(p.view))
 }
 
 func TestFinalizingWaitsForEveryRole(t *testing.T) {

@@ -53,7 +53,7 @@ func (f *fleet) recalled(c *pb.Config, promisers []promiser) *pb.Config {
 		next.Version = max(next.Version, p.Version+versionGap)
 	}
 	if handover {
-		recorded := slices.ContainsFunc(promisers, promiser.GetRecorded) && f.view.Cluster().Level >= protocol.DoubtsLevel
+		recorded := slices.ContainsFunc(promisers, promiser.GetRecorded)
 		next.Reopening = protocol.HandedOver(c, recorded, rand.Uint64(), time.Now())
 	}
 	return next

@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/base/wake"
 	"quorate/internal/control/clustermap"
+	"quorate/internal/protocol"
 )
 
 // planGap is the least time between two writes of steps.
@@ -77,6 +78,10 @@ func (p *planner) plan(ctx context.Context) error {
 			if err := p.finishRecovery(ctx); err != nil {
 				return err
 			}
+		case now.view.Cluster().Level < protocol.OldestLevel:
+			if err := p.leaveEarlierLevel(ctx, now.view); err != nil {
+				return err
+			}
 		case p.stillListening(now):
 			// A plan for the few that have reported so far would only be undone.
 		default:
@@ -126,7 +131,6 @@ func (p *planner) begin(ctx context.Context, s *schedule, view *clustermap.View)
 	if len(rows) > 0 {
 		slog.Info("changing groups", "now", len(rows), "later", len(s.steps)-len(rows))
 	}
-	rows = append(rows, finalizeFullStop(view)...)
 	if _, err := p.Link().Swap(ctx, view, rows, append(view.AllowsSuccessors(), p.reigning())...); err != nil {
 		return err
 	}

@@ -35,8 +35,6 @@ const (
 	takeoverAfter = 4 * time.Second
 	// checkpointBeats is how often a checkpoint is tried while the rows keep changing.
 	checkpointBeats = 10
-	// largeCheckpointsLevel is the first at which every control takes requests of 10 MiB.
-	largeCheckpointsLevel = 8
 )
 
 // heartbeat is the value of planKey.
@@ -257,7 +255,7 @@ func (p *planner) keepCheckpoint(ctx context.Context) error {
 // checkpoint returns the writes of a view's digest and, unless etcd would refuse its size, of the view.
 func checkpoint(cfg *config.Control, view *clustermap.View) []etcd.Op {
 	most := 1 << 20
-	if cfg.Etcd == nil && view.Cluster().GetLevel() >= largeCheckpointsLevel {
+	if cfg.Etcd == nil {
 		most = 9 << 20
 	}
 	ops := []etcd.Op{etcd.OpPut(clustermap.DigestKey, view.Digest())}

@@ -71,9 +71,6 @@ func (s *Server) addRewinds(c *call) error {
 	if len(push.Rewinds) > types.MaxPage || push.SizeVT() > maxPageBytes {
 		return invalid("rewinds has more than one page")
 	}
-	if slices.ContainsFunc(push.Rewinds, protocol.HasRanges) && s.Control.Level() < protocol.DoubtsLevel {
-		return invalid("this cluster can keep these rewinds only once its upgrade is finished: run `quorate control finalize`")
-	}
 	_, err = s.write(c, push)
 	return c.done(err)
 }

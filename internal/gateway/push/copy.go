@@ -2,7 +2,6 @@ package push
 
 import (
 	"context"
-	"errors"
 	"io"
 
 	"quorate/internal/base/admission"
@@ -11,16 +10,13 @@ import (
 	"quorate/internal/gateway/request"
 	"quorate/internal/git"
 	"quorate/internal/git/intake"
-	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
 // Copy submits a follower's own write to a repository that is at a position. Its pack, if from is not nil, has passed the primary's limits and webhooks.
 func (svc *Service) Copy(ctx context.Context, repo string, position uint64, push *pb.Push, from io.Reader, memory *admission.Budget) router.Answer {
 	push.Rules, push.TimeMs = intake.Trusted.CloneVT(), svc.nowMs()
-	if push.Rules.Version = svc.Rules(); push.Rules.Version < protocol.RegionsLevel {
-		return failed(errors.New("this cluster can copy only once its upgrade is finished: run `quorate control finalize`"))
-	}
+	push.Rules.Version = svc.Rules()
 	p := pack{copied: true}
 	defer p.discard()
 	if from != nil {

@@ -39,7 +39,7 @@ func (w *write) checkQuota() progress {
 	}
 	w.usage = usage{size, quota, protocol.StoresUnreadable(state.Meta)}
 	allowance := &pb.Allowance{Position: position, Bytes: quota - min(size, quota), StoredBytes: w.pack.storedBytes}
-	if added > allowance.Bytes && sent <= quota && w.Rules() >= 3 && mayShrink(w.push) {
+	if added > allowance.Bytes && sent <= quota && mayShrink(w.push) {
 		// Added is over the room left, so the quota is under twice a size that a disk holds, and the product cannot overflow.
 		ceiling := shrinkingQuotas * quota
 		allowance.MustShrink, allowance.Bytes = true, max(ceiling-min(size, ceiling), smallShrinkBytes+added-sent)

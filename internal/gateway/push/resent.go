@@ -100,7 +100,7 @@ func (svc *Service) leftNoTrace(ctx context.Context, w *write) bool {
 		u := w.push.Updates[0]
 		asked := &pb.ReadConsumed{Like: []*pb.Consumed{{Ref: u.Ref, Commit: u.New}}}
 		_, rows, err := router.ReadConsumed(ctx, svc.Repos.Cluster.Cluster, w.repo, asked)
-		return len(rows) == 0 && err == nil && w.push.Rules.GetVersion() >= 6 // Earlier rules write no row.
+		return len(rows) == 0 && err == nil
 	}
 	_, view, err := svc.Repos.Refs.Current(ctx, w.repo, w.names())
 	if err != nil || !protocol.Exists(view.State) {

@@ -89,8 +89,6 @@ func (w *write) submit() progress {
 		return nextAttempt
 	case needsNewView(push, o), answer.Status == router.Refused && w.stranded():
 		return nextAttempt
-	case mayLackProof(push, o):
-		return w.confirmLanded(answer)
 	}
 	return w.end(answer)
 }

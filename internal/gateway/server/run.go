@@ -88,7 +88,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	}
 	hooks.BacklogTerm, hooks.OwesResets = own.BacklogTerm, own.OwesResets
 	defer own.Close()
-	if ctl.Ready(ctx) != nil {
+	if ctl.Ready(ctx) != nil || ctl.AwaitSupportedLevel(ctx) != nil {
 		return nil
 	}
 	cluster := router.Connect(router.Options{

@@ -63,14 +63,14 @@ type Repo struct {
 
 // Losses returns the loss of each move, which is nil for a fast-forward. Now is in seconds.
 // It reads the history a few times at most, however many moves there are.
-func (r Repo) Losses(moves []Move, now int64, rulesVersion uint32) (_ []*Loss, err error) {
+func (r Repo) Losses(moves []Move, now int64) (_ []*Loss, err error) {
 	defer pack.Guard(debug.SetPanicOnFault(true), &err)
 	var deletes, others []int
 	for i, m := range moves {
 		switch forward, err := isParent(r.Source, m.From, m.To); {
 		case err != nil:
 			return nil, err
-		case m.To.IsZero() && !m.Whole && rulesVersion >= protocol.LineageLevel:
+		case m.To.IsZero() && !m.Whole:
 			deletes = append(deletes, i)
 		case !forward:
 			others = append(others, i)
@@ -83,7 +83,7 @@ func (r Repo) Losses(moves []Move, now int64, rulesVersion uint32) (_ []*Loss, e
 	if len(others) > 0 && err == nil {
 		g := movesGraph{subgraph: newSubgraph(r), now: now, unreadDates: map[Move]int64{}}
 		defer g.free()
-		err = g.losses(moves, others, rulesVersion, losses)
+		err = g.losses(moves, others, losses)
 	}
 	return losses, err
 }
@@ -108,7 +108,7 @@ type movesGraph struct {
 }
 
 // losses sets the losses of some of the moves.
-func (g *movesGraph) losses(moves []Move, which []int, rulesVersion uint32, losses []*Loss) error {
+func (g *movesGraph) losses(moves []Move, which []int, losses []*Loss) error {
 	var forced []int
 	for _, i := range which {
 		if forward, err := g.readMove(moves[i]); err != nil {
@@ -126,13 +126,8 @@ func (g *movesGraph) losses(moves []Move, which []int, rulesVersion uint32, loss
 		return err
 	}
 	return g.inPasses(&order, g.now, moves, forced, losses, func(p *pass) {
-		var unread uint64
-		if rulesVersion < protocol.DoubtsLevel {
-			unread = p.collectVersion9()
-		} else {
-			p.collectFuture()
-			unread = p.collectPast()
-		}
+		p.collectFuture()
+		unread := p.collectPast()
 		p.each(unread, func(bit int, loss *Loss) { loss.doubt(g.unreadDates[p.moves[bit]]) })
 	})
 }
@@ -355,30 +350,6 @@ func (p *pass) collectPast() (unread uint64) {
 			covered |= unlisted
 		}
 	}
-	return unread
-}
-
-// collectVersion9 must not change, as stored entries may name that version.
-func (p *pass) collectVersion9() (unread uint64) {
-	past, future := newQuotas()
-	roots, runs := future, future
-	var covered, partial uint64
-	for d := range p.newestFirst {
-		var byDate uint64
-		switch v, lost := p.graph.at(d.place), p.lost(d.place); {
-		case !v.read:
-			unread |= lost
-		case v.time <= p.now:
-			byDate = p.list(v, lost, &past)
-		default:
-			ofAll, ofFuture := p.lowest(d.place)
-			byDate = p.list(v, ofAll, &roots)
-			partial |= p.list(v, ofFuture&^ofAll, &runs) | p.list(v, lost&^ofFuture, &future)
-		}
-		p.doubt(byDate&^covered, d.time)
-		covered |= byDate
-	}
-	p.each(partial, func(_ int, loss *Loss) { loss.Partial = true })
 	return unread
 }
 

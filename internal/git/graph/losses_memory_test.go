@@ -8,7 +8,6 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
-	"quorate/internal/protocol"
 )
 
 func liveHeap() int64 {
@@ -35,7 +34,7 @@ func TestAForcedPushHoldsLittleOfWhatItTakesOff(t *testing.T) {
 			}
 		}
 		move := graph.Move{From: tip, To: to, Past: 10, Future: 10, Whole: true}
-		_, err := graph.Repo{Source: source}.Losses([]graph.Move{move}, 2*commits, protocol.RulesVersion)
+		_, err := graph.Repo{Source: source}.Losses([]graph.Move{move}, 2*commits)
 		require.NoError(t, err)
 		require.True(t, measured)
 		require.LessOrEqual(t, most, int64(50*commits), name)

@@ -12,7 +12,6 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/pack"
-	"quorate/internal/protocol"
 )
 
 const present = 1_000_000
@@ -59,7 +58,7 @@ func TestNoCeilingChangesALoss(t *testing.T) {
 			moves = append(moves, graph.Move{From: all[random.IntN(len(all))], Past: 1 + random.IntN(32), Future: 1 + random.IntN(32)})
 		}
 		now := int64(present - random.IntN(600))
-		want, err := graph.Repo{Source: source}.Losses(moves, now, protocol.RulesVersion)
+		want, err := graph.Repo{Source: source}.Losses(moves, now)
 		require.NoError(t, err)
 		stored := ceilings{}
 		repo := graph.Repo{Source: source, Ceiling: stored.get}
@@ -67,7 +66,7 @@ func TestNoCeilingChangesALoss(t *testing.T) {
 			clock := []int64{now, now, now - 100, now + 100, 0, 3 * present}[random.IntN(6)]
 			require.NoError(t, repo.MakeCeilings(all[i], clock, stored.put))
 			delete(stored, all[random.IntN(i)])
-			got, err := repo.Losses(moves, now, protocol.RulesVersion)
+			got, err := repo.Losses(moves, now)
 			require.NoError(t, err)
 			require.Equal(t, want, got, "seed %d", seed)
 		}
@@ -90,14 +89,14 @@ func TestADeleteWaitsForCeilingsAndThenReadsLittle(t *testing.T) {
 	}
 	stored, moves := ceilings{}, []graph.Move{{From: line[len(line)-1], Past: 32, Future: 32}}
 	repo := graph.Repo{Source: source, Ceiling: stored.get, Lagging: func(int) error { return git.ErrUnindexed }}
-	_, err := repo.Losses(moves, present, protocol.RulesVersion)
+	_, err := repo.Losses(moves, present)
 	require.ErrorIs(t, err, git.ErrUnindexed)
 	require.Less(t, reads, 3000)
 
 	require.NoError(t, repo.MakeCeilings(moves[0].From, present, stored.put))
 	reads = 0
 	require.NoError(t, repo.MakeCeilings(moves[0].From, present, stored.put))
-	losses, err := repo.Losses(moves, present, protocol.RulesVersion)
+	losses, err := repo.Losses(moves, present)
 	require.NoError(t, err)
 	require.Less(t, reads, 400)
 	require.Subset(t, losses[0].Listed, early)
@@ -122,14 +121,14 @@ func TestDeletesOfLongBranchesWaitForTheirCeilingsTogether(t *testing.T) {
 		lagging = append(lagging, move)
 		return git.ErrUnindexed
 	}}
-	_, err := repo.Losses(moves, present, protocol.RulesVersion)
+	_, err := repo.Losses(moves, present)
 	require.ErrorIs(t, err, git.ErrUnindexed)
 	require.Equal(t, long, lagging)
 
 	for _, i := range lagging {
 		require.NoError(t, repo.MakeCeilings(moves[i].From, present, stored.put))
 	}
-	_, err = repo.Losses(moves, present, protocol.RulesVersion)
+	_, err = repo.Losses(moves, present)
 	require.NoError(t, err)
 }
 
@@ -138,19 +137,19 @@ func TestTablesInFilesGiveTheSameLosses(t *testing.T) {
 	tip, taken, full := all[len(all)-1], uint64(0), error(nil)
 	moves := []graph.Move{{From: tip, To: all[100], Past: 50, Future: 50}, {From: tip, Past: 32, Future: 50}}
 	repo := graph.Repo{Source: source, Scratch: pack.Scratch{Dir: t.TempDir(), Take: func(bytes uint64) error { taken += bytes; return full }}}
-	want, err := repo.Losses(moves, present, protocol.RulesVersion)
+	want, err := repo.Losses(moves, present)
 	require.NoError(t, err)
 	require.Zero(t, taken)
 
 	var loan memory.Loan
 	defer loan.Close()
 	require.NoError(t, loan.Take(memory.FullDisk.Bytes()), "the tables' loans have ended")
-	got, err := repo.Losses(moves, present, protocol.RulesVersion)
+	got, err := repo.Losses(moves, present)
 	require.NoError(t, err)
 	require.NotZero(t, taken)
 	require.Equal(t, want, got)
 
 	full = errors.New("full")
-	_, err = repo.Losses(moves, present, protocol.RulesVersion)
+	_, err = repo.Losses(moves, present)
 	require.ErrorIs(t, err, full)
 }

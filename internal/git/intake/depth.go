@@ -54,7 +54,7 @@ type depthCheck struct {
 
 // checkDepth refuses a pack with a tree that is too deep. Its edge must be stored, and all must read both.
 func (j *job) checkDepth(all *pack.Source) error {
-	if !j.limits.version3 {
+	if !j.limits.guardsReaders {
 		return nil
 	}
 	items := j.items.Len - 1

@@ -39,7 +39,7 @@ func (c *Checked) landing(tip []byte, settings *pb.Settings) (_ *land.Landing, h
 	landing := &land.Landing{
 		Objects: c.lander(), HeadPaths: c.headPaths, Graph: c.repo.Graph, Branch: graph.Branch(c.repo.Name, update.Ref),
 		Pusher: c.push.Pusher, TimeMs: c.push.TimeMs, MaxTreeDepth: int(c.limits.treeDepth), Settings: settings,
-		Version: c.push.Rules.GetVersion(), MayDefer: c.repo.MayDefer,
+		MayDefer: c.repo.MayDefer,
 	}
 	if id := c.push.SigningKey; len(id) > 0 {
 		landing.Signer = func() (*signing.Signer, error) { return c.repo.Signing.Signer(id) }
@@ -53,10 +53,13 @@ func (c *Checked) Redo(tip []byte, settings *pb.Settings, won *pb.Outcome) (bool
 	if err != nil {
 		return false, err
 	}
+	if protocol.HasEarlierRules(c.push) {
+		return landing.Remake(head, onto, won, c.push.Rules.GetVersion())
+	}
 	return landing.Redo(head, onto, won)
 }
 
-// Land replays on tip the commits of the push that tip does not reach, by the push's version of the rules.
+// Land replays on tip the commits of the push that tip does not reach.
 func (c *Checked) Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds, consumed protocol.FindConsumed) (*pb.Outcome, error) {
 	landing, head, onto, err := c.landing(tip, settings)
 	if err != nil {
@@ -71,22 +74,13 @@ func (c *Checked) Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds, c
 		landing.Index = index.Segment
 		defer func() { index.Follow(update.Ref, landing.IndexLags) }()
 	}
-	var result land.Result
-	if c.push.Rules.GetVersion() < 2 {
-		result.Tip, err = landing.LandVersion1(head, onto)
-	} else {
-		result, err = landing.Land(head, onto)
-	}
+	result, err := landing.Land(head, onto)
 	if err != nil {
 		return nil, err
 	}
 	outcome := &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Landed: &pb.Update{Ref: update.Ref, Old: tip, New: result.Tip.Append(nil)}}
 	if before := result.Before; !before.New.IsZero() {
 		outcome.LandedBefore = &pb.Update{Ref: update.Ref, Old: before.Old.Append(nil), New: before.New.Append(nil)}
-	}
-	if after := result.Rewinds; after != nil {
-		after.Ref = update.Ref
-		outcome.Rewound = []*pb.Rewound{{Old: protocol.HashRewinds(rewinds), New: after}}
 	}
 	if earlier := len(result.Skipped) - maxSkippedNamed; earlier > 0 {
 		result.Skipped = append(result.Skipped[earlier:], fmt.Sprintf("skipped %d earlier commits, which the branch has had too", earlier))

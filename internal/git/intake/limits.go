@@ -38,8 +38,9 @@ type limits struct {
 	objectBytes, objects, expandedBytes uint64
 	deltaDepth, treeDepth               uint32
 	lenient                             bool
-	// version3 is set from that version of the rules on. It refuses what stock Git cannot read, and counts stored trees in a depth.
-	version3 bool
+	// guardsReaders refuses what stock Git cannot read, and counts stored trees in a depth. It is not set for objects
+	// that an earlier release may have accepted: those of a peer, and those of an entry with earlier rules.
+	guardsReaders bool
 }
 
 func limitsOf(rules *pb.Rules, packBytes int) (limits, error) {
@@ -53,7 +54,7 @@ func limitsOf(rules *pb.Rules, packBytes int) (limits, error) {
 		deltaDepth:    min(cmp.Or(rules.GetMaxDeltaDepth(), DefaultMaxDeltaDepth), pack.MaxChain),
 		treeDepth:     cmp.Or(rules.GetMaxTreeDepth(), DefaultMaxTreeDepth),
 		lenient:       rules.GetLenient(),
-		version3:      rules.GetVersion() >= 3,
+		guardsReaders: rules.GetVersion() >= protocol.OldestLevel,
 	}, nil
 }
 

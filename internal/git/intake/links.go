@@ -46,7 +46,7 @@ func (j *job) link(it *item, kind git.Kind, links []fsck.Link) error {
 		case link.Kind != git.Tree:
 		case kind != git.Tree:
 			it.tree = to
-		case !j.limits.version3:
+		case !j.limits.guardsReaders:
 			if err := j.nestings.Add(j.scratch, nesting{it.slot, to}); err != nil {
 				return err
 			}

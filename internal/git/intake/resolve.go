@@ -239,8 +239,8 @@ func (w *worker) check(i int32, object, from *base) (err error) {
 	} else {
 		err = fsck.Object(w.format, content, sound, note)
 	}
-	if err == nil && w.limits.version3 {
-		err = w.checkVersion3(object)
+	if err == nil && w.limits.guardsReaders {
+		err = w.checkForReaders(object)
 	}
 	if err != nil {
 		return git.Invalid("%s %s: %v", object.kind, object.id, err)
@@ -248,7 +248,7 @@ func (w *worker) check(i int32, object, from *base) (err error) {
 	return w.admit(i, object, from)
 }
 
-func (w *worker) checkVersion3(object *base) error {
+func (w *worker) checkForReaders(object *base) error {
 	if object.kind == git.Commit && len(w.links) > 1+MaxParents && !w.limits.lenient {
 		return fmt.Errorf("the number of its parents is over the fixed limit of %d", MaxParents)
 	}

@@ -250,7 +250,7 @@ func (s *scanner) delta(e pack.Entry, head []byte) (sibling int32, _ error) {
 	}
 	sibling, err = s.chain(e)
 	switch {
-	case err != nil || !s.limits.version3:
+	case err != nil || !s.limits.guardsReaders:
 		return sibling, err
 	case size == 0 && !s.limits.lenient: // An old backup may have one, and Git cannot mend it. The store does, before Git sees it.
 		return 0, corrupt(s.offset, errors.New("a delta makes an empty object, which Git cannot read"))

@@ -82,7 +82,7 @@ func (j *job) finishStaged(file *pack.File) error {
 	}
 	all := *j.source
 	all.Files = slices.Concat(alone.Files, all.Files)
-	if err := j.finish(&all); err != nil || !j.limits.version3 {
+	if err := j.finish(&all); err != nil || !j.limits.guardsReaders {
 		return err
 	}
 	if err := findEdge(j.source, j.unreadEdge(), func(git.ID) {}); err != nil {

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/intake"
 	"quorate/internal/git/pack"
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
@@ -55,7 +56,7 @@ func TestSendingStoredVersionsAgainIsBoundedWorkThatEndsWithItsAsker(t *testing.
 	t.Parallel()
 	const count, size = 300, 16 << 10
 	s, data, _ := holdingVersions(t, count, size)
-	rules := &pb.Rules{Version: 3, MaxExpandedBytes: 2 * count * size}
+	rules := &pb.Rules{Version: protocol.RulesVersion, MaxExpandedBytes: 2 * count * size}
 	// To read each version twice through its whole chain would take 2 × count² steps.
 	require.NoError(t, s.Stage(&stepCounter{Context: t.Context(), limit: 10 * count}, rules, s.save(data)))
 
@@ -69,18 +70,18 @@ func TestTheStoredBasesOfDeltasCountAgainstTheLimit(t *testing.T) {
 	const count, size = 200, 16 << 10
 	s, _, ids := holdingVersions(t, count, size)
 	thin := deltasTo(ids, size)
-	require.ErrorContains(t, s.judge(&pb.Rules{Version: 3, MaxExpandedBytes: count*size - 1}, thin), "max_expanded_bytes")
+	require.ErrorContains(t, s.judge(&pb.Rules{Version: protocol.RulesVersion, MaxExpandedBytes: count*size - 1}, thin), "max_expanded_bytes")
 	require.NoError(t, s.judge(&pb.Rules{Version: 2, MaxExpandedBytes: count*size - 1}, thin))
 
 	// What their own chains cost differs between replicas, so it counts only until a majority has taken the pack.
-	fitting := &pb.Rules{Version: 3, MaxExpandedBytes: count * size}
+	fitting := &pb.Rules{Version: protocol.RulesVersion, MaxExpandedBytes: count * size}
 	require.NoError(t, s.judge(fitting, thin))
 	s.Offered = true
 	require.ErrorContains(t, s.Stage(t.Context(), fitting, s.save(thin)), "--no-thin")
 	require.NoError(t, s.Stage(t.Context(), newest(), s.save(thin)))
 }
 
-func TestWhatWouldOverwhelmReadersIsRefusedFromVersion3(t *testing.T) {
+func TestWhatWouldOverwhelmReadersIsRefusedUnlessEarlierRulesAcceptedIt(t *testing.T) {
 	s := emptyServer(t)
 	empty := gittest.WritePack(git.SHA1, 2, func(w *pack.Writer) { gittest.WriteEmptyDelta(w, git.SHA1) })
 	root := s.Add(gittest.Commit(s.Add(gittest.Tree()), 1, "root"))

@@ -28,7 +28,7 @@ func TestALandingFromBeyondTheLimitDoesNotWalkToItsBase(t *testing.T) {
 	b.tip = b.bury(base, 3*land.MaxBehind, onTime)
 	try := func(head git.ID) (reads int, _ error) {
 		objects := counted{&readCounter{Source: b.store}}
-		_, err := (&land.Landing{Objects: objects, Graph: b.graph, Version: b.rules().Version}).Land(head, b.tip)
+		_, err := (&land.Landing{Objects: objects, Graph: b.graph}).Land(head, b.tip)
 		return objects.reads, err
 	}
 	mine := b.bury(base, 1, onTime)

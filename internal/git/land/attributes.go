@@ -14,6 +14,9 @@ const matchCost = 8
 // attributesAllowMerge reports whether a file of the folder being merged has Git's own text
 // driver. Git asks only the branch's .gitattributes; one that comes with the commit counts here too.
 func (m *merger) attributesAllowMerge(name []byte) (bool, error) {
+	if m.rule == asAccepted {
+		return true, nil
+	}
 	for _, side := range []func(versions) []byte{func(v versions) []byte { return v.tip }, func(v versions) []byte { return v.mine }} {
 		entries := make([]git.Entry, len(m.folders))
 		for depth, folder := range m.folders {
@@ -32,9 +35,6 @@ func (m *merger) attributesAllowMerge(name []byte) (bool, error) {
 
 // mergesAsText judges a file by the contents of the .gitattributes of each folder on the way to it.
 func (m *merger) mergesAsText(contents [][]byte, path string) (bool, error) {
-	if m.version < 3 {
-		return mergesAsTextVersion2(contents, path), nil
-	}
 	states, err := m.attributes(contents, path)
 	return hasTextMerge(states), err
 }

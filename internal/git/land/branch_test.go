@@ -3,6 +3,7 @@ package land_test
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -37,8 +38,8 @@ type branch struct {
 	rows     []*pb.Consumed
 	// reads counts the objects that the last plain push read.
 	reads int
-	// version is that of the rules, or zero for the newest.
-	version uint32
+	// keepsSkips has landings stored as at level 5: with skips in the rewinds, and with no rows.
+	keepsSkips bool
 	// made lists the objects in the order in which they came.
 	made []git.ID
 }
@@ -127,10 +128,6 @@ func (b *branch) commit(parent git.ID, changes files) git.ID {
 	return b.commitTree(b.tree(all), parent)
 }
 
-func (b *branch) rules() *pb.Rules {
-	return &pb.Rules{Version: cmp.Or(b.version, protocol.RulesVersion)}
-}
-
 func (b *branch) consumed(commit []byte) ([]*pb.Consumed, error) {
 	return slices.DeleteFunc(slices.Clone(b.rows), func(row *pb.Consumed) bool { return !bytes.Equal(row.Commit, commit) }), nil
 }
@@ -143,7 +140,7 @@ func (b *branch) push(to git.ID) git.ID {
 // pushAt is push at a time in seconds, under any name, and beside other updates. A zero to is a delete.
 func (b *branch) pushAt(now int64, name string, to git.ID, others ...*pb.Update) git.ID {
 	own := &pb.Update{Ref: name, Old: b.tip.Bytes(), New: to.Bytes()}
-	push := &pb.Push{TimeMs: now * 1000, Rules: b.rules(), Updates: append([]*pb.Update{own}, others...)}
+	push := &pb.Push{TimeMs: now * 1000, Rules: &pb.Rules{Version: protocol.RulesVersion}, Updates: append([]*pb.Update{own}, others...)}
 	moves := policy.WatchedMoves(&pb.Meta{Head: "refs/heads/main", Settings: &pb.Settings{Landing: true}}, push)
 	if len(moves) == 0 {
 		b.tip = to
@@ -164,7 +161,6 @@ func (b *branch) try(head git.ID) (outcome *pb.Outcome, refusal string) {
 	b.t.Helper()
 	attempt := func(cache *graph.Cache, stored index) (*intake.Checked, *pb.Outcome, error) {
 		push := landing(head)
-		push.Rules = b.rules()
 		checked, err := intake.Repo{Source: &b.store.Source, Graph: cache, Index: stored}.Check(push, nil, nil)
 		require.NoError(b.t, err)
 		outcome, err := checked.Land(b.tip.Bytes(), &b.settings, b.rewinds, b.consumed)
@@ -184,7 +180,8 @@ func (b *branch) try(head git.ID) (outcome *pb.Outcome, refusal string) {
 		return nil, rejection.Reason
 	}
 	require.NoError(b.t, err)
-	if b.rules().Version >= 6 && !b.settings.LandingMergeCommits {
+	require.True(b.t, b.remakes(head, b.tip, outcome, protocol.OldestLevel-1))
+	if !b.settings.LandingMergeCommits {
 		require.True(b.t, b.redo(head, b.tip, outcome))
 	}
 	b.store.Publish(checked.Objects())
@@ -196,17 +193,33 @@ func (b *branch) try(head git.ID) (outcome *pb.Outcome, refusal string) {
 		require.NoError(b.t, err)
 		require.Equal(b.t, id, gittest.Hash(b.store.Format(), object))
 	}
-	b.tip, b.rows = git.IDOf(outcome.Landed.New), append(b.rows, outcome.Consumed...)
-	for _, change := range outcome.Rewound {
-		b.rewinds = change.New
+	require.Empty(b.t, outcome.Rewound, "the landings of one entry do not see each other's")
+	b.tip = git.IDOf(outcome.Landed.New)
+	for _, row := range outcome.Consumed {
+		if !b.keepsSkips {
+			b.rows = append(b.rows, row)
+		} else if row.LeftOut {
+			skip := &pb.Skip{Commit: binary.BigEndian.Uint64(row.Commit), Old: row.Old, New: outcome.Landed.New}
+			b.rewinds = protocol.JoinRewinds(b.rewinds, &pb.Rewinds{Skips: []*pb.Skip{skip}})
+		}
 	}
 	return outcome, ""
 }
 
+// forgetSkips does what level 5 did with the skips for which it had no room. The mark is the tip that the last of them found.
+func (b *branch) forgetSkips() {
+	b.rewinds.Skips, b.rewinds.SkipsWholeFrom = nil, b.rewinds.Skips[len(b.rewinds.Skips)-1].Old
+}
+
 // redo is what a replica does that has missed the vote.
 func (b *branch) redo(head, tip git.ID, won *pb.Outcome) bool {
+	return b.remakes(head, tip, won, protocol.RulesVersion)
+}
+
+// remakes is redo for an entry of any level.
+func (b *branch) remakes(head, tip git.ID, won *pb.Outcome, level uint32) bool {
 	push := landing(head)
-	push.Rules = b.rules()
+	push.Rules.Version = level
 	checked, err := intake.Repo{Source: &b.store.Source}.Check(push, nil, nil)
 	require.NoError(b.t, err)
 	same, err := checked.Redo(tip.Bytes(), &b.settings, won)

@@ -40,7 +40,7 @@ func TestWhateverTheClocksSayNoCommitThatWasForcedOffLands(t *testing.T) {
 			if seed%3 == 0 {
 				move.New = all[kept].Bytes()
 			}
-			push := &pb.Push{TimeMs: (landingTime - random.Int64N(1000)) * 1000, Rules: b.rules()}
+			push := &pb.Push{TimeMs: (landingTime - random.Int64N(1000)) * 1000}
 			rewinds, err := land.Rewind(graph.Repo{Source: b.store}, push, []protocol.Move{move})
 			require.NoError(t, err)
 			b.rewinds = rewinds[0]

@@ -112,13 +112,13 @@ func (l *Landing) replayer(head commit, steps []step) (committer, error) {
 	return l.pusher(head), err
 }
 
-// fits reports whether the committer can stand as it is in a commit of that encoding. Before version 3 of the rules nobody asked.
-func (l *Landing) fits(s committer, encoding string) bool {
-	return l.Version < 3 || charset.IsPlain([]byte(s.text)) || charset.Same(s.encoding, encoding)
+// fits reports whether the committer can stand as it is in a commit of that encoding.
+func (s committer) fits(encoding string) bool {
+	return charset.IsPlain([]byte(s.text)) || charset.Same(s.encoding, encoding)
 }
 
 // addReplay adds a step's commit on top of parent. One commit has one encoding, so if the committer has another, both become UTF-8.
-func (l *Landing) addReplay(s step, by committer, parent git.ID) (_ git.ID, err error) {
+func (l *Landing) addReplay(s step, by committer, decode charset.Decoder, parent git.ID) (_ git.ID, err error) {
 	s.commit, err = l.whole(s.commit)
 	if err != nil {
 		return git.ID{}, err
@@ -126,11 +126,7 @@ func (l *Landing) addReplay(s step, by committer, parent git.ID) (_ git.ID, err 
 	if by.signer != nil {
 		s.Rest, _ = signing.Unsigned(l.Objects.Format(), s.Rest)
 	}
-	if encoding := charset.Of(s.CommitHeader); !l.fits(by, encoding) {
-		decode := charset.Decoder(charset.Decode)
-		if l.Version < 6 {
-			decode = charset.DecodeUncorrected
-		}
+	if encoding := charset.Of(s.CommitHeader); !by.fits(encoding) {
 		text, committerOK := decode(by.encoding, []byte(by.text))
 		header, commitOK := decode.InUTF8(s.CommitHeader)
 		if !committerOK || !commitOK {
@@ -161,7 +157,7 @@ func rewritten(c commit, committer string) []byte {
 }
 
 // addMerge adds the commit under which head lands with its own id. No webhook sees it, so the server signs it.
-func (l *Landing) addMerge(tree, tip git.ID, head commit) (git.ID, error) {
+func (l *Landing) addMerge(tree, tip git.ID, head commit, authorOf func(commit) committer) (git.ID, error) {
 	head, err := l.whole(head)
 	if err != nil {
 		return git.ID{}, err
@@ -172,7 +168,7 @@ func (l *Landing) addMerge(tree, tip git.ID, head commit) (git.ID, error) {
 	if encoding, _ := head.Field("encoding "); encoding == nil && len(subject) > 0 && !bytes.Contains(subject, []byte{0}) {
 		title = `Merge "` + string(subject) + `"`
 	}
-	author := l.pusher(head)
+	author := authorOf(head)
 	by := author
 	if l.Signer != nil {
 		if by, err = l.server(); err != nil {
@@ -180,7 +176,7 @@ func (l *Landing) addMerge(tree, tip git.ID, head commit) (git.ID, error) {
 		}
 	}
 	header := fmt.Appendf(nil, "author %s\ncommitter %s\n", author.text, by.text)
-	if !l.fits(author, "") {
+	if !author.fits("") {
 		header = fmt.Appendf(header, "encoding %s\n", author.encoding)
 	}
 	return l.addCommit(tree, fmt.Appendf(header, "%s%s\n\n%s\n", originField, head.id, title), by.signer, tip, head.id)

@@ -1,6 +1,6 @@
 package land
 
-// From version 6 of the rules a branch has a row for each commit that a landing has replayed or left out, and for each landing's head.
+// A branch has a row for each commit that a landing has replayed or left out, and for each landing's head.
 
 import (
 	"slices"
@@ -22,7 +22,7 @@ type past struct {
 // recall fills in l.known for commits. It looks up each of them once.
 func (l *Landing) recall(line *graph.Line, tip git.ID, commits ...commit) error {
 	for _, c := range commits {
-		if _, recalled := l.known[c.id]; recalled || l.Version < 6 || l.Consumed == nil {
+		if _, recalled := l.known[c.id]; recalled || l.Consumed == nil {
 			continue
 		}
 		rows, err := l.Consumed(c.id.Bytes())
@@ -74,7 +74,7 @@ func (l *Landing) wasLeftOut(c commit) bool {
 // refuseLeftOut refuses a fast-forward by a line of commits of which one has been left out.
 // The branch is then back at that commit's base or before, so what stood for the commit has been forced off.
 func (l *Landing) refuseLeftOut(firsts []commit) error {
-	if i := slices.IndexFunc(firsts, l.wasLeftOut); i >= 0 && l.Version >= 5 {
+	if i := slices.IndexFunc(firsts, l.wasLeftOut); i >= 0 {
 		return l.lostItsTwin(firsts[i], firsts)
 	}
 	return nil

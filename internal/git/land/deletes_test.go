@@ -2,18 +2,16 @@ package land_test
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
-	"quorate/internal/protocol/pb"
 )
 
 // remake deletes the branch under a name, and makes it anew at a commit.
-func (b *branch) remake(name string, at git.ID, others ...*pb.Update) {
-	b.pushAt(b.now(), "refs/heads/"+name, git.ID{}, others...)
+func (b *branch) remake(name string, at git.ID) {
+	b.pushAt(b.now(), "refs/heads/"+name, git.ID{})
 	b.tip = at
 }
 
@@ -53,42 +51,6 @@ func TestADeleteOfAnotherBranchTrustsNoDates(t *testing.T) {
 	b, secret := deleteOverWrongDates(t, "topic")
 	require.NoError(t, b.staysOff(secret))
 	b.land(b.commit(b.tip, files{"new": "1\n"}))
-}
-
-func TestADeleteKeepsOffAllThatVersion8Does(t *testing.T) {
-	t.Parallel()
-	compared := 0
-	for seed := range uint64(12) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		b, _ := diverged(t)
-		line := []git.ID{b.tip}
-		for i := range 300 {
-			line = append(line, b.bury(line[i], 1, func(now int) int {
-				if seed%3 == 0 && i > 20 {
-					return tooLate(now)
-				}
-				return []int{now, now, now, now - 5, now + random.IntN(100), tooLate(now)}[random.IntN(6)]
-			}))
-		}
-		var tags []*pb.Update
-		for i := range seed % 2 * 3000 {
-			tags = append(tags, &pb.Update{Ref: fmt.Sprint("refs/tags/", i)})
-		}
-		record := func(version uint32) *pb.Rewinds {
-			b.tip, b.rewinds, b.version = line[300], nil, version
-			b.remake("topic", line[0], tags...)
-			return b.rewinds
-		}
-		was, now := record(8), record(0)
-		for i, commit := range line[1:] {
-			if b.tip, b.rewinds, b.rows = line[i], was, nil; b.staysOff(commit) == nil {
-				b.rewinds = now
-				require.NoError(t, b.staysOff(commit), "seed %d, commit %d", seed, i)
-				compared++
-			}
-		}
-	}
-	require.Greater(t, compared, 1000)
 }
 
 func TestACommitFromTheFutureDeepInADeletedBranchStaysOff(t *testing.T) {

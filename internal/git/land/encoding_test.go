@@ -9,7 +9,6 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/git/intake"
 )
 
 const ivanInCP1251 = "\xc8\xe2\xe0\xed"
@@ -46,37 +45,6 @@ func TestALandedCommitHasOneEncoding(t *testing.T) {
 	signed := b.commitBy(base, ivanInCP1251, "encoding cp1251\ngpgsig x\n")
 	b.land(signed)
 	require.Equal(t, "Иван, Иван, Merge "+signed.String(), b.shown(b.tip))
-}
-
-func TestALandingConvertsByItsVersionOfTheRules(t *testing.T) {
-	b, base := diverged(t)
-	push := landing(b.commitBy(b.commitBy(base, "\xa1\x45", "encoding BIG5-HKSCS\n"), "Zoë", ""))
-	for version, bullet := range map[uint32]string{5: "\u2027", 6: "\u2022"} {
-		push.Rules.Version = version
-		checked, err := intake.Repo{Source: &b.store.Source}.Check(push, nil, nil)
-		require.NoError(t, err)
-		outcome, err := checked.Land(b.tip.Bytes(), nil, nil, nil)
-		require.NoError(t, err)
-		tip, err := git.ReadBrief(checked.Source(), git.IDOf(outcome.Landed.New))
-		require.NoError(t, err)
-		converted, err := git.ReadAs(checked.Source(), tip.FirstParent(), git.Commit)
-		require.NoError(t, err)
-		require.Contains(t, string(converted), "author "+bullet)
-	}
-}
-
-func TestAnEntryOfVersion2LandsAsItDid(t *testing.T) {
-	b := newBranch(t, git.SHA1, files{".gitattributes": `"text"-merge`, "text": numbered()})
-	base := b.tip
-	b.push(b.commit(base, files{"text": numbered(2)}))
-	push := landing(b.commitBy(b.commitBy(b.commit(base, files{"text": numbered(9)}), "\xc8", "encoding unheard-of\n"), "Zoë", ""))
-	for version, lands := range map[uint32]bool{2: true, 3: false} {
-		push.Rules.Version = version
-		checked, err := intake.Repo{Source: &b.store.Source}.Check(push, nil, nil)
-		require.NoError(t, err)
-		_, err = checked.Land(b.tip.Bytes(), nil, nil, nil)
-		require.Equal(t, lands, err == nil, err)
-	}
 }
 
 func TestCostlyPatternsEndALanding(t *testing.T) {

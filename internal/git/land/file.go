@@ -12,10 +12,10 @@ import (
 
 // file returns the entry of a file that both sides changed, or notes a conflict.
 func (m *merger) file(name []byte, was, now, present git.Entry) ([]byte, error) {
-	if m.rule != byPath && bytes.Equal(now.Raw, present.Raw) {
+	if bytes.Equal(now.Raw, present.Raw) {
 		return present.Raw, nil
 	}
-	if m.rule != byLine || !isFile(was) || !isFile(now) || !isFile(present) {
+	if m.rule == byContent || !isFile(was) || !isFile(now) || !isFile(present) {
 		return present.Raw, m.conflictAt(name)
 	}
 	mode := modeOf(now)

@@ -39,13 +39,11 @@ func (l *Landing) checkRewound(c commit, firsts []commit) error {
 		return nil
 	case l.wasForcedOff(c):
 		return conflict("%s was forced off the branch: git rebase --onto the branch from %s, and land again", c.id, l.dropFrom(c, firsts))
-	case l.dateOnBranch(c) < l.Rewinds.WholeFrom && l.Rewinds.WholeFrom > l.seconds()+60 && l.Version >= protocol.DoubtsLevel:
+	case l.dateOnBranch(c) < l.Rewinds.WholeFrom && l.Rewinds.WholeFrom > l.seconds()+60:
 		return conflict("%s is too old to tell whether it was forced off the branch, as is any commit dated before %s: %s",
 			c.id, time.Unix(l.Rewinds.WholeFrom, 0).UTC().Format(time.RFC3339), pushPlainly)
 	case l.dateOnBranch(c) < l.Rewinds.WholeFrom:
 		return conflict("%s is too old to tell whether it was forced off the branch: if it belongs there, git rebase --force-rebase, and land again", c.id)
-	case l.Version < protocol.DoubtsLevel:
-		return nil
 	}
 	doubted, err := l.mayBeUnnamed(c)
 	if doubted && err == nil {
@@ -110,7 +108,7 @@ func (l *Landing) mayBuildOnForcedOff(c commit, through protocol.Dates) (bool, e
 // dateOnBranch returns the date under which c would have been forced off. A replay has the date of its landing.
 func (l *Landing) dateOnBranch(c commit) int64 {
 	date := c.Time()
-	if known := l.known[c.id]; known.answer == nil && l.Version >= protocol.ProofsLevel {
+	if known := l.known[c.id]; known.answer == nil {
 		for _, row := range known.rows {
 			date = min(date, row.Date)
 		}

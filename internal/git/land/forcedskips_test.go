@@ -6,16 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
-	"quorate/internal/git/graph"
-	"quorate/internal/git/land"
 	"quorate/internal/protocol"
-	"quorate/internal/protocol/pb"
 )
 
-// leftOut returns a branch that has left out mine for a twin, which is its tip, under a version of the rules. Both build on base.
-func leftOut(t *testing.T, version uint32) (b *branch, base, mine git.ID) {
+// leftOut returns a branch that has left out mine for a twin, which is its tip. Both build on base.
+func leftOut(t *testing.T, keepsSkips bool) (b *branch, base, mine git.ID) {
 	b, _ = diverged(t)
-	b.version = version
+	b.keepsSkips = keepsSkips
 	base = b.push(b.commit(b.tip, files{"h": "1\n", "i": "1\n"}))
 	b.push(b.commit(base, files{"key": "secret\n"}))
 	mine = b.commit(base, files{"key": "secret\n"})
@@ -23,16 +20,9 @@ func leftOut(t *testing.T, version uint32) (b *branch, base, mine git.ID) {
 	return b, base, mine
 }
 
-// forgetSkips has the branch leave out as many commits as version 5 of the rules remembers.
-func (b *branch) forgetSkips(base git.ID) {
-	for range protocol.MaxSkips {
-		b.land(b.commit(b.header(base).FirstParent(), files{"h": "1\n"}))
-	}
-}
-
 // refusesEveryWay requires that a commit comes back neither alone nor below another, and returns with the branch moved on.
 func (b *branch) refusesEveryWay(mine git.ID, reason string) {
-	b.settings.LandingMergeCommits, b.version = true, 0
+	b.settings.LandingMergeCommits, b.keepsSkips = true, false
 	next := b.commit(mine, files{"next": "1\n"})
 	for range 2 { // By fast-forward, and then on a tip that has moved.
 		for _, head := range []git.ID{mine, next, b.signed(next), b.merge(b.tip, mine), b.merge(next, b.tip)} {
@@ -43,45 +33,23 @@ func (b *branch) refusesEveryWay(mine git.ID, reason string) {
 }
 
 func TestACommitThatWasLeftOutStaysOffOnceItsTwinIsForcedOff(t *testing.T) {
-	for _, version := range []uint32{5, protocol.RulesVersion} {
-		b, base, mine := leftOut(t, version)
-		if version > 5 {
-			b.forgetSkips(base)
+	for _, keepsSkips := range []bool{true, false} {
+		b, base, mine := leftOut(t, keepsSkips)
+		for i := 0; i < protocol.MaxSkips && !keepsSkips; i++ { // Rows have no limit.
+			b.land(b.commit(b.header(base).FirstParent(), files{"h": "1\n"}))
 		}
 		b.push(base)
-		require.Equal(t, mine, b.byVersion(4, mine).Tip, "a stored entry must run as it did")
 		b.refusesEveryWay(mine, mine.String()+" was left out by an earlier landing")
 		b.land(b.commit(base, files{"key": "secret\n"})) // Another commit may make the change again.
 	}
 }
 
-func TestASkipThatIsForgottenAfterAForcedPushStaysOff(t *testing.T) {
-	b, base, mine := leftOut(t, 5)
-	b.push(base)
-	b.forgetSkips(base)
-	require.Equal(t, base, b.tip)
-	b.refusesEveryWay(mine, mine.String()+" was forced off")
-	b.land(b.commit(base, files{"new": "1\n"}))
-}
-
 func TestASkipThatIsForgottenBeforeAForcedPushStaysOff(t *testing.T) {
-	b, base, mine := leftOut(t, 5)
-	b.forgetSkips(base)
+	b, base, mine := leftOut(t, true)
+	b.forgetSkips()
 	b.push(base)
 	b.refusesEveryWay(mine, "is too old to tell whether it was forced off")
 	b.land(b.commit(base, files{"new": "1\n"}))
-}
-
-// A stored entry must run as it did.
-func TestAForcedPushOfVersion4MovesOnlyTheMarkOfForgottenSkips(t *testing.T) {
-	b, base, _ := leftOut(t, 5)
-	b.forgetSkips(base)
-	push := &pb.Push{TimeMs: b.now() * 1000, Rules: &pb.Rules{Version: 4}}
-	move := protocol.Move{Update: &pb.Update{Old: b.tip.Bytes(), New: base.Bytes()}, Rewinds: b.rewinds, Past: 4096}
-	after, err := land.Rewind(graph.Repo{Source: b.store}, push, []protocol.Move{move})
-	require.NoError(t, err)
-	require.Equal(t, base.Bytes(), after[0].SkipsWholeFrom)
-	require.Zero(t, after[0].WholeFrom)
 }
 
 func TestTheAdviceAfterAForcedPushDropsEveryCommitThatWasLeftOut(t *testing.T) {

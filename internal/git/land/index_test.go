@@ -146,13 +146,10 @@ func TestALandingThatAMajorityHasAcceptedIsRedoneWithoutTheHistory(t *testing.T)
 }
 
 func TestAWrongDateDoesNotMakeACommitFromBeforeTheBaseATwin(t *testing.T) {
-	for version, want := range map[uint32]string{7: "0\n", 8: "1\n"} {
-		b := newBranch(t, git.SHA1, files{"a": "0\n"})
-		b.version = version
-		tree, reverted := b.header(b.tip).Tree, b.commit(b.tip, files{"a": "1\n"})
-		base := b.add(gittest.Commit(tree, 1, "a revert that is dated before its parent", reverted))
-		b.tip = b.commitTree(tree, base, b.commit(reverted, files{"b": "1\n"}))
-		b.land(b.commit(base, files{"a": "1\n"}))
-		require.Equal(t, want, b.files(b.tip)["a"])
-	}
+	b := newBranch(t, git.SHA1, files{"a": "0\n"})
+	tree, reverted := b.header(b.tip).Tree, b.commit(b.tip, files{"a": "1\n"})
+	base := b.add(gittest.Commit(tree, 1, "a revert that is dated before its parent", reverted))
+	b.tip = b.commitTree(tree, base, b.commit(reverted, files{"b": "1\n"}))
+	b.land(b.commit(base, files{"a": "1\n"}))
+	require.Equal(t, "1\n", b.files(b.tip)["a"])
 }

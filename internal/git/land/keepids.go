@@ -26,7 +26,7 @@ func (l *Landing) keepSignatures(tip git.ID, commits []commit, signed, rebased g
 	if merged != rebased {
 		return git.ID{}, conflict("merging %s and rebasing it give different trees: git pull --rebase, and land again", head.id)
 	}
-	return l.addMerge(merged, tip, head)
+	return l.addMerge(merged, tip, head, l.pusher)
 }
 
 // landMerges lands commits that include merges under a merge commit, with the tree that git merge gives.
@@ -58,7 +58,7 @@ func (l *Landing) landMerges(branch *upstream, firsts []commit) (Result, error) 
 	if err != nil {
 		return Result{}, err
 	}
-	tip, err := l.addMerge(tree, branch.tip, head)
+	tip, err := l.addMerge(tree, branch.tip, head, l.pusher)
 	return Result{Tip: tip}, err
 }
 

@@ -70,8 +70,6 @@ type Landing struct {
 	Pusher       string
 	TimeMs       int64
 	MaxTreeDepth int
-	// Version is that of the push's rules.
-	Version uint32
 	// Settings are the repository's, and Rewinds the branch's. Either may be nil.
 	Settings *pb.Settings
 	Rewinds  *pb.Rewinds
@@ -101,8 +99,6 @@ type Result struct {
 	Before struct{ Old, New git.ID }
 	// Skipped has a sentence for each commit that was left out.
 	Skipped []string
-	// Rewinds, unless nil, are the branch's from now on. They need not name it.
-	Rewinds *pb.Rewinds
 	// Consumed has the rows to add, which do not name the branch.
 	Consumed []*pb.Consumed
 }
@@ -135,7 +131,7 @@ func (l *Landing) newMerger() *merger {
 	if l.Settings.GetLandingStrict() {
 		return &merger{reader: l.newReader(), made: l.Objects, rule: byContent}
 	}
-	return &merger{reader: l.newReader(), made: l.Objects, rule: byLine, version: l.Version}
+	return &merger{reader: l.newReader(), made: l.Objects, rule: byLine}
 }
 
 // Land puts on tip the commits that head reaches and tip does not. Both must be stored commits.
@@ -146,7 +142,7 @@ func (l *Landing) Land(head, tip git.ID) (result Result, err error) {
 		return err
 	})
 	// Commits that keep their ids need no row to be known again, but the answer does.
-	if err == nil && l.Version >= 6 && result.Tip != tip && result.Consumed == nil {
+	if err == nil && result.Tip != tip && result.Consumed == nil {
 		result.Consumed = []*pb.Consumed{l.row(head, tip, result.Tip, false)}
 	}
 	return result, err
@@ -164,14 +160,12 @@ func (l *Landing) land(line *graph.Line, head, tip git.ID) (Result, error) {
 		return Result{}, err
 	}
 	branch := &upstream{landing: l, line: line, head: head, tip: tip}
-	if l.Version >= protocol.DoubtsLevel {
-		if fork, err := findFork(line, chain, head); err != nil {
-			return Result{}, err
-		} else if fork.IsZero() {
-			return l.landFromAfar(branch)
-		}
-		chain = offLine(line, chain)
+	if fork, err := findFork(line, chain, head); err != nil {
+		return Result{}, err
+	} else if fork.IsZero() {
+		return l.landFromAfar(branch)
 	}
+	chain = offLine(line, chain)
 	commits, err := unreached(line, chain, func(id git.ID) (bool, error) { return branch.reaches(chain, id) })
 	if err == nil {
 		err = l.recall(line, tip, commits...)
@@ -244,16 +238,14 @@ func (l *Landing) landFromAfar(branch *upstream) (Result, error) {
 			return branch.reachedBefore()
 		}
 	}
-	if l.Version >= protocol.LineageLevel {
-		commits, err := branch.findMergedBase(firsts)
-		if err == nil {
-			err = l.recall(branch.line, branch.tip, commits...)
-		}
-		if err != nil {
-			return Result{}, err
-		} else if len(commits) > 0 {
-			return l.landBehind(branch, commits)
-		}
+	commits, err := branch.findMergedBase(firsts)
+	if err == nil {
+		err = l.recall(branch.line, branch.tip, commits...)
+	}
+	if err != nil {
+		return Result{}, err
+	} else if len(commits) > 0 {
+		return l.landBehind(branch, commits)
 	}
 	return Result{}, conflict("%s has more than %d commits, which land only by fast-forward, or shares no history with the branch, "+
 		"or its base is too old to tell what has landed since (over %d commits): git pull --rebase, and land again", branch.head, MaxCommits, MaxBehind)

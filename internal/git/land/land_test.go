@@ -124,9 +124,6 @@ func TestARevertedCommitStaysReverted(t *testing.T) {
 	b.land(near)
 	b.push(b.revert(b.tip))
 	third := b.commit(near, files{"third": "3\n"})
-	b.version = 5
-	b.refuses(third, near.String()+" has landed as")
-	b.version = 0
 	require.Contains(t, b.land(third).Reason, near.String()+": it has landed as")
 	require.Equal(t, numbered(14), b.files(b.tip)["text"])
 
@@ -254,6 +251,6 @@ func TestAFailedReadFailsTheLanding(t *testing.T) {
 	l := land.Landing{Objects: failing{b.store}, MaxTreeDepth: 10, Settings: &pb.Settings{}}
 	_, err := l.Land(mine, b.tip)
 	require.ErrorIs(t, err, errDisk)
-	_, err = l.LandVersion1(mine, b.tip)
+	_, err = l.Remake(mine, b.tip, &pb.Outcome{Landed: &pb.Update{New: base.Bytes()}}, 1)
 	require.ErrorIs(t, err, errDisk)
 }

@@ -20,8 +20,6 @@ type merger struct {
 	// made takes the objects that it makes.
 	made Objects
 	rule rule
-	// version is that of the rules.
-	version uint32
 	// folders holds the trees being merged, from the root down.
 	folders   []versions
 	conflicts []string
@@ -35,12 +33,12 @@ type merger struct {
 type rule int
 
 const (
-	// byPath makes it a conflict, and takes no account of renames. It is version 1 of the rules.
-	byPath rule = iota
 	// byContent takes it if both sides have the same content, and refuses what a rename could change.
-	byContent
+	byContent rule = iota
 	// byLine merges its lines too.
 	byLine
+	// asAccepted is byLine for a landing that has been accepted, so it heeds neither renames nor attributes.
+	asAccepted
 )
 
 // versions are the three trees of one folder.
@@ -48,7 +46,7 @@ type versions struct{ base, mine, tip []byte }
 
 func (m *merger) root(base, mine, tip git.ID) (git.ID, error) {
 	m.absorbed = mine == tip
-	if m.rule != byPath && mine == tip {
+	if mine == tip {
 		return tip, nil
 	}
 	tree, err := m.merge(base, mine, tip)
@@ -141,7 +139,7 @@ func (m *merger) entry(key, was, now, present git.Entry) ([]byte, error) {
 	if bytes.Equal(was.Raw, present.Raw) {
 		return now.Raw, nil
 	}
-	if m.rule != byPath && was.Exists() {
+	if m.rule != asAccepted && was.Exists() {
 		if !now.Exists() {
 			m.removed.byMine = append(m.removed.byMine, m.quote(key.Name()))
 		}

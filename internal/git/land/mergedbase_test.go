@@ -7,7 +7,6 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/land"
-	"quorate/internal/protocol"
 )
 
 // pull pushes what git pull makes of a commit: a merge that has the branch as its second parent.
@@ -28,11 +27,6 @@ func TestALandingGoesOnAfterAPullFromFarBehind(t *testing.T) {
 		want["mine"] = "1\n"
 
 		mine := b.commit(b.commit(b.commit(base, files{"theirs": "1\n"}), files{"later": "1\n"}), files{"mine": "1\n"})
-		if behind > land.MaxCommits {
-			b.version = protocol.DoubtsLevel
-			b.refuses(mine, "too old to tell what has landed since")
-			b.version = 0
-		}
 		first := b.land(mine)
 		require.Equal(t, want, b.files(b.tip), "no revert is undone, of a commit below the merge or above it")
 		require.Equal(t, first.Landed.New, b.land(mine).LandedBefore.New)

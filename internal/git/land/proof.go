@@ -7,7 +7,6 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/attr"
-	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
@@ -24,7 +23,7 @@ func (l *Landing) isReplay(c commit, origin git.ID) (bool, error) {
 	if originOf(l.Objects.Format(), c.CommitHeader) != origin {
 		return false, nil
 	}
-	if l.Version < protocol.ProofsLevel || git.IDOf(l.known[origin].answer.GetNew()) == c.id {
+	if git.IDOf(l.known[origin].answer.GetNew()) == c.id {
 		return true, nil
 	}
 	original, err := l.readCommit(origin)
@@ -44,7 +43,7 @@ func (l *Landing) replayGives(c commit, onto, result git.ID) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	m := &merger{reader: l.newReader(), made: unkept{l.Objects}, rule: byLine, version: l.Version}
+	m := &merger{reader: l.newReader(), made: unkept{l.Objects}, rule: byLine}
 	m.readBytes = l.proofBytes
 	tree, err := m.root(base, c.Tree, onto)
 	l.proofBytes = m.readBytes
@@ -56,7 +55,7 @@ func (l *Landing) replayGives(c commit, onto, result git.ID) (bool, error) {
 
 // checkLeftOut refuses a commit that a row has as left out, if these rules would not have left it out. Earlier ones needed no proof.
 func (l *Landing) checkLeftOut(row *pb.Consumed, tip git.ID) error {
-	if l.Version < protocol.ProofsLevel || !row.GetLeftOut() {
+	if !row.GetLeftOut() {
 		return nil
 	}
 	c, err := l.readCommit(git.IDOf(row.Commit))
@@ -91,9 +90,6 @@ func (u *upstream) twinOf(p pushed, onto git.ID) (twin git.ID, trusted bool, err
 // trustsPatch reports whether another commit with p's patch id may stand for it. That id has no white space and no line numbers.
 // So it counts only for files that Git compares by lines and the landing may merge by lines, under the attributes of each of roots.
 func (l *Landing) trustsPatch(p commit, roots ...git.ID) (bool, error) {
-	if l.Version < protocol.ProofsLevel {
-		return true, nil
-	}
 	before, err := parentTree(l.Objects, p.CommitHeader)
 	if err != nil || l.Settings.GetLandingStrict() {
 		return false, err

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
+	"quorate/internal/protocol/pb"
 )
 
 // naming returns a copy of a commit with the header by which a replay of origin names it.
@@ -70,9 +71,7 @@ func TestACommitThatEarlierRulesLeftOutWronglyIsNotSaidToHaveLanded(t *testing.T
 	b := newBranch(t, git.SHA1, files{".gitattributes": "f -diff", "f": blocks("off", "off")})
 	mine := b.commit(b.tip, files{"f": blocks("off", "on")})
 	b.push(b.commit(b.tip, files{"f": blocks("on", "off")}))
-	b.version = 8
-	require.Contains(t, b.land(mine).Reason, "has made the same change", "a stored entry must run as it did")
-	b.version = 0
+	b.rows = []*pb.Consumed{{Commit: mine.Bytes(), Old: b.tip.Bytes(), New: b.tip.Bytes(), LeftOut: true}} // As level 8 did, for a like patch.
 	b.refuses(mine, "may lack its change")
 	b.refuses(b.commit(mine, files{"next": "1\n"}), "may lack its change")
 }

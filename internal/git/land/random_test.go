@@ -1,7 +1,6 @@
 package land_test
 
 import (
-	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -14,8 +13,6 @@ import (
 	"quorate/internal/git/gittest"
 	"quorate/internal/protocol/pb"
 )
-
-var rulesVersion = flag.Uint("rules", 0, "the version of the rules for misleading landings, if not the newest")
 
 // misleading is a team whose commits look alike, name each other as their origins, and have wrong dates.
 type misleading struct {
@@ -124,7 +121,6 @@ func TestMisleadingLandingsGiveTheTreeOfGitRebaseOrAreRefused(t *testing.T) {
 			t.Parallel()
 			format, text := git.Format(seed%2), blocks("off", "off")
 			r := &referee{branch: newBranch(t, format, files{"f": text, "a/f": text, "a/g": text}), repo: gittest.New(t, format), counts: map[string]int{}}
-			r.version = uint32(*rulesVersion)
 			m := misleading{referee: r, random: rand.New(rand.NewPCG(uint64(seed), 1))}
 			for turn := range 80 {
 				if m.race(); turn >= 60 && turn%4 == 0 {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"quorate/internal/git"
+	"quorate/internal/git/charset"
 	"quorate/internal/git/graph"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -74,7 +75,7 @@ func (l *Landing) rebase(branch *upstream, commits []commit) (Result, error) {
 	}
 	if !signed.IsZero() {
 		result.Tip, err = l.keepSignatures(branch.tip, commits, signed, steps[len(steps)-1].tree)
-		if err == nil && len(skips) > 0 && l.Version >= 4 {
+		if err == nil && len(skips) > 0 {
 			err = conflict("%s, but a merge cannot leave it out: git rebase --onto the branch from it, and land again", result.Skipped[len(skips)-1])
 		}
 		return result, err
@@ -85,12 +86,8 @@ func (l *Landing) rebase(branch *upstream, commits []commit) (Result, error) {
 	}
 	extend(branch.line, steps, tips)
 	result.Tip = tips[len(steps)]
-	if l.Version < 6 {
-		result.Rewinds, err = branch.rememberSkips(skips, result.Tip)
-	} else {
-		result.Consumed = l.rowsOf(steps, skips, tips)
-	}
-	return result, err
+	result.Consumed = l.rowsOf(steps, skips, tips)
+	return result, nil
 }
 
 // addReplays adds the commits of steps on top of tip. It returns the branch's value before them, and after each.
@@ -98,7 +95,7 @@ func (l *Landing) addReplays(head commit, steps []step, tip git.ID) ([]git.ID, e
 	by, err := l.replayer(head, steps)
 	tips := append(make([]git.ID, 0, len(steps)+1), tip)
 	for i := 0; i < len(steps) && err == nil; i++ {
-		tip, err = l.addReplay(steps[i], by, tip)
+		tip, err = l.addReplay(steps[i], by, charset.Decode, tip)
 		tips = append(tips, tip)
 	}
 	return tips, err
@@ -149,7 +146,7 @@ func (l *Landing) replay(branch *upstream, all []pushed) (steps []step, skips []
 		if why == "" {
 			steps = append(steps, m.step(p, tree))
 		} else {
-			skips = append(skips, skipped{p.id, fmt.Sprintf("skipped %s: %s", p.id, why), !p.landedAs.id.IsZero(), len(steps)})
+			skips = append(skips, skipped{id: p.id, sentence: fmt.Sprintf("skipped %s: %s", p.id, why), steps: len(steps)})
 		}
 	}
 	return steps, skips, nil
@@ -157,44 +154,35 @@ func (l *Landing) replay(branch *upstream, all []pushed) (steps []step, skips []
 
 // consumedAs returns the row for which a replay omits p, or nil. A replay of p on the branch is as good as a row.
 func (l *Landing) consumedAs(p pushed) *pb.Consumed {
-	if first := l.known[p.id].answer; first != nil || p.landedAs.id.IsZero() || l.Version < 6 {
+	if first := l.known[p.id].answer; first != nil || p.landedAs.id.IsZero() {
 		return first
 	}
 	return l.row(p.id, p.landedAs.FirstParent(), p.landedAs.id, false)
 }
 
 // pick returns tree with the change from before to p. If the commit is to be left out, it says why.
-// Only before version 6 of the rules is it given a commit that has landed.
 func (l *Landing) pick(branch *upstream, m *merger, p pushed, before, tree git.ID) (next git.ID, skip string, err error) {
-	landed := !p.landedAs.id.IsZero()
-	if landed {
-		skip = "it has landed as " + p.landedAs.id.String()
-	} else if err := l.checkRewound(p.commit, branch.firsts); err != nil {
+	if err := l.checkRewound(p.commit, branch.firsts); err != nil {
 		return git.ID{}, "", err
 	}
 	if before == p.Tree { // Git keeps a commit that was meant to be empty.
-		return tree, skip, nil
+		return tree, "", nil
 	}
 	twin, trusted, err := branch.twinOf(p, tree)
 	switch {
 	case err != nil:
 		return git.ID{}, "", err
-	case trusted && landed:
-		return tree, skip, nil
 	case trusted:
 		return tree, twin.String() + " has made the same change", nil
 	}
 	next, err = m.root(before, p.Tree, tree)
 	_, refused := errors.AsType[*git.Rejection](err)
 	switch {
-	// Merging changed its patch, so Git would not know it again: it would stop here, or undo a revert.
-	case landed && (refused || err == nil && next != tree):
-		return git.ID{}, "", conflict("%s has landed as %s, and its lines have changed since: git rebase --onto the branch from it, and land again", p.id, p.landedAs.id)
 	case (refused || err == nil && next != tree) && l.wasLeftOut(p.commit):
 		return git.ID{}, "", l.lostItsTwin(p.commit, branch.firsts)
 	case err == nil && next != tree && !twin.IsZero():
 		return git.ID{}, "", looksAlike(p.id, twin)
-	case err == nil && next == tree && !landed:
+	case err == nil && next == tree:
 		skip = "the branch has its changes already"
 	}
 	return next, skip, err

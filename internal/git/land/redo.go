@@ -1,7 +1,6 @@
 package land
 
 import (
-	"errors"
 	"slices"
 
 	"quorate/internal/git"
@@ -11,17 +10,17 @@ import (
 
 // Redo makes the objects of a landing that a majority has accepted, and reports whether they are that outcome's.
 // The outcome's rows say which commits stayed, so it reads nothing of what the branch has gained.
-// It does not make a merge commit, nor a landing from before there were rows. Those are left to Land.
+// It does not make a merge commit, which is left to Land.
 func (l *Landing) Redo(head, tip git.ID, won *pb.Outcome) (bool, error) {
 	result := git.IDOf(won.Landed.GetNew())
-	if l.Version < 6 || git.IDOf(won.Landed.GetOld()) != tip {
+	if git.IDOf(won.Landed.GetOld()) != tip {
 		return false, nil
 	}
 	if result == tip || result == head {
 		return true, nil
 	}
 	made, err := l.redoSteps(head, tip, won.Consumed)
-	if _, refused := errors.AsType[*git.Rejection](err); refused {
+	if isRejection(err) {
 		return false, nil
 	}
 	return made == result && err == nil, err

@@ -8,7 +8,6 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
-	"quorate/internal/protocol"
 )
 
 // dropIt is the advice for a push with merges. Once the branch has been merged in, git pull --rebase no longer sees what that has had.
@@ -19,9 +18,6 @@ const dropIt = "a merge cannot leave it out: drop it with git rebase -i, and lan
 // A landing in another repository, or under earlier rules, has left no row here, and only a commit of the branch names its origin.
 // The push may have merged that commit too, so what counts is all that the branch has gained since each commit's own base.
 func (l *Landing) refuseRepeated(line *graph.Line, head, tip git.ID) error {
-	if l.Version < 4 {
-		return nil
-	}
 	headers := &graph.Headers{Source: l.Objects}
 	nodes, _, err := graph.Difference(headers, []git.ID{head}, []git.ID{tip}, math.MaxInt)
 	if err != nil {
@@ -53,7 +49,7 @@ func (l *Landing) refuseRepeated(line *graph.Line, head, tip git.ID) error {
 		}
 		hidden := []git.ID{base.id}
 		// Wrong dates can make each base start a longer walk than the last. One walk of everything ends that.
-		if l.Version >= protocol.ProofsLevel && walked-len(seen) > MaxBehind {
+		if walked-len(seen) > MaxBehind {
 			hidden = nil
 		}
 		gained, _, err := graph.Difference(headers, []git.ID{tip}, hidden, math.MaxInt)

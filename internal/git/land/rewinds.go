@@ -39,44 +39,17 @@ func Rewind(repo graph.Repo, push *pb.Push, moves []protocol.Move) ([]*pb.Rewind
 		}
 		all[i] = protocol.AddRewinds(moves[i].Rewinds, more, push)
 		keepSkips(all[i], moves[i].Rewinds, loss, git.IDOf(moves[i].New), push)
-		if size += all[i].SizeVT(); size > maxRewindsBytes && push.Rules.GetVersion() >= protocol.LineageLevel {
+		if size += all[i].SizeVT(); size > maxRewindsBytes {
 			return nil, git.Invalid("the record of what has been forced off these branches is over %d MiB: push fewer of them at once", maxRewindsBytes>>20)
 		}
 	}
 	return all, nil
 }
 
-func lossesOf(repo graph.Repo, push *pb.Push, moves []protocol.Move) (losses []*graph.Loss, err error) {
+func lossesOf(repo graph.Repo, push *pb.Push, moves []protocol.Move) ([]*graph.Loss, error) {
 	asked := make([]graph.Move, len(moves))
 	for i, m := range moves {
 		asked[i] = graph.Move{From: git.IDOf(m.Old), To: git.IDOf(m.New), Past: m.Past, Future: m.Future, Whole: m.Whole, Sample: m.Sample}
 	}
-	if version := push.Rules.GetVersion(); version >= protocol.ProofsLevel {
-		return repo.Losses(asked, push.TimeMs/1000, version)
-	}
-	losses = make([]*graph.Loss, len(moves))
-	for i := 0; i < len(moves) && err == nil; i++ {
-		losses[i], err = lossVersion8(repo.Source, asked[i])
-	}
-	return losses, err
-}
-
-// lossVersion8 takes the commits that it does not read to be older than those that it does. Stored entries may name that version, or an earlier one.
-func lossVersion8(source git.Source, m graph.Move) (*graph.Loss, error) {
-	var kept []git.ID
-	if !m.To.IsZero() {
-		if forward, err := graph.Reaches(source, m.To, m.From); forward || err != nil {
-			return nil, err
-		}
-		kept = append(kept, m.To)
-	}
-	nodes, whole, err := graph.Difference(source, []git.ID{m.From}, kept, m.Past)
-	loss := &graph.Loss{Partial: !whole}
-	for _, node := range nodes {
-		loss.Listed = append(loss.Listed, node.ID)
-	}
-	if !whole && len(nodes) > 0 {
-		loss.WholeFrom = nodes[len(nodes)-1].Time() + 1
-	}
-	return loss, err
+	return repo.Losses(asked, push.TimeMs/1000)
 }

@@ -108,7 +108,7 @@ func TestCommitsFromTheFutureStopNoLandingWhenManyPushesForceThemOff(t *testing.
 	}
 	// A restore joins them with the present ones, and a landing with the gateway's doubt.
 	saved := b.rewinds
-	b.rewinds = protocol.AddRewinds(&pb.Rewinds{WholeFrom: 1}, saved, &pb.Push{TimeMs: b.now() * 1000, Rules: b.rules()})
+	b.rewinds = protocol.AddRewinds(&pb.Rewinds{WholeFrom: 1}, saved, &pb.Push{TimeMs: b.now() * 1000})
 	require.True(t, protocol.HasRewinds(b.rewinds, saved))
 	require.False(t, protocol.HasRewinds(&pb.Rewinds{WholeFrom: 1}, saved))
 	b.rewinds = protocol.JoinRewinds(b.rewinds, &pb.Rewinds{WholeFrom: 2})
@@ -139,14 +139,15 @@ func TestACommitFromTheFutureStaysOffWhenItsReplayIsForgotten(t *testing.T) {
 
 func TestACommitFromTheFutureStaysOffWhenTheFirstOfItsRunIsPushedBack(t *testing.T) {
 	t.Parallel()
-	for _, forcedUnder := range []uint32{protocol.ProofsLevel, protocol.RulesVersion} {
+	for _, hasRanges := range []bool{false, true} {
 		b, _ := diverged(t)
 		clean, first := b.tip, b.bury(b.tip, 1, tooLate)
 		secret := b.dated(b.commit(first, files{"secret": "hunter2\n"}), future)
-		b.version = forcedUnder
 		b.push(b.bury(secret, 2*protocol.MaxRewound, tooLate))
 		b.push(clean)
-		b.version = 0
+		if !hasRanges { // Level 9 stored none.
+			b.rewinds.Unnamed, b.rewinds.Descendants = nil, nil
+		}
 		b.push(first)
 		require.NoError(t, b.staysOff(secret))
 		b.land(b.commit(first, files{"new": "1\n"}))
@@ -198,10 +199,7 @@ func TestALandingThatCannotTraceItsBaseIsRefused(t *testing.T) {
 func TestADateInTheFutureThatEarlierRulesStoredStopsNoLanding(t *testing.T) {
 	b, _ := diverged(t)
 	clean := b.tip
-	b.version = 8
-	b.push(b.bury(clean, 2*protocol.MaxRewound, func(now int) int { return future + now }))
-	b.push(clean)
-	b.version = 0
+	b.rewinds = &pb.Rewinds{WholeFrom: future} // As level 8 stored after a forced push of more such commits than it named.
 	var broken error
 	if _, refusal := b.try(b.commit(clean, files{"new": "1\n"})); refusal != "" {
 		broken = errors.New(refusal)
@@ -233,7 +231,7 @@ func TestARewriteOfManyBranchesReadsTheirHistoryAFewTimes(t *testing.T) {
 		}
 	}
 	source := &readCounter{Source: &b.store.Source}
-	all, err := land.Rewind(graph.Repo{Source: source}, &pb.Push{TimeMs: b.now() * 1000, Rules: b.rules()}, moves)
+	all, err := land.Rewind(graph.Repo{Source: source}, &pb.Push{TimeMs: b.now() * 1000}, moves)
 	require.NoError(t, err)
 	require.Greater(t, source.reads, 2*commits)
 	require.Less(t, source.reads, 15*commits)
@@ -251,7 +249,7 @@ func TestAForcedPushIsRefusedIfItsRewindsWouldNotFitAMessage(t *testing.T) {
 	}
 	move := protocol.Move{Update: &pb.Update{Old: b.tip.Bytes(), New: base.Bytes()}, Rewinds: full, Past: 3, Future: 3}
 	force := func(branches int) (size int, _ error) {
-		push := &pb.Push{TimeMs: landingTime * 1000, Rules: b.rules()}
+		push := &pb.Push{TimeMs: landingTime * 1000}
 		all, err := land.Rewind(graph.Repo{Source: b.store}, push, slices.Repeat([]protocol.Move{move}, branches))
 		for _, rewinds := range all {
 			size += rewinds.SizeVT()

@@ -32,12 +32,8 @@ func TestAMergeCommitBringsBackNoCommitThatHasLanded(t *testing.T) {
 		b.land(first)
 		afterwards(b)
 		signed := b.signed(b.commit(first, files{"second": "1\n"}))
-		byRules := func(version uint32) error {
-			l := land.Landing{Objects: stored{b.store}, Graph: graph.NewCache(), MaxTreeDepth: 10, Settings: &pb.Settings{LandingMergeCommits: true}, Version: version}
-			_, err := l.Land(signed, b.tip)
-			return err
-		}
-		require.NoError(t, byRules(3), "%s: a stored entry must run as it did", name)
-		require.ErrorContains(t, byRules(4), "a merge cannot leave it out", name)
+		l := land.Landing{Objects: stored{b.store}, Graph: graph.NewCache(), MaxTreeDepth: 10, Settings: &pb.Settings{LandingMergeCommits: true}}
+		_, err := l.Land(signed, b.tip)
+		require.ErrorContains(t, err, "a merge cannot leave it out", name)
 	}
 }

@@ -7,9 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
-	"quorate/internal/git/land"
 	"quorate/internal/protocol"
-	"quorate/internal/protocol/pb"
 )
 
 // absorbed returns a branch whose tip has made the change of mine, and another.
@@ -39,19 +37,16 @@ func TestALandingThatWasSkippedGetsItsFirstAnswerAfterARevert(t *testing.T) {
 }
 
 func TestASkippedCommitDoesNotComeBackBelowALaterOne(t *testing.T) {
-	for _, version := range []uint32{5, protocol.RulesVersion} {
+	for _, keepsSkips := range []bool{true, false} {
 		b, _, mine := absorbed(t)
-		b.version = version
+		b.keepsSkips = keepsSkips
 		second := b.commit(mine, files{"second": "2\n"})
 		b.land(second)
 		third := b.commit(second, files{"third": "3\n"})
 		b.land(third)
 		b.push(b.commit(b.tip, files{"f": ""}))
 		fourth := b.commit(third, files{"fourth": "4\n"})
-		if version == 5 {
-			b.refuses(fourth, mine.String()+" was left out by an earlier landing")
-		}
-		b.version = 0
+		b.keepsSkips = false
 		b.refuses(b.merge(third, b.tip), mine.String()+" was left out by an earlier landing")
 		require.Contains(t, b.land(fourth).Reason, mine.String()+": an earlier landing left it out")
 		require.NotContains(t, b.files(b.tip), "f")
@@ -84,43 +79,19 @@ func TestASkippedLandingIsNotSaidToBeOnATipThatWasForcedOff(t *testing.T) {
 
 func TestABaseFromBeforeAForgottenSkipIsRefused(t *testing.T) {
 	b, _, mine := absorbed(t)
-	b.version = 5
+	b.keepsSkips = true
 	older := b.header(b.tip).FirstParent()
 	b.land(mine)
 	base := b.push(b.commit(b.tip, files{"f": ""}))
 	b.push(b.commit(base, files{"h": "1\n", "i": "1\n"}))
-	for range protocol.MaxSkips {
-		b.land(b.commit(base, files{"h": "1\n"}))
-	}
-	require.Len(t, b.rewinds.GetSkips(), protocol.MaxSkips)
-	for _, b.version = range []uint32{5, 0} {
-		b.refuses(mine, fmt.Sprint("over ", protocol.MaxSkips, " commits were left out"))
-	}
+	b.forgetSkips()
+	b.keepsSkips = false
+	b.refuses(mine, fmt.Sprint("over ", protocol.MaxSkips, " commits were left out"))
 	b.refuses(b.merge(mine, b.tip), "too old to tell")
 	b.land(b.merge(b.commit(base, files{"merged": "1\n"}), b.tip))
 	b.land(b.commit(base, files{"new": "1\n"}))
 	b.push(b.commit(older, files{"forced": "1\n"}))
 	b.refuses(mine, "too old to tell")
-}
-
-func TestAForgottenSkipStaysRefusedWhenALaterOneWasForcedOff(t *testing.T) {
-	b, _, mine := absorbed(t)
-	b.version = 5
-	b.land(mine)
-	base := b.push(b.commit(b.tip, files{"f": ""}))
-	b.push(b.commit(base, files{"g": "forced\n", "off": "1\n"}))
-	b.land(b.commit(base, files{"g": "forced\n"}))
-	b.push(base)
-	b.push(b.commit(base, files{"h": "1\n", "i": "1\n"}))
-	for range protocol.MaxSkips - 1 {
-		b.land(b.commit(base, files{"h": "1\n"}))
-	}
-	last, forcedOff := b.commit(base, files{"h": "1\n"}), b.rewinds.Skips[0].Old
-	require.Equal(t, forcedOff, b.byVersion(4, last).Rewinds.SkipsWholeFrom, "a stored entry must run as it did")
-	b.land(last)
-	b.version = 0
-	b.refuses(mine, "too old to tell")
-	b.land(b.commit(b.tip, files{"new": "1\n"}))
 }
 
 // merge returns a merge of commits that have added different files.
@@ -135,7 +106,6 @@ func TestAMergeBringsNoLandedCommitBackEvenByFastForward(t *testing.T) {
 	b.land(mine)
 	b.push(b.revert(b.tip))
 	pulled, topic := b.commit(b.merge(mine, b.tip), files{"more": "1\n"}), b.merge(b.tip, mine)
-	require.Equal(t, pulled, b.byVersion(3, pulled).Tip, "a stored entry must run as it did")
 	for range 2 { // By fast-forward, and then under a merge commit.
 		b.refuses(pulled, mine.String()+" is on the branch already")
 		b.refuses(topic, mine.String()+" is on the branch already")
@@ -144,19 +114,4 @@ func TestAMergeBringsNoLandedCommitBackEvenByFastForward(t *testing.T) {
 	fresh := b.merge(b.commit(base, files{"fresh": "1\n"}), b.tip)
 	b.land(fresh)
 	require.Equal(t, fresh, b.tip)
-}
-
-func (b *branch) byVersion(version uint32, head git.ID) land.Result {
-	l := land.Landing{Objects: stored{b.store}, MaxTreeDepth: 10, Settings: &pb.Settings{}, Rewinds: b.rewinds, Version: version}
-	result, err := l.Land(head, b.tip)
-	require.NoError(b.t, err)
-	return result
-}
-
-func TestVersion3KnowsNothingOfSkips(t *testing.T) {
-	b, _, mine := absorbed(t)
-	require.Nil(t, b.byVersion(3, mine).Rewinds)
-	b.land(mine)
-	b.push(b.revert(b.tip))
-	require.NotEqual(t, b.tip, b.byVersion(3, mine).Tip)
 }

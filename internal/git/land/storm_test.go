@@ -155,17 +155,6 @@ func TestVeryManyCommitsLandOnlyByFastForward(t *testing.T) {
 	require.ErrorContains(t, err, "more than 1000 commits")
 }
 
-func TestAPushersNameCannotForgeACommitsHeader(t *testing.T) {
-	s := newStorm(t, 2)
-	pushes := s.next(2)
-	pushes[1].Rules.Version = 1
-	pushes[1].Pusher = "a> 1 +0000\ngpgsig <b"
-	s.run(pushes)
-	commit, err := git.ReadAs(s.store, s.tip, git.Commit)
-	require.NoError(t, err)
-	require.Contains(t, string(commit), "\ncommitter a 1 +0000 gpgsig b <a 1 +0000 gpgsig b> 1800000000 +0000\n\n")
-}
-
 // The time is that of one landing, with the check of its pack.
 func BenchmarkLanding(b *testing.B) {
 	const runLength = 500

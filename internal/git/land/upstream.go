@@ -232,8 +232,8 @@ func (u *upstream) samePatch(p pushed) (git.ID, error) {
 
 // buildsOn reports whether head reaches a commit that the branch has gained since the fork.
 func (u *upstream) buildsOn(id git.ID) (bool, error) {
-	// Where dates are wrong, a merge may seem to bring commits from before the fork. Earlier rules passed those that the line happened to hold.
-	if onLine, _ := u.line.Find(id); onLine && u.direct && (u.landing.Version < 8 || len(u.line.After(id)) < len(u.since())) {
+	// Where dates are wrong, a merge may seem to bring commits from before the fork.
+	if onLine, _ := u.line.Find(id); onLine && u.direct && len(u.line.After(id)) < len(u.since()) {
 		return false, nil
 	}
 	return graph.Reaches(u.landing.Objects, u.head, id)
@@ -255,7 +255,7 @@ func (u *upstream) reachedBefore() (Result, error) {
 			if err != nil {
 				return Result{}, err
 			}
-			merges := u.landing.Version < protocol.ProofsLevel || slices.Contains(slices.Collect(c.Parents()), u.head)
+			merges := slices.Contains(slices.Collect(c.Parents()), u.head)
 			if merges && originOf(u.landing.Objects.Format(), c.CommitHeader) == u.head {
 				landedAs = c
 			}
@@ -270,9 +270,6 @@ func (u *upstream) replayedBefore(all []pushed) (result Result, found bool) {
 		return Result{}, false
 	}
 	result = u.firstAnswer(all)
-	if u.landing.Version < protocol.ProofsLevel {
-		return result, true
-	}
 	for _, p := range slices.Backward(all) {
 		row := u.landing.consumedAs(p)
 		if row == nil {

@@ -54,6 +54,9 @@ type saver struct {
 
 // Backup brings a folder or a bucket up to date with the cluster.
 func (t *Transfer) Backup(ctx context.Context, location string, options Options) (Report, error) {
+	if err := t.refuseEarlier(ctx); err != nil {
+		return Report{}, err
+	}
 	listed, err := t.listAvailable(ctx, options.Prefix)
 	if err != nil {
 		return Report{}, err

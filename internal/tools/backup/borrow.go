@@ -68,9 +68,6 @@ func (s *sharing) membersOf(family string) []string {
 	return slices.Sorted(maps.Keys(s.members[family]))
 }
 
-// mayShare reports whether a chain may have a base. Until the cluster is finalized, the last release must be able to read the backup.
-func (s *saver) mayShare(ctx context.Context) bool { return s.isAt(ctx, protocol.RegionsLevel) }
-
 // lendersFirst splits sorted names in two, so that the forks find their lenders saved.
 func (l listing) lendersFirst(names []string) [][]string {
 	turns, hasLender := make([][]string, 2), map[string]bool{}
@@ -125,7 +122,7 @@ func (s *saver) borrow(ctx context.Context, fork remote, now types.Description, 
 
 // offerTo returns what a fork could borrow, and from which repository.
 func (s *saver) offerTo(ctx context.Context, fork types.Description, mode Mode) (offer loan, from string, _ error) {
-	if fork.ForkOf == "" || !s.mayShare(ctx) {
+	if fork.ForkOf == "" {
 		return loan{}, "", nil
 	}
 	lender, err := s.lenderOf(ctx, protocol.FamilyOf(fork.Name))

@@ -72,6 +72,9 @@ type follower struct {
 
 // Follow keeps a backup up to date until ctx ends. It outlasts outages of the cluster and of the bucket.
 func (t *Transfer) Follow(ctx context.Context, location string, options Options) (Report, error) {
+	if err := t.refuseEarlier(ctx); err != nil {
+		return Report{}, err
+	}
 	running, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	s, err := t.newSaver(running, location, options)

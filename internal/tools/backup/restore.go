@@ -47,6 +47,9 @@ func (s Selection) step(ctx context.Context, r restorer) (changed bool, _ error)
 
 // Restore brings repositories back from dir.
 func (t *Transfer) Restore(ctx context.Context, dir string, selection Selection) (Report, error) {
+	if err := t.refuseEarlier(ctx); err != nil {
+		return Report{}, err
+	}
 	if prefix := selection.Prefix; t.Force && !t.DryRun && prefix != "" && !strings.HasSuffix(prefix, "/") {
 		return Report{}, fmt.Errorf("--force would overwrite every name that starts with %s: name the repositories, or end the prefix with /", prefix)
 	}

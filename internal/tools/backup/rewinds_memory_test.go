@@ -25,12 +25,11 @@ import (
 
 // deletedBranches stands for a cluster whose one repository has some Rewinds.
 type deletedBranches struct {
-	level uint32
-	all   []*pb.Rewinds
+	all []*pb.Rewinds
 }
 
 func (d *deletedBranches) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	var answer any = types.Status{Level: d.level}
+	var answer any = types.Status{Level: protocol.NewestLevel}
 	if path.Base(r.URL.Path) == "rewinds" {
 		rest := d.all[sort.Search(len(d.all), func(i int) bool { return d.all[i].Ref > r.URL.Query().Get("after") }):]
 		answer = types.EncodeRewinds(rest[:min(len(rest), types.MaxPage)])
@@ -42,7 +41,7 @@ func (d *deletedBranches) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // It is not parallel, as it measures the heap.
 func TestABackupHoldsFewRecordsOfDeletedBranches(t *testing.T) {
 	const branches, nameBytes = 100_000, 400
-	cluster := &deletedBranches{level: protocol.ReplacementsLevel}
+	cluster := &deletedBranches{}
 	for i := range branches {
 		cluster.all = append(cluster.all, &pb.Rewinds{Ref: fmt.Sprintf("refs/heads/%0*d", nameBytes, i), WholeFrom: 1})
 	}
@@ -81,7 +80,7 @@ func TestABackupHoldsFewRecordsOfDeletedBranches(t *testing.T) {
 
 func TestRecordsOfDeletedBranchesGoToAFileBesideTheManifest(t *testing.T) {
 	t.Parallel()
-	cluster, dir := &deletedBranches{level: protocol.LineageLevel}, t.TempDir()
+	cluster, dir := &deletedBranches{}, t.TempDir()
 	for i := range 30_000 {
 		cluster.all = append(cluster.all, &pb.Rewinds{Ref: fmt.Sprintf("refs/heads/%0200d", i), WholeFrom: 1})
 	}
@@ -111,10 +110,6 @@ func TestRecordsOfDeletedBranchesGoToAFileBesideTheManifest(t *testing.T) {
 		require.True(t, slices.EqualFunc(saved, cluster.all, (*pb.Rewinds).EqualVT))
 		return len(text)
 	}
-	save()
-	require.Nil(t, m.RewindsFile, "the last release must be able to read it")
-
-	cluster.level = protocol.ReplacementsLevel
 	require.Less(t, save(), 4096)
 	first := m.RewindsFile.File
 	cluster.all[999].WholeFrom++

@@ -52,7 +52,7 @@ func (s *saver) saveRewinds(ctx context.Context, f folder, r remote, m *manifest
 					differing, size = append(differing, rewinds), size+rewinds.SizeVT()
 				}
 			}
-			if size > maxHeldRewindsBytes && (m.RewindsFile != nil || s.isAt(ctx, protocol.ReplacementsLevel)) {
+			if size > maxHeldRewindsBytes {
 				return errManyRewinds
 			} else if len(differing) > 0 {
 				changed = append(changed, types.EncodeRewinds(differing))

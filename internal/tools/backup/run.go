@@ -80,6 +80,16 @@ func (t *Transfer) isAt(ctx context.Context, level uint32) bool {
 	return t.level >= level
 }
 
+// refuseEarlier fails if the cluster is at a level before protocol.OldestLevel. Its own release could not read
+// the backup that this one writes, and it would drop parts of what a restore sends.
+// If the cluster does not say, the run goes on: a token that covers only some repositories may not ask.
+func (t *Transfer) refuseEarlier(ctx context.Context) error {
+	if status, err := t.Client.GetStatus(ctx); err == nil && status.Level < protocol.OldestLevel {
+		return fmt.Errorf("the cluster is at level %d, so use its own release of this command, or upgrade it; %s", status.Level, protocol.UpgradeStep)
+	}
+	return nil
+}
+
 // Report is how a run ended.
 type Report struct {
 	Changed   int `json:"changed"`

@@ -223,7 +223,7 @@ func (s *saver) addBundle(ctx context.Context, f folder, m *manifest, next plann
 	case len(all) == 0:
 		m.Bundles, m.Empty = []bundle{}, listed
 		return nil
-	case err != nil, m.overgrown() && !s.mayShare(ctx):
+	case err != nil:
 		m.Bundles, m.Empty = nil, stamp{}
 	case m.overgrown():
 		m.Bundles, m.Empty = m.nextBase(), stamp{}
@@ -232,7 +232,7 @@ func (s *saver) addBundle(ctx context.Context, f folder, m *manifest, next plann
 		} else if err != nil {
 			return err
 		}
-	case s.follows && s.mayShare(ctx):
+	case s.follows:
 		if h, deleted, worthwhile := partialHeader(before, changed, all); worthwhile {
 			next.header, next.Partial, next.Deleted = h, true, deleted
 		}

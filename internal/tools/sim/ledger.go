@@ -168,7 +168,7 @@ func (o *op) keyed(last *version) *version {
 		if first == nil {
 			continue
 		}
-		undeleted := v.Meta.GetStorageId() == last.Meta.GetStorageId() && o.push.Rules.GetVersion() >= 4
+		undeleted := v.Meta.GetStorageId() == last.Meta.GetStorageId()
 		if v.Position >= last.Born || undeleted && first.Push.Generation != 0 {
 			return v
 		}

@@ -24,7 +24,11 @@ var mutantSeeds = flag.Int("mutant-seeds", 200_000, "how many seeds a mutant may
 type mutant struct{ name, file, from, to string }
 
 var mutants = []mutant{
-	{"a create destroys a deleted repository", "consensus/policy/administer.go", "meta.GetStorageId() != 0 && !Version1(push)", "false"},
+	{"a create destroys a deleted repository", "consensus/policy/administer.go", "meta.GetStorageId() != 0:", "false:"},
+	{"rule 24 applies no entry with earlier rules", "consensus/replica/evaluate.go", "earlier && e.won != nil", "false"},
+	{"rule 24 judges such an entry by today's rules", "consensus/replica/evaluate.go", "e.view.HasDroppedRules(push)", "false"},
+	{"rule 24 takes no objects", "consensus/replica/earlier.go", "case push.Pack == nil && len(push.Updates) == 0:", "case true:"},
+	{"rule 24 leaves a landing's commits to a peer", "consensus/replica/earlier.go", "err == nil && e.won.Landed != nil", "false"},
 	{"rule 2 adopts nothing", "consensus/coordinator/settle.go", "case orphan == nil:", "case true:"},
 	{"rule 2 adopts any epoch's entry", "protocol/recorded.go", "CompareEpochs(rec.Epoch, orphan.GetEpoch()) > 0", "orphan == nil"},
 	{"rule 2 does not wait for records in progress", "consensus/replica/promise.go", "g.promising || g.recording > 0", "g.promising"},

@@ -91,6 +91,7 @@ func TestScenarios(t *testing.T) {
 		{"one that has given up objects is never refused", (*scene).purgeFailsHalfway},
 		{"nothing is given up for one that names another generation", (*scene).forbiddenPurgeBehindALostPack},
 		{"an entry that every replica's later run rejects is applied by its outcome", (*scene).rejectedOnReplay},
+		{"entries of an earlier release are applied by their outcomes", (*scene).upgradeInMidLanding},
 		{"a replica with a longer history of its own overwrites nobody", (*scene).longerFork},
 		{"nor does one that suspected replicas must take a snapshot from", (*scene).forkAmongSuspects},
 		{"a damaged coordinator that crashes after its proposal commits nothing", (*scene).damagedProposer},

@@ -114,6 +114,8 @@ type world struct {
 	clockless bool
 	// runsTake is how long a replica needs to run a push.
 	runsTake time.Duration
+	// earlierRelease is set while the cluster runs a release whose rules this one has dropped.
+	earlierRelease bool
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {

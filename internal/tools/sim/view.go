@@ -232,6 +232,11 @@ func (c *checked) need(object *commit) error {
 	return nil
 }
 
+// HasDroppedRules is false for every push until the simulated nodes are upgraded.
+func (v view) HasDroppedRules(push *pb.Push) bool {
+	return !v.w.earlierRelease && protocol.HasEarlierRules(push)
+}
+
 func (c *checked) Target(id []byte) (isCommit bool, peeled []byte, err error) {
 	return c.w.misjudging == 0, nil, c.need(c.w.objects.find(id))
 }

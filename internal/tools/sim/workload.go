@@ -272,6 +272,9 @@ func (o *op) end() {
 func (r *repo) push(gateway *process, push *pb.Push, pack []byte, done func(router.Answer)) {
 	o := r.begin(gateway, push)
 	o.pack, push.Pusher, push.Rules = pack, o.name, &pb.Rules{Version: protocol.RulesVersion}
+	if r.w.earlierRelease {
+		push.Rules.Version = protocol.OldestLevel - 1
+	}
 	r.w.tracef(gateway.name, "BEGIN %s %s %s", r.name, pushText{push}, pack)
 	if push.Pack.GetStaged() {
 		pack = nil

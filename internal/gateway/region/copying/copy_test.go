@@ -251,7 +251,7 @@ func TestAKeyOutlastsAFailbackByAnEarlierRelease(t *testing.T) {
 			history = append(history, &pb.Entry{Position: state.Position, Pushes: []*pb.Voted{{Outcome: &pb.Outcome{Meta: meta}}}})
 		}
 		at := func(level uint32) *pb.Push { return &pb.Push{Key: "key", Rules: &pb.Rules{Version: level}} }
-		outcome, err := policy.Repeat(adoptedIn(state, 3), history, at(protocol.NewestLevel), &pb.Voted{Push: at(protocol.RegionsLevel)}, 3)
+		outcome, err := policy.Repeat(adoptedIn(state, 3), history, at(protocol.NewestLevel), &pb.Voted{Push: at(protocol.Level9 - 1)}, 3)
 		require.NoError(t, err)
 		require.Equal(t, c.answers, outcome.GetVerdict() == pb.Verdict_REPEATED, name)
 	}

@@ -53,29 +53,19 @@ func (s scene) change(branch string, edits ...string) {
 	s.Commit(fmt.Sprint(branch, edits), files...)
 }
 
-// land lands mine by version 1 of the rules on a server that has main, and requires the same of one that has mine already.
-func (s scene) land() (git.ID, error) {
+// requireRemakes requires that a landing of the first release gives some commit again: on a server that has main,
+// and on one that has mine already.
+func (s scene) requireRemakes(want git.ID) {
 	s.t.Helper()
-	attempt := func(store *gittest.Store) ([]byte, error) {
+	for _, store := range []*gittest.Store{s.Store("main"), s.Store("main", "mine")} {
 		push := landing(s.ID("mine"))
 		push.Rules.Version = 1
 		checked, err := intake.Repo{Source: &store.Source, Graph: graph.NewCache()}.Check(push, s.Pack("mine", "^main"), nil)
 		require.NoError(s.t, err)
-		outcome, err := checked.Land(s.ID("main").Bytes(), nil, nil, nil)
-		return outcome.GetLanded().GetNew(), err
+		same, err := checked.Redo(s.ID("main").Bytes(), nil, &pb.Outcome{Landed: &pb.Update{Old: s.ID("main").Bytes(), New: want.Bytes()}})
+		require.NoError(s.t, err)
+		require.True(s.t, same)
 	}
-	tip, err := attempt(s.Store("main"))
-	again, againErr := attempt(s.Store("main", "mine"))
-	require.Equal(s.t, err, againErr)
-	require.Equal(s.t, tip, again)
-	return git.IDOf(tip), err
-}
-
-func (s scene) requireLandsAt(want git.ID) {
-	s.t.Helper()
-	tip, err := s.land()
-	require.NoError(s.t, err)
-	require.Equal(s.t, want, tip)
 }
 
 // rebase returns what git rebase makes of mine, as the same committer.
@@ -88,14 +78,16 @@ func (s scene) rebase() git.ID {
 
 func (s scene) requireConflict(reason string) {
 	s.t.Helper()
-	_, err := s.land()
+	checked, err := intake.Repo{Source: &s.Store("main").Source}.Check(landing(s.ID("mine")), s.Pack("mine", "^main"), nil)
+	require.NoError(s.t, err)
+	_, err = checked.Land(s.ID("main").Bytes(), &pb.Settings{LandingStrict: true}, nil, nil)
 	var rejection *git.Rejection
 	require.ErrorAs(s.t, err, &rejection)
 	require.Equal(s.t, pb.Verdict_CONFLICT, rejection.Verdict)
-	require.True(s.t, strings.HasSuffix(rejection.Reason, reason), rejection.Reason)
+	require.Contains(s.t, rejection.Reason, reason)
 }
 
-func TestALandingGivesTheVeryCommitsThatGitRebaseGives(t *testing.T) {
+func TestALandingOfTheFirstReleaseIsRemadeAsGitRebaseMakesIt(t *testing.T) {
 	gittest.EachFormat(t, func(t *testing.T, format git.Format) {
 		for seed := range uint64(10) {
 			random := rand.New(rand.NewPCG(seed, uint64(format)))
@@ -108,7 +100,7 @@ func TestALandingGivesTheVeryCommitsThatGitRebaseGives(t *testing.T) {
 				branch := []string{"main", "mine"}[n%2]
 				s.change(branch, "-"+path(branch), "-"+path(branch), fmt.Sprintf("%s=%d", path(branch), n+1))
 			}
-			s.requireLandsAt(s.rebase())
+			s.requireRemakes(s.rebase())
 		}
 	})
 }
@@ -128,7 +120,7 @@ func TestFoldersComeAndGoAsWithGitRebase(t *testing.T) {
 			s := newScene(t, git.SHA1, "file", "0", "dir/a", "0", "dir/b", "0")
 			s.change("main", edits[0]...)
 			s.change("mine", edits[1]...)
-			s.requireLandsAt(s.rebase())
+			s.requireRemakes(s.rebase())
 		})
 	}
 }
@@ -139,7 +131,6 @@ func TestAPathChangedOnBothSidesIsNamed(t *testing.T) {
 		paths      string
 	}{
 		"two files":                   {[]string{"file=1", "dir/a=1", "dir/b=1"}, []string{"file=2", "dir/a=2"}, `"dir/a", "file"`},
-		"the same change":             {[]string{"file=1"}, []string{"file=1"}, `"file"`},
 		"removed and edited":          {[]string{"-dir"}, []string{"dir/a=2"}, `"dir/a"`},
 		"a new folder and a file":     {[]string{"new/a=1", "new.txt=1"}, []string{"new=2"}, `"new"`},
 		"a new file and a folder":     {[]string{"dir/new=1"}, []string{"dir/new/a=2"}, `"dir/new"`},
@@ -158,16 +149,16 @@ func TestAPathChangedOnBothSidesIsNamed(t *testing.T) {
 
 func TestAFastForwardKeepsItsIDsAndWhatIsReachedChangesNothing(t *testing.T) {
 	s := newScene(t, git.SHA1)
-	s.requireLandsAt(s.ID("main"))
+	s.requireRemakes(s.ID("main"))
 	s.change("mine", "a=1")
-	s.requireLandsAt(s.ID("mine"))
+	s.requireRemakes(s.ID("mine"))
 
 	s.change("main", "b=1")
 	s.Git("merge", "--quiet", "--no-edit", "mine")
-	s.requireLandsAt(s.ID("main"))
+	s.requireRemakes(s.ID("main"))
 
 	s.change("mine", "a=2") // Only this is new, and its base is not on main's first-parent line.
-	s.requireLandsAt(s.rebase())
+	s.requireRemakes(s.rebase())
 }
 
 func TestAMergeLandsOnlyByFastForward(t *testing.T) {
@@ -175,9 +166,9 @@ func TestAMergeLandsOnlyByFastForward(t *testing.T) {
 	s.change("main", "a=1")
 	s.change("mine", "b=1")
 	s.Git("merge", "--quiet", "--no-edit", "main")
-	s.requireLandsAt(s.ID("mine"))
+	s.requireRemakes(s.ID("mine"))
 	s.change("main", "c=1")
-	s.requireConflict("a merge lands only by fast-forward")
+	s.requireConflict("lands only by fast-forward")
 }
 
 func TestASignedCommitLandsOnlyByFastForward(t *testing.T) {
@@ -185,13 +176,13 @@ func TestASignedCommitLandsOnlyByFastForward(t *testing.T) {
 	s.change("mine", "a=1")
 	signed := strings.Replace(s.Git("cat-file", "commit", "mine"), "\n\n", "\ngpgsig -----BEGIN-----\n -----END-----\n\n", 1)
 	s.Git("reset", "--quiet", strings.TrimSpace(string(s.Pipe([]byte(signed), "hash-object", "-w", "-t", "commit", "--stdin"))))
-	s.requireLandsAt(s.ID("mine"))
+	s.requireRemakes(s.ID("mine"))
 	s.change("main", "b=1")
-	s.requireConflict("a signed commit lands only by fast-forward")
+	s.requireConflict("lands only by fast-forward")
 }
 
 func TestUnrelatedHistoryDoesNotLand(t *testing.T) {
 	s := newScene(t, git.SHA1)
 	s.Git("branch", "--force", "mine", s.Git("commit-tree", "-m", "another root", "main^{tree}"))
-	s.requireConflict("share no history with the branch")
+	s.requireConflict("no history with the branch")
 }
