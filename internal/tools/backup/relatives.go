@@ -145,10 +145,10 @@ func (r restorer) ownHeaders() (first bundleHeader, light bool, _ error) {
 func (r restorer) sharedWith(ctx context.Context, relative string, first bundleHeader, goal refs) ([]string, error) {
 	at, ids := r.to.relative(relative), union(first.needs, goal.ids(""))
 	shared, err := at.common(ctx, ids)
-	// Only commits can be asked about, so tags are looked up among its references.
+	// Only commits can be asked about, so tags are looked up among its own.
 	if others := missing(missing(ids, shared), union(first.needs, goal.ids(branches))); err == nil && len(others) > 0 {
 		var theirs refs
-		theirs, err = at.refs(ctx)
+		theirs, err = at.refs(ctx, "refs/tags/")
 		shared = append(shared, missing(others, missing(others, theirs.ids("")))...)
 	}
 	if absent(err) { // It has just been deleted, or its restore has failed.

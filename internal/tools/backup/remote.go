@@ -113,10 +113,13 @@ func (r remote) command(name string) []byte {
 	return append(wire.Append(wire.Append(nil, "command=", name), "object-format=", r.format.String()), wire.DelimPacket...)
 }
 
-// refs lists the references, from one snapshot.
-func (r remote) refs(ctx context.Context) (refs, error) {
-	all := refs{}
-	return all, r.ask(ctx, "git-upload-pack", append(r.command(wire.CommandList), wire.FlushPacket...), nil, func(in *wire.Reader) error {
+// refs lists the references, from one snapshot: all, or those with some prefixes.
+func (r remote) refs(ctx context.Context, prefixes ...string) (refs, error) {
+	all, request := refs{}, r.command(wire.CommandList)
+	for _, prefix := range prefixes {
+		request = wire.Append(request, "ref-prefix ", prefix)
+	}
+	return all, r.ask(ctx, "git-upload-pack", append(request, wire.FlushPacket...), nil, func(in *wire.Reader) error {
 		_, err := in.Section(func(line []byte) error {
 			if reason, ok := bytes.CutPrefix(line, []byte("ERR ")); ok {
 				return fmt.Errorf("%s: %w", reason, errTransient)
