@@ -52,7 +52,8 @@ func (r *Region) Leads() bool {
 	return s == nil || r.isServing(s)
 }
 
-// settled waits until the region is the primary or a follower. A primary that has just started or resumed first asks whether it still is one.
+// settled waits until the region is the primary or a follower.
+// A primary that has just started or resumed first asks whether it still is one.
 func (r *Region) settled(ctx context.Context) (*standing, error) {
 	var refusal error
 	s, err := r.hold(ctx, func(s *standing) bool {

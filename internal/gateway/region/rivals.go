@@ -73,7 +73,8 @@ func (r *Region) rivalProblem(s *standing, rival string) *types.Problem {
 	}
 	return &types.Problem{
 		What: fmt.Sprintf("this region, %s, and %s were each made the primary without knowing of the other, so %s", s.Self, rival, who),
-		Do: fmt.Sprintf("Choose one. To keep this one, run `quorate promote --over %s` here. To keep %[1]s, run `quorate promote --over %s` there. "+
+		Do: fmt.Sprintf("Choose one. To keep this one, run `quorate promote --over %s` here. "+
+			"To keep %[1]s, run `quorate promote --over %s` there. "+
 			"The other then follows it, and keeps its own pushes in unsent forks.", rival, s.Self),
 	}
 }
@@ -83,6 +84,6 @@ func (said lastWord) rivalry(s *standing) string {
 	if said.term.Primary == s.Self || said.term.Compare(s.Claimed()) != terms.Rival {
 		return ""
 	}
-	return fmt.Sprintf("it goes by a promotion of %s that conflicts with this region's. To have it follow, run `quorate promote --over %[1]s` here",
-		said.term.Primary)
+	return fmt.Sprintf("it goes by a promotion of %s that conflicts with this region's. "+
+		"To have it follow, run `quorate promote --over %[1]s` here", said.term.Primary)
 }

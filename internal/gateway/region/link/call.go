@@ -60,8 +60,9 @@ type Message interface {
 
 // NewCall returns the request for a question, in the name of a region.
 func NewCall(ctx context.Context, own *terms.Record, verb string, question Message) *http.Request {
-	body, _ := question.MarshalVT()                                                                  // Generated code fails only for foreign types.
-	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, Path+verb, bytes.NewReader(body)) // The path is a constant.
+	// Neither can fail: the message is generated code, and the path is a constant.
+	body, _ := question.MarshalVT()
+	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, Path+verb, bytes.NewReader(body))
 	request.Header = http.Header{"Authorization": {"Bearer " + own.Secret}, termHeader: {strconv.FormatUint(own.Term, 10)}}
 	return request
 }

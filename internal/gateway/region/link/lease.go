@@ -13,7 +13,8 @@ import (
 // A look is an answer that lets this primary go on, or the finding that the address is out of reach.
 // A forced promotion first has its region name itself in every answer, and then waits until all earlier leases have run out.
 const (
-	// LeaseLasts is how long a look counts, from the start of its greeting. It covers two slow greetings, so a primary never waits for a follower.
+	// LeaseLasts is how long a look counts, from the start of its greeting.
+	// It covers two slow greetings, so a primary never waits for a follower.
 	LeaseLasts = 2 * (HelloTimeout + HelloEvery)
 	// OutOfReachAfter is how long greetings must fail on end. One failure may be a load balancer's, or that of a gateway that is stopping.
 	OutOfReachAfter = 2 * time.Second

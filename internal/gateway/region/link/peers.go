@@ -198,7 +198,8 @@ func (ps *Peers) Failure(region string) error { return ps.failureSince(region, s
 // Reaches reports whether an address of a region works.
 func (ps *Peers) Reaches(region string) bool { return ps.choose(region, "") != nil }
 
-// failureSince returns why a region does not answer, once each of its addresses has failed a greeting that began after a time. It hurries those.
+// failureSince returns why a region does not answer, once each of its addresses has failed a greeting that began after a time.
+// It hurries those.
 func (ps *Peers) failureSince(region string, since time.Time) (err error) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()

@@ -105,8 +105,10 @@ func (w *world) requireOnePrimary() {
 	}
 	w.require(chosen.serves(), "the chosen region serves")
 	for _, r := range w.regions {
-		w.require(chosen.members[r.name] == Stranger || r.own().Current().Compare(chosen.own().Current()) == Same, "all others follow it")
-		w.require(w.upgrading || chosen.members[r.name] == Stranger || r.own().Ancestry.ID == chosen.own().Ancestry.ID, "and know its ancestry")
+		if chosen.members[r.name] != Stranger {
+			w.require(r.own().Current().Compare(chosen.own().Current()) == Same, "all others follow it")
+			w.require(w.upgrading || r.own().Ancestry.ID == chosen.own().Ancestry.ID, "they know its ancestry")
+		}
 	}
 }
 

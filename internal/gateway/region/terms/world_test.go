@@ -45,7 +45,8 @@ func (r *region) asks(other string) bool {
 }
 
 func (r *region) view() View {
-	v := View{Record: r.own(), Membership: func(name string) Membership { return r.members[name] }, HasLease: true, KeepsAncestry: r.finalized}
+	v := View{Record: r.own(), HasLease: true, KeepsAncestry: r.finalized}
+	v.Membership = func(name string) Membership { return r.members[name] }
 	v.PrimaryServes = r.servedIn == v.Term
 	for name := range r.members {
 		v.HasLease = v.HasLease && (r.looks[name] || !r.asks(name))
@@ -70,8 +71,6 @@ type world struct {
 	// ancestors is the truth. It is complete only if every region has been finalized from the start.
 	ancestors map[Ancestor]map[Ancestor]bool
 	upgrading bool
-	// calledOff has the terms that no region may begin.
-	calledOff map[Ancestor]bool
 	seen      map[string]int
 	log       []string
 }
@@ -79,7 +78,7 @@ type world struct {
 func newWorld(seed uint64, upgrading bool) *world {
 	w := &world{
 		Rand: rand.New(rand.NewPCG(seed, 0)), nowMs: 1e12, upgrading: upgrading,
-		ancestors: map[Ancestor]map[Ancestor]bool{}, calledOff: map[Ancestor]bool{}, seen: map[string]int{},
+		ancestors: map[Ancestor]map[Ancestor]bool{}, seen: map[string]int{},
 	}
 	first := w.add("r0", Term{Number: uint64(w.nowMs), Primary: "r0"}, map[string]Membership{})
 	w.enrol(first)
