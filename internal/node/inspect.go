@@ -36,6 +36,13 @@ func (n *node) heldGroups() (held []uint32) {
 	return held
 }
 
+func (n *node) isCatchingUp(repo string) (is bool) {
+	if roles := n.roles.Load(); roles != nil {
+		n.replicaLoop.Do(func() { is = roles.Replica.IsCatchingUp(repo) })
+	}
+	return is
+}
+
 func (n *node) nodesVersion() uint64 { return n.control.View().NodesVersion() }
 
 func (n *node) voter() clustermap.Voter {

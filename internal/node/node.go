@@ -341,7 +341,7 @@ func (n *node) serveStreams(port net.Listener) (_ *streams.Server, stop func()) 
 	server := streams.NewServer(reader, &staging.Service{Views: opener, Jobs: n.jobs}, &copier.Service{Views: opener, Jobs: n.jobs},
 		&inspect.Service{
 			Views: opener, Jobs: n.jobs, Groups: n.listed, Doublings: n.control.Map().Doublings(), ControlTables: n.tables, NodesVersion: n.nodesVersion,
-			HeldGroups: n.heldGroups,
+			HeldGroups: n.heldGroups, IsCatchingUp: n.isCatchingUp,
 		}, events)
 	go func() { n.stop(server.Serve(port)) }()
 	return server, func() {

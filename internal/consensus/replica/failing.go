@@ -49,3 +49,10 @@ func (r *Replica) FailingRepairs() []string {
 	slices.Sort(names)
 	return slices.Compact(names)
 }
+
+// IsCatchingUp reports whether the replica is behind on a repository, and is running or fetching what it lacks with no lasting failure.
+func (r *Replica) IsCatchingUp(name string) bool {
+	p := r.repos[name]
+	return p != nil && p.group.member() && !p.row.GetDiverged() && !p.isFailing() && r.Store.Writable() &&
+		(p.busy || p.known.GetPosition() > p.published())
+}

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/inspect/inspectpb"
+	"quorate/internal/services/reads/views"
 	"quorate/internal/services/streams"
 	"quorate/internal/tools/nodetest"
 )
@@ -160,4 +162,40 @@ func TestListHasACreateThatIsOnlyPublished(t *testing.T) {
 		}
 		require.Equal(t, want, names)
 	}
+}
+
+// laggard is a replica that is never at the position that it is asked for.
+type laggard struct{ views.Replica }
+
+func (laggard) Await(context.Context, string, uint64) error {
+	return errors.New("the replica is stale")
+}
+
+func TestVerifyWaitsForAReplicaOnlyWhileItIsCatchingUp(t *testing.T) {
+	t.Parallel()
+	asked := make(chan chan bool)
+	nodes := nodetest.New(t, git.SHA1, func(n *nodetest.Node) streams.Service {
+		n.Views.Replica = laggard{n.Views.Replica}
+		return &Service{Views: n.Views, Jobs: n.Jobs, IsCatchingUp: func(string) bool {
+			answer := make(chan bool)
+			asked <- answer
+			return <-answer
+		}}
+	})
+	verified := make(chan []Verified, 1)
+	go func() {
+		found, _ := NewClient(nodes.Gateway).Verify(t.Context(), "a", []Target{{Repo: nodetest.Repo, Min: 99}}) // A failure finds none.
+		verified <- found
+	}()
+	for _, catchingUp := range []bool{true, true, false} {
+		select {
+		case answer := <-asked:
+			answer <- catchingUp
+		case <-verified:
+			require.Fail(t, "verified while it was catching up")
+		}
+	}
+	found := <-verified
+	require.Len(t, found, 1)
+	require.Less(t, found[0].State.GetPosition(), uint64(99))
 }

@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"quorate/internal/base/jobs"
+	"quorate/internal/base/wake"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/inspect/inspectpb"
@@ -19,7 +22,11 @@ import (
 	"quorate/internal/store"
 )
 
-const verifyWorkers = 4
+const (
+	verifyWorkers = 4
+	// maxCatchUp ends the wait for a replica that neither catches up nor fails to, and catchUpGap spaces the questions to it.
+	maxCatchUp, catchUpGap = 30 * time.Minute, 100 * time.Millisecond
+)
 
 // Service answers a Client.
 type Service struct {
@@ -36,6 +43,8 @@ type Service struct {
 	ControlTables func(digest uint64, offered []byte) []byte
 	// HeldGroups returns Condition.HeldGroups.
 	HeldGroups func() []uint32
+	// IsCatchingUp, unless nil, reports whether the replica is at work on what it lacks of a repository.
+	IsCatchingUp func(repo string) bool
 }
 
 // Register implements streams.Service.
@@ -45,9 +54,7 @@ func (s *Service) Register(r grpc.ServiceRegistrar) { inspectpb.RegisterInspectS
 func (s *Service) Verify(request *inspectpb.VerifyRequest, stream grpc.ServerStreamingServer[inspectpb.Repos]) error {
 	ctx, page := stream.Context(), &inspectpb.Repos{}
 	var group errgroup.Group
-	group.SetLimit(verifyWorkers)
-	lag, cancel := context.WithTimeout(ctx, views.AwaitFor)
-	defer cancel()
+	workers := semaphore.NewWeighted(verifyWorkers)
 	for _, at := range request.Repos {
 		repo := at.Repo
 		r := &inspectpb.Repo{Name: repo}
@@ -56,7 +63,11 @@ func (s *Service) Verify(request *inspectpb.VerifyRequest, stream grpc.ServerStr
 			if err := cmp.Or(ctx.Err(), protocol.ValidRepoName(repo)); err != nil {
 				return err
 			}
-			_ = s.Views.Replica.Await(lag, repo, at.Min) // The caller sees the position of one that stays behind.
+			s.awaitCatchUp(ctx, repo, at.Min)
+			if err := workers.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer workers.Release(1)
 			return s.Jobs.Run(ctx, s.Views.Store.WalkJob(jobs.Maintenance, repo), func(ctx context.Context) error {
 				state, err := s.Views.Verify(ctx, repo)
 				r.State = state
@@ -72,6 +83,23 @@ func (s *Service) Verify(request *inspectpb.VerifyRequest, stream grpc.ServerStr
 		return err
 	}
 	return stream.Send(page)
+}
+
+// awaitCatchUp waits while the replica is on its way to a position. A write is answered once a majority has it, so after an
+// import or a restore a sound replica may be minutes behind. The caller sees the position of one that stays behind.
+func (s *Service) awaitCatchUp(ctx context.Context, repo string, position uint64) {
+	ctx, cancel := context.WithTimeout(ctx, maxCatchUp)
+	defer cancel()
+	reached := func() bool {
+		ctx, cancel := context.WithTimeout(ctx, views.AwaitFor)
+		defer cancel()
+		return s.Views.Replica.Await(ctx, repo, position) == nil
+	}
+	for !reached() && s.IsCatchingUp != nil && s.IsCatchingUp(repo) {
+		if wake.After(ctx, catchUpGap) != nil {
+			return
+		}
+	}
 }
 
 // List returns a page of the node's repositories.
