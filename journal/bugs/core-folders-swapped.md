@@ -1,6 +1,6 @@
 # Groups close when two refilled folders are swapped for their earlier ones
 
-State: open. Found by the independent test of the core.
+State: a limit, which [the guarantees](../../docs/guarantees.md#limits) state. Found by the independent test of the core.
 
 **How it showed.** Two nodes' folders are moved away in turn and refilled, and take a push without the third. Then both earlier folders are put in their place. The groups serve nothing until the later ones are put back.
 
@@ -10,4 +10,4 @@ State: open. Found by the independent test of the core.
 
 **Cost.** None, as nothing was changed.
 
-**Test.** `TestFoldersThatComeBackAfterTheyWereReplacedLoseNothing` expects the refusal, and checks that nothing is lost.
+**Test.** `TestFoldersThatComeBackAfterTheyWereReplacedLoseNothing` requires the refusal, and checks that nothing is lost.

@@ -10,6 +10,6 @@ State: fixed. Found by the independent test of the fixes to the core. `bbd1f11f`
 
 **Wrong guess.** The first form also had the only node of a cluster wait, for nobody. A review found that, and that the cost takes no power cut.
 
-**Cost.** Each voter reads the tables once more after its start. If nearly half of the nodes are down and hold no group, and another restarts while control is down or restarts too, gateways [refuse](record11-power-cut-beside-dead-nodes-refuses-all.md) until one of those returns or is removed, or disks are trusted. The others then hold the same bytes as in the case above.
+**Cost.** Each voter reads the tables once more after its start. If nearly half of the nodes are down and hold no group, and another restarts while control is down or restarts too, gateways [refuse](record11-power-cut-beside-dead-nodes-refuses-all.md) until one of those returns or is removed, or disks are trusted. The others then hold the same bytes as in the case above. Such nodes have since ceased to be voters.
 
-**Test.** `TestARestartedNodeWaitsWhileItsPeersMayAllHaveMissedAChange`, `TestTheOnlyNodeWaitsForNoOther` and `TestBesideDrainedNodesARestartedOneCountsOnceItHasReadControl`.
+**Test.** `TestARestartedNodeWaitsWhileItsPeersMayAllHaveMissedAChange` and `TestTheOnlyNodeWaitsForNoOther`.

@@ -111,10 +111,19 @@ func (r *Relay) spread(ctx context.Context) (leasesEnd time.Time, _ error) {
 		return slices.MaxFunc([]time.Time{leasesEnd, later}, time.Time.Compare), err
 	case !lists.majority(func(node string) bool { return told[node] }):
 		untold := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return told[node] })
-		return leasesEnd, fmt.Errorf("only %d of %d nodes could be told: start some of %s, or run `quorate nodes remove` for those that are gone for good",
-			len(told), len(nodes), strings.Join(untold, " "))
+		return leasesEnd, fmt.Errorf("only %d of %d nodes could be told: %s", len(nodes)-len(untold), len(nodes), r.adviseOn(lists, untold))
 	}
 	return leasesEnd, nil
+}
+
+// adviseOn says what to do about voters that have not saved a change. It asks for nodes to be started only if too few are up.
+func (r *Relay) adviseOn(lists voters, untold []string) string {
+	if lists.majority(r.Up) {
+		return fmt.Sprintf("enough are up, but %s did not confirm it within %v; try again, and if that fails see `quorate status`",
+			strings.Join(slices.DeleteFunc(untold, func(node string) bool { return !r.Up(node) }), " "), tablesLease)
+	}
+	return fmt.Sprintf("start some of %s, or run `quorate nodes remove` for those that are gone for good",
+		strings.Join(slices.DeleteFunc(untold, r.Up), " "))
 }
 
 // keepOffering sends on each answer in which a node has every row, until it has also withdrawn its absences.

@@ -181,3 +181,15 @@ func TestAGroupOfFiveThatAMajorityHasAnsweredExcusesNoSilentMember(t *testing.T)
 	self.Met = func(m *pb.Member) bool { return m.Node != "node4" && m.Node != "node5" }
 	require.Equal(t, map[string]bool{"node4": true, "node5": true}, self.awaitedIn(configs))
 }
+
+// The node may have been put back from a time when either list counted alone.
+func TestARestartedVoterWaitsForAMajorityOfEitherList(t *testing.T) {
+	t.Parallel()
+	const large, small = `["node1", "node2", "node3", "node4", "node5", "node6", "node7"]`, `["node1", "node2", "node3", "node4", "node5"]`
+	for _, lists := range []string{large + "," + small, small + "," + large} {
+		node := withVoters(t, "["+lists+"]")
+		node.readVoters.Store("node6", true)
+		node.readVoters.Store("node7", true)
+		require.Equal(t, []string{"node4", "node5"}, node.UnreadVoters(firstNodeOf(node)))
+	}
+}

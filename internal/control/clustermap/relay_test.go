@@ -100,6 +100,7 @@ func TestAChangeDoesNotRestOnTwoNodesThatWouldNotWaitForEachOther(t *testing.T) 
 				return nil, errors.New("down")
 			}
 		}}
+		relay.Up = func(node string) bool { return thirdIsUp || node != nodes[2] }
 		_, err := relay.spread(t.Context())
 		require.Equal(t, thirdIsUp, err == nil, err)
 	}

@@ -27,7 +27,7 @@ func (c *Client) UnreadVoters(self Voter) []string {
 		_, read := c.readVoters.Load(node)
 		return node == self.Node || read || awaited[node]
 	})
-	if len(unread) == 0 || !voters.majority(func(node string) bool { return node == self.Node || slices.Contains(unread, node) }) {
+	if len(unread) == 0 || !voters.anyMajority(func(node string) bool { return node == self.Node || slices.Contains(unread, node) }) {
 		return nil
 	}
 	return unread

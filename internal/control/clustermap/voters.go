@@ -5,11 +5,13 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"quorate/internal/base/wake"
+	"quorate/internal/protocol"
 )
 
 // A change of the tables goes to more than half of the voters, and half of them confirm a gateway's copy, so the two always meet.
@@ -41,17 +43,33 @@ func (v *View) FirstVoters() *Row {
 	return row
 }
 
-// wantedVoters chooses by a hash of the names, so that the choice spreads over the zones, and a new node seldom changes it.
+// wantedVoters chooses among the nodes that hold a group. Nobody misses another that is switched off or dead, so after a
+// power cut the gateways must not wait for it. A gateway from before level 13 wants all, and would put the others back.
+// The choice is by a hash of the names, so that it spreads over the zones, and a new node seldom changes it.
 func (v *View) wantedVoters() (names []string) {
 	for name, row := range v.Under(NodeRows) {
 		if row.Node.State != State_REMOVED {
 			names = append(names, name)
 		}
 	}
+	if holders := v.holdersAmong(names); len(holders) > 0 && v.Cluster().GetLevel() >= protocol.Level13 {
+		names = holders
+	}
 	slices.SortFunc(names, func(a, b string) int {
 		return cmp.Or(cmp.Compare(xxhash.Sum64String(a), xxhash.Sum64String(b)), cmp.Compare(a, b))
 	})
 	return names[:min(len(names), maxVoters)]
+}
+
+// holdersAmong returns those of some nodes that hold a group, or are being given one.
+func (v *View) holdersAmong(names []string) []string {
+	holds := map[string]bool{}
+	for _, config := range v.Configs() {
+		for _, m := range slices.Concat(config.GetMembers(), config.GetNext(), config.GetPlanned()) {
+			holds[m.Node] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !holds[name] })
 }
 
 // nextVoters returns the lists with the wanted one last. A list that has lost half of its nodes for good is left out.
@@ -70,6 +88,11 @@ func (v voters) equal(other voters) bool { return slices.EqualFunc(v, other, sli
 
 // majority reports whether more than half of each list counts.
 func (v voters) majority(counts func(node string) bool) bool { return v.margin(counts) > 0 }
+
+// anyMajority reports whether more than half of some list counts. Each list has counted alone, or may have since.
+func (v voters) anyMajority(counts func(node string) bool) bool {
+	return slices.ContainsFunc(v, func(list []string) bool { return voters{list}.majority(counts) })
+}
 
 // half reports whether at least half of each list counts.
 func (v voters) half(counts func(node string) bool) bool { return v.margin(counts) >= 0 }
@@ -91,9 +114,15 @@ func (v voters) margin(counts func(node string) bool) int {
 
 // keepVoters has the voters follow the nodes, until ctx ends.
 func (r *Relay) keepVoters(ctx context.Context) {
-	for settled := uint64(0); wake.After(ctx, wake.OnBeat(relayEvery)) == nil; {
-		if digest := r.Client.View().DigestWithoutGroups(); digest != settled && r.settleVoters(ctx) {
-			settled = digest
+	var settled *View
+	var logged []string
+	for wake.After(ctx, wake.OnBeat(relayEvery)) == nil {
+		if view := r.Client.View(); view != settled && r.settleVoters(ctx) {
+			settled = view
+			if nodes := r.Client.View().voters().nodes(); !slices.Equal(nodes, logged) {
+				r.Client.log.Info("rights are kept by", "nodes", strings.Join(nodes, ","))
+				logged = nodes
+			}
 		}
 	}
 }
@@ -104,7 +133,8 @@ func (r *Relay) settleVoters(ctx context.Context) bool {
 	if !c.confirmed.within(tablesLease) || r.addVoters(ctx) != nil {
 		return false
 	}
-	lists := c.View().voters()
+	joint := c.View()
+	lists := joint.voters()
 	if len(lists) == 1 {
 		return true
 	}
@@ -120,8 +150,9 @@ func (r *Relay) settleVoters(ctx context.Context) bool {
 		return false
 	}
 	return c.amendVoters(ctx, func(v *View) voters {
-		if now := v.voters(); !now.equal(lists) {
-			return now
+		// Equal lists are not enough. A drain may have been undone and begun again, and the old list have taken a change alone meanwhile.
+		if !v.Row(votersRow).EqualVT(joint.Row(votersRow)) {
+			return v.voters()
 		}
 		return lists[len(lists)-1:]
 	}) == nil

@@ -37,9 +37,9 @@ func setNode(t *testing.T, c *Client, name string, state State) {
 // votingNodes is a set of nodes that hear of the tables only from relays.
 type votingNodes map[string]*Client
 
-func newVotingNodes(t *testing.T, n int) votingNodes {
+func fiveVotingNodes(t *testing.T) votingNodes {
 	nodes := votingNodes{}
-	for i := range n {
+	for i := range 5 {
 		node := withoutControl(t, 3)
 		node.complete.Store(true)
 		node.compared.Store(true)
@@ -81,7 +81,7 @@ func TestAGatewayThatMissedAChangeOfTheNodesConfirmsNoStaleRights(t *testing.T) 
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
-			writer, gateway, nodes := startEtcd(t)(), withoutControl(t, 3), newVotingNodes(t, 5)
+			writer, gateway, nodes := startEtcd(t)(), withoutControl(t, 3), fiveVotingNodes(t)
 			confirmForGood(writer)
 			setNode(t, writer, "node4", State_ACTIVE)
 			eventually(t, "four voters", func() bool { return nodes.relay(writer).settleVoters(t.Context()) })
@@ -109,7 +109,7 @@ func TestAGatewayThatMissedAChangeOfTheNodesConfirmsNoStaleRights(t *testing.T) 
 
 func TestAGatewayThatHasOnlyTheFirstMapConfirmsNoStaleRights(t *testing.T) {
 	t.Parallel()
-	writer, gateway, nodes := startEtcd(t)(), withoutControl(t, 3), newVotingNodes(t, 5)
+	writer, gateway, nodes := startEtcd(t)(), withoutControl(t, 3), fiveVotingNodes(t)
 	confirmForGood(writer)
 	require.NoError(t, writer.Amend(t.Context(), func(v *View) ([]*Row, error) { return []*Row{v.FirstVoters()}, nil }))
 	gateway.publish(writer.View().all()...)
@@ -125,7 +125,7 @@ func TestAGatewayThatHasOnlyTheFirstMapConfirmsNoStaleRights(t *testing.T) {
 
 func TestNewVotersGetTheChangesThatOnlyOldOnesHad(t *testing.T) {
 	t.Parallel()
-	writer, nodes := startEtcd(t)(), newVotingNodes(t, 5)
+	writer, nodes := startEtcd(t)(), fiveVotingNodes(t)
 	confirmForGood(writer)
 	relay := nodes.relay(writer, "node2", "node3", "node4", "node5")
 	eventually(t, "three voters", func() bool { return relay.settleVoters(t.Context()) })
@@ -168,4 +168,40 @@ func TestAFleetTakesAChangeWithAThirdOfItsNodesDownAndThoseConfirmNothing(t *tes
 	})
 	require.False(t, reaching(c, down...).poll(t.Context()).confirms())
 	eventually(t, "confirmed", func() bool { return reaching(c, up...).poll(t.Context()).confirms() })
+}
+
+func TestANodeThatHoldsNoGroupLeavesTheVotersAndItsRevocationsStay(t *testing.T) {
+	t.Parallel()
+	writer, gateway, nodes := startEtcd(t)(), withoutControl(t, 3), fiveVotingNodes(t)
+	confirmForGood(writer)
+	setNode(t, writer, "node4", State_ACTIVE)
+	setNode(t, writer, "node5", State_ACTIVE)
+	relay := nodes.relay(writer, "node1", "node2", "node3")
+	eventually(t, "five voters", func() bool { return relay.settleVoters(t.Context()) })
+	require.Len(t, writer.View().voters().nodes(), 5, "an earlier gateway would put them back")
+	gateway.publish(writer.View().all()...)
+	revocation := &Row{Key: valueRows + "revoked/token", Version: 1, Value: []byte("{}")}
+	for _, node := range []string{"node1", "node4", "node5"} {
+		nodes[node].publish(revocation)
+	}
+
+	require.NoError(t, writer.Amend(t.Context(), func(v *View) ([]*Row, error) { return []*Row{v.Finalize(protocol.Level13)}, nil }))
+	require.False(t, nodes.relay(writer, "node2", "node3").settleVoters(t.Context()), "without a majority of the five")
+	eventually(t, "three voters", func() bool { return relay.settleVoters(t.Context()) })
+	require.Equal(t, []string{"node1", "node2", "node3"}, writer.View().voters().nodes())
+	require.True(t, writer.View().voters().majority(func(node string) bool { return nodes[node].View().Row(revocation.Key) != nil }))
+	require.False(t, nodes.relay(gateway, "node1", "node4", "node5").poll(t.Context()).confirms(), "a gateway that missed the change")
+}
+
+func TestARevocationAsksForNodesToBeStartedOnlyIfTooFewAreUp(t *testing.T) {
+	t.Parallel()
+	for advice, up := range map[string][]string{"start some of node2 node3,": {"node1"}, "enough are up, but node2 did not": {"node1", "node2"}} {
+		t.Run(advice, func(t *testing.T) {
+			t.Parallel()
+			relay := reaching(withoutControl(t, 3), "node1")
+			relay.Up = func(node string) bool { return slices.Contains(up, node) }
+			_, err := relay.spread(t.Context())
+			require.ErrorContains(t, err, advice)
+		})
+	}
 }

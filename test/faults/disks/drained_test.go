@@ -2,47 +2,47 @@ package disks_test
 
 import (
 	"errors"
-	"net/http"
-	"strings"
+	"slices"
 	"testing"
-	"time"
 
-	"quorate/internal/tools/knownissue"
 	"quorate/test/faults/trial"
 	"quorate/test/harness"
 )
 
-// Node1 and the drained nodes are a majority, which may have taken a revocation that node2 and node3 missed.
-func TestBesideDrainedNodesARestartedOneCountsOnceItHasReadControl(t *testing.T) {
-	const doubt = "cannot tell who has access"
-	c := withSpares(t, "node4", "node5")
-	work := c.NewRepo("repo")
-	for _, node := range []string{"node1", "node2", "node3"} {
-		awaitLog(c, node, "has all the rights that control holds")
+func TestAfterAPowerCutNobodyWaitsForNodesThatHoldNoGroup(t *testing.T) {
+	for name, empty := range map[string]func(c *trial.Trial, node string){
+		"drained and switched off": func(c *trial.Trial, node string) {
+			c.Quorate("nodes", "drain", node)
+			c.Stop(node)
+		},
+		"dead and replaced": func(c *trial.Trial, node string) {
+			c.Kill(node)
+			c.Quorate("nodes", "drain", node)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := trial.New(t, "--nodes=5")
+			work := c.NewRepo("repo")
+			for _, node := range []string{"node4", "node5"} {
+				empty(c, node)
+				harness.Eventually(t, func() error {
+					status, err := c.API.GetStatus(t.Context())
+					if err == nil && !slices.Contains(status.Drained(), node) {
+						return errors.New(node + " still holds groups")
+					}
+					return err
+				})
+			}
+			awaitLog(c, "gateway1", "nodes=node1,node2,node3\n")
+
+			all := []string{"node1", "node2", "node3", "control1", "gateway1", "gateway2"}
+			c.Pause(all...)
+			c.Kill(all...)
+			restart(c, all...)
+			work.Commit("A")
+			eventuallyPush(t, work)
+		})
 	}
-	c.Kill("control1", "node4", "node5")
-	time.Sleep(6 * time.Second) // Control's last confirmation has then run out.
-	work.Commit("A")
-	eventuallyPush(t, work)
-
-	c.Stop("node1")
-	harness.Eventually(t, func() error {
-		if _, err := work.Try(nil, "ls-remote", "origin"); err == nil || !strings.Contains(err.Error(), doubt) {
-			return errors.Join(errors.New("the gateway is not yet in doubt"), err)
-		}
-		return nil
-	})
-	restart(c, "control1", "node1")
-	awaitLog(c, "node1", "has all that its peers held at its start")
-	time.Sleep(3 * time.Second) // The gateway asks the nodes every second.
-	_, err := work.Try(nil, "ls-remote", "origin")
-	knownissue.Expect(t, "record11-power-cut-beside-dead-nodes-refuses-all", doubt, err)
-	awaitReadyz(c, http.StatusServiceUnavailable)
-	awaitProblem(c, "nodes that wait for node4, node5")
-
-	c.Quorate("nodes", "trust", "--waiting", "--accept-loss")
-	work.Commit("B")
-	eventuallyPush(t, work)
 }
 
 // Each survivor has groups that can never answer, and so waits in those whatever is trusted.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/tools/knownissue"
 	"quorate/test/faults/trial"
 )
 
@@ -34,7 +33,7 @@ func TestFoldersThatComeBackAfterTheyWereReplacedLoseNothing(t *testing.T) {
 	restart(c, trial.Nodes...)
 	awaitProblem(c, "in the one that it replaced: node1, node2")
 	_, err = work.Try(nil, "ls-remote", "origin")
-	knownissue.Expect(t, "core-folders-swapped", "no quorum", err)
+	require.ErrorContains(t, err, "no quorum", "serving would lose the last push")
 	require.Contains(t, c.Try("control", "reopen", "--accept-loss").Stderr, "put that back")
 
 	c.Stop(swapped...)

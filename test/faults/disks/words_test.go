@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/tools/knownissue"
 	"quorate/test/faults/trial"
 )
 
@@ -65,7 +64,7 @@ func TestAPushIsKeptAsideIfControlGoesBackToBeforeTheWordWithTheDisk(t *testing.
 	require.Contains(t, string(log), "kept pushes that may have been acknowledged")
 }
 
-func TestALostStateFolderMakesNobodyWaitForADeadMember(t *testing.T) {
+func TestAfterALostStateFolderAMajorityWaitsForItsDeadMember(t *testing.T) {
 	c := trial.New(t)
 	work := c.NewRepo("repo")
 	c.AwaitHealth()
@@ -77,7 +76,7 @@ func TestALostStateFolderMakesNobodyWaitForADeadMember(t *testing.T) {
 	awaitProblem(c, "restarted nodes that wait for node3")
 	work.Commit("A")
 	_, err := work.Try(nil, "push", "origin", "main")
-	knownissue.Expect(t, "lost-state-folder-forgets-an-absence", "no quorum", err)
+	require.ErrorContains(t, err, "no quorum", "nothing shows any more that node3 lacks their last writes")
 
 	restart(c, "node3")
 	eventuallyPush(t, work)
