@@ -107,7 +107,7 @@ func downNodes(s *session) ([]string, error) {
 			return nil, err
 		}
 		if !status.ControlUp {
-			return nil, errors.New("control is not answering; `quorate status` says what to do")
+			return nil, errors.New("control could not be asked; `quorate status` says what to do")
 		}
 		down, unclear := planner.Down(&status)
 		switch {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -72,7 +73,7 @@ func printStatus(w io.Writer, s *types.Status) {
 	if s.ControlUp {
 		fmt.Fprintf(w, "Controls\t%v; %s plans\nGateways\t%v\n", roles["control"], s.Planner, roles["gateway"])
 	} else {
-		fmt.Fprintf(w, "Controls\t%v; no majority\nGateways\tunknown\n", roles["control"])
+		fmt.Fprintf(w, "Controls\t%v; control %s\nGateways\tunknown\n", roles["control"], cmp.Or(s.ControlFault, "could not be asked"))
 	}
 	fmt.Fprintf(w, "Nodes\t%v\n", roles["node"])
 	if len(zones) > 1 && len(zones) <= shownZones {
@@ -152,6 +153,9 @@ func printRepositories(w io.Writer, s *types.Status, stale int) {
 		refusing = "an unknown number refusing clients"
 	}
 	fmt.Fprintf(w, "Repositories\t%d; %s, %s served with too few copies\n", r.Total, refusing, short)
+	if r.UncountedGroups > 0 {
+		fmt.Fprintf(w, "  incomplete\t%s\n", r.Omission())
+	}
 	for _, busy := range s.Busiest[:min(len(s.Busiest), shownBusiest)] {
 		fmt.Fprintf(w, "  busy\t%s: %d requests in the last 1 to 2 minutes\n", busy.Repo, busy.Requests)
 	}

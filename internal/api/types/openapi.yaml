@@ -928,6 +928,7 @@ components:
       properties:
         repos: {type: array, items: {$ref: "#/components/schemas/Summary"}}
         next: {type: string}
+        incomplete: {type: boolean, description: "With partial=true, the page may lack repositories that have no quorum."}
     Settings:
       type: object
       description: An answer has every setting, and a request has those to change.
@@ -1433,7 +1434,8 @@ components:
       properties:
         healthy: {type: boolean, description: "There are no problems: every process is up, and no replica is stale or moving."}
         problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
-        control_up: {type: boolean, description: "False if control has no majority. Then processes lists only control's addresses, and the rest comes from the gateway's saved map."}
+        control_fault: {type: string, description: "Why control could not be asked, in words that follow its name."}
+        control_up: {type: boolean, description: "False if control could not be asked. Then processes lists only control's addresses, and the rest comes from the gateway's saved map."}
         planner: {type: string}
         level: {type: integer, format: uint32, description: "The level of formats and rules that has been finalized."}
         processes: {type: array, items: {$ref: "#/components/schemas/Presence"}}
@@ -1459,6 +1461,7 @@ components:
         unavailable: {type: integer, description: Those that refuse pushes and reads.}
         unwritable: {type: integer, description: Those that refuse only pushes.}
         short: {type: integer, description: "Those that are served, but have too few copies that are up and can write."}
+        uncounted_groups: {type: integer, description: "Groups of which no copy has been reported, as when all were lost. Their repositories are in none of these counts."}
     Storage:
       type: object
       description: The disks of the nodes that are not being drained, from their last reports. A disk that several nodes share counts once.
@@ -1518,6 +1521,8 @@ components:
             up: {type: boolean, description: It answered just now.}
             busiest: {type: array, items: {$ref: "#/components/schemas/Busy"}, description: A gateway's part of the cluster's busiest.}
             fault: {type: string, description: "Why a gateway does not serve as it should, in words that follow its name."}
+            hosts: {type: array, items: {type: string}, description: "The name and the IP addresses of a gateway's machine, if it listens on every address."}
+            unready: {type: string, description: "Why clients should go to another gateway, such as that it is starting, stopping or cut off."}
     NodeStatus:
       type: object
       additionalProperties: false

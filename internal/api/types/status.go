@@ -2,11 +2,17 @@ package types
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 )
 
 // RefusingPushes counts the repositories that refuse pushes, whether or not they refuse reads too.
 func (r Repositories) RefusingPushes() int { return r.Unavailable + r.Unwritable }
+
+// Omission says what the counts leave out. It is for when there are UncountedGroups.
+func (r Repositories) Omission() string {
+	return fmt.Sprintf("these numbers leave out the repositories of %d groups that have no copy to count them in", r.UncountedGroups)
+}
 
 // NodesCannotServe is in the refusal of /readyz if enough nodes answer. What is left may need an operator.
 const NodesCannotServe = "are closed, wait for a node or cannot write"

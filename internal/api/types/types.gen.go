@@ -753,6 +753,12 @@ type Presence struct {
 	// Fault Why a gateway does not serve as it should, in words that follow its name.
 	Fault string `json:"fault,omitempty"`
 
+	// Hosts The name and the IP addresses of a gateway's machine, if it listens on every address.
+	Hosts []string `json:"hosts,omitempty"`
+
+	// Unready Why clients should go to another gateway, such as that it is starting, stopping or cut off.
+	Unready string `json:"unready,omitempty"`
+
 	// Up It answered just now.
 	Up bool `json:"up"`
 }
@@ -988,8 +994,10 @@ type Repo struct {
 
 // RepoPage defines model for RepoPage.
 type RepoPage struct {
-	Next  string    `json:"next,omitempty"`
-	Repos []Summary `json:"repos"`
+	// Incomplete With partial=true, the page may lack repositories that have no quorum.
+	Incomplete bool      `json:"incomplete,omitempty"`
+	Next       string    `json:"next,omitempty"`
+	Repos      []Summary `json:"repos"`
 }
 
 // Repositories Counts each repository by the worst that is true of it, from the nodes' last reports.
@@ -1000,6 +1008,9 @@ type Repositories struct {
 
 	// Unavailable Those that refuse pushes and reads.
 	Unavailable int `json:"unavailable"`
+
+	// UncountedGroups Groups of which no copy has been reported, as when all were lost. Their repositories are in none of these counts.
+	UncountedGroups int `json:"uncounted_groups,omitempty"`
 
 	// Unwritable Those that refuse only pushes.
 	Unwritable int `json:"unwritable"`
@@ -1108,7 +1119,10 @@ type Status struct {
 	// Closed The first few closed groups.
 	Closed []ClosedGroup `json:"closed,omitempty"`
 
-	// ControlUp False if control has no majority. Then processes lists only control's addresses, and the rest comes from the gateway's saved map.
+	// ControlFault Why control could not be asked, in words that follow its name.
+	ControlFault string `json:"control_fault,omitempty"`
+
+	// ControlUp False if control could not be asked. Then processes lists only control's addresses, and the rest comes from the gateway's saved map.
 	ControlUp bool   `json:"control_up"`
 	Groups    Groups `json:"groups"`
 

@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -124,6 +125,8 @@ func (c *Client) exhausted(p *patience, group uint32, now time.Time, otherwise e
 func (c *Client) timedOut(group uint32, otherwise error) error {
 	if c.isQueued(group) {
 		otherwise = errBacklog
+	} else if errors.Is(otherwise, errNoMajority) { // That is true only in an outage.
+		otherwise = errLate
 	}
 	return cmp.Or(c.outage(group), otherwise)
 }

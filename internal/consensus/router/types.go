@@ -157,6 +157,7 @@ var (
 	// ErrNoQuorum is in every failure for want of a majority of a repository's replicas.
 	ErrNoQuorum    = errors.New("no quorum")
 	errNoMajority  = noQuorum("a majority of this repository's replicas is not answering; try again later")
+	errLate        = noQuorum("a majority of this repository's replicas is up, but did not answer in time; try again later")
 	errUncommitted = noQuorum("a majority of this repository's replicas answers, but has not committed its last push; try again later")
 	errReopened    = noQuorum("the repository was reopened from a survivor while the push was in flight")
 	errBacklog     = fmt.Errorf("%w: this repository's nodes have more work than they can do now; try again shortly", admission.ErrBusy)

@@ -73,7 +73,7 @@ type Client struct {
 	run        string
 	answeredAt atomic.Int64
 	// describe is nil except in a gateway.
-	describe atomic.Pointer[func() (busiest []types.Busy, fault string)]
+	describe atomic.Pointer[func() types.Presence]
 
 	view    atomic.Pointer[View]
 	groups  atomic.Pointer[protocol.Map]

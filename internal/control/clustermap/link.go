@@ -37,8 +37,8 @@ const (
 	windowBytes = 4 << 20
 )
 
-// ErrUnavailable says that no member of control answered with a quorum behind it.
-var ErrUnavailable = errors.New("control is not answering")
+// ErrUnavailable says that control cannot do what was asked now. What wraps it says why.
+var ErrUnavailable = errors.New("control is unavailable")
 
 // errWatchCancelled says that etcd has ended a watch, as it does if the revision to start from has been compacted.
 var errWatchCancelled = errors.New("watch ended")

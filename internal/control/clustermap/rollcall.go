@@ -12,6 +12,7 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 
 	"quorate/internal/api/types"
+	"quorate/internal/auth"
 	"quorate/internal/base/wake"
 )
 
@@ -36,6 +37,9 @@ func (c *Client) watchRollCalls(ctx context.Context) error {
 		r.tryToVerify(s)
 	}
 	answer := rollCallAnswer{Process: c.options.Process, Run: c.run}
+	if answer.Role == string(auth.Gateway) {
+		answer.Unready = "starting" // Until it describes itself.
+	}
 	reply, err := c.send(ctx, answer)
 	if err != nil {
 		return err
@@ -52,7 +56,8 @@ func (c *Client) answerCalls(ctx context.Context, answer *rollCallAnswer, calls 
 	// Describing may wait for a disk, so a change to the tables does not ask for it.
 	byStatus := slices.ContainsFunc(calls.Kvs, func(call *mvccpb.KeyValue) bool { return string(call.Key) == rollCallKey })
 	if describe := c.describe.Load(); describe != nil && byStatus {
-		answer.Busiest, answer.Fault = (*describe)()
+		now := (*describe)()
+		answer.Busiest, answer.Fault, answer.Unready, answer.Hosts = now.Busiest, now.Fault, now.Unready, now.Hosts
 	}
 	if err == nil {
 		_, err = c.send(ctx, *answer)
@@ -65,6 +70,8 @@ type rollCallAnswer struct {
 	types.Process
 	Busiest []types.Busy `json:"busiest,omitempty"`
 	Fault   string       `json:"fault,omitempty"`
+	Unready string       `json:"unready,omitempty"`
+	Hosts   []string     `json:"hosts,omitempty"`
 	// Run tells apart the processes that have had this name.
 	Run string `json:"run,omitempty"`
 	// TablesAt is a revision up to which a gateway has every change to the tables.
@@ -72,7 +79,7 @@ type rollCallAnswer struct {
 }
 
 // Describe has the process add its busiest repositories to its answers, and what keeps it from serving.
-func (c *Client) Describe(describe func() (busiest []types.Busy, fault string)) {
+func (c *Client) Describe(describe func() types.Presence) {
 	c.describe.Store(&describe)
 }
 
@@ -117,7 +124,9 @@ func (c *Client) call(
 				return err
 			}
 			up := counts(answer, kv.ModRevision, reply.Header.Revision)
-			roll[answer.Name] = &types.Presence{Process: answer.Process, Up: up, Busiest: answer.Busiest, Fault: answer.Fault}
+			roll[answer.Name] = &types.Presence{
+				Process: answer.Process, Up: up, Busiest: answer.Busiest, Fault: answer.Fault, Unready: answer.Unready, Hosts: answer.Hosts,
+			}
 		}
 		for _, p := range roll {
 			if !p.Up {

@@ -29,15 +29,22 @@ type availability struct {
 	ofGroup      []service
 	groups       types.Groups
 	repositories types.Repositories
+	// refusesUncounted says that more repositories may be unavailable than are counted.
+	refusesUncounted bool
 }
 
 func (f *fleet) availability() availability {
-	configs, sizes, forgotten := f.view.Configs(), f.groupSizes(), f.forgotten()
+	configs, forgotten := f.view.Configs(), f.forgotten()
+	sizes, counted := f.groupSizes()
 	a := availability{groups: types.Groups{Total: len(configs)}}
 	for group, c := range configs {
 		s := f.service(c, forgotten[c.Group])
 		a.ofGroup = append(a.ofGroup, s)
 		a.repositories.Total += sizes[group]
+		if !counted[group] {
+			a.repositories.UncountedGroups++
+			a.refusesUncounted = a.refusesUncounted || s < unwritable
+		}
 		switch s {
 		case closed:
 			a.groups.Closed++
@@ -84,17 +91,23 @@ func (f *fleet) service(c *pb.Config, promisers []promiser) service {
 }
 
 // groupSizes goes by each group's fullest copy, as a stale one may lack some repositories.
-func (f *fleet) groupSizes() []int {
+// A report that leaves a group out shows it to be empty only if the node still has the disk that held it.
+func (f *fleet) groupSizes() (sizes []int, counted []bool) {
 	configs := f.view.Configs()
-	sizes := make([]int, len(configs))
+	sizes, counted = make([]int, len(configs)), make([]bool, len(configs))
+	for group, c := range configs {
+		counted[group] = slices.ContainsFunc(c.Members, func(m *pb.Member) bool {
+			return f.view.Sound(m) && f.conditions[f.index[m.Node]].usage != nil
+		})
+	}
 	for i, c := range f.conditions {
 		for at, group := range c.usage.GetGroups() {
 			if int(group) < len(configs) && at < len(c.usage.GroupSizes) && slices.Contains(protocol.NodesOf(configs[group]), f.nodes[i].Info.Name) {
-				sizes[group] = max(sizes[group], int(c.usage.GroupSizes[at]))
+				sizes[group], counted[group] = max(sizes[group], int(c.usage.GroupSizes[at])), true
 			}
 		}
 	}
-	return sizes
+	return sizes, counted
 }
 
 // addStale counts a stale copy as missing. Nodes say only how many they have, and each of one node's is of another repository.

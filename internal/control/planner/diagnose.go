@@ -42,8 +42,12 @@ func (s diagnosis) ifServing(text string) string {
 
 // diagnose lists the problems, the worst first.
 func (s diagnosis) diagnose(f *fleet, known knowledge, served availability) {
-	if r := s.Repositories; r != nil && r.Unavailable > 0 {
-		s.problem(fmt.Sprintf("repositories that refuse pushes and reads: %d of %d", r.Unavailable, r.Total), "Their groups have no majority, as follows.")
+	if r := s.Repositories; r != nil && (r.Unavailable > 0 || served.refusesUncounted) {
+		what := fmt.Sprintf("repositories that refuse pushes and reads: %d of %d", r.Unavailable, r.Total)
+		if r.UncountedGroups > 0 {
+			what += "; " + r.Omission()
+		}
+		s.problem(what, "Their groups have no majority, as follows.")
 	}
 	incompatible := func(n types.NodeStatus) bool { return n.Incompatible }
 	s.nodesProblem(incompatible, "nodes that run a version which cannot talk to the gateway that was asked",
@@ -179,11 +183,16 @@ func (s diagnosis) diagnoseProcesses(known knowledge) {
 			down[p.Role] = append(down[p.Role], p.Name)
 		}
 	}
-	if do := "Start its members."; !s.ControlUp {
-		if 2*len(down["control"]) < len(s.Processes) {
-			do = "Most of its members run. See that they reach each other and have the gateway's version, and read their logs."
+	if !s.ControlUp {
+		do := "See that they reach each other and have the gateway's version, and read their logs."
+		switch s.ControlFault {
+		case controlHasNoMajority:
+			do = "Start its members."
+		case controlIsFull:
+			do = "Quorate's own control frees space by itself. If the etcd is yours, run `etcdctl compact`, `etcdctl defrag` and `etcdctl alarm disarm`."
 		}
-		s.problem("control has no majority, so nothing moves and gateways cannot be counted", do+s.ifServing(" Pushes, reads and failover go on without it."))
+		s.problem("control "+s.ControlFault+", so nothing moves and gateways cannot be counted",
+			do+s.ifServing(" Pushes, reads and failover go on without it."))
 	}
 	if names := down["control"]; len(names) > 0 {
 		s.problem("controls down: "+report.Few(names), "Start them. One that lost its data rejoins by itself from an empty folder.")

@@ -17,11 +17,11 @@ import (
 // Finalize raises the cluster to the newest level that any process has, unless one lacked that when it last ran.
 // A process that is rolled back meanwhile stops when it learns of the level, and no other takes its connections.
 func (a *Admin) Finalize(ctx context.Context) (done types.Finalized, _ error) {
-	processes, controlUp := a.processes(ctx)
-	if !controlUp {
-		return done, fmt.Errorf("%w: the gateways and controls could not be asked for their versions", clustermap.ErrUnavailable)
+	processes, err := a.processes(ctx)
+	if err != nil {
+		return done, fmt.Errorf("the gateways and controls could not be asked for their versions: %w", err)
 	}
-	err := a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) {
+	err = a.Amend(ctx, func(v *clustermap.View) ([]*clustermap.Row, error) {
 		s := types.Status{Level: v.Cluster().Level, Processes: processes, Nodes: supposing(v).describe(nil)}
 		level, lacking := s.NewestLevel()
 		done = types.Finalized{Level: level, PreviousLevel: s.Level}

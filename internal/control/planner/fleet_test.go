@@ -232,3 +232,26 @@ func TestRepositoriesAreCountedByTheWorstThatIsTrueOfThem(t *testing.T) {
 	p.conditions["node2"] = condition{usage: usage(false, 4, 2)}
 	require.Equal(t, types.Repositories{Total: 7, Unavailable: 7}, p.fleet().availability().repositories)
 }
+
+func TestGroupsThatLostEveryCopyAreSaidToBeUncounted(t *testing.T) {
+	p := newPaper(t, 3, 4)
+	for _, node := range []string{"node1", "node2", "node3"} {
+		p.conditions[node] = condition{up: true, usage: &clustermap.Usage{}}
+	}
+	f := p.fleet()
+	require.Zero(t, f.availability().repositories, "empty groups are counted")
+
+	var rows []*clustermap.Row
+	for _, row := range f.view.Under(clustermap.NodeRows) {
+		renewed := clustermap.Revise(row.Key, row)
+		renewed.Node = row.Node.CloneVT()
+		renewed.Node.Dead, renewed.Node.Disk = []uint64{row.Node.Disk}, row.Node.Disk+100
+		rows = append(rows, renewed)
+	}
+	f.view, _ = f.view.With(rows)
+	served := f.availability()
+	require.Equal(t, types.Repositories{UncountedGroups: 4}, served.repositories)
+	s := &types.Status{ControlUp: true, Repositories: &served.repositories, Groups: served.groups}
+	diagnosis{s}.diagnose(f, knowledge{view: f.view}, served)
+	require.Contains(t, s.Problems[0].What, "leave out the repositories of 4 groups")
+}

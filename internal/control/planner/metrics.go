@@ -11,7 +11,7 @@ import (
 
 var (
 	groupsMetric = prometheus.NewDesc("quorate_control_groups",
-		"Groups that are moving, waiting to move, unavailable or closed. Only the planner reports it.", []string{"state"}, nil)
+		"Groups that are moving, waiting to move, unavailable or closed, or whose repositories are uncounted. Only the planner reports it.", []string{"state"}, nil)
 	repositoriesMetric = prometheus.NewDesc("quorate_control_repositories",
 		"Repositories that are unavailable, unwritable or short of a copy. Only the planner reports it.", []string{"state"}, nil)
 	overdueMetric = prometheus.NewDesc("quorate_control_overdue",
@@ -55,7 +55,10 @@ func (g *gauges) Collect(samples chan<- prometheus.Metric) {
 	overdue, _ := f.overdue()
 	samples <- prometheus.MustNewConstMetric(overdueMetric, prometheus.GaugeValue, float64(overdue))
 	for metric, counts := range map[*prometheus.Desc]map[string]int{
-		groupsMetric:       {"moving": a.groups.Moving, "waiting": int(g.waiting.Load()), "unavailable": a.groups.Unavailable, "closed": a.groups.Closed},
+		groupsMetric: {
+			"moving": a.groups.Moving, "waiting": int(g.waiting.Load()), "unavailable": a.groups.Unavailable, "closed": a.groups.Closed,
+			"uncounted": a.repositories.UncountedGroups,
+		},
 		repositoriesMetric: {"unavailable": a.repositories.Unavailable, "unwritable": a.repositories.Unwritable, "short": a.repositories.Short},
 	} {
 		for state, count := range counts {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
 
 	"quorate/internal/api/types"
@@ -18,59 +17,22 @@ import (
 // CheckStop says whether the cluster would go on serving without some machines, zones or processes, and take them back without an operator.
 func (a *Admin) CheckStop(ctx context.Context, names []string) (types.StopCheck, error) {
 	s := a.Status(ctx)
-	return checkStop(s, a.View().Configs(), names)
+	return checkStop(s, a.View().Configs(), names, func(host string) []string { return addressesOf(ctx, host) })
 }
 
-func checkStop(s *types.Status, configs []*pb.Config, names []string) (types.StopCheck, error) {
+func checkStop(s *types.Status, configs []*pb.Config, names []string, resolve func(host string) []string) (types.StopCheck, error) {
 	if !s.ControlUp { // The names of gateways are not known then.
-		return types.StopCheck{Processes: names, Obstacles: []string{"control has no majority"}}, nil
+		return types.StopCheck{Processes: names, Obstacles: []string{"control " + s.ControlFault}}, nil
 	}
-	stopping, err := processesOf(s, names)
+	stopping, hosts, err := processesOf(s, names, resolve)
 	if err != nil {
 		return types.StopCheck{}, err
 	}
 	obstacles := slices.DeleteFunc([]string{
-		groupsObstacle(s.Nodes, configs, stopping), controlObstacle(s.Processes, stopping), gatewaysObstacle(s.Processes, stopping),
+		groupsObstacle(s.Nodes, configs, stopping), controlObstacle(s.Processes, stopping), gatewaysObstacle(s.Processes, stopping, hosts),
 	}, func(obstacle string) bool { return obstacle == "" })
 	processes := slices.SortedFunc(maps.Keys(stopping), clustermap.CompareNames)
 	return types.StopCheck{OK: len(obstacles) == 0, Processes: processes, Obstacles: obstacles}, nil
-}
-
-// processesOf returns the processes that some names stand for. Only nodes have a machine and a zone,
-// so a control is known by its host, and stops if all the nodes on that host do.
-func processesOf(s *types.Status, names []string) (map[string]bool, error) {
-	stopping, unknown := map[string]bool{}, slices.Clone(names)
-	match := func(process string, labels ...string) {
-		for _, label := range append(labels, process) {
-			if label != "" && slices.Contains(names, label) {
-				stopping[process] = true
-				unknown = slices.DeleteFunc(unknown, func(name string) bool { return name == label })
-			}
-		}
-	}
-	stops, stays := map[string]bool{}, map[string]bool{}
-	for _, n := range s.Nodes {
-		if match(n.Name, n.Machine, n.Zone, hostOf(n.Address)); stopping[n.Name] {
-			stops[hostOf(n.Address)] = stops[hostOf(n.Address)] || !slices.Contains(names, n.Name)
-		} else {
-			stays[hostOf(n.Address)] = true
-		}
-	}
-	for _, p := range s.Processes {
-		host := hostOf(p.Address)
-		if match(p.Name, host); stops[host] && !stays[host] {
-			stopping[p.Name] = true
-		}
-	}
-	if len(unknown) > 0 {
-		return nil, fmt.Errorf("%w: there is no machine, zone or process %q", clustermap.ErrRefused, unknown[0])
-	}
-	return stopping, nil
-}
-
-func hostOf(address string) string {
-	host, _, _ := net.SplitHostPort(address) // Without a host it matches no name.
-	return host
 }
 
 // groupsObstacle requires that each group which loses a running member keeps a majority that is fit.
@@ -131,12 +93,25 @@ func controlObstacle(processes []types.Presence, stopping map[string]bool) strin
 	return ""
 }
 
-func gatewaysObstacle(processes []types.Presence, stopping map[string]bool) string {
-	if _, leaving, left := countRole(processes, auth.Gateway, stopping); leaving > 0 && left == 0 {
+// gatewaysObstacle requires a gateway that goes on serving. Each of the hosts that stop may have one that has not said where it runs.
+func gatewaysObstacle(processes []types.Presence, stopping map[string]bool, hosts int) string {
+	_, leaving, left := countRole(processes, auth.Gateway, stopping)
+	if leaving > 0 && left == 0 {
 		return "no other gateway serves"
+	}
+	var unplaced []string
+	for _, p := range processes {
+		if p.Role == string(auth.Gateway) && serves(p) && !stopping[p.Name] && len(hostsOf(p)) == 0 {
+			unplaced = append(unplaced, p.Name)
+		}
+	}
+	if left > 0 && left <= min(hosts, len(unplaced)) {
+		return fmt.Sprintf("the last gateways that serve may run there: %s; restart them on this version, which says where they run", report.Few(unplaced))
 	}
 	return ""
 }
+
+func serves(p types.Presence) bool { return p.Up && p.Fault == "" && p.Unready == "" }
 
 // countRole counts a role's processes, and sorts those that work into the ones that stop and the others.
 func countRole(processes []types.Presence, role auth.Role, stopping map[string]bool) (all, leaving, left int) {
@@ -147,7 +122,7 @@ func countRole(processes []types.Presence, role auth.Role, stopping map[string]b
 		all++
 		if p.Up && stopping[p.Name] {
 			leaving++
-		} else if p.Up && p.Fault == "" {
+		} else if serves(p) {
 			left++
 		}
 	}

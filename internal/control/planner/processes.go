@@ -3,13 +3,17 @@ package planner
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"quorate/internal/api/types"
+	"quorate/internal/auth"
 	"quorate/internal/base/report"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/protocol"
@@ -17,8 +21,8 @@ import (
 
 const rollCallTimeout = 2 * time.Second
 
-// processes returns the gateways and controls or, if the roll call fails, only the members of control.
-func (a *Admin) processes(ctx context.Context) (all []types.Presence, controlUp bool) {
+// processes returns the gateways and controls or, if the roll call fails, only the members of control, and the failure.
+func (a *Admin) processes(ctx context.Context) (all []types.Presence, _ error) {
 	members, names := make([]types.Presence, len(a.Link().Endpoints())), a.ControlNames()
 	var asking sync.WaitGroup
 	probing, stop := context.WithTimeout(ctx, rollCallTimeout)
@@ -34,12 +38,30 @@ func (a *Admin) processes(ctx context.Context) (all []types.Presence, controlUp 
 	roll, err := a.RollCall(calling, rollCallTimeout)
 	if err != nil {
 		asking.Wait()
-		return members, false
+		return members, err
 	}
 	for _, name := range slices.SortedFunc(maps.Keys(roll), clustermap.CompareNames) {
 		all = append(all, *roll[name])
 	}
-	return all, true
+	return all, nil
+}
+
+const (
+	controlIsFull        = "has filled its database's quota"
+	controlHasNoMajority = "has no majority"
+)
+
+// controlFault says why control could not be asked. That it has no majority is known only if half of its members are down.
+func controlFault(failure error, processes []types.Presence) string {
+	switch all, _, up := countRole(processes, auth.Control, nil); {
+	case failure == nil:
+		return ""
+	case errors.Is(failure, rpctypes.ErrNoSpace):
+		return controlIsFull
+	case 2*up <= all:
+		return controlHasNoMajority
+	}
+	return "did not answer, though most of its members run"
 }
 
 // acquitGateways drops a gateway's complaint that it cannot reach a group, if that group is unavailable to all.

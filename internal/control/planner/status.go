@@ -64,15 +64,17 @@ func stoodStill(work func()) bool {
 func (a *Admin) status(ctx context.Context) *types.Status {
 	s := &types.Status{Problems: []types.Problem{}}
 	var asking sync.WaitGroup
-	asking.Go(func() { s.Processes, s.ControlUp = a.processes(ctx) })
+	var failure error
+	asking.Go(func() { s.Processes, failure = a.processes(ctx) })
 	surveys := a.survey(ctx, a.View().Nodes())
 	asking.Wait()
 
 	// Read after the surveys, since a node reports a new disk before it answers any.
 	known := knowledge{view: a.View()}
-	if s.ControlUp {
-		s.ControlUp = a.learn(ctx, &known) == nil
+	if failure == nil {
+		failure = a.learn(ctx, &known)
 	}
+	s.ControlUp, s.ControlFault = failure == nil, controlFault(failure, s.Processes)
 	f := known.fleet(func(node string) (bool, []uint32) {
 		survey, answers := surveys[node]
 		return answers && !survey.Incompatible, survey.HeldGroups

@@ -2,11 +2,13 @@ package planner
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/api/types"
 	"quorate/internal/consensus/router"
@@ -115,4 +117,17 @@ func TestAGroupIsUnavailableIfTooFewOfItsMembersCount(t *testing.T) {
 		require.Equal(t, []service{held}, p.fleet().availability().ofGroup, name)
 		require.Equal(t, 1, p.fleet().availability().groups.Unavailable, name)
 	}
+}
+
+func TestControlIsSaidToHaveNoMajorityOnlyIfHalfOfItIsDown(t *testing.T) {
+	members := func(up ...bool) (all []types.Presence) {
+		for _, isUp := range up {
+			all = append(all, types.Presence{Process: types.Process{Role: "control"}, Up: isUp})
+		}
+		return all
+	}
+	full := fmt.Errorf("%w: %w", clustermap.ErrUnavailable, rpctypes.ErrNoSpace)
+	require.Equal(t, controlIsFull, controlFault(full, members(true, true, true)))
+	require.Equal(t, controlHasNoMajority, controlFault(clustermap.ErrUnavailable, members(true, false, false)))
+	require.Contains(t, controlFault(clustermap.ErrUnavailable, members(true, true, false)), "most of its members run")
 }

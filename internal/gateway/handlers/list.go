@@ -70,15 +70,19 @@ func (s *Server) readablePage(c *call, listing inspect.Listing, partial bool) (p
 			page.Repos = append(page.Repos, summarize(name, state, state.Meta.GetHead(), c.token.Allows(name, auth.Admin)))
 		}
 	}
+	var omitted func()
+	if partial {
+		omitted = func() { page.Incomplete = true }
+	}
 	if c.token.Allows(listing.Prefix+"*", auth.Read) {
-		page.Next, err = s.listPage(c.Context(), listing, partial, add)
+		page.Next, err = s.listPage(c.Context(), listing, omitted, add)
 		return page, err
 	}
 	// The prefix has others' names too, so the page must end on one of the caller's.
 	limit := listing.Limit
 	listing.Limit = max(limit, types.MaxPage)
 	for more := true; more && len(page.Repos) == 0; more = listing.After != "" {
-		if listing.After, err = s.listPage(c.Context(), listing, partial, add); err != nil {
+		if listing.After, err = s.listPage(c.Context(), listing, omitted, add); err != nil {
 			return page, err
 		}
 	}
@@ -93,7 +97,7 @@ func (s *Server) readablePage(c *call, listing inspect.Listing, partial bool) (p
 func (s *Server) EachRepo(ctx context.Context, each func(string, protocol.Position)) error {
 	for _, deleted := range []bool{false, true} {
 		for listing, more := (inspect.Listing{Limit: types.MaxRepoPage, Deleted: deleted}), true; more; {
-			next, err := s.listPage(ctx, listing, false, func(name string, state *pb.State) {
+			next, err := s.listPage(ctx, listing, nil, func(name string, state *pb.State) {
 				each(name, protocol.Shown(state))
 			})
 			if err != nil {
@@ -106,9 +110,9 @@ func (s *Server) EachRepo(ctx context.Context, each func(string, protocol.Positi
 }
 
 // listPage calls each for the repositories of one page. It returns the name that the next page follows, if there is one.
-// A partial page leaves out those that have no quorum.
-func (s *Server) listPage(ctx context.Context, listing inspect.Listing, partial bool, each func(string, *pb.State)) (next string, _ error) {
-	return outwaitDoubling(ctx, s, func() (string, error) { return s.tryPage(ctx, listing, partial, each) })
+// It fails if some have no quorum, unless there is an omitted to call.
+func (s *Server) listPage(ctx context.Context, listing inspect.Listing, omitted func(), each func(string, *pb.State)) (next string, _ error) {
+	return outwaitDoubling(ctx, s, func() (string, error) { return s.tryPage(ctx, listing, omitted, each) })
 }
 
 // outwaitDoubling is for a request that goes to the nodes by streams, which end when those restart.
@@ -120,11 +124,12 @@ func outwaitDoubling[T any](ctx context.Context, s *Server, try func() (T, error
 	}
 }
 
-func (s *Server) tryPage(ctx context.Context, listing inspect.Listing, partial bool, each func(string, *pb.State)) (next string, _ error) {
+func (s *Server) tryPage(ctx context.Context, listing inspect.Listing, omitted func(), each func(string, *pb.State)) (next string, _ error) {
 	timeout := listTimeout + time.Duration(s.Map.Groups())*listTimeoutPerGroup
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	gathering := ctx
+	partial := omitted != nil
 	if partial { // A silent node must leave time for the reads.
 		gathering, cancel = context.WithTimeout(ctx, timeout/2)
 		defer cancel()
@@ -134,7 +139,7 @@ func (s *Server) tryPage(ctx context.Context, listing inspect.Listing, partial b
 		answers, horizon, short = s.gather(gathering, listing)
 	}
 	if short != nil && !partial {
-		return "", fmt.Errorf("%w: too few members of group %d answered, so the list could be incomplete", router.ErrNoQuorum, short.Group)
+		return "", fmt.Errorf("%w: too few members of group %d could list their copies, so the list could be incomplete", router.ErrNoQuorum, short.Group)
 	}
 
 	next, names := horizon, answers.names(horizon)
@@ -147,6 +152,9 @@ func (s *Server) tryPage(ctx context.Context, listing inspect.Listing, partial b
 	states, err := s.settle(ctx, answers, names)
 	if err != nil && !partial {
 		return "", err
+	}
+	if short != nil || err != nil {
+		omitted()
 	}
 	for i, state := range states {
 		if state.GetPosition() > 0 && protocol.Exists(state) != listing.Deleted {

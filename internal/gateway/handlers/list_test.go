@@ -29,6 +29,7 @@ func TestListCountsNoMajorityOfAnOutdatedMap(t *testing.T) {
 	w.put("a", newHistory(0))
 	w.promiseSecondVersion()
 	require.Contains(t, ask[types.Error](w, "GET repos", "", http.StatusServiceUnavailable).Message, "could be incomplete")
+	require.True(t, ask[types.RepoPage](w, "GET repos?partial=true", "", http.StatusOK).Incomplete)
 }
 
 func TestListWaitsForAMapThatIsOnItsWay(t *testing.T) {

@@ -116,7 +116,7 @@ func (svc *Service) signingKey(ctx context.Context, settings *pb.Settings) (_ []
 			return err
 		})
 		if err != nil {
-			return nil, fmt.Errorf("%w: %w", router.ErrNoQuorum, err)
+			return nil, fmt.Errorf("the key that signs commits could not be made: %w", err)
 		}
 	}
 	return key.ID(), nil

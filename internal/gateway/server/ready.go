@@ -52,27 +52,35 @@ type round struct {
 
 // unready returns why a push would find no quorum: to any repository if all is set, or else to most.
 func (g *parts) unready(all bool) error {
-	most := uint32(sampledGroups)
-	if all {
-		most = math.MaxUint32
-	}
-	check := func(member counts, otherwise string) error {
-		if down, groups := g.outage(most, member); 2*down >= groups || all && down > 0 {
-			return fmt.Errorf("%w: %d of %d groups %s", router.ErrNoQuorum, down, groups, otherwise)
-		}
-		return nil
-	}
-	if err := check(g.answers, "have too few nodes answering"); err != nil {
+	if err := g.cutOff(all); err != nil {
 		return err
 	}
 	const why = types.NodesCannotServe + ": see `quorate status`"
 	if !all { // Full disks serve reads, which need the gateways.
-		return check(g.serves(g.recentConditions(probePatience)), why)
+		return g.requireQuorums(all, g.serves(g.recentConditions(probePatience)), why)
 	}
 	_, r := g.askAfter(promptGap)
 	<-r.done
 	serves := g.serves(r.said)
-	return check(func(group uint32, m *pb.Member) bool { return serves(group, m) && !r.said[m.Node].ReadOnly }, why)
+	writes := func(group uint32, m *pb.Member) bool { return serves(group, m) && !r.said[m.Node].ReadOnly }
+	return g.requireQuorums(all, writes, why)
+}
+
+// cutOff is the part of unready that differs between gateways. It asks no node anything.
+func (o *options) cutOff(all bool) error {
+	return o.requireQuorums(all, o.answers, "have too few nodes answering")
+}
+
+// requireQuorums fails unless most groups, or all, have a majority of members that count.
+func (o *options) requireQuorums(all bool, member counts, otherwise string) error {
+	most := uint32(sampledGroups)
+	if all {
+		most = math.MaxUint32
+	}
+	if down, groups := o.outage(most, member); 2*down >= groups || all && down > 0 {
+		return fmt.Errorf("%w: %d of %d groups %s", router.ErrNoQuorum, down, groups, otherwise)
+	}
+	return nil
 }
 
 // outage looks at no more than most groups, and counts those without a majority of members that count.

@@ -158,22 +158,31 @@ func (rs *routes) serveReady(w http.ResponseWriter, h *endpoints, all bool) {
 	if !all {
 		rs.probedAt.Store(new(time.Now()))
 	}
-	if rs.stopping.Load() {
-		http.Error(w, "stopping: send new requests to another gateway", http.StatusServiceUnavailable)
-		return
+	if !rs.stopping.Load() {
+		h.region.AwaitLook(rs.closed)
 	}
-	if !all && h.parts.cluster.Gate.Starved() {
-		http.Error(w, "starved: this gateway keeps losing its processors", http.StatusServiceUnavailable)
-		return
-	}
-	h.region.AwaitLook(rs.closed)
-	if err := h.parts.unready(all); err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	if h.parts.Access.InDoubt() {
-		http.Error(w, gateway.ErrRightsInDoubt.Error(), http.StatusServiceUnavailable)
+	if why := rs.unready(h, all, h.parts.unready); why != "" {
+		http.Error(w, why, http.StatusServiceUnavailable)
 		return
 	}
 	_, _ = io.WriteString(w, "ok\n")
+}
+
+// unready says why clients should go to another gateway, or nothing. Quorums is parts.unready, or a part of that.
+func (rs *routes) unready(h *endpoints, all bool, quorums func(all bool) error) string {
+	switch {
+	case h == nil:
+		return "starting"
+	case rs.stopping.Load():
+		return "stopping: send new requests to another gateway"
+	case !all && h.parts.cluster.Gate.Starved():
+		return "starved: this gateway keeps losing its processors"
+	}
+	if err := quorums(all); err != nil {
+		return err.Error()
+	}
+	if h.parts.Access.InDoubt() {
+		return gateway.ErrRightsInDoubt.Error()
+	}
+	return ""
 }

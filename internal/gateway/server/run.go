@@ -121,7 +121,10 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 		Up: up, Condition: inspector.Condition, Backlog: cluster.Backlog, PreReceive: func() *pb.Webhook { return hooks.Get().PreReceive },
 		Suspect: (&gateway.Suspects{Nodes: inspector, Log: slog.Default()}).Add,
 	})
-	ctl.Describe(func() ([]types.Busy, string) { return g.busiest(), g.fault() })
+	ctl.Describe(func() types.Presence {
+		unready := routes.unready(routes.endpoints.Load(), false, g.cutOff)
+		return types.Presence{Busiest: g.busiest(), Fault: g.fault(), Unready: unready, Hosts: ownHosts(cfg.Listen)}
+	})
 	rest := handlers.New(handlers.Options{
 		Access: access, Cluster: g.cluster, Repos: g, Memory: g.memory, Region: own,
 		Inspect: inspector, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey, Feed: hooks.Feed, Hooks: hooks, Signing: commitKeys,

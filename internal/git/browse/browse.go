@@ -310,6 +310,11 @@ type failure struct {
 
 func (f *failure) Error() string { return f.reason }
 
+// Is lets a limit keep its meaning outside a question too, as when a fetch searches for the objects that it wants.
+func (f *failure) Is(target error) bool {
+	return f.kind == pb.Browsed_OVER_LIMIT && target == stock.ErrOverLimit
+}
+
 func failureOf(kind pb.Browsed_Failure) func(format string, args ...any) error {
 	return func(format string, args ...any) error {
 		return &failure{kind: kind, reason: fmt.Sprintf(format, args...)}

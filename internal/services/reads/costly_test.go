@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git/stock"
+	"quorate/internal/services/streams"
 	"quorate/internal/store"
 	"quorate/internal/tools/nodetest"
 )
@@ -56,6 +57,27 @@ func TestAReplicaWhoseGitHasGivenUpIsNotAskedAgain(t *testing.T) {
 			})
 			require.ErrorIs(t, err, want.err)
 			require.Equal(t, want.asked, asked)
+		})
+	}
+}
+
+func TestAReadThatFailsOnReplicasWhichAnswerIsNotNoQuorum(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	for name, want := range map[string]struct {
+		silent string
+		err    error
+	}{"all answer": {"", errFailed}, "one is silent": {"c", errFailed}, "two are silent": {"bc", streams.ErrUnavailable}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			err := c.client.fromAny(t.Context(), []string{"a", "b", "c"}, func(a *attempt) error {
+				a.explain, a.takenUp = func(err error) error { return err }, true
+				if strings.Contains(want.silent, a.node) {
+					return streams.ErrSilent
+				}
+				return streams.Failure("too many open files")
+			})
+			require.ErrorIs(t, err, want.err)
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -27,7 +28,10 @@ const (
 	maxTakenUp = 6
 )
 
-var errSlow = errors.New("slow to take up the read, or its disk has stalled")
+var (
+	errSlow   = errors.New("slow to take up the read, or its disk has stalled")
+	errFailed = errors.New("this repository's replicas are answering, but the read failed on them")
+)
 
 // attempt is one node's try at a read. Its context ends if the node goes silent, and with the attempt.
 type attempt struct {
@@ -97,6 +101,8 @@ func (c *Client) fromAny(ctx context.Context, nodes []string, read func(*attempt
 	var failures []error
 	// A node whose Git has given up is not asked again, as that may take as long and end the same way.
 	stopped := map[string]error{}
+	// tried has the nodes whose last attempt found a current replica, and failed at the work itself.
+	tried := map[string]bool{}
 	for pass, takenUp := 0, 0; takenUp < maxTakenUp && (pass < maxPasses || c.streams.AwaitsRestart(ctx)); pass++ {
 		failures = nil
 		for _, node := range nodes {
@@ -121,12 +127,18 @@ func (c *Client) fromAny(ctx context.Context, nodes []string, read func(*attempt
 					}
 				}
 			}
+			if delete(tried, node); stopped[node] != nil || taken && errors.As(err, new(streams.Failure)) {
+				tried[node] = true
+			}
 			retries.Inc()
 			failures = append(failures, err)
 		}
 		if err := wake.After(ctx, pauses.NextBackOff()); err != nil {
 			return err
 		}
+	}
+	if 2*len(tried) > len(nodes) { // Nobody should go looking for nodes that are down.
+		return fmt.Errorf("%w: %v", errFailed, failures)
 	}
 	return streams.Unavailable(failures)
 }

@@ -15,7 +15,7 @@ var (
 	// ErrBusy says that the nodes have too much such work, and that a retry may succeed.
 	ErrBusy = Typed(fmt.Errorf("%w: too many transfers, try again shortly", admission.ErrBusy))
 	// ErrUnavailable says that too few replicas could do the work.
-	ErrUnavailable = fmt.Errorf("%w: too few of this repository's replicas are answering", router.ErrNoQuorum)
+	ErrUnavailable = fmt.Errorf("%w: too few of this repository's replicas can do the work now", router.ErrNoQuorum)
 )
 
 // typed holds the errors that keep their identity across a stream, by their text.
@@ -47,8 +47,16 @@ func fromStatus(err error) error {
 	if kind := typed[s.Message()]; kind != nil && s.Code() == codes.FailedPrecondition {
 		return kind
 	}
+	if s.Code() == codes.Unknown { // gRPC gives that to a handler's error, and other codes to its own.
+		return Failure(s.Message())
+	}
 	return errors.New(s.Message())
 }
+
+// Failure is a node's own word that its work failed, so the node was answering.
+type Failure string
+
+func (f Failure) Error() string { return string(f) }
 
 // Unavailable sums up why each node failed.
 func Unavailable(failures []error) error {
