@@ -216,12 +216,16 @@ func (c *httpConn) finish(record *request.Request, err error) {
 		c.setHeaders(0)
 	case c.begun || c.promised:
 		panic(http.ErrAbortHandler) // A cut-off answer must not look whole.
-	case c.route == &postFetch && (gateway.OutcomeOf(err).ClusterFailed() || errors.Is(err, gateway.ErrOverLimit)):
+	case c.route == &postFetch && (gateway.OutcomeOf(err).ClusterFailed() || isOverLimit(err)):
 		// Git does not print the body of an error to a POST, and these say what to do.
 		_ = c.Answer(wire.AppendError(nil, gateway.Explain(record, err)))
 	default:
 		refuse(c.w, gateway.Explain(record, err), statusOf(err))
 	}
+}
+
+func isOverLimit(err error) bool {
+	return errors.Is(err, gateway.ErrOverLimit) || errors.Is(err, reads.ErrTooCostly)
 }
 
 func statusOf(err error) int {
