@@ -99,6 +99,7 @@ func TestABackupOnADiskThatIgnoresCase(t *testing.T) {
 
 	// The files are on a disk that heeds case, so without the wrapper they are a copy there.
 	to := harness.Start(t, "--gateways=1", "--controls=1")
+	t.Cleanup(func() { to.Kill("gateway1") }) // It would wait for the connections that the restore opened and never used.
 	to.Quorate("restore", f.dir, "acme/two", "app"+fork)
 	transfer := onDisk()
 	transfer.Client = to.API

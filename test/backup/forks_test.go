@@ -28,6 +28,7 @@ var someForks = []string{"~1", "~2", "~3"}
 func TestARestoreSendsOnlyWhatEachForkAdds(t *testing.T) {
 	t.Parallel()
 	to := harness.Start(t, "--gateways=1", "--controls=1")
+	t.Cleanup(func() { to.Kill("gateway1") }) // It would wait for the connections that the restore opened and never used.
 	scenarios := map[string]func(family){}
 	for name, scenario := range map[string]func(family, *harness.Cluster){
 		"several-states": forksWithSeveralStates,
