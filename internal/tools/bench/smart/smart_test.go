@@ -1,10 +1,12 @@
 package smart
 
 import (
+	"crypto/x509"
 	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -106,4 +108,24 @@ func TestMovesOnFromAGatewayThatFails(t *testing.T) {
 		_, err := s.List("r", nil)
 		require.NoError(t, err)
 	}
+}
+
+func TestACertificateMustBeTrustedAndNameTheGateway(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer server.Close()
+	trusting := x509.NewCertPool()
+	trusting.AddCert(server.Certificate())
+	pingTwice := func(url string, roots *x509.CertPool) (err error) {
+		client, err := New([]string{url}, "token", roots)
+		require.NoError(t, err)
+		for range 2 {
+			s := client.Connect(time.Now().Add(time.Minute))
+			err = s.Ping()
+			s.End()
+		}
+		return err
+	}
+	require.NoError(t, pingTwice(server.URL, trusting))
+	require.ErrorContains(t, pingTwice(server.URL, x509.NewCertPool()), "unknown authority")
+	require.ErrorContains(t, pingTwice(strings.Replace(server.URL, "127.0.0.1", "localhost", 1), trusting), "not localhost")
 }
