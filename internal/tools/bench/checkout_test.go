@@ -126,6 +126,7 @@ func TestLargePushesAreFetchedBack(t *testing.T) {
 	for _, text := range []bool{false, true} {
 		result := drive(t, stockGit(t), options, &Large{MB: 1.2, Clients: 1, Count: 2, Text: text})
 		require.Empty(t, result.Check.Breaches)
+		require.Empty(t, result.Errors)
 		require.Equal(t, 2, result.Rows[0].Pushes.OK)
 		require.InEpsilon(t, 1.2e6, result.PackBytes.Max, 0.02)
 	}

@@ -90,6 +90,8 @@ func (s *Server) serveGit(w http.ResponseWriter, r *http.Request, dir, service s
 	if service != "git-receive-pack" && service != "git-upload-pack" {
 		return errors.New("no such service")
 	}
+	// Git may answer before the last chunk of a large push has been read, and the server would then close the body.
+	_ = http.NewResponseController(w).EnableFullDuplex() // A writer that cannot do so has no connection.
 	in := r.Body
 	if r.Header.Get("Content-Encoding") == "gzip" {
 		var err error
