@@ -13,20 +13,9 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A date in the future that an earlier release stored still stops a branch's landings](bugs/stored-future-date-stops-landings.md)
 - [A flood over many repositories had quiet commands refused, and an admin's](bugs/overload-wide-flood-hides-quiet-commands.md)
 - [A landing that merges a very old commit holds up its branch](bugs/far-merge-holds-its-branch.md)
-- [A lost deletion or rewind makes no unsent fork under a successor that runs an earlier release](bugs/regions8-put-back-ref-only-push-no-fork.md)
-- [A prune does not free a full replica that has missed many references](bugs/many-references-keep-pruned-disk-full.md)
 - [A returning zone stayed away from groups that needed it](bugs/overload-returning-zone-waits-beside-silent-node.md)
-- [A switch between earlier releases can leave a purged repository in an unsent fork](bugs/regions8-old-primary-purge-makes-unsent-fork.md)
-- [A switch in one of two clusters that have removed each other stops the other](bugs/last15-switch-stops-the-separate-cluster.md)
 - [After a plain `git pull` from far behind, other pushers sent the branch's history again](bugs/clients10-pull-merge-makes-pushers-resend.md)
-- [After the loss of a state folder, a sound majority waits for a dead member](bugs/lost-state-folder-forgets-an-absence.md)
-- [An old primary takes the lead back if a clock was ahead at its promotion](bugs/geo10-fast-clock-lets-old-primary-win.md)
 - [An overload changes coordinators with no fault](bugs/overload-changes-coordinators.md)
-- [Groups close when two refilled folders are swapped for their earlier ones](bugs/core-folders-swapped.md)
-- [Keys that crossed ahead of their writes outlast a snapshot that undoes those](bugs/regions-early-keys-outlast-put-back.md)
-- [Once the keys are retired, a removed follower can be forced, and stops the primary](bugs/last16-removed-follower-forgets-after-retirement.md)
-- [Positions fall if a clock is behind a restore that nothing remembers](bugs/wrong-clock-lets-positions-fall.md)
-- [With nearly half of the nodes long dead, a power cut waits for an operator](bugs/record11-power-cut-beside-dead-nodes-refuses-all.md)
 
 ### Fixed
 
@@ -203,6 +192,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A live repository stayed marked as deleted in the backup](bugs/live-repo-stays-marked-deleted.md)
 - [A long chain's states were listed without their base](bugs/operator-long-chain-loses-states.md)
 - [A long fast-forward had every replica hold the history in between](bugs/storage2-far-fast-forward-holds-history.md)
+- [A lost deletion or rewind makes no unsent fork under a successor that runs an earlier release](bugs/regions8-put-back-ref-only-push-no-fork.md)
 - [A lost file of records blocked the restore of sound bundles](bugs/backup11-lost-records-block-a-restore.md)
 - [A lost folder of a backup was forgotten in silence if its repository was then deleted](bugs/backup3-follow-forgets-lost-folder.md)
 - [A lost rollback made no unsent fork](bugs/regions5-lost-rollback-makes-no-unsent-fork.md)
@@ -249,6 +239,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A promotion at a follower without control stopped its primary](bugs/regions-promote-without-control-stops-all.md)
 - [A proxy's 404 was taken to mean that a repository was gone](bugs/operator-proxy-404-skips-saves.md)
 - [A prune beside a large push had sound replicas set aside](bugs/packs-prune-marks-sound-replicas-damaged.md)
+- [A prune does not free a full replica that has missed many references](bugs/many-references-keep-pruned-disk-full.md)
 - [A prune failed large pushes in flight with a false `no quorum`](bugs/storage-prune-fails-large-push.md)
 - [A prune stored every version of a large file whole](bugs/storage-prune-multiplies-large-file.md)
 - [A prune that came with a switch destroyed states that were saved after it](bugs/backup-trusts-prune-that-switch-brings.md)
@@ -373,8 +364,10 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A stopping gateway does not wait for a client that is busy](bugs/stop-cuts-conversations.md)
 - [A stopping gateway waited for a push, and failed it by refusing its webhook's reads](bugs/stop-refuses-inspection.md)
 - [A strict landing dropped a change that differed only in white space](bugs/forge-strict-landing-drops-change.md)
+- [A switch between earlier releases can leave a purged repository in an unsent fork](bugs/regions8-old-primary-purge-makes-unsent-fork.md)
 - [A switch during an upgrade dropped calls of the cluster's webhook](bugs/copy3-unfinalized-switch-drops-cluster-calls.md)
 - [A switch hid from a follower that its primary was put back](bugs/unsent-put-back-before-switch-makes-no-fork.md)
+- [A switch in one of two clusters that have removed each other stops the other](bugs/last15-switch-stops-the-separate-cluster.md)
 - [A switch to a region that runs 5331d214 made needless unsent forks](bugs/regions5-planned-switch-in-upgrade-makes-unsent-fork.md)
 - [A switch to a region whose clock was behind dropped owed calls](bugs/geo10-slow-clock-drops-owed-calls.md)
 - [A test of a long branch's delete failed once in 64 runs](bugs/test-of-a-long-delete-fails-on-a-boundary.md)
@@ -463,6 +456,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [An import or a restore pushes into a repository that was purged and made anew meanwhile](bugs/transfer-writes-to-later-generation.md)
 - [An import undoes a default branch that is set while it runs](bugs/import-undoes-concurrent-head.md)
 - [An old landing that was sent again after a prune was refused for the quota](bugs/old-pruned-landing-over-quota.md)
+- [An old primary takes the lead back if a clock was ahead at its promotion](bugs/geo10-fast-clock-lets-old-primary-win.md)
 - [An old primary that had removed its successor served on](bugs/geo10-old-primary-that-removed-successor-serves-on.md)
 - [An older key signed pre-receive webhooks' tokens](bugs/webhook-token-keeps-old-key.md)
 - [An outage of a follower's control stopped its reads](bugs/regions-control-outage-stops-reads.md)
@@ -522,6 +516,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [In an upgrade, a group that moved beside a dead node refused keyed writes](bugs/core6-upgrade-move-refuses-keys.md)
 - [JGit's forbidden push was told `outcome unknown`, which showed that a hidden reference exists](bugs/forbidden-push-is-unknown.md)
 - [JGit's push outside its prefixes was told `outcome unknown`](bugs/jgit-narrow-push-is-unknown.md)
+- [Keys that crossed ahead of their writes outlast a snapshot that undoes those](bugs/regions-early-keys-outlast-put-back.md)
 - [Lag and health were better than the truth](bugs/switch-follower-current-beside-outage.md)
 - [Landings that were refused for the quota filled the nodes' disks](bugs/refused-landings-fill-disks.md)
 - [Libgit2 could not take a large fetch](bugs/clients-libgit2-fetch-fails.md)
@@ -536,6 +531,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Nodes that wait after a restart were called busy](bugs/waiting-nodes-called-busy.md)
 - [Old versions of pruned bundles stayed in a bucket for good](bugs/operator-pruned-versions-stay.md)
 - [Once a skip was forgotten, a merge brought the reverted change back](bugs/forgotten-skip-returns.md)
+- [Once the keys are retired, a removed follower can be forced, and stops the primary](bugs/last16-removed-follower-forgets-after-retirement.md)
 - [One bad bit gave false 404s and wrong reads](bugs/storage2-one-bit-gives-false-404-and-wrong-reads.md)
 - [One bad bit in an index gave a shallow fetch a wrong history](bugs/storage-index-bit-misleads-shallow-fetch.md)
 - [One bad bit in an index had a node send another object](bugs/storage-index-bit-sends-other-object.md)
@@ -562,6 +558,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [One very large push took a small node's peers down, and stopped other repositories](bugs/largest-push-takes-peers-down.md)
 - [One wrong clock in control let a machine that was put back lose a push](bugs/clock-revives-absence.md)
 - [Past capacity, requests timed out and were not told `busy`](bugs/overload-ends-in-timeouts.md)
+- [Positions fall if a clock is behind a restore that nothing remembers](bugs/wrong-clock-lets-positions-fall.md)
 - [Positions fall when a backup of another cluster is restored over a repository](bugs/positions-fall-after-failback.md)
 - [Positions fall when a reopening's survivor is a machine that missed a failback](bugs/positions-fall-when-machine-missed-failback.md)
 - [Positions fell after a forced failback](bugs/regions-forced-failback-no-reset.md)
@@ -648,6 +645,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [With landing on, each delete of a branch read 16,384 commits](bugs/landing3-each-delete-reads-16384-commits.md)
 - [With landing on, the records of all deleted branches were in memory at once](bugs/landing2-deleted-branches-kept-for-good.md)
 - [With lowered limits, a cluster cannot restore its own backup](bugs/restore-over-max-updates.md)
+- [With nearly half of the nodes long dead, a power cut waits for an operator](bugs/record11-power-cut-beside-dead-nodes-refuses-all.md)
 - [With read-only settings, volumes that were all late founded a new cluster](bugs/all-volumes-late-with-read-only-settings.md)
 - [With several nodes to a machine, one wrong clock trimmed their history](bugs/record5-one-machines-clock-ends-history.md)
 - [With trusted disks, an acknowledged push that lost was not kept aside](bugs/record5-trusted-disks-drop-recorded-push.md)
@@ -663,7 +661,9 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [A fork's writer can confirm a guess at a hidden file](bugs/fork-confirms-a-guess.md)
 - [A long storm of landings outruns the fetches, and slows to under half](bugs/landing-storm-outruns-fetches.md)
 - [A restore into a new cluster brings back SSH keys that were removed after the backup](bugs/restore-brings-back-removed-key.md)
+- [After the loss of a state folder, a sound majority waits for a dead member](bugs/lost-state-folder-forgets-an-absence.md)
 - [Deleted data stays readable for a while](bugs/deleted-data-stays-readable.md)
+- [Groups close when two refilled folders are swapped for their earlier ones](bugs/core-folders-swapped.md)
 
 ### Suspected, and not a bug
 
@@ -685,7 +685,9 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 [experiments/](experiments) has the code of options that were measured.
 
 - [A branch remembers each commit that a landing has consumed](landings-remember-exactly.md)
+- [A carried key counts only if the primary finds its state by id](carried-keys-count-by-id.md)
 - [A change of the map costs its own size](fleet-cost.md)
+- [A cursor names an entry](cursors-name-an-entry.md)
 - [A failover takes a few round trips](quick-failover.md)
 - [A fair queue on the loop, in place of admission](fair-queue.md)
 - [A fleet that is short of processors must not make more work](fleet-start.md)
@@ -697,6 +699,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [A purge behind an entry that cannot be run](purge-past-an-entry.md)
 - [A read passes an entry that is in flight](reads-pass-an-entry.md)
 - [A refill copies files](copying-files.md)
+- [A refusal says only what is known](words-of-refusals.md)
 - [A restore is built aside, and takes effect in one entry](replace-entry.md)
 - [A suspected replica, and a forked one](suspected-replicas.md)
 - [A volume is known by what is in the folder](volumes-by-content.md)
@@ -708,6 +711,8 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [An index for each pack, in place of Git's bitmaps](reachability-indexes.md)
 - [Attributes, names and memory in the contents API](gits-answers.md)
 - [Backups in buckets, shared between forks, and continuous](backups-in-buckets.md)
+- [Backups on Ceph, MinIO and disks that ignore case](stores-and-disks-for-backups.md)
+- [Benchmarks of sharing and overload](benchmarks-of-sharing.md)
 - [Bulk streams](bulk-streams.md)
 - [Carrying messages between processes](transport.md)
 - [Changes of rights](changes-of-rights.md)
@@ -720,6 +725,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Fault runs](fault-runs.md)
 - [Five doubts about what regions and feeds promise](promises-of-regions-and-feeds.md)
 - [Folding into thin packs, or into whole ones](thin-folds.md)
+- [Giving a hook script a repository without keeping one](hook-scripts.md)
 - [Groups are placed by count, and disks are relieved by bytes](placing-by-bytes.md)
 - [How the log writes](log.md)
 - [How the protocol's code runs](events.md)
@@ -737,6 +743,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [One loop, or elastic threads](one-loop.md)
 - [One path for large reads](reads.md)
 - [One record for each request at the gateway](gateway-records.md)
+- [One rule for typed lists](typed-lists.md)
 - [Placement, and what control stores](placement.md)
 - [Positions are stored, and a reset is an entry](stored-positions.md)
 - [Post-receive webhooks, import and backup](webhooks-and-backup.md)
@@ -751,12 +758,14 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [References in memory, or read from Pebble](references-in-pebble.md)
 - [Refusing at the door](refusing-at-the-door.md)
 - [Rejoining a storm](rejoining-a-storm.md)
+- [Restoring forks](restoring-forks.md)
 - [Rights only grow](rights-only-grow.md)
 - [Rounds on the main job](speed.md)
 - [Scheduling long work](long-work.md)
 - [Serving an overload](serving-an-overload.md)
 - [Sharing a gateway and a node](admission.md)
 - [Slow nodes](slow-nodes.md)
+- [Terms by ancestry](terms-by-ancestry.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [Tests that had been loosened, and tests that judged a time](loosened-tests.md)
 - [The code against Pebble, etcd and gRPC](audit-libraries.md)
@@ -790,7 +799,9 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [What the fixes of level 12 cost](cost-of-level-12.md)
 - [What the fixes of level 9 cost a push](cost-of-level-9.md)
 - [What the store does for a small push, around its check](lean-store.md)
+- [Where a feature keeps its rows, and Git LFS as the first user](tables.md)
 - [Where a push waits, and what limits a saturated node](where-a-push-waits.md)
 - [Where recent objects live](recent-objects.md)
 - [Which disk is believed](which-disk-is-believed.md)
+- [Which of the operator's Git configuration an import uses](import-configuration.md)
 - [Whose time a clone takes](clone-speed.md)
