@@ -65,11 +65,18 @@ func row(t *testing.T, result *report.Report, name string) report.Row {
 func TestEveryKindOfCheckoutPassesWithStockGit(t *testing.T) {
 	target, options, kinds := stockGit(t), brief, []string{"shallow", "incremental", "sparse", "blobless"}
 	for _, options.Connect = range []string{"none", "all"} {
-		result := drive(t, target, options, smallQueue(kinds...))
+		queue, enough := smallQueue(kinds...), make(chan struct{})
+		queue.Rate, target.Enough, options.Duration = 16, enough, time.Hour
+		target.Progress = func(phase string) {
+			if phase == "measuring" {
+				go closeAfterCommits(t, target, queue.repo.name, 3, enough)
+			}
+		}
+		result := drive(t, target, options, queue)
 		require.Empty(t, result.Check.Breaches)
 		require.Empty(t, result.Errors)
 		require.Positive(t, result.CheckedOutMB)
-		require.GreaterOrEqual(t, result.Check.Pushes, 3+1+3, "each candidate is pushed and deleted, and one at least is merged")
+		require.GreaterOrEqual(t, result.Check.Pushes, 2*3, "two candidates were pushed, merged and deleted")
 		for _, kind := range kinds {
 			require.Positive(t, row(t, result, kind).Reads.OK, kind)
 		}
@@ -178,8 +185,8 @@ func TestAgentsCheckTheirForks(t *testing.T) {
 		require.NoError(t, err)
 		f.stock = server
 		options := brief
-		options.Duration = 5 * time.Second
-		return drive(t, serve(t, f), options, &Agents{Rate: 0.1, Tenants: 1, Pushes: 3})
+		options.Duration = time.Hour // It has one fork.
+		return drive(t, serve(t, f), options, &Agents{Rate: 1e-4, Tenants: 1, Pushes: 3})
 	}
 	t.Run("sound", func(t *testing.T) {
 		result := agents(t, &forge{})
