@@ -23,22 +23,23 @@ import (
 
 type repoCommand struct {
 	clusterFlags
-	Create    repoCreate    `cmd:"" help:"Create a repository, unless it exists."`
-	Fork      repoFork      `cmd:"" help:"Make a fork that shares a repository's objects."`
-	Show      repoShow      `cmd:"" help:"Describe a repository and its replicas."`
-	List      repoList      `cmd:"" help:"List repositories."`
-	Delete    repoDelete    `cmd:"" help:"Delete a repository. It can be brought back within the nodes' history, which is 14 days by default."`
-	Undelete  repoUndelete  `cmd:"" help:"Bring a deleted repository back."`
-	Purge     repoPurge     `cmd:"" help:"Delete a repository and destroy its contents, for good."`
-	Prune     repoPrune     `cmd:"" help:"Destroy a repository's unreachable objects, for good."`
-	Erase     repoErase     `cmd:"" help:"Prune, wait until a leaked secret is gone from every replica, and say where copies remain."`
-	Settings  repoSettings  `cmd:"" help:"Show a repository's settings, after changing those given."`
-	Protect   repoProtect   `cmd:"" help:"Restrict the references that match a pattern. Earlier restrictions stay."`
-	Unprotect repoUnprotect `cmd:"" help:"Remove the rule with a pattern."`
-	Refs      repoRefs      `cmd:"" help:"List a repository's references."`
-	Update    repoUpdate    `cmd:"" help:"Compare and swap a reference, as to undo a forced push."`
-	Restore   repoRestore   `cmd:"" help:"Put every reference back as it was at a time or a position."`
-	Events    repoEvents    `cmd:"" help:"Show who changed what."`
+	Create    repoCreate         `cmd:"" help:"Create a repository, unless it exists."`
+	Fork      repoFork           `cmd:"" help:"Make a fork that shares a repository's objects."`
+	Show      repoShow           `cmd:"" help:"Describe a repository and its replicas."`
+	List      repoList           `cmd:"" help:"List repositories."`
+	Delete    repoDelete         `cmd:"" help:"Delete a repository. It can be brought back within the nodes' history, which is 14 days by default."`
+	Undelete  repoUndelete       `cmd:"" help:"Bring a deleted repository back."`
+	Purge     repoPurge          `cmd:"" help:"Delete a repository and destroy its contents, for good."`
+	Prune     repoPrune          `cmd:"" help:"Destroy a repository's unreachable objects, for good."`
+	Resume    repoResumeLandings `cmd:"" name:"resume-landings" help:"Let commits land on branches that refuse all until a date in the future."`
+	Erase     repoErase          `cmd:"" help:"Prune, wait until a leaked secret is gone from every replica, and say where copies remain."`
+	Settings  repoSettings       `cmd:"" help:"Show a repository's settings, after changing those given."`
+	Protect   repoProtect        `cmd:"" help:"Restrict the references that match a pattern. Earlier restrictions stay."`
+	Unprotect repoUnprotect      `cmd:"" help:"Remove the rule with a pattern."`
+	Refs      repoRefs           `cmd:"" help:"List a repository's references."`
+	Update    repoUpdate         `cmd:"" help:"Compare and swap a reference, as to undo a forced push."`
+	Restore   repoRestore        `cmd:"" help:"Put every reference back as it was at a time or a position."`
+	Events    repoEvents         `cmd:"" help:"Show who changed what."`
 }
 
 // refName is an argument that holds references' names, which need not be UTF-8.
@@ -155,6 +156,15 @@ type repoPrune struct {
 
 func (c *repoPrune) Run(s *session) error {
 	return s.done(s.Prune(s.ctx, c.Name), "Each replica of "+c.Name+" will now destroy its unreachable objects. To wait for that, use: quorate repo erase")
+}
+
+type repoResumeLandings struct {
+	repoName
+	Yes bool `required:"" help:"Confirm that commits with dates in the future, which were forced off long ago, may then land again."`
+}
+
+func (c *repoResumeLandings) Run(s *session) error {
+	return s.done(s.ResumeLandings(s.ctx, c.Name), "No branch of "+c.Name+" now refuses landings until a date in the future.")
 }
 
 type repoErase struct {

@@ -59,6 +59,11 @@ func JoinRewinds(before, more *pb.Rewinds) *pb.Rewinds {
 	return joined
 }
 
+// StopsLandings reports whether r doubts dates well after a time in seconds, so that even a new commit is refused.
+// Levels before 9 stored such a date when more commits from the future were forced off than a branch names.
+// A gateway whose clock is far ahead does too, when it begins to watch a branch.
+func StopsLandings(r *pb.Rewinds, now int64) bool { return r.WholeFrom > now+60 }
+
 // AreValidRewinds reports whether r has the form that the functions here rely on.
 func AreValidRewinds(r *pb.Rewinds) bool {
 	isValid := func(d Dates) bool { return d.IsValid() && len(d) <= 2*maxDateRanges }

@@ -278,17 +278,23 @@ func TestNoUpgradeRollsFromAnEarlierLevel(t *testing.T) {
 	s.Try("backup", t.TempDir()).Fails(t, protocol.UpgradeStep)
 
 	s.Stop(processesOn("1")...)
-	s.StartWith(harness.Binary, "control1")
+	s.StartWith(harness.Binary, "control1", "gateway1")
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
 	out, err := exec.CommandContext(ctx, harness.Binary, "node", "--config", configOf(s.Cluster, "node1")).CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(out), protocol.UpgradeStep)
+	harness.Eventually(t, func() error {
+		if _, err := work.Try(nil, "ls-remote", s.Remote(0, "app")); !strings.Contains(fmt.Sprint(err), protocol.UpgradeStep) {
+			return fmt.Errorf("the upgraded gateway does not name the step: %w", err)
+		}
+		return nil
+	})
 	work.Commit("two", "file", "two")
 	work.Git("push", remote, "main")
 
 	// A full stop goes through, though one node stays down.
-	s.Kill("control1", "node2", "control2", "gateway2", "node3", "control3", "gateway3")
+	s.Kill("control1", "gateway1", "node2", "control2", "gateway2", "node3", "control3", "gateway3")
 	s.StartWith(harness.Binary, "control1", "control2", "control3", "node1", "node2", "gateway2")
 	s.awaitSavedLevel(protocol.NewestLevel, "gateway2")
 	s.Up()

@@ -83,6 +83,13 @@ paths:
       summary: Have every replica destroy the objects that no reference reaches.
       x-scope: admin
       responses: *done
+  /repos/{name}/-/resume-landings:
+    parameters: *write
+    post:
+      operationId: resumeLandings
+      summary: Let commits land on the branches that refuse all until a date in the future.
+      x-scope: admin
+      responses: *done
   /repos/{name}/-/remains:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:

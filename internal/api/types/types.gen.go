@@ -1660,6 +1660,15 @@ type ReplaceRepoParams struct {
 	QuorateOnBehalfOf OnBehalfOf `json:"Quorate-On-Behalf-Of,omitempty"`
 }
 
+// ResumeLandingsParams defines parameters for ResumeLandings.
+type ResumeLandingsParams struct {
+	// IfMatch The generation that the write is meant for.
+	IfMatch IfMatch `json:"If-Match,omitempty"`
+
+	// QuorateOnBehalfOf The user for whom an admin writes. It is recorded, and changes no rights.
+	QuorateOnBehalfOf OnBehalfOf `json:"Quorate-On-Behalf-Of,omitempty"`
+}
+
 // ListRewindsParams defines parameters for ListRewinds.
 type ListRewindsParams struct {
 	After string `form:"after,omitempty" json:"after,omitempty"`

@@ -8,11 +8,11 @@ import (
 	"quorate/internal/protocol/pb"
 )
 
-// NeedsSecondClock reports whether the push starts or ends a lifetime: a key's,
-// or a deleted repository's. The coordinator then adds its own time to the gateway's.
+// NeedsSecondClock reports whether the push starts or ends a lifetime: a key's, a deleted
+// repository's, or that of a branch's doubts. The coordinator then adds its own time to the gateway's.
 // A lifetime runs from the later of the two to the earlier, so one wrong clock cannot shorten it.
 func NeedsSecondClock(push *pb.Push) bool {
-	return push.Key != "" || push.Op == pb.Op_OP_DELETE
+	return push.Key != "" || push.Op == pb.Op_OP_DELETE || push.ResumesLandings
 }
 
 func latestMs(push *pb.Push) int64 { return max(push.TimeMs, push.ReceivedMs) }

@@ -46,6 +46,14 @@ func bringsSoundRewinds(push *pb.Push) bool {
 	return last == "" || push.Op == pb.Op_OP_CREATE || push.Op == pb.Op_OP_CONFIGURE || push.Replace != nil
 }
 
+// ResumedRewinds returns a branch's Rewinds, which may be nil, after a push that ResumesLandings.
+// They keep every name, and still doubt each commit that is dated up to the push.
+func ResumedRewinds(before *pb.Rewinds, branch string, push *pb.Push) *pb.Rewinds {
+	after := protocol.JoinRewinds(before, &pb.Rewinds{Ref: branch})
+	after.WholeFrom = min(after.WholeFrom, latestMs(push)/1000+1)
+	return after
+}
+
 // WatchedMoves returns the updates of a push that MayRewind, without their Rewinds.
 func WatchedMoves(meta *pb.Meta, push *pb.Push) (moves []protocol.Move) {
 	for _, u := range push.Updates {

@@ -61,7 +61,9 @@ func (e *evaluator) withAddedRewinds(changes []*pb.Rewound, push *pb.Push) (_ []
 				return nil, err
 			}
 		}
-		if !protocol.IsVerbatim(push) {
+		if push.ResumesLandings {
+			more = policy.ResumedRewinds(before, more.Ref, push)
+		} else if !protocol.IsVerbatim(push) {
 			more = protocol.AddRewinds(before, more, push)
 		}
 		changes = append(changes, &pb.Rewound{Old: protocol.HashRewinds(before), New: more})

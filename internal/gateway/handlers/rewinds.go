@@ -75,6 +75,34 @@ func (s *Server) addRewinds(c *call) error {
 	return c.done(err)
 }
 
+// resumeLandings lowers to the present every date in the future up to which a branch doubts commits.
+// No rule can do that unasked: the commits that the date stands for have no names, and may have any date before it.
+func (s *Server) resumeLandings(c *call) error {
+	if s.Control.Level() < protocol.Level13 {
+		return problem(http.StatusConflict, "this needs level %d: run quorate control finalize", protocol.Level13)
+	}
+	stored := protocol.RewindsPages(func(after string) ([]*pb.Rewinds, error) {
+		state, page, err := router.ReadRewinds(c.Context(), s.Cluster, c.repo, &pb.ReadRewinds{After: after})
+		if err == nil && !protocol.Exists(state) {
+			err = errNoRepo
+		}
+		return page, err
+	})
+	return c.done(stored.Each(func(page []*pb.Rewinds) error {
+		push := &pb.Push{Op: pb.Op_OP_CONFIGURE, ResumesLandings: true}
+		for _, rewinds := range page {
+			if protocol.StopsLandings(rewinds, time.Now().Unix()) {
+				push.Rewinds = append(push.Rewinds, &pb.Rewinds{Ref: rewinds.Ref})
+			}
+		}
+		if len(push.Rewinds) == 0 {
+			return nil
+		}
+		_, err := s.write(c, push)
+		return err
+	}))
+}
+
 // ownHead returns the default branch that a repository has, or had before an earlier release began to restore it.
 // It is empty if there is no reference, or if an unfinished replacement has dealt with that branch.
 func ownHead(state *pb.State) string {

@@ -55,6 +55,7 @@ func (s *Server) operations() []route {
 		{"POST", "repos/{name}/-/refs", "write", s.updateRefs, inputs{body: true}},
 		{"GET", "repos/{name}/-/remains", "admin", s.showRemains, inputs{query: map[string]arity{"object": many}}},
 		{"POST", "repos/{name}/-/replace", "admin", s.replaceRepo, inputs{body: true}},
+		{"POST", "repos/{name}/-/resume-landings", "admin", s.resumeLandings, inputs{}},
 		{"GET", "repos/{name}/-/rewinds", "admin", s.listRewinds, inputs{query: map[string]arity{"after": one}}},
 		{"POST", "repos/{name}/-/rewinds", "admin", s.addRewinds, inputs{body: true}},
 		{"GET", "repos/{name}/-/settings", "admin", s.getSettings, inputs{}},

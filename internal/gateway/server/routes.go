@@ -19,6 +19,7 @@ import (
 	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/request"
 	"quorate/internal/gateway/statuspage"
+	"quorate/internal/protocol"
 )
 
 // routes sends each HTTP request to its handler. It serves before there are any, to say that the gateway is starting.
@@ -27,6 +28,8 @@ type routes struct {
 	// ready is closed once endpoints is set.
 	ready       chan struct{}
 	connections githttp.Connections
+	// earlierLevel says that the gateway has found its cluster at a level at which it cannot serve.
+	earlierLevel atomic.Bool
 	// probedAt is when a load balancer last asked /readyz.
 	probedAt atomic.Pointer[time.Time]
 	// stopping makes /readyz fail. Closed ends later, once new conversations are refused.
@@ -109,6 +112,8 @@ func (rs *routes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch h := rs.await(r); {
 	case r.URL.Path == "/healthz":
 		_, _ = io.WriteString(w, "ok\n")
+	case h == nil && rs.earlierLevel.Load():
+		http.Error(w, "starting: control has not yet finalized the cluster; "+protocol.UpgradeStep, http.StatusServiceUnavailable)
 	case h == nil:
 		http.Error(w, "starting: control has not yet given the map; a new cluster needs `quorate control found`", http.StatusServiceUnavailable)
 	case r.URL.Path == "/readyz":

@@ -88,7 +88,11 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	}
 	hooks.BacklogTerm, hooks.OwesResets = own.BacklogTerm, own.OwesResets
 	defer own.Close()
-	if ctl.Ready(ctx) != nil || ctl.AwaitSupportedLevel(ctx) != nil {
+	if ctl.Ready(ctx) != nil {
+		return nil
+	}
+	routes.earlierLevel.Store(ctl.Level() < protocol.OldestLevel)
+	if ctl.AwaitSupportedLevel(ctx) != nil {
 		return nil
 	}
 	cluster := router.Connect(router.Options{

@@ -39,8 +39,9 @@ func (l *Landing) checkRewound(c commit, firsts []commit) error {
 		return nil
 	case l.wasForcedOff(c):
 		return conflict("%s was forced off the branch: git rebase --onto the branch from %s, and land again", c.id, l.dropFrom(c, firsts))
-	case l.dateOnBranch(c) < l.Rewinds.WholeFrom && l.Rewinds.WholeFrom > l.seconds()+60:
-		return conflict("%s is too old to tell whether it was forced off the branch, as is any commit dated before %s: %s",
+	case l.dateOnBranch(c) < l.Rewinds.WholeFrom && protocol.StopsLandings(l.Rewinds, l.seconds()):
+		return conflict("%s is too old to tell whether it was forced off the branch, as is any commit dated before %s: %s, "+
+			"or ask an admin for `quorate repo resume-landings`",
 			c.id, time.Unix(l.Rewinds.WholeFrom, 0).UTC().Format(time.RFC3339), pushPlainly)
 	case l.dateOnBranch(c) < l.Rewinds.WholeFrom:
 		return conflict("%s is too old to tell whether it was forced off the branch: if it belongs there, git rebase --force-rebase, and land again", c.id)

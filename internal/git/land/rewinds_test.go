@@ -8,13 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/consensus/policy"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/land"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
-	"quorate/internal/tools/knownissue"
 	"quorate/internal/transport"
 )
 
@@ -196,15 +196,19 @@ func TestALandingThatCannotTraceItsBaseIsRefused(t *testing.T) {
 	b.refuses(secret, "to tell whether "+secret.String()+" is one")
 }
 
-func TestADateInTheFutureThatEarlierRulesStoredStopsNoLanding(t *testing.T) {
+func TestAStoredDateInTheFutureStopsLandingsOnlyUntilAnAdminResumesThem(t *testing.T) {
 	b, _ := diverged(t)
 	clean := b.tip
-	b.rewinds = &pb.Rewinds{WholeFrom: future} // As level 8 stored after a forced push of more such commits than it named.
-	var broken error
-	if _, refusal := b.try(b.commit(clean, files{"new": "1\n"})); refusal != "" {
-		broken = errors.New(refusal)
-	}
-	knownissue.Expect(t, "stored-future-date-stops-landings", "as is any commit dated before 2084-", broken)
+	named, unnamed := b.dated(b.commit(clean, files{"secret": "1\n"}), future), b.commit(clean, files{"secret": "2\n"})
+	b.push(named)
+	b.push(clean)
+	b.rewinds.WholeFrom = future // As level 8 stored after a forced push of more such commits than it named.
+	b.refuses(b.commit(clean, files{"new": "1\n"}), "quorate repo resume-landings")
+
+	b.rewinds = policy.ResumedRewinds(b.rewinds, "refs/heads/main", &pb.Push{TimeMs: 1, ReceivedMs: b.now() * 1000})
+	b.refuses(named, "was forced off")
+	b.refuses(unnamed, "too old to tell") // The gateway's clock was behind.
+	b.land(b.commit(clean, files{"new": "2\n"}))
 }
 
 // readCounter counts the objects that are read.

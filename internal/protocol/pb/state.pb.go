@@ -2558,9 +2558,11 @@ type Push struct {
 	// From version 9 of the rules: the term in which the cluster took over from another, if it has. See policy.CheckCopy.
 	Term uint64 `protobuf:"varint,170,opt,name=term,proto3" json:"term,omitempty"`
 	// An admin of every repository is filling a stage from a backup. From level 13, such a push may name whatever the stage stores.
-	Restores      bool `protobuf:"varint,290,opt,name=restores,proto3" json:"restores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Restores bool `protobuf:"varint,290,opt,name=restores,proto3" json:"restores,omitempty"`
+	// From level 13, in OP_CONFIGURE: its rewinds only name branches. An admin has asked that each stop doubting dates after this push.
+	ResumesLandings bool `protobuf:"varint,300,opt,name=resumes_landings,json=resumesLandings,proto3" json:"resumes_landings,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Push) Reset() {
@@ -2792,6 +2794,13 @@ func (x *Push) GetTerm() uint64 {
 func (x *Push) GetRestores() bool {
 	if x != nil {
 		return x.Restores
+	}
+	return false
+}
+
+func (x *Push) GetResumesLandings() bool {
+	if x != nil {
+		return x.ResumesLandings
 	}
 	return false
 }
@@ -3809,7 +3818,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x0fmax_delta_depth\x18\x04 \x01(\rR\rmaxDeltaDepth\x12,\n" +
 	"\x12max_expanded_bytes\x18\x05 \x01(\x04R\x10maxExpandedBytes\x12$\n" +
 	"\x0emax_tree_depth\x18\x06 \x01(\rR\fmaxTreeDepth\x12\x18\n" +
-	"\alenient\x18\a \x01(\bR\alenient\"\xe6\b\n" +
+	"\alenient\x18\a \x01(\bR\alenient\"\x92\t\n" +
 	"\x04Push\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x14.quorate.protocol.OpR\x02op\x12\x16\n" +
@@ -3845,7 +3854,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\astaging\x18\x96\x01 \x01(\v2\x19.quorate.protocol.StagingR\astaging\x124\n" +
 	"\areplace\x18\x97\x01 \x01(\v2\x19.quorate.protocol.ReplaceR\areplace\x12\x13\n" +
 	"\x04term\x18\xaa\x01 \x01(\x04R\x04term\x12\x1b\n" +
-	"\brestores\x18\xa2\x02 \x01(\bR\brestores\"E\n" +
+	"\brestores\x18\xa2\x02 \x01(\bR\brestores\x12*\n" +
+	"\x10resumes_landings\x18\xac\x02 \x01(\bR\x0fresumesLandings\"E\n" +
 	"\aStaging\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -935,6 +935,8 @@ func (m *Push) ReadFields(r *protoread.Reader) {
 			m.Term = r.Varint()
 		case 290:
 			m.Restores = r.Varint() != 0
+		case 300:
+			m.ResumesLandings = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -779,6 +779,7 @@ func (m *Push) CloneVT() *Push {
 	r.Replace = m.Replace.CloneVT()
 	r.Term = m.Term
 	r.Restores = m.Restores
+	r.ResumesLandings = m.ResumesLandings
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2344,6 +2345,9 @@ func (this *Push) EqualVT(that *Push) bool {
 		return false
 	}
 	if this.Restores != that.Restores {
+		return false
+	}
+	if this.ResumesLandings != that.ResumesLandings {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4889,6 +4893,18 @@ func (m *Push) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResumesLandings {
+		i--
+		if m.ResumesLandings {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Restores {
 		i--
 		if m.Restores {
@@ -6915,6 +6931,9 @@ func (m *Push) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
 	if m.Restores {
+		n += 3
+	}
+	if m.ResumesLandings {
 		n += 3
 	}
 	n += len(m.unknownFields)

@@ -371,6 +371,12 @@ func (c *Client) Replace(ctx context.Context, name string, body types.ReplaceReq
 	return fetch[types.Replaced](ctx, c, r)
 }
 
+// ResumeLandings calls POST /repos/{name}/-/resume-landings. Let commits land on the branches that refuse all until a date in the future.
+func (c *Client) ResumeLandings(ctx context.Context, name string, headers ...Header) error {
+	r := call{method: "POST", path: expand("/repos/{name}/-/resume-landings", name), headers: headers}
+	return c.do(ctx, r)
+}
+
 // ListRewinds calls GET /repos/{name}/-/rewinds. List what the branches remember of the commits that were forced off them, for a backup.
 func (c *Client) ListRewinds(ctx context.Context, name string, params types.ListRewindsParams, headers ...Header) (types.RewindsPage, error) {
 	r := call{method: "GET", path: expand("/repos/{name}/-/rewinds", name), headers: headers, query: url.Values{}}
