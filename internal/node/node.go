@@ -230,7 +230,7 @@ func (n *node) openStore() (err error) {
 	n.jobs = jobs.New(jobs.Options{Delay: n.pushDelay})
 	n.store, err = store.Open(store.Options{
 		Dir: n.cfg.Data, Groups: n.control.View().Cluster().Groups, Doublings: n.control.Map().Doublings(),
-		Log: n.log, History: n.cfg.History.Duration, Clock: n.clock.Bounds, Level: n.control.Level,
+		Log: n.log, History: n.cfg.History.Duration, Clock: n.clock.Bounds,
 		ScrubEvery: n.cfg.ScrubEvery.Duration, ReserveBytes: uint64(n.cfg.ReserveBytes), Signing: n.signing,
 		OnSpaceRecovered: func() { n.stop(errRoomy) },
 		Damaged:          n.diskDamaged, Unsound: n.Damaged, Jobs: n.jobs, MemberDown: n.memberDown, Turn: n.turn,

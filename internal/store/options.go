@@ -51,8 +51,6 @@ type Options struct {
 	// LastWordMs is about when an operator last vouched for the disk of any node, or one was trusted by default, or else zero.
 	// It rises with each such word that the node hears of, and must not wait.
 	LastWordMs func() int64
-	// Level returns the cluster's. The default is the oldest.
-	Level func() uint32
 	// Signing has the keys that landings name.
 	Signing *signing.Ring
 	// History is how long entries, and the objects that they name, are kept.
@@ -109,9 +107,6 @@ func (o Options) withDefaults() Options {
 	}
 	if o.MemberDown == nil {
 		o.MemberDown = func() bool { return false }
-	}
-	if o.Level == nil {
-		o.Level = func() uint32 { return protocol.OldestLevel }
 	}
 	if o.Reopened == nil {
 		o.Reopened = func(uint32) bool { return false }

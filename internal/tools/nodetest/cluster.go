@@ -56,9 +56,6 @@ type Cluster struct {
 
 // Node is a store, with a server and a client.
 type Node struct {
-	// Level is the cluster's, as the store knows it.
-	Level atomic.Uint32
-
 	Name, Dir string
 	Store     *store.Store
 	Views     *views.Opener
@@ -131,9 +128,8 @@ func New(t *testing.T, format git.Format, serve func(*Node) streams.Service) *Cl
 	for i, name := range []string{"a", "b", "c"} {
 		n := &Node{Name: name, Dir: t.TempDir()}
 		n.Allowance.Store(Unlimited)
-		n.Level.Store(protocol.NewestLevel)
 		var err error
-		n.Store, err = store.Open(store.Options{Dir: n.Dir, Groups: 4, Log: Quiet, Level: n.Level.Load})
+		n.Store, err = store.Open(store.Options{Dir: n.Dir, Groups: 4, Log: Quiet})
 		require.NoError(t, err)
 		t.Cleanup(func() { n.Store.Close() })
 		require.NoError(t, n.Store.Start(uint64(i+1)))
