@@ -54,7 +54,7 @@ func TestARivalThatReturnsStaysStoppedUntilAnOperatorChooses(t *testing.T) {
 	awaitStatus(t, west, eachWasPromoted, "this one refuses clients", "promote --over "+nameOf(t, north))
 	gitFails(t, work, eachWasPromoted, "push", west.Remote(0, "app"), "main:other")
 	west.Try("promote").Fails(t, eachWasPromoted)
-	awaitStatus(t, north, "Healthy.", "promote --over "+nameOf(t, west))
+	awaitStatus(t, north, "Healthy.", "a rival primary, refusing all", "promote --over "+nameOf(t, west))
 	north.Kill("gateway1")
 	north.Up()
 	norths := advance(work, north)

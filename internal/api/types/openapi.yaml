@@ -1750,6 +1750,7 @@ components:
         prefixes: {type: array, items: {type: string}, description: "If there are any, it holds only the repositories whose names start so."}
         primary: {type: boolean}
         self: {type: boolean, description: It is the cluster that answers.}
+        rival: {type: boolean, description: "It was made the primary too, by a promotion that knew nothing of this cluster's."}
         switching: {type: boolean, description: "It is taking over, and no region serves until it has."}
         removed: {type: boolean, description: "It is the cluster that answers, and the primary no longer counts it as a member."}
         refuses: {type: string, enum: [some, all], x-go-type: string, description: "It is known to refuse clients, for some repositories or for all. With some, the status's counts of repositories leave those out."}

@@ -31,6 +31,8 @@ func (r RegionStatus) Role() string {
 	switch {
 	case r.Removed:
 		return "this cluster, which has been removed"
+	case r.Rival:
+		text = "a rival primary"
 	case r.Switching:
 		text = "taking over in an unfinished switch"
 	case r.Primary:

@@ -872,6 +872,9 @@ type RegionStatus struct {
 	// Removed It is the cluster that answers, and the primary no longer counts it as a member.
 	Removed bool `json:"removed,omitempty"`
 
+	// Rival It was made the primary too, by a promotion that knew nothing of this cluster's.
+	Rival bool `json:"rival,omitempty"`
+
 	// Self It is the cluster that answers.
 	Self bool `json:"self"`
 

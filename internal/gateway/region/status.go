@@ -71,7 +71,12 @@ func (r *Region) regions(s *standing) (all []types.RegionStatus) {
 		case s.leads():
 			said := r.lastWordOf(m.Name)
 			status.Progress, status.Refuses = said.progressIn(s.Term), said.refuses()
-			status.Progress.Error = cmp.Or(said.rivalry(s), status.Progress.Error)
+			if rivalry := said.rivalry(s); rivalry != "" {
+				status.Progress.Error, status.Rival = rivalry, said.term.Primary == m.Name
+			}
+			if status.Rival && said.role == terms.Stopped {
+				status.Refuses = types.RefusesAll
+			}
 			if err := r.peers.Failure(m.Name); err != nil && status.Progress.Error == "" {
 				status.Progress.Error = "the primary cannot reach it, so it cannot take over in a planned switch: " + err.Error()
 			}
