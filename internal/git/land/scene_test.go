@@ -78,13 +78,18 @@ func (s scene) rebase() git.ID {
 
 func (s scene) requireConflict(reason string) {
 	s.t.Helper()
-	checked, err := intake.Repo{Source: &s.Store("main").Source}.Check(landing(s.ID("mine")), s.Pack("mine", "^main"), nil)
-	require.NoError(s.t, err)
-	_, err = checked.Land(s.ID("main").Bytes(), &pb.Settings{LandingStrict: true}, nil, nil)
+	land := func(store *gittest.Store) error {
+		checked, err := intake.Repo{Source: &store.Source}.Check(landing(s.ID("mine")), s.Pack("mine", "^main"), nil)
+		require.NoError(s.t, err)
+		_, err = checked.Land(s.ID("main").Bytes(), &pb.Settings{LandingStrict: true}, nil, nil)
+		return err
+	}
+	err := land(s.Store("main"))
+	require.Equal(s.t, err, land(s.Store("main", "mine")))
 	var rejection *git.Rejection
 	require.ErrorAs(s.t, err, &rejection)
 	require.Equal(s.t, pb.Verdict_CONFLICT, rejection.Verdict)
-	require.Contains(s.t, rejection.Reason, reason)
+	require.True(s.t, strings.HasSuffix(rejection.Reason, reason), rejection.Reason)
 }
 
 func TestALandingOfTheFirstReleaseIsRemadeAsGitRebaseMakesIt(t *testing.T) {
@@ -168,7 +173,7 @@ func TestAMergeLandsOnlyByFastForward(t *testing.T) {
 	s.Git("merge", "--quiet", "--no-edit", "main")
 	s.requireRemakes(s.ID("mine"))
 	s.change("main", "c=1")
-	s.requireConflict("lands only by fast-forward")
+	s.requireConflict("lands only by fast-forward, unless the repository has landing_merge_commits on")
 }
 
 func TestASignedCommitLandsOnlyByFastForward(t *testing.T) {
@@ -178,11 +183,12 @@ func TestASignedCommitLandsOnlyByFastForward(t *testing.T) {
 	s.Git("reset", "--quiet", strings.TrimSpace(string(s.Pipe([]byte(signed), "hash-object", "-w", "-t", "commit", "--stdin"))))
 	s.requireRemakes(s.ID("mine"))
 	s.change("main", "b=1")
-	s.requireConflict("lands only by fast-forward")
+	s.requireConflict("lands only by fast-forward, unless the repository has landing_merge_commits on")
 }
 
 func TestUnrelatedHistoryDoesNotLand(t *testing.T) {
 	s := newScene(t, git.SHA1)
 	s.Git("branch", "--force", "mine", s.Git("commit-tree", "-m", "another root", "main^{tree}"))
-	s.requireConflict("no history with the branch")
+	s.requireConflict("no history with the branch, or its base is too old to tell what has landed since (over 50000 commits): " +
+		"git pull --rebase, and land again")
 }
