@@ -75,7 +75,7 @@ func (s *Server) createRepo(c *call) error {
 	if meta.Format, err = parseFormat(request.ObjectFormat); err != nil {
 		return err
 	}
-	// The replicas check this too, but only once every node has version 2 of the rules.
+	// The replicas check this too. Asking first spares a fork the reading of its parent.
 	before, _, err := s.state(c.Context(), c.repo)
 	if err != nil || undeletable(before) {
 		return cmp.Or[error](err, errDeleted)

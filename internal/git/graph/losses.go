@@ -34,15 +34,13 @@ type Move struct {
 	Past, Future int
 	// Whole has a delete read all of its history.
 	Whole bool
-	// Sample is how many commits below From a delete reads in any case before version 11 of the rules.
-	// Those that it does not read are taken to be no newer than any of these.
+	// Sample is how many commits below From a delete that is Whole reads first.
 	Sample int
 }
 
 // Loss is what a move takes off its branch. Where dates are wrong it may have some commits that stay.
 //
 // It accounts for every commit that is taken off, as a pb.Rewinds does.
-// Only under earlier rules may that rest on their dates: see Move.Sample.
 type Loss struct {
 	Listed               []git.ID
 	WholeFrom            int64

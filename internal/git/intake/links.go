@@ -110,7 +110,7 @@ func checkRole(all *pack.Source, s *slot) error {
 	return nil
 }
 
-// checkOwnDepth is checkDepth before version 3 of the rules. It counts only the folders that the pack changes.
+// checkOwnDepth is checkDepth without guardsReaders. It counts only the folders that the pack changes.
 func (j *job) checkOwnDepth() error {
 	nestings := &j.nestings
 	if uint64(nestings.Len) <= uint64(j.limits.treeDepth) {
