@@ -26,7 +26,8 @@ The first design stopped both rivals always. An old primary that merely returned
 - A stop is stored. Otherwise the stopped region would find its rival out of reach after two seconds, and serve.
 - An answer is made after its question has been acted on, and so says "stopped" even if its sender was serving a moment ago. The stop therefore records whether it is mutual, and a lost answer changes nothing.
 - A gateway that is starting does not know whether another of its region is serving. If it meets a rival that is starting too, it waits two seconds before it stops its region for good.
-- A follower passes on that its primary is serving. Without that, a rival that reached only the follower would start. If any follower of a rival stopped it, one whose primary is lost would block every restart of the live one.
+- A follower passes on that its primary is serving, and that stops a rival which reaches only the follower. At first it only kept such a rival from starting. An independent test then had three healthy regions taking writes for two primaries.
+  If any follower of a rival stopped it, one whose primary is lost would stop the live one.
 - `promote --over` at a stopped region opens as a forced promotion does, since the rival may hold a lease.
 - A stopped region refuses reads too, as it may lack pushes that the other has acknowledged.
 
@@ -44,11 +45,16 @@ A gateway of release 0.7.0 drops what it does not know whenever it rewrites the 
 Two terms are compared by ancestry only if both have one. A term whose parent has none takes that parent's number as its root, and descends from every term up to it.
 No step happens at finalizing, so regions can finalize in any order. The cost is that a promotion made below level 13 is still ordered by its clock.
 
+An independent test found a hole in that. A region on 0.7.0 took the higher of two rivals' numbers, and passed it on without its ancestry, which deposed the rival that was serving.
+So a term without an ancestry replaces one that has one only by its own primary's word.
+
 A greeting now has the sender's level, but 0.7.0 sends none, and neither do earlier releases. An earlier follower is recognised by its first request for a copy.
 
 ## What the simulator found
 
 It runs `region/terms` in a model of one gateway for each region, and checks each step against the true ancestry.
 Seed 364 showed a number falling. A gateway kept only the last term that it had heard of, and that one did not descend from the stored term, though each step between them did. It now keeps the steps.
+
+Seed 31 broke the rule for followers as soon as it was written: a stranger that had proved only the signing key passed for a follower of its own term, so only one of two serving rivals stopped.
 
 The model has no time, so it does not check the length of a lease, and no second gateway. `test/regions` has both.

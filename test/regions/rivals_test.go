@@ -97,6 +97,17 @@ func TestRivalsThatAreBothServingBothStop(t *testing.T) {
 	requireChosen(t, work, north, west, norths, wests)
 }
 
+func TestARivalThatHasBeenRemovedCannotBeChosen(t *testing.T) {
+	t.Parallel()
+	west, north, work, _, _ := rivals(t, new(relay.Link))
+	west.Start("gateway1")
+	awaitStatus(t, west, eachWasPromoted)
+	north.Quorate("regions", "remove", nameOf(t, west))
+	require.NotContains(t, awaitStatus(t, west, "refuses this one"), "--over")
+	west.Try("promote", "--over", nameOf(t, north)).Fails(t, "has removed this region")
+	advance(work, north)
+}
+
 func TestARemovedRegionThatIsForcedStopsNoPrimaryThatIsServing(t *testing.T) {
 	t.Parallel()
 	link := new(relay.Link)
@@ -126,4 +137,20 @@ func isSplit(t *testing.T, c *harness.Cluster, name string) bool {
 	view, err := node.LastView(c.Process("node1").Data)
 	require.NoError(t, err)
 	return strings.Contains(string(view.TableRow("regions", name).GetValue()), `"urls":[]`)
+}
+
+func TestRegionsThatFollowEachOtherSaySo(t *testing.T) {
+	t.Parallel()
+	a, b, work := pairWithApp(t, new(relay.Link))
+	putBack := snapshot(t, b)
+	lose(a, b)
+	a.Up()
+	awaitStatus(t, a, "this cluster, a follower", "Healthy.")
+	putBack()
+	for _, c := range []*harness.Cluster{a, b} {
+		awaitStatus(t, c, "each follow the other", "promote --accept-loss")
+	}
+	a.Quorate("promote", "--accept-loss")
+	awaitStatus(t, b, "this cluster, a follower", "Healthy.")
+	advance(work, b)
 }

@@ -21,12 +21,12 @@ func (r *Region) isServing(s *standing) bool {
 
 // rivalOf names the region whose promotion keeps a primary from serving, or else is empty.
 func (r *Region) rivalOf(s *standing) string {
-	if s == nil || !s.leads() || s.Phase != "" {
+	speaker, refuser := r.peers.Obstacles()                                                      // The speaker may be a follower of the rival's.
+	if s == nil || !s.leads() || s.Phase != "" || s.stopped && s.Stop.Rival.Primary == refuser { // A refusal is the later news.
 		return ""
 	} else if s.stopped {
 		return s.Stop.Rival.Primary
 	}
-	speaker, _ := r.peers.Obstacles() // It may be a follower of the rival's.
 	return cmp.Or(r.lastWordOf(speaker).term.Primary, speaker)
 }
 

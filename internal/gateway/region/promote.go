@@ -48,7 +48,7 @@ func (r *Region) Promote(ctx context.Context, request types.PromoteRequest) (don
 	if err != nil {
 		return done, err
 	}
-	return done, r.checkServes(ctx, done.Former == "")
+	return done, r.checkServes(ctx, done.Former == "" || request.Over != "")
 }
 
 // takeLead makes a follower the primary. If it cannot do so without loss, it does so only if that is accepted.
@@ -87,6 +87,9 @@ func (r *Region) switchOver(ctx context.Context, s *standing, patience time.Dura
 	}
 	if err := r.peers.Reach(ctx, s.Primary); err != nil {
 		return fmt.Errorf("the primary, %s, cannot be reached: %w", s.Primary, err)
+	}
+	if r.roleOfPrimary(s) == terms.Stopped {
+		return fmt.Errorf("nothing has changed, as the primary, %s, has been stopped by a rival and cannot hand over", s.Primary)
 	}
 	ready := func(now *standing) bool {
 		p := r.progress(now)

@@ -18,9 +18,12 @@ func (r *Region) rivalTerms(s *standing, region string) (rivals []terms.Term, _ 
 	if !r.keepsAncestry() {
 		return nil, conflict("--over works only once this cluster's upgrade is finished: run `quorate control finalize`")
 	}
+	if _, refuser := r.peers.Obstacles(); refuser == region {
+		return nil, conflict("%s has removed this region, or does not know it, and so would not follow it: see `quorate status`", region)
+	}
 	add := func(from string, t terms.Term) {
 		isListed := slices.ContainsFunc(rivals, func(listed terms.Term) bool { return listed.Compare(t) == terms.Same })
-		if (from == region || t.Primary == region) && t.Compare(s.Current()) == terms.Rival && !isListed {
+		if (from == region || t.Primary == region) && r.view(s).Conflicts(t) && !isListed {
 			rivals = append(rivals, t)
 		}
 	}
@@ -51,15 +54,15 @@ func (r *Region) overrule(ctx context.Context, region string) error {
 	return r.open(ctx, s.Term)
 }
 
-// checkServes fails if a rival has stopped a region that has become the primary, or if anything stops one that was so already.
-func (r *Region) checkServes(ctx context.Context, wasPrimary bool) error {
+// checkServes fails if a rival has stopped a region that has become the primary, or, if it must serve, if anything has.
+func (r *Region) checkServes(ctx context.Context, mustServe bool) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*link.OutOfReachAfter) // A rival that is not serving either has yet to be heard again.
 	defer cancel()
 	s, _ := r.await(ctx, func(s *standing) bool { return s.stopped || r.rivalOf(s) == "" })
 	if rival := r.rivalOf(s); rival != "" {
 		problem := r.rivalProblem(s, rival)
 		return conflict("%s. %s", problem.What, problem.Do)
-	} else if wasPrimary {
+	} else if mustServe {
 		return r.refusal(s)
 	}
 	return nil
@@ -79,10 +82,12 @@ func (r *Region) rivalProblem(s *standing, rival string) *types.Problem {
 	}
 }
 
-// rivalry returns why a member cannot follow this primary, if its term is a rival of this one's.
-func (said lastWord) rivalry(s *standing) string {
-	if said.term.Primary == s.Self || said.term.Compare(s.Claimed()) != terms.Rival {
+// rivalry returns why a member cannot follow this primary, if its term conflicts with this one's.
+func (r *Region) rivalry(s *standing, said lastWord) string {
+	if said.term.Primary == s.Self || !r.view(s).Conflicts(said.term) {
 		return ""
+	} else if said.hello.GetRefuses() {
+		return "it has removed this region, or does not know it"
 	}
 	return fmt.Sprintf("it goes by a promotion of %s that conflicts with this region's. "+
 		"To have it follow, run `quorate promote --over %[1]s` here", said.term.Primary)

@@ -71,7 +71,7 @@ func (r *Region) regions(s *standing) (all []types.RegionStatus) {
 		case s.leads():
 			said := r.lastWordOf(m.Name)
 			status.Progress, status.Refuses = said.progressIn(s.Term), said.refuses()
-			if rivalry := said.rivalry(s); rivalry != "" {
+			if rivalry := r.rivalry(s, said); rivalry != "" {
 				status.Progress.Error, status.Rival = rivalry, said.term.Primary == m.Name
 			}
 			if status.Rival && said.role == terms.Stopped {
@@ -139,6 +139,9 @@ func (r *Region) trouble(s *standing) (refuses string, _ *types.Problem) {
 	case !s.leads() && r.isRemoved(s):
 		return types.RefusesAll, problem("Stop it. To follow again, make a new cluster with `--follow`.",
 			"this cluster has been removed from the regions of %s, and refuses clients", s.Primary)
+	case s.Phase == "" && s.Yielded == 0 && said.term.Primary == s.Self && said.hello.GetYielded() == 0 && link.Age(said.at) < link.LookLasts:
+		return types.RefusesAll, problem("Run `quorate promote --accept-loss` at the one that has the later pushes.",
+			"this region and %s each follow the other, as one has been put back to before its promotion, so no region serves", s.Primary)
 	case r.successor(s) != "":
 		return types.RefusesAll, problem("It ends or is called off by itself, if the link and both regions' controls work. If not, see `quorate promote --help`.",
 			"the switch to %s is unfinished, and no region serves meanwhile", r.successor(s))

@@ -43,6 +43,8 @@ const (
 type View struct {
 	Record
 	Membership func(region string) Membership
+	// LastNumber returns the number of the term that a region last told this gateway of, or zero.
+	LastNumber func(region string) uint64
 	// HasLease says that every other region has lately let this one go on, or has been out of reach.
 	HasLease bool
 	// HasWaited says that the speaker has kept this gateway waiting for long enough to have heard from any other that is serving.
@@ -80,6 +82,15 @@ func (v View) Greeting() Greeting {
 	}
 	return g
 }
+
+// Conflicts reports whether neither this region nor one in another term would follow the other, so that an operator must choose.
+func (v View) Conflicts(t Term) bool {
+	order := t.Compare(v.Current())
+	return order == Rival || order == Later && (v.Membership(t.Primary) == Removed || v.mayBeRival(t))
+}
+
+// mayBeRival is for a term that is later only by its number. A region below level 13 passes a rival's on without its ancestry.
+func (v View) mayBeRival(t Term) bool { return !t.hasAncestry() && v.Claimed().hasAncestry() }
 
 // Readable returns another region's term as this one may store it.
 func (v View) Readable(t Term) Term {
@@ -160,6 +171,10 @@ func (v View) Meet(g Greeting) (r Response) {
 	case membership == Removed:
 		return v.meetRemoved(g, order)
 	case v.Membership(g.From) == Removed, membership == Stranger && v.isSplitFrom(g, order):
+	case order == Later && g.From != g.Term.Primary && v.mayBeRival(g.Term):
+		// Only that primary's own word can tell. Until it has spoken, this one neither follows nor serves.
+		unheard := v.LastNumber(g.Term.Primary) < g.Term.Number
+		r = Response{Wait: unheard && v.Leads(), Admit: membership == Stranger}
 	case order == Later, order == Same && g.Term.hasAncestry() && !v.Current().hasAncestry():
 		r = Response{News: News{Terms: []Term{g.Term}}, Admit: membership == Stranger}
 	case order == Same: // A gateway may have stored the term, and been restarted before it stored the primary's row.
@@ -223,10 +238,14 @@ func (v View) meetRival(g Greeting) Response {
 		return Response{News: news, Wait: true}
 	}
 	switch {
-	case g.Refuses:
+	case g.Refuses, g.From == "": // A stranger is met again once it has been admitted.
 		return Response{}
-	case g.From != g.Term.Primary: // The rival may be out of this region's reach. A follower of one that is lost stops nobody.
-		return Response{Wait: g.Role == Serving && !v.IsServing()}
+	case g.From != g.Term.Primary:
+		// The rival is serving, and may be out of this region's reach, so only this one can stop. If it is lost, its follower stops nobody.
+		if g.Role == Serving && own.hasAncestry() && g.Term.hasAncestry() {
+			return stop(false)
+		}
+		return Response{}
 	case !own.hasAncestry() || !g.Term.hasAncestry(): // The numbers are equal. Release 0.7.0 lets the first name win.
 		return Response{Absorb: v.Leads() && v.Self < g.From}
 	case g.Role == Serving:

@@ -226,18 +226,43 @@ var scenarios = map[string]func(w *world, east, west, north *region){
 		w.greet(north, west, true)
 		w.require(north.own().Ancestry.ID == west.own().Ancestry.ID, "no clock orders its next promotion")
 	},
-	"a primary does not start while a follower reaches its rival": func(w *world, east, west, north *region) {
+	"a primary stops if a follower reaches both it and its serving rival": func(w *world, east, west, north *region) {
 		w.force(west)
 		w.force(north)
 		w.greet(east, north, true)
-		w.greet(west, east, true)
-		w.require(west.serves(), "one that is serving goes on")
-		west.restart()
-		w.greet(west, east, true)
-		w.require(!west.looks[east.name], "one that is starting waits")
 		east.servedIn = 0
 		w.greet(west, east, true)
-		w.require(west.looks[east.name], "a follower of a lost rival stops nobody")
+		w.require(west.serves(), "a follower of a lost rival stops nobody")
+		w.greet(east, north, true)
+		w.greet(west, east, true)
+		w.require(west.view().IsStopped(), "two regions that reach each other do not both take writes")
+		w.settle()
+		w.require(north.serves(), "the rival goes on")
+	},
+	"a follower of a removed region can be brought back": func(w *world, east, west, north *region) {
+		east.members[west.name] = Removed
+		w.force(west)
+		w.greet(north, west, true)
+		w.settle()
+		w.require(east.serves() && w.overrule(east, west.name), "the primary goes on, and can be chosen")
+		w.settle()
+		w.require(east.serves() && north.own().Primary == east.name, "the follower returns")
+	},
+	"a region below level 13 does not make a rival pass for a successor": func(w *world, east, west, north *region) {
+		w.upgrading, east.finalized, west.skewMs, north.skewMs = true, false, 0, 1e9
+		w.force(west)
+		w.force(north)
+		north.restart()
+		w.greet(east, north, true)
+		w.greet(west, east, true)
+		w.require(west.own().Leads() && !west.serves(), "a primary waits for the word of one that may have replaced it")
+		w.force(west)
+		w.greet(west, north, true)
+		w.settle()
+		w.require(west.serves(), "it then goes on beside a rival that has stopped")
+		w.overrule(west, north.name)
+		w.settle()
+		w.require(east.own().Primary == west.name && north.own().Primary == west.name, "one command ends a rivalry")
 	},
 	"removing one rival does not hide the next": func(w *world, east, west, north *region) {
 		west.skewMs, north.skewMs, east.skewMs = 1e9, 0, 0

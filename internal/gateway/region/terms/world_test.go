@@ -47,6 +47,7 @@ func (r *region) asks(other string) bool {
 func (r *region) view() View {
 	v := View{Record: r.own(), HasLease: true, KeepsAncestry: r.finalized}
 	v.Membership = func(name string) Membership { return r.members[name] }
+	v.LastNumber = func(name string) uint64 { return r.heard[name].Number }
 	v.PrimaryServes = r.servedIn == v.Term
 	for name := range r.members {
 		v.HasLease = v.HasLease && (r.looks[name] || !r.asks(name))
@@ -359,7 +360,7 @@ func (w *world) begin(r *region) {
 // rivalsOf returns what `promote --over` finds.
 func (r *region) rivalsOf(name string) (rivals []Term) {
 	add := func(from string, t Term) {
-		if (from == name || t.Primary == name) && t.Compare(r.own().Current()) == Rival {
+		if (from == name || t.Primary == name) && r.view().Conflicts(t) {
 			rivals = append(rivals, t)
 		}
 	}
