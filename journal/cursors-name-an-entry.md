@@ -17,7 +17,7 @@ An id is a position and the first eight bytes of the state's id, which is a chai
 | Reader | How it is checked |
 |---|---|
 | A repository's feed | The entry after the cursor must name it as its parent. So the cursor's own entry may have been trimmed |
-| The same, across a switch | The new primary looks the id up in the marks that its copies recorded, and goes on from the copy that passed it |
+| The same, across a switch | The new primary looks the id up in the marks that its copies recorded, and goes on if one of them stopped at that very state |
 | The cluster's feed, and webhooks | Each event names the one before. A reader that holds another id asks the repository's feed |
 | The cluster's cursor | It names the newest entry that its reader has had, which a gateway looks up once for each session |
 | A backup | It asks the repository's feed for the state that it saved last. A 410 with `undone` keeps the old bundles for good |
@@ -55,7 +55,9 @@ It waits for level 13, since a gateway of 0.7.0 would pass it to the node, which
 ### A planned switch
 
 Refusing every id from before a switch would be simplest, but a caught-up reader got no 410 before. So the exact state that crossed is checked against `Origin`, and earlier ones against the marks.
-A copy may span the cursor. Its event then repeats some changes, which is allowed only because a `reset` always follows.
+A copy may span the cursor. At first its event was given all the same, as it seemed only to repeat some changes, and a `reset` always follows. That guess was wrong.
+A copy is the difference between two other states, so it also leaves changes out. An independent test saw up to 100 references missing, where the copy had undone a region's lost pushes.
+Such a cursor now gets 410. That costs the reader the listing that the `reset` would have, and the marks still say that nothing was undone.
 
 ## The backup's false alarm
 

@@ -112,9 +112,11 @@ func TestCursorsAndParentsOutlastSwitchesUnlessTheirPushIsLost(t *testing.T) {
 	heard := hooks.await(t, advance(work, a))
 	require.Equal(t, early.ID, heard.Parent)
 
+	a.Quorate("repo", "settings", "app", "--stale-reads")
 	b := follow(t, a, new(relay.Link), small...) // Its first copy passes over those states.
 	allowWebhooks(t, b)
 	awaitStatus(t, b, "Healthy.")
+	copied := listingCursor(b)
 	hooks.down.Store(true)
 	tip := advance(work, a)
 	awaitSameList(t, a, b, "")
@@ -128,10 +130,11 @@ func TestCursorsAndParentsOutlastSwitchesUnlessTheirPushIsLost(t *testing.T) {
 	ops, _ = opsAt(b, caughtUp)
 	require.Equal(t, []string{"reset"}, ops)
 	for _, behind := range []string{early.ID, heard.ID} {
-		ops, last := opsAt(b, behind)
-		require.Equal(t, []string{"copy", "reset"}, ops)
-		require.Equal(t, tip, last)
+		require.NotContains(t, eventsAt(b, behind).Is(410).Body, "undone", "a copy has passed over it")
 	}
+	ops, last := opsAt(b, copied)
+	require.Equal(t, []string{"copy", "reset"}, ops)
+	require.Equal(t, tip, last)
 	eventsAt(b, fmt.Sprintf("%d-%016x", heard.Position, 1)).Is(410, `"undone":true`)
 
 	advance(work, b)
@@ -149,6 +152,37 @@ func TestCursorsAndParentsOutlastSwitchesUnlessTheirPushIsLost(t *testing.T) {
 	require.Equal(t, []string{"reset"}, ops)
 	ops, _ = opsAt(a, caughtUp)
 	require.Equal(t, []string{"copy", "reset"}, ops, "a cursor of its own outlasts a failback")
+}
+
+// A copy has only the difference between two states, which is not the difference from a state that it passes over.
+func TestACursorThatACopyHasPassedOverHidesNoEvent(t *testing.T) {
+	t.Parallel()
+	a, b, work := pairWithApp(t, new(relay.Link))
+	b.Kill("gateway1")
+	work.Git("push", a.Remote(0, "app"), "main:brief")
+	passedOver := listingCursor(a)
+	work.Git("push", a.Remote(0, "app"), "main:other")
+	work.Git("push", a.Remote(0, "app"), ":other")
+	b.Up()
+	awaitSameList(t, a, b, "")
+	beforeLoss := listingCursor(a)
+	work.Git("push", a.Remote(0, "app"), "main:crossed")
+	awaitSameList(t, a, b, "")
+	b.Kill("gateway1")
+	work.Git("push", a.Remote(0, "app"), "main:lost")
+	lose(a, b)
+	requireGone := func(c *harness.Cluster, cursor string) {
+		require.NotContains(t, eventsAt(c, cursor).Is(410).Body, "undone")
+	}
+	requireGone(b, passedOver)
+	eventsAt(b, beforeLoss).Is(200, "refs/heads/crossed")
+
+	work.Git("push", b.Remote(0, "app"), ":crossed")
+	ofSuccessor := listingCursor(b)
+	work.Git("push", b.Remote(0, "app"), "main:crossed") // The former primary has that too, so its copy does not name it.
+	a.Up()
+	promote(t, a)
+	requireGone(a, ofSuccessor)
 }
 
 func TestEveryReaderNoticesThatAWholeClusterWasPutBack(t *testing.T) {

@@ -63,7 +63,7 @@ func (s *Server) indexOf(ctx context.Context, place router.Place, state *pb.Stat
 	case isTrimmed:
 		return 0, s.trimmed(ctx, place, index)
 	case !isUndone:
-		return 0, problem(http.StatusGone, "this region cannot tell whether it has the cursor's event, which is from before a switch: %s", listAgain)
+		return 0, problem(http.StatusGone, "this region cannot go on from the cursor's event, which is from before a switch: %s", listAgain)
 	}
 	e := problem(http.StatusGone, "the cursor's event is not in the repository's history, so pushes that you have seen may be undone: %s", listAgain)
 	e.Undone = true

@@ -99,8 +99,9 @@ func (cp *Copier) marksBeside(ctx context.Context, now contents, theirs *pb.Mark
 	return marks, err
 }
 
-// FindCopied looks for a state from before this region took a repository over, which a client's cursor names. If it is found,
-// the entries past after have every later change. The first may have earlier ones too, if they crossed together.
+// FindCopied looks for a state from before this region took a repository over, which a client's cursor names. It is found only if
+// this region has had that very state, so that the entries past after have every later change. A copy that passed over it lacks some:
+// a branch that was made before the cursor and deleted after it is in no update.
 // Disowned says that the history has another state at that position.
 func (cp *Copier) FindCopied(ctx context.Context, place router.Place, state *pb.State, wanted *pb.Mark) (after uint64, found, disowned bool, _ error) {
 	if origin := state.Meta.Origin; wanted.EqualVT(protocol.NewMark(protocol.Position(origin.Shown), origin.Id)) {
@@ -113,13 +114,18 @@ func (cp *Copier) FindCopied(ctx context.Context, place router.Place, state *pb.
 	// The first entries of a copy that takes several still show the position before it.
 	for ; after > 0; after-- {
 		entry, err := router.Entry(ctx, cp.Cluster, place, after)
-		if errors.Is(err, router.ErrTrimmed) {
+		switch origin := originIn(entry); {
+		case errors.Is(err, router.ErrTrimmed):
 			return 0, false, false, nil
-		} else if origin := originIn(entry); err != nil || !origin.GetFollows() || len(origin.Digest) > 0 {
-			return after, err == nil, false, err
+		case err != nil:
+			return 0, false, false, err
+		case !origin.GetFollows():
+			return after, protocol.ShortID(entry.Id) == wanted.Id, false, nil
+		case len(origin.Digest) > 0:
+			return after, protocol.ShortID(origin.Id) == wanted.Id, false, nil
 		}
 	}
-	return 0, true, false, nil
+	return 0, false, false, nil
 }
 
 // marksAt returns the marks that the history has for a position, and the last entry that is not past it.
