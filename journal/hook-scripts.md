@@ -35,3 +35,9 @@ The push changed one file, and the script ran `rev-list --not --all` and `show -
 | A branch on a commit 10,000 behind | 4,480 to 5,280, and once over the timeout of 9 s |
 
 So the cost follows the push and the two bounds. The last two rows are not explained. My guess for the first is that each replica read the history, as it had no commit-graph yet. The second needs the 10,000 commits between, and was not taken apart.
+
+## What a tester found
+
+- Git's own sample `update` hook refused every push, for want of a file `description`. Other scripts call their siblings under `hooks/`, or read `hooks.*` from the configuration.
+- `git grep` and `git ls-tree -l` fetch one file at a time, and passed the timeout on 600 files. I had assumed that scripts read only what a push changes. A small tree now comes whole.
+- A `git push --mirror` in `post-receive` deleted from the mirror the 200 tags that the bound had left out. A documented limit had become a loss elsewhere. A `pre-push` hook now refuses every push from a repository that lacks references. It first refused only deletes, but Git does not show it those of `--mirror`.

@@ -53,3 +53,8 @@ These are single runs on a busy machine, with three nodes and two gateways on th
 | `git lfs lock` | 38 ms |
 
 The seven cases of Git LFS 3.8.1's `git-lfs-test-server-api` passed.
+
+## What a tester found
+
+A restore replaced the table of files with the backup's, so later uploads answered 404 although their commits stayed in history. A restore to a point in time kept the table, and brought no files.
+Both now keep the present table and add the saved files to it. A restore over a deleted repository still takes the backup's table, as the present one cannot be read.

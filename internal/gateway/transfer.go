@@ -69,7 +69,12 @@ func (t Transfers) Transfer(ctx context.Context, wanted Transfer, held *admissio
 	defer request.From(ctx).Start(request.Read).Stop()
 	haves, err := t.haves(ctx, wanted)
 	if err == nil {
-		err = t.BringFiles(ctx, wanted, haves, held)
+		// Other commits that the target has may still lack their files, as when those were uploaded late.
+		var trunk [][]byte
+		if view := t.Repos.Refs.Peek(wanted.To); view != nil {
+			trunk = view.Landmarks()
+		}
+		err = t.BringFiles(ctx, wanted, trunk, held)
 	}
 	if err != nil {
 		return nil, err

@@ -16,6 +16,9 @@ type LFSPointer struct {
 	Size int64  `json:"size"`
 }
 
+// IsLFSID reports whether text is a file's id.
+var IsLFSID = regexp.MustCompile(`^[0-9a-f]{64}$`).MatchString
+
 // lfsPointer also takes what Git LFS reads but no longer writes: its earlier names, CRLF, and blank lines.
 var lfsPointer = regexp.MustCompile(`^version (?:https://git-lfs\.github\.com/spec/v1|https://hawser\.github\.com/spec/v1|http://git-media\.io/v/2)` +
 	`[\r\n]+(?:ext-\S+ \S+[\r\n]+)*oid sha256:([0-9a-f]{64})[\r\n]+size ([0-9]+)$`)

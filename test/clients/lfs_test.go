@@ -137,6 +137,6 @@ func TestOtherClientsLFSIsSentToANamedServer(t *testing.T) {
 	s := f.withLFS(t, way{})
 	requireStored(s, usualFiles)
 
-	imported := f.Try("import", "team/imported", s.work.Dir)
-	require.Contains(t, imported.OK(t)+imported.Stderr, "only their pointers were imported")
+	imported := harness.Run(t, []string{"QUORATE_URL=" + f.URLs[0], "QUORATE_TOKEN=" + f.Token}, "import", "team/imported", s.work.Dir)
+	require.Contains(t, imported.OK(t)+imported.Stderr, "its files of Git LFS were not imported")
 }

@@ -163,6 +163,32 @@ func TestWhatAPushAddsIsExactWithNoOtherReferences(t *testing.T) {
 	require.Equal(t, "mine\nrefs/heads/main\nrefs/heads/topic\n", said)
 }
 
+func TestScriptsFindWhatAServersRepositoryHas(t *testing.T) {
+	h := newHost(t, "--max-refs=2")
+	work := h.NewRepo("team/app")
+	work.Commit("first", "dir/a", "text")
+	work.Git("push", "origin", "main")
+	work.Commit("second", "b", "more")
+	h.writeFile("team/app.git/config", "[hooks]\n\tallowunannotated = yes\n")
+	h.write("team/app.git/hooks/helper", "echo helped")
+	h.write("pre-receive", `read old new ref; cat description; git config hooks.allowunannotated; "$GIT_DIR/hooks/helper"
+git -c protocol.allow=never grep -l text $new | cut -d: -f2`)
+	said, _ := push(work, "origin", "main")
+	require.Equal(t, "team/app\nyes\nhelped\ndir/a\n", said)
+
+	// A mirror must not lose the references that the scripts are not given.
+	h.write("pre-receive", "exit 0")
+	mirror := filepath.Join(h.notes, "mirror.git")
+	work.Git("init", "--quiet", "--bare", mirror)
+	for _, remote := range []string{"origin", mirror} {
+		work.Git("push", remote, "main", "main:refs/tags/1", "main:refs/tags/2", "main:refs/tags/3")
+	}
+	h.write("pre-receive", `git push --quiet --mirror "$NOTES/mirror.git"`)
+	said, _ = push(work, "origin", "main:refs/heads/other")
+	require.Contains(t, said, "raise --max-refs")
+	require.Equal(t, "1\n2\n3", work.Git("-C", mirror, "tag"))
+}
+
 func TestAPushAppliesOnlyIfEveryScriptPasses(t *testing.T) {
 	h := newHost(t)
 	work, other := h.NewRepo("team/app"), h.NewRepo("team/other")

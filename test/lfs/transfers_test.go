@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,6 +45,32 @@ func TestAPullRequestBringsItsFilesAndNoOthers(t *testing.T) {
 		require.Len(t, storedFiles(t, c), before+stored)
 	}
 	c.REST(c.Token, 1).Call("POST repos/small/-/refs", request).Is(http.StatusForbidden, "over quota")
+
+	fork.Upload("never uploaded")
+	c.REST(c.Token, 1).Call("POST repos/app/-/refs", strings.Replace(request, "/head", "/again", 1)).Is(http.StatusOK)
+	require.True(t, c.LFS(c.Token, 0, "app").Has("never uploaded"))
+}
+
+func TestARestoreAddsTheBackupsFilesToThoseThatARepositoryHas(t *testing.T) {
+	t.Parallel()
+	c, backup := harness.Start(t), t.TempDir()
+	work, lfs := c.NewRepo("app"), c.LFS(c.Token, 0, "app")
+	work.Commit("saved", "a.bin", harness.LFSPointer("saved"))
+	work.Git("push", "origin", "main")
+	lfs.Upload("saved")
+	c.Quorate("backup", backup)
+	saved := time.Now().Format(time.RFC3339Nano)
+	for _, restore := range [][]string{{"restore", backup, "app", "--force"}, {"repo", "restore", "app", "--time", saved, "--backup", backup}} {
+		c.Quorate("repo", "purge", "app", "--yes")
+		c.NewRepo("app")
+		lfs.Upload("later")
+		c.Quorate(restore...)
+		require.True(t, lfs.Has("saved") && lfs.Has("later"), restore)
+	}
+
+	c.Quorate("restore", backup, "app", "--force", "--dry-run")
+	require.NoError(t, os.RemoveAll(filepath.Join(backup, "@lfs")))
+	c.Try("restore", backup, "app", "--force", "--dry-run").Fails(t, "lost an LFS file")
 }
 
 func TestABackupHasEachFileOnceAndARestoreBringsThemBack(t *testing.T) {

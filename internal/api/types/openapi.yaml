@@ -381,7 +381,7 @@ paths:
       x-scope: read
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ExcerptRequest"}}}}
       responses:
-        "200": {description: "The lines 'repository NAME', 'format HASH', 'head REF', 'ref ID REF' and 'shallow ID', then an empty line, and then a pack.", content: {application/octet-stream: {schema: {type: string, format: binary}}}}
+        "200": {description: "The lines 'repository NAME', 'format HASH', 'head REF', 'ref ID REF', 'omitted references' and 'shallow ID', then an empty line, and then a pack.", content: {application/octet-stream: {schema: {type: string, format: binary}}}}
         default: {$ref: "#/components/responses/Error"}
   /repos/{name}/-/merge:
     parameters: [{$ref: "#/components/parameters/name"}]

@@ -9,12 +9,12 @@ import (
 	"regexp"
 
 	"quorate/internal/gateway/tables"
+	"quorate/internal/git"
 	"quorate/internal/protocol"
 )
 
 var (
-	// isID matches a file's id, which is the SHA-256 of its bytes.
-	isID     = regexp.MustCompile(`^[0-9a-f]{64}$`).MatchString
+	isID     = git.IsLFSID
 	isSuffix = regexp.MustCompile(`^[A-Z2-7]{26}$`).MatchString
 )
 

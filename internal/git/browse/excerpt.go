@@ -31,8 +31,9 @@ const excerptItemBytes = 192
 
 type excerpt struct {
 	*reader
-	h    *graph.History
-	refs map[string]git.ID
+	h         *graph.History
+	refs      map[string]git.ID
+	lacksRefs bool
 	// applied names the references that the push has changed already.
 	applied map[string]bool
 	// before has the commits that those references had before the push, with the default branch's among the first.
@@ -70,6 +71,9 @@ func (r *reader) excerpt(q *pb.Browse_Excerpt) error {
 	}
 	if err == nil {
 		err = e.addHistory(spans, added, int(q.Depth))
+	}
+	if err == nil {
+		err = e.addSmallTrees(spans)
 	}
 	if err != nil {
 		return err
@@ -166,10 +170,13 @@ func (e *excerpt) addRefs(spans []span, limit int) error {
 	}
 	limit += len(e.refs)
 	for _, prefix := range []string{protocol.Branches, "refs/tags/", ""} {
-		if err == nil && len(e.refs) < limit {
+		if err == nil && !e.lacksRefs {
 			err = e.eachRef(prefix, "", func(ref *pb.Ref) (more bool, _ error) {
-				err := e.addRef(ref)
-				return len(e.refs) < limit, err
+				_, has := e.refs[ref.Name]
+				if e.lacksRefs = len(e.refs) >= limit && !has && !protocol.IsTable(ref.Name); e.lacksRefs {
+					return false, nil
+				}
+				return true, e.addRef(ref)
 			})
 		}
 	}
@@ -218,6 +225,51 @@ func (e *excerpt) addPushed(tips []git.ID) (added []graph.Commit, _ error) {
 		err = a.tip(tips[i])
 	}
 	return added, err
+}
+
+// Git fetches a missing file by itself, so a script that reads all of a commit's would take 15 ms for each.
+// An excerpt therefore has all the files of the pushed commits, as long as they come to no more than this.
+const smallTreeObjects, smallTreeBytes = 5000, 32 << 20
+
+func (e *excerpt) addSmallTrees(spans []span) error {
+	var objects []object
+	for _, s := range spans {
+		if s.new != nil {
+			objects = append(objects, object{e.h.Tree(s.new[0]), git.Tree})
+		}
+	}
+	found, total := map[git.ID]bool{}, uint64(0)
+	for ; len(objects) > 0; objects = objects[1:] { // A folder at a time, so a large tree shows early.
+		o := objects[0]
+		if found[o.id] {
+			continue
+		}
+		size, err := e.size(o.id)
+		found[o.id], total = true, total+size
+		if err != nil || total > smallTreeBytes || len(found)+len(objects) > smallTreeObjects {
+			return err
+		}
+		if o.kind != git.Tree {
+			continue
+		}
+		err = e.visitAs(o.id, git.Tree, func(tree pack.Buffer) error {
+			for entry := e.Format().Entries(tree.Data); entry.Exists() && len(objects) <= smallTreeObjects; entry.Next() {
+				if entry.Kind() != git.None && !found[entry.ID()] { // A submodule has no kind.
+					objects = append(objects, object{entry.ID(), entry.Kind()})
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for id := range found {
+		if err := e.add(id); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // include adds some commits with their parents. It returns those parents that are not among them, at which a walk of them ends.
@@ -385,6 +437,9 @@ func (e *excerpt) finish() error {
 		}
 		for _, name := range slices.Sorted(maps.Keys(e.refs)) {
 			fmt.Fprintf(out, "ref %s %s\n", e.refs[name], name)
+		}
+		if e.lacksRefs {
+			fmt.Fprintln(out, "omitted references")
 		}
 		for _, id := range shallow {
 			fmt.Fprintf(out, "shallow %s\n", id)

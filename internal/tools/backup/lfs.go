@@ -164,23 +164,6 @@ func copyLFS(to io.Writer, contents io.Reader, id, what string) error {
 	return nil
 }
 
-// restoreLFS uploads those files of a restored repository that the cluster's store lacks. It goes on past one that the backup has lost.
-func (r restorer) restoreLFS(ctx context.Context) (changed bool, _ error) {
-	if r.saved.LFS == "" || r.to.DryRun {
-		return false, nil
-	}
-	var lost []lostFile
-	err := r.to.eachLFSPage(ctx, "", func(files []git.LFSPointer) error {
-		sent, missing, err := r.to.uploadLFS(ctx, files, r.from.Bucket, func(id string) string { return lfsKey(r.saved.Name, id) })
-		changed, lost = changed || sent > 0, append(lost, missing...)
-		return err
-	})
-	if err != nil {
-		return changed, err
-	}
-	return changed, r.to.requireNamed(ctx, lost, "restored")
-}
-
 // lostFile is a file that is missing or damaged where it was to be copied from.
 type lostFile struct {
 	id  string

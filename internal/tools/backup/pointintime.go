@@ -145,6 +145,7 @@ func (r *rollback) fromBackup(ctx context.Context, at Point, dir string, why err
 	if err != nil {
 		return err
 	}
+	state.LFS = goal[protocol.LFSFilesRef]              // The manifest names that of its chain's last state.
 	goal = goal.withoutSlices().withTablesOf(r.present) // Files that were uploaded since must be there if this is undone.
 	updates := r.present.changes(goal)
 	if !r.DryRun { // These come first, so that no landing finds the branches without them.
@@ -152,9 +153,13 @@ func (r *rollback) fromBackup(ctx context.Context, at Point, dir string, why err
 			return fmt.Errorf("nothing was restored: %w", err)
 		}
 	}
-	return r.apply(updates, func() error {
+	err = r.apply(updates, func() error {
 		return f.withUnbundled(ctx, state, r.format, func(scratch local) error { return r.sendLacking(ctx, scratch, goal, updates) })
 	})
+	if err == nil {
+		_, err = restorer{to: r.remote, from: f, saved: state}.restoreLFS(ctx)
+	}
+	return err
 }
 
 // stateAt returns the last state that was saved at a point or before it.

@@ -161,7 +161,7 @@ func (r restorer) run(ctx context.Context) (changed bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	r.present = present
+	r.present, goal = present, goal.withTablesOf(present) // What it overwrites stays in its history, and needs its files.
 	updates, sameSettings := present.changes(goal), settings.EqualVT(had) && *there.Settings.DefaultBranch == *r.saved.Settings.DefaultBranch
 	overwrites := slices.ContainsFunc(present.withoutSlices().changes(goal), func(u update) bool { return u.old != "" })
 	switch {

@@ -23,6 +23,8 @@ import (
 type excerpt struct {
 	// top is the temporary folder. Dir, inside it, ends in the repository's name, which many scripts take from their working folder.
 	top, dir string
+	// lacksRefs says that the repository has more references than this.
+	lacksRefs bool
 }
 
 // fetch returns the excerpt for the push that a webhook's token is for, or else for some updates that have applied.
@@ -45,8 +47,12 @@ func (s *Server) fetch(ctx context.Context, token, repo string, updates []types.
 	if err != nil {
 		return nil, err
 	}
-	e := &excerpt{top, filepath.Join(top, repo+".git")}
-	if err := e.fill(ctx, bufio.NewReader(answer), url, token, s.CA); err != nil {
+	e := &excerpt{top: top, dir: filepath.Join(top, "repositories", repo+".git")}
+	err = e.fill(ctx, bufio.NewReader(answer), url, token, s.CA)
+	if err == nil {
+		err = e.furnish(s.Folder, repo)
+	}
+	if err != nil {
 		e.remove()
 		return nil, err
 	}
@@ -77,6 +83,8 @@ func (e *excerpt) fill(ctx context.Context, answer *bufio.Reader, url, token, ca
 			head = strings.TrimSuffix(rest, "\n")
 		case "ref":
 			refs.WriteString(rest)
+		case "omitted":
+			e.lacksRefs = true
 		case "shallow":
 			shallow.WriteString(rest)
 		}
@@ -101,6 +109,32 @@ func (e *excerpt) fill(ctx context.Context, answer *bufio.Reader, url, token, ca
 	cmd := index.Command(ctx, "index-pack", "--stdin", "--promisor")
 	cmd.Stdin, cmd.Stdout = answer, io.Discard
 	return stock.Run(cmd)
+}
+
+// refusePushes is a pre-push hook. Git's --mirror would delete every reference that an excerpt has omitted,
+// and Git does not tell the hook of those deletes. So it cannot let other pushes pass.
+const refusePushes = `#!/bin/sh
+echo "this repository has only some of its references, and a mirror would lose the others: raise --max-refs of quorate hooks serve" >&2
+exit 1
+`
+
+// furnish adds what scripts expect of a server's repository, from the folder's NAME.git where that has it.
+func (e *excerpt) furnish(folder, repo string) error {
+	own := filepath.Join(folder, repo+".git")
+	description, err := os.ReadFile(filepath.Join(own, "description"))
+	if isAbsent(err) {
+		description, err = []byte(repo+"\n"), nil
+	}
+	scripts := filepath.Join(own, "hooks")
+	if _, err := os.Stat(scripts); err != nil {
+		scripts = folder
+	}
+	config := fmt.Sprintf("[include]\n\tpath = %q\n", filepath.Join(own, "config")) // Git passes over one that is missing.
+	if e.lacksRefs {
+		config += fmt.Sprintf("[core]\n\thooksPath = %q\n", e.top)
+		err = errors.Join(err, os.WriteFile(filepath.Join(e.top, "pre-push"), []byte(refusePushes), 0o700))
+	}
+	return errors.Join(err, e.append("description", description), e.append("config", []byte(config)), os.Symlink(scripts, filepath.Join(e.dir, "hooks")))
 }
 
 // remoteName is not origin, which a script may use for a mirror of its own.
