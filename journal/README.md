@@ -10,7 +10,6 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 
 [Known issues](../README.md#known-issues) says what to do meanwhile.
 
-- [A date in the future that an earlier release stored still stops a branch's landings](bugs/stored-future-date-stops-landings.md)
 - [A flood over many repositories had quiet commands refused, and an admin's](bugs/overload-wide-flood-hides-quiet-commands.md)
 - [A landing that merges a very old commit holds up its branch](bugs/far-merge-holds-its-branch.md)
 - [A returning zone stayed away from groups that needed it](bugs/overload-returning-zone-waits-beside-silent-node.md)
@@ -95,6 +94,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A damaged learner confirmed a damaged member's references](bugs/learner-confirms-references.md)
 - [A damaged pack gave a wrong size](bugs/storage-k9-unchecked-kind.md)
 - [A damaged replica that was one push behind was never repaired](bugs/storage-damaged-and-behind-never-repaired.md)
+- [A date in the future that an earlier release stored still stops a branch's landings](bugs/stored-future-date-stops-landings.md)
 - [A delete and an undelete hid a reopening from the repository's webhook](bugs/undelete-hides-reopening-from-webhook.md)
 - [A deleted repository that was restored by name is deleted by the next restore](bugs/restored-by-name-deleted-again.md)
 - [A disk that had just caught up could leave a repository out of a listing](bugs/listing-by-disk-that-caught-up.md)
@@ -720,6 +720,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Content that stock Git cannot read, or cannot afford](stored-content.md)
 - [Control's data proves itself](control-proves-itself.md)
 - [Doubling the groups](doubling-groups.md)
+- [Dropping the levels before 12](drop-earlier-levels.md)
 - [Every request has a deadline](deadlines.md)
 - [Failed fsyncs, damaged packs and full disks](damage-and-space.md)
 - [Fault runs](fault-runs.md)
