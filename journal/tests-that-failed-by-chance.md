@@ -41,3 +41,11 @@ A package with clusters waits until the `go` command runs no compiler and no oth
 Stalls of over about four seconds outlast the product's own timeouts, and fail any test that allows no refusal. Traefik's supplied health check allows one second.
 
 `TestAnOverruledPushIsKeptThoughTheTrustedNodesHaveLeft` failed once on a loaded machine, because `nodes trust` rightly refused a disk: a spare node remembered a later write of it. By its log it was still connected to its former peers, so the set-up now restarts the spares after their drain. Restarting them later showed [a bug](bugs/drained-nodes-leave-rights-in-doubt.md).
+
+## A test that filled its own disks
+
+`TestStalledDiskFailsNothing` failed in one whole run of CI, and again when it ran alone. It kept one storm of landings going, with no bound on its bytes, while it cloned that storm's repository nine times.
+The repository grew during each clone, so the next took longer: 7, 15, 30, 75, 121, 184, 420, 655 and 1,001 MB. Then two disks of 8 GB had no room for a merge, and `status` rightly said so.
+`6adb15dc` grows alike, with 8, 18, 37, 98, 147, 188 and 299 MB in its first seven clones. The images had been enlarged once before, which only put the failure off.
+
+Each of the three stalls now has a storm of its own, with the same traffic, while the other load runs throughout. Capping the packs or the rate would have kept one storm, but taken the large pushes or the saturation out of the test.

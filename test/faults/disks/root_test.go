@@ -57,20 +57,21 @@ func fill(c *trial.Trial, node string) (free func()) {
 func TestStalledDiskFailsNothing(t *testing.T) {
 	c := trial.New(t)
 	mountImages(c, "8G") // The storm must not fill another disk meanwhile.
-	loads := []*trial.Load{c.StartLoad("fleet/", trial.Fleet()), c.StartLoad("storm/", trial.Storm(true))}
+	fleet := c.StartLoad("fleet/", trial.Fleet())
 	for _, node := range trial.Nodes {
+		// A storm's repository grows by half or more during each clone of it, so one storm for all nine would fill any disk.
+		storm := c.StartLoad("storm-"+node+"/", trial.Storm(true))
 		run(c, "fsfreeze", "--freeze", c.Process(node).Data)
-		for _, l := range slices.Repeat(loads, 3) {
+		for _, l := range slices.Repeat([]*trial.Load{fleet, storm}, 3) {
 			l.AwaitProgress()
 			// Stock Git serves a clone, and needs a disk that takes writes.
 			c.Git.Git("clone", "--bare", "--single-branch", c.Remote(0, l.Repos[0]), filepath.Join(t.TempDir(), "clone"))
 		}
 		run(c, "fsfreeze", "--unfreeze", c.Process(node).Data)
 		c.AwaitHealth()
+		storm.Finish()
 	}
-	for _, l := range loads {
-		l.Finish()
-	}
+	fleet.Finish()
 	c.RequireIdenticalDisks(c.Repos("")...)
 }
 
