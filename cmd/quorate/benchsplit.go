@@ -16,6 +16,7 @@ type splitCommand struct {
 	Machines []string                 `and:"touched" placeholder:"NAME" help:"Report the repositories that had a replica on these machines apart."`
 	Map      string                   `and:"touched" type:"existingfile" placeholder:"FILE" help:"What 'control snapshot' wrote before the fault."`
 	Without  uint16                   `placeholder:"N" help:"Leave out this many of the busiest repositories."`
+	Logs     []string                 `type:"existingfile" placeholder:"FILE" help:"Gateways' access logs, compressed with gzip. With them each row is split into the steps of its pushes."`
 	JSON     bool                     `help:"Print JSON."`
 }
 
@@ -34,6 +35,13 @@ func (c *splitCommand) Run() error {
 		periods = append(periods, report.Period{Name: name, Window: window})
 	}
 	slices.SortFunc(periods, func(a, b report.Period) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
+	if len(c.Logs) > 0 {
+		steps, err := waits.SplitSteps(periods, touched, c.Logs)
+		if err != nil {
+			return err
+		}
+		return output(c.JSON, steps, steps.WriteText)
+	}
 	rows := waits.Split(periods, touched)
 	return output(c.JSON, rows, rows.WriteText)
 }

@@ -44,7 +44,7 @@ type Options struct {
 	Window    report.Window `placeholder:"10s-12s" help:"Report this period, and the calm before it, apart."`
 	Nodes     []string      `placeholder:"NAME" help:"Report the repositories that have a replica on these nodes apart."`
 	StartAt   int64         `placeholder:"UNIX-TIME" help:"Begin the warm-up at this second, to keep in step with other generators."`
-	Balance   bool          `help:"Pass over a gateway while its /readyz fails, as a load balancer would."`
+	Balance   bool          `help:"Choose the ready gateway with the fewest commands in flight, as a load balancer would."`
 	SetUpOnly bool          `help:"Make the repositories, and stop."`
 	Record    string        `type:"path" placeholder:"FILE" help:"Save the history, for 'bench check'."`
 	Waits     string        `type:"path" placeholder:"FILE" help:"Save every wait, for 'bench split'."`

@@ -131,6 +131,9 @@ func (o *operation) push(propose func(smart.Listing) proposal) smart.Outcome {
 		answer.Outcome = smart.Lost
 	}
 	post.Return, post.Outcome = o.now(), answer.Outcome
+	if o.Waits != "" {
+		o.sample.Requests = &report.Requests{Get: get.Return - get.Call, Post: post.Return - post.Call, ID: s.Request, Gateway: s.Gateway}
+	}
 	o.finish(post.Return, answer.Outcome, answer.Reason)
 
 	switch {

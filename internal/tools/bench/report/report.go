@@ -28,6 +28,15 @@ type Sample struct {
 	Dropped bool
 	// Group, unless empty, names a row that the sample is in besides the others.
 	Group string
+	// Requests is set for a push that sent its POST, if the waits are to be saved.
+	Requests *Requests
+}
+
+// Requests is what a client knows of a push's two requests.
+type Requests struct {
+	Get, Post time.Duration
+	// ID names the POST in the log of the Gateway.
+	ID, Gateway string
 }
 
 // Series sums up the pushes, or the reads, that were due in some period.

@@ -18,7 +18,10 @@ import (
 
 // A file of waits is CSV, compressed with gzip, with a line for each push and read. Its times are those
 // of the clock, so the files of generators that ran side by side can be cut at a fault afterwards.
-var waitColumns = []string{"due_unix_ms", "repository", "kind", "outcome", "wait_ms"}
+// The columns after the first leastColumns are empty but for a push that sent its POST, and an earlier release's file lacks them.
+var waitColumns = []string{"due_unix_ms", "repository", "kind", "outcome", "wait_ms", "get_ms", "post_ms", "pack_bytes", "gateway", "request"}
+
+const leastColumns = 5
 
 var (
 	kinds    = map[bool]string{false: "push", true: "read"}
@@ -36,17 +39,25 @@ func (s *Samples) SaveWaits(path string, zero time.Time, timeout time.Duration, 
 	_ = lines.Write(waitColumns) // Error reports any failure.
 	for _, chunk := range s.chunks {
 		for _, sample := range chunk {
-			if sample.Due >= 0 {
-				_ = lines.Write([]string{
-					strconv.FormatInt(zero.Add(sample.Due).UnixMilli(), 10), name(sample.Repo), kinds[sample.Read], sample.Outcome.String(),
-					strconv.FormatFloat(milliseconds(sample.charge(timeout)), 'f', 1, 64),
-				})
+			if sample.Due < 0 {
+				continue
 			}
+			fields := make([]string, 0, len(waitColumns))
+			fields = append(fields, strconv.FormatInt(zero.Add(sample.Due).UnixMilli(), 10), name(sample.Repo),
+				kinds[sample.Read], sample.Outcome.String(), formatMs(sample.charge(timeout)))
+			if r := sample.Requests; r != nil {
+				fields = append(fields, formatMs(r.Get), formatMs(r.Post), strconv.Itoa(int(sample.PackBytes)), r.Gateway, r.ID)
+			}
+			_ = lines.Write(fields[:len(waitColumns)])
 		}
 	}
 	lines.Flush()
 	return errors.Join(lines.Error(), compressed.Close(), file.Close())
 }
+
+func formatMs(d time.Duration) string { return strconv.FormatFloat(milliseconds(d), 'f', 2, 64) }
+
+func parseMs(text string) (time.Duration, error) { return time.ParseDuration(text + "ms") }
 
 func (s Sample) charge(timeout time.Duration) time.Duration {
 	if s.Outcome == smart.Refused || s.Outcome == smart.Unknown {
@@ -85,7 +96,7 @@ func (w *Waits) load(path string) error {
 	}
 	lines := csv.NewReader(plain)
 	lines.ReuseRecord = true
-	if first, err := lines.Read(); err != nil || !slices.Equal(first, waitColumns) {
+	if first, err := lines.Read(); err != nil || !slices.Equal(first, waitColumns) && !slices.Equal(first, waitColumns[:leastColumns]) {
 		return errors.New("not a file of waits")
 	}
 	for {
@@ -102,9 +113,10 @@ func (w *Waits) load(path string) error {
 
 func (w *Waits) add(fields []string) error {
 	dueMs, dueErr := strconv.ParseInt(fields[0], 10, 64)
-	waitMs, waitErr := strconv.ParseFloat(fields[4], 64)
+	wait, waitErr := parseMs(fields[4])
+	requests, requestsErr := parseRequests(fields[leastColumns:])
 	outcome := slices.IndexFunc(outcomes, func(o smart.Outcome) bool { return o.String() == fields[3] })
-	if dueErr != nil || waitErr != nil || outcome < 0 {
+	if dueErr != nil || waitErr != nil || requestsErr != nil || outcome < 0 {
 		return fmt.Errorf("%q is not a wait", fields)
 	}
 	repo, known := w.numbers[fields[1]]
@@ -113,9 +125,17 @@ func (w *Waits) add(fields []string) error {
 		w.numbers[fields[1]] = repo
 	}
 	due := time.Duration(dueMs) * time.Millisecond
-	end := due + time.Duration(waitMs*float64(time.Millisecond))
-	w.samples = append(w.samples, Sample{Due: due, End: end, Repo: repo, Read: fields[2] == kinds[true], Outcome: outcomes[outcome]})
+	w.samples = append(w.samples, Sample{Due: due, End: due + wait, Repo: repo, Read: fields[2] == kinds[true], Outcome: outcomes[outcome], Requests: requests})
 	return nil
+}
+
+func parseRequests(fields []string) (*Requests, error) {
+	if len(fields) == 0 || fields[0] == "" {
+		return nil, nil
+	}
+	get, getErr := parseMs(fields[0])
+	post, postErr := parseMs(fields[1])
+	return &Requests{Get: get, Post: post, Gateway: fields[3], ID: fields[4]}, errors.Join(getErr, postErr)
 }
 
 // DropBusiest leaves out so many of the repositories with the most samples.
@@ -146,7 +166,16 @@ type Period struct {
 
 // Split returns a row for each period. Unless touched is nil, two more follow it: for the repositories that this picks, and for the others.
 func (w *Waits) Split(periods []Period, touched func(repo string) bool) Rows {
-	var selections []*selection
+	selections := w.selections(periods, touched)
+	for _, sample := range w.samples {
+		for _, selected := range selections {
+			selected.add(sample, 0)
+		}
+	}
+	return rowsOf(selections, nil)
+}
+
+func (w *Waits) selections(periods []Period, touched func(repo string) bool) (selections []*selection) {
 	var picked []bool
 	for i := 0; touched != nil && i < len(w.repos); i++ {
 		picked = append(picked, touched(w.repos[i]))
@@ -159,10 +188,5 @@ func (w *Waits) Split(periods []Period, touched func(repo string) bool) Rows {
 				&selection{row: Row{Name: p.Name + ", others"}, window: p.Window, only: func(s Sample) bool { return !picked[s.Repo] }})
 		}
 	}
-	for _, sample := range w.samples {
-		for _, selected := range selections {
-			selected.add(sample, 0)
-		}
-	}
-	return rowsOf(selections, nil)
+	return selections
 }

@@ -14,8 +14,10 @@ import (
 // A gateway is probed every probeGap, and passed over for unreadyFor after a probe has failed.
 const probeGap, unreadyFor = time.Second, 3 * time.Second
 
-// Balance passes over the gateways that are not ready, as a load balancer would, until ctx ends.
+// Balance does what the supplied settings make a load balancer do, until ctx ends: it passes over
+// the gateways that are not ready, and of the others chooses the one with the fewest sessions.
 func (c *Client) Balance(ctx context.Context) {
+	c.balanced.Store(true)
 	var probing sync.WaitGroup
 	for _, g := range c.gateways {
 		probing.Go(func() {

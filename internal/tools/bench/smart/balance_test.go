@@ -20,3 +20,14 @@ func TestAGatewayThatIsNotReadyIsPassedOver(t *testing.T) {
 	go c.Balance(t.Context())
 	require.Eventually(t, func() bool { return [2]*gateway{c.next(), c.next()} == [2]*gateway{c.gateways[1], c.gateways[1]} }, time.Minute, 50*time.Millisecond)
 }
+
+func TestABalancedClientChoosesTheGatewayWithTheFewestSessions(t *testing.T) {
+	c, err := New([]string{"http://a.invalid", "http://b.invalid"}, "", nil)
+	require.NoError(t, err)
+	c.balanced.Store(true)
+	held := c.Begin(time.Now())
+	held.choose(c.gateways[0])
+	require.Equal(t, [2]*gateway{c.gateways[1], c.gateways[1]}, [2]*gateway{c.next(), c.next()})
+	held.End()
+	require.NotSame(t, c.next(), c.next())
+}

@@ -6,6 +6,7 @@ package smart
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
@@ -41,6 +42,8 @@ const (
 type Client struct {
 	gateways []*gateway
 	turn     atomic.Uint32
+	// balanced says that Balance has begun.
+	balanced atomic.Bool
 	sessions sync.Pool
 }
 
@@ -53,6 +56,8 @@ type gateway struct {
 	// headers go with every request, and credentials with all but the first on a new connection.
 	headers, credentials string
 	deadUntil            atomic.Int64
+	// sessions counts those that have chosen it and not left.
+	sessions atomic.Int32
 
 	mu sync.Mutex
 	// idle never holds more than the most sessions that were open at once.
@@ -110,16 +115,16 @@ func (c *Client) Close() {
 	}
 }
 
-// next returns the gateways in turn, passing over dead ones unless all are.
-func (c *Client) next() (g *gateway) {
+// next returns the gateways in turn, or after Balance the one with the fewest sessions. It passes over dead ones unless all are.
+func (c *Client) next() (chosen *gateway) {
 	now, first := time.Now().UnixNano(), int(c.turn.Add(1)&math.MaxInt32)
 	for i := range c.gateways {
-		g = c.gateways[(first+i)%len(c.gateways)]
-		if g.deadUntil.Load() < now {
-			return g
+		g := c.gateways[(first+i)%len(c.gateways)]
+		if g.deadUntil.Load() < now && (chosen == nil || c.balanced.Load() && g.sessions.Load() < chosen.sessions.Load()) {
+			chosen = g
 		}
 	}
-	return c.gateways[first%len(c.gateways)]
+	return cmp.Or(chosen, c.gateways[first%len(c.gateways)])
 }
 
 func (g *gateway) connect(deadline time.Time, anew bool) (*connection, error) {
@@ -197,8 +202,11 @@ type Session struct {
 	Token string
 	// NoTags makes a fetch that of 'git fetch --no-tags'.
 	NoTags bool
+	// Gateway is the address that the last request went to, and Request the id that its answer gave it.
+	Gateway, Request string
 
 	client   *Client
+	chosen   *gateway
 	deadline time.Time
 	conn     *connection
 	// anew says that the connection is this session's alone.
@@ -217,7 +225,7 @@ type Session struct {
 func (c *Client) Begin(deadline time.Time) *Session {
 	s := c.sessions.Get().(*Session)
 	s.deadline, s.narrow, s.greeted, s.anew = deadline, "", "", false
-	s.Token, s.NoTags = "", false
+	s.Token, s.NoTags, s.Gateway, s.Request = "", false, "", ""
 	return s
 }
 
@@ -240,7 +248,19 @@ func (s *Session) End() {
 		g.mu.Unlock()
 	}
 	s.conn = nil
+	s.choose(nil)
 	s.client.sessions.Put(s)
+}
+
+// choose counts the session at a gateway, or at none, in place of the one before.
+func (s *Session) choose(g *gateway) {
+	if s.chosen != nil {
+		s.chosen.sessions.Add(-1)
+	}
+	if s.chosen = g; g != nil {
+		g.sessions.Add(1)
+		s.Gateway = g.address
+	}
 }
 
 // StatusError is an HTTP answer other than success.
@@ -287,8 +307,9 @@ func (s *Session) once(r request, into *bytes.Buffer) (err error) {
 	if time.Now().After(s.deadline) {
 		return fmt.Errorf("%w: timed out", errUnsent)
 	}
-	if s.conn == nil {
-		s.conn, err = s.client.next().connect(s.deadline, s.anew)
+	if s.Request = ""; s.conn == nil {
+		s.choose(s.client.next())
+		s.conn, err = s.chosen.connect(s.deadline, s.anew)
 		if err != nil {
 			return fmt.Errorf("%w: %w", errUnsent, err)
 		}
@@ -356,6 +377,7 @@ func (s *Session) exchange(r request, into *bytes.Buffer) (status, error) {
 		return status{}, err
 	}
 	defer response.Body.Close()
+	s.Request = response.Header.Get("Quorate-Request-Id")
 	into.Reset()
 	if r.sink != nil && response.StatusCode == http.StatusOK {
 		err = readBody(response, func(body io.Reader) (int64, error) { return 0, divertPack(body, into, r.sink) })
