@@ -15,16 +15,21 @@ const (
 // giveRoom keeps hot groups on different machines, and reserves their nodes, so that
 // balancing takes the other groups away. It reports whether it moved a group.
 func (l *layout) giveRoom() (moved bool) {
-	var hot []int
+	hot := l.hotGroups()
+	moved = l.separate(hot)
+	l.reserve(hot)
+	return moved
+}
+
+// hotGroups returns the hot groups, in the order in which they get room.
+func (l *layout) hotGroups() (hot []int) {
 	for g := range l.groups {
 		if l.groups[g].Hot > 0 {
 			hot = append(hot, g)
 		}
 	}
 	slices.SortFunc(hot, func(a, b int) int { return cmp.Compare(l.groups[a].Hot, l.groups[b].Hot) })
-	moved = l.separate(hot)
-	l.reserve(hot)
-	return moved
+	return hot
 }
 
 // separate moves a hot group off each machine that an earlier one is on, to a machine that has none.

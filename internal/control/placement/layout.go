@@ -16,17 +16,23 @@ type layout struct {
 	groups []Group
 	// takers holds the Open and the Full nodes of each zone, the emptiest first.
 	takers map[State][]*queue
-	// random breaks ties, so that a node shares groups with many others and can repair from them all.
+	// random breaks ties, so that a node's sets have different members, and its failure falls on them all.
 	random *rand.Rand
 	// emptiestDisk is the least fullness among the nodes that take groups.
 	emptiestDisk float64
+	// large is the answer of isLarge. Only then is there fair, which has each zone's groups for a unit of weight.
+	large bool
+	fair  []float64
 }
 
 type node struct {
 	Node
 	index, zone, machine int
 	held                 []int
-	salt                 uint64
+	// id is random, so that a sum of ids names a set. salt changes with each move.
+	id, salt uint64
+	// partners counts the groups that it shares with each other node.
+	partners map[int]int
 	// reserved is set if the node is left to a hot group.
 	reserved bool
 }
@@ -52,19 +58,29 @@ func fuller(a, b *node) bool {
 
 func newQueue(first func(a, b *node) bool) *queue { return btree.NewG(8, first) }
 
-func newLayout(nodes []Node, groups []Group) *layout {
+func newLayout(nodes []Node, groups []Group, replicas int) *layout {
 	l := &layout{
 		nodes: make([]node, len(nodes)), groups: slices.Clone(groups),
 		takers: map[State][]*queue{}, random: rand.New(rand.NewPCG(1, 1)),
 	}
 	zones, machines := map[string]int{}, map[string]int{}
 	for i, n := range nodes {
-		l.nodes[i] = node{Node: n, index: i, zone: number(zones, n.Zone), machine: number(machines, n.Machine), salt: l.random.Uint64()}
+		id := l.random.Uint64()
+		l.nodes[i] = node{
+			Node: n, index: i, zone: number(zones, n.Zone), machine: number(machines, n.Machine),
+			id: id, salt: id, partners: map[int]int{},
+		}
 	}
+	l.large = l.isLarge(replicas)
 	for g := range l.groups {
 		l.groups[g].Members = slices.Clone(l.groups[g].Members)
 		for _, n := range l.groups[g].Members {
 			l.nodes[n].held = append(l.nodes[n].held, g)
+			for _, other := range l.groups[g].Members {
+				if other != n {
+					l.nodes[n].partners[other]++
+				}
+			}
 		}
 	}
 	for _, state := range []State{Open, Full} {
@@ -143,12 +159,19 @@ func (l *layout) bestOf(g, member int, state State, eligible func(*node) bool) i
 
 func (l *layout) move(g, from, to int) {
 	members := l.groups[g].Members
-	members[slices.Index(members, from)] = to
 	l.release(from, g)
+	members[slices.Index(members, from)] = to
 	l.hold(to, g)
 }
 
+func (l *layout) join(g, n int) {
+	l.groups[g].Members = append(l.groups[g].Members, n)
+	l.hold(n, g)
+}
+
+// hold and release are called while the node is among the group's members.
 func (l *layout) hold(n, g int) {
+	l.pair(g, n, 1)
 	l.reload(&l.nodes[n], func(held []int) []int {
 		l.nodes[n].UsedBytes += l.groups[g].Bytes
 		return append(held, g)
@@ -156,6 +179,7 @@ func (l *layout) hold(n, g int) {
 }
 
 func (l *layout) release(n, g int) {
+	l.pair(g, n, -1)
 	l.reload(&l.nodes[n], func(held []int) []int {
 		l.nodes[n].UsedBytes -= l.groups[g].Bytes
 		held[slices.Index(held, g)] = held[len(held)-1]

@@ -4,7 +4,7 @@
 // In order of importance: no machine holds a group twice; a pinned group is on
 // its machines; a group spreads over as many zones as it can; hot groups have
 // room; no disk is much fuller than others and near its end; nodes hold groups in
-// proportion to their weight; as little as possible moves.
+// proportion to their weight; each node has few partners; as little as possible moves.
 package placement
 
 import (
@@ -55,7 +55,8 @@ type Group struct {
 // Plan returns the members that each group should have, the home first. A group
 // loses a member only for another, or if it has more than replicas.
 func Plan(nodes []Node, groups []Group, replicas int) [][]int {
-	l := newLayout(nodes, groups)
+	l := newLayout(nodes, groups, replicas)
+	l.found(replicas)
 	l.settle(replicas)
 	if l.relieve() {
 		l.settle(replicas)
@@ -73,6 +74,7 @@ func Plan(nodes []Node, groups []Group, replicas int) [][]int {
 func (l *layout) settle(replicas int) {
 	l.findEmptiestDisk()
 	for changed := true; changed; {
+		l.findShares(replicas)
 		for g := range l.groups {
 			if !l.groups[g].Fixed {
 				l.resize(g, replicas)
@@ -80,7 +82,7 @@ func (l *layout) settle(replicas int) {
 				}
 			}
 		}
-		changed = l.giveRoom() || l.balance()
+		changed = l.giveRoom() || l.balance(replicas)
 	}
 }
 
@@ -95,15 +97,14 @@ func (l *layout) resize(g, replicas int) {
 		if to == none {
 			break
 		}
-		group.Members = append(group.Members, to)
-		l.hold(to, g)
+		l.join(g, l.familiarWithRoom(g, none, to))
 	}
 	for len(group.Members) > replicas && !l.degraded(g) {
 		worst := slices.MaxFunc(group.Members, func(a, b int) int {
 			return cmp.Or(cmp.Compare(l.misfit(g, a), l.misfit(g, b)), cmp.Compare(l.nodes[a].without(), l.nodes[b].without()))
 		})
-		group.Members = slices.DeleteFunc(group.Members, func(n int) bool { return n == worst })
 		l.release(worst, g)
+		group.Members = slices.DeleteFunc(group.Members, func(n int) bool { return n == worst })
 	}
 }
 
@@ -125,7 +126,7 @@ func (l *layout) mend(g int) bool {
 		}
 	}
 	if from != none {
-		l.move(g, from, to)
+		l.move(g, from, l.familiarWithRoom(g, from, to))
 	}
 	return from != none
 }

@@ -176,18 +176,6 @@ func TestChangesMoveCloseToTheLeast(t *testing.T) {
 	}
 }
 
-func TestANodeSharesGroupsWithManyOthers(t *testing.T) {
-	peers := map[int]bool{}
-	for _, group := range placed(fleetOf(1100, 3), allGroups, 3) {
-		if slices.Contains(group.Members, 0) {
-			for _, n := range group.Members {
-				peers[n] = true
-			}
-		}
-	}
-	require.Greater(t, len(peers), 70, "of at most 91")
-}
-
 func TestAFullDiskIsUsedOnlyForLackOfAnother(t *testing.T) {
 	nodes := fleetOf(4, 1)
 	nodes[0].State = Full

@@ -56,6 +56,9 @@ func (l *layout) relieve() (moved bool) {
 				break
 			}
 			if to := l.roomiest(roomy, g, from); to != nil {
+				to = l.familiar(g, from.index, to, func(n *node) bool {
+					return roomy[n.zone].Has(n) && n.fullness(l.groups[g].Bytes) <= min(lowMark, from.fullness(0)-leastGain)
+				})
 				roomy[to.zone].Delete(to)
 				roomy[from.zone].Delete(from)
 				l.move(g, from.index, to.index)

@@ -40,9 +40,9 @@ func (s *stored) measure() (most int64) {
 }
 
 // follow carries out a plan, and returns the replicas and the bytes that it copied.
-func (s *stored) follow() (replicas int, bytes int64) {
+func (s *stored) follow(size int) (replicas int, bytes int64) {
 	s.measure()
-	for g, members := range Plan(s.nodes, s.groups, 3) {
+	for g, members := range Plan(s.nodes, s.groups, size) {
 		for _, n := range members {
 			if !slices.Contains(s.groups[g].Members, n) {
 				replicas, bytes = replicas+1, bytes+s.groups[g].Bytes
@@ -58,15 +58,15 @@ func TestADiskOverTheMarkGivesUpLittleMoreThanItsExcess(t *testing.T) {
 	s.groups[0].Bytes += diskBytes * 35 / 100
 	excess := s.measure() - HighMark*diskBytes
 	require.Positive(t, excess)
-	_, bytes := s.follow()
+	_, bytes := s.follow(3)
 	require.LessOrEqual(t, s.measure(), int64(HighMark*diskBytes))
 	require.LessOrEqual(t, bytes, 3*(excess+diskBytes/100))
 
 	s.groups[0].Bytes -= diskBytes * 9 / 100
-	replicas, _ := s.follow()
+	replicas, _ := s.follow(3)
 	require.Zero(t, replicas, "nothing returns to a disk that is still over the low mark")
 	s.groups[0].Bytes = diskBytes / 100
-	s.follow()
+	s.follow(3)
 	requireFair(t, s.nodes, s.groups)
 }
 
@@ -77,7 +77,7 @@ func TestTheNeighboursLeaveAGroupThatFillsAnyDisk(t *testing.T) {
 	for _, n := range filled {
 		s.nodes[n].State = Absent // It refuses pushes.
 	}
-	s.follow()
+	s.follow(3)
 	require.Equal(t, filled, s.groups[0].Members)
 	loads, _ := tally(s.nodes, s.groups)
 	for _, n := range filled {
@@ -90,7 +90,7 @@ func TestADrainSendsALargeGroupWhereItHasRoom(t *testing.T) {
 	s.groups = []Group{{Members: []int{0, 1, 2}, Bytes: diskBytes * 0.38}, {Members: []int{1, 3, 4}, Bytes: diskBytes * 0.38, Fixed: true}}
 	s.groups = append(s.groups, slices.Repeat([]Group{{Members: []int{1, 2, 5}, Fixed: true}}, 9)...)
 	s.nodes[0].State = Leaving
-	s.follow()
+	s.follow(3)
 	require.ElementsMatch(t, []int{5, 1, 2}, s.groups[0].Members, "though that node has the most groups")
 }
 
@@ -104,7 +104,7 @@ func TestNothingMovesToAndFroAsGroupsGrow(t *testing.T) {
 			}
 			for plans, copied := 0, 1; copied > 0; plans++ {
 				require.Less(t, plans, mostPlans, "seed %d", seed)
-				copied, _ = s.follow()
+				copied, _ = s.follow(3)
 			}
 		}
 	}

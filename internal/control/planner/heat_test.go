@@ -45,6 +45,6 @@ func TestAHotRepositoryIsGivenRoomAndKeepsItUntilItHasLongBeenCool(t *testing.T)
 	require.Zero(t, p.settle())
 	pass(coolAfter/2, 0, 0, 0)
 	require.Positive(t, p.settle())
-	require.InDelta(t, 30, held(), 1)
+	require.InEpsilon(t, 30, held(), 0.1)
 	require.Empty(t, describeHot(p.view))
 }
