@@ -35,8 +35,8 @@ func (c Class) floor(cores float64) float64 {
 // Spec describes a job.
 type Spec struct {
 	Class Class
-	// Repo, then Subject and then Kind say whose share of the class the job uses. Jobs that are equal in those go in order of arrival,
-	// so work that may take minutes must not be of one kind with work that takes a moment.
+	// Repo's tenant, then Repo, Subject and Kind say whose share of the class the job uses. Jobs that are equal in those go in order
+	// of arrival, so work that may take minutes must not be of one kind with work that takes a moment.
 	Repo, Subject, Kind string
 	// MemoryBytes is about the most that the job and its children hold. It counts as at least leastMemoryBytes.
 	MemoryBytes int64
@@ -46,6 +46,8 @@ type Spec struct {
 
 const (
 	leastMemoryBytes = 16 << 20
+	// A tenant starts no job while it holds heldPerLeft times the memory that would be left.
+	heldPerLeft = 4
 	// A class saves up at most maxCredit of processor time, and owes at most as much.
 	maxCredit = 50 * time.Millisecond
 )
@@ -74,18 +76,14 @@ func newClass(kind Class, o Options) class {
 }
 
 func (c *class) add(j *job) {
-	j.repo = c.accounts.open(j.Repo, j.arrived)
-	j.subject = j.repo.open(j.Subject, j.arrived)
-	j.kind = j.subject.open(j.Kind, j.arrived)
+	j.path = c.accounts.openPath(j.Spec, j.arrived)
 	c.jobs = append(c.jobs, j)
 }
 
 func (c *class) remove(j *job) {
 	c.collect(j)
 	c.unreserve(j)
-	j.subject.close(j.Kind)
-	j.repo.close(j.Subject)
-	c.accounts.close(j.Repo)
+	c.accounts.closePath(&j.path)
 	c.jobs = slices.DeleteFunc(c.jobs, func(other *job) bool { return other == j })
 }
 
@@ -94,9 +92,9 @@ func (c *class) collect(j *job) time.Duration {
 	used := j.takeUsed()
 	c.credit = max(c.credit-used, -maxCredit)
 	c.accounts.used += used
-	j.repo.used += used
-	j.subject.used += used
-	j.kind.used += used
+	for _, step := range j.path {
+		step.used += used
+	}
 	c.metrics.seconds.Add(used.Seconds())
 	return used
 }
@@ -120,7 +118,7 @@ func (c *class) charge(elapsed time.Duration) {
 func (c *class) plan(now time.Time, cores float64) (busy float64) {
 	c.cores = max(cores, c.floor)
 	slices.SortFunc(c.jobs, func(a, b *job) int {
-		return cmp.Or(a.repo.compare(b.repo), a.subject.compare(b.subject), a.kind.compare(b.kind), a.arrived.Compare(b.arrived))
+		return cmp.Or(a.path.compare(&b.path), a.arrived.Compare(b.arrived))
 	})
 	for _, j := range c.jobs {
 		if j.mustRun() {
@@ -152,8 +150,9 @@ func (c *class) start(j *job) bool {
 	switch {
 	case j.started:
 		return true
-	case c.reservedBytes+j.MemoryBytes <= c.memoryBytes && c.reservedDisk+j.DiskPart <= 1:
+	case c.hasMemoryFor(j) && c.reservedDisk+j.DiskPart <= 1:
 		j.reserved = true
+		j.path.tenant().reservedBytes += j.MemoryBytes
 		c.reservedBytes += j.MemoryBytes
 		c.reservedDisk += j.DiskPart
 	case c.extra == nil:
@@ -165,11 +164,18 @@ func (c *class) start(j *job) bool {
 	return true
 }
 
+// hasMemoryFor has each tenant leave some for the others. Its forks start a job each, which keep their memory while they are paused.
+func (c *class) hasMemoryFor(j *job) bool {
+	left := c.memoryBytes - c.reservedBytes - j.MemoryBytes
+	return left >= j.path.tenant().reservedBytes/heldPerLeft
+}
+
 func (c *class) unreserve(j *job) {
 	if c.extra == j {
 		c.extra = nil
 	} else if j.reserved {
 		j.reserved = false
+		j.path.tenant().reservedBytes -= j.MemoryBytes
 		c.reservedBytes -= j.MemoryBytes
 		c.reservedDisk -= j.DiskPart
 	}

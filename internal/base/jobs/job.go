@@ -19,8 +19,8 @@ type job struct {
 	resumed atomic.Pointer[chan struct{}]
 
 	// The scheduler's lock guards the rest.
-	repo, subject, kind *account
-	started, reserved   bool
+	path              path
+	started, reserved bool
 	// cores is how many the job has lately kept busy while it ran.
 	cores   float64
 	workers []*worker

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -81,6 +82,25 @@ func TestRepositoriesAndThenSubjectsGetEqualTime(t *testing.T) {
 	require.InDeltaSlice(t, []float64{0.25, 0, 0.25, 0.5}, m.run(time.Minute, false, 0, all...), 0.02)
 }
 
+func TestATenantGainsNothingBySpreadingItsJobsOverForks(t *testing.T) {
+	m := newModel(Options{Cores: 1, MemoryBytes: 1 << 40})
+	var all []*job
+	for i := range 150 {
+		all = append(all, m.job(Spec{Class: Request, Repo: fmt.Sprint("noisy/app~", i)}, 1))
+	}
+	all = append(all, m.job(Spec{Class: Request, Repo: "quiet/app"}, 1), m.job(Spec{Class: Request, Repo: "quiet/lib"}, 1))
+	cores := m.run(30*time.Second, false, 0, all...)
+	require.InDeltaSlice(t, []float64{0.25, 0.25}, cores[150:], 0.02)
+	require.Positive(t, slices.Min(cores), "each fork gets its turn")
+}
+
+func TestATenantsShareFollowsItsWeight(t *testing.T) {
+	m := newModel(Options{Cores: 1})
+	all := []*job{m.job(Spec{Class: Request, Repo: "a/app"}, 1), m.job(Spec{Class: Request, Repo: "b/app"}, 1)}
+	all[0].path.tenant().weight = 3
+	require.InDeltaSlice(t, []float64{0.75, 0.25}, m.run(time.Minute, false, 0, all...), 0.02)
+}
+
 func TestASubjectsFetchesDoNotWaitOutItsClone(t *testing.T) {
 	m := newModel(Options{Cores: 8})
 	of := func(subject, kind string) *job { return m.job(Spec{Class: Request, Subject: subject, Kind: kind}, 1) }
@@ -124,6 +144,17 @@ func TestJobsStartOnlyWithinMemoryAndDiskButForOne(t *testing.T) {
 		m.run(tick, false, 0)
 		require.True(t, waits.started)
 	}
+}
+
+func TestOneTenantsJobsLeaveMemoryForAnothers(t *testing.T) {
+	m := newModel(Options{Cores: 1, MemoryBytes: 20 * leastMemoryBytes})
+	for i := range 150 {
+		m.job(Spec{Class: Request, Repo: fmt.Sprint("noisy/app~", i)}, 1)
+	}
+	m.run(10*time.Second, false, 0)
+	quiet := m.job(Spec{Class: Request, Repo: "quiet/app"}, 1)
+	m.run(10*tick, false, 0)
+	require.True(t, quiet.started)
 }
 
 func TestTheHolderOfALockIsNotPausedWhileAnybodyWaitsForIt(t *testing.T) {

@@ -6,7 +6,7 @@
 //
 //	scheduler.go  how many cores all jobs may use
 //	class.go      which jobs of a class run
-//	account.go    the fair order of repositories, subjects and kinds of work
+//	account.go    the fair order of tenants, repositories, subjects and kinds of work
 //	job.go        what a job's own code calls
 //	transfer.go   a gateway's sending of long answers
 //	mutex.go      a lock whose holder is not paused while others wait

@@ -14,7 +14,7 @@ func TestTasksThatWaitKeepNoneOfTheirAccountFromStartingOrComputing(t *testing.T
 	for _, account := range []string{"waits", Handshake("address")} {
 		for name, before := range map[string]func(){"detached": Detach, "computing": Compute, "unannounced": func() {}} {
 			t.Run(account+" "+name, func(t *testing.T) {
-				count, release := 3*leasesPerCore*runtime.GOMAXPROCS(0), make(chan struct{})
+				count, release := 3*turnsOn(runtime.GOMAXPROCS(0)), make(chan struct{})
 				defer close(release)
 				var waiting atomic.Int64
 				for range count {
@@ -37,16 +37,16 @@ func TestTasksThatWaitKeepNoneOfTheirAccountFromStartingOrComputing(t *testing.T
 }
 
 func TestAnAccountsLongWorkTakesTurnsAndShowsAsBacklog(t *testing.T) {
-	const rounds = 6
+	const rounds = 24
 	var all sync.WaitGroup
 	var sawBacklog atomic.Bool
 	release, began := make(chan struct{}), time.Now()
 	defer close(release)
-	for range rounds * leasesPerCore * runtime.GOMAXPROCS(0) {
+	for range rounds * turnsOn(runtime.GOMAXPROCS(0)) {
 		all.Add(1)
 		GoFor("computes", func() {
 			Compute()
-			if Backlog() > 2*leaseTime {
+			if Backlog() > 2*turnTime {
 				sawBacklog.Store(true)
 			}
 			all.Done()
@@ -54,7 +54,7 @@ func TestAnAccountsLongWorkTakesTurnsAndShowsAsBacklog(t *testing.T) {
 		})
 	}
 	all.Wait()
-	require.GreaterOrEqual(t, time.Since(began), (rounds-1)*leaseTime)
+	require.GreaterOrEqual(t, time.Since(began), (rounds-1)*turnTime)
 	require.True(t, sawBacklog.Load())
 }
 

@@ -90,7 +90,11 @@ func (s *scheduler) measure(at time.Duration) {
 	}
 	l.measuredAt = at
 	l.noteBacklog(at, at-s.queue.oldest(at))
-	s.queue.forget(at)
+	if halvings := int64((at - s.halvedAt) / halfLife); halvings > 0 {
+		s.halvedAt = at
+		s.queue.accounts.forget(halvings)
+		s.turns.waiting.forget(halvings)
+	}
 	if at-l.processorsAt >= window {
 		s.countProcessors(at)
 	}

@@ -7,7 +7,8 @@
 //
 //	loop.go      the runners
 //	queue.go     which task runs next
-//	compute.go   how much long work an account may have running
+//	account.go   the fair order of tenants and their repositories
+//	compute.go   how much long work may run at once
 //	load.go      how long tasks wait, and how many runners there may be
 //	pace.go      how soon another runner starts
 //	task.go      tasks, and the Signal that they wait for
@@ -46,6 +47,9 @@ type scheduler struct {
 
 	mu    sync.Mutex
 	queue queue
+	turns turns
+	// halvedAt is when the accounts of those two last forgot half of their use.
+	halvedAt time.Duration
 	// idle holds the tasks whose coroutines can be used again, and blank those that have none.
 	idle, blank []*task
 	timers      minheap.Heap[*Timer]
@@ -82,7 +86,7 @@ var (
 	start   = sync.OnceFunc(func() {
 		shared.mu.Lock()
 		defer shared.unlock()
-		shared.poller, shared.queue.accounts = newPoller(), map[string]*account{}
+		shared.poller = newPoller()
 		shared.countProcessors(now())
 		shared.load.maxRunners, shared.load.pace = shared.load.processors, thrifty
 		shared.watchdog.start(&shared)
@@ -96,7 +100,7 @@ func now() time.Duration { return time.Since(started) + 1 }
 // Go runs fn as a task that has no account. Any goroutine may call it.
 func Go(fn func()) { GoFor("", fn) }
 
-// GoFor runs fn as a task, in an account's share of the time.
+// GoFor runs fn as a task, in an account's share of the time. An account is a repository's name, or a Handshake.
 func GoFor(account string, fn func()) { launch(account, fn, false) }
 
 // Work is GoFor for one piece of work, as opposed to serving a connection. Once such a task has detached, it stays

@@ -3,17 +3,14 @@ package loop
 import (
 	"strings"
 	"time"
-
-	"quorate/internal/base/minheap"
 )
 
-// The queue shares the threads between accounts, which are repositories, by the time that their tasks take.
+// The queue shares the threads between tenants and their repositories, by the time that their tasks take.
 //
 //   - Tasks without an account carry messages, write the log, and finish what has begun. They wait at most maxUrgentWait.
 //     So a process with a long queue still answers its peers at once, and is not taken for dead.
 //   - Handshakes get up to a third of the time, which is about their part of a Git command. Clients' addresses take turns.
-//   - Then come the light accounts' tasks, first in, first out.
-//   - Then those of the heavy account that has used the least.
+//   - Then come the tasks of repositories, in the order of account.go.
 //
 // An account is charged only for time in which others waited, so a process with time to spare keeps no accounts.
 
@@ -30,34 +27,19 @@ const (
 	maxUrgentWait = 1500 * time.Microsecond
 	// shareSamples is about how many tasks make up the light accounts' share.
 	shareSamples = 256
-	// An account is heavy once it has used heavyUse. Its use is halved each halfLife.
-	heavyUse = 2 * stallAfter
-	halfLife = time.Second
 )
 
 type queue struct {
-	urgent, light ring
-	// handshakes has the first task of each address, whose account has the rest. HandshakeDebt is their use beyond their share.
+	urgent ring
+	// handshakes has the first task of each address, and addresses the rest. HandshakeDebt is their use beyond their share.
 	handshakes    ring
+	addresses     map[string]*ring
 	handshakeDebt time.Duration
-	// heavy has the accounts whose own rings have tasks, by their use.
-	heavy    minheap.Heap[*account]
-	accounts map[string]*account
-	halvedAt time.Duration
-	// lightShare is the light accounts' part of the recent tasks that had an account. The last of theirs ran at lightAt.
+	accounts      account
+	// lightShare is the light repositories' part of the recent tasks that had an account. The last of theirs ran at lightAt.
 	lightShare float64
 	lightAt    time.Duration
 	size       int
-}
-
-type account struct {
-	used  time.Duration
-	tasks ring
-	place minheap.Place
-	// inHandshakes is set while that ring has one of its tasks.
-	inHandshakes bool
-	// leases has an item for each task that may work for long now. It is nil until one has asked.
-	leases chan struct{}
 }
 
 func (q *queue) len() int { return q.size }
@@ -69,55 +51,38 @@ func (q *queue) push(t *task) {
 		q.urgent.push(t)
 	case isHandshake(t.account):
 		q.pushHandshake(t)
-	case !q.pushIfHeavy(t):
-		q.light.push(t)
+	default:
+		q.accounts.push(t)
 	}
 }
 
 func (q *queue) pushHandshake(t *task) {
-	if a := q.account(t.account); a.inHandshakes {
-		a.tasks.push(t)
-	} else {
-		a.inHandshakes = true
-		q.handshakes.push(t)
+	if rest := q.addresses[t.account]; rest != nil {
+		rest.push(t)
+		return
 	}
+	if q.addresses == nil {
+		q.addresses = map[string]*ring{}
+	}
+	q.addresses[t.account] = &ring{}
+	q.handshakes.push(t)
 }
 
 func (q *queue) popHandshake() *task {
 	t := q.handshakes.pop()
-	a := q.accounts[t.account]
-	if a.inHandshakes = a.tasks.size > 0; a.inHandshakes {
-		q.handshakes.push(a.tasks.pop())
+	if rest := q.addresses[t.account]; rest.size > 0 {
+		q.handshakes.push(rest.pop())
+	} else {
+		delete(q.addresses, t.account)
 	}
 	return t
-}
-
-func (q *queue) pushIfHeavy(t *task) bool {
-	a := q.accounts[t.account]
-	if a == nil || a.used < heavyUse {
-		return false
-	}
-	a.tasks.push(t)
-	if !a.place.InHeap() {
-		q.heavy.Set(&a.place, a, a.used)
-	}
-	return true
 }
 
 // pop returns the task that is to run next. There must be one.
 func (q *queue) pop(at time.Duration) *task {
 	q.size--
-	for q.light.size > 0 && q.pushIfHeavy(q.light.peek()) { // Its account has grown heavy since it came.
-		q.light.pop()
-	}
-	from := &q.light
-	var a *account
-	if q.heavy.Len() > 0 {
-		// One that has waited until it is light again goes first.
-		if least, used := q.heavy.Min(); from.size == 0 || used < heavyUse {
-			a, from = least, &least.tasks
-		}
-	}
+	a := q.accounts.next()
+	from := &a.light
 	if q.handshakes.size > 0 && (q.handshakeDebt <= 0 || q.urgent.size+from.size == 0) {
 		return q.popHandshake()
 	}
@@ -125,12 +90,10 @@ func (q *queue) pop(at time.Duration) *task {
 		return q.urgent.pop()
 	}
 	q.lightShare -= q.lightShare / shareSamples
-	if a == nil {
+	if a.level != ofRepo {
 		q.lightShare, q.lightAt = q.lightShare+1.0/shareSamples, at
-	} else if from.size == 1 {
-		q.heavy.Remove(&a.place)
 	}
-	return from.pop()
+	return q.accounts.pop(a)
 }
 
 // urgentWait trades the size of batches against the wait of light accounts, whose pushes each pass a dozen urgent tasks.
@@ -143,54 +106,19 @@ func (q *queue) urgentWait(at time.Duration) time.Duration {
 	return time.Duration(part * part * float64(maxUrgentWait))
 }
 
-func (q *queue) account(name string) *account {
-	a := q.accounts[name]
-	if a == nil {
-		a = &account{}
-		q.accounts[name] = a
-	}
-	return a
-}
-
 func (q *queue) charge(name string, took time.Duration) {
 	if isHandshake(name) {
 		q.handshakeDebt = min(q.handshakeDebt+2*took, heavyUse)
 		return
 	}
-	if q.handshakeDebt = max(q.handshakeDebt-took, 0); name == "" {
-		return
-	}
-	a := q.account(name)
-	a.used += took
-	if a.place.InHeap() {
-		q.heavy.Set(&a.place, a, a.used)
+	if q.handshakeDebt = max(q.handshakeDebt-took, 0); name != "" {
+		q.accounts.charge(name, took)
 	}
 }
 
-// forget halves each account's use when that is due, and drops the accounts that have nothing left to tell.
-func (q *queue) forget(at time.Duration) {
-	halvings := (at - q.halvedAt) / halfLife
-	if halvings == 0 {
-		return
-	}
-	q.halvedAt = at
-	for name, a := range q.accounts {
-		a.used >>= halvings
-		if a.place.InHeap() {
-			q.heavy.Set(&a.place, a, a.used)
-		} else if a.used < heavyUse/8 && len(a.leases) == 0 && !a.inHandshakes {
-			delete(q.accounts, name)
-		}
-	}
-}
-
-// oldest returns since when a task has been queued, or at if none is. It visits each heavy account.
+// oldest returns since when a task has been queued, or at if none is.
 func (q *queue) oldest(at time.Duration) time.Duration {
-	at = min(at, q.urgent.since(), q.light.since())
-	for a := range q.heavy.All {
-		at = min(at, a.tasks.since())
-	}
-	return at
+	return min(at, q.urgent.since(), q.accounts.since())
 }
 
 // ring holds tasks, first in, first out.

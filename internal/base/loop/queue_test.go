@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -13,9 +14,7 @@ type testQueue struct {
 	at time.Duration
 }
 
-func newTestQueue() *testQueue {
-	return &testQueue{queue: queue{accounts: map[string]*account{}}}
-}
+func newTestQueue() *testQueue { return &testQueue{} }
 
 func (q *testQueue) add(account string, count int) {
 	for range count {
@@ -42,6 +41,32 @@ func TestAccountsShareTheTimeAndNotTheTurns(t *testing.T) {
 	ran := q.run(1100, costs)
 	require.InDelta(t, 100, ran["dear"], 1)
 	require.InDelta(t, 1000, ran["cheap"], 1)
+}
+
+func TestATenantGainsNothingBySpreadingItsWorkOverForks(t *testing.T) {
+	q, costs := newTestQueue(), map[string]time.Duration{"other/app": time.Millisecond}
+	for i := range 150 {
+		fork := fmt.Sprint("noisy/app~", i)
+		q.add(fork, 20)
+		costs[fork] = time.Millisecond
+	}
+	q.add("other/app", 1000)
+	require.InDelta(t, 500, q.run(1000, costs)["other/app"], 1)
+	q.add("quiet/app", 1)
+	require.Equal(t, map[string]int{"quiet/app": 1}, q.run(1, costs))
+}
+
+func TestATenantsRepositoriesShareItsTime(t *testing.T) {
+	q, costs := newTestQueue(), map[string]time.Duration{"a/dear": time.Millisecond, "a/cheap": time.Millisecond / 10, "b/one": time.Millisecond}
+	for repo := range costs {
+		q.add(repo, 5000)
+	}
+	ran := q.run(1300, costs)
+	require.InDelta(t, 100, ran["a/dear"], 2)
+	require.InDelta(t, 1000, ran["a/cheap"], 10)
+	require.InDelta(t, 200, ran["b/one"], 2)
+	q.add("a/quiet", 1)
+	require.Equal(t, 1, q.run(3, costs)["a/quiet"], "it passes its own tenant's storm")
 }
 
 func TestAQuietAccountPassesAStormThatCameAtOnce(t *testing.T) {
@@ -81,10 +106,10 @@ func TestAHeavyAccountIsNotStarvedByLightOnes(t *testing.T) {
 	q.add("heavy", 1)
 	q.add("light", 2)
 	require.Equal(t, "light", q.pop(q.at).account)
-	q.forget(2 * halfLife)
+	q.accounts.forget(2)
 	require.Equal(t, "heavy", q.pop(q.at).account)
-	q.forget(time.Minute)
-	require.Empty(t, q.accounts)
+	q.accounts.forget(60)
+	require.Empty(t, q.accounts.children)
 }
 
 func TestHandshakesGetAThirdOfTheTimeByAddressAndMakeNoBacklog(t *testing.T) {
@@ -92,7 +117,7 @@ func TestHandshakesGetAThirdOfTheTimeByAddressAndMakeNoBacklog(t *testing.T) {
 	q.add(crowd, 5000)
 	q.add(quiet, 10)
 	q.at = time.Minute
-	q.forget(q.at)
+	q.accounts.forget(60)
 	require.Equal(t, q.at, q.oldest(q.at))
 	q.add("", 300)
 	q.add("r", 300)

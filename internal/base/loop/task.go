@@ -40,7 +40,7 @@ type task struct {
 	// The next four are the task's own during a turn. Worked leaves out its waits, and the time since workingSince, unless that is zero.
 	nextAccount          string
 	worked, workingSince time.Duration
-	lease                lease
+	turn                 *turn
 	// leavesForGood says that Work started it. Left is set once it has then detached, and has it wait as a goroutine does.
 	leavesForGood, left bool
 	// moves counts its turns on a runner, and the times that it has detached.
