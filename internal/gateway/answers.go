@@ -2,14 +2,17 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"quorate/internal/base/cache"
+	"quorate/internal/gateway/flight"
 	"quorate/internal/gateway/refs"
 	gitfetch "quorate/internal/git/fetch"
+	"quorate/internal/git/wire"
 	"quorate/internal/protocol/pb"
 )
 
@@ -21,13 +24,14 @@ const (
 	answerShards   = 8
 )
 
-// Answers keeps the small packs that replicas have lately made, so that an equal fetch of the same state asks no node.
+// Answers keeps the rounds that have lately ended in a small pack, or in the request for a larger one. An equal round on the same state asks no node.
 // It is safe for concurrent use. A nil one keeps nothing.
 //
 // Invariant: a kept pack holds only what the references of its state reach. So neither a prune
 // in progress nor the end of protocol.ReadersGrace could make a replica at that state refuse it.
 type Answers struct {
-	ring *cache.Ring
+	ring   *cache.Ring
+	asking flight.Group[answerKey, *pb.Reading]
 	// used says that an answer was kept since the last ageing, and ageing that another is due.
 	used, ageing atomic.Bool
 }
@@ -51,11 +55,27 @@ func (a *Answers) keyOf(repo string, state *pb.State, fetch *pb.Fetch) answerKey
 	return sha256.Sum256(text)
 }
 
+// share answers a fetch of a view with a kept answer, or with that of an equal fetch that is on its way. Otherwise it asks.
+// A push's CI jobs come all at once, so most of them find nothing kept yet.
+func (a *Answers) share(ctx context.Context, repo string, view *refs.View, fetch *pb.Fetch, ask func(context.Context) (*pb.Reading, error)) (*pb.Reading, error) {
+	key := a.keyOf(repo, view.State, fetch)
+	if key == (answerKey{}) {
+		return ask(ctx)
+	}
+	if fetched := a.find(key); fetched != nil {
+		return &pb.Reading{State: view.State, Fetched: fetched}, nil
+	}
+	return a.asking.ShareOwn(ctx, key, func(ctx context.Context) (*pb.Reading, error) {
+		reading, err := ask(ctx)
+		if err == nil {
+			a.keep(key, view, fetch, reading)
+		}
+		return reading, err
+	})
+}
+
 // find returns nil if it has no answer.
 func (a *Answers) find(key answerKey) *pb.Fetched {
-	if key == (answerKey{}) {
-		return nil
-	}
 	keptAt, encoded, found := a.ring.Get(key[:])
 	if !found || time.Since(start)-time.Duration(keptAt) > answersLast {
 		return nil
@@ -69,7 +89,7 @@ func (a *Answers) find(key answerKey) *pb.Fetched {
 // keep takes a replica's answer to the fetch of a view that key names.
 func (a *Answers) keep(key answerKey, view *refs.View, fetch *pb.Fetch, reading *pb.Reading) {
 	fetched := reading.Fetched
-	if key == (answerKey{}) || len(fetched.GetPack()) == 0 || fetched.SizeVT() > maxAnswerBytes || !bytes.Equal(reading.State.Id, view.State.Id) ||
+	if fetched == nil || !wire.HasPack(fetched) || fetched.SizeVT() > maxAnswerBytes || !bytes.Equal(reading.State.Id, view.State.Id) ||
 		len(gitfetch.Unshallowed(fetch)) > 0 || !view.HasValues(fetch.Wants) {
 		return
 	}

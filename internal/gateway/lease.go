@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"time"
 
 	"quorate/internal/consensus/router"
@@ -50,15 +51,12 @@ func (r *Repos) fetchUnderLease(s *Session, read *pb.Read) (router.Place, *pb.Re
 	if len(view.State.Meta.Settings.GetHiddenFromFetch()) > 0 { // There is no grace, so any update may have hidden a commit.
 		return place, nil
 	}
-	key := r.Answers.keyOf(s.Repo, view.State, fetch)
-	if fetched := r.Answers.find(key); fetched != nil {
-		return place, &pb.Reading{State: view.State, Fetched: fetched}
-	}
-	reading, err := r.Cluster.Read(s.Ctx, place, read)
+	reading, err := r.Answers.share(s.Ctx, s.Repo, view, fetch, func(ctx context.Context) (*pb.Reading, error) {
+		return r.Cluster.Read(ctx, place, read)
+	})
 	if err != nil || s.CheckServed(reading.State) != nil || reading.Fetched != nil && wire.Refusal(reading.Fetched) != "" {
 		return place, nil
 	}
-	r.Answers.keep(key, view, fetch, reading)
 	// Whichever replica sends the rest of the pack must have what this one had.
 	if reading.State.Position > place.Position {
 		place.Position, place.ID = reading.State.Position, 0

@@ -19,7 +19,7 @@ import (
 // Fetch implements replica.View. An unknown want mostly means that this replica is a moment behind, so it does not look for damage,
 // which would read every reference. The gateway asks Round before it refuses the fetch.
 func (v *View) Fetch(request *pb.Fetch) (*pb.Fetched, error) {
-	return visible.Round(seen{v}, request, fetch.Small, (*browse.Repo).SmallUnreached)
+	return visible.Round(seen{v}, request, fetch.Quick, (*browse.Repo).SmallUnreached)
 }
 
 // Round is fetch.Round on the view.

@@ -29,19 +29,41 @@ type result[V any] struct {
 }
 
 // Share starts read, unless another caller has for that key, and waits for its result.
-func (g *Group[K, V]) Share(ctx context.Context, key K, read func(context.Context) (V, error)) (none V, _ error) {
-	w := &waiter[V]{}
-	g.mu.Lock()
-	if g.waiters == nil {
-		g.waiters = map[K][]*waiter[V]{}
-	}
-	if g.waiters[key] = append(g.waiters[key], w); len(g.waiters[key]) == 1 {
+func (g *Group[K, V]) Share(ctx context.Context, key K, read func(context.Context) (V, error)) (V, error) {
+	w, isFirst := g.join(key)
+	if isFirst {
 		Beside(func() {
 			value, err := read(context.WithoutCancel(ctx)) // Others wait for it, so it must outlive an impatient client.
 			g.end(key, &result[V]{value, err})
 		})
 	}
-	g.mu.Unlock()
+	return w.await(ctx)
+}
+
+// ShareOwn is Share for a read that mostly has one caller, who then needs no second task. The others get that caller's error if it leaves.
+func (g *Group[K, V]) ShareOwn(ctx context.Context, key K, read func(context.Context) (V, error)) (V, error) {
+	w, isFirst := g.join(key)
+	if !isFirst {
+		return w.await(ctx)
+	}
+	r := &result[V]{err: context.Canceled} // That stands if read panics.
+	defer g.end(key, r)
+	r.value, r.err = read(ctx)
+	return r.value, r.err
+}
+
+func (g *Group[K, V]) join(key K) (w *waiter[V], isFirst bool) {
+	w = &waiter[V]{}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.waiters == nil {
+		g.waiters = map[K][]*waiter[V]{}
+	}
+	g.waiters[key] = append(g.waiters[key], w)
+	return w, len(g.waiters[key]) == 1
+}
+
+func (w *waiter[V]) await(ctx context.Context) (none V, _ error) {
 	for ctx.Err() == nil {
 		w.woken.WaitContext(ctx)
 		if r := w.result.Load(); r != nil {

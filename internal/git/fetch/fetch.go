@@ -39,8 +39,13 @@ type Budget struct {
 
 func (b Budget) commits() int { return cmp.Or(b.Commits, b.Objects/3) }
 
-// Small is the budget of a fetch whose answer travels in a message.
-var Small = Budget{Objects: 6000, Bytes: protocol.MaxInlinePackBytes}
+var (
+	// Small is the budget of a peer's fetch whose answer travels in a message.
+	Small = Budget{Objects: 6000, Bytes: protocol.MaxInlinePackBytes}
+	// Quick is the budget of a client's fetch as short work, which gives way to no push and is done again for each asker.
+	// Its pack takes about as long to make as a job takes to start. It negotiates as far as Small, which spares clients rounds.
+	Quick = Budget{Objects: 128, Commits: Small.commits(), Bytes: Small.Bytes}
+)
 
 const (
 	// expansion is how many times the budget's bytes one object may take once

@@ -363,6 +363,9 @@ func (s *selector) blob(id git.ID, former []git.ID) error {
 // selectSmall is selectAll for a pack that must fit the budget's bytes. It returns git.ErrLarge if the new files are likely
 // to fill that. So a shallow clone of a large tree does not walk it, and compress a pack only to throw that away.
 func (s *selector) selectSmall(source *pack.Source, request *pb.Fetch, refs Refs) error {
+	if len(s.common) == 0 { // Each commit that is walked would be sent.
+		s.budget.Commits = min(s.budget.commits(), s.budget.Objects)
+	}
 	s.maxNewFiles = max(unweighedFiles, s.budget.Bytes/usualFileBytes)
 	if err := s.selectAll(request, refs); err != nil || len(s.newFiles) <= unweighedFiles {
 		return err

@@ -25,7 +25,7 @@ func goneOf(v Replica, repo *browse.Repo, asked git.IDSet, budget fetch.Budget, 
 	switch {
 	case err != nil || len(ids) == 0:
 		return nil, err
-	case budget == fetch.Small:
+	case budget == fetch.Quick:
 		return nil, git.ErrLarge // A busy repository has many entries within the grace.
 	default:
 		return pastGrace(v, repo, ids, unreached)
