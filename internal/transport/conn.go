@@ -33,7 +33,9 @@ type conn struct {
 	tls    *tls.Conn
 	// session is the other side's.
 	session uint64
+	// address is where it was dialled, if this side did that.
 	dialled bool
+	address string
 	// toNode says that the other side's certificate is a node's.
 	toNode bool
 

@@ -156,6 +156,7 @@ func (p *peer) dial(timeout time.Duration) (*conn, error) {
 	p.dialer.connectTook = t.now() - start
 	p.mu.Unlock()
 
+	p.awaitPeer()
 	endTurn, err := p.awaitTurn()
 	defer endTurn()
 	if err != nil {
@@ -163,14 +164,60 @@ func (p *peer) dial(timeout time.Duration) (*conn, error) {
 	}
 	config := t.tlsConfig(t.ownALPN())
 	config.ServerName = p.name
-	c := &conn{peer: p, socket: &socket{Conn: raw}, dialled: true}
+	c := &conn{peer: p, socket: &socket{Conn: raw}, dialled: true, address: address}
 	c.tls = tls.Client(c.socket, config)
 	return c, t.handshake(c, func(who auth.Identity) error {
 		if who.Name != p.name || !c.toNode {
 			return fmt.Errorf("%s is the address of %s %q", address, who.Role, who.Name)
 		}
+		if err := p.makeRoom(); err != nil {
+			return err
+		}
 		return c.greet()
 	})
+}
+
+// isConnected reports whether the pair has a connection that is not in an outage. It needs mu.
+func (p *peer) isConnected() bool { return len(p.conns) > 0 && !p.inOutage() }
+
+// awaitPeer follows a dial that TCP has answered. It waits for as long as the pair may get by without this side's handshake.
+func (p *peer) awaitPeer() {
+	for began := p.t.now(); p.t.ctx.Err() == nil; _ = wake.After(p.t.ctx, health.SlowestTick) { // The loop looks at the error.
+		p.mu.Lock()
+		done := p.isConnected() || p.t.now()-began >= p.patience()
+		p.mu.Unlock()
+		if done {
+			return
+		}
+	}
+}
+
+// patience has only one end of a pair shake hands. It needs mu.
+func (p *peer) patience() time.Duration {
+	isNode := p.t.opts.Watermark != nil
+	switch {
+	case p.inOutage() && isNode && p.t.opts.Name > p.name: // Both ends are dialling.
+		return 2 * healsWithin
+	case p.inOutage():
+		return healsWithin
+	case isNode && p.dialer.refusals > 0: // The peer has just started, and calls its partners.
+		return healsWithin
+	default:
+		return 0
+	}
+}
+
+// makeRoom gives up a connection that has stayed silent through a new one's handshake. The hello then tells the peer so.
+func (p *peer) makeRoom() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.inOutage():
+		p.giveUp(errSilent)
+	case p.outage.endedAt > p.dialer.dialledAt:
+		return errConnected
+	}
+	return nil
 }
 
 // awaitTurn waits until a handshake may begin, and fails if none is needed any more. The caller ends the turn either way.
@@ -186,7 +233,7 @@ func (p *peer) awaitTurn() (end func(), _ error) {
 	}()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.conns) > 0 {
+	if p.isConnected() {
 		return end, errConnected
 	}
 	return end, p.t.ctx.Err()

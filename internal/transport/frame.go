@@ -62,13 +62,14 @@ type header struct {
 	messages          uint32
 	// ping asks for a batch in return.
 	ping bool
+	// afterOutage says that the sender has dropped messages since its last batch.
+	afterOutage bool
 }
 
-// The bits of a header's last byte.
-const (
-	pingBit = 1 << iota
-	repairingBit
-)
+// bits lists those of a header's last byte, the lowest first. Each release ignores those that it does not know.
+func (h *header) bits() [3]*bool {
+	return [...]*bool{&h.ping, &h.report.Repairing, &h.afterOutage}
+}
 
 func (h *header) counts() [5]*uint64 {
 	return [...]*uint64{&h.disk, &h.starts, &h.writes, &h.serving, &h.heard}
@@ -86,11 +87,10 @@ func (h *header) append(b []byte) []byte {
 		b = order.AppendUint64(b, uint64(*d))
 	}
 	var bits byte
-	if h.ping {
-		bits |= pingBit
-	}
-	if h.report.Repairing {
-		bits |= repairingBit
+	for i, set := range h.bits() {
+		if *set {
+			bits |= 1 << i
+		}
 	}
 	return append(order.AppendUint32(b, h.messages), bits)
 }
@@ -106,7 +106,10 @@ func (h *header) read(r *bufio.Reader) error {
 	for _, d := range h.times() {
 		*d, b = time.Duration(order.Uint64(b)), b[8:]
 	}
-	h.messages, h.ping, h.report.Repairing = order.Uint32(b), b[4]&pingBit != 0, b[4]&repairingBit != 0
+	h.messages = order.Uint32(b)
+	for i, set := range h.bits() {
+		*set = b[4]&(1<<i) != 0
+	}
 	_, err = r.Discard(headerBytes)
 	return err
 }

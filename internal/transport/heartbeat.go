@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,14 +17,8 @@ import (
 const (
 	// sweepGap is how often every pair is looked at for a reason to doubt it, or idleSweepGap while none can have one soon.
 	sweepGap, idleSweepGap = 250 * time.Millisecond, 2 * time.Second
-	// A connection is closed after closeFactor times the silence that takes its
-	// peer down. A fresh one recovers sooner than one whose TCP has backed off.
-	closeFactor = 2
-	// With over fewPeers, one that the peer's kernel still serves is kept for keepFor. The peer is only
-	// paused or short of time, and a fleet's handshakes would starve more peers into silence.
-	// Any other is kept for keepAtLeast, as a machine that is short of time can be late with its packets too.
-	keepFor, keepAtLeast = 30 * time.Second, 5 * time.Second
-	fewPeers             = 16
+	// A process with over fewPeers spaces out its dials and samples.
+	fewPeers = 16
 	// All peers are pinged once one in manyDown has gone down.
 	manyDown = 8
 
@@ -36,8 +29,6 @@ const (
 	// A node pings for a sample no more often than sampleGap, however many peers seem slow. In a busy fleet the pings would slow more of them.
 	sampleGap = 200 * time.Millisecond
 )
-
-var errSilent = errors.New("no answer to heartbeats")
 
 // pings is what a pair's present connections have shown.
 type pings struct {
@@ -50,8 +41,8 @@ type pings struct {
 	// doubted says that a ping has been sent since then, and silence is how long that has gone unanswered.
 	doubted bool
 	silence health.Silence
-	// nextPing is the silence at which another is sent, and nextCheck that at which the connection may be given up.
-	nextPing, nextCheck time.Duration
+	// nextPing is the silence at which another is sent.
+	nextPing time.Duration
 	// heldUp counts the ticks in a row in which the silence was this process's fault.
 	heldUp int
 	// stamp, unless zero, is the oldest of the peer's that has not been echoed, and was read at stampReadAt.
@@ -180,6 +171,9 @@ func (p *peer) sweep() bool {
 	switch {
 	case len(p.conns) == 0:
 		p.dialAfter(idleGap)
+	case p.inOutage():
+		p.lookAtOutage(now)
+		return false
 	case p.midBatch():
 		p.watch()
 	case now-p.pings.answeredAt >= idle, p.wantsSample(now), p.unansweredFor(now) >= sweepGap:
@@ -199,7 +193,7 @@ func (p *peer) tick(r *round) bool {
 	if len(p.conns) == 0 {
 		return p.beatUnconnected(r) && !p.watched.Swap(true)
 	}
-	return p.beat(r) && !p.watched.Swap(true)
+	return !p.inOutage() && p.beat(r) && !p.watched.Swap(true)
 }
 
 // The methods below need mu.
@@ -265,8 +259,7 @@ func (p *peer) beat(r *round) bool {
 		s.silence.Length = 0
 	}
 	r.next = min(r.next, s.silence.NextTick(&p.verdict))
-	closeAfter := closeFactor * p.verdict.DownAfter
-	if arriving || slices.ContainsFunc(p.conns, (*conn).delivering) || s.doubted && s.silence.Length <= closeAfter && p.behind() {
+	if arriving || slices.ContainsFunc(p.conns, (*conn).delivering) || s.doubted && s.silence.Length <= p.outageAfter() && p.behind() {
 		// The answer may be behind that batch, or waiting here. If that lasts, show the peer that it is being heard.
 		s.silence.Skip(r.now)
 		s.heldUp++
@@ -290,19 +283,11 @@ func (p *peer) beat(r *round) bool {
 		s.nextPing = 2 * silence
 		p.flush(true)
 	}
-	if silence > max(closeAfter, s.nextCheck) {
-		s.nextCheck = silence + time.Second
-		if !p.worthKeeping() {
-			p.giveUp(errSilent)
-		}
-	}
 	p.updateUp()
+	if silence > p.outageAfter() {
+		p.beginOutage(r.now)
+	}
 	return true
-}
-
-func (p *peer) worthKeeping() bool {
-	silence := p.pings.silence.Length
-	return p.t.count.Load() > fewPeers && (silence < keepAtLeast || silence < keepFor && p.conns[0].socket.acknowledged())
 }
 
 // behind reports whether this process has yet to write its ping or to read what has come.
@@ -313,11 +298,11 @@ func (p *peer) behind() bool {
 
 // nextHeader returns the pair's part of the header of the batch that is due.
 func (p *peer) nextHeader(messages int) header {
-	h := header{heard: p.heard.Load(), messages: uint32(messages), ping: p.ping, stamp: p.dueAt}
+	h := header{heard: p.heard.Load(), messages: uint32(messages), ping: p.ping, stamp: p.dueAt, afterOutage: p.outage.untold}
 	if h.stamp != 0 {
 		h.echo, h.held = p.pings.stamp, max(h.stamp-p.pings.stampReadAt, 0)
 	}
-	p.dueAt, p.ping, p.pings.stamp = 0, false, 0
+	p.dueAt, p.ping, p.pings.stamp, p.outage.untold = 0, false, 0, false
 	return h
 }
 
@@ -328,13 +313,16 @@ func (p *peer) hear(now time.Duration, h *header, fromNode bool) {
 	if s.stamp == 0 {
 		s.stamp, s.stampReadAt = h.stamp, now
 	}
+	if p.inOutage() {
+		p.endOutage(now, h)
+	}
 	if h.heard != s.echo {
 		*s = pings{liveness: health.Answering, echo: h.heard, answeredAt: now, stamp: s.stamp, stampReadAt: s.stampReadAt}
 	}
 	if fromNode {
 		p.measure(now, h)
 	}
-	if h.serving != p.serving.Load() {
+	if h.serving != p.serving.Load() || p.missedOutage(now, h) {
 		// There was a break, even if this process never saw it.
 		p.serving.Store(0)
 		p.updateUp()
@@ -348,11 +336,7 @@ func (p *peer) hear(now time.Duration, h *header, fromNode bool) {
 
 // measure gives the monitor a sample. A round trip includes the time spent in either side's queue.
 func (p *peer) measure(now time.Duration, h *header) {
-	var took time.Duration
-	if h.echo != 0 {
-		took = max(now-h.echo-h.held, 1)
-	}
-	was, is := p.verdict, p.t.monitor.Observe(now, p.name, took, h.report)
+	was, is := p.verdict, p.t.monitor.Observe(now, p.name, p.roundTripOf(now, h), h.report)
 	p.verdict = is
 	if is.PingGap > 0 {
 		p.t.sweepSoon()

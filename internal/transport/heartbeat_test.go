@@ -61,14 +61,14 @@ func TestCutInEitherDirectionTakesBothSidesDownUntilItHeals(t *testing.T) {
 			a.awaitUp("b")
 			b.awaitUp("a")
 
-			cut.lost.Store(true)
+			cut.held.Store(true)
 			require.Eventually(t, func() bool {
 				a.Send("b", numbered(1))
 				b.Send("a", numbered(1))
 				return a.UpFor("b")+b.UpFor("a") == 0
 			}, timeout, time.Millisecond)
 
-			cut.lost.Store(false)
+			cut.held.Store(false)
 			a.awaitUp("b")
 			b.awaitUp("a")
 		})
@@ -149,7 +149,7 @@ func TestNodeThatDialsInReplacesItsDeadConnection(t *testing.T) {
 	a.awaitChanges("b", false, true)
 }
 
-// A connection is closed after a second of silence, which would lose these messages.
+// An outage begins after a second of silence, which would lose these messages.
 
 func TestLongMessageIsNotSilence(t *testing.T) {
 	t.Parallel()

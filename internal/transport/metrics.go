@@ -19,6 +19,8 @@ var (
 	slowPeers      = promauto.NewGauge(prometheus.GaugeOpts(metric("slow_peers", "Nodes that this process finds slow. The metric slow_peer names them.")))
 )
 
+var droppedInOutage = dropped.WithLabelValues("silent")
+
 func metric(name, help string) prometheus.CounterOpts {
 	return prometheus.CounterOpts{Namespace: "quorate", Subsystem: "transport", Name: name, Help: help}
 }

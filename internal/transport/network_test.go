@@ -128,7 +128,8 @@ type link struct {
 }
 
 type flow struct {
-	lost atomic.Bool
+	// lost ends a connection's flow for good, as a firewall does that has forgotten it. Held delays it, as a cut does under TCP.
+	lost, held atomic.Bool
 	// pause is the wait after each few kilobytes.
 	pause atomic.Int64
 }
@@ -137,7 +138,11 @@ func (n *network) linkToB() *link {
 	const node = "b"
 	target, k := n.address(node), &link{}
 	l := n.listen(node)
-	n.t.Cleanup(func() { l.Close() })
+	n.t.Cleanup(func() {
+		l.Close()
+		k.toNode.held.Store(false)
+		k.fromNode.held.Store(false)
+	})
 	go func() {
 		for {
 			near, err := l.Accept()
@@ -164,6 +169,9 @@ func (f *flow) carry(to, from net.Conn) {
 		if f.lost.Load() {
 			_, _ = io.Copy(io.Discard, from)
 			return
+		}
+		for f.held.Load() {
+			time.Sleep(time.Millisecond)
 		}
 		if _, werr := to.Write(buffer[:n]); err != nil || werr != nil {
 			to.Close()

@@ -99,6 +99,7 @@ type peer struct {
 	session uint64
 	dialer  dialer
 	pings   pings
+	outage  outage
 	// liveness is what the monitor was last told: that of pings, unless the peer is not serving or has lost messages.
 	liveness health.Liveness
 	// verdict is the monitor's last. It outlasts connections.
@@ -135,6 +136,9 @@ func (p *peer) send(m *pb.Message) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
+	case p.inOutage():
+		droppedInOutage.Inc()
+		return
 	case size > slowMessageBytes && slices.ContainsFunc(p.unsent, queued{m, size}.repeats):
 		// The copies would hold up all else and fill the queue, which takes the peer down and has everything start again.
 		return
@@ -295,7 +299,7 @@ func (p *peer) disconnect(why error) {
 		c.socket.Close()
 		c.due.Set()
 	}
-	p.conns, p.dueAt, p.ping, p.pings, p.unsent = nil, 0, false, pings{}, nil
+	p.conns, p.dueAt, p.ping, p.pings, p.outage, p.unsent = nil, 0, false, pings{}, outage{}, nil
 	p.updateUp()
 	dropped.WithLabelValues("disconnected").Add(float64(len(p.take(nil))))
 }

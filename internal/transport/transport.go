@@ -2,8 +2,8 @@
 // measures which nodes are up and which are slow.
 //
 // A message is written at most once, so it is never delivered twice. Each peer
-// has one queue, all of which is written as a batch; when a connection breaks
-// or cannot be made, the queue is dropped. Readers and writers are tasks of the
+// has one queue, all of which is written as a batch; when a connection breaks,
+// stays silent or cannot be made, the queue is dropped. Readers and writers are tasks of the
 // process's loop. So a hop wakes no thread, and a batch has all that the tasks before its writer have sent.
 package transport
 
