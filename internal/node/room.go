@@ -93,6 +93,10 @@ func (w watchedPeers) Adopt(nodes []string, repo string, meta *pb.Meta, stage *p
 	return w.copied(repo, w.peers.Adopt(nodes, repo, meta, stage, ids, working))
 }
 
+func (w watchedPeers) Small(node string, repos []string) ([]*pb.Snapshot, error) {
+	return w.peers.Small(node, repos) // It stores nothing. What does not fit is then copied by itself.
+}
+
 func (w watchedPeers) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) {
 	snapshot, err := w.peers.Snapshot(node, repo, mine)
 	return snapshot, w.copied(repo, err)

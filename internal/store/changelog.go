@@ -56,10 +56,19 @@ func (s *Store) loadChangeLog() (err error) {
 
 // submitChange gives the log a change's batch, with its place in the change log if it moves the position. No feed shows a stage.
 func (c *change) submitChange(how durability) (end uint64, err error) {
-	if from, to := c.was.row.State.GetPosition(), c.row.State.GetPosition(); from != to && !protocol.IsStage(c.r.name) {
-		defer c.s.changes.End(c.s.changes.Begin(c.batch, c.r.name, from, to, c.s.date()))
+	if sequence := c.beginLogged(); sequence != 0 {
+		defer c.s.changes.End(sequence)
 	}
 	return c.s.submit(how, c.r.name, c.batch)
+}
+
+// beginLogged adds the change to the change log, if it belongs there. Otherwise it returns zero.
+func (c *change) beginLogged() (sequence uint64) {
+	from, to := c.was.row.State.GetPosition(), c.row.State.GetPosition()
+	if from == to || protocol.IsStage(c.r.name) {
+		return 0
+	}
+	return c.s.changes.Begin(c.batch, c.r.name, from, to, c.s.date())
 }
 
 // trimChanges removes the changes that were made before a time.

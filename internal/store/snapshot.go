@@ -102,64 +102,68 @@ func (s *Store) install(repo string, snapshot *pb.Snapshot) error {
 	}
 	s.staged.DropCopy(repo) // It may be of a repository that has been purged since.
 	return s.update(repo, durably, func(c *change) error {
-		old, state := c.row, snapshot.State
-		if state == nil {
-			state = &pb.State{}
-		}
-		batch, err := c.checkObjects(snapshot)
-		if err == nil {
-			err = c.checkAddedRewinds(snapshot)
-		}
-		if err != nil {
-			return err
-		}
-		if err := c.keepWhatGivesWay(snapshot); err != nil {
-			return err
-		}
-		c.r.pruning.spoil()
-		if c.storageID() == 0 && purge.DestroyedAStorageID(state) && s.quarantine.MayHave(repo) {
-			c.purgeNow(&db.StoredPurge{}) // That copy may have missed the purge.
-		}
-		c.adopt(state.Meta)
-		c.dropUnpublished(state.Meta)
-		if err := c.objectChange.AddBatch(batch, c.putCopied); err != nil {
-			return err
-		}
 		c.forgetAncestors()
-		if old.Diverged {
-			c.dropLandingIndex()
-		}
-		if protocol.IsFork(state.Meta) {
-			c.plan(relinkTask)
-		}
-		if state.Position != 0 { // A purged repository has events too.
-			c.plan(historyTask)
-		}
-		if err := c.tableChange.Replace(snapshot.Refs); err != nil {
-			return err
-		}
-		if err := c.installRewinds(snapshot); err != nil {
-			return err
-		}
-		c.installConsumed(snapshot)
-		position, id := state.Position, state.Id
-		if entries := snapshot.Entries; len(entries) > 0 {
-			position, id = entries[0].Position-1, entries[0].Parent
-		}
-		if err := errors.Join(c.dropPublished(state.Position, old.State.Position), c.addHistory(position, id, snapshot.Entries)); err != nil {
-			return err
-		}
-		if err := c.setKeysFrom(snapshot, position+1); err != nil {
-			return err
-		}
-		if bytes.Equal(state.Id, old.State.Id) {
-			c.setRow(&pb.Row{State: state, Recorded: old.Recorded}, c.recordedPacks, c.recordedChecks)
-		} else {
-			c.setRow(&pb.Row{State: state}, nil, nil)
-		}
-		// Only now is it known how many references differ. They too go to the log and then to the database.
-		return s.space.Allows(space.Last, 2*uint64(len(c.batch.Bytes())))
+		return c.install(snapshot)
 	})
+}
+
+func (c *change) install(snapshot *pb.Snapshot) error {
+	old, state := c.row, snapshot.State
+	if state == nil {
+		state = &pb.State{}
+	}
+	batch, err := c.checkObjects(snapshot)
+	if err == nil {
+		err = c.checkAddedRewinds(snapshot)
+	}
+	if err != nil {
+		return err
+	}
+	if err := c.keepWhatGivesWay(snapshot); err != nil {
+		return err
+	}
+	c.r.pruning.spoil()
+	if c.storageID() == 0 && purge.DestroyedAStorageID(state) && c.s.quarantine.MayHave(c.r.name) {
+		c.purgeNow(&db.StoredPurge{}) // That copy may have missed the purge.
+	}
+	c.adopt(state.Meta)
+	c.dropUnpublished(state.Meta)
+	if err := c.objectChange.AddBatch(batch, c.putCopied); err != nil {
+		return err
+	}
+	if old.Diverged {
+		c.dropLandingIndex()
+	}
+	if protocol.IsFork(state.Meta) {
+		c.plan(relinkTask)
+	}
+	if state.Position != 0 && !bringsAllHistory(snapshot, batch) { // A purged repository has events too.
+		c.plan(historyTask)
+	}
+	if err := c.tableChange.Replace(snapshot.Refs); err != nil {
+		return err
+	}
+	if err := c.installRewinds(snapshot); err != nil {
+		return err
+	}
+	c.installConsumed(snapshot)
+	position, id := state.Position, state.Id
+	if entries := snapshot.Entries; len(entries) > 0 {
+		position, id = entries[0].Position-1, entries[0].Parent
+	}
+	if err := errors.Join(c.dropPublished(state.Position, old.State.Position), c.addHistory(position, id, snapshot.Entries)); err != nil {
+		return err
+	}
+	if err := c.setKeysFrom(snapshot, position+1); err != nil {
+		return err
+	}
+	if bytes.Equal(state.Id, old.State.Id) {
+		c.setRow(&pb.Row{State: state, Recorded: old.Recorded}, c.recordedPacks, c.recordedChecks)
+	} else {
+		c.setRow(&pb.Row{State: state}, nil, nil)
+	}
+	// Only now is it known how many references differ. They too go to the log and then to the database.
+	return c.s.space.Allows(space.Last, 2*uint64(len(c.batch.Bytes())))
 }
 
 // keepWhatGivesWay copies what the replica has, if a snapshot that takes its place may lack some of it.

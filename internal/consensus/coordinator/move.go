@@ -58,6 +58,8 @@ type move struct {
 	// slowAttempts counts those that copied everything, but took long enough for more to have arrived.
 	slowAttempts int
 	doneAt       time.Time
+	// singly is set once a SecureAll has failed. A member may not know that message, or each may be unable to hold another repository.
+	singly bool
 }
 
 // MapChanged tells the coordinator which groups have a new configuration.
@@ -169,12 +171,14 @@ func (t *term) listRepos() {
 			return true
 		}
 		for _, s := range m.GetListed().Repos {
-			held[s.Repo] = append(held[s.Repo], holding{from, s.Position})
+			held[s.Repo] = append(held[s.Repo], holding{from, s})
 		}
 		members = append(members, from)
 		if protocol.IsQuorum(t.config, members) && !slices.ContainsFunc(protocol.Additions(t.config), silent) {
 			p.close()
-			(&copying{term: t, left: held.toSecure(t.config)}).more()
+			c := &copying{term: t}
+			c.quiet, c.left = held.divide(t, held.toSecure(t.config))
+			c.more()
 		}
 		return true
 	}
@@ -186,15 +190,19 @@ type holdings map[string][]holding
 
 type holding struct {
 	protocol.Peer
-	position uint64
+	*pb.Summary
+}
+
+func (h holdings) furthest(repo string) *pb.Summary {
+	return slices.MaxFunc(h[repo], func(a, b holding) int { return cmp.Compare(a.Position, b.Position) }).Summary
 }
 
 // toSecure returns the repositories that an attempt goes through. The first stage leaves out those in which no learner is behind.
 func (h holdings) toSecure(config *pb.Config) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(h)), func(repo string) bool {
-		furthest := slices.MaxFunc(h[repo], func(a, b holding) int { return cmp.Compare(a.position, b.position) })
+		furthest := h.furthest(repo)
 		isBehind := func(m *pb.Member) bool {
-			return !slices.Contains(h[repo], holding{protocol.Peer{Node: m.Node, Disk: m.Disk}, furthest.position})
+			return !slices.ContainsFunc(h[repo], func(held holding) bool { return held.Is(m) && held.Position == furthest.Position })
 		}
 		return !protocol.IsJoint(config) && !slices.ContainsFunc(protocol.Needed(config), isBehind)
 	})
@@ -202,15 +210,20 @@ func (h holdings) toSecure(config *pb.Config) []string {
 
 // copying is one attempt to have the new members hold every repository durably.
 type copying struct {
-	term   *term
+	term *term
+	// quiet has the repositories that the listing has settled, and left those that are settled and secured one by one.
+	quiet  []*pb.Summary
 	left   []string
 	active int
 	failed bool
+	// paging is set while some of the quiet ones are being secured.
+	paging bool
 	// slow is set if some repository took longer than caughtUpWithin.
 	slow bool
 }
 
 func (c *copying) more() {
+	c.secureQuiet()
 	for len(c.left) > 0 && c.active < maxSecuring && !c.term.ended {
 		name := c.left[0]
 		c.left, c.active = c.left[1:], c.active+1
@@ -241,22 +254,31 @@ func (c *copying) end() {
 }
 
 func (c *copying) secure(r *repo) {
+	p := &poll{repo: r.name, question: always(&pb.Message_Secure{Secure: &pb.Secure{Position: r.state.Position, Id: r.state.Id}})}
+	c.gather(p, func(secured bool) { c.failed = c.failed || !secured })
+}
+
+// gather asks until the new members have acknowledged, or the time is up. The attempt goes on after ended has been told which.
+func (c *copying) gather(p *poll, ended func(secured bool)) {
 	began := c.term.env.Now()
-	done := func() {
+	end := func(secured bool) {
+		ended(secured)
 		c.slow = c.slow || c.term.env.Now().Sub(began) > caughtUpWithin
 		c.active--
 		c.more()
 	}
-	p := &poll{
-		repo: r.name, deadline: began.Add(secureTimeout), resend: stuckAfter,
-		question: always(&pb.Message_Secure{Secure: &pb.Secure{Position: r.state.Position, Id: r.state.Id}}),
-		expired: func() {
-			c.failed = true
-			done()
-		},
-	}
+	p.deadline, p.resend, p.expired = began.Add(secureTimeout), stuckAfter, func() { end(false) }
 	c.term.gather(p, func(p *poll) bool {
 		return p.isDurableOn(protocol.Target(c.term.config)) &&
 			!slices.ContainsFunc(protocol.Needed(c.term.config), func(m *pb.Member) bool { return !p.hasAckOf(m) })
-	}, done)
+	}, func() { end(true) })
+	acknowledged := p.heard
+	p.heard = func(from protocol.Peer, m *pb.Message) bool {
+		if m.GetRefusal().GetWhy() != pb.Why_UNSUPPORTED {
+			return acknowledged(from, m)
+		}
+		p.close()
+		end(false)
+		return true
+	}
 }

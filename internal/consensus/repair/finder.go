@@ -53,6 +53,8 @@ type Disk interface {
 type Replica interface {
 	// Learn says that source has published more of a repository.
 	Learn(ahead *pb.Summary, source string)
+	// Refill is Learn for repositories of which this node has nothing.
+	Refill(ahead []*pb.Summary, source string)
 	// Backlog counts the repositories that await repair.
 	Backlog() int
 	// Repaired counts the repairs that have ended.
@@ -260,9 +262,13 @@ func (f *Finder) ask(c *comparison) {
 
 // differences tells the replica of each listed repository in which the peer is ahead, or has another entry at the same position.
 func (f *Finder) differences(c *comparison, listed *pb.Listed) {
-	var ahead []*pb.Summary
+	var ahead, lacked []*pb.Summary
 	var err error
-	f.Env.Go("", func() { ahead, err = f.aheadOfMine(listed.Repos) }, func() {
+	f.Env.Go("", func() { ahead, lacked, err = f.aheadOfMine(listed.Repos) }, func() {
+		for _, theirs := range lacked {
+			c.ahead[theirs.Repo] = theirs.Position
+		}
+		f.Replica.Refill(lacked, c.peer)
 		for _, theirs := range ahead {
 			c.ahead[theirs.Repo] = theirs.Position
 			f.Replica.Learn(theirs, c.peer)
@@ -280,24 +286,27 @@ func (f *Finder) differences(c *comparison, listed *pb.Listed) {
 	})
 }
 
-func (f *Finder) aheadOfMine(theirs []*pb.Summary) (ahead []*pb.Summary, err error) {
+// aheadOfMine returns apart those of which this node has nothing. It blocks.
+func (f *Finder) aheadOfMine(theirs []*pb.Summary) (ahead, lacked []*pb.Summary, err error) {
 	listed, mine := map[uint32]bool{}, map[string]*pb.Summary{}
 	for _, s := range theirs {
 		if group := f.Map.Group(s.Repo); !listed[group] {
 			listed[group] = true
 			repos, err := f.Disk.List(group)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			for _, own := range repos {
 				mine[own.Repo] = own
 			}
 		}
-		if own := mine[s.Repo]; s.Position > own.GetPosition() || s.Position == own.GetPosition() && !bytes.Equal(s.Id, own.GetId()) {
+		if own := mine[s.Repo]; own == nil && s.Position > 0 {
+			lacked = append(lacked, s)
+		} else if s.Position > own.GetPosition() || s.Position == own.GetPosition() && !bytes.Equal(s.Id, own.GetId()) {
 			ahead = append(ahead, s)
 		}
 	}
-	return ahead, nil
+	return ahead, lacked, nil
 }
 
 // list answers a peer's comparison.

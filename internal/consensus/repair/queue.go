@@ -92,7 +92,9 @@ type Queue struct {
 	// started counts jobs, and running adds up their costs.
 	started, running int
 	filling          bool
-	// length is len(jobs), for other goroutines.
+	// refilling counts the replicas that Refills has.
+	refilling int
+	// length is len(jobs) and refilling, for other goroutines.
 	length atomic.Int64
 }
 
@@ -177,8 +179,12 @@ func (q *Queue) fill() {
 		more = q.runNext() || q.startNext()
 	}
 	q.filling = false
-	q.length.Store(int64(len(q.jobs)))
-	backlog.Set(float64(len(q.jobs)))
+	q.publishLength()
+}
+
+func (q *Queue) publishLength() {
+	q.length.Store(int64(len(q.jobs) + q.refilling))
+	backlog.Set(float64(len(q.jobs) + q.refilling))
 }
 
 func (q *Queue) runNext() bool {

@@ -53,6 +53,9 @@ func (r *Replica) FailingRepairs() []string {
 // IsCatchingUp reports whether the replica is behind on a repository, and is running or fetching what it lacks with no lasting failure.
 func (r *Replica) IsCatchingUp(name string) bool {
 	p := r.repos[name]
-	return p != nil && p.group.member() && !p.row.GetDiverged() && !p.isFailing() && r.Store.Writable() &&
+	if p == nil {
+		return r.refills.Has(name) && r.Store.Writable()
+	}
+	return p.group.member() && !p.row.GetDiverged() && !p.isFailing() && r.Store.Writable() &&
 		(p.busy || p.known.GetPosition() > p.published())
 }

@@ -203,7 +203,7 @@ func (g *group) leave(heldElsewhere []*pb.Summary) {
 }
 
 func (g *group) drop() {
-	g.dropping = true
+	g.dropping, g.securing = true, nil
 	store, heldElsewhere := g.replica.Store, g.heldElsewhere
 	g.replica.write(func() error {
 		own, err := publishedIn(store, g.id)

@@ -25,6 +25,8 @@ type group struct {
 	// loaded holds the repositories in memory, and writes counts those that are being written or repaired.
 	loaded map[string]*repo
 	writes int
+	// securing is the last SecureAll, until the replica holds all that it names.
+	securing *securing
 	departure
 }
 
@@ -133,19 +135,5 @@ func (p *repo) settle(req request) {
 	look(p, func(v View) ([][]byte, error) { return packsOf(v, settled.Row.Recorded.Entry) }, func(packs [][]byte, _ error) {
 		settled.Packs = packs
 		answer()
-	})
-}
-
-// secure answers once the replica holds a committed position durably.
-func (p *repo) secure(req request, s *pb.Secure) {
-	p.learn(s.Position, s.Id, req.from.Node)
-	p.awaitFor(req, s.Position, func() {
-		p.replica.write(p.replica.Store.Sync, func(err error) {
-			if err != nil {
-				p.replica.abstain(req)
-			} else {
-				p.replica.acknowledge(req)
-			}
-		})
 	})
 }

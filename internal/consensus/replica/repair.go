@@ -43,7 +43,10 @@ type repairState struct {
 	// pulling is set from when a pull is sent, or a snapshot decided on, until the queue lets the repair run.
 	pulling bool
 	// queued says that the replica has been in the queue since it became stale.
-	queued   bool
+	queued bool
+	// inBatch is set while a refill copies the repository, and passedOver once that has not filled it.
+	inBatch, passedOver bool
+
 	nextPage *nextPage
 	chase    *chase
 	// attempts counts the fruitless ones in a row, and unhelpful is the source of the last.
@@ -98,6 +101,7 @@ func (p *repo) review() {
 		p.replica.repaired++
 	}
 	switch {
+	case p.reviewRefill(stale):
 	case p.repair.pulling:
 		p.replica.repairs.Raise(p.name, p.urgency())
 	case !stale && !p.replica.repairs.Has(p.name), p.busy && p.replica.repairs.Started(p.name):
@@ -380,7 +384,7 @@ func (r *Replica) Learn(ahead *pb.Summary, source string) {
 func (r *Replica) Repairing() bool { return r.repairs.IsLong() }
 
 // Backlog implements repair.Replica.
-func (r *Replica) Backlog() int { return r.repairs.Len() }
+func (r *Replica) Backlog() int { return r.repairs.Len() + r.refills.Len() }
 
 // Repaired implements repair.Replica.
 func (r *Replica) Repaired() uint64 { return r.repaired }
@@ -388,12 +392,15 @@ func (r *Replica) Repaired() uint64 { return r.repaired }
 // Reached implements repair.Replica.
 func (r *Replica) Reached(name string, position uint64) bool {
 	p := r.repos[name]
-	return p == nil || !p.group.member() || p.row != nil && !p.row.Diverged && p.published() >= position
+	if p == nil {
+		return !r.refills.Has(name)
+	}
+	return !p.group.member() || p.row != nil && !p.row.Diverged && p.published() >= position
 }
 
 // Unsettled implements repair.Replica.
 func (r *Replica) Unsettled() map[string]uint64 {
-	targets := map[string]uint64{}
+	targets := r.refills.Positions()
 	for _, name := range slices.AppendSeq(r.repairs.Names(), maps.Keys(r.watched)) {
 		if p := r.repos[name]; p.row == nil || p.stale() {
 			targets[name] = p.known.GetPosition()

@@ -11,6 +11,8 @@
 //	task.go     work away from the events
 //	read.go     positions and reads                     (rule 12)
 //	repair.go   catching up, and snapshots              (rules 13, 14)
+//	refill.go   copying many empty replicas at once     (rule 13)
+//	secure.go   holding a moving group durably          (rule 15)
 //	chase.go    catching up with a storm                (rule 13)
 //	source.go   serving a peer that catches up          (rule 13)
 //	diverged.go  being outvoted or found damaged         (rules 7, 13)
@@ -84,6 +86,7 @@ type Replica struct {
 	sweeper  protocol.Timer
 	evicting bool
 	repairs  *repair.Queue
+	refills  *repair.Refills
 	// repaired counts the replicas that the queue has made current.
 	repaired uint64
 	// disks has the disk that each node last spoke from, if that was about a reopened group.
@@ -112,6 +115,7 @@ func New(o Options) *Replica {
 	maxStarted := min(int(memory.Voting.Bytes()/4/firstPageBytes), maxStartedRepairs)
 	r.repairs = repair.NewQueue(o.RepairSlots, maxStarted, func(name string) { r.repos[name].startRepair() })
 	r.repairs.Pace = protocol.NewPacer(o.Env, o.BackgroundGap).Do
+	r.refills = repair.NewRefills(r.repairs, r.startBatch)
 	for id, epoch := range o.Promises {
 		r.groups[id] = &group{replica: r, env: r.Env, id: id, promised: epoch, durable: epoch}
 	}
@@ -152,6 +156,10 @@ func (r *Replica) Receive(from protocol.Peer, m *pb.Message) {
 	case *pb.Message_List:
 		if g := r.group(m.Group); g.obeys(req) {
 			g.list(req)
+		}
+	case *pb.Message_SecureAll:
+		if r.group(m.Group).obeys(req) {
+			r.group(m.Group).secureAll(req)
 		}
 	default:
 		r.repo(m.Repo).receive(req)
@@ -216,7 +224,7 @@ func (r *Replica) Changed(node string, up bool) { r.calls.Changed(node, up) }
 
 // Idle reports whether the replica holds nothing for later, and has no read or repair in progress.
 func (r *Replica) Idle() bool {
-	return r.heldBytes == 0 && r.reads+r.pulls.serving+r.repairs.Len() == 0
+	return r.heldBytes == 0 && r.reads+r.pulls.serving+r.Backlog() == 0
 }
 
 // postpone adds req to a list for later, if there is room.

@@ -88,6 +88,10 @@ func (r *Replica) repo(name string) *repo {
 			p.group.loaded = map[string]*repo{}
 		}
 		p.group.loaded[name] = p
+		if ahead, source := r.refills.Find(name); ahead != nil {
+			p.lineage, p.usedAt = ahead.Lineage, r.Env.Now()
+			p.learn(ahead.Position, ahead.ID, source)
+		}
 		r.evictLater()
 		p.load()
 	}
@@ -140,6 +144,7 @@ func (p *repo) setRow(row *pb.Row) {
 	if row.Recorded != nil {
 		p.watch()
 	}
+	p.group.noteHeld(p)
 	p.release(true, p.satisfies)
 }
 
@@ -276,7 +281,7 @@ func (r *Replica) evictLater() {
 			if now.Sub(p.usedAt) < idleFor && r.recent.Len() <= maxRecent {
 				break
 			}
-			if p.row == nil || p.busy || r.watched[p.name] != nil || r.repairs.Has(p.name) {
+			if p.row == nil || p.busy || r.watched[p.name] != nil || r.repairs.Has(p.name) || p.repair.inBatch {
 				r.recent.MoveToFront(p.place)
 			} else {
 				p.evict()

@@ -35,6 +35,8 @@ type Store interface {
 	// has brought, and clears the diverged flag. What a diverged replica held is set
 	// aside. The recorded entry stays only if the state does. Only a diverged replica's position may fall.
 	Install(repo string, snapshot *pb.Snapshot) error
+	// InstallAll is Install for what Peers.Small has given, in one write. It fails if the store has a row for any of the repositories.
+	InstallAll(repos []string, snapshots []*pb.Snapshot) error
 	// MarkDiverged durably sets the diverged flag.
 	MarkDiverged(repo string) error
 	// Verify checks the published state against its digest, and every object that it reaches, diverged or not.
@@ -167,6 +169,9 @@ type Peers interface {
 	// the entries past my position. Its Consumed rows and every object that it reaches are then here,
 	// durably. If mine is diverged, objects already here are checked, not trusted.
 	Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error)
+	// Small returns node's snapshots of the first repos, and of at least one, with all their entries and objects. It stores nothing.
+	// A snapshot has no state if its repository is large or a fork, or if node has no sound copy.
+	Small(node string, repos []string) ([]*pb.Snapshot, error)
 }
 
 var (

@@ -214,6 +214,7 @@ type Message struct {
 	//	*Message_List
 	//	*Message_Listed
 	//	*Message_Secure
+	//	*Message_SecureAll
 	//	*Message_Pull
 	//	*Message_Pulled
 	//	*Message_Compare
@@ -537,6 +538,15 @@ func (x *Message) GetSecure() *Secure {
 	return nil
 }
 
+func (x *Message) GetSecureAll() *SecureAll {
+	if x != nil {
+		if x, ok := x.Body.(*Message_SecureAll); ok {
+			return x.SecureAll
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetPull() *Pull {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Pull); ok {
@@ -844,6 +854,10 @@ type Message_Secure struct {
 	Secure *Secure `protobuf:"bytes,30,opt,name=secure,proto3,oneof"`
 }
 
+type Message_SecureAll struct {
+	SecureAll *SecureAll `protobuf:"bytes,150,opt,name=secure_all,json=secureAll,proto3,oneof"`
+}
+
 type Message_Pull struct {
 	Pull *Pull `protobuf:"bytes,31,opt,name=pull,proto3,oneof"`
 }
@@ -988,6 +1002,8 @@ func (*Message_List) isMessage_Body() {}
 func (*Message_Listed) isMessage_Body() {}
 
 func (*Message_Secure) isMessage_Body() {}
+
+func (*Message_SecureAll) isMessage_Body() {}
 
 func (*Message_Pull) isMessage_Body() {}
 
@@ -3695,7 +3711,9 @@ type Listed struct {
 	// In answer to Compare, the first group that did not fit; zero if all did.
 	Resume uint32 `protobuf:"varint,2,opt,name=resume,proto3" json:"resume,omitempty"`
 	// In answer to List: the member has yet to have the others note that one of them is down (rule 20).
-	OwesNote      bool `protobuf:"varint,3,opt,name=owes_note,json=owesNote,proto3" json:"owes_note,omitempty"`
+	OwesNote bool `protobuf:"varint,3,opt,name=owes_note,json=owesNote,proto3" json:"owes_note,omitempty"`
+	// In answer to Compare: the groups in which the member knows of nothing that it has missed. Earlier releases name none.
+	Current       []uint32 `protobuf:"varint,4,rep,packed,name=current,proto3" json:"current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3751,6 +3769,13 @@ func (x *Listed) GetOwesNote() bool {
 	return false
 }
 
+func (x *Listed) GetCurrent() []uint32 {
+	if x != nil {
+		return x.Current
+	}
+	return nil
+}
+
 // Secure asks a replica to answer once it holds position durably.
 type Secure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3804,6 +3829,51 @@ func (x *Secure) GetId() []byte {
 	return nil
 }
 
+// SecureAll is Secure for many repositories of the group.
+type SecureAll struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Repos         []*Summary             `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SecureAll) Reset() {
+	*x = SecureAll{}
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SecureAll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SecureAll) ProtoMessage() {}
+
+func (x *SecureAll) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SecureAll.ProtoReflect.Descriptor instead.
+func (*SecureAll) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *SecureAll) GetRepos() []*Summary {
+	if x != nil {
+		return x.Repos
+	}
+	return nil
+}
+
 // Leaving asks a member which of these it lacks, before a former member deletes its own copies.
 type Leaving struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3816,7 +3886,7 @@ type Leaving struct {
 
 func (x *Leaving) Reset() {
 	*x = Leaving{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[39]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +3898,7 @@ func (x *Leaving) String() string {
 func (*Leaving) ProtoMessage() {}
 
 func (x *Leaving) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[39]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +3911,7 @@ func (x *Leaving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaving.ProtoReflect.Descriptor instead.
 func (*Leaving) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{39}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Leaving) GetLineage() uint64 {
@@ -3868,7 +3938,7 @@ type Lacking struct {
 
 func (x *Lacking) Reset() {
 	*x = Lacking{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[40]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3880,7 +3950,7 @@ func (x *Lacking) String() string {
 func (*Lacking) ProtoMessage() {}
 
 func (x *Lacking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[40]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3893,7 +3963,7 @@ func (x *Lacking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacking.ProtoReflect.Descriptor instead.
 func (*Lacking) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{40}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Lacking) GetRepos() []string {
@@ -3920,7 +3990,7 @@ type Pull struct {
 
 func (x *Pull) Reset() {
 	*x = Pull{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[41]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3932,7 +4002,7 @@ func (x *Pull) String() string {
 func (*Pull) ProtoMessage() {}
 
 func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[41]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3945,7 +4015,7 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pull.ProtoReflect.Descriptor instead.
 func (*Pull) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{41}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Pull) GetAfter() uint64 {
@@ -3994,7 +4064,7 @@ type Pulled struct {
 
 func (x *Pulled) Reset() {
 	*x = Pulled{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[42]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +4076,7 @@ func (x *Pulled) String() string {
 func (*Pulled) ProtoMessage() {}
 
 func (x *Pulled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[42]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +4089,7 @@ func (x *Pulled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulled.ProtoReflect.Descriptor instead.
 func (*Pulled) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{42}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Pulled) GetEntries() []*EntryWithPacks {
@@ -4045,7 +4115,7 @@ type Lagging struct {
 
 func (x *Lagging) Reset() {
 	*x = Lagging{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[43]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4057,7 +4127,7 @@ func (x *Lagging) String() string {
 func (*Lagging) ProtoMessage() {}
 
 func (x *Lagging) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[43]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4070,7 +4140,7 @@ func (x *Lagging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lagging.ProtoReflect.Descriptor instead.
 func (*Lagging) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{43}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{44}
 }
 
 // Compare asks for the repositories of those groups whose digests differ.
@@ -4084,7 +4154,7 @@ type Compare struct {
 
 func (x *Compare) Reset() {
 	*x = Compare{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[44]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4096,7 +4166,7 @@ func (x *Compare) String() string {
 func (*Compare) ProtoMessage() {}
 
 func (x *Compare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[44]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4109,7 +4179,7 @@ func (x *Compare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compare.ProtoReflect.Descriptor instead.
 func (*Compare) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{44}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Compare) GetGroups() []uint32 {
@@ -4139,7 +4209,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[45]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4151,7 +4221,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[45]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4164,7 +4234,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{45}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Survey) GetOnlyDigests() bool {
@@ -4216,7 +4286,7 @@ type Surveyed struct {
 
 func (x *Surveyed) Reset() {
 	*x = Surveyed{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[46]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4298,7 @@ func (x *Surveyed) String() string {
 func (*Surveyed) ProtoMessage() {}
 
 func (x *Surveyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[46]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4311,7 @@ func (x *Surveyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Surveyed.ProtoReflect.Descriptor instead.
 func (*Surveyed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{46}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Surveyed) GetStale() uint64 {
@@ -4374,7 +4444,7 @@ type AsideCopy struct {
 
 func (x *AsideCopy) Reset() {
 	*x = AsideCopy{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[47]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4386,7 +4456,7 @@ func (x *AsideCopy) String() string {
 func (*AsideCopy) ProtoMessage() {}
 
 func (x *AsideCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[47]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4399,7 +4469,7 @@ func (x *AsideCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AsideCopy.ProtoReflect.Descriptor instead.
 func (*AsideCopy) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{47}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AsideCopy) GetRepo() string {
@@ -4426,7 +4496,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[48]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4438,7 +4508,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[48]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4451,7 +4521,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{48}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Recall) GetDisk() uint64 {
@@ -4473,7 +4543,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[49]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4485,7 +4555,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[49]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4498,7 +4568,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{49}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Recalled) GetWatermark() *Watermark {
@@ -4533,7 +4603,7 @@ type AskHoldings struct {
 
 func (x *AskHoldings) Reset() {
 	*x = AskHoldings{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[50]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4545,7 +4615,7 @@ func (x *AskHoldings) String() string {
 func (*AskHoldings) ProtoMessage() {}
 
 func (x *AskHoldings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[50]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4558,7 +4628,7 @@ func (x *AskHoldings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskHoldings.ProtoReflect.Descriptor instead.
 func (*AskHoldings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{50}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AskHoldings) GetConfigs() []*Config {
@@ -4610,7 +4680,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[51]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4622,7 +4692,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[51]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4635,7 +4705,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{51}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Held) GetRepo() string {
@@ -4676,7 +4746,7 @@ type GroupPromise struct {
 
 func (x *GroupPromise) Reset() {
 	*x = GroupPromise{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[52]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4688,7 +4758,7 @@ func (x *GroupPromise) String() string {
 func (*GroupPromise) ProtoMessage() {}
 
 func (x *GroupPromise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[52]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4701,7 +4771,7 @@ func (x *GroupPromise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPromise.ProtoReflect.Descriptor instead.
 func (*GroupPromise) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{52}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GroupPromise) GetGroup() uint32 {
@@ -4741,7 +4811,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[53]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4753,7 +4823,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[53]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4766,7 +4836,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{53}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Holdings) GetDisk() uint64 {
@@ -4845,7 +4915,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[54]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4857,7 +4927,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[54]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4870,7 +4940,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{54}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Relay) GetPeer() string {
@@ -4898,7 +4968,7 @@ var File_internal_protocol_pb_message_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/pb/message.proto\x12\x10quorate.protocol\x1a!internal/protocol/pb/browse.proto\x1a#internal/protocol/pb/recovery.proto\x1a internal/protocol/pb/state.proto\"\xa4\x15\n" +
+	"\"internal/protocol/pb/message.proto\x12\x10quorate.protocol\x1a!internal/protocol/pb/browse.proto\x1a#internal/protocol/pb/recovery.proto\x1a internal/protocol/pb/state.proto\"\xe3\x15\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x16.quorate.protocol.RoleR\x02to\x12*\n" +
@@ -4931,7 +5001,9 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\adissent\x18\x1b \x01(\v2\x19.quorate.protocol.DissentH\x00R\adissent\x12,\n" +
 	"\x04list\x18\x1c \x01(\v2\x16.quorate.protocol.ListH\x00R\x04list\x122\n" +
 	"\x06listed\x18\x1d \x01(\v2\x18.quorate.protocol.ListedH\x00R\x06listed\x122\n" +
-	"\x06secure\x18\x1e \x01(\v2\x18.quorate.protocol.SecureH\x00R\x06secure\x12,\n" +
+	"\x06secure\x18\x1e \x01(\v2\x18.quorate.protocol.SecureH\x00R\x06secure\x12=\n" +
+	"\n" +
+	"secure_all\x18\x96\x01 \x01(\v2\x1b.quorate.protocol.SecureAllH\x00R\tsecureAll\x12,\n" +
 	"\x04pull\x18\x1f \x01(\v2\x16.quorate.protocol.PullH\x00R\x04pull\x122\n" +
 	"\x06pulled\x18  \x01(\v2\x18.quorate.protocol.PulledH\x00R\x06pulled\x125\n" +
 	"\acompare\x18! \x01(\v2\x19.quorate.protocol.CompareH\x00R\acompare\x122\n" +
@@ -5149,14 +5221,17 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x1a\n" +
 	"\brecorded\x18\x04 \x01(\bR\brecorded\x12\x1a\n" +
 	"\bdiverged\x18\x05 \x01(\bR\bdiverged\x12\x1c\n" +
-	"\treopening\x18\x1e \x01(\x06R\treopening\"n\n" +
+	"\treopening\x18\x1e \x01(\x06R\treopening\"\x88\x01\n" +
 	"\x06Listed\x12/\n" +
 	"\x05repos\x18\x01 \x03(\v2\x19.quorate.protocol.SummaryR\x05repos\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\rR\x06resume\x12\x1b\n" +
-	"\towes_note\x18\x03 \x01(\bR\bowesNote\"4\n" +
+	"\towes_note\x18\x03 \x01(\bR\bowesNote\x12\x18\n" +
+	"\acurrent\x18\x04 \x03(\rR\acurrent\"4\n" +
 	"\x06Secure\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\"T\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"<\n" +
+	"\tSecureAll\x12/\n" +
+	"\x05repos\x18\x01 \x03(\v2\x19.quorate.protocol.SummaryR\x05repos\"T\n" +
 	"\aLeaving\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x04R\alineage\x12/\n" +
 	"\x05repos\x18\x02 \x03(\v2\x19.quorate.protocol.SummaryR\x05repos\"\x1f\n" +
@@ -5277,7 +5352,7 @@ func file_internal_protocol_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_internal_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_internal_protocol_pb_message_proto_goTypes = []any{
 	(Role)(0),              // 0: quorate.protocol.Role
 	(Why)(0),               // 1: quorate.protocol.Why
@@ -5320,47 +5395,48 @@ var file_internal_protocol_pb_message_proto_goTypes = []any{
 	(*Summary)(nil),        // 38: quorate.protocol.Summary
 	(*Listed)(nil),         // 39: quorate.protocol.Listed
 	(*Secure)(nil),         // 40: quorate.protocol.Secure
-	(*Leaving)(nil),        // 41: quorate.protocol.Leaving
-	(*Lacking)(nil),        // 42: quorate.protocol.Lacking
-	(*Pull)(nil),           // 43: quorate.protocol.Pull
-	(*Pulled)(nil),         // 44: quorate.protocol.Pulled
-	(*Lagging)(nil),        // 45: quorate.protocol.Lagging
-	(*Compare)(nil),        // 46: quorate.protocol.Compare
-	(*Survey)(nil),         // 47: quorate.protocol.Survey
-	(*Surveyed)(nil),       // 48: quorate.protocol.Surveyed
-	(*AsideCopy)(nil),      // 49: quorate.protocol.AsideCopy
-	(*Recall)(nil),         // 50: quorate.protocol.Recall
-	(*Recalled)(nil),       // 51: quorate.protocol.Recalled
-	(*AskHoldings)(nil),    // 52: quorate.protocol.AskHoldings
-	(*Held)(nil),           // 53: quorate.protocol.Held
-	(*GroupPromise)(nil),   // 54: quorate.protocol.GroupPromise
-	(*Holdings)(nil),       // 55: quorate.protocol.Holdings
-	(*Relay)(nil),          // 56: quorate.protocol.Relay
-	(*Epoch)(nil),          // 57: quorate.protocol.Epoch
-	(*Push)(nil),           // 58: quorate.protocol.Push
-	(*Declare)(nil),        // 59: quorate.protocol.Declare
-	(*Note)(nil),           // 60: quorate.protocol.Note
-	(*Withdraw)(nil),       // 61: quorate.protocol.Withdraw
-	(*Untold)(nil),         // 62: quorate.protocol.Untold
-	(*Member)(nil),         // 63: quorate.protocol.Member
-	(*Config)(nil),         // 64: quorate.protocol.Config
-	(*Outcome)(nil),        // 65: quorate.protocol.Outcome
-	(*Watermark)(nil),      // 66: quorate.protocol.Watermark
-	(*Voted)(nil),          // 67: quorate.protocol.Voted
-	(*Entry)(nil),          // 68: quorate.protocol.Entry
-	(*Browse)(nil),         // 69: quorate.protocol.Browse
-	(*Ref)(nil),            // 70: quorate.protocol.Ref
-	(*Update)(nil),         // 71: quorate.protocol.Update
-	(*Consumed)(nil),       // 72: quorate.protocol.Consumed
-	(*State)(nil),          // 73: quorate.protocol.State
-	(*Browsed)(nil),        // 74: quorate.protocol.Browsed
-	(*Rewinds)(nil),        // 75: quorate.protocol.Rewinds
-	(*Row)(nil),            // 76: quorate.protocol.Row
+	(*SecureAll)(nil),      // 41: quorate.protocol.SecureAll
+	(*Leaving)(nil),        // 42: quorate.protocol.Leaving
+	(*Lacking)(nil),        // 43: quorate.protocol.Lacking
+	(*Pull)(nil),           // 44: quorate.protocol.Pull
+	(*Pulled)(nil),         // 45: quorate.protocol.Pulled
+	(*Lagging)(nil),        // 46: quorate.protocol.Lagging
+	(*Compare)(nil),        // 47: quorate.protocol.Compare
+	(*Survey)(nil),         // 48: quorate.protocol.Survey
+	(*Surveyed)(nil),       // 49: quorate.protocol.Surveyed
+	(*AsideCopy)(nil),      // 50: quorate.protocol.AsideCopy
+	(*Recall)(nil),         // 51: quorate.protocol.Recall
+	(*Recalled)(nil),       // 52: quorate.protocol.Recalled
+	(*AskHoldings)(nil),    // 53: quorate.protocol.AskHoldings
+	(*Held)(nil),           // 54: quorate.protocol.Held
+	(*GroupPromise)(nil),   // 55: quorate.protocol.GroupPromise
+	(*Holdings)(nil),       // 56: quorate.protocol.Holdings
+	(*Relay)(nil),          // 57: quorate.protocol.Relay
+	(*Epoch)(nil),          // 58: quorate.protocol.Epoch
+	(*Push)(nil),           // 59: quorate.protocol.Push
+	(*Declare)(nil),        // 60: quorate.protocol.Declare
+	(*Note)(nil),           // 61: quorate.protocol.Note
+	(*Withdraw)(nil),       // 62: quorate.protocol.Withdraw
+	(*Untold)(nil),         // 63: quorate.protocol.Untold
+	(*Member)(nil),         // 64: quorate.protocol.Member
+	(*Config)(nil),         // 65: quorate.protocol.Config
+	(*Outcome)(nil),        // 66: quorate.protocol.Outcome
+	(*Watermark)(nil),      // 67: quorate.protocol.Watermark
+	(*Voted)(nil),          // 68: quorate.protocol.Voted
+	(*Entry)(nil),          // 69: quorate.protocol.Entry
+	(*Browse)(nil),         // 70: quorate.protocol.Browse
+	(*Ref)(nil),            // 71: quorate.protocol.Ref
+	(*Update)(nil),         // 72: quorate.protocol.Update
+	(*Consumed)(nil),       // 73: quorate.protocol.Consumed
+	(*State)(nil),          // 74: quorate.protocol.State
+	(*Browsed)(nil),        // 75: quorate.protocol.Browsed
+	(*Rewinds)(nil),        // 76: quorate.protocol.Rewinds
+	(*Row)(nil),            // 77: quorate.protocol.Row
 }
 var file_internal_protocol_pb_message_proto_depIdxs = []int32{
 	0,   // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
 	0,   // 1: quorate.protocol.Message.from:type_name -> quorate.protocol.Role
-	57,  // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
+	58,  // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
 	3,   // 3: quorate.protocol.Message.refusal:type_name -> quorate.protocol.Refusal
 	4,   // 4: quorate.protocol.Message.done:type_name -> quorate.protocol.Done
 	5,   // 5: quorate.protocol.Message.probe:type_name -> quorate.protocol.Probe
@@ -5385,96 +5461,98 @@ var file_internal_protocol_pb_message_proto_depIdxs = []int32{
 	37,  // 24: quorate.protocol.Message.list:type_name -> quorate.protocol.List
 	39,  // 25: quorate.protocol.Message.listed:type_name -> quorate.protocol.Listed
 	40,  // 26: quorate.protocol.Message.secure:type_name -> quorate.protocol.Secure
-	43,  // 27: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
-	44,  // 28: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
-	46,  // 29: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
-	50,  // 30: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
-	51,  // 31: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
-	56,  // 32: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
-	47,  // 33: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
-	48,  // 34: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
-	45,  // 35: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
-	41,  // 36: quorate.protocol.Message.leaving:type_name -> quorate.protocol.Leaving
-	42,  // 37: quorate.protocol.Message.lacking:type_name -> quorate.protocol.Lacking
-	35,  // 38: quorate.protocol.Message.set_aside:type_name -> quorate.protocol.SetAside
-	58,  // 39: quorate.protocol.Message.purge_waits:type_name -> quorate.protocol.Push
-	13,  // 40: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
-	13,  // 41: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
-	4,   // 42: quorate.protocol.Message.restarted:type_name -> quorate.protocol.Done
-	52,  // 43: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
-	55,  // 44: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
-	59,  // 45: quorate.protocol.Message.declare:type_name -> quorate.protocol.Declare
-	60,  // 46: quorate.protocol.Message.noted:type_name -> quorate.protocol.Note
-	61,  // 47: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Withdraw
-	62,  // 48: quorate.protocol.Message.untold:type_name -> quorate.protocol.Untold
-	63,  // 49: quorate.protocol.Message.silent:type_name -> quorate.protocol.Member
-	1,   // 50: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	64,  // 51: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
-	14,  // 52: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
-	25,  // 53: quorate.protocol.ProbeReply.reading:type_name -> quorate.protocol.Reading
-	58,  // 54: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	65,  // 55: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	66,  // 56: quorate.protocol.Result.holders:type_name -> quorate.protocol.Watermark
-	58,  // 57: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	67,  // 58: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	68,  // 59: quorate.protocol.EntryWithPacks.entry:type_name -> quorate.protocol.Entry
-	11,  // 60: quorate.protocol.Record.entry_with_packs:type_name -> quorate.protocol.EntryWithPacks
-	15,  // 61: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
-	20,  // 62: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
-	21,  // 63: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
-	22,  // 64: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
-	4,   // 65: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	69,  // 66: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
-	4,   // 67: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
-	18,  // 68: quorate.protocol.Read.rewinds:type_name -> quorate.protocol.ReadRewinds
-	19,  // 69: quorate.protocol.Read.consumed:type_name -> quorate.protocol.ReadConsumed
-	58,  // 70: quorate.protocol.Read.key_of:type_name -> quorate.protocol.Push
-	16,  // 71: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
-	70,  // 72: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
-	71,  // 73: quorate.protocol.ReadConsumed.answer_to:type_name -> quorate.protocol.Update
-	72,  // 74: quorate.protocol.ReadConsumed.like:type_name -> quorate.protocol.Consumed
-	23,  // 75: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
-	22,  // 76: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
-	73,  // 77: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	70,  // 78: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
-	16,  // 79: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
-	17,  // 80: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
-	68,  // 81: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
-	8,   // 82: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
-	24,  // 83: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	74,  // 84: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
-	75,  // 85: quorate.protocol.Reading.rewinds:type_name -> quorate.protocol.Rewinds
-	72,  // 86: quorate.protocol.Reading.consumed:type_name -> quorate.protocol.Consumed
-	64,  // 87: quorate.protocol.Campaign.config:type_name -> quorate.protocol.Config
-	27,  // 88: quorate.protocol.Campaign.stuck:type_name -> quorate.protocol.Stuck
-	57,  // 89: quorate.protocol.Stuck.epoch:type_name -> quorate.protocol.Epoch
-	57,  // 90: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	57,  // 91: quorate.protocol.PreVote.offered:type_name -> quorate.protocol.Epoch
-	64,  // 92: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	76,  // 93: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	53,  // 94: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
-	38,  // 95: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	38,  // 96: quorate.protocol.Leaving.repos:type_name -> quorate.protocol.Summary
-	13,  // 97: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
-	11,  // 98: quorate.protocol.Pulled.entries:type_name -> quorate.protocol.EntryWithPacks
-	13,  // 99: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	49,  // 100: quorate.protocol.Surveyed.overruled:type_name -> quorate.protocol.AsideCopy
-	66,  // 101: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
-	64,  // 102: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
-	62,  // 103: quorate.protocol.AskHoldings.restarted:type_name -> quorate.protocol.Untold
-	60,  // 104: quorate.protocol.AskHoldings.notes:type_name -> quorate.protocol.Note
-	57,  // 105: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
-	57,  // 106: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
-	53,  // 107: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
-	54,  // 108: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
-	64,  // 109: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
-	60,  // 110: quorate.protocol.Holdings.notes:type_name -> quorate.protocol.Note
-	2,   // 111: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	112, // [112:112] is the sub-list for method output_type
-	112, // [112:112] is the sub-list for method input_type
-	112, // [112:112] is the sub-list for extension type_name
-	112, // [112:112] is the sub-list for extension extendee
-	0,   // [0:112] is the sub-list for field type_name
+	41,  // 27: quorate.protocol.Message.secure_all:type_name -> quorate.protocol.SecureAll
+	44,  // 28: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
+	45,  // 29: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
+	47,  // 30: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
+	51,  // 31: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
+	52,  // 32: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
+	57,  // 33: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
+	48,  // 34: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
+	49,  // 35: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
+	46,  // 36: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
+	42,  // 37: quorate.protocol.Message.leaving:type_name -> quorate.protocol.Leaving
+	43,  // 38: quorate.protocol.Message.lacking:type_name -> quorate.protocol.Lacking
+	35,  // 39: quorate.protocol.Message.set_aside:type_name -> quorate.protocol.SetAside
+	59,  // 40: quorate.protocol.Message.purge_waits:type_name -> quorate.protocol.Push
+	13,  // 41: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
+	13,  // 42: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
+	4,   // 43: quorate.protocol.Message.restarted:type_name -> quorate.protocol.Done
+	53,  // 44: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
+	56,  // 45: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
+	60,  // 46: quorate.protocol.Message.declare:type_name -> quorate.protocol.Declare
+	61,  // 47: quorate.protocol.Message.noted:type_name -> quorate.protocol.Note
+	62,  // 48: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Withdraw
+	63,  // 49: quorate.protocol.Message.untold:type_name -> quorate.protocol.Untold
+	64,  // 50: quorate.protocol.Message.silent:type_name -> quorate.protocol.Member
+	1,   // 51: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
+	65,  // 52: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	14,  // 53: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
+	25,  // 54: quorate.protocol.ProbeReply.reading:type_name -> quorate.protocol.Reading
+	59,  // 55: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	66,  // 56: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	67,  // 57: quorate.protocol.Result.holders:type_name -> quorate.protocol.Watermark
+	59,  // 58: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	68,  // 59: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	69,  // 60: quorate.protocol.EntryWithPacks.entry:type_name -> quorate.protocol.Entry
+	11,  // 61: quorate.protocol.Record.entry_with_packs:type_name -> quorate.protocol.EntryWithPacks
+	15,  // 62: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
+	20,  // 63: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
+	21,  // 64: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
+	22,  // 65: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
+	4,   // 66: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
+	70,  // 67: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
+	4,   // 68: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
+	18,  // 69: quorate.protocol.Read.rewinds:type_name -> quorate.protocol.ReadRewinds
+	19,  // 70: quorate.protocol.Read.consumed:type_name -> quorate.protocol.ReadConsumed
+	59,  // 71: quorate.protocol.Read.key_of:type_name -> quorate.protocol.Push
+	16,  // 72: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
+	71,  // 73: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
+	72,  // 74: quorate.protocol.ReadConsumed.answer_to:type_name -> quorate.protocol.Update
+	73,  // 75: quorate.protocol.ReadConsumed.like:type_name -> quorate.protocol.Consumed
+	23,  // 76: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
+	22,  // 77: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
+	74,  // 78: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	71,  // 79: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	16,  // 80: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
+	17,  // 81: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
+	69,  // 82: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	8,   // 83: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
+	24,  // 84: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
+	75,  // 85: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
+	76,  // 86: quorate.protocol.Reading.rewinds:type_name -> quorate.protocol.Rewinds
+	73,  // 87: quorate.protocol.Reading.consumed:type_name -> quorate.protocol.Consumed
+	65,  // 88: quorate.protocol.Campaign.config:type_name -> quorate.protocol.Config
+	27,  // 89: quorate.protocol.Campaign.stuck:type_name -> quorate.protocol.Stuck
+	58,  // 90: quorate.protocol.Stuck.epoch:type_name -> quorate.protocol.Epoch
+	58,  // 91: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	58,  // 92: quorate.protocol.PreVote.offered:type_name -> quorate.protocol.Epoch
+	65,  // 93: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	77,  // 94: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	54,  // 95: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
+	38,  // 96: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
+	38,  // 97: quorate.protocol.SecureAll.repos:type_name -> quorate.protocol.Summary
+	38,  // 98: quorate.protocol.Leaving.repos:type_name -> quorate.protocol.Summary
+	13,  // 99: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11,  // 100: quorate.protocol.Pulled.entries:type_name -> quorate.protocol.EntryWithPacks
+	13,  // 101: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	50,  // 102: quorate.protocol.Surveyed.overruled:type_name -> quorate.protocol.AsideCopy
+	67,  // 103: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
+	65,  // 104: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
+	63,  // 105: quorate.protocol.AskHoldings.restarted:type_name -> quorate.protocol.Untold
+	61,  // 106: quorate.protocol.AskHoldings.notes:type_name -> quorate.protocol.Note
+	58,  // 107: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
+	58,  // 108: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
+	54,  // 109: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
+	55,  // 110: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
+	65,  // 111: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
+	61,  // 112: quorate.protocol.Holdings.notes:type_name -> quorate.protocol.Note
+	2,   // 113: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	114, // [114:114] is the sub-list for method output_type
+	114, // [114:114] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_message_proto_init() }
@@ -5510,6 +5588,7 @@ func file_internal_protocol_pb_message_proto_init() {
 		(*Message_List)(nil),
 		(*Message_Listed)(nil),
 		(*Message_Secure)(nil),
+		(*Message_SecureAll)(nil),
 		(*Message_Pull)(nil),
 		(*Message_Pulled)(nil),
 		(*Message_Compare)(nil),
@@ -5558,7 +5637,7 @@ func file_internal_protocol_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_message_proto_rawDesc), len(file_internal_protocol_pb_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -344,6 +344,19 @@ func (m *Message) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			choice.Secure.ReadFields(r)
 			r.Leave(outer)
+		case 150:
+			choice, _ := m.Body.(*Message_SecureAll)
+			if choice == nil || choice.SecureAll == nil {
+				both := new(struct {
+					choice  Message_SecureAll
+					message SecureAll
+				})
+				choice = &both.choice
+				m.Body, choice.SecureAll = choice, &both.message
+			}
+			outer := r.Enter()
+			choice.SecureAll.ReadFields(r)
+			r.Leave(outer)
 		case 31:
 			choice, _ := m.Body.(*Message_Pull)
 			if choice == nil || choice.Pull == nil {
@@ -1772,6 +1785,12 @@ func (m *Listed) ReadFields(r *protoread.Reader) {
 			m.Resume = uint32(r.Varint())
 		case 3:
 			m.OwesNote = r.Varint() != 0
+		case 4:
+			outer := r.EnterList(0)
+			for r.More() {
+				m.Current = append(m.Current, uint32(r.Varint()))
+			}
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -1791,6 +1810,28 @@ func (m *Secure) ReadFields(r *protoread.Reader) {
 			m.Position = r.Varint()
 		case 2:
 			m.Id = r.Bytes()
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *SecureAll) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *SecureAll) ReadFields(r *protoread.Reader) {
+	var blockRepos []Summary
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			item := protoread.Take(r, &blockRepos)
+			m.Repos = append(protoread.Room(r, m.Repos), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -259,6 +259,15 @@ func (m *Message_Secure) CloneVT() isMessage_Body {
 	return r
 }
 
+func (m *Message_SecureAll) CloneVT() isMessage_Body {
+	if m == nil {
+		return (*Message_SecureAll)(nil)
+	}
+	r := new(Message_SecureAll)
+	r.SecureAll = m.SecureAll.CloneVT()
+	return r
+}
+
 func (m *Message_Pull) CloneVT() isMessage_Body {
 	if m == nil {
 		return (*Message_Pull)(nil)
@@ -1544,6 +1553,11 @@ func (m *Listed) CloneVT() *Listed {
 		}
 		r.Repos = tmpContainer
 	}
+	if rhs := m.Current; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Current = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1574,6 +1588,29 @@ func (m *Secure) CloneVT() *Secure {
 }
 
 func (m *Secure) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SecureAll) CloneVT() *SecureAll {
+	if m == nil {
+		return (*SecureAll)(nil)
+	}
+	r := new(SecureAll)
+	if rhs := m.Repos; rhs != nil {
+		tmpContainer := make([]*Summary, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Repos = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SecureAll) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -3229,6 +3266,31 @@ func (this *Message_Silent) EqualVT(thatIface isMessage_Body) bool {
 	return true
 }
 
+func (this *Message_SecureAll) EqualVT(thatIface isMessage_Body) bool {
+	that, ok := thatIface.(*Message_SecureAll)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SecureAll, that.SecureAll; p != q {
+		if p == nil {
+			p = &SecureAll{}
+		}
+		if q == nil {
+			q = &SecureAll{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Refusal) EqualVT(that *Refusal) bool {
 	if this == that {
 		return true
@@ -4805,6 +4867,15 @@ func (this *Listed) EqualVT(that *Listed) bool {
 	if this.OwesNote != that.OwesNote {
 		return false
 	}
+	if len(this.Current) != len(that.Current) {
+		return false
+	}
+	for i, vx := range this.Current {
+		vy := that.Current[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4832,6 +4903,39 @@ func (this *Secure) EqualVT(that *Secure) bool {
 
 func (this *Secure) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Secure)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SecureAll) EqualVT(that *SecureAll) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Repos) != len(that.Repos) {
+		return false
+	}
+	for i, vx := range this.Repos {
+		vy := that.Repos[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Summary{}
+			}
+			if q == nil {
+				q = &Summary{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SecureAll) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SecureAll)
 	if !ok {
 		return false
 	}
@@ -6532,6 +6636,27 @@ func (m *Message_Silent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Message_SecureAll) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_SecureAll) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SecureAll != nil {
+		size, err := m.SecureAll.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb2
 	}
 	return len(dAtA) - i, nil
 }
@@ -9117,6 +9242,26 @@ func (m *Listed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Current) > 0 {
+		var pksize2 int
+		for _, num := range m.Current {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Current {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.OwesNote {
 		i--
 		if m.OwesNote {
@@ -9188,6 +9333,51 @@ func (m *Secure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Position))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SecureAll) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SecureAll) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SecureAll) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Repos) > 0 {
+		for iNdEx := len(m.Repos) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Repos[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -10892,6 +11082,18 @@ func (m *Message_Silent) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Message_SecureAll) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SecureAll != nil {
+		l = m.SecureAll.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Refusal) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -11936,6 +12138,13 @@ func (m *Listed) SizeVT() (n int) {
 	if m.OwesNote {
 		n += 2
 	}
+	if len(m.Current) > 0 {
+		l = 0
+		for _, e := range m.Current {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11952,6 +12161,22 @@ func (m *Secure) SizeVT() (n int) {
 	l = len(m.Id)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SecureAll) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Repos) > 0 {
+		for _, e := range m.Repos {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n

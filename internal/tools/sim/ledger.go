@@ -15,6 +15,9 @@ import (
 // pushes take effect. Every answer must agree with a version that was the
 // latest at some time during its op, which proves the history linearizable.
 type repo struct {
+	// large keeps it out of batches.
+	large bool
+
 	w     *world
 	name  string
 	index int

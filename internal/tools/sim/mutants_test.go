@@ -82,7 +82,7 @@ var mutants = []mutant{
 	{"rule 13 gives up a history on one peer's word", "consensus/replica/contradiction.go", "protocol.IsQuorum(p.replica.Map.Config(p.group.id), peers)", "len(peers) > 0"},
 	{"rule 13 takes a snapshot of another history", "consensus/replica/repair.go", "if contradicts(snapshot, mine.State) {", "if false {"},
 	{"rule 14 makes no routine comparison", "consensus/repair/finder.go", "%uint64(gap)), f.routine)", "%uint64(gap)), func() {})"},
-	{"rule 15 does not wait for durably", "consensus/replica/promise.go", "p.replica.Store.Sync,", "func() error { return nil },"},
+	{"rule 15 does not wait for durably", "consensus/replica/secure.go", "r.Store.Sync,", "func() error { return nil },"},
 	{"rule 15 lists without raising the promise", "consensus/replica/replica.go", "g := r.group(m.Group); g.obeys(req) {", "g := r.group(m.Group); true {"},
 	{"rule 15 counts the learners", "protocol/config.go", "(!IsJoint(c) || IsMajority(c.Next, yes))", "(!IsMoving(c) || IsMajority(Target(c), yes))"},
 	{"rule 15 has a lone member wait for a learner", "consensus/coordinator/acks.go", "{ return isQuorum(p.term.config, p.acks) }", "{ return isQuorum(p.term.config, p.acks) && len(p.acks) >= min(len(p.term.nodes), 2) }"},
@@ -182,7 +182,7 @@ func (m mutant) apply(t *testing.T) (path, text string) {
 }
 
 func TestEveryMutantApplies(t *testing.T) {
-	for _, m := range slices.Concat(mutants, restartMutants, progressMutants) {
+	for _, m := range slices.Concat(mutants, restartMutants, refillMutants, progressMutants) {
 		t.Run(m.name, func(t *testing.T) { m.apply(t) })
 	}
 }
@@ -201,11 +201,12 @@ func TestMutants(t *testing.T) {
 	require.True(t, t.Run("and those of a faulty minority", TestScenariosOfAFaultyMinority))
 	require.True(t, t.Run("and those of giving way", TestScenariosOfGivingWay))
 	require.True(t, t.Run("and those of an emptied holder", TestScenariosOfAnEmptiedHolder))
+	require.True(t, t.Run("and those of refills", TestScenariosOfRefills))
 	assertions, err := filepath.Abs("../../protocol/assert.go")
 	require.NoError(t, err)
 	noAssertions := filepath.Join(t.TempDir(), "assert.go")
 	require.NoError(t, os.WriteFile(noAssertions, []byte("package protocol\nfunc Assert(bool, string) {}\n"), 0o600))
-	for _, m := range slices.Concat(mutants, restartMutants, progressMutants) {
+	for _, m := range slices.Concat(mutants, restartMutants, refillMutants, progressMutants) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			original, source := m.apply(t)

@@ -116,6 +116,7 @@ type world struct {
 	runsTake time.Duration
 	// earlierRelease is set while the cluster runs a release whose rules this one has dropped.
 	earlierRelease bool
+	batches
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {

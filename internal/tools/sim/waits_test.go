@@ -323,7 +323,7 @@ func (s *scene) coordinatorLosesItsDisk() {
 
 func (s *scene) restartDuringRefill() {
 	s.create(s.a)
-	s.jam(traffic{to: s.c, kind: records}, traffic{to: s.c, kind: kind[*pb.Message_Secure]()})
+	s.jam(traffic{to: s.c, kind: records}, traffic{to: s.c, kind: kind[*pb.Message_Secure]()}, traffic{to: s.c, kind: kind[*pb.Message_SecureAll]()})
 	s.replaceDisk(s.c)
 	s.withControl(3 * time.Second)
 	require.True(s.t, protocol.IsJoint(s.control.config(0)))

@@ -87,6 +87,95 @@ func (x *CopyRequest) GetOffset() uint64 {
 	return 0
 }
 
+type SmallRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Repos         []string               `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SmallRequest) Reset() {
+	*x = SmallRequest{}
+	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SmallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SmallRequest) ProtoMessage() {}
+
+func (x *SmallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SmallRequest.ProtoReflect.Descriptor instead.
+func (*SmallRequest) Descriptor() ([]byte, []int) {
+	return file_internal_services_copier_copierpb_copier_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SmallRequest) GetRepos() []string {
+	if x != nil {
+		return x.Repos
+	}
+	return nil
+}
+
+type SmallSnapshots struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each of the first repositories, and at least one. It has no state if that repository must be copied by itself.
+	Snapshots     []*pb.Snapshot `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SmallSnapshots) Reset() {
+	*x = SmallSnapshots{}
+	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SmallSnapshots) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SmallSnapshots) ProtoMessage() {}
+
+func (x *SmallSnapshots) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SmallSnapshots.ProtoReflect.Descriptor instead.
+func (*SmallSnapshots) Descriptor() ([]byte, []int) {
+	return file_internal_services_copier_copierpb_copier_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SmallSnapshots) GetSnapshots() []*pb.Snapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
 // ConsumedRequest asks for the rows from one number to before another.
 type ConsumedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -99,7 +188,7 @@ type ConsumedRequest struct {
 
 func (x *ConsumedRequest) Reset() {
 	*x = ConsumedRequest{}
-	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[1]
+	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -111,7 +200,7 @@ func (x *ConsumedRequest) String() string {
 func (*ConsumedRequest) ProtoMessage() {}
 
 func (x *ConsumedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[1]
+	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -124,7 +213,7 @@ func (x *ConsumedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumedRequest.ProtoReflect.Descriptor instead.
 func (*ConsumedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_services_copier_copierpb_copier_proto_rawDescGZIP(), []int{1}
+	return file_internal_services_copier_copierpb_copier_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ConsumedRequest) GetRepo() string {
@@ -157,7 +246,7 @@ type ConsumedPage struct {
 
 func (x *ConsumedPage) Reset() {
 	*x = ConsumedPage{}
-	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[2]
+	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -169,7 +258,7 @@ func (x *ConsumedPage) String() string {
 func (*ConsumedPage) ProtoMessage() {}
 
 func (x *ConsumedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[2]
+	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -182,7 +271,7 @@ func (x *ConsumedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumedPage.ProtoReflect.Descriptor instead.
 func (*ConsumedPage) Descriptor() ([]byte, []int) {
-	return file_internal_services_copier_copierpb_copier_proto_rawDescGZIP(), []int{2}
+	return file_internal_services_copier_copierpb_copier_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ConsumedPage) GetRows() []*pb.Consumed {
@@ -206,7 +295,7 @@ type ObjectsRequest struct {
 
 func (x *ObjectsRequest) Reset() {
 	*x = ObjectsRequest{}
-	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[3]
+	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +307,7 @@ func (x *ObjectsRequest) String() string {
 func (*ObjectsRequest) ProtoMessage() {}
 
 func (x *ObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[3]
+	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +320,7 @@ func (x *ObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectsRequest.ProtoReflect.Descriptor instead.
 func (*ObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_services_copier_copierpb_copier_proto_rawDescGZIP(), []int{3}
+	return file_internal_services_copier_copierpb_copier_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ObjectsRequest) GetRepo() string {
@@ -285,7 +374,7 @@ type WholeRequest struct {
 
 func (x *WholeRequest) Reset() {
 	*x = WholeRequest{}
-	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[4]
+	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +386,7 @@ func (x *WholeRequest) String() string {
 func (*WholeRequest) ProtoMessage() {}
 
 func (x *WholeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[4]
+	mi := &file_internal_services_copier_copierpb_copier_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +399,7 @@ func (x *WholeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WholeRequest.ProtoReflect.Descriptor instead.
 func (*WholeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_services_copier_copierpb_copier_proto_rawDescGZIP(), []int{4}
+	return file_internal_services_copier_copierpb_copier_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WholeRequest) GetRepo() string {
@@ -356,7 +445,11 @@ const file_internal_services_copier_copierpb_copier_proto_rawDesc = "" +
 	"\vCopyRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12*\n" +
 	"\x04pack\x18\x02 \x01(\v2\x16.quorate.protocol.PackR\x04pack\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\"I\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"$\n" +
+	"\fSmallRequest\x12\x14\n" +
+	"\x05repos\x18\x01 \x03(\tR\x05repos\"J\n" +
+	"\x0eSmallSnapshots\x128\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x1a.quorate.protocol.SnapshotR\tsnapshots\"I\n" +
 	"\x0fConsumedRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -377,10 +470,11 @@ const file_internal_services_copier_copierpb_copier_proto_rawDesc = "" +
 	"\tpurged_ms\x18\x03 \x01(\x03R\bpurgedMs\x12\x1d\n" +
 	"\n" +
 	"held_bytes\x18\x04 \x01(\x04R\theldBytes\x12<\n" +
-	"\breceived\x18\x05 \x03(\v2 .quorate.store.transfer.ReceivedR\breceived2\xda\x03\n" +
+	"\breceived\x18\x05 \x03(\v2 .quorate.store.transfer.ReceivedR\breceived2\xa1\x04\n" +
 	"\x06Source\x12A\n" +
 	"\bCopyPack\x12\x1b.quorate.copier.CopyRequest\x1a\x16.quorate.streams.Chunk0\x01\x12=\n" +
-	"\bSnapshot\x12\x13.quorate.streams.At\x1a\x1a.quorate.protocol.Snapshot0\x01\x12K\n" +
+	"\bSnapshot\x12\x13.quorate.streams.At\x1a\x1a.quorate.protocol.Snapshot0\x01\x12E\n" +
+	"\x05Small\x12\x1c.quorate.copier.SmallRequest\x1a\x1e.quorate.copier.SmallSnapshots\x12K\n" +
 	"\bConsumed\x12\x1f.quorate.copier.ConsumedRequest\x1a\x1c.quorate.copier.ConsumedPage0\x01\x12:\n" +
 	"\aEarlier\x12\x13.quorate.streams.At\x1a\x1a.quorate.protocol.Snapshot\x12E\n" +
 	"\x05Whole\x12\x1c.quorate.copier.WholeRequest\x1a\x1c.quorate.store.transfer.Part0\x01\x129\n" +
@@ -400,45 +494,50 @@ func file_internal_services_copier_copierpb_copier_proto_rawDescGZIP() []byte {
 	return file_internal_services_copier_copierpb_copier_proto_rawDescData
 }
 
-var file_internal_services_copier_copierpb_copier_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_services_copier_copierpb_copier_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_services_copier_copierpb_copier_proto_goTypes = []any{
 	(*CopyRequest)(nil),       // 0: quorate.copier.CopyRequest
-	(*ConsumedRequest)(nil),   // 1: quorate.copier.ConsumedRequest
-	(*ConsumedPage)(nil),      // 2: quorate.copier.ConsumedPage
-	(*ObjectsRequest)(nil),    // 3: quorate.copier.ObjectsRequest
-	(*WholeRequest)(nil),      // 4: quorate.copier.WholeRequest
-	(*pb.Pack)(nil),           // 5: quorate.protocol.Pack
-	(*pb.Consumed)(nil),       // 6: quorate.protocol.Consumed
-	(*transfer.Received)(nil), // 7: quorate.store.transfer.Received
-	(*streamspb.At)(nil),      // 8: quorate.streams.At
-	(*streamspb.Chunk)(nil),   // 9: quorate.streams.Chunk
-	(*pb.Snapshot)(nil),       // 10: quorate.protocol.Snapshot
-	(*transfer.Part)(nil),     // 11: quorate.store.transfer.Part
-	(*streamspb.Empty)(nil),   // 12: quorate.streams.Empty
+	(*SmallRequest)(nil),      // 1: quorate.copier.SmallRequest
+	(*SmallSnapshots)(nil),    // 2: quorate.copier.SmallSnapshots
+	(*ConsumedRequest)(nil),   // 3: quorate.copier.ConsumedRequest
+	(*ConsumedPage)(nil),      // 4: quorate.copier.ConsumedPage
+	(*ObjectsRequest)(nil),    // 5: quorate.copier.ObjectsRequest
+	(*WholeRequest)(nil),      // 6: quorate.copier.WholeRequest
+	(*pb.Pack)(nil),           // 7: quorate.protocol.Pack
+	(*pb.Snapshot)(nil),       // 8: quorate.protocol.Snapshot
+	(*pb.Consumed)(nil),       // 9: quorate.protocol.Consumed
+	(*transfer.Received)(nil), // 10: quorate.store.transfer.Received
+	(*streamspb.At)(nil),      // 11: quorate.streams.At
+	(*streamspb.Chunk)(nil),   // 12: quorate.streams.Chunk
+	(*transfer.Part)(nil),     // 13: quorate.store.transfer.Part
+	(*streamspb.Empty)(nil),   // 14: quorate.streams.Empty
 }
 var file_internal_services_copier_copierpb_copier_proto_depIdxs = []int32{
-	5,  // 0: quorate.copier.CopyRequest.pack:type_name -> quorate.protocol.Pack
-	6,  // 1: quorate.copier.ConsumedPage.rows:type_name -> quorate.protocol.Consumed
-	7,  // 2: quorate.copier.WholeRequest.received:type_name -> quorate.store.transfer.Received
-	0,  // 3: quorate.copier.Source.CopyPack:input_type -> quorate.copier.CopyRequest
-	8,  // 4: quorate.copier.Source.Snapshot:input_type -> quorate.streams.At
-	1,  // 5: quorate.copier.Source.Consumed:input_type -> quorate.copier.ConsumedRequest
-	8,  // 6: quorate.copier.Source.Earlier:input_type -> quorate.streams.At
-	4,  // 7: quorate.copier.Source.Whole:input_type -> quorate.copier.WholeRequest
-	8,  // 8: quorate.copier.Source.Mismatched:input_type -> quorate.streams.At
-	3,  // 9: quorate.copier.Source.Objects:input_type -> quorate.copier.ObjectsRequest
-	9,  // 10: quorate.copier.Source.CopyPack:output_type -> quorate.streams.Chunk
-	10, // 11: quorate.copier.Source.Snapshot:output_type -> quorate.protocol.Snapshot
-	2,  // 12: quorate.copier.Source.Consumed:output_type -> quorate.copier.ConsumedPage
-	10, // 13: quorate.copier.Source.Earlier:output_type -> quorate.protocol.Snapshot
-	11, // 14: quorate.copier.Source.Whole:output_type -> quorate.store.transfer.Part
-	12, // 15: quorate.copier.Source.Mismatched:output_type -> quorate.streams.Empty
-	9,  // 16: quorate.copier.Source.Objects:output_type -> quorate.streams.Chunk
-	10, // [10:17] is the sub-list for method output_type
-	3,  // [3:10] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	7,  // 0: quorate.copier.CopyRequest.pack:type_name -> quorate.protocol.Pack
+	8,  // 1: quorate.copier.SmallSnapshots.snapshots:type_name -> quorate.protocol.Snapshot
+	9,  // 2: quorate.copier.ConsumedPage.rows:type_name -> quorate.protocol.Consumed
+	10, // 3: quorate.copier.WholeRequest.received:type_name -> quorate.store.transfer.Received
+	0,  // 4: quorate.copier.Source.CopyPack:input_type -> quorate.copier.CopyRequest
+	11, // 5: quorate.copier.Source.Snapshot:input_type -> quorate.streams.At
+	1,  // 6: quorate.copier.Source.Small:input_type -> quorate.copier.SmallRequest
+	3,  // 7: quorate.copier.Source.Consumed:input_type -> quorate.copier.ConsumedRequest
+	11, // 8: quorate.copier.Source.Earlier:input_type -> quorate.streams.At
+	6,  // 9: quorate.copier.Source.Whole:input_type -> quorate.copier.WholeRequest
+	11, // 10: quorate.copier.Source.Mismatched:input_type -> quorate.streams.At
+	5,  // 11: quorate.copier.Source.Objects:input_type -> quorate.copier.ObjectsRequest
+	12, // 12: quorate.copier.Source.CopyPack:output_type -> quorate.streams.Chunk
+	8,  // 13: quorate.copier.Source.Snapshot:output_type -> quorate.protocol.Snapshot
+	2,  // 14: quorate.copier.Source.Small:output_type -> quorate.copier.SmallSnapshots
+	4,  // 15: quorate.copier.Source.Consumed:output_type -> quorate.copier.ConsumedPage
+	8,  // 16: quorate.copier.Source.Earlier:output_type -> quorate.protocol.Snapshot
+	13, // 17: quorate.copier.Source.Whole:output_type -> quorate.store.transfer.Part
+	14, // 18: quorate.copier.Source.Mismatched:output_type -> quorate.streams.Empty
+	12, // 19: quorate.copier.Source.Objects:output_type -> quorate.streams.Chunk
+	12, // [12:20] is the sub-list for method output_type
+	4,  // [4:12] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_services_copier_copierpb_copier_proto_init() }
@@ -452,7 +551,7 @@ func file_internal_services_copier_copierpb_copier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_services_copier_copierpb_copier_proto_rawDesc), len(file_internal_services_copier_copierpb_copier_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

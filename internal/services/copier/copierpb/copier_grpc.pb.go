@@ -26,6 +26,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Source_CopyPack_FullMethodName   = "/quorate.copier.Source/CopyPack"
 	Source_Snapshot_FullMethodName   = "/quorate.copier.Source/Snapshot"
+	Source_Small_FullMethodName      = "/quorate.copier.Source/Small"
 	Source_Consumed_FullMethodName   = "/quorate.copier.Source/Consumed"
 	Source_Earlier_FullMethodName    = "/quorate.copier.Source/Earlier"
 	Source_Whole_FullMethodName      = "/quorate.copier.Source/Whole"
@@ -40,6 +41,8 @@ type SourceClient interface {
 	CopyPack(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[streamspb.Chunk], error)
 	// The parts of a snapshot add up, and the last has the state.
 	Snapshot(ctx context.Context, in *streamspb.At, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.Snapshot], error)
+	// Small gives the whole of many small repositories at once.
+	Small(ctx context.Context, in *SmallRequest, opts ...grpc.CallOption) (*SmallSnapshots, error)
 	// Consumed gives rows that a snapshot's state counts, in order.
 	Consumed(ctx context.Context, in *ConsumedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ConsumedPage], error)
 	// Earlier gives only entries: a page of those that are kept, which ends at the position min.
@@ -97,6 +100,16 @@ func (c *sourceClient) Snapshot(ctx context.Context, in *streamspb.At, opts ...g
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Source_SnapshotClient = grpc.ServerStreamingClient[pb.Snapshot]
+
+func (c *sourceClient) Small(ctx context.Context, in *SmallRequest, opts ...grpc.CallOption) (*SmallSnapshots, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SmallSnapshots)
+	err := c.cc.Invoke(ctx, Source_Small_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *sourceClient) Consumed(ctx context.Context, in *ConsumedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ConsumedPage], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -182,6 +195,8 @@ type SourceServer interface {
 	CopyPack(*CopyRequest, grpc.ServerStreamingServer[streamspb.Chunk]) error
 	// The parts of a snapshot add up, and the last has the state.
 	Snapshot(*streamspb.At, grpc.ServerStreamingServer[pb.Snapshot]) error
+	// Small gives the whole of many small repositories at once.
+	Small(context.Context, *SmallRequest) (*SmallSnapshots, error)
 	// Consumed gives rows that a snapshot's state counts, in order.
 	Consumed(*ConsumedRequest, grpc.ServerStreamingServer[ConsumedPage]) error
 	// Earlier gives only entries: a page of those that are kept, which ends at the position min.
@@ -207,6 +222,9 @@ func (UnimplementedSourceServer) CopyPack(*CopyRequest, grpc.ServerStreamingServ
 }
 func (UnimplementedSourceServer) Snapshot(*streamspb.At, grpc.ServerStreamingServer[pb.Snapshot]) error {
 	return status.Error(codes.Unimplemented, "method Snapshot not implemented")
+}
+func (UnimplementedSourceServer) Small(context.Context, *SmallRequest) (*SmallSnapshots, error) {
+	return nil, status.Error(codes.Unimplemented, "method Small not implemented")
 }
 func (UnimplementedSourceServer) Consumed(*ConsumedRequest, grpc.ServerStreamingServer[ConsumedPage]) error {
 	return status.Error(codes.Unimplemented, "method Consumed not implemented")
@@ -265,6 +283,24 @@ func _Source_Snapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Source_SnapshotServer = grpc.ServerStreamingServer[pb.Snapshot]
+
+func _Source_Small_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SmallRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SourceServer).Small(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Source_Small_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SourceServer).Small(ctx, req.(*SmallRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Source_Consumed_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ConsumedRequest)
@@ -342,6 +378,10 @@ var Source_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "quorate.copier.Source",
 	HandlerType: (*SourceServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Small",
+			Handler:    _Source_Small_Handler,
+		},
 		{
 			MethodName: "Earlier",
 			Handler:    _Source_Earlier_Handler,

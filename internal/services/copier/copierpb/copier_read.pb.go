@@ -34,6 +34,44 @@ func (m *CopyRequest) ReadFields(r *protoread.Reader) {
 	}
 }
 
+func (m *SmallRequest) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *SmallRequest) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Repos = append(protoread.Room(r, m.Repos), r.Text())
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *SmallSnapshots) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *SmallSnapshots) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			item := new(pb.Snapshot)
+			m.Snapshots = append(protoread.Room(r, m.Snapshots), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
 func (m *ConsumedRequest) UnmarshalVT(data []byte) error {
 	r := protoread.New(data)
 	m.ReadFields(&r)

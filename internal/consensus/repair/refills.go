@@ -1,0 +1,161 @@
+package repair
+
+import "slices"
+
+// A new disk, or a new member of a group, lacks thousands of repositories, and nearly all are small. To repair each by itself
+// would cost far more than its bytes do. So each waits as a name, in the line of a peer that has it, and one request copies a batch.
+// A batch starts as one repair that can wait does, so refills give way to pushes in the same way.
+
+const (
+	// batchRepos small repositories take a few milliseconds to read, and as long to store.
+	batchRepos = 48
+	// maxBatches are in progress at once. One source has half of them at most, so one that hangs holds up only its own line.
+	maxBatches = 4
+)
+
+// Ahead is a position that is known to be committed.
+type Ahead struct {
+	Position uint64
+	ID       []byte
+	// Lineage is the one in which it was heard of.
+	Lineage uint64
+}
+
+type refill struct {
+	Ahead
+	repo string
+	from *source
+	// first says which of the source's lines it is in.
+	first bool
+}
+
+// source is the refills that wait for one peer. Its lines may hold some that have since moved or ended. They are skipped.
+type source struct {
+	node        string
+	first, rest []*refill
+	batches     int
+}
+
+// Refills holds the empty replicas that wait to be copied in a batch. It is not safe for concurrent use.
+type Refills struct {
+	queue *Queue
+	start func(source string, repos []string, done func())
+
+	waiting map[string]*refill
+	// sources take turns, from the first on.
+	sources []*source
+	// batches counts those in progress, and copying their repositories.
+	batches, copying int
+	pacing           bool
+}
+
+// NewRefills returns refills that keep q's pace and count toward its length. Start is called for each batch, and calls done when that has ended.
+func NewRefills(q *Queue, start func(source string, repos []string, done func())) *Refills {
+	return &Refills{queue: q, start: start, waiting: map[string]*refill{}}
+}
+
+// Add queues a repository, or moves it up. Those that something waits for go first. It starts nothing: Proceed does.
+func (r *Refills) Add(repo string, ahead Ahead, node string, first bool) {
+	if old := r.waiting[repo]; old != nil && (old.first || !first) {
+		if ahead.Lineage != old.Lineage || ahead.Position > old.Position {
+			old.Ahead = ahead
+		}
+		return
+	}
+	i := slices.IndexFunc(r.sources, func(s *source) bool { return s.node == node })
+	if i < 0 {
+		i, r.sources = len(r.sources), append(r.sources, &source{node: node})
+	}
+	added := &refill{Ahead: ahead, repo: repo, from: r.sources[i], first: first}
+	if r.waiting[repo] = added; first {
+		added.from.first = append(added.from.first, added)
+	} else {
+		added.from.rest = append(added.from.rest, added)
+	}
+}
+
+// Remove ends a repository's wait.
+func (r *Refills) Remove(repo string) {
+	delete(r.waiting, repo)
+	r.publishLength()
+}
+
+// Has reports whether a repository waits.
+func (r *Refills) Has(repo string) bool { return r.waiting[repo] != nil }
+
+// Find returns what is known of a repository that waits and who has said so, or nil.
+func (r *Refills) Find(repo string) (_ *Ahead, source string) {
+	if found := r.waiting[repo]; found != nil {
+		return &found.Ahead, found.from.node
+	}
+	return nil, ""
+}
+
+// Len counts the repositories that wait or are in a batch.
+func (r *Refills) Len() int { return len(r.waiting) + r.copying }
+
+// Positions returns the position that each waiting repository is known to have.
+func (r *Refills) Positions() map[string]uint64 {
+	positions := make(map[string]uint64, len(r.waiting))
+	for repo, waiting := range r.waiting {
+		positions[repo] = waiting.Position
+	}
+	return positions
+}
+
+func (r *Refills) publishLength() {
+	r.queue.refilling = r.Len()
+	r.queue.publishLength()
+}
+
+// Proceed starts batches as the pace allows.
+func (r *Refills) Proceed() {
+	r.publishLength()
+	if r.pacing || r.nextSource() < 0 {
+		return
+	}
+	r.pacing = true
+	r.queue.Pace(func() {
+		if i := r.nextSource(); i >= 0 {
+			s := r.sources[i]
+			r.sources = append(slices.Delete(r.sources, i, i+1), s)
+			r.startBatch(s)
+		}
+		r.pacing = false
+		r.Proceed()
+	})
+}
+
+// nextSource returns the index of the source whose turn it is, or -1. It forgets those that have nothing left.
+func (r *Refills) nextSource() int {
+	r.sources = slices.DeleteFunc(r.sources, func(s *source) bool {
+		s.first, s.rest = r.skipEnded(s.first), r.skipEnded(s.rest)
+		return len(s.first)+len(s.rest)+s.batches == 0
+	})
+	if r.batches >= maxBatches {
+		return -1
+	}
+	return slices.IndexFunc(r.sources, func(s *source) bool { return len(s.first)+len(s.rest) > 0 && s.batches < maxBatches/2 })
+}
+
+func (r *Refills) skipEnded(line []*refill) []*refill {
+	for len(line) > 0 && r.waiting[line[0].repo] != line[0] {
+		line = line[1:]
+	}
+	return line
+}
+
+// startBatch leaves the repositories waiting, so that start can find what is known of them. It removes each.
+func (r *Refills) startBatch(s *source) {
+	var repos []string
+	for _, line := range []*[]*refill{&s.first, &s.rest} {
+		for *line = r.skipEnded(*line); len(*line) > 0 && len(repos) < batchRepos; *line = r.skipEnded((*line)[1:]) {
+			repos = append(repos, (*line)[0].repo)
+		}
+	}
+	s.batches, r.batches, r.copying = s.batches+1, r.batches+1, r.copying+len(repos)
+	r.start(s.node, repos, func() {
+		s.batches, r.batches, r.copying = s.batches-1, r.batches-1, r.copying-len(repos)
+		r.Proceed()
+	})
+}

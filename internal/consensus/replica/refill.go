@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"slices"
+
+	"quorate/internal/consensus/repair"
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
+)
+
+// Empty replicas are copied in batches: one request to a peer, and one write (rule 13). Whatever a batch does not fill, for any
+// reason, is repaired by itself. So a source that dies, hangs or runs an earlier release costs only time.
+//
+// A replica is not busy while its snapshot travels, so a push that needs it does not wait for the batch.
+// The snapshot is then dropped, as it is taken only by a replica that is still empty.
+
+// Refill implements repair.Replica.
+func (r *Replica) Refill(ahead []*pb.Summary, source string) { r.refill(ahead, source, false) }
+
+// refill has those that a move waits for go first.
+func (r *Replica) refill(ahead []*pb.Summary, source string, first bool) {
+	isAlone := len(ahead)+r.refills.Len() == 1 // A batch of one would save nothing.
+	for _, s := range ahead {
+		if p := r.repos[s.Repo]; !isAlone && (p == nil || p.row == nil || p.fitsBatch()) {
+			lineage := r.Map.Config(r.Map.Group(s.Repo)).GetLineage()
+			r.refills.Add(s.Repo, repair.Ahead{Position: s.Position, ID: s.Id, Lineage: lineage}, source, first)
+		}
+		if isAlone || r.repos[s.Repo] != nil {
+			r.Learn(s, source)
+		}
+	}
+	r.refills.Proceed()
+}
+
+// isEmpty reports whether the store has nothing of the repository, and nothing is being written.
+func (p *repo) isEmpty() bool {
+	return p.row != nil && p.published() == 0 && p.row.Recorded == nil && !p.row.Diverged && !p.doubt.unflagged && !p.busy
+}
+
+func (p *repo) fitsBatch() bool {
+	return p.isEmpty() && !p.repair.inBatch && !p.repair.passedOver && !p.replica.repairs.Started(p.name)
+}
+
+// reviewRefill reports whether the repository is left to a batch. While a refill is under way, it also takes
+// the empty replicas that pushes and reads find. One that a push cannot do without is repaired by itself at once.
+func (p *repo) reviewRefill(stale bool) bool {
+	r := p.replica
+	if r.refills.Len() == 0 {
+		return false
+	}
+	if !stale || !p.repair.inBatch && !p.fitsBatch() || !p.group.member() || p.urgency() == repair.Awaited {
+		r.refills.Remove(p.name)
+		return false
+	}
+	if !p.repair.inBatch {
+		p.repair.queued = true
+		r.repairs.Remove(p.name)
+		// Until it is filled, a replica that is pushed to keeps each entry in memory.
+		r.refills.Add(p.name, repair.Ahead{Position: p.known.Position, ID: p.known.Id, Lineage: p.lineage}, p.source, len(p.offers)+len(p.waiters) > 0)
+		r.refills.Proceed()
+	}
+	return p.isEmpty()
+}
+
+// batch is the copy of some repositories from one peer.
+type batch struct {
+	repos []*repo
+	// lineages has that of each repository as the batch began.
+	lineages []uint64
+	done     func()
+}
+
+// startBatch copies those of the repositories for which source is the best one.
+func (r *Replica) startBatch(source string, names []string, done func()) {
+	b := &batch{done: done}
+	var others []*repo
+	for _, name := range names {
+		p := r.repo(name)
+		r.refills.Remove(name)
+		p.source, p.repair.queued = source, true
+		switch sources := p.others(); {
+		case len(sources) == 0 || !p.group.member() || !p.identified(sources[0]):
+			p.repair.passedOver, others = true, append(others, p)
+		case sources[0] != source: // It joins that peer's line.
+			p.source, others = sources[0], append(others, p)
+		default:
+			p.repair.inBatch, b.repos, b.lineages = true, append(b.repos, p), append(b.lineages, p.lineage)
+		}
+	}
+	for _, p := range others {
+		p.advance()
+	}
+	asked := namesOf(b.repos)
+	if len(asked) == 0 {
+		done()
+		return
+	}
+	work(r, "", func() ([]*pb.Snapshot, error) {
+		snapshots, err := r.Peers.Small(source, asked)
+		for i, s := range snapshots {
+			if !protocol.IsSealed(s.State) || !protocol.MatchesSnapshot(s) {
+				snapshots[i] = &pb.Snapshot{}
+			}
+		}
+		return snapshots, err
+	}, func(snapshots []*pb.Snapshot, err error) {
+		if err != nil {
+			r.Log.Debug("no batch of snapshots", "source", source, "error", err)
+			snapshots = slices.Repeat([]*pb.Snapshot{{}}, len(asked))
+		}
+		r.installBatch(b, snapshots)
+	})
+}
+
+// installBatch takes the snapshots of the batch's first repositories. The rest wait for another.
+func (r *Replica) installBatch(b *batch, snapshots []*pb.Snapshot) {
+	var filling []*repo
+	var taken []*pb.Snapshot
+	for i, s := range snapshots {
+		p := b.repos[i]
+		p.repair.passedOver = true
+		if p.place == nil || !p.group.member() { // The node has left the group.
+			continue
+		}
+		if p.followLineage(); s.State.GetPosition() > 0 && p.isEmpty() && p.lineage == b.lineages[i] {
+			p.occupy()
+			filling, taken = append(filling, p), append(taken, s)
+		}
+	}
+	names := namesOf(filling)
+	r.write(func() error { return r.Store.InstallAll(names, taken) }, func(err error) {
+		if err != nil {
+			r.Log.Debug("a batch of snapshots was not stored", "error", err)
+		}
+		for i, p := range filling {
+			p.vacate(func(err error) {
+				if err == nil {
+					repairs.WithLabelValues("batch").Inc()
+					p.setRow(&pb.Row{State: taken[i].State})
+					p.expireOffers(p.changedAt)
+					p.heard(p.known)
+				}
+			}, err)
+		}
+		for _, p := range b.repos {
+			p.repair.inBatch = false
+			p.advance()
+		}
+		b.done()
+	})
+}
+
+func namesOf(repos []*repo) []string {
+	names := make([]string, len(repos))
+	for i, p := range repos {
+		names[i] = p.name
+	}
+	return names
+}

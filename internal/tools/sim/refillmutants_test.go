@@ -1,0 +1,13 @@
+//go:build mutants
+
+package sim
+
+var refillMutants = []mutant{
+	{"rule 13 puts a batch over a replica that is no longer empty", "consensus/replica/refill.go", "> 0 && p.isEmpty() && ", "> 0 && !p.busy && "},
+	{"rule 13 stores a batch after leaving", "consensus/replica/refill.go", "p.place == nil || !p.group.member() {", "false {"},
+	{"rule 13 repairs nothing that a batch has left out", "consensus/replica/refill.go", " && !p.repair.passedOver", ""},
+	{"rule 13 has a push wait for a batch", "consensus/replica/refill.go", " || p.urgency() == repair.Awaited", ""},
+	{"rule 15 takes a listing with a recorded entry for settled", "consensus/coordinator/quiet.go", "held.Recorded || ", ""},
+	{"rule 15 secures many repositories once one is held", "consensus/replica/secure.go", "delete(g.securing.lacking, p.name)", "clear(g.securing.lacking)"},
+	{"rule 15 does not notice that SecureAll is unknown", "consensus/coordinator/move.go", "m.GetRefusal().GetWhy() != pb.Why_UNSUPPORTED", "true"},
+}
