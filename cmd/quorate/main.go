@@ -36,6 +36,7 @@ type commands struct {
 	Nodes      nodesCommand      `cmd:"" group:"Operating" help:"List, drain and remove nodes, and pin repositories."`
 	Repo       repoCommand       `cmd:"" group:"Operating" help:"Create, show, change and delete repositories."`
 	Token      tokenCommand      `cmd:"" group:"Operating" help:"Create and revoke tokens, and rotate their signing key."`
+	Tenant     tenantCommand     `cmd:"" group:"Operating" help:"Limit the repositories under a prefix, and show what they use."`
 	SSHKey     sshKeyCommand     `cmd:"" group:"Operating" name:"ssh-key" help:"Register SSH keys and certificate authorities."`
 	SigningKey signingKeyCommand `cmd:"" group:"Operating" help:"Print the public key that signs the server's commits, as a line of Git's allowedSignersFile."`
 	Events     eventsCommand     `cmd:"" group:"Operating" help:"Show or follow the changes of every repository."`

@@ -109,16 +109,21 @@ func (c *repoShow) Run(s *session) error {
 type repoList struct {
 	Prefix  string `arg:"" optional:"" help:"List only names that start with this."`
 	Deleted bool   `help:"List deleted repositories instead."`
+	Sizes   bool   `help:"Print each one's size after its name. JSON always has it."`
 }
 
 func (c *repoList) Run(s *session) error {
-	repos, err := client.Collect(s.Repos(s.ctx, c.Prefix, c.Deleted))
+	repos, err := client.Collect(s.SizedRepos(s.ctx, types.ListReposParams{Prefix: c.Prefix, Deleted: c.Deleted}))
 	if err != nil {
 		return err
 	}
 	return output(s.json, types.RepoPage{Repos: repos}, func(w io.Writer) {
 		for _, repo := range repos {
-			fmt.Fprintln(w, repo.Name)
+			if c.Sizes && repo.SizeBytes != nil {
+				fmt.Fprintf(w, "%s\t%s\n", repo.Name, humanize.IBytes(*repo.SizeBytes))
+			} else {
+				fmt.Fprintln(w, repo.Name)
+			}
 		}
 	})
 }

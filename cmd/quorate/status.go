@@ -159,6 +159,9 @@ func printRepositories(w io.Writer, s *types.Status, stale int) {
 	for _, busy := range s.Busiest[:min(len(s.Busiest), shownBusiest)] {
 		fmt.Fprintf(w, "  busy\t%s: %d requests in the last 1 to 2 minutes\n", busy.Repo, busy.Requests)
 	}
+	for _, busy := range s.BusiestTenants[:min(len(s.BusiestTenants), shownBusiest)] {
+		fmt.Fprintf(w, "  tenant\t%s: %d requests in the last 1 to 2 minutes\n", busy.Prefix, busy.Requests)
+	}
 }
 
 // printSlow names the slow nodes, and the slow links between the others. The cluster works round both.

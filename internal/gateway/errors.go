@@ -21,6 +21,7 @@ var (
 	ErrNoRepository = errors.New("repository not found")
 	ErrBlocked      = errors.New("this repository is blocked")
 	ErrOverLimit    = errors.New("over the limit")
+	ErrOverRate     = errors.New("over the tenant's rate")
 	ErrStopping     = fmt.Errorf("%w: this gateway is stopping, try again shortly", admission.ErrBusy)
 	// ErrNeverFits is for a request that needs more memory than this gateway has. Another may have more.
 	ErrNeverFits = errors.New("too large for this gateway")
@@ -65,7 +66,7 @@ func OutcomeOf(err error) request.Outcome {
 		return request.Busy
 	case is(router.ErrNoQuorum, auth.ErrMayBeNew):
 		return request.NoQuorum
-	case is(ErrNoRepository, ErrBlocked, ErrNoLFS, auth.ErrForbidden, auth.ErrNotFound, reads.ErrGeneration, reads.ErrTooCostly), ClientsFault(err):
+	case is(ErrNoRepository, ErrBlocked, ErrOverRate, ErrNoLFS, auth.ErrForbidden, auth.ErrNotFound, reads.ErrGeneration, reads.ErrTooCostly), ClientsFault(err):
 		return request.Rejected
 	}
 	return request.Failed

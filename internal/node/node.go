@@ -43,6 +43,7 @@ import (
 	"quorate/internal/services/reads/views"
 	"quorate/internal/services/staging"
 	"quorate/internal/services/streams"
+	"quorate/internal/services/tenants"
 	"quorate/internal/store"
 	"quorate/internal/store/quarantine"
 	"quorate/internal/transport"
@@ -94,6 +95,7 @@ type node struct {
 	meter     footprintMeter
 	traced    *tracedNetwork
 	deliverer *feed.Deliverer
+	tenants   tenants.Service
 
 	coordinatorLoop, replicaLoop, clientLoop *eventloop.Loop
 
@@ -141,6 +143,7 @@ func Run(ctx context.Context, cfg *config.Node) (err error) {
 	defer p.control.Close()
 	p.signing = signing.NewRing(clustermap.NewTable[signing.Key](p.control, signing.TableName))
 	p.control.OnChange(func(change clustermap.Change) { p.mapChanged.add(change.Groups...) })
+	defer tenants.NewRegistry(p.control).StartPosting(cfg.Name)()
 	return p.control.UntilOutdated(ctx, p.keepRunning)
 }
 
@@ -235,6 +238,7 @@ func (n *node) openStore() (err error) {
 		OnSpaceRecovered: func() { n.stop(errRoomy) },
 		Damaged:          n.diskDamaged, Unsound: n.Damaged, Jobs: n.jobs, MemberDown: n.memberDown, Turn: n.turn,
 		LastWordMs: n.lastWordMs, Reopened: n.reopened, Superseded: n.superseded, Purged: n.forgetPacks, Undelivered: n.deliverer.Note,
+		Changed: n.tenants.Changed,
 	})
 	if err == nil {
 		if err = n.store.Quarantine().FindOverruled(); err != nil {
@@ -338,11 +342,16 @@ func (n *node) serveStreams(port net.Listener) (_ *streams.Server, stop func()) 
 	reader.Answer = reads.AnswerBrowse
 	n.reads.Store(reader)
 	events, stopFeed := n.newFeed()
+	n.tenants.Store, n.tenants.Map = n.store, n.control.Map()
+	n.tenants.Groups = func() []uint32 {
+		groups, _ := n.listed()
+		return groups
+	}
 	server := streams.NewServer(reader, &staging.Service{Views: opener, Jobs: n.jobs}, &copier.Service{Views: opener, Jobs: n.jobs},
 		&inspect.Service{
 			Views: opener, Jobs: n.jobs, Groups: n.listed, Doublings: n.control.Map().Doublings(), ControlTables: n.tables, NodesVersion: n.nodesVersion,
 			HeldGroups: n.heldGroups, IsCatchingUp: n.isCatchingUp,
-		}, events)
+		}, events, &n.tenants)
 	go func() { n.stop(server.Serve(port)) }()
 	return server, func() {
 		server.Close()

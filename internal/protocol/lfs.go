@@ -10,6 +10,14 @@ import (
 // The table also has a row for each repository that has uploaded to it, with the bytes that count against that one's quota.
 const LFSFilesRef = InheritedTableRefs + "lfs"
 
+// LFSUsage is the row that adds up what was uploaded to one repository. A fork inherits its parent's too, and never reads that.
+type LFSUsage struct {
+	Bytes int64 `json:"bytes"`
+}
+
+// LFSUsageKey returns the key of that row. It is no file's id, as it is not hexadecimal.
+func LFSUsageKey(repo string) string { return fmt.Sprintf("used%x", sha256.Sum256([]byte(repo))) }
+
 // LFSFolder returns the folder that has the files of a repository's family, in the store or in a backup.
 // It is one name of under 255 bytes. Its hash keeps Acme/app and acme/app apart on a disk that ignores case.
 func LFSFolder(repo string) string {

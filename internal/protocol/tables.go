@@ -1,6 +1,9 @@
 package protocol
 
-import "strings"
+import (
+	"path"
+	"strings"
+)
 
 // A table is a feature's rows, kept as the files of a commit under a reserved reference. To the replicas it is a reference
 // like any other, so deletes, purges, prunes, backups, restores and followers carry it with no code of their own.
@@ -26,3 +29,11 @@ func IsReserved(ref string) bool {
 
 // IsTable reports whether a reference holds a table.
 func IsTable(ref string) bool { return strings.HasPrefix(ref, TableRefs) }
+
+// RowDepth is how many characters of a row's key each name a folder. A key is longer than that.
+const RowDepth = 4
+
+// RowPath returns the file that holds the row with a key: a/b/c/d/ef for "abcdef".
+func RowPath(key string) string {
+	return path.Join(append(strings.Split(key[:RowDepth], ""), key[RowDepth:])...)
+}

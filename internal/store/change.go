@@ -136,6 +136,9 @@ func (c *change) show(end uint64) {
 	if c.row.State != c.was.row.State {
 		s.account(r.name, c.was.row.State, c.row.State)
 	}
+	if s.options.Changed != nil {
+		s.options.Changed(r.name)
+	}
 	if c.purge != nil {
 		s.purges.Note(r.name, c.purge)
 	}

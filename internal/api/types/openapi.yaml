@@ -487,6 +487,28 @@ paths:
       x-scope: admin
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RevokeRequest"}}}}
       responses: *done
+  /tenants:
+    get:
+      operationId: listTenants
+      summary: List the tenants in order of prefix, with what they use in this region. Needs status scope, or else shows only those over which the caller has admin scope.
+      parameters: [{name: prefix, in: query, description: List only the tenants whose prefixes start with this., schema: {type: string}}]
+      responses:
+        "200": {description: The tenants., content: {application/json: {schema: {$ref: "#/components/schemas/TenantList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: setTenant
+      summary: Make a prefix of names a tenant, or change the limits that the body has.
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TenantRequest"}}}}
+      responses:
+        "200": {description: All its limits. Every gateway has them., content: {application/json: {schema: {$ref: "#/components/schemas/TenantLimits"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeTenant
+      summary: End a tenant's limits, and forget what it has used. Its repositories stay.
+      x-scope: admin
+      parameters: [{name: prefix, in: query, required: true, schema: {type: string}}]
+      responses: *done
   /signing-keys:
     get:
       operationId: listSigningKeys
@@ -928,12 +950,65 @@ components:
         state: {type: string, enum: [erased, erasing, stale, down], x-go-type: string}
         objects: {type: array, description: Those asked about that it holds., items: {$ref: "#/components/schemas/ID"}}
         quarantined: {type: array, description: Folders within its data folder that have a copy which was set aside., items: {type: string}}
+    TenantRequest:
+      type: object
+      description: What it leaves out stays as it is. A limit of 0 is none.
+      additionalProperties: false
+      required: [prefix]
+      properties:
+        prefix: {type: string, description: "What the names of its repositories start with, such as acme/."}
+        max_repos: {type: integer, format: uint64, minimum: 0, description: Forks count., x-go-type-skip-optional-pointer: false}
+        max_bytes: {type: integer, format: uint64, minimum: 0, x-go-type-skip-optional-pointer: false}
+        max_rate: {type: number, format: double, minimum: 0, description: "Git commands and API calls a second, over all gateways of a region.", x-go-type-skip-optional-pointer: false}
+        weight: {type: number, format: double, minimum: 0.01, maximum: 1000, description: Its share of a busy machine. The default is 1., x-go-type-skip-optional-pointer: false}
+    TenantLimits:
+      type: object
+      description: A limit of 0 is none.
+      required: [prefix, max_repos, max_bytes, max_rate, weight]
+      properties:
+        prefix: {type: string}
+        max_repos: {type: integer, format: uint64, minimum: 0}
+        max_bytes: {type: integer, format: uint64, minimum: 0}
+        max_rate: {type: number, format: double}
+        weight: {type: number, format: double}
+    Tenant:
+      allOf:
+        - $ref: "#/components/schemas/TenantLimits"
+        - type: object
+          required: [repos, bytes, deleted_bytes, pushes, bytes_in, bytes_out, cpu_seconds]
+          properties:
+            repos: {type: integer, format: uint64, minimum: 0, description: "Its repositories and forks, without the deleted ones."}
+            bytes: {type: integer, format: uint64, minimum: 0, description: "What their Git objects take on one replica, and their files of Git LFS."}
+            deleted_bytes: {type: integer, format: uint64, minimum: 0, description: The same for its deleted repositories that can still be brought back. No limit counts these.}
+            pushes: {type: integer, format: uint64, minimum: 0, description: "Accepted changes of references, by Git or the API. This and the next three count from when the tenant was first set."}
+            bytes_in: {type: integer, format: uint64, minimum: 0}
+            bytes_out: {type: integer, format: uint64, minimum: 0}
+            cpu_seconds: {type: number, format: double, x-go-name: CPUSeconds}
+    TenantList:
+      type: object
+      additionalProperties: false
+      required: [tenants]
+      properties:
+        tenants: {type: array, items: {$ref: "#/components/schemas/Tenant"}}
+        incomplete: {type: boolean, description: "Some group had no majority that answered, so repositories and bytes may be missing."}
+    SavedTenant:
+      allOf:
+        - $ref: "#/components/schemas/TenantLimits"
+        - type: object
+          properties:
+            removed: {type: boolean}
+    ListedRepo:
+      allOf:
+        - $ref: "#/components/schemas/Summary"
+        - type: object
+          properties:
+            size_bytes: {type: integer, format: uint64, minimum: 0, description: "What the objects take on one replica. That of a fork, or with hidden_from_fetch, needs admin scope.", x-go-type-skip-optional-pointer: false}
     RepoPage:
       type: object
       additionalProperties: false
       required: [repos]
       properties:
-        repos: {type: array, items: {$ref: "#/components/schemas/Summary"}}
+        repos: {type: array, items: {$ref: "#/components/schemas/ListedRepo"}}
         next: {type: string}
         incomplete: {type: boolean, description: "With partial=true, the page may lack repositories that have no quorum."}
     Settings:
@@ -1425,6 +1500,7 @@ components:
       required: [rights]
       properties:
         rights: {$ref: "#/components/schemas/Rights"}
+        tenants: {type: array, items: {$ref: "#/components/schemas/SavedTenant"}}
         webhooks: {allOf: [{$ref: "#/components/schemas/Webhooks"}], description: Absent if they were never set., x-go-type: Webhooks, x-go-type-skip-optional-pointer: false}
     SSHKeyPage:
       type: object
@@ -1452,6 +1528,7 @@ components:
         repositories: {allOf: [{$ref: "#/components/schemas/Repositories"}], x-go-type: Repositories, x-go-type-skip-optional-pointer: false, description: Absent while control is down.}
         storage: {allOf: [{$ref: "#/components/schemas/Storage"}], x-go-type: Storage, x-go-type-skip-optional-pointer: false, description: Absent while control is down.}
         busiest: {type: array, items: {$ref: "#/components/schemas/Busy"}, description: "The repositories with the most requests, over all gateways that answered."}
+        busiest_tenants: {type: array, items: {$ref: "#/components/schemas/BusyTenant"}, description: The same for tenants.}
         closed: {type: array, items: {$ref: "#/components/schemas/ClosedGroup"}, description: "The first few closed groups."}
         pins: {type: array, items: {$ref: "#/components/schemas/PinStatus"}}
         hot: {type: array, items: {$ref: "#/components/schemas/HotStatus"}, description: "The repositories that control gives room to, because they keep their nodes busy."}
@@ -1487,7 +1564,14 @@ components:
       required: [repo, requests]
       properties:
         repo: {type: string}
-        requests: {type: integer, description: It had at least this many Git requests in this minute and the last.}
+        requests: {type: integer, description: It had at least this many requests of Git and the API in this minute and the last.}
+    BusyTenant:
+      type: object
+      additionalProperties: false
+      required: [prefix, requests]
+      properties:
+        prefix: {type: string, description: "A tenant's, or else the first part of its repositories' names."}
+        requests: {type: integer}
     StopCheck:
       type: object
       additionalProperties: false
@@ -1527,6 +1611,7 @@ components:
           properties:
             up: {type: boolean, description: It answered just now.}
             busiest: {type: array, items: {$ref: "#/components/schemas/Busy"}, description: A gateway's part of the cluster's busiest.}
+            busiest_tenants: {type: array, items: {$ref: "#/components/schemas/BusyTenant"}}
             fault: {type: string, description: "Why a gateway does not serve as it should, in words that follow its name."}
             hosts: {type: array, items: {type: string}, description: "The name and the IP addresses of a gateway's machine, if it listens on every address."}
             unready: {type: string, description: "Why clients should go to another gateway, such as that it is starting, stopping or cut off."}

@@ -10,7 +10,8 @@ import (
 
 // Access defines model for Access.
 type Access struct {
-	Rights Rights `json:"rights"`
+	Rights  Rights        `json:"rights"`
+	Tenants []SavedTenant `json:"tenants,omitempty"`
 
 	// Webhooks Absent if they were never set.
 	Webhooks *Webhooks `json:"webhooks,omitempty"`
@@ -63,8 +64,15 @@ type BlameRange struct {
 type Busy struct {
 	Repo string `json:"repo"`
 
-	// Requests It had at least this many Git requests in this minute and the last.
+	// Requests It had at least this many requests of Git and the API in this minute and the last.
 	Requests int `json:"requests"`
+}
+
+// BusyTenant defines model for BusyTenant.
+type BusyTenant struct {
+	// Prefix A tenant's, or else the first part of its repositories' names.
+	Prefix   string `json:"prefix"`
+	Requests int    `json:"requests"`
 }
 
 // Certificates defines model for Certificates.
@@ -526,6 +534,15 @@ type LandingsPage struct {
 	Rows [][]byte `json:"rows"`
 }
 
+// ListedRepo defines model for ListedRepo.
+type ListedRepo struct {
+	// Embedded struct due to allOf(#/components/schemas/Summary)
+	Summary `yaml:",inline"`
+	// Embedded fields due to inline allOf schema
+	// SizeBytes What the objects take on one replica. That of a fork, or with hidden_from_fetch, needs admin scope.
+	SizeBytes *uint64 `json:"size_bytes,omitempty"`
+}
+
 // Member defines model for Member.
 type Member struct {
 	// CA The private authorities that vouch for those URLs, in PEM.
@@ -748,7 +765,8 @@ type Presence struct {
 	Process `yaml:",inline"`
 	// Embedded fields due to inline allOf schema
 	// Busiest A gateway's part of the cluster's busiest.
-	Busiest []Busy `json:"busiest,omitempty"`
+	Busiest        []Busy       `json:"busiest,omitempty"`
+	BusiestTenants []BusyTenant `json:"busiest_tenants,omitempty"`
 
 	// Fault Why a gateway does not serve as it should, in words that follow its name.
 	Fault string `json:"fault,omitempty"`
@@ -998,9 +1016,9 @@ type Repo struct {
 // RepoPage defines model for RepoPage.
 type RepoPage struct {
 	// Incomplete With partial=true, the page may lack repositories that have no quorum.
-	Incomplete bool      `json:"incomplete,omitempty"`
-	Next       string    `json:"next,omitempty"`
-	Repos      []Summary `json:"repos"`
+	Incomplete bool         `json:"incomplete,omitempty"`
+	Next       string       `json:"next,omitempty"`
+	Repos      []ListedRepo `json:"repos"`
 }
 
 // Repositories Counts each repository by the worst that is true of it, from the nodes' last reports.
@@ -1047,6 +1065,14 @@ type SSHKey = auth.SSHKey
 type SSHKeyPage struct {
 	Keys []SSHKey `json:"keys"`
 	Next string   `json:"next,omitempty"`
+}
+
+// SavedTenant defines model for SavedTenant.
+type SavedTenant struct {
+	// Embedded struct due to allOf(#/components/schemas/TenantLimits)
+	TenantLimits `yaml:",inline"`
+	// Embedded fields due to inline allOf schema
+	Removed bool `json:"removed,omitempty"`
 }
 
 // Scope defines model for Scope.
@@ -1118,6 +1144,9 @@ type StageRequest struct {
 type Status struct {
 	// Busiest The repositories with the most requests, over all gateways that answered.
 	Busiest []Busy `json:"busiest,omitempty"`
+
+	// BusiestTenants The same for tenants.
+	BusiestTenants []BusyTenant `json:"busiest_tenants,omitempty"`
 
 	// Closed The first few closed groups.
 	Closed []ClosedGroup `json:"closed,omitempty"`
@@ -1201,6 +1230,60 @@ type Summary struct {
 
 	// Purged It is deleted, its contents are destroyed, and its name is free.
 	Purged bool `json:"purged,omitempty"`
+}
+
+// Tenant defines model for Tenant.
+type Tenant struct {
+	// Embedded struct due to allOf(#/components/schemas/TenantLimits)
+	TenantLimits `yaml:",inline"`
+	// Embedded fields due to inline allOf schema
+	// Bytes What their Git objects take on one replica, and their files of Git LFS.
+	Bytes      uint64  `json:"bytes"`
+	BytesIn    uint64  `json:"bytes_in"`
+	BytesOut   uint64  `json:"bytes_out"`
+	CPUSeconds float64 `json:"cpu_seconds"`
+
+	// DeletedBytes The same for its deleted repositories that can still be brought back. No limit counts these.
+	DeletedBytes uint64 `json:"deleted_bytes"`
+
+	// Pushes Accepted changes of references, by Git or the API. This and the next three count from when the tenant was first set.
+	Pushes uint64 `json:"pushes"`
+
+	// Repos Its repositories and forks, without the deleted ones.
+	Repos uint64 `json:"repos"`
+}
+
+// TenantLimits A limit of 0 is none.
+type TenantLimits struct {
+	MaxBytes uint64  `json:"max_bytes"`
+	MaxRate  float64 `json:"max_rate"`
+	MaxRepos uint64  `json:"max_repos"`
+	Prefix   string  `json:"prefix"`
+	Weight   float64 `json:"weight"`
+}
+
+// TenantList defines model for TenantList.
+type TenantList struct {
+	// Incomplete Some group had no majority that answered, so repositories and bytes may be missing.
+	Incomplete bool     `json:"incomplete,omitempty"`
+	Tenants    []Tenant `json:"tenants"`
+}
+
+// TenantRequest What it leaves out stays as it is. A limit of 0 is none.
+type TenantRequest struct {
+	MaxBytes *uint64 `json:"max_bytes,omitempty"`
+
+	// MaxRate Git commands and API calls a second, over all gateways of a region.
+	MaxRate *float64 `json:"max_rate,omitempty"`
+
+	// MaxRepos Forks count.
+	MaxRepos *uint64 `json:"max_repos,omitempty"`
+
+	// Prefix What the names of its repositories start with, such as acme/.
+	Prefix string `json:"prefix"`
+
+	// Weight Its share of a busy machine. The default is 1.
+	Weight *float64 `json:"weight,omitempty"`
 }
 
 // Time defines model for Time.
@@ -1732,4 +1815,15 @@ type ListSSHKeysParams struct {
 	// After The next of the page before.
 	After After `form:"after,omitempty" json:"after,omitempty"`
 	Limit Limit `form:"limit,omitempty" json:"limit,omitempty"`
+}
+
+// RemoveTenantParams defines parameters for RemoveTenant.
+type RemoveTenantParams struct {
+	Prefix string `form:"prefix" json:"prefix"`
+}
+
+// ListTenantsParams defines parameters for ListTenants.
+type ListTenantsParams struct {
+	// Prefix List only the tenants whose prefixes start with this.
+	Prefix string `form:"prefix,omitempty" json:"prefix,omitempty"`
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"quorate/internal/base/tenant"
 )
 
 // Class is a kind of work. Each gets the processor time that the earlier ones leave, and at least its floor.
@@ -96,6 +98,9 @@ func (c *class) collect(j *job) time.Duration {
 		step.used += used
 	}
 	c.metrics.seconds.Add(used.Seconds())
+	if j.Class <= Request { // No client has asked for the others.
+		tenant.Spend(j.Repo, used)
+	}
 	return used
 }
 

@@ -36,6 +36,7 @@ import (
 	"time"
 
 	"quorate/internal/base/minheap"
+	"quorate/internal/base/tenant"
 )
 
 // yieldGap is how long a runner keeps its processor from other goroutines, once the runners have all the processors.
@@ -259,6 +260,7 @@ func (s *scheduler) runNext(r *runner, at time.Duration) {
 	s.unlock()
 	t.resume()
 	t.stopWork()
+	tenant.Spend(cmp.Or(t.account, t.nextAccount), t.worked)
 	s.mu.Lock()
 	s.release(r)
 	s.endTurn(t)

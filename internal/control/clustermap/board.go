@@ -32,3 +32,19 @@ func (c *Client) Board(ctx context.Context, name string, posts map[string][]byte
 	}
 	return posted, nil
 }
+
+// Post posts one value, and reads none.
+func (c *Client) Post(ctx context.Context, board, key string, value []byte) error {
+	_, err := c.link.Txn(ctx, nil, etcd.OpPut(boardKeys+board+"/"+key, string(value)))
+	return err
+}
+
+// ReadPost returns one value, which is nil if it has not been posted.
+func (c *Client) ReadPost(ctx context.Context, board, key string) ([]byte, error) {
+	found, _, err := c.link.Get(ctx, etcd.OpGet(boardKeys+board+"/"+key))
+	if err != nil {
+		return nil, err
+	}
+	value, _ := First(found[0])
+	return value, nil
+}

@@ -26,22 +26,34 @@ func (c *Client) borrowedIn(view *View, prefix string) map[string]borrowedRow {
 	return counting
 }
 
+// shown returns the row that the tables show under a key: a borrowed one that counts, or else the view's.
+func (c *Client) shown(key string) *Row {
+	row := c.View().Row(key)
+	if all := c.borrowed.Load(); all != nil {
+		if b, found := (*all)[key]; found && row.EqualVT(b.over) {
+			return b.row
+		}
+	}
+	return row
+}
+
 // Borrow has this process use another cluster's values at once, but for keys whose rows have changed since a view. It needs no control.
 func (t *Table[T]) Borrow(since *View, values map[string]T) error {
 	c := t.client
 	c.publishing.Lock()
 	defer c.publishing.Unlock()
-	all := c.borrowedIn(c.View(), "")
+	all, change := c.borrowedIn(c.View(), ""), Change{Other: true}
 	for key, value := range values {
 		data, err := encodeValue(key, value)
 		if err != nil {
 			return err
 		}
 		all[t.prefix+key] = borrowedRow{&Row{Key: t.prefix + key, Value: data}, since.Row(t.prefix + key)}
+		change.values = append(change.values, t.prefix+key)
 	}
 	c.borrowed.Store(&all)
 	for _, fn := range c.subscribers {
-		fn(Change{Other: true})
+		fn(change)
 	}
 	return nil
 }

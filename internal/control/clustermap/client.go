@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,6 +55,8 @@ type Change struct {
 	Groups []uint32
 	// Other is set if a node, a setting or a table changed.
 	Other bool
+	// values has the keys of the tables' rows that changed.
+	values []string
 }
 
 // Client is a process's cache of control. Its methods that take no context
@@ -391,6 +394,9 @@ func (c *Client) install(view *View, taken []*Row) {
 	for _, row := range taken {
 		if row.Config == nil {
 			change.Other = true
+			if strings.HasPrefix(row.Key, valueRows) {
+				change.values = append(change.values, row.Key)
+			}
 		} else if groups != nil {
 			groups.Learn(row.Config)
 			change.Groups = append(change.Groups, row.Config.Group)

@@ -58,6 +58,7 @@ func (c *Client) answerCalls(ctx context.Context, answer *rollCallAnswer, calls 
 	if describe := c.describe.Load(); describe != nil && byStatus {
 		now := (*describe)()
 		answer.Busiest, answer.Fault, answer.Unready, answer.Hosts = now.Busiest, now.Fault, now.Unready, now.Hosts
+		answer.BusiestTenants = now.BusiestTenants
 	}
 	if err == nil {
 		_, err = c.send(ctx, *answer)
@@ -72,6 +73,8 @@ type rollCallAnswer struct {
 	Fault   string       `json:"fault,omitempty"`
 	Unready string       `json:"unready,omitempty"`
 	Hosts   []string     `json:"hosts,omitempty"`
+	// BusiestTenants is absent from an earlier release's answer.
+	BusiestTenants []types.BusyTenant `json:"busiest_tenants,omitempty"`
 	// Run tells apart the processes that have had this name.
 	Run string `json:"run,omitempty"`
 	// TablesAt is a revision up to which a gateway has every change to the tables.
@@ -126,6 +129,7 @@ func (c *Client) call(
 			up := counts(answer, kv.ModRevision, reply.Header.Revision)
 			roll[answer.Name] = &types.Presence{
 				Process: answer.Process, Up: up, Busiest: answer.Busiest, Fault: answer.Fault, Unready: answer.Unready, Hosts: answer.Hosts,
+				BusiestTenants: answer.BusiestTenants,
 			}
 		}
 		for _, p := range roll {

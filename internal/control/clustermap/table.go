@@ -22,65 +22,80 @@ type Table[T any] struct {
 	client *Client
 	name   string
 	prefix string
-	cached atomic.Pointer[decoded[T]]
+	cached atomic.Pointer[tree[tableKey, *T]]
+	// subscribers is guarded by the client's publishing.
+	subscribers []func(keys []string)
 }
 
-// decoded is a table's values in one view, and their keys in order.
-type decoded[T any] struct {
-	rows   map[string]*Row
-	values map[string]T
-	keys   []string
-}
+type tableKey string
+
+func (k tableKey) less(other tableKey) bool { return k < other }
 
 // NewTable returns the table with a name, which has no slash.
 func NewTable[T any](c *Client, name string) *Table[T] {
 	t := &Table[T]{client: c, name: name, prefix: valueRows + name + "/"}
-	t.cached.Store(&decoded[T]{})
 	c.OnChange(func(change Change) {
-		if change.Other {
-			rows := maps.Collect(c.View().Under(t.prefix))
-			for key, b := range c.borrowedIn(c.View(), t.prefix) {
-				rows[key[len(t.prefix):]] = b.row
+		if t.cached.Load() == nil {
+			t.cached.Store(&tree[tableKey, *T]{})
+			change.values = slices.Collect(maps.Keys(c.borrowedIn(c.View(), t.prefix)))
+			for _, row := range c.View().Under(t.prefix) {
+				change.values = append(change.values, row.Key)
 			}
-			t.decode(rows)
 		}
+		t.decode(change.values)
 	})
 	return t
 }
 
-// decode gives the zero value to a row that cannot be read, and to one that an earlier release deleted.
-func (t *Table[T]) decode(rows map[string]*Row) {
-	last := t.cached.Load()
-	if maps.Equal(rows, last.rows) {
-		return
-	}
-	values := make(map[string]T, len(rows))
-	for key, row := range rows {
-		var value T
-		if row == last.rows[key] {
-			value = last.values[key]
-		} else if err := json.Unmarshal(row.Value, &value); err != nil && len(row.Value) > 0 {
-			t.client.log.Error("cannot read a row", "key", row.Key, "error", err)
-			value = *new(T)
+// decode takes in the rows with some keys, and looks at no others. It gives the zero value to a row that cannot be read,
+// and to one that an earlier release deleted.
+func (t *Table[T]) decode(changed []string) {
+	var values tree[tableKey, *T]
+	var keys []string
+	for _, full := range changed {
+		key, own := strings.CutPrefix(full, t.prefix)
+		if !own {
+			continue
 		}
-		values[key] = value
+		if keys = append(keys, key); len(keys) == 1 {
+			values = t.cached.Load().copy()
+		}
+		row, value := t.client.shown(full), new(T)
+		if err := json.Unmarshal(row.Value, value); err != nil && len(row.Value) > 0 {
+			t.client.log.Error("cannot read a row", "key", row.Key, "error", err)
+			value = new(T)
+		}
+		values.set(tableKey(key), value)
 	}
-	t.cached.Store(&decoded[T]{rows, values, slices.Sorted(maps.Keys(rows))})
+	if len(keys) > 0 {
+		t.cached.Store(&values)
+		for _, fn := range t.subscribers {
+			fn(keys)
+		}
+	}
+}
+
+// OnChange calls fn at once with every key, and then after each change with the keys that it concerns. It must not block.
+func (t *Table[T]) OnChange(fn func(keys []string)) {
+	t.client.publishing.Lock()
+	defer t.client.publishing.Unlock()
+	t.subscribers = append(t.subscribers, fn)
+	fn(slices.Collect(maps.Keys(t.All())))
 }
 
 // Get returns one value.
-func (t *Table[T]) Get(key string) (T, bool) {
-	value, ok := t.cached.Load().values[key]
-	return value, ok
+func (t *Table[T]) Get(key string) (value T, found bool) {
+	if stored := t.cached.Load().get(tableKey(key)); stored != nil {
+		return *stored, true
+	}
+	return value, false
 }
 
 // Under yields the values whose keys start with prefix, in order.
 func (t *Table[T]) Under(prefix string) iter.Seq2[string, T] {
 	return func(yield func(string, T) bool) {
-		cached := t.cached.Load()
-		first, _ := slices.BinarySearch(cached.keys, prefix)
-		for _, key := range cached.keys[first:] {
-			if !strings.HasPrefix(key, prefix) || !yield(key, cached.values[key]) {
+		for key, value := range t.cached.Load().from(tableKey(prefix)) {
+			if !strings.HasPrefix(string(key), prefix) || !yield(string(key), *value) {
 				return
 			}
 		}

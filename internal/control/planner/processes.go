@@ -75,18 +75,29 @@ func (a availability) acquitGateways(processes []types.Presence) {
 }
 
 // busiest adds up what the gateways that are up have said.
-func busiest(processes []types.Presence) (all []types.Busy) {
-	requests := map[string]int{}
+func busiest(processes []types.Presence) (repos []types.Busy, tenants []types.BusyTenant) {
+	byRepo, byTenant := map[string]int{}, map[string]int{}
 	for _, p := range processes {
+		if !p.Up {
+			continue
+		}
 		for _, busy := range p.Busiest {
-			if p.Up {
-				requests[busy.Repo] += busy.Requests
-			}
+			byRepo[busy.Repo] += busy.Requests
+		}
+		for _, busy := range p.BusiestTenants {
+			byTenant[busy.Prefix] += busy.Requests
 		}
 	}
-	for repo, count := range requests {
-		all = append(all, types.Busy{Repo: repo, Requests: count})
+	for _, repo := range mostAsked(byRepo) {
+		repos = append(repos, types.Busy{Repo: repo, Requests: byRepo[repo]})
 	}
-	slices.SortFunc(all, func(a, b types.Busy) int { return cmp.Or(b.Requests-a.Requests, strings.Compare(a.Repo, b.Repo)) })
-	return all[:min(len(all), report.ShownNames)]
+	for _, prefix := range mostAsked(byTenant) {
+		tenants = append(tenants, types.BusyTenant{Prefix: prefix, Requests: byTenant[prefix]})
+	}
+	return repos, tenants
+}
+
+func mostAsked(requests map[string]int) []string {
+	names := slices.SortedFunc(maps.Keys(requests), func(a, b string) int { return cmp.Or(requests[b]-requests[a], strings.Compare(a, b)) })
+	return names[:min(len(names), report.ShownNames)]
 }

@@ -90,7 +90,8 @@ func (a *Admin) status(ctx context.Context) *types.Status {
 	}
 	s.Closed, _ = a.describeClosed(ctx, f, f.closedGroups(), surveyTimeout)
 	if s.ControlUp {
-		s.Repositories, s.Busiest = &served.repositories, busiest(s.Processes)
+		s.Repositories = &served.repositories
+		s.Busiest, s.BusiestTenants = busiest(s.Processes)
 		addStale(s.Repositories, s.Nodes)
 		s.Storage = f.storage(known.plan.History, time.Now())
 	}

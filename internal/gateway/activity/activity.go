@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"quorate/internal/base/tenant"
 )
 
 const (
@@ -41,8 +43,8 @@ type step struct {
 
 type minute struct {
 	number int64
-	// refs counts pushes, and repos requests of every kind.
-	refs, repos counts
+	// refs counts pushes. The others count requests of every kind.
+	refs, repos, tenants counts
 }
 
 type reference struct{ repo, ref string }
@@ -101,7 +103,9 @@ func (t *Tally) AddPush(now time.Time, repo, ref string, result Result, took tim
 func (t *Tally) AddRequest(now time.Time, repo string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.minute(now.Unix() / 60).repos.add(reference{repo: repo})
+	m := t.minute(now.Unix() / 60)
+	m.repos.add(reference{repo: repo})
+	m.tenants.add(reference{repo: tenant.Of(repo).Name})
 }
 
 func (t *Tally) step(number int64) *step {
@@ -115,7 +119,7 @@ func (t *Tally) step(number int64) *step {
 func (t *Tally) minute(number int64) *minute {
 	m := &t.minutes[number%2]
 	if m.number != number {
-		*m = minute{number, counts{}, counts{}}
+		*m = minute{number, counts{}, counts{}, counts{}}
 	}
 	return m
 }
@@ -166,6 +170,11 @@ func (t *Tally) Hottest(now time.Time, limit int) []Hot {
 // Busiest returns up to limit repositories, the busiest first.
 func (t *Tally) Busiest(now time.Time, limit int) []Hot {
 	return t.most(now, limit, func(m *minute) counts { return m.repos })
+}
+
+// BusiestTenants is Busiest for tenants, whose prefixes it gives as Repo.
+func (t *Tally) BusiestTenants(now time.Time, limit int) []Hot {
+	return t.most(now, limit, func(m *minute) counts { return m.tenants })
 }
 
 func (t *Tally) most(now time.Time, limit int, of func(*minute) counts) []Hot {

@@ -225,7 +225,7 @@ func (c *httpConn) finish(record *request.Request, err error) {
 }
 
 func isOverLimit(err error) bool {
-	return errors.Is(err, gateway.ErrOverLimit) || errors.Is(err, reads.ErrTooCostly)
+	return errors.Is(err, gateway.ErrOverLimit) || errors.Is(err, gateway.ErrOverRate) || errors.Is(err, reads.ErrTooCostly)
 }
 
 func statusOf(err error) int {
@@ -239,6 +239,8 @@ func statusOf(err error) int {
 		return http.StatusUnauthorized
 	case errors.Is(err, auth.ErrForbidden), errors.Is(err, gateway.ErrBlocked):
 		return http.StatusForbidden
+	case errors.Is(err, gateway.ErrOverRate):
+		return http.StatusTooManyRequests
 	case errors.Is(err, gateway.ErrNoLFS):
 		return http.StatusNotImplemented
 	case errors.Is(err, gateway.ErrUnknown):

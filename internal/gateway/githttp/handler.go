@@ -136,7 +136,7 @@ func refuse(w http.ResponseWriter, reason string, status int) {
 	switch status {
 	case http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", challenge)
-	case http.StatusServiceUnavailable:
+	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
 		w.Header().Set("Retry-After", "1")
 	}
 	w.Header()["Cache-Control"] = noCache
@@ -170,6 +170,11 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 	}
 	defer s.Memory.Release()
 	if err := s.Grant(grant, service, repo); err != nil {
+		return err
+	}
+	record := request.From(ctx)
+	record.Unlimited = header[types.TransferHeader] != nil && grant.Allows(auth.Everything, auth.Admin)
+	if err := record.Admit(c.route.method == http.MethodGet, token.InspectsPush); err != nil {
 		return err
 	}
 	loop.Charge(repo) // Only now, or anyone could use up another's share.

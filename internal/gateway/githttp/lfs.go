@@ -37,6 +37,9 @@ func (h *Handler) serveLFS(ctx context.Context, c *httpConn, token *auth.Token, 
 	if err == nil && s.Transfer && !token.Allows(repo, auth.Admin) {
 		err = errTransferNeedsAdmin(repo)
 	}
+	if record.Unlimited = s.Transfer && token.Allows(auth.Everything, auth.Admin); err == nil {
+		err = record.Admit(call == "objects/batch" || !strings.HasPrefix(call, "objects/"), false) // A file's transfer follows a batch.
+	}
 	// A backup and a restore are for the cluster's own files, wherever clients are sent.
 	if err == nil && (!s.Transfer || r.Header.Get(types.TransferHeader) == types.TransferAsImport) {
 		server, err = h.Services.LFSServer(s)
@@ -113,7 +116,7 @@ func refuseLFS(w http.ResponseWriter, record *request.Request, err error) {
 		refusal = &lfs.Refusal{Status: statusOf(err), Message: gateway.Explain(record, err)}
 	}
 	switch {
-	case errors.Is(err, admission.ErrBusy): // Git LFS tries again after this status. One 503 would fail the whole push.
+	case errors.Is(err, admission.ErrBusy), errors.Is(err, gateway.ErrOverRate): // Git LFS tries again after this status. One 503 would fail the whole push.
 		refusal.Status = http.StatusTooManyRequests
 		w.Header().Set("Retry-After", "1")
 	case errors.Is(err, lfs.ErrLost):

@@ -118,6 +118,9 @@ func (c *command) step(ctx context.Context, operation request.Operation, serve f
 	defer s.Memory.Release()
 	record.Subject = s.Subject
 	if err == nil {
+		err = record.Admit(!operation.Continues(), s.Repo == "")
+	}
+	if err == nil {
 		err = serve()
 	}
 	switch {

@@ -23,11 +23,13 @@ import (
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/region"
 	"quorate/internal/gateway/request"
+	"quorate/internal/gateway/tenancy"
 	"quorate/internal/git/signing"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/feed"
 	"quorate/internal/services/inspect"
+	"quorate/internal/services/tenants"
 )
 
 // Repos is what the API shares with Git clients: the gateway's one way to write, and its reference cache.
@@ -72,6 +74,8 @@ type Options struct {
 	Hooks   *feed.ClusterHooks
 	Signing *signing.Ring
 	Region  *region.Region
+	Tenants *tenants.Registry
+	Limits  *tenancy.Limits
 	// Survey has a node compare itself with its peers now.
 	Survey func(ctx context.Context, node string, survey *pb.Survey) (router.Survey, error)
 }
@@ -158,6 +162,9 @@ func (s *Server) serve(c *call) (err error) {
 		return err
 	}
 	if err := c.need(cmp.Or(c.repo, auth.Everything), chosen.scope); err != nil {
+		return err
+	}
+	if err := c.admit(chosen); err != nil {
 		return err
 	}
 	request.From(c.Context()).Admin = chosen.scope == auth.Admin

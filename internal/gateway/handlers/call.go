@@ -77,6 +77,8 @@ func (c *call) fail(err error) {
 		c.w.Header().Set("WWW-Authenticate", `Basic realm="Quorate"`)
 	case errors.Is(err, auth.ErrForbidden):
 		e.Status = http.StatusForbidden
+	case errors.Is(err, gateway.ErrOverRate):
+		e.Status = http.StatusTooManyRequests
 	case errors.Is(err, auth.ErrInvalid):
 		e.Status = http.StatusBadRequest
 	case errors.Is(err, clustermap.ErrRefused), errors.Is(err, auth.ErrConflict):
@@ -93,7 +95,7 @@ func (c *call) fail(err error) {
 	if e.Status == http.StatusServiceUnavailable && clustermap.MayHaveWritten(c.Context()) {
 		e = problem(http.StatusGatewayTimeout, "outcome unknown, as control may store all or part of the change; send it again: %s", e.Message)
 	}
-	if e.Status == http.StatusServiceUnavailable {
+	if e.Status == http.StatusServiceUnavailable || e.Status == http.StatusTooManyRequests {
 		c.w.Header().Set("Retry-After", "1")
 	}
 	request.From(c.Context()).End(outcomeOf(e.Status, err), e.Message)

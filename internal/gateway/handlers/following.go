@@ -29,7 +29,7 @@ func handlingOf(r route) region.Handling {
 	case "GET ", "POST /-/verify":
 		return region.Inspect
 	case "GET status", "GET ok-to-stop", "GET openapi.yaml", "GET repos", "POST verify", "POST tokens", "GET tokens/self",
-		"POST regions/promote", "GET regions/unsent", "POST regions/followers":
+		"GET tenants", "POST regions/promote", "GET regions/unsent", "POST regions/followers":
 		return region.Own
 	}
 	if area == "nodes" || area == "control" {

@@ -54,7 +54,7 @@ func (s *Server) listRepos(c *call) error {
 	if err := c.need(glob, auth.Read); err != nil {
 		return err
 	}
-	listing := inspect.Listing{Prefix: prefix, After: c.query("after"), Limit: limit, Deleted: deleted}
+	listing := inspect.Listing{Prefix: prefix, After: c.query("after"), Limit: limit, Deleted: deleted, Sizes: !c.transfer()}
 	page, err := s.readablePage(c, listing, partial)
 	if err != nil {
 		return err
@@ -64,25 +64,31 @@ func (s *Server) listRepos(c *call) error {
 
 // readablePage returns one page of those repositories in a listing that the caller may read.
 func (s *Server) readablePage(c *call, listing inspect.Listing, partial bool) (page types.RepoPage, err error) {
-	page.Repos = []types.Summary{}
-	add := func(name string, state *pb.State) {
-		if c.token.Allows(name, auth.Read) { // A fork of unsent pushes is for admins.
-			page.Repos = append(page.Repos, summarize(name, state, state.Meta.GetHead(), c.token.Allows(name, auth.Admin)))
+	page.Repos = []types.ListedRepo{}
+	add := func(name string, state *pb.State, size *inspect.Size) {
+		if !c.token.Allows(name, auth.Read) { // A fork of unsent pushes is for admins.
+			return
 		}
+		admin := c.token.Allows(name, auth.Admin)
+		listed := types.ListedRepo{Summary: summarize(name, state, state.Meta.GetHead(), admin)}
+		if size != nil && (admin || !size.Secret) {
+			listed.SizeBytes = &size.Bytes
+		}
+		page.Repos = append(page.Repos, listed)
 	}
 	var omitted func()
 	if partial {
 		omitted = func() { page.Incomplete = true }
 	}
 	if c.token.Allows(listing.Prefix+"*", auth.Read) {
-		page.Next, err = s.listPage(c.Context(), listing, omitted, add)
+		page.Next, err = s.listSized(c.Context(), listing, omitted, add)
 		return page, err
 	}
 	// The prefix has others' names too, so the page must end on one of the caller's.
 	limit := listing.Limit
 	listing.Limit = max(limit, types.MaxPage)
 	for more := true; more && len(page.Repos) == 0; more = listing.After != "" {
-		if listing.After, err = s.listPage(c.Context(), listing, omitted, add); err != nil {
+		if listing.After, err = s.listSized(c.Context(), listing, omitted, add); err != nil {
 			return page, err
 		}
 	}
@@ -112,6 +118,14 @@ func (s *Server) EachRepo(ctx context.Context, each func(string, protocol.Positi
 // listPage calls each for the repositories of one page. It returns the name that the next page follows, if there is one.
 // It fails if some have no quorum, unless there is an omitted to call.
 func (s *Server) listPage(ctx context.Context, listing inspect.Listing, omitted func(), each func(string, *pb.State)) (next string, _ error) {
+	return s.listSized(ctx, listing, omitted, func(name string, state *pb.State, _ *inspect.Size) { each(name, state) })
+}
+
+// eachListed is given a repository's size if the listing asks for it, and a node has told it.
+type eachListed = func(name string, state *pb.State, size *inspect.Size)
+
+// listSized is listPage with the sizes.
+func (s *Server) listSized(ctx context.Context, listing inspect.Listing, omitted func(), each eachListed) (next string, _ error) {
 	return outwaitDoubling(ctx, s, func() (string, error) { return s.tryPage(ctx, listing, omitted, each) })
 }
 
@@ -124,7 +138,7 @@ func outwaitDoubling[T any](ctx context.Context, s *Server, try func() (T, error
 	}
 }
 
-func (s *Server) tryPage(ctx context.Context, listing inspect.Listing, omitted func(), each func(string, *pb.State)) (next string, _ error) {
+func (s *Server) tryPage(ctx context.Context, listing inspect.Listing, omitted func(), each eachListed) (next string, _ error) {
 	timeout := listTimeout + time.Duration(s.Map.Groups())*listTimeoutPerGroup
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -158,7 +172,7 @@ func (s *Server) tryPage(ctx context.Context, listing inspect.Listing, omitted f
 	}
 	for i, state := range states {
 		if state.GetPosition() > 0 && protocol.Exists(state) != listing.Deleted {
-			each(names[i], state)
+			each(names[i], state, answers.sizeOf(names[i]))
 		}
 	}
 	return next, nil
@@ -310,6 +324,23 @@ func (l listings) names(horizon string) []string {
 		}
 	}
 	return slices.Sorted(maps.Keys(names))
+}
+
+// sizeOf returns a repository's size on the member that has come furthest. It is secret if it is so on any.
+func (l listings) sizeOf(name string) (size *inspect.Size) {
+	furthest, secret, config := uint64(0), false, l.configOf(name)
+	for _, m := range protocol.Voters(config) {
+		if listed := l.pages[m.Node].byName[name]; listed.Size != nil && l.speaksFor(config, m) {
+			// An entry that is only recorded may be the one that hides references.
+			if secret = secret || listed.Size.Secret || listed.Changing; listed.State.GetPosition() >= furthest {
+				furthest, size = listed.State.GetPosition(), listed.Size
+			}
+		}
+	}
+	if size != nil {
+		size.Secret = secret
+	}
+	return size
 }
 
 // settle returns the state of each name, as a listing has it: with the branch that HEAD points to as its Head.

@@ -95,7 +95,7 @@ func (s *Server) startFromRelative(c *call, request types.StageRequest, target *
 	case err != nil:
 		return err
 	case s.Control.Level() < protocol.Level13: // A node of 0.7.0 links a stage only to its target's packs.
-		return problem(http.StatusConflict, "fork_of needs level %d: run quorate control finalize", protocol.Level13)
+		return s.needLevel13("fork_of")
 	case target.GetMeta().GetStorageId() != 0 && !protocol.IsFork(target.Meta):
 		return errNoFork
 	}

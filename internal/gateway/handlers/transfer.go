@@ -62,7 +62,7 @@ func (s *Server) showAccess(c *call) error {
 	ctx, cancel := context.WithTimeout(c.Context(), clustermap.AttemptTimeout)
 	defer cancel()
 	_, _ = s.Control.Fresh(ctx)
-	access := types.Access{Rights: s.Access.Rights()}
+	access := types.Access{Rights: s.Access.Rights(), Tenants: s.Tenants.Saved()}
 	if hooks, set := s.Hooks.Lookup(); set {
 		whole := func(hook *pb.Webhook) *types.Webhook {
 			return &types.Webhook{URL: hook.GetUrl(), Secret: hook.GetSecret()}

@@ -62,7 +62,13 @@ func (s *Server) submit(c *call, push *pb.Push, pack []byte) (router.Answer, err
 			return router.Answer{}, err
 		}
 	}
-	switch answer := s.Repos.Write(c.Context(), c.repo, push, pack); answer.Status {
+	claim, err := s.claimRoom(c, push)
+	if err != nil {
+		return router.Answer{}, err
+	}
+	answer := s.Repos.Write(c.Context(), c.repo, push, pack)
+	claim.End(answer.Status == router.Unknown || answer.Outcome.GetVerdict() == pb.Verdict_ACCEPTED)
+	switch answer.Status {
 	case router.Decided:
 		return answer, nil
 	case router.Refused:

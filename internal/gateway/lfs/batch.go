@@ -73,7 +73,7 @@ func (s *Service) batch(c *Call, r batchRequest) error {
 	case r.uploads() && c.isReadOnly():
 		return errReadOnly
 	}
-	keys := []string{usageKey(c.Repo)}
+	keys := []string{protocol.LFSUsageKey(c.Repo)}
 	for _, p := range r.Objects {
 		if isID(p.ID) {
 			keys = append(keys, p.ID)

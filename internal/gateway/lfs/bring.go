@@ -66,7 +66,7 @@ func (s *Service) bringFiles(source tables.Table, target *Call, ids []string) er
 	if err != nil {
 		return err
 	}
-	ours, err := s.Tables.Get(target.Ctx, target.table(protocol.LFSFilesRef), append(slices.Clip(ids), usageKey(target.Repo)))
+	ours, err := s.Tables.Get(target.Ctx, target.table(protocol.LFSFilesRef), append(slices.Clip(ids), protocol.LFSUsageKey(target.Repo)))
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,8 @@ type file struct {
 	Suffix string `json:"suffix"`
 	// isNew says that this request has drawn the suffix, so no other row can name it.
 	isNew bool
+	// hasRow says that the repository had the file before this request, so it takes no more room.
+	hasRow bool
 }
 
 // fileIn returns the file with an id, and whether there is one.

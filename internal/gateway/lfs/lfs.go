@@ -26,6 +26,7 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/tables"
+	"quorate/internal/gateway/tenancy"
 	"quorate/internal/git/wire"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -44,6 +45,7 @@ type Service struct {
 	Tables  *tables.Tables
 	Store   *Store
 	Limits  *config.Limits
+	Tenancy *tenancy.Limits
 	// PassOn has the primary region answer a call, unless this region can, and reports whether it did.
 	PassOn func(c *Call, writes bool) (answered bool, _ error)
 }

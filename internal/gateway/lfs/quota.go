@@ -1,8 +1,7 @@
 package lfs
 
 import (
-	"crypto/sha256"
-	"fmt"
+	"errors"
 	"math"
 	"net/http"
 
@@ -10,21 +9,15 @@ import (
 
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/tables"
+	"quorate/internal/gateway/tenancy"
+	"quorate/internal/protocol"
 )
 
-// usage is the row that adds up what was uploaded to one repository. A fork inherits its parent's too, and never reads that.
-type usage struct {
-	Bytes int64 `json:"bytes"`
-}
-
-// usageKey is no file's id, as it is not hexadecimal.
-func usageKey(repo string) string { return fmt.Sprintf("used%x", sha256.Sum256([]byte(repo))) }
-
-func usageIn(rows tables.Rows, repo string) (usage, error) {
-	if rows[usageKey(repo)] == nil {
-		return usage{}, nil
+func usageIn(rows tables.Rows, repo string) (protocol.LFSUsage, error) {
+	if rows[protocol.LFSUsageKey(repo)] == nil {
+		return protocol.LFSUsage{}, nil
 	}
-	return decodeRow[usage](rows[usageKey(repo)])
+	return decodeRow[protocol.LFSUsage](rows[protocol.LFSUsageKey(repo)])
 }
 
 // allowance returns how many bytes of files the repository may have, which is what its Git objects leave of its quota.
@@ -63,4 +56,13 @@ func (s *Service) checkSize(c *Call, size, room int64) *Refusal {
 		return c.overQuota(size)
 	}
 	return nil
+}
+
+// claimRoom holds new files to the limits of the repository's tenants.
+func (s *Service) claimRoom(c *Call, size int64) (tenancy.Claim, error) {
+	claim, err := s.Tenancy.Take(c.Ctx, c.Repo, tenancy.Amount{Bytes: uint64(max(size, 0))})
+	if full, is := errors.AsType[*tenancy.Full](err); is {
+		return claim, refuse(http.StatusInsufficientStorage, "%v", full)
+	}
+	return claim, err
 }

@@ -12,6 +12,7 @@ import (
 	"math"
 	"net/http"
 
+	"quorate/internal/gateway"
 	"quorate/internal/gateway/tables"
 	"quorate/internal/protocol"
 )
@@ -26,12 +27,13 @@ func (s *Service) upload(c *Call, id string) error {
 	case c.isReadOnly():
 		return errReadOnly
 	}
-	rows, err := s.Tables.Get(c.Ctx, c.table(protocol.LFSFilesRef), []string{id, usageKey(c.Repo)})
+	rows, err := s.Tables.Get(c.Ctx, c.table(protocol.LFSFilesRef), []string{id, protocol.LFSUsageKey(c.Repo)})
 	if err != nil {
 		return err
 	}
 	// A file that has a row is written over itself. That mends a lost or damaged one for every fork that shares it.
 	f, found, err := fileIn(rows, id)
+	f.hasRow = found
 	room := int64(math.MaxInt64)
 	if err == nil && !found {
 		f = file{ID: id, Suffix: rand.Text(), isNew: true}
@@ -39,6 +41,12 @@ func (s *Service) upload(c *Call, id string) error {
 	}
 	if err != nil {
 		return err
+	}
+	if !found { // This only spares the upload of a file that cannot fit. Its length need not be known yet.
+		claim, err := s.claimRoom(c, c.Request.ContentLength)
+		if claim.End(false); err != nil {
+			return err
+		}
 	}
 	if f.Size, err = s.store(c, f, c.Body, c.Request.ContentLength, room); err != nil {
 		return err
@@ -119,12 +127,15 @@ func (s *Service) add(c *Call, files ...file) error {
 	if err != nil {
 		return err
 	}
-	keys := []string{usageKey(c.Repo)}
+	keys := []string{protocol.LFSUsageKey(c.Repo)}
+	var size int64
 	for _, f := range files {
-		keys = append(keys, f.ID)
+		if keys = append(keys, f.ID); !f.hasRow {
+			size += f.Size
+		}
 	}
 	var unnamed []file
-	err = s.Tables.Update(c.Ctx, c.table(protocol.LFSFilesRef), keys, func(rows tables.Rows) (tables.Rows, error) {
+	edit := func(rows tables.Rows) (tables.Rows, error) {
 		changed, added := tables.Rows{}, int64(0)
 		unnamed = nil
 		for _, f := range files {
@@ -143,9 +154,14 @@ func (s *Service) add(c *Call, files ...file) error {
 		} else if added > allowed-used.Bytes {
 			return nil, c.overQuota(added)
 		}
-		changed[usageKey(c.Repo)] = encodeRow(usage{used.Bytes + added})
+		changed[protocol.LFSUsageKey(c.Repo)] = encodeRow(protocol.LFSUsage{Bytes: used.Bytes + added})
 		return changed, nil
-	})
+	}
+	claim, err := s.claimRoom(c, size)
+	if err == nil {
+		err = s.Tables.Update(c.Ctx, c.table(protocol.LFSFilesRef), keys, edit)
+	}
+	claim.End(err == nil || errors.Is(err, gateway.ErrUnknown))
 	if _, overQuota := errors.AsType[*Refusal](err); overQuota {
 		unnamed = files
 	} else if err != nil { // The rows may yet be written.

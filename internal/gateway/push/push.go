@@ -14,6 +14,7 @@ import (
 	"quorate/internal/gateway/advertise"
 	"quorate/internal/gateway/flight"
 	"quorate/internal/gateway/request"
+	"quorate/internal/gateway/tenancy"
 	"quorate/internal/git/signing"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -47,6 +48,7 @@ type Options struct {
 	Rules func() uint32
 	// WatchedFrom is clustermap.Client.WatchedFrom.
 	WatchedFrom func(*pb.Meta) int64
+	Tenancy     *tenancy.Limits
 	Requests    *request.Log
 	Log         *slog.Logger
 }

@@ -45,7 +45,7 @@ func (w *write) checkQuota() progress {
 		allowance.MustShrink, allowance.Bytes = true, max(ceiling-min(size, ceiling), smallShrinkBytes+added-sent)
 	}
 	if added > allowance.Bytes {
-		return w.rejectOverQuota(state)
+		return w.rejectForRoom(w.overQuota(), state)
 	}
 	w.allowance = allowance
 	return nextStep

@@ -11,10 +11,10 @@ import (
 	"quorate/internal/protocol/pb"
 )
 
-// rejectOverQuota ends a push whose pack has no room, unless it is a landing that has a first answer.
+// rejectForRoom ends a push whose pack has no room, unless it is a landing that has a first answer.
 // A commit that was replayed is not advertised, so Git sends all of its pack again. A key gives its own first answer.
-func (w *write) rejectOverQuota(at *pb.State) progress {
-	rejection := reject(pb.Verdict_DENIED, "", w.overQuota())
+func (w *write) rejectForRoom(reason string, at *pb.State) progress {
+	rejection := reject(pb.Verdict_DENIED, "", reason)
 	if w.cached || w.push.Op != pb.Op_OP_LAND || w.push.Key != "" {
 		return w.reject(rejection, at)
 	}

@@ -83,7 +83,7 @@ func (w *write) submit() progress {
 	answer := w.Repos.Cluster.Submit(w.ctx, w.repo, push, w.pack.inline)
 	switch o := answer.Outcome; {
 	case o.GetVerdict() == pb.Verdict_OVER_QUOTA:
-		return w.rejectOverQuota(&pb.State{Meta: meta, Position: answer.Position})
+		return w.rejectForRoom(w.overQuota(), &pb.State{Meta: meta, Position: answer.Position})
 	case o.GetVerdict() == pb.Verdict_INVALID && o.Ref == "" && protocol.IsInline(push.Pack):
 		w.pack.demote()
 		return nextAttempt

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
+	"quorate/internal/gateway/tenancy"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -32,6 +33,7 @@ var (
 		(*write).checkPolicy,
 		(*write).lookUpKey,
 		(*write).checkQuota,
+		(*write).claimRoom,
 		(*write).stagePack, // Before the webhooks, as they may read it.
 		(*write).askWebhooks,
 		(*write).submit,
@@ -70,6 +72,9 @@ type write struct {
 	table bool
 	// keepAlive, unless nil, begins the client's answer before the push can apply.
 	keepAlive *gateway.KeepAlive
+
+	// claim is nil unless the pack has been given room under a tenant's limit.
+	claim *tenancy.Claim
 
 	attempts int
 	attempt
@@ -132,6 +137,7 @@ func (w *write) run() router.Answer {
 		}
 	}
 	w.record()
+	w.chargeTenants()
 	return w.answer
 }
 

@@ -17,12 +17,13 @@ import (
 	"quorate/internal/gateway/offloop"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/git/signing"
+	"quorate/internal/services/tenants"
 )
 
 // sharedTables are the same in every region. They are copied in this order, so that no certificate works for a moment although it was revoked.
 // Rows are merged by union, so a revocation that never crossed reaches the next primary too. Where two values differ, the primary's wins,
 // unless the other removes a region.
-var sharedTables = []string{"revoked", "keys", "ssh", signing.TableName, "webhooks", memberTable}
+var sharedTables = []string{"revoked", "keys", "ssh", signing.TableName, "webhooks", tenants.TableName, memberTable}
 
 // buckets is how many parts of the rows are compared, so that a change moves few of them.
 const buckets = 256

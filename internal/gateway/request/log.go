@@ -16,6 +16,7 @@ import (
 	"go.opentelemetry.io/otel/codes"
 	"go.opentelemetry.io/otel/trace"
 
+	"quorate/internal/base/tenant"
 	"quorate/internal/gateway/activity"
 	"quorate/internal/process/telemetry"
 	"quorate/internal/protocol"
@@ -73,6 +74,8 @@ type Log struct {
 	Proxies Proxies
 	// RequestTime is each request's allowance of time. With zero there are no deadlines.
 	RequestTime time.Duration
+	// Admit, unless nil, refuses a request that is over its tenant's rate.
+	Admit func(repo string, first bool) error
 
 	watched watchlist
 }
@@ -98,6 +101,7 @@ func (l *Log) BeginPart(ctx context.Context, operation Operation, repo string) (
 	whole := From(ctx)
 	ctx, r := l.Begin(ctx, operation, whole.Transport, whole.Remote)
 	r.ID, r.Repo, r.Subject, r.Admin, r.proxy = whole.ID, repo, whole.Subject, whole.Admin, whole.proxy
+	r.Unlimited = whole.Unlimited
 	return ctx, r
 }
 
@@ -108,6 +112,9 @@ func (r *Request) Finish() time.Duration {
 	}
 	r.took = time.Since(r.began)
 	r.count(r.began.Add(r.took), r.took)
+	if r.billed {
+		tenant.Moved(r.Repo, r.bytesIn.Load(), r.bytesOut.Load())
+	}
 	if r.span != nil {
 		r.endSpan()
 	}
@@ -118,7 +125,7 @@ func (r *Request) Finish() time.Duration {
 // Log implements telemetry.Line. It does all of a finished request's recording that can wait.
 func (r *Request) Log() {
 	now := r.began.Add(r.took)
-	if r.Operation < API && r.outcome != Rejected && r.outcome != Unauthenticated && protocol.ValidRepoName(r.Repo) == nil {
+	if r.Operation <= API && r.outcome != Rejected && r.outcome != Unauthenticated && protocol.ValidRepoName(r.Repo) == nil {
 		r.log.Activity.AddRequest(now, r.Repo)
 	}
 	r.writeLine(now, r.took)

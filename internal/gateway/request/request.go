@@ -110,6 +110,8 @@ type Request struct {
 	Call string
 	// Admin says that it is a call which only an admin may make.
 	Admin bool
+	// Unlimited says that an admin of the whole cluster is importing, restoring or backing up, which no tenant's limit stops.
+	Unlimited bool
 	// Large says that a push's pack is too large for a message.
 	Large bool
 	// SendsPack says that the answer ends a fetch.
@@ -131,6 +133,8 @@ type Request struct {
 	deadline atomic.Int64
 	index    int
 	watched  bool
+	// billed says that its client has a right to Repo. Otherwise anybody could run up another tenant's bill.
+	billed bool
 	// proxy is the peer that passed the request on, if Remote is not the peer.
 	proxy string
 	// span is nil unless the request is traced.
@@ -146,6 +150,15 @@ type Pushed struct {
 	// Ref is the reference that was to blame, or else the first. Verdict is the replicas' or the gateway's, if there is one.
 	Ref, Verdict string
 	Details      []slog.Attr
+}
+
+// Admit is called once the client is known to have a right to Repo, and before any work. It refuses a request that is over
+// its tenant's rate, unless that is exempt. First is false for a request that follows another of the same command.
+func (r *Request) Admit(first, exempt bool) error {
+	if r.billed = true; exempt || r.Unlimited || r.Repo == "" || r.log.Admit == nil {
+		return nil
+	}
+	return r.log.Admit(r.Repo, first)
 }
 
 // IDHeader returns the request's id as the values of a header.

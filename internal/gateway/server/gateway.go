@@ -28,6 +28,7 @@ import (
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
 	"quorate/internal/gateway/tables"
+	"quorate/internal/gateway/tenancy"
 	"quorate/internal/git/signing"
 	"quorate/internal/process/telemetry"
 	"quorate/internal/protocol"
@@ -61,6 +62,8 @@ type options struct {
 	Backlog func(nodes []string) time.Duration
 	Access  *auth.Access
 	Signing *signing.Ring
+	// Tenancy may be nil.
+	Tenancy *tenancy.Limits
 	Rules   func() uint32
 	// WatchedFrom is clustermap.Client.WatchedFrom.
 	WatchedFrom func(*pb.Meta) int64
@@ -133,7 +136,7 @@ func assemble(o options) *parts {
 	g.pushes = push.New(push.Options{
 		Config: o.Config, Repos: repos, Advertiser: g.advertiser, Stager: o.Stager, Map: o.Map, Access: o.Access, Browse: g.BrowseBriefly,
 		Spool: g.spool, Rules: o.Rules, WatchedFrom: o.WatchedFrom, PreReceive: o.PreReceive, Requests: g.requests, Log: o.Log,
-		Signing: o.Signing,
+		Signing: o.Signing, Tenancy: o.Tenancy,
 	})
 	packs := spool.InDir(cmp.Or(o.Config.Spool, o.Config.State), keepPacksFor, int64(limits.SpoolBytes))
 	packs.IdleFor = types.GatewayPackIdle
@@ -144,6 +147,7 @@ func assemble(o options) *parts {
 	g.services = gateway.Services{Advertise: g.advertiser.Advertise, Push: g.pushes.Receive, Fetch: fetches.Upload}
 	g.services.LFSServer = g.lfsServer
 	g.lfs = &lfs.Service{Cluster: cluster, Tables: &tables.Tables{Repos: g}, Store: &lfs.Store{Location: o.Config.LFSStore}, Limits: limits}
+	g.lfs.Tenancy = o.Tenancy
 	g.BringFiles = g.lfs.Bring
 	g.lfs.PassOn = func(*lfs.Call, bool) (bool, error) { return false, nil }
 	g.http = &githttp.Handler{
@@ -193,9 +197,12 @@ func (g *parts) Head(ctx context.Context, repo string) (*pb.State, *pb.Ref, erro
 }
 
 // busiest lists more than status shows, so that the sums over gateways miss little.
-func (g *parts) busiest() (all []types.Busy) {
+func (g *parts) busiest() (repos []types.Busy, tenants []types.BusyTenant) {
 	for _, hot := range g.requests.Activity.Busiest(time.Now(), 3*report.ShownNames) {
-		all = append(all, types.Busy{Repo: hot.Repo, Requests: hot.Count})
+		repos = append(repos, types.Busy{Repo: hot.Repo, Requests: hot.Count})
 	}
-	return all
+	for _, hot := range g.requests.Activity.BusiestTenants(time.Now(), 3*report.ShownNames) {
+		tenants = append(tenants, types.BusyTenant{Prefix: hot.Repo, Requests: hot.Count})
+	}
+	return repos, tenants
 }

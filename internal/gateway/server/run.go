@@ -26,6 +26,7 @@ import (
 	"quorate/internal/gateway/httploop"
 	"quorate/internal/gateway/region"
 	"quorate/internal/gateway/statuspage"
+	"quorate/internal/gateway/tenancy"
 	"quorate/internal/git/signing"
 	"quorate/internal/process/telemetry"
 	"quorate/internal/protocol"
@@ -35,6 +36,7 @@ import (
 	"quorate/internal/services/reads"
 	"quorate/internal/services/staging"
 	"quorate/internal/services/streams"
+	"quorate/internal/services/tenants"
 )
 
 // Run serves clients until ctx ends, and then lets their requests finish.
@@ -82,6 +84,8 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	}
 	commitKeys := signing.NewRing(clustermap.NewTable[signing.Key](ctl, signing.TableName))
 	hooks := feed.NewClusterHooks(ctl)
+	registry := tenants.NewRegistry(ctl)
+	defer registry.StartPosting(cfg.Name)()
 	own, err := region.New(cfg, ctl)
 	if err != nil {
 		return err
@@ -119,18 +123,28 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 		Up: func(node string) bool { return ctl.View().Node(node) != nil && up(node) }, // The name may come from a cursor, and up dials.
 	}
 
+	limits := tenancy.New(tenancy.Options{
+		Gateway: cfg.Name, Tenants: registry.Present, Totals: registry.Totals, Board: ctl.Board,
+		Count: tenants.Client{Streams: nodes, Map: ctl.Map()}.Count,
+	})
+	limiting, stopLimits := context.WithCancel(context.WithoutCancel(ctx)) // A gateway that is stopping still finishes its writes.
+	defer stopLimits()
+	go limits.Run(limiting)
+
 	g := assemble(options{
 		Config: cfg, Cluster: own.Fenced(cluster), Reads: reads.NewClient(nodes), Stager: staging.NewClient(nodes, slog.Default()), Map: ctl.Map(), Access: access, Rules: ctl.Level,
 		WatchedFrom: ctl.WatchedFrom, Log: slog.Default(), LogLater: telemetry.Later, Tracer: tracer, Signing: commitKeys,
 		Up: up, Condition: inspector.Condition, Backlog: cluster.Backlog, PreReceive: func() *pb.Webhook { return hooks.Get().PreReceive },
-		Suspect: (&gateway.Suspects{Nodes: inspector, Log: slog.Default()}).Add,
+		Suspect: (&gateway.Suspects{Nodes: inspector, Log: slog.Default()}).Add, Tenancy: limits,
 	})
+	g.requests.Admit = limits.Admit
 	ctl.Describe(func() types.Presence {
 		unready := routes.unready(routes.endpoints.Load(), false, g.cutOff)
-		return types.Presence{Busiest: g.busiest(), Fault: g.fault(), Unready: unready, Hosts: ownHosts(cfg.Listen)}
+		repos, tenants := g.busiest()
+		return types.Presence{Busiest: repos, BusiestTenants: tenants, Fault: g.fault(), Unready: unready, Hosts: ownHosts(cfg.Listen)}
 	})
 	rest := handlers.New(handlers.Options{
-		Access: access, Cluster: g.cluster, Repos: g, Memory: g.memory, Region: own,
+		Access: access, Cluster: g.cluster, Repos: g, Memory: g.memory, Region: own, Tenants: registry, Limits: limits,
 		Inspect: inspector, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey, Feed: hooks.Feed, Hooks: hooks, Signing: commitKeys,
 	})
 	g.join(own, cluster, hooks, rest)

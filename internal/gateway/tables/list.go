@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"quorate/internal/git"
+	"quorate/internal/protocol"
 )
 
 // Listing asks for a table's first rows, in order of key.
@@ -34,7 +35,7 @@ const pastPrefix = "~"
 // List reads one level of folders at a time, and keeps the first prefixes of keys that could be on the page.
 func (ts *Tables) List(ctx context.Context, t Table, l Listing) (page Page, _ error) {
 	rev, prefixes := t.Ref, []string{""}
-	for level := 0; level <= depth && len(prefixes) > 0; level++ {
+	for level := 0; level <= protocol.RowDepth && len(prefixes) > 0; level++ {
 		folders, commit, err := ts.readFolders(ctx, t, rev, prefixes)
 		if err != nil || len(commit) == 0 {
 			return Page{}, err

@@ -12,9 +12,7 @@ package tables
 import (
 	"context"
 	"fmt"
-	"path"
 	"slices"
-	"strings"
 	"sync"
 
 	"quorate/internal/consensus/router"
@@ -25,8 +23,6 @@ import (
 )
 
 const (
-	// depth is how many characters of a key each name a folder. A key is longer than that.
-	depth = 4
 	// MaxRowBytes is the size of the largest row. A thousand of them fit one answer of a replica.
 	MaxRowBytes = 8 << 10
 	// maxFolderBytes is the size of a folder with about 50,000 rows. Only keys that were chosen to start alike could fill one.
@@ -62,10 +58,6 @@ type Table struct {
 // Rows maps keys to their values. A row that is absent has no value, and no value is empty.
 type Rows map[string][]byte
 
-func pathOf(key string) string {
-	return path.Join(append(strings.Split(key[:depth], ""), key[depth:])...)
-}
-
 // Get returns the rows that have those keys.
 func (ts *Tables) Get(ctx context.Context, t Table, keys []string) (Rows, error) {
 	rows, _, err := ts.get(ctx, t, t.Ref, keys)
@@ -82,7 +74,7 @@ func (ts *Tables) Exists(ctx context.Context, t Table) (bool, error) {
 func (ts *Tables) get(ctx context.Context, t Table, rev string, keys []string) (_ Rows, commit []byte, _ error) {
 	paths := make([]string, len(keys))
 	for i, key := range keys {
-		paths[i] = pathOf(key)
+		paths[i] = protocol.RowPath(key)
 	}
 	found, commit, err := ts.read(ctx, t, rev, paths, git.Blob)
 	rows := Rows{}

@@ -19,6 +19,7 @@ import (
 	"quorate/internal/base/admission"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
@@ -147,7 +148,7 @@ func (ts *Tables) attempt(ctx context.Context, t Table, batch []*update) error {
 	var changes []*pb.Browse_Change
 	for _, key := range keys {
 		if !bytes.Equal(before[key], after[key]) {
-			changes = append(changes, &pb.Browse_Change{Path: []byte(pathOf(key)), Content: after[key], Delete: after[key] == nil})
+			changes = append(changes, &pb.Browse_Change{Path: []byte(protocol.RowPath(key)), Content: after[key], Delete: after[key] == nil})
 		}
 	}
 	if len(changes) == 0 {

@@ -42,7 +42,12 @@ type Listing struct {
 	Limit int
 	// Deleted asks for tombstones rather than repositories that exist.
 	Deleted bool
+	// Sizes asks for those too, which takes two more reads of the disk for each.
+	Sizes bool
 }
+
+// Size is what a repository's objects take on one node. It is secret from all but admins if it has objects that readers may not see.
+type Size = inspectpb.Size
 
 // Listed is one repository of a listing. Its state lacks the settings.
 type Listed struct {
@@ -50,6 +55,8 @@ type Listed struct {
 	State *pb.State
 	// Changing says that an entry which may have been acknowledged is not in State yet, and may create or delete it.
 	Changing bool
+	// Size is nil unless it was asked for, and the node's release tells it.
+	Size *Size
 }
 
 // Page is part of a node's listing. A short one is the last.
@@ -107,12 +114,12 @@ func (c *Client) ListRepos(ctx context.Context, node string, listing Listing) (p
 	if listing.Limit < 1 || listing.Limit > MaxListed {
 		return page, fmt.Errorf("a listing's limit must be from 1 to %d", MaxListed)
 	}
-	request := &inspectpb.ListRequest{Prefix: listing.Prefix, After: listing.After, Limit: uint32(listing.Limit), Deleted: listing.Deleted}
+	request := &inspectpb.ListRequest{Prefix: listing.Prefix, After: listing.After, Limit: uint32(listing.Limit), Deleted: listing.Deleted, Sizes: listing.Sizes}
 	err = streams.Call(ctx, c.streams, node, streams.Narrow, inspectpb.NewInspectClient, func(ctx context.Context, stub inspectpb.InspectClient) error {
 		answer, err := stub.List(ctx, request)
 		page.Disk, page.Groups, page.Versions, page.Doublings = answer.GetDisk(), answer.GetGroups(), answer.GetVersions(), answer.GetDoublings()
 		for _, r := range answer.GetItems() {
-			page.Repos = append(page.Repos, Listed{Repo: r.Name, State: r.State, Changing: r.Changing})
+			page.Repos = append(page.Repos, Listed{Repo: r.Name, State: r.State, Changing: r.Changing, Size: r.Size})
 		}
 		return err
 	})

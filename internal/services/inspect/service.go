@@ -114,9 +114,13 @@ func (s *Service) List(ctx context.Context, request *inspectpb.ListRequest) (*in
 		}
 		changing := slices.ContainsFunc(row.GetRecorded().GetEntry().GetPushes(), func(v *pb.Voted) bool { return v.Outcome.GetMeta() != nil })
 		if changing || request.Deleted && row.State.GetMeta().GetDeletedMs() != 0 || !request.Deleted && protocol.Exists(row.State) {
-			var state *pb.State
-			state, failure = s.summarize(name, row)
-			page.Items = append(page.Items, &inspectpb.Repo{Name: name, State: state, Changing: changing})
+			item := &inspectpb.Repo{Name: name, Changing: changing}
+			if item.State, failure = s.summarize(name, row); failure == nil && request.Sizes {
+				var size store.Size
+				size, failure = s.Views.Store.SizeOf(name)
+				item.Size = &Size{Bytes: size.Bytes, Secret: protocol.StoresUnreadable(row.State.GetMeta())}
+			}
+			page.Items = append(page.Items, item)
 		}
 		return len(page.Items) < limit && ctx.Err() == nil && failure == nil
 	})

@@ -46,6 +46,7 @@ func (s *saver) saveAccess(ctx context.Context, known *types.Access) (*types.Acc
 			return advise(err, "remove it to save it afresh")
 		}
 		saved := types.Access{Rights: now.Rights.Union(last.Rights), Webhooks: cmp.Or(now.Webhooks, last.Webhooks)}
+		saved.Tenants = types.MergeTenants(now.Tenants, last.Tenants)
 		return putJSON(f, accessName, &accessFile{Access: saved})
 	})
 	if err != nil {
@@ -91,9 +92,35 @@ func (t *Transfer) restoreAccess(ctx context.Context, f folder, everything bool)
 		t.note(wholeCluster, "the backup cannot know of SSH keys that were removed after it: check quorate ssh-key list before you let clients in")
 	}
 	if t.DryRun {
-		return types.Webhooks{}, nil
+		hooks = types.Webhooks{}
+	} else if err := t.sendRights(ctx, lacked); err != nil {
+		return hooks, err
 	}
-	return hooks, t.sendRights(ctx, lacked)
+	if succeeds {
+		err = t.restoreTenants(ctx, now.Tenants, saved.Tenants)
+	}
+	return hooks, err
+}
+
+// restoreTenants sets the saved tenants that the cluster has never had. So a restore undoes no change of a limit, and no removal.
+func (t *Transfer) restoreTenants(ctx context.Context, present, saved []types.SavedTenant) error {
+	had := map[string]bool{}
+	for _, tenant := range present {
+		had[tenant.Prefix] = true
+	}
+	lacked := slices.DeleteFunc(saved, func(tenant types.SavedTenant) bool { return tenant.Removed || had[tenant.Prefix] })
+	if len(lacked) > 0 {
+		t.note(wholeCluster, "from the backup it gets tenants (%d)", len(lacked))
+	}
+	if t.DryRun {
+		return nil
+	}
+	return doAll(lacked, func(tenant types.SavedTenant) error {
+		if _, err := t.Client.SetTenant(ctx, tenant.Request()); err != nil {
+			return fmt.Errorf("restoring the tenant %s: %w", tenant.Prefix, err)
+		}
+		return nil
+	})
 }
 
 // differing names the SSH keys of some rights that the others lack, or allow something else.

@@ -490,6 +490,26 @@ func (c *Client) GetStatus(ctx context.Context, headers ...Header) (types.Status
 	return fetch[types.Status](ctx, c, r)
 }
 
+// RemoveTenant calls DELETE /tenants. End a tenant's limits, and forget what it has used. Its repositories stay.
+func (c *Client) RemoveTenant(ctx context.Context, prefix string, headers ...Header) error {
+	r := call{method: "DELETE", path: expand("/tenants"), headers: headers, query: url.Values{}}
+	add(r.query, "prefix", prefix)
+	return c.do(ctx, r)
+}
+
+// ListTenants calls GET /tenants. List the tenants in order of prefix, with what they use in this region. Needs status scope, or else shows only those over which the caller has admin scope.
+func (c *Client) ListTenants(ctx context.Context, params types.ListTenantsParams, headers ...Header) (types.TenantList, error) {
+	r := call{method: "GET", path: expand("/tenants"), headers: headers, query: url.Values{}}
+	add(r.query, "prefix", params.Prefix)
+	return fetch[types.TenantList](ctx, c, r)
+}
+
+// SetTenant calls PATCH /tenants. Make a prefix of names a tenant, or change the limits that the body has.
+func (c *Client) SetTenant(ctx context.Context, body types.TenantRequest, headers ...Header) (types.TenantLimits, error) {
+	r := call{method: "PATCH", path: expand("/tenants"), headers: headers, body: body}
+	return fetch[types.TenantLimits](ctx, c, r)
+}
+
 // CreateToken calls POST /tokens. Make a token. Needs admin scope over all that its glob matches, for all of its life.
 func (c *Client) CreateToken(ctx context.Context, body types.TokenRequest, headers ...Header) (types.IssuedToken, error) {
 	r := call{method: "POST", path: expand("/tokens"), headers: headers, body: body}

@@ -46,7 +46,18 @@ func (c *Client) Repos(ctx context.Context, prefix string, deleted bool) iter.Se
 
 // ReposBy yields the repositories of every page of a listing.
 func (c *Client) ReposBy(ctx context.Context, params types.ListReposParams, headers ...Header) iter.Seq2[types.Summary, error] {
-	return pages(func(after string) ([]types.Summary, string, error) {
+	return func(yield func(types.Summary, error) bool) {
+		for listed, err := range c.SizedRepos(ctx, params, headers...) {
+			if !yield(listed.Summary, err) {
+				return
+			}
+		}
+	}
+}
+
+// SizedRepos is ReposBy with the sizes.
+func (c *Client) SizedRepos(ctx context.Context, params types.ListReposParams, headers ...Header) iter.Seq2[types.ListedRepo, error] {
+	return pages(func(after string) ([]types.ListedRepo, string, error) {
 		params.After, params.Limit = after, types.MaxRepoPage
 		page, err := c.ListRepos(ctx, params, headers...)
 		return page.Repos, page.Next, err

@@ -75,6 +75,7 @@ type ListRequest struct {
 	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	Deleted       bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Sizes         bool                   `protobuf:"varint,5,opt,name=sizes,proto3" json:"sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +138,13 @@ func (x *ListRequest) GetDeleted() bool {
 	return false
 }
 
+func (x *ListRequest) GetSizes() bool {
+	if x != nil {
+		return x.Sizes
+	}
+	return false
+}
+
 type Repo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -147,7 +155,9 @@ type Repo struct {
 	// The fault is why the check could not be finished, and says nothing of the replica's data.
 	Unchecked bool `protobuf:"varint,5,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	// The fault is only a gap in the history of a sound replica.
-	Gap           bool `protobuf:"varint,6,opt,name=gap,proto3" json:"gap,omitempty"`
+	Gap bool `protobuf:"varint,6,opt,name=gap,proto3" json:"gap,omitempty"`
+	// Set if a listing asked for it. Earlier releases leave it out.
+	Size          *Size `protobuf:"bytes,7,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +234,66 @@ func (x *Repo) GetGap() bool {
 	return false
 }
 
+func (x *Repo) GetSize() *Size {
+	if x != nil {
+		return x.Size
+	}
+	return nil
+}
+
+// Size is an inspect.Size.
+type Size struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         uint64                 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Secret        bool                   `protobuf:"varint,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Size) Reset() {
+	*x = Size{}
+	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Size) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Size) ProtoMessage() {}
+
+func (x *Size) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Size.ProtoReflect.Descriptor instead.
+func (*Size) Descriptor() ([]byte, []int) {
+	return file_internal_services_inspect_inspectpb_inspect_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Size) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Size) GetSecret() bool {
+	if x != nil {
+		return x.Secret
+	}
+	return false
+}
+
 type Repos struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*Repo                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
@@ -240,7 +310,7 @@ type Repos struct {
 
 func (x *Repos) Reset() {
 	*x = Repos{}
-	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[3]
+	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +322,7 @@ func (x *Repos) String() string {
 func (*Repos) ProtoMessage() {}
 
 func (x *Repos) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[3]
+	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +335,7 @@ func (x *Repos) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repos.ProtoReflect.Descriptor instead.
 func (*Repos) Descriptor() ([]byte, []int) {
-	return file_internal_services_inspect_inspectpb_inspect_proto_rawDescGZIP(), []int{3}
+	return file_internal_services_inspect_inspectpb_inspect_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Repos) GetItems() []*Repo {
@@ -314,7 +384,7 @@ type TablesRequest struct {
 
 func (x *TablesRequest) Reset() {
 	*x = TablesRequest{}
-	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[4]
+	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +396,7 @@ func (x *TablesRequest) String() string {
 func (*TablesRequest) ProtoMessage() {}
 
 func (x *TablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[4]
+	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +409,7 @@ func (x *TablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesRequest.ProtoReflect.Descriptor instead.
 func (*TablesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_services_inspect_inspectpb_inspect_proto_rawDescGZIP(), []int{4}
+	return file_internal_services_inspect_inspectpb_inspect_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TablesRequest) GetDigest() uint64 {
@@ -368,7 +438,7 @@ type RemainsRequest struct {
 
 func (x *RemainsRequest) Reset() {
 	*x = RemainsRequest{}
-	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[5]
+	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +450,7 @@ func (x *RemainsRequest) String() string {
 func (*RemainsRequest) ProtoMessage() {}
 
 func (x *RemainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[5]
+	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +463,7 @@ func (x *RemainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemainsRequest.ProtoReflect.Descriptor instead.
 func (*RemainsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_services_inspect_inspectpb_inspect_proto_rawDescGZIP(), []int{5}
+	return file_internal_services_inspect_inspectpb_inspect_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RemainsRequest) GetRepo() string {
@@ -431,7 +501,7 @@ type Remnants struct {
 
 func (x *Remnants) Reset() {
 	*x = Remnants{}
-	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[6]
+	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +513,7 @@ func (x *Remnants) String() string {
 func (*Remnants) ProtoMessage() {}
 
 func (x *Remnants) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[6]
+	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +526,7 @@ func (x *Remnants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remnants.ProtoReflect.Descriptor instead.
 func (*Remnants) Descriptor() ([]byte, []int) {
-	return file_internal_services_inspect_inspectpb_inspect_proto_rawDescGZIP(), []int{6}
+	return file_internal_services_inspect_inspectpb_inspect_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Remnants) GetState() *pb.State {
@@ -505,7 +575,7 @@ type RowsRequest struct {
 
 func (x *RowsRequest) Reset() {
 	*x = RowsRequest{}
-	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[7]
+	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +587,7 @@ func (x *RowsRequest) String() string {
 func (*RowsRequest) ProtoMessage() {}
 
 func (x *RowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[7]
+	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +600,7 @@ func (x *RowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsRequest.ProtoReflect.Descriptor instead.
 func (*RowsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_services_inspect_inspectpb_inspect_proto_rawDescGZIP(), []int{7}
+	return file_internal_services_inspect_inspectpb_inspect_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RowsRequest) GetDisk() uint64 {
@@ -558,7 +628,7 @@ type NamedRow struct {
 
 func (x *NamedRow) Reset() {
 	*x = NamedRow{}
-	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[8]
+	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +640,7 @@ func (x *NamedRow) String() string {
 func (*NamedRow) ProtoMessage() {}
 
 func (x *NamedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[8]
+	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +653,7 @@ func (x *NamedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedRow.ProtoReflect.Descriptor instead.
 func (*NamedRow) Descriptor() ([]byte, []int) {
-	return file_internal_services_inspect_inspectpb_inspect_proto_rawDescGZIP(), []int{8}
+	return file_internal_services_inspect_inspectpb_inspect_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NamedRow) GetRepo() string {
@@ -613,7 +683,7 @@ type NodeCondition struct {
 
 func (x *NodeCondition) Reset() {
 	*x = NodeCondition{}
-	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[9]
+	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +695,7 @@ func (x *NodeCondition) String() string {
 func (*NodeCondition) ProtoMessage() {}
 
 func (x *NodeCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[9]
+	mi := &file_internal_services_inspect_inspectpb_inspect_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +708,7 @@ func (x *NodeCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeCondition.ProtoReflect.Descriptor instead.
 func (*NodeCondition) Descriptor() ([]byte, []int) {
-	return file_internal_services_inspect_inspectpb_inspect_proto_rawDescGZIP(), []int{9}
+	return file_internal_services_inspect_inspectpb_inspect_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeCondition) GetDisk() uint64 {
@@ -675,19 +745,24 @@ const file_internal_services_inspect_inspectpb_inspect_proto_rawDesc = "" +
 	"\n" +
 	"1internal/services/inspect/inspectpb/inspect.proto\x12\x0fquorate.inspect\x1a internal/protocol/pb/state.proto\x1a1internal/services/streams/streamspb/streams.proto\":\n" +
 	"\rVerifyRequest\x12)\n" +
-	"\x05repos\x18\x01 \x03(\v2\x13.quorate.streams.AtR\x05repos\"k\n" +
+	"\x05repos\x18\x01 \x03(\v2\x13.quorate.streams.AtR\x05repos\"\x81\x01\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xab\x01\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x14\n" +
+	"\x05sizes\x18\x05 \x01(\bR\x05sizes\"\xd6\x01\n" +
 	"\x04Repo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05state\x18\x02 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x14\n" +
 	"\x05fault\x18\x03 \x01(\tR\x05fault\x12\x1a\n" +
 	"\bchanging\x18\x04 \x01(\bR\bchanging\x12\x1c\n" +
 	"\tunchecked\x18\x05 \x01(\bR\tunchecked\x12\x10\n" +
-	"\x03gap\x18\x06 \x01(\bR\x03gap\"\x9a\x01\n" +
+	"\x03gap\x18\x06 \x01(\bR\x03gap\x12)\n" +
+	"\x04size\x18\a \x01(\v2\x15.quorate.inspect.SizeR\x04size\"4\n" +
+	"\x04Size\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x16\n" +
+	"\x06secret\x18\x02 \x01(\bR\x06secret\"\x9a\x01\n" +
 	"\x05Repos\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.quorate.inspect.RepoR\x05items\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x04R\x04disk\x12\x16\n" +
@@ -739,48 +814,50 @@ func file_internal_services_inspect_inspectpb_inspect_proto_rawDescGZIP() []byte
 	return file_internal_services_inspect_inspectpb_inspect_proto_rawDescData
 }
 
-var file_internal_services_inspect_inspectpb_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_services_inspect_inspectpb_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_services_inspect_inspectpb_inspect_proto_goTypes = []any{
 	(*VerifyRequest)(nil),   // 0: quorate.inspect.VerifyRequest
 	(*ListRequest)(nil),     // 1: quorate.inspect.ListRequest
 	(*Repo)(nil),            // 2: quorate.inspect.Repo
-	(*Repos)(nil),           // 3: quorate.inspect.Repos
-	(*TablesRequest)(nil),   // 4: quorate.inspect.TablesRequest
-	(*RemainsRequest)(nil),  // 5: quorate.inspect.RemainsRequest
-	(*Remnants)(nil),        // 6: quorate.inspect.Remnants
-	(*RowsRequest)(nil),     // 7: quorate.inspect.RowsRequest
-	(*NamedRow)(nil),        // 8: quorate.inspect.NamedRow
-	(*NodeCondition)(nil),   // 9: quorate.inspect.NodeCondition
-	(*streamspb.At)(nil),    // 10: quorate.streams.At
-	(*pb.State)(nil),        // 11: quorate.protocol.State
-	(*pb.Row)(nil),          // 12: quorate.protocol.Row
-	(*streamspb.Empty)(nil), // 13: quorate.streams.Empty
-	(*streamspb.Chunk)(nil), // 14: quorate.streams.Chunk
+	(*Size)(nil),            // 3: quorate.inspect.Size
+	(*Repos)(nil),           // 4: quorate.inspect.Repos
+	(*TablesRequest)(nil),   // 5: quorate.inspect.TablesRequest
+	(*RemainsRequest)(nil),  // 6: quorate.inspect.RemainsRequest
+	(*Remnants)(nil),        // 7: quorate.inspect.Remnants
+	(*RowsRequest)(nil),     // 8: quorate.inspect.RowsRequest
+	(*NamedRow)(nil),        // 9: quorate.inspect.NamedRow
+	(*NodeCondition)(nil),   // 10: quorate.inspect.NodeCondition
+	(*streamspb.At)(nil),    // 11: quorate.streams.At
+	(*pb.State)(nil),        // 12: quorate.protocol.State
+	(*pb.Row)(nil),          // 13: quorate.protocol.Row
+	(*streamspb.Empty)(nil), // 14: quorate.streams.Empty
+	(*streamspb.Chunk)(nil), // 15: quorate.streams.Chunk
 }
 var file_internal_services_inspect_inspectpb_inspect_proto_depIdxs = []int32{
-	10, // 0: quorate.inspect.VerifyRequest.repos:type_name -> quorate.streams.At
-	11, // 1: quorate.inspect.Repo.state:type_name -> quorate.protocol.State
-	2,  // 2: quorate.inspect.Repos.items:type_name -> quorate.inspect.Repo
-	11, // 3: quorate.inspect.RemainsRequest.now:type_name -> quorate.protocol.State
-	11, // 4: quorate.inspect.Remnants.state:type_name -> quorate.protocol.State
-	12, // 5: quorate.inspect.NamedRow.row:type_name -> quorate.protocol.Row
-	0,  // 6: quorate.inspect.Inspect.Verify:input_type -> quorate.inspect.VerifyRequest
-	1,  // 7: quorate.inspect.Inspect.List:input_type -> quorate.inspect.ListRequest
-	4,  // 8: quorate.inspect.Inspect.Tables:input_type -> quorate.inspect.TablesRequest
-	5,  // 9: quorate.inspect.Inspect.Remains:input_type -> quorate.inspect.RemainsRequest
-	7,  // 10: quorate.inspect.Inspect.Rows:input_type -> quorate.inspect.RowsRequest
-	13, // 11: quorate.inspect.Inspect.Condition:input_type -> quorate.streams.Empty
-	3,  // 12: quorate.inspect.Inspect.Verify:output_type -> quorate.inspect.Repos
-	3,  // 13: quorate.inspect.Inspect.List:output_type -> quorate.inspect.Repos
-	14, // 14: quorate.inspect.Inspect.Tables:output_type -> quorate.streams.Chunk
-	6,  // 15: quorate.inspect.Inspect.Remains:output_type -> quorate.inspect.Remnants
-	8,  // 16: quorate.inspect.Inspect.Rows:output_type -> quorate.inspect.NamedRow
-	9,  // 17: quorate.inspect.Inspect.Condition:output_type -> quorate.inspect.NodeCondition
-	12, // [12:18] is the sub-list for method output_type
-	6,  // [6:12] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	11, // 0: quorate.inspect.VerifyRequest.repos:type_name -> quorate.streams.At
+	12, // 1: quorate.inspect.Repo.state:type_name -> quorate.protocol.State
+	3,  // 2: quorate.inspect.Repo.size:type_name -> quorate.inspect.Size
+	2,  // 3: quorate.inspect.Repos.items:type_name -> quorate.inspect.Repo
+	12, // 4: quorate.inspect.RemainsRequest.now:type_name -> quorate.protocol.State
+	12, // 5: quorate.inspect.Remnants.state:type_name -> quorate.protocol.State
+	13, // 6: quorate.inspect.NamedRow.row:type_name -> quorate.protocol.Row
+	0,  // 7: quorate.inspect.Inspect.Verify:input_type -> quorate.inspect.VerifyRequest
+	1,  // 8: quorate.inspect.Inspect.List:input_type -> quorate.inspect.ListRequest
+	5,  // 9: quorate.inspect.Inspect.Tables:input_type -> quorate.inspect.TablesRequest
+	6,  // 10: quorate.inspect.Inspect.Remains:input_type -> quorate.inspect.RemainsRequest
+	8,  // 11: quorate.inspect.Inspect.Rows:input_type -> quorate.inspect.RowsRequest
+	14, // 12: quorate.inspect.Inspect.Condition:input_type -> quorate.streams.Empty
+	4,  // 13: quorate.inspect.Inspect.Verify:output_type -> quorate.inspect.Repos
+	4,  // 14: quorate.inspect.Inspect.List:output_type -> quorate.inspect.Repos
+	15, // 15: quorate.inspect.Inspect.Tables:output_type -> quorate.streams.Chunk
+	7,  // 16: quorate.inspect.Inspect.Remains:output_type -> quorate.inspect.Remnants
+	9,  // 17: quorate.inspect.Inspect.Rows:output_type -> quorate.inspect.NamedRow
+	10, // 18: quorate.inspect.Inspect.Condition:output_type -> quorate.inspect.NodeCondition
+	13, // [13:19] is the sub-list for method output_type
+	7,  // [7:13] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_services_inspect_inspectpb_inspect_proto_init() }
@@ -794,7 +871,7 @@ func file_internal_services_inspect_inspectpb_inspect_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_services_inspect_inspectpb_inspect_proto_rawDesc), len(file_internal_services_inspect_inspectpb_inspect_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -47,6 +47,8 @@ func (m *ListRequest) ReadFields(r *protoread.Reader) {
 			m.Limit = uint32(r.Varint())
 		case 4:
 			m.Deleted = r.Varint() != 0
+		case 5:
+			m.Sizes = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -79,6 +81,32 @@ func (m *Repo) ReadFields(r *protoread.Reader) {
 			m.Unchecked = r.Varint() != 0
 		case 6:
 			m.Gap = r.Varint() != 0
+		case 7:
+			if m.Size == nil {
+				m.Size = new(Size)
+			}
+			outer := r.Enter()
+			m.Size.ReadFields(r)
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Size) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Size) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Bytes = r.Varint()
+		case 2:
+			m.Secret = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -56,6 +56,7 @@ func (m *ListRequest) CloneVT() *ListRequest {
 	r.After = m.After
 	r.Limit = m.Limit
 	r.Deleted = m.Deleted
+	r.Sizes = m.Sizes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -77,6 +78,7 @@ func (m *Repo) CloneVT() *Repo {
 	r.Changing = m.Changing
 	r.Unchecked = m.Unchecked
 	r.Gap = m.Gap
+	r.Size = m.Size.CloneVT()
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.State }); ok {
 			r.State = vtpb.CloneVT()
@@ -92,6 +94,24 @@ func (m *Repo) CloneVT() *Repo {
 }
 
 func (m *Repo) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Size) CloneVT() *Size {
+	if m == nil {
+		return (*Size)(nil)
+	}
+	r := new(Size)
+	r.Bytes = m.Bytes
+	r.Secret = m.Secret
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Size) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -349,6 +369,9 @@ func (this *ListRequest) EqualVT(that *ListRequest) bool {
 	if this.Deleted != that.Deleted {
 		return false
 	}
+	if this.Sizes != that.Sizes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -387,11 +410,36 @@ func (this *Repo) EqualVT(that *Repo) bool {
 	if this.Gap != that.Gap {
 		return false
 	}
+	if !this.Size.EqualVT(that.Size) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Repo) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Repo)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Size) EqualVT(that *Size) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Bytes != that.Bytes {
+		return false
+	}
+	if this.Secret != that.Secret {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Size) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Size)
 	if !ok {
 		return false
 	}
@@ -733,6 +781,16 @@ func (m *ListRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Sizes {
+		i--
+		if m.Sizes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Deleted {
 		i--
 		if m.Deleted {
@@ -794,6 +852,16 @@ func (m *Repo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Size != nil {
+		size, err := m.Size.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.Gap {
 		i--
@@ -860,6 +928,54 @@ func (m *Repo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Size) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Size) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Size) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Secret {
+		i--
+		if m.Secret {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Bytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1401,6 +1517,9 @@ func (m *ListRequest) SizeVT() (n int) {
 	if m.Deleted {
 		n += 2
 	}
+	if m.Sizes {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1436,6 +1555,26 @@ func (m *Repo) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Gap {
+		n += 2
+	}
+	if m.Size != nil {
+		l = m.Size.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Size) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Bytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
+	}
+	if m.Secret {
 		n += 2
 	}
 	n += len(m.unknownFields)

@@ -1,0 +1,103 @@
+package handlers
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+
+	"quorate/internal/api/types"
+	"quorate/internal/auth"
+	"quorate/internal/gateway/request"
+	"quorate/internal/gateway/tenancy"
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
+	"quorate/internal/services/inspect"
+	"quorate/internal/services/tenants"
+)
+
+func (s *Server) setTenant(c *call) error {
+	asked, err := decode[types.TenantRequest](c)
+	if err != nil {
+		return err
+	} else if err := asked.Check(); err != nil {
+		return invalid("%v", err)
+	} else if err := s.needLevel13("a tenant"); err != nil {
+		return err
+	}
+	limits, err := s.Tenants.Set(c.Context(), asked)
+	if err != nil {
+		return err
+	}
+	c.audit("tenant set", "limits", limits)
+	return reply(c, http.StatusOK, limits)
+}
+
+// needLevel13 refuses what a process of 0.7.0 would not heed.
+func (s *Server) needLevel13(what string) error {
+	if s.Control.Level() < protocol.Level13 {
+		return problem(http.StatusConflict, "%s needs level %d: run quorate control finalize", what, protocol.Level13)
+	}
+	return nil
+}
+
+func (s *Server) removeTenant(c *call) error {
+	prefix := c.query("prefix")
+	if err := types.CheckTenantPrefix(prefix); err != nil {
+		return invalid("%v", err)
+	}
+	err := s.Tenants.Remove(c.Context(), prefix)
+	if err == nil {
+		c.audit("tenant removed", "prefix", prefix)
+	}
+	return c.done(err)
+}
+
+// listTenants shows a tenant to the cluster's operators, and to whoever runs all its repositories.
+func (s *Server) listTenants(c *call) error {
+	mayRun := func(p auth.Permission) bool { return c.token.Allows(p.Repo, auth.Admin) }
+	operates := c.token.Allows(auth.Everything, auth.Status)
+	if !operates && !slices.ContainsFunc(c.token.Permissions(), mayRun) {
+		return c.need(auth.Everything, auth.Status)
+	}
+	list, err := s.Limits.List(c.Context(), slices.DeleteFunc(slices.Clone(s.Tenants.All()), func(t *tenants.Tenant) bool {
+		return !strings.HasPrefix(t.Prefix, c.query("prefix")) || !operates && !mayRun(auth.Permission{Repo: t.Prefix + "*"})
+	}))
+	if err != nil {
+		return err
+	}
+	return reply(c, http.StatusOK, list)
+}
+
+// admit holds a call to its tenant's rate. An operator must be able to look at and block a repository whose tenant is flooding the cluster.
+func (c *call) admit(r route) error {
+	record, operator := request.From(c.Context()), c.token.Allows(auth.Everything, auth.Admin)
+	record.Unlimited = operator && c.transfer()
+	return record.Admit(true, c.token.InspectsPush || operator && (r.scope == auth.Admin || r.path == repoPath))
+}
+
+// claimRoom is for a write that may bring a repository into being. Package push claims room for packs.
+func (s *Server) claimRoom(c *call, push *pb.Push) (claim tenancy.Claim, err error) {
+	if push.Op != pb.Op_OP_CREATE && push.Op != pb.Op_OP_UNDELETE || protocol.IsStage(c.repo) || !s.Limits.Applies(c.repo) {
+		return claim, nil
+	}
+	want := tenancy.Amount{Repos: 1}
+	if state, _, err := s.state(c.Context(), c.repo); err != nil || protocol.Exists(state) { // The replicas will say that it exists.
+		return claim, err
+	}
+	if push.Op == pb.Op_OP_UNDELETE {
+		listing := inspect.Listing{Prefix: c.repo, Limit: 1, Deleted: true, Sizes: true}
+		_, err = s.listSized(c.Context(), listing, func() {}, func(name string, _ *pb.State, size *inspect.Size) {
+			if name == c.repo && size != nil {
+				want.Bytes = size.Bytes
+			}
+		})
+	}
+	if err == nil {
+		claim, err = s.Limits.Take(c.Context(), c.repo, want)
+	}
+	if full, is := errors.AsType[*tenancy.Full](err); is {
+		err = problem(http.StatusForbidden, "%v", full)
+	}
+	return claim, err
+}

@@ -1,0 +1,156 @@
+package tenancy
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api/types"
+	"quorate/internal/base/tenant"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/services/tenants"
+)
+
+// cluster is the nodes and control of some gateways.
+type cluster struct {
+	repos, counts atomic.Uint64
+	// outage hides every repository from the counts.
+	outage   atomic.Bool
+	gateways []*Limits
+
+	mu    sync.Mutex
+	posts map[string]clustermap.Post
+}
+
+func newCluster(t *testing.T, gateways int, limits ...types.TenantLimits) *cluster {
+	c, byPrefix := &cluster{posts: map[string]clustermap.Post{}}, map[string]*tenants.Tenant{}
+	for _, l := range limits {
+		byPrefix[l.Prefix] = &tenants.Tenant{TenantLimits: l, ID: l.Prefix}
+	}
+	present := tenant.NewPrefixes(byPrefix)
+	for i := range gateways {
+		l := New(Options{Gateway: fmt.Sprint(i), Tenants: func() *tenant.Prefixes[*tenants.Tenant] { return present }, Count: c.count, Board: c.board})
+		c.gateways = append(c.gateways, l)
+		go l.Run(t.Context())
+	}
+	return c
+}
+
+func (c *cluster) count(_ context.Context, prefixes []string) ([]tenants.Holdings, bool) {
+	c.counts.Add(1)
+	held := make([]tenants.Holdings, len(prefixes))
+	for i := 0; i < len(held) && !c.outage.Load(); i++ {
+		held[i].Repos = c.repos.Load()
+	}
+	time.Sleep(time.Millisecond)
+	return held, !c.outage.Load()
+}
+
+func (c *cluster) board(_ context.Context, _ string, posts map[string][]byte) (map[string]clustermap.Post, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for name, value := range posts {
+		c.posts[name] = clustermap.Post{Value: value, Revision: c.posts[name].Revision + 1}
+	}
+	return maps.Clone(c.posts), nil
+}
+
+// create reports whether a gateway has made a repository.
+func (c *cluster) create(t *testing.T, gateway int) bool {
+	claim, err := c.gateways[gateway].Take(t.Context(), "a/b/c", Amount{Repos: 1})
+	if err == nil {
+		time.Sleep(time.Millisecond)
+		c.repos.Add(1)
+		time.Sleep(time.Millisecond)
+		claim.End(true)
+	}
+	return err == nil
+}
+
+// fill has so many clients at each gateway create until they are refused.
+func (c *cluster) fill(t *testing.T, clients int) {
+	var all sync.WaitGroup
+	for i := range clients * len(c.gateways) {
+		all.Go(func() {
+			for more := true; more; {
+				more = c.create(t, i%len(c.gateways))
+			}
+		})
+	}
+	all.Wait()
+}
+
+func TestOneGatewayStopsExactlyAtTheLimitAndSeldomCounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, types.TenantLimits{Prefix: "a/", MaxRepos: 20_000})
+		c.fill(t, 32)
+		require.EqualValues(t, 20_000, c.repos.Load())
+		require.Less(t, c.counts.Load(), uint64(1000))
+
+		c.repos.Add(^uint64(0))
+		require.True(t, c.create(t, 0), "a delete makes room at once")
+		c.outage.Store(true)
+		require.False(t, c.create(t, 0), "an outage makes none")
+	})
+}
+
+func TestEachOtherGatewayPassesTheLimitByAHundredthAndItsWritesInFlight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, gateways, clients = 5000, 4, 8
+		c := newCluster(t, gateways, types.TenantLimits{Prefix: "a/", MaxRepos: limit})
+		for gateway := range gateways { // The worst case: all have seen it empty, and then one fills it.
+			require.True(t, c.create(t, gateway))
+		}
+		for more := true; more; {
+			more = c.create(t, 0)
+		}
+		c.fill(t, clients)
+		require.GreaterOrEqual(t, c.repos.Load(), uint64(limit))
+		require.LessOrEqual(t, c.repos.Load(), uint64(limit+(gateways-1)*(limit/100+clients)))
+	})
+}
+
+func TestARefusalByAnOuterTenantTakesNoRoomFromTheInner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, types.TenantLimits{Prefix: "a/", MaxRepos: 1}, types.TenantLimits{Prefix: "a/b/", MaxRepos: 3})
+		require.True(t, c.create(t, 0))
+		for range 5 {
+			_, err := c.gateways[0].Take(t.Context(), "a/b/c", Amount{Repos: 1})
+			require.ErrorContains(t, err, "a/ may have 1 repositories")
+		}
+	})
+}
+
+func TestGatewaysShareARateByTheirDemand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, types.TenantLimits{Prefix: "a/", MaxRate: 100})
+		// run offers each gateway so many requests a second, for ten seconds after five, and returns the rate that they serve.
+		run := func(offered ...int) float64 {
+			var served atomic.Int64
+			var all sync.WaitGroup
+			for gateway, rate := range offered {
+				all.Go(func() {
+					for i := range 15 * rate {
+						if time.Sleep(time.Second / time.Duration(rate)); c.gateways[gateway].Admit("a/b", true) == nil && i >= 5*rate {
+							served.Add(1)
+						}
+					}
+				})
+			}
+			all.Wait()
+			return float64(served.Load()) / 10
+		}
+		require.InDelta(t, 100, run(1000, 200, 10), 5)
+		require.InDelta(t, 90, run(70, 10, 10), 0.01, "under the rate nothing is refused")
+		require.InDelta(t, 100, run(500), 5, "the others' posts have lapsed")
+		require.NoError(t, c.gateways[0].Admit("b/a", true))
+		require.NoError(t, c.gateways[0].Admit("a/b", false), "a command that has begun goes on")
+	})
+}

@@ -1,0 +1,240 @@
+package tenants
+
+// A node adds up a prefix when it is first asked about it. From then on a write only marks its repository,
+// and the next question measures the marked ones again. So a question costs what has changed since the last.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"quorate/internal/base/tenant"
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
+	"quorate/internal/services/tenants/tenantspb"
+	"quorate/internal/store"
+)
+
+// forgetAfter is how long a node keeps the sums of a prefix that nobody asks about.
+const forgetAfter = 24 * time.Hour
+
+// Service answers a Client. Changed may be called before its fields are set.
+type Service struct {
+	tenantspb.UnimplementedTenantsServer
+	Store *store.Store
+	Map   *protocol.Map
+	// Groups returns, in order, the groups that the node's disk is a member of and holds in full.
+	Groups func() []uint32
+
+	mu      sync.Mutex
+	byName  map[string]*census
+	counted atomic.Pointer[tenant.Prefixes[*census]]
+}
+
+// Register implements streams.Service.
+func (s *Service) Register(r grpc.ServiceRegistrar) { tenantspb.RegisterTenantsServer(r, s) }
+
+// Changed is store.Options.Changed.
+func (s *Service) Changed(repo string) {
+	for c := range s.counted.Load().Matching(repo) {
+		c.mark(repo)
+	}
+}
+
+// census is the node's replicas under one prefix.
+type census struct {
+	prefix string
+	// askedAt is guarded by Service.mu.
+	askedAt time.Time
+
+	marking sync.Mutex
+	marked  map[string]struct{}
+
+	// turn is held by whoever measures, and guards the rest. A question that is cut short leaves its progress to the next.
+	turn   chan struct{}
+	listed bool
+	repos  map[string]*replica
+	groups map[uint32]*tenantspb.Tally
+}
+
+// replica is one repository as it was last measured.
+type replica struct {
+	store.Size
+	group uint32
+	// fileBytes is what it has uploaded by Git LFS, as of Size.Files.
+	fileBytes uint64
+	// borrowers counts its forks that are in use.
+	borrowers int
+}
+
+// inUse reports whether its bytes count. A fork has its parent's objects for nothing, so a deleted parent counts until its last fork is deleted too.
+func (r *replica) inUse() bool { return r.Exists || r.borrowers > 0 }
+
+func (c *census) mark(repo string) {
+	c.marking.Lock()
+	defer c.marking.Unlock()
+	c.marked[repo] = struct{}{}
+}
+
+// Count implements tenantspb.TenantsServer.
+func (s *Service) Count(ctx context.Context, request *tenantspb.CountRequest) (*tenantspb.Census, error) {
+	answer := &tenantspb.Census{Disk: s.Store.Watermark().GetDisk(), Doublings: s.Map.Doublings(), Groups: s.Groups()}
+	for i, c := range s.censuses(request.Prefixes) {
+		select {
+		case c.turn <- struct{}{}:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		err := s.update(ctx, c)
+		for _, tally := range c.groups {
+			tally = tally.CloneVT()
+			tally.Prefix, answer.Tallies = uint32(i), append(answer.Tallies, tally)
+		}
+		if <-c.turn; err != nil {
+			return nil, err
+		}
+	}
+	return answer, nil
+}
+
+// censuses returns one for each prefix. Writes mark their repositories in it from now on.
+func (s *Service) censuses(prefixes []string) (all []*census) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.byName == nil {
+		s.byName = map[string]*census{}
+	}
+	had := len(s.byName)
+	for _, prefix := range prefixes {
+		if s.byName[prefix] == nil {
+			s.byName[prefix] = &census{
+				prefix: prefix, marked: map[string]struct{}{}, turn: make(chan struct{}, 1),
+				repos: map[string]*replica{}, groups: map[uint32]*tenantspb.Tally{},
+			}
+		}
+		s.byName[prefix].askedAt, all = time.Now(), append(all, s.byName[prefix])
+	}
+	if len(s.byName) > had {
+		maps.DeleteFunc(s.byName, func(_ string, c *census) bool { return time.Since(c.askedAt) > forgetAfter })
+		s.counted.Store(tenant.NewPrefixes(s.byName))
+	}
+	return all
+}
+
+// update measures what is marked. It needs the turn.
+func (s *Service) update(ctx context.Context, c *census) (err error) {
+	if !c.listed {
+		err = s.Store.LatestRepos(c.prefix, "", func(name string, _ *pb.Row) bool {
+			c.mark(name)
+			return true
+		})
+		c.listed = err == nil
+	}
+	c.marking.Lock()
+	marked := c.marked
+	c.marked = map[string]struct{}{}
+	c.marking.Unlock()
+	for name := range marked {
+		if err = cmp.Or(err, ctx.Err()); err == nil {
+			err = s.measure(c, name)
+		}
+		if err != nil {
+			c.mark(name)
+		}
+	}
+	return err
+}
+
+func (s *Service) measure(c *census, name string) error {
+	size, err := s.Store.SizeOf(name)
+	if err != nil {
+		return err
+	}
+	old := c.replica(name, s.Map.Group(name))
+	fileBytes := old.fileBytes
+	if !bytes.Equal(size.Files, old.Files) {
+		if fileBytes, err = s.fileBytes(name, size.Files); err != nil {
+			return err
+		}
+	}
+	c.change(name, old, func() { old.Size, old.fileBytes = size, fileBytes })
+	return nil
+}
+
+func (c *census) replica(name string, group uint32) *replica {
+	if c.repos[name] == nil {
+		c.repos[name] = &replica{group: group}
+	}
+	return c.repos[name]
+}
+
+// change keeps the sums, and the borrowers of the replica's parent, right across an edit of the replica.
+func (c *census) change(name string, r *replica, edit func()) {
+	lender := func() string {
+		if r.inUse() {
+			return r.ForkOf
+		}
+		return ""
+	}
+	before := lender()
+	c.add(name, r, ^uint64(0)) // That is minus one.
+	edit()
+	c.add(name, r, 1)
+	if after := lender(); after != before {
+		c.lend(before, r.group, -1)
+		c.lend(after, r.group, 1)
+	}
+	if r.Position == 0 && r.borrowers == 0 { // Its group has left the node.
+		delete(c.repos, name)
+	}
+}
+
+func (c *census) lend(parent string, group uint32, borrowers int) {
+	if parent != "" {
+		r := c.replica(parent, group)
+		c.change(parent, r, func() { r.borrowers += borrowers })
+	}
+}
+
+func (c *census) add(name string, r *replica, times uint64) {
+	tally := cmp.Or(c.groups[r.group], &tenantspb.Tally{Group: r.group})
+	c.groups[r.group] = tally
+	tally.Progress += times * r.Position
+	if r.Exists && !protocol.IsStage(name) {
+		tally.Repos += times
+	}
+	if r.inUse() {
+		tally.Bytes += times * (r.Bytes + r.fileBytes)
+	} else {
+		tally.DeletedBytes += times * (r.Bytes + r.fileBytes)
+	}
+	if tally.Progress == 0 && tally.Bytes == 0 && tally.DeletedBytes == 0 {
+		delete(c.groups, r.group)
+	}
+}
+
+// fileBytes reads the row that adds up a repository's own files of Git LFS. A table that has no such row counts for nothing.
+func (s *Service) fileBytes(name string, table []byte) (uint64, error) {
+	if len(table) == 0 {
+		return 0, nil
+	}
+	view, err := s.Store.Read(name)
+	if err != nil {
+		return 0, err
+	}
+	defer view.Close()
+	row := &pb.Browse_Objects{Paths: [][]byte{[]byte(protocol.RowPath(protocol.LFSUsageKey(name)))}, MaxBytes: 1 << 10, FromEvents: true}
+	found, err := view.Browse(&pb.Browse{Revs: [][]byte{[]byte(protocol.LFSFilesRef)}, SeeHidden: true, What: &pb.Browse_Objects_{Objects: row}})
+	var usage protocol.LFSUsage
+	for _, object := range found.GetObjects() {
+		_ = json.Unmarshal(object.Data, &usage)
+	}
+	return uint64(max(usage.Bytes, 0)), err
+}
