@@ -4,3 +4,71 @@
 
 Earlier runs of the fleet gave a push's whole wait, and profiles of the processors. Neither says in which step a push waits, nor why the slowest are slow.
 One machine cannot say: it starves 60 nodes at 200 pushes a second, and has no network. So this needs the brief's own size: 1,100 nodes, 1.8 million repositories, and 5,000 pushes and 25,000 reads a second.
+
+## The method
+
+1,116 nodes ran on 36 virtual machines of eight cores, in three zones, beside 15 gateways with HTTPS, three controls and nine generators: 404 cores in all.
+A machine for each node was not to be had, so "a machine" below is 31 nodes, and holds a copy of 7% of the load. There were 1.8 million repositories, 10,000 of them aged.
+`scripts/fleet-machine` ran each load, and `STEPS=1 scripts/fleet-report` joined each push to its line in a gateway's log. The steps add up to the push's wait.
+
+These are single runs. The hosts stole 16 to 18% of the nodes' processors, and over half on the worst machine. The network was tunnels in user space. The checker found no broken promise in 1.9 million pushes.
+
+**The limit.** A push needs five round trips: two from the client, one to find the repository's position, and two to commit. It also needs one synced write, and 0.57 ms of computing.
+Between idle machines a round trip took 1.6 ms, and a synced write 0.2 ms. That makes **8.8 ms**. Under load the generators' bare round trip was 3.9 ms, which makes 20 ms.
+
+## Before the work on faults (`db2a2700`)
+
+Times are in ms. A step's cell has its median and its p99. A failure counts as 10 s in the whole, and is left out of the steps.
+
+| | Calm, 20 s | A machine is paused: its repositories | It restarts empty, 30 s: the same | A zone is cut off, 10 s | It returns, 10 s | 25,000 pushes a second, no reads |
+|---|---|---|---|---|---|---|
+| **Whole push** | **29; 110** | **34; 205** | **41; 583** | **63; 2,594** | **127; the timeout** | **39; 978** |
+| Over the limit of 8.8 | 3.3; 12 | 3.8; 23 | 4.7; 66 | 7; 295 | 14; 1,100 | 4.4; 111 |
+| In the generator | 0.3; 4 | 0.3; 17 | 0.3; 5 | 0.4; 14 | 0.4; 1,682 | 0.4; 80 |
+| GET in transit | 4.0; 21 | 3.8; 55 | 4.2; 23 | 5.2; 107 | 6.4; 5,613 | 4.6; 443 |
+| Advertisement | 7.0; 42 | 7.6; 72 | 11.3; 144 | 16; 755 | 16; 1,691 | 8.6; 94 |
+| POST in transit | 4.0; 20 | 3.8; 47 | 4.2; 22 | 5.1; 80 | 6.0; 1,150 | 4.6; 273 |
+| Commit | 11.2; 54 | 13.1; 110 | 17.2; 455 | 28; 1,983 | 22; 2,062 | 15.5; 256 |
+| The rest in the gateway | 0.1; 4 | 0.1; 3 | 0.1; 4 | 0.1; 173 | 0.1; 40 | 0.1; 4 |
+| The longest step of most of the slowest 1% | Commit, 55% | Commit, 53% | Commit, 99% | Commit, 92% | GET in transit, 99% | GET in transit, 51% |
+| Failed pushes | 0 | 0 | 0 | 1 | 5,206, and about 1,400 later | 0 |
+
+Each run has its own calm, and the noisiest had a p99 of 826. A machine that was killed gave 1,515 on its repositories and 1,486 on the others, of which 97% was in transit to a gateway, so that row says nothing of the product.
+One of ten generators lost 38% of its processors in the first run and failed a fifth of its work unsent. Its waits are left out, and it was not used again.
+
+**What the machines did,** as parts of their processors' time.
+
+| | Computing, outside the kernel | In the kernel, mostly sending | Waiting for a disk | Stolen | Idle |
+|---|---|---|---|---|---|
+| Nodes, at 5,000 with reads | 10% | 20% | 1.2% | 18% | 51% |
+| Gateways | 23% | 31% | 0 | 10% | 36% |
+| Nodes, at 25,000 | 23% | 30% | 2.9% | 16% | 28% |
+| Gateways | 22% | 30% | 0 | 11% | 37% |
+
+The nodes' own processes used 12.7 ms for a push and its five reads, where a saturated machine needs 1.2. By their profile 28% of that was waking and polling, 20% messages, 15% the protocol, 11% the log and 8% checking objects.
+A synced write took 1.7 ms on average. So of a typical push's 29 ms, about 1 is computing, 2 are on disk, and **26 are five round trips**, each of which took three times as long as between idle machines.
+
+**Why the slowest were slowest.** A machine counts as robbed in a second in which its host stole 30% or more.
+
+| On the push's way | Part of all pushes, calm | Of the slowest 1% | Their own p99 | Of the slowest 1% at 25,000 |
+|---|---|---|---|---|
+| A robbed generator or gateway | 13% | 53% | 125; 171 | 82% |
+| Two robbed replicas | 12% | 20% | 119 | 17% |
+| The first replica robbed | 11% | 7% | 98 | 0.2% |
+| A pack of over 512 KiB | 0.1% | 5% | 525 | 0.3% |
+| One of the ten busiest repositories | 11% | 8% | 100 | 0 |
+| None of these | 52% | 7% | 68 | 0, and their p99 was 98 |
+
+- **Calm:** slower machines make four fifths of the tail. One slow replica of three costs nothing, as it should.
+- **A zone's cut is no slow failover.** Groups whose first replica was in that zone waited no longer than the others. Every group now needed both survivors, and for five seconds the survivors' machines went from 40% busy to 47 to 68%, declaring 36,000 absences.
+  On the machines that lost half of their processors, that was all that they had: their repositories' p90 was 507 to 2,434 ms, against 141 to 165 on the soundest machines.
+- **Its return:** 48,000 absences were withdrawn, after 73,000 connections had ended. Handshakes took 11% of the nodes' time and repair 12%. The gateways' lines then overflowed, and stayed long for 25 s.
+- **The empty machine** was 72 to 88% busy for over a minute, and the cluster was healthy when it was next asked, 95 s after the restart. Each of its nodes had about 4,800 repositories to copy.
+- Nodes called each other slow 300 to 500 times a second throughout.
+
+**Phases that every machine goes through.** All 1,116 nodes were healthy 12 s after they were started. The ten generators each made 180,000 repositories: half had finished after 91 s, 90% after 109 s and the last after 113 s.
+
+## What follows from it
+
+The machines mostly wait, and for the network. The calm wait is within 1.5 times what this network gives under load, so only fewer round trips could shorten it. The faults are where it is 60 to 1,000 times the limit,
+and there the cause is work that grows with the number of pairs of nodes. So that work comes first, and then the refill.
