@@ -14,7 +14,7 @@ type Health int
 const (
 	// Down means that the node is not serving, or has been silent for long.
 	Down Health = iota
-	// Overdue means that its answer to a ping, or a write to its disk, is late right now.
+	// Overdue means that its answer to a ping, or a write to its disk, is late right now, or that it reaches none of its peers.
 	Overdue
 	// SlowNetwork means that round trips to it, or from it to its peers, take far longer than other nodes'.
 	SlowNetwork
@@ -22,12 +22,14 @@ const (
 	SlowDisk
 	// Recovering means that it has just returned, or has many replicas to repair.
 	Recovering
+	// Relapsed means that it is well, but has been slow again and again. It is as good as steady, except that it does not yet get its groups back.
+	Relapsed
 	// Steady means none of those.
 	Steady
 )
 
 func (h Health) String() string {
-	return [...]string{"down", "overdue", "slow network", "slow disk", "recovering", "steady"}[h]
+	return [...]string{"down", "overdue", "slow network", "slow disk", "recovering", "relapsed", "steady"}[h]
 }
 
 // IsSlow reports whether the node is up, but should give up what it coordinates.
@@ -54,11 +56,14 @@ func SortByHealth(nodes []string, c *pb.Config, env Env) {
 	}
 }
 
-// HealthIn is a node's health as a member of a group. One whose disk the group has yet to fill is recovering.
+// HealthIn is a node's health as a member of a group. One whose disk the group has yet to fill is recovering, and none is relapsed.
 func HealthIn(c *pb.Config, env Env, node string) Health {
 	health := env.Health(node)
 	if IsMoving(c) && slices.ContainsFunc(Additions(c), func(m *pb.Member) bool { return m.Node == node }) {
 		return min(health, Recovering)
+	}
+	if health == Relapsed {
+		return Steady
 	}
 	return health
 }

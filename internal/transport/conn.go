@@ -113,13 +113,17 @@ func (c *conn) writeDue(last bool) error {
 	}
 	c.batch = p.take(c.batch)
 	h := p.nextHeader(len(c.batch))
+	h.report = p.t.reportFor(c.toNode, p.t.report())
+	if p.told = h.report.Trouble(); p.told != (health.Trouble{}) {
+		p.t.sweepSoon()
+	}
 	c.encoding.Store(true)
 	p.mu.Unlock()
 
 	// Read after the queue, so that it covers every write that the messages report.
 	watermark := p.t.watermark()
 	h.disk, h.starts, h.writes = watermark.GetDisk(), watermark.GetStarts(), watermark.GetWrites()
-	h.serving, h.report = p.t.self.serving.Load(), p.t.report()
+	h.serving = p.t.self.serving.Load()
 	h.report.Backlog, h.report.PeerRoundTrip = loop.Backlog(), p.t.monitor.RoundTrip()
 	err := writeBatch(c.tls, &h, c.batch)
 	c.encoding.Store(false)

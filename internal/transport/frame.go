@@ -67,8 +67,8 @@ type header struct {
 }
 
 // bits lists those of a header's last byte, the lowest first. Each release ignores those that it does not know.
-func (h *header) bits() [3]*bool {
-	return [...]*bool{&h.ping, &h.report.Repairing, &h.afterOutage}
+func (h *header) bits() [4]*bool {
+	return [...]*bool{&h.ping, &h.report.Repairing, &h.afterOutage, &h.report.CutOff}
 }
 
 func (h *header) counts() [5]*uint64 {

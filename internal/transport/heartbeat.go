@@ -139,6 +139,7 @@ func (t *Transport) sweep() {
 		}
 	}
 	h.sampled.Store(sampled)
+	t.tellTrouble()
 	roundTrip.Set(t.RoundTrip().Seconds())
 }
 
@@ -176,10 +177,10 @@ func (p *peer) sweep() bool {
 		return false
 	case p.midBatch():
 		p.watch()
-	case now-p.pings.answeredAt >= idle, p.wantsSample(now), p.unansweredFor(now) >= sweepGap:
+	case now-p.pings.answeredAt >= idle, p.wantsSample(now):
 		p.doubt(now)
 	}
-	if p.pings.awaitedAt != 0 || p.verdict.PingGap > 0 || p.midBatch() {
+	if p.verdict.PingGap > 0 || p.midBatch() {
 		p.t.sweepSoon()
 	}
 	return p.verdict.PingGap > 0 && len(p.conns) > 0
@@ -205,8 +206,8 @@ func (p *peer) await(now time.Duration) {
 	}
 	if p.pings.awaitedAt == 0 {
 		p.pings.awaitedAt = now
-		p.t.sweepSoon()
-	} else if p.unansweredFor(now) > p.verdict.PingAfter {
+		p.late.Reset(p.verdict.PingAfter + health.LateAfter)
+	} else if now-p.pings.awaitedAt > p.verdict.PingAfter {
 		p.doubt(now)
 	}
 }
@@ -214,13 +215,6 @@ func (p *peer) await(now time.Duration) {
 // isBusy reports whether the pair exchanges so much that any gap is a reason for doubt. The ticks then cost little beside the traffic.
 func (p *peer) isBusy(now time.Duration) bool {
 	return p.batchGap < rideFor && now-p.usedAt < health.SlowTick
-}
-
-func (p *peer) unansweredFor(now time.Duration) time.Duration {
-	if p.pings.awaitedAt == 0 {
-		return 0
-	}
-	return now - p.pings.awaitedAt
 }
 
 func (p *peer) wantsSample(now time.Duration) bool {
@@ -317,6 +311,9 @@ func (p *peer) hear(now time.Duration, h *header, fromNode bool) {
 		p.endOutage(now, h)
 	}
 	if h.heard != s.echo {
+		if s.awaitedAt != 0 {
+			p.late.Stop()
+		}
 		*s = pings{liveness: health.Answering, echo: h.heard, answeredAt: now, stamp: s.stamp, stampReadAt: s.stampReadAt}
 	}
 	if fromNode {
@@ -344,7 +341,7 @@ func (p *peer) measure(now time.Duration, h *header) {
 	if is.Slow != was.Slow {
 		p.logSlow(was.Slow)
 	}
-	if is.Slow != was.Slow && was.Slow == protocol.Steady || is.Stalled && !was.Stalled {
+	if is.Worse(&was) {
 		p.announceSlow()
 	}
 }

@@ -57,7 +57,7 @@ func TestCutInEitherDirectionTakesBothSidesDownUntilItHeals(t *testing.T) {
 			n := newNetwork(t)
 			a := n.start("a", auth.Node)
 			b := n.start("b", auth.Node, func(o *Options) { o.Address = func(string) string { return "" } })
-			cut := direction(n.linkToB())
+			cut := direction(n.linkTo("b"))
 			a.awaitUp("b")
 			b.awaitUp("a")
 
@@ -80,7 +80,7 @@ func TestIdlePairNoticesSilence(t *testing.T) {
 	n := newNetwork(t)
 	a := n.start("a", auth.Gateway)
 	n.start("b", auth.Node)
-	k := n.linkToB()
+	k := n.linkTo("b")
 	a.awaitUp("b")
 	a.awaitIdle("b")
 	k.toNode.lost.Store(true)
@@ -123,7 +123,7 @@ func TestOneSilentNodeHasTheOthersChecked(t *testing.T) {
 	a := n.start("a", auth.Gateway)
 	n.start("b", auth.Node)
 	n.start("c", auth.Node)
-	k := n.linkToB()
+	k := n.linkTo("b")
 	a.awaitUp("b")
 	a.awaitUp("c")
 	a.count.Add(10_000) // In so large a fleet, an idle pair is not pinged for most of an hour.
@@ -136,7 +136,7 @@ func TestOneSilentNodeHasTheOthersChecked(t *testing.T) {
 func TestNodeThatDialsInReplacesItsDeadConnection(t *testing.T) {
 	n := newNetwork(t)
 	a, b := n.start("a", auth.Node), n.start("b", auth.Node)
-	k := n.linkToB()
+	k := n.linkTo("b")
 	a.awaitUp("b")
 	k.fromNode.lost.Store(true) // As in a power cut, a never sees the close.
 	b.Close()
@@ -155,7 +155,7 @@ func TestLongMessageIsNotSilence(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	a, b := n.start("a", auth.Node), n.start("b", auth.Node)
-	k := n.linkToB()
+	k := n.linkTo("b")
 	a.awaitUp("b")
 	k.toNode.pause.Store(int64(80 * time.Millisecond)) // It comes in bursts, as on a long path.
 	a.Send("b", carrying(1, make([]byte, 150<<10)))

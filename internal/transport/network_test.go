@@ -134,8 +134,7 @@ type flow struct {
 	pause atomic.Int64
 }
 
-func (n *network) linkToB() *link {
-	const node = "b"
+func (n *network) linkTo(node string) *link {
 	target, k := n.address(node), &link{}
 	l := n.listen(node)
 	n.t.Cleanup(func() {

@@ -33,7 +33,7 @@ func linkedPair(t *testing.T) (n *network, a, b *process, k *link) {
 	n = newNetwork(t)
 	a = n.start("a", auth.Node)
 	b = n.start("b", auth.Node, func(o *Options) { o.Address = func(string) string { return "" } })
-	k = n.linkToB()
+	k = n.linkTo("b")
 	a.awaitUp("b")
 	b.awaitUp("a")
 	return n, a, b, k

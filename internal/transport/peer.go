@@ -100,6 +100,10 @@ type peer struct {
 	dialer  dialer
 	pings   pings
 	outage  outage
+	// late is set for when a request that awaits its answer puts the pair in doubt.
+	late *loop.Timer
+	// told is what the last batch said of this node.
+	told health.Trouble
 	// liveness is what the monitor was last told: that of pings, unless the peer is not serving or has lost messages.
 	liveness health.Liveness
 	// verdict is the monitor's last. It outlasts connections.
@@ -115,6 +119,13 @@ func newPeer(t *Transport, name string) *peer {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.flush(false)
+	})
+	p.late = loop.NewTimer(func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if len(p.conns) > 0 && p.pings.awaitedAt != 0 {
+			p.doubt(t.now())
+		}
 	})
 	return p
 }
@@ -242,7 +253,7 @@ func (p *peer) updateUp() {
 	wasDown := p.liveness == health.Down
 	p.liveness = liveness
 	if p != p.t.self {
-		p.t.monitor.SetLiveness(p.t.now(), p.name, liveness)
+		p.noteLiveness(p.t.now())
 	}
 	switch {
 	case liveness == health.Down:

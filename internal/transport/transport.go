@@ -33,7 +33,7 @@ type Options struct {
 	Address func(node string) string
 	// Watermark returns how far this node's disk has come. It is nil in a gateway.
 	Watermark func() *pb.Watermark
-	// Report returns what this node says of its own health, apart from PeerRoundTrip and Backlog. It may be nil.
+	// Report returns what this node says of its own health, apart from what the transport measures. It may be nil, and must not call the transport.
 	Report func() health.Report
 	// Receive is given each message, in the order of its connection.
 	Receive func(from protocol.Peer, m *pb.Message)

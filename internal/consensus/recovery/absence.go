@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/protocol"
+	"quorate/internal/protocol/health"
 	"quorate/internal/protocol/pb"
 )
 
@@ -25,8 +26,6 @@ const (
 	// connectsWithin lets a node that has just started reach the members that are up.
 	// It waits on for as long as it keeps reaching more, within connectsEach for each that it has.
 	connectsWithin, connectsEach = time.Second, 250 * time.Millisecond
-	// longWrite is how long a peer's write may take before the peer is watched for a hang.
-	longWrite = 50 * time.Millisecond
 	// declaredGroups is how many groups one event looks at, and one declaration names. More would hold up pushes.
 	declaredGroups = 1024
 	// declareTimeout covers a keeper that asks about thousands of groups.
@@ -184,10 +183,8 @@ func (r *Recovery) reviewAbsences() (unfinished bool) {
 	r.updateExcluded()
 	connecting := now.Sub(r.startedAt) < connectsWithin || now.Sub(r.connectedAt) < time.Duration(len(shared))*connectsEach
 	for _, member := range r.membersInOrder() {
-		// No event says when a write has taken too long, or has ended.
-		if _, syncDelay := r.Cluster.DiskOf(member.Node); syncDelay >= longWrite && r.Env.UpFor(member.Node) > 0 {
-			r.Env.Ping(member.Node)
-			unfinished = true
+		if _, syncDelay := r.Cluster.DiskOf(member.Node); syncDelay >= health.HungAfter && r.Env.UpFor(member.Node) > 0 {
+			unfinished = true // The member reports when the write has ended, but that is no event here.
 		}
 		if r.isUp(member) {
 			if !r.peer(member).seen && connecting {

@@ -30,6 +30,7 @@ import (
 
 	"quorate/internal/consensus/call"
 	"quorate/internal/protocol"
+	"quorate/internal/protocol/health"
 	"quorate/internal/protocol/pb"
 )
 
@@ -38,8 +39,6 @@ const (
 	reviewGap = 200 * time.Millisecond
 	// askTimeout covers a peer that lists a page of groups from a slow disk.
 	askTimeout = 5 * time.Second
-	// hungAfter is how long a disk may take over a write before it counts as down, though its node answers.
-	hungAfter = 5 * time.Second
 )
 
 // Disk is what recovery needs of the store.
@@ -203,7 +202,7 @@ func (r *Recovery) MapChanged() {
 	r.reviewAfter(reviewGap, &r.reviewing)
 }
 
-// Slowed tells the recovery that a node turned slow or overdue. Its disk may be about to hang.
+// Slowed tells the recovery that a node turned slow or overdue. Its disk may have hung.
 func (r *Recovery) Slowed(node string) {
 	r.reportSilenceLater(node)
 	r.reviewAfter(reviewGap, &r.reviewing)
@@ -236,7 +235,7 @@ func (r *Recovery) reviewAfter(wait time.Duration, due *bool) {
 // isUp reports whether a member's node is up, and works on that disk.
 func (r *Recovery) isUp(member protocol.Peer) bool {
 	disk, syncDelay := r.Cluster.DiskOf(member.Node)
-	return r.Env.UpFor(member.Node) > 0 && disk == member.Disk && syncDelay < hungAfter
+	return r.Env.UpFor(member.Node) > 0 && disk == member.Disk && syncDelay < health.HungAfter
 }
 
 // isAway reports whether no answer is to be expected from a member for now.

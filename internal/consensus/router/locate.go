@@ -170,7 +170,7 @@ func (p *probe) server(nodes []string, few int) int {
 	if near := slices.IndexFunc(nodes, func(node string) bool { return p.client.isNear(p.config, node) }); near >= 0 {
 		return near
 	}
-	if i := int(p.client.env.Random()>>33) % few; p.healths.Health(nodes[i]) == protocol.Steady {
+	if i := int(p.client.env.Random()>>33) % few; p.healths.Health(nodes[i]) > protocol.Recovering {
 		return i
 	}
 	return 0

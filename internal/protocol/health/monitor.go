@@ -7,14 +7,15 @@
 //     that is busy throughout, has no slow node, and at most half of the nodes turn slow at once.
 //   - A node is not slow for being busy. Its groups would move, and take their load with them.
 //   - One delay, however long, makes no node slow.
-//   - A slow node gets no work back until it has been quick for a while, and for longer after each relapse.
-//     Meanwhile it is recovering, and so still better than a node that is slow now.
+//   - A mark describes the present. It ends once the node has been quick for a few seconds, whatever its past.
+//     Relapses put off only the return of its groups, as each move of those costs some pushes a resolve.
 //   - Nothing here bears on safety.
 package health
 
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/protocol"
@@ -42,7 +43,7 @@ func Defaults() Settings {
 }
 
 const (
-	// Each relapse within forgetAfter multiplies the wait for a recovery by relapseFactor, up to maxRelapses times.
+	// Each relapse within forgetAfter multiplies the wait for its groups by relapseFactor, up to maxRelapses times.
 	relapseFactor, maxRelapses = 4, 3
 	// forgetAfter is also how long a silent node's estimates count toward the median.
 	forgetAfter = 10 * time.Minute
@@ -68,6 +69,8 @@ type Report struct {
 	Backlog time.Duration
 	// Repairing says that it has many stale replicas.
 	Repairing bool
+	// CutOff is its own monitor's. It shows a node that answers this process, and can commit nothing.
+	CutOff bool
 }
 
 // Liveness is what pings say of a node.
@@ -92,6 +95,8 @@ const (
 
 type node struct {
 	liveness Liveness
+	// silent says that it has been overdue, and has not answered since.
+	silent bool
 	// steadyAt is when it has been back for long enough. It is zero if it was never seen to go down.
 	steadyAt  time.Duration
 	wasUp     bool
@@ -107,7 +112,9 @@ type node struct {
 	// slow is Steady, or the cause for which the node is slow until it has been quick up to quickUntil.
 	slow       protocol.Health
 	quickUntil time.Duration
-	relapses   int
+	// It gets its groups back at trustedAt, which is later after each relapse.
+	trustedAt time.Duration
+	relapses  int
 	// Its last delay over the limit counts as present until lateUntil. After that a slow node is only recovering.
 	lateUntil time.Duration
 }
@@ -137,6 +144,10 @@ type Monitor struct {
 	// medians is over the nodes' yardsticks at mediansAt.
 	medians   [measures]time.Duration
 	mediansAt time.Duration
+	// answering and silent count such nodes. A round trip to any last ended at answeredAt.
+	answering, silent        int
+	answeredAt, nextRollCall time.Duration
+	cutOff                   atomic.Bool
 }
 
 // New returns a monitor to which every node is down.
@@ -161,7 +172,11 @@ func (m *Monitor) SetLiveness(now time.Duration, name string, liveness Liveness)
 	if n.liveness == Down && n.wasUp {
 		n.steadyAt = now + m.settings.SteadyAfter
 	}
+	m.count(n, -1)
 	n.liveness, n.wasUp = liveness, n.wasUp || liveness != Down
+	n.silent = liveness == Overdue || n.silent && liveness == Down
+	m.count(n, 1)
+	m.cutOff.Store(m.answering == 0 && m.silent >= 2)
 }
 
 // Verdict is what follows from a sample.
@@ -170,13 +185,18 @@ type Verdict struct {
 	Slow protocol.Health
 	// Delay is the node's estimate for that cause, and Median the median node's.
 	Delay, Median time.Duration
-	// Stalled says that its disk is late with a write right now.
-	Stalled bool
+	// Stalled says that it is cut off, or that its disk is late with a write right now. Hung says that the write has taken HungAfter.
+	Stalled, Hung bool
 	// PingGap, unless zero, is how soon another sample is wanted.
 	PingGap time.Duration
 	// A node is pinged once a request has had no sign of being heard for PingAfter.
 	// After OverdueAfter and DownAfter without an answer to that, the node is overdue and down.
 	PingAfter, OverdueAfter, DownAfter time.Duration
+}
+
+// Worse reports whether v has bad news for those who went by an earlier verdict.
+func (v *Verdict) Worse(was *Verdict) bool {
+	return v.Slow.IsSlow() && !was.Slow.IsSlow() || v.Stalled && !was.Stalled || v.Hung && !was.Hung
 }
 
 // Observe takes in a node's report and, unless it is zero, the time of a round trip to it.
@@ -188,6 +208,7 @@ func (m *Monitor) Observe(now time.Duration, name string, took time.Duration, re
 	isNew := len(n.backlog.windows) == 0
 	n.sampledAt, n.report = now, report
 	if took > 0 {
+		m.answeredAt = now
 		n.series[roundTrip].add(now, took)
 		n.meanRoundTrip += (min(took, 2*n.meanRoundTrip+SlowTick) - n.meanRoundTrip) / 8
 	}
@@ -205,7 +226,7 @@ func (m *Monitor) Observe(now time.Duration, name string, took time.Duration, re
 	// A silence that ends is a round trip too. So false alarms raise the limit past themselves, and cannot keep coming.
 	trips := &n.series[roundTrip]
 	v := Verdict{
-		Stalled: m.stalled(n), PingAfter: Tick + n.meanRoundTrip,
+		Stalled: m.stalled(n), Hung: report.SyncDelay >= HungAfter, PingAfter: Tick + n.meanRoundTrip,
 		OverdueAfter: m.settings.OverdueAfter + max(trips.estimate, n.meanRoundTrip+min(n.patience(), maxBusySilence)),
 		DownAfter:    max(m.settings.DownAfter, 4*trips.yardstick, 4*m.medians[roundTrip], 2*n.othersOverload),
 	}
@@ -227,23 +248,26 @@ func (m *Monitor) classify(now time.Duration, n *node, v *Verdict) {
 		}
 	}
 	switch {
-	case cause != protocol.Steady:
+	case cause != protocol.Steady && now < n.lateUntil:
 		if n.slow == protocol.Steady {
 			n.relapses = min(n.relapses+1, maxRelapses)
-			if n.quickUntil == 0 || now-n.quickUntil > forgetAfter {
+			if n.trustedAt == 0 || now-n.trustedAt > forgetAfter {
 				n.relapses = 0
 			}
 		}
+		n.slow, n.quickUntil = cause, now+m.settings.SteadyAfter
+	case now >= n.quickUntil:
+		n.slow = protocol.Steady
+	}
+	if cause != protocol.Steady { // Few samples may miss a delay that comes and goes, so its groups wait until the bad ones have aged.
 		hold := m.settings.SteadyAfter
 		for range n.relapses {
 			hold *= relapseFactor
 		}
-		n.slow, n.quickUntil = cause, now+hold
-	case now >= n.quickUntil:
-		n.slow = protocol.Steady
+		n.trustedAt = now + hold
 	}
 	v.Slow = n.slow
-	if n.slow != protocol.Steady || n.report.Repairing && v.PingGap == 0 {
+	if n.slow != protocol.Steady {
 		v.PingGap = slowPingGap
 	}
 }
@@ -264,7 +288,7 @@ func (m *Monitor) limit(kind measure) time.Duration {
 
 // stalled allows for the backlog, as a node times its writes on the threads that it is short of.
 func (m *Monitor) stalled(n *node) bool {
-	return n.report.SyncDelay > m.limit(syncDelay)+n.patience()
+	return n.report.CutOff || n.report.SyncDelay > m.limit(syncDelay)+n.patience()
 }
 
 // findMedians takes the higher of two middle round trips, so that neither half of a cluster in two places is slow.
@@ -274,9 +298,17 @@ func (m *Monitor) findMedians(now time.Duration) {
 	estimates := make([]time.Duration, 0, len(m.nodes))
 	for kind := range measures {
 		estimates = estimates[:0]
+		// An old sample counts for no more than the worst recent one. After a fault of its own, a node would otherwise go on reporting
+		// the round trips to the peers that it rarely talks to.
+		var worstRecent time.Duration
+		for _, n := range m.nodes {
+			if now-n.sampledAt <= maxAge {
+				worstRecent = max(worstRecent, n.series[kind].yardstick)
+			}
+		}
 		for _, n := range m.nodes {
 			if len(n.series[kind].windows) > 0 && now-n.sampledAt < forgetAfter {
-				estimates = append(estimates, n.series[kind].yardstick)
+				estimates = append(estimates, min(n.series[kind].yardstick, worstRecent))
 			}
 		}
 		if len(estimates) > 0 {
@@ -330,6 +362,8 @@ func (m *Monitor) Health(now time.Duration, name string) protocol.Health {
 		return protocol.Overdue
 	case n.slow != protocol.Steady || n.report.Repairing || now < n.steadyAt:
 		return protocol.Recovering
+	case now < n.trustedAt:
+		return protocol.Relapsed
 	default:
 		return protocol.Steady
 	}

@@ -109,6 +109,21 @@ func TestEachRelapseLengthensTheWaitForRecovery(t *testing.T) {
 	require.Equal(t, []time.Duration{8 * time.Second, 23 * time.Second, 83 * time.Second}, waits)
 }
 
+func TestAMarkAndItsPingsEndAsSoonAfterARelapse(t *testing.T) {
+	w := newWatcher(ms, ms, ms)
+	for range 4 {
+		w.took["a"] = 100 * ms
+		w.pass(time.Second)
+		require.Equal(t, withA(protocol.SlowNetwork), w.all())
+		w.took["a"] = ms
+		w.pass(9 * time.Second)
+		v := w.Observe(w.now, "a", ms, Report{})
+		require.Equal(t, protocol.Steady, v.Slow)
+		require.Zero(t, v.PingGap)
+	}
+	require.Equal(t, withA(protocol.Relapsed), w.all())
+}
+
 func TestANodeThatIsQuickAgainIsBetterThanOneThatIsSlowNow(t *testing.T) {
 	w := newWatcher(100*ms, ms, ms)
 	w.took["a"] = ms

@@ -190,6 +190,7 @@ func (d *disk) alter(r *repo, edit func(*stored)) {
 
 func (d *disk) awaitStall() {
 	for d.now < d.stalledUntil {
+		d.process.watchTrouble()
 		d.sleep(d.stalledUntil - d.now)
 	}
 }

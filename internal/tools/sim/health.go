@@ -16,7 +16,20 @@ type lags struct {
 	delay [maxMachines][maxMachines]time.Duration
 	// lastTook is how long the last message from one machine to another took. With the next in return, it is a round trip.
 	lastTook [maxMachines][maxMachines]time.Duration
+	// unechoed is the longest that any took since the last in return. The transport echoes the oldest stamp, so a stall is never overlooked.
+	unechoed [maxMachines][maxMachines]time.Duration
 	pipes    [maxMachines]pipe
+}
+
+func (l *lags) arrived(from, to *machine, took time.Duration) {
+	l.lastTook[from.index][to.index], l.unechoed[from.index][to.index] = took, max(l.unechoed[from.index][to.index], took)
+}
+
+// echo returns the first half of the round trip that a message in return ends.
+func (l *lags) echo(from, to *machine) time.Duration {
+	took := max(l.lastTook[from.index][to.index], l.unechoed[from.index][to.index])
+	l.unechoed[from.index][to.index] = 0
+	return took
 }
 
 // pipe is a machine's own link, through which all that it sends and receives goes in turn.
@@ -43,6 +56,9 @@ func (p *pipe) pass(now time.Duration, m *pb.Message) time.Duration {
 type measuring struct {
 	monitor *health.Monitor
 	peers   [maxMachines]measured
+	// told is the trouble that the process last reported unasked, and watching says that it will look for a change.
+	told     health.Trouble
+	watching bool
 }
 
 type measured struct {
@@ -56,25 +72,70 @@ func (p *process) report() health.Report {
 	if p.disk == nil || p.set == nil {
 		return health.Report{}
 	}
-	return health.Report{SyncDelay: p.disk.syncDelay(), PeerRoundTrip: p.measuring.monitor.RoundTrip(), Repairing: p.set.Replica.Repairing()}
+	monitor := p.measuring.monitor
+	return health.Report{SyncDelay: p.disk.syncDelay(), PeerRoundTrip: monitor.RoundTrip(), Repairing: p.set.Replica.Repairing(), CutOff: monitor.CutOff()}
+}
+
+// watchTrouble has a node report its trouble as the transport's sweep does, until it has none.
+func (p *process) watchTrouble() {
+	if p.measuring.watching {
+		return
+	}
+	p.measuring.watching = true
+	p.after(health.StalledAfter, func() {
+		p.measuring.watching = false
+		if p.tellTrouble(); p.report().SyncDelay > 0 || p.report().Repairing {
+			p.watchTrouble()
+		}
+	})
+}
+
+func (p *process) tellTrouble() {
+	report, sentAt := p.report(), p.now
+	if report.Trouble() == p.measuring.told {
+		return
+	}
+	p.measuring.told = report.Trouble()
+	for _, m := range p.machines {
+		p.carry(m, func() { m.process.measure(p.machine, sentAt, report) })
+	}
+}
+
+func (p *process) setLiveness(node *machine, liveness health.Liveness) {
+	if node == p.machine {
+		return
+	}
+	monitor := p.measuring.monitor
+	wasCutOff := monitor.CutOff()
+	if monitor.SetLiveness(p.now, node.name, liveness); monitor.CutOff() != wasCutOff {
+		p.tellTrouble()
+	}
+}
+
+// awaitAcrossACut pings a node that a request will never reach, as the transport does once that is late.
+func (p *process) awaitAcrossACut(to *machine, m *pb.Message) {
+	if !p.linked(p.machine, to) && protocol.AwaitsAnswer(m) && p.upFor(to.name) > 0 {
+		p.after(p.measuring.peers[to.index].verdict.PingAfter+health.LateAfter, func() { p.ping(to) })
+	}
 }
 
 // measure takes in a message, or the answer to a ping, that left its sender at sentAt.
 func (p *process) measure(sender *machine, sentAt time.Duration, report health.Report) {
 	took := p.now - sentAt
-	p.lags.lastTook[sender.index][p.index] = took
+	p.lags.arrived(sender, p.machine, took)
 	if sender.disk == nil || sender == p.machine {
 		return
 	}
 	peer := &p.measuring.peers[sender.index]
 	was := peer.verdict
-	is := p.measuring.monitor.Observe(p.now, sender.name, took+p.lags.lastTook[p.index][sender.index], report)
+	report.CutOff = report.CutOff && p.disk == nil
+	is := p.measuring.monitor.Observe(p.now, sender.name, took+p.lags.echo(p.machine, sender), report)
 	peer.verdict, peer.sampledAt = is, p.now
 	if is.Slow.IsSlow() && !was.Slow.IsSlow() {
 		p.tracef(p.name, "finds that %s has a %v", sender.name, is.Slow)
 		p.counts["nodes found with a "+is.Slow.String()]++
 	}
-	if is.Slow.IsSlow() && !was.Slow.IsSlow() || is.Stalled && !was.Stalled {
+	if is.Worse(&was) {
 		p.announceSlow(sender)
 	}
 	p.sampleLater(sender)
@@ -102,16 +163,21 @@ func (p *process) ping(node *machine) {
 		return
 	}
 	peer.pinged = true
-	ended := false
+	ended, sentAt, other := false, p.now, node.process
 	end := func() {
 		if !ended && p.upFor(node.name) > 0 {
-			p.measuring.monitor.SetLiveness(p.now, node.name, health.Answering)
+			p.setLiveness(node, health.Answering)
 		}
 		ended, peer.pinged = true, peer.pinged && ended
 	}
 	p.after(max(peer.verdict.OverdueAfter, health.Defaults().OverdueAfter), func() {
 		if !ended && p.upFor(node.name) > 0 {
-			p.measuring.monitor.SetLiveness(p.now, node.name, health.Overdue)
+			p.setLiveness(node, health.Overdue)
+			if p.disk != nil {
+				for _, other := range p.measuring.monitor.RollCall(p.now, sentAt) {
+					p.ping(p.named[other])
+				}
+			}
 			p.counts["nodes found overdue"]++
 			p.announceSlow(node)
 			p.after(health.Defaults().DownAfter, func() {
@@ -125,9 +191,8 @@ func (p *process) ping(node *machine) {
 			end()
 		}
 	})
-	sentAt, other := p.now, node.process
 	p.carry(node, func() {
-		p.lags.lastTook[p.index][node.index] = p.now - sentAt
+		p.lags.arrived(p.machine, node, p.now-sentAt)
 		answeredAt, report := p.now, other.report()
 		other.carry(p.machine, func() {
 			if !p.dead {

@@ -199,6 +199,7 @@ func TestMutants(t *testing.T) {
 	require.True(t, t.Run("and those of absences", TestScenariosOfAbsences))
 	require.True(t, t.Run("and those of progress", TestScenariosOfProgress))
 	require.True(t, t.Run("and those of a faulty minority", TestScenariosOfAFaultyMinority))
+	require.True(t, t.Run("and those of grey failures", TestScenariosOfGreyFailures))
 	require.True(t, t.Run("and those of giving way", TestScenariosOfGivingWay))
 	require.True(t, t.Run("and those of an emptied holder", TestScenariosOfAnEmptiedHolder))
 	require.True(t, t.Run("and those of refills", TestScenariosOfRefills))

@@ -96,6 +96,7 @@ func (p *process) send(name string, m *pb.Message) {
 		p.counts["messages"]++
 	}
 	p.countRounds(m)
+	p.awaitAcrossACut(to, m)
 	p.tempt(p.machine, to, m)
 	delay, lost := p.route(to, m)
 	if lost {
@@ -106,6 +107,9 @@ func (p *process) send(name string, m *pb.Message) {
 		m = p.recode(m)
 	}
 	watermark, sentAt, report := p.watermark(), p.now, p.report()
+	if report.Repairing {
+		p.watchTrouble()
+	}
 	for _, s := range p.storms {
 		if s.least > 0 && s.matches(p.machine, to, m) {
 			sentAt += s.least
@@ -226,12 +230,12 @@ func (p *process) notice(node *machine) {
 	}
 	if b.up != nil { // Even a quick restart shows as a break.
 		b.up = nil
-		p.measuring.monitor.SetLiveness(p.now, node.name, health.Down)
+		p.setLiveness(node, health.Down)
 		p.announce(node, false)
 	}
 	if truth != nil {
 		b.up, b.since = truth, p.now
-		p.measuring.monitor.SetLiveness(p.now, node.name, health.Answering)
+		p.setLiveness(node, health.Answering)
 		p.announce(node, true)
 	}
 }

@@ -18,6 +18,12 @@ var progressMutants = []mutant{
 	{"rule 20 forgets the entries of a holder that shows an empty folder", "consensus/recovery/holdings.go", "if r.isWaived(member) {", "if r.isWaived(member) || r.Cluster.TrustDisks() && r.isAway(member) && r.Env.UpFor(member.Node) > 0 {"},
 	{"rule 23 offers nothing while a replica catches up", "consensus/coordinator/poll.go", "now; !catchingUp {", "now; true {"},
 	{"rule 23 trusts a run that has fallen silent", "consensus/coordinator/poll.go", "p.resendAt.Add(stuckAfter)", "now.Add(runningLasts)"},
+	{"a node does not say that it is cut off", "protocol/health/monitor.go", "n.report.CutOff || ", ""},
+	{"a node asks no other whether it is cut off", "protocol/health/trouble.go", "m.silent < 2 ||", "true ||"},
+	{"a node is cut off though another answers", "protocol/health/monitor.go", "m.answering == 0 && ", ""},
+	{"a node does not report that its disk has hung", "protocol/health/monitor.go", " || v.Hung && !was.Hung", ""},
+	{"a node that keeps relapsing gets its groups back", "protocol/health/monitor.go", "case now < n.trustedAt:", "case false:"},
+	{"a node that has relapsed serves no reads", "protocol/health.go", "if health == Relapsed {", "if false {"},
 	{"an heir does not wake a failed claimant", "consensus/coordinator/term.go", " && asker.Id == 0", " && false"},
 	{"a term ends without its cause", "consensus/coordinator/poll.go", "p.term.obstacle = p.obstacle()", ""},
 }

@@ -22,7 +22,7 @@ var restartMutants = []mutant{
 	{"rule 20 gives up a disk that was left behind", "consensus/witness/verdict.go", " && r.Of(disk) == nil\n", "\n"},
 	{"rule 20 waits for a disk that has failed", "consensus/witness/verdict.go", "slices.Contains(r.Failed, disk) || ", ""},
 	{"rule 20 lets a node lead from another disk", "consensus/coordinator/term.go", " && m.Disk == c.Disk", ""},
-	{"rule 20 waits for a disk that hangs", "consensus/recovery/recovery.go", "syncDelay < hungAfter", "syncDelay >= 0"},
+	{"rule 20 waits for a disk that hangs", "consensus/recovery/recovery.go", "syncDelay < health.HungAfter", "syncDelay >= 0*health.HungAfter"},
 	{"rule 20 believes the disk", "consensus/recovery/recovery.go", "[]bool{o.NewDisk}", "[]bool{true}"},
 	{"rule 20 trusts a map that leaves it out", "consensus/recovery/recovery.go", "r.wakeGroups()",
 		"r.wakeGroups(); for g := range r.counts { r.counts[g] = !r.waiting[uint32(g)] }"},

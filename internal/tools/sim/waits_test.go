@@ -366,7 +366,6 @@ func (s *scene) restartBesideAHungDisk() {
 	s.jam(traffic{from: s.c, kind: kind[*pb.Message_Holdings]()})
 	s.jam(traffic{to: s.c, kind: publishes}) // An entry that is known to be committed needs no sync, and the disk would not show its hang.
 	s.takesPush()
-	s.b.process.ping(s.c) // The transport's own traffic would bring the first word of the stall.
 	s.withControl(8 * time.Second)
 	s.b.process.kill()
 	s.startWithControl(s.b)
