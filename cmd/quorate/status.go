@@ -92,7 +92,11 @@ func printStatus(w io.Writer, s *types.Status) {
 	}
 	printSlow(w, s.Nodes)
 	printVersions(w, s)
-	fmt.Fprintf(w, "Groups\t%d of %d replicas each; %d moving, %d waiting\n", s.Groups.Total, s.Settings.Replicas, s.Groups.Moving, s.Groups.Waiting)
+	fmt.Fprintf(w, "Groups\t%d of %d replicas each; %d moving, %d waiting", s.Groups.Total, s.Settings.Replicas, s.Groups.Moving, s.Groups.Waiting)
+	if s.Groups.Gathering > 0 {
+		fmt.Fprintf(w, ", %d gathering", s.Groups.Gathering)
+	}
+	fmt.Fprintln(w)
 	if trusted := s.Settings.TrustDisks; trusted != nil && *trusted {
 		fmt.Fprintln(w, "Disks\ttrusted never to be put back to an older copy")
 	}

@@ -1667,6 +1667,7 @@ components:
         total: {type: integer}
         moving: {type: integer}
         waiting: {type: integer}
+        gathering: {type: integer, description: "Groups that move only so that nodes have fewer partners. They count as neither moving nor waiting."}
         short: {type: integer, description: "Groups with fewer sound members than the cluster's replicas."}
         unavailable: {type: integer, description: "Groups with no majority that is up and counts."}
         closed: {type: integer, description: "Groups that have lost their majority for good."}

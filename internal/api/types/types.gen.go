@@ -484,7 +484,10 @@ type Grant = auth.Grant
 type Groups struct {
 	// Closed Groups that have lost their majority for good.
 	Closed int `json:"closed"`
-	Moving int `json:"moving"`
+
+	// Gathering Groups that move only so that nodes have fewer partners. They count as neither moving nor waiting.
+	Gathering int `json:"gathering,omitempty"`
+	Moving    int `json:"moving"`
 
 	// Short Groups with fewer sound members than the cluster's replicas.
 	Short int `json:"short"`

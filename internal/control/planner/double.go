@@ -20,6 +20,8 @@ func (a *Admin) setGroups(ctx context.Context, groups uint32) error {
 	// Every node restarts, and no note of an absence names the new groups yet. So they would wait for a node that is down.
 	if s := a.Status(ctx); !s.Healthy {
 		return fmt.Errorf("%w: only a healthy cluster can double its groups; see `quorate status`", clustermap.ErrRefused)
+	} else if s.Groups.Gathering > 0 {
+		return fmt.Errorf("%w: %d groups are being gathered; try again when `quorate status` shows none", clustermap.ErrRefused, s.Groups.Gathering)
 	}
 	return a.DoubleGroups(ctx, v.Groups())
 }

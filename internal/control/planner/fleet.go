@@ -40,6 +40,8 @@ type fleet struct {
 	// held counts each node's groups, old and new.
 	held       []int
 	reopenings uint64
+	// gathering has the groups that are on their way to a goal. It is set by steps.
+	gathering map[uint32]bool
 }
 
 func newFleet(view *clustermap.View, conditionOf func(node string) condition) *fleet {
@@ -98,7 +100,22 @@ func (f *fleet) places() []placement.Node {
 }
 
 // steps returns every step that could be taken now, the most urgent first.
-func (f *fleet) steps() (steps []step) {
+func (f *fleet) steps() []step {
+	places, groups, steps := f.layOut()
+	for g, target := range placement.Plan(places, groups, int(f.view.Cluster().Replicas)) {
+		if !slices.Equal(target, groups[g].Members) {
+			steps = append(steps, f.toward(f.view.Configs()[g], target))
+		}
+	}
+	steps = slices.DeleteFunc(steps, func(s step) bool {
+		return f.hopeless(s.to) || f.premature(s.to) || s.urgency == rehome && len(f.gathering) > 0
+	})
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.urgency, b.urgency) })
+	return steps
+}
+
+// layOut returns what a plan starts from, and the steps of the groups that it must leave alone.
+func (f *fleet) layOut() (places []placement.Node, groups []placement.Group, steps []step) {
 	groups, forgotten := make([]placement.Group, len(f.view.Configs())), f.forgotten()
 	for g, c := range f.view.Configs() {
 		members := c.Members
@@ -141,16 +158,10 @@ func (f *fleet) steps() (steps []step) {
 	for i, hot := range hotGroups(f.view) {
 		groups[hot.Group].Hot = i + 1
 	}
-	places := f.places()
+	places = f.places()
+	steps = append(steps, f.pursueGoals(places, groups)...)
 	f.weigh(places, groups)
-	for g, target := range placement.Plan(places, groups, int(f.view.Cluster().Replicas)) {
-		if !slices.Equal(target, groups[g].Members) {
-			steps = append(steps, f.toward(f.view.Configs()[g], target))
-		}
-	}
-	steps = slices.DeleteFunc(steps, func(s step) bool { return f.hopeless(s.to) || f.premature(s.to) })
-	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.urgency, b.urgency) })
-	return steps
+	return places, groups, steps
 }
 
 // renewed reports whether a member's node has a new disk that can take the old one's place.

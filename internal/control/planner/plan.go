@@ -68,6 +68,7 @@ func (p *planner) stillListening(now situation) bool {
 func (p *planner) plan(ctx context.Context) error {
 	var planned situation
 	var s *schedule
+	gathering := &rounds{began: p.began}
 	for ctx.Err() == nil {
 		changed, news := p.Changed(), p.news.Next()
 		now := p.situation()
@@ -88,6 +89,9 @@ func (p *planner) plan(ctx context.Context) error {
 			if s == nil || now.outdates(planned) || s.isDone() && now.view != planned.view {
 				planned, s = now, newFleet(now.view, p.condition).schedule()
 				p.history.Store(new(p.history.Load().with(s.fleet, now.at)))
+			}
+			if err := p.gather(ctx, gathering, s); err != nil {
+				return err
 			}
 			if err := p.carryOut(ctx, s, news); err != nil {
 				return err

@@ -24,6 +24,8 @@ type schedule struct {
 	moving map[uint32]bool
 	// room is how many groups a node may help to move at a time.
 	room int
+	// isEmpty is set if there was nothing to do from the start.
+	isEmpty bool
 }
 
 func (f *fleet) schedule() *schedule {
@@ -33,6 +35,7 @@ func (f *fleet) schedule() *schedule {
 			s.moving[c.Group] = true
 		}
 	}
+	s.isEmpty = len(s.steps)+len(s.moving) == 0
 	var repositories, replicas uint64
 	for i, c := range f.conditions {
 		if c.up {

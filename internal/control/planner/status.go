@@ -82,7 +82,8 @@ func (a *Admin) status(ctx context.Context) *types.Status {
 	served := f.availability()
 	s.Planner, s.Settings, s.Level = known.plan.Planner, settingsOf(known.view), known.view.Cluster().Level
 	s.Nodes, s.Groups, s.Pins = f.describe(surveys), served.groups, pins(known.view)
-	s.Groups.Waiting, s.Hot = len(f.steps()), describeHot(known.view)
+	s.Hot = describeHot(known.view)
+	f.countSteps(&s.Groups)
 	for _, n := range f.nodes {
 		if n.State == clustermap.State_REMOVED {
 			s.Removed = append(s.Removed, n.Info.Name)
@@ -100,6 +101,17 @@ func (a *Admin) status(ctx context.Context) *types.Status {
 	s.Closed = s.Closed[:min(len(s.Closed), shownGroups)]
 	s.Healthy = len(s.Problems) == 0
 	return s
+}
+
+// countSteps adds the groups that wait to move, and sets apart those that are only being gathered.
+func (f *fleet) countSteps(groups *types.Groups) {
+	groups.Waiting = len(slices.DeleteFunc(f.steps(), func(s step) bool { return s.urgency == gather }))
+	groups.Gathering = len(f.gathering)
+	for group := range f.gathering {
+		if protocol.IsMoving(f.view.Config(group)) {
+			groups.Moving--
+		}
+	}
 }
 
 // knowledge is what control knows now.

@@ -21,6 +21,8 @@ const (
 	// weakened groups are short of a copy.
 	weakened
 	routine
+	// gather steps only give nodes fewer partners.
+	gather
 	// rehome steps change only the home, which the other steps may change again.
 	rehome
 )
