@@ -62,6 +62,8 @@ type View struct {
 	snapshot func() []byte
 	// records keeps each node's witness.Record for GivesUp. It is nil in the empty view.
 	records *sync.Map
+	// holdings is nil in the empty view.
+	holdings *holdings
 }
 
 type groupKey uint32
@@ -219,6 +221,7 @@ func (v *View) With(rows []*Row) (*View, []*Row) {
 			next.countReopenings(nil, c)
 		}
 	}
+	next.holdings = v.holdingsAfter(next, taken)
 	return next, taken
 }
 

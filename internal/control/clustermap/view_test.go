@@ -95,3 +95,22 @@ func TestANodeIsConcernedByItsOwnGroupsAndPeers(t *testing.T) {
 	elsewhere.Lineage++
 	require.True(t, c.isConcernedBy(GroupRow(elsewhere)))
 }
+
+func TestTheVotersFollowAMoveWithoutAWalkOverTheGroups(t *testing.T) {
+	view := placed(9, 16384)
+	view, _ = view.With([]*Row{
+		view.EditCluster(func(c *Cluster) { c.Level = protocol.Level13 }),
+		{Key: NodeRows + "new", Version: 1, Node: &Node{Info: &Info{Name: "new"}, Disk: 1}},
+	})
+	require.NotContains(t, view.wantedVoters(), "new")
+
+	old := view.Config(0)
+	begun := view.Successor(old, old.Members, []*pb.Member{old.Members[0], old.Members[1], {Node: "new", Disk: 1}})
+	moving, _ := view.With([]*Row{GroupRow(begun), GroupRow(view.Successor(begun, begun.Members, begun.Next))})
+	abandoned, _ := moving.With([]*Row{GroupRow(view.Successor(moving.Config(0), old.Members, nil))})
+	for _, v := range []*View{moving, abandoned} {
+		v.configs = func() []*pb.Config { panic("a walk over the groups") }
+	}
+	require.Contains(t, moving.wantedVoters(), "new")
+	require.ElementsMatch(t, view.wantedVoters(), abandoned.wantedVoters())
+}

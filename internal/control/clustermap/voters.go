@@ -52,24 +52,14 @@ func (v *View) wantedVoters() (names []string) {
 			names = append(names, name)
 		}
 	}
-	if holders := v.holdersAmong(names); len(holders) > 0 && v.Cluster().GetLevel() >= protocol.Level13 {
+	holders := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !v.holds(name) })
+	if len(holders) > 0 && v.Cluster().GetLevel() >= protocol.Level13 {
 		names = holders
 	}
 	slices.SortFunc(names, func(a, b string) int {
 		return cmp.Or(cmp.Compare(xxhash.Sum64String(a), xxhash.Sum64String(b)), cmp.Compare(a, b))
 	})
 	return names[:min(len(names), maxVoters)]
-}
-
-// holdersAmong returns those of some nodes that hold a group, or are being given one.
-func (v *View) holdersAmong(names []string) []string {
-	holds := map[string]bool{}
-	for _, config := range v.Configs() {
-		for _, m := range slices.Concat(config.GetMembers(), config.GetNext(), config.GetPlanned()) {
-			holds[m.Node] = true
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !holds[name] })
 }
 
 // nextVoters returns the lists with the wanted one last. A list that has lost half of its nodes for good is left out.
