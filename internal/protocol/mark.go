@@ -18,8 +18,15 @@ func MarkOf(s *pb.State) *pb.Mark {
 	return NewMark(Shown(s), s.GetId())
 }
 
-// MarkAfter returns the mark of the state that an entry leads to.
-func MarkAfter(e *pb.Entry) *pb.Mark { return NewMark(ShownEntry(e), e.Id) }
+// MarkAfter returns the mark of the state that an entry leads to. A follower numbers the entries of its copies itself, so in every
+// other region that position is another state's. Their marks say so, or they would pass for those of lost pushes after a switch.
+func MarkAfter(e *pb.Entry) *pb.Mark {
+	mark := NewMark(ShownEntry(e), e.Id)
+	if mark != nil && len(e.Pushes) > 0 {
+		mark.Regional = e.Pushes[0].Outcome.GetMeta().GetOrigin().GetFollows()
+	}
+	return mark
+}
 
 // MarkBefore returns the mark of the state that an entry applies to. If the entry has a reset, the position is the reset's own.
 func MarkBefore(e *pb.Entry) *pb.Mark { return NewMark(ShownEntry(e)-1, e.Parent) }

@@ -154,6 +154,28 @@ func TestCursorsAndParentsOutlastSwitchesUnlessTheirPushIsLost(t *testing.T) {
 	require.Equal(t, []string{"copy", "reset"}, ops, "a cursor of its own outlasts a failback")
 }
 
+func TestTheIDOfACopyIsNeverTakenForALostPush(t *testing.T) {
+	t.Parallel()
+	a, b, work := pairWithApp(t, new(relay.Link))
+	for range 3 {
+		advance(work, a)
+		awaitSameList(t, a, b, "")
+	}
+	promote(t, b)
+	advance(work, b)
+	events := harness.Decode[types.EventPage](b.REST(b.Token, 0).Call("GET repos/app/-/events", "").Is(200)).Events
+	copies := slices.DeleteFunc(events, func(e types.Event) bool { return e.Op != types.Copy })
+	require.GreaterOrEqual(t, len(copies), 3)
+	for _, e := range copies {
+		eventsAt(b, e.ID).Is(200, `"parent":"`+e.ID)
+	}
+	awaitStatus(t, a, "this cluster, a follower", "Healthy.")
+	promote(t, a)
+	for _, e := range copies {
+		require.NotContains(t, eventsAt(a, e.ID).Is(410).Body, `"undone"`)
+	}
+}
+
 // A copy has only the difference between two states, which is not the difference from a state that it passes over.
 func TestACursorThatACopyHasPassedOverHidesNoEvent(t *testing.T) {
 	t.Parallel()

@@ -1367,9 +1367,11 @@ func (x *Origin) GetCarriedTo() *Mark {
 
 // Mark names a state in every cluster, by the position that clients saw and the first eight bytes of its id.
 type Mark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Id       uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// It names the entry of a follower's copy, which no other cluster has. Only cursors have this, and no stored mark.
+	Regional      bool `protobuf:"varint,3,opt,name=regional,proto3" json:"regional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1416,6 +1418,13 @@ func (x *Mark) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *Mark) GetRegional() bool {
+	if x != nil {
+		return x.Regional
+	}
+	return false
 }
 
 // Ancestor is the last position of a timeline that a history includes.
@@ -3728,10 +3737,11 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"marks_from\x18\x16 \x01(\x04R\tmarksFrom\x12*\n" +
 	"\x04goal\x18\x17 \x01(\v2\x16.quorate.protocol.MarkR\x04goal\x125\n" +
 	"\n" +
-	"carried_to\x18\x18 \x01(\v2\x16.quorate.protocol.MarkR\tcarriedTo\"2\n" +
+	"carried_to\x18\x18 \x01(\v2\x16.quorate.protocol.MarkR\tcarriedTo\"N\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"z\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1a\n" +
+	"\bregional\x18\x03 \x01(\bR\bregional\"z\n" +
 	"\bAncestor\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +

@@ -415,6 +415,8 @@ func (m *Mark) ReadFields(r *protoread.Reader) {
 			m.Position = r.Varint()
 		case 2:
 			m.Id = r.Fixed64()
+		case 3:
+			m.Regional = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -351,6 +351,7 @@ func (m *Mark) CloneVT() *Mark {
 	r := new(Mark)
 	r.Position = m.Position
 	r.Id = m.Id
+	r.Regional = m.Regional
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1700,6 +1701,9 @@ func (this *Mark) EqualVT(that *Mark) bool {
 		return false
 	}
 	if this.Id != that.Id {
+		return false
+	}
+	if this.Regional != that.Regional {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3868,6 +3872,16 @@ func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Regional {
+		i--
+		if m.Regional {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Id != 0 {
 		i -= 8
@@ -6420,6 +6434,9 @@ func (m *Mark) SizeVT() (n int) {
 	}
 	if m.Id != 0 {
 		n += 9
+	}
+	if m.Regional {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

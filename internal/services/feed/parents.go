@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -49,7 +50,7 @@ func parentsOf(chain feedpb.Chain, entries []*pb.Entry, earlier iter.Seq[*pb.Ent
 			if !searched {
 				previous, searched = lastBefore(chain, entries[0], earlier), true
 			}
-			parent.Position, parent.Id, previous = previous.GetPosition(), previous.GetId(), last
+			parent, previous = cmp.Or(previous, parent), last
 		}
 		parents = append(parents, parent)
 	}
