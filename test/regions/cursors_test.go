@@ -245,6 +245,53 @@ func TestEveryReaderNoticesThatAWholeClusterWasPutBack(t *testing.T) {
 	require.Contains(t, savedHeads(t, work, dir), lostTip)
 }
 
+func TestABackupKeepsWhatAClusterMayHaveLostBeforeItsHistory(t *testing.T) {
+	t.Parallel()
+	c, work, dir := start(t, small...), gittest.New(t, git.SHA1), t.TempDir()
+	gateway, err := url.Parse(c.URLs[0])
+	require.NoError(t, err)
+	var forgotten atomic.Pointer[string]
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { // History takes days to be trimmed.
+		if cursor := forgotten.Load(); cursor != nil && r.URL.Query().Get("cursor") == *cursor {
+			w.WriteHeader(http.StatusGone)
+			_ = json.NewEncoder(w).Encode(types.ErrorBody{Message: "no longer kept", Resume: new(uint64(1))})
+			return
+		}
+		body, _ := io.ReadAll(r.Body) // The gateway refuses a body that is cut short.
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		httputil.NewSingleHostReverseProxy(gateway).ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	backUpRarely := func(flags ...string) string {
+		result := harness.Run(t, []string{"QUORATE_URL=" + proxy.URL, "QUORATE_TOKEN=" + c.Token}, append([]string{"backup", dir, "--keep=0s"}, flags...)...)
+		result.OK(t)
+		forgotten.Store(new(listingCursor(c)))
+		return result.Stderr
+	}
+	c.Quorate("repo", "create", "app")
+	keptTip := advance(work, c)
+	backUpRarely()
+	putBack := snapshot(t, c)
+	lostTip := advance(work, c)
+	require.NotContains(t, backUpRarely("--full"), "cannot tell", "a fast-forward loses nothing")
+	require.NotContains(t, savedHeads(t, work, dir), keptTip, "so the earlier state expires")
+
+	putBack()
+	work.Git("reset", "--hard", keptTip)
+	for range 3 {
+		advance(work, c)
+	}
+	require.Contains(t, backUpRarely(), "cannot tell whether the commits that are gone since were deleted or lost")
+	tip := advance(work, c)
+	backUpRarely("--full")
+	require.Contains(t, savedHeads(t, work, dir), lostTip)
+
+	c.Quorate("repo", "prune", "--yes", "app")
+	backUpRarely()
+	require.NotContains(t, savedHeads(t, work, dir), lostTip, "a prune reaches the backup")
+	require.Contains(t, savedHeads(t, work, dir), tip)
+}
+
 func TestAFollowingBackupNoticesThatTheClusterWasPutBack(t *testing.T) {
 	t.Parallel()
 	c, work, dir := start(t, small...), gittest.New(t, git.SHA1), t.TempDir()

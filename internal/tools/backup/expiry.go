@@ -19,8 +19,8 @@ const (
 	// defaultRetention is well past the nodes' default history.
 	defaultRetention = 30 * 24 * time.Hour
 	retentionName    = "@retention.json"
-	// replacedMark is in the name of each manifest that expires.
-	replacedMark = "-until-"
+	// replacedMark is in the name of each manifest that expires, and doubtedMark in that of one that only a prune ends.
+	replacedMark, doubtedMark = "-until-", "-doubted-"
 )
 
 type retentionFile struct {
@@ -56,7 +56,8 @@ func (f folder) retention(set *time.Duration) (time.Duration, error) {
 func (s *saver) markExpired(f folder, repo string) (map[string]manifest, error) {
 	chains, err := f.allManifests(repo)
 	for name, m := range chains {
-		if err == nil && expires(name) && !m.Expired && (time.Since(m.Replaced) >= s.retention || m.precedesPruneOf(chains[manifestName])) {
+		isDue := strings.Contains(name, replacedMark) && time.Since(m.Replaced) >= s.retention
+		if err == nil && expires(name) && !m.Expired && (isDue || m.precedesPruneOf(chains[manifestName])) {
 			m.Expired = true
 			chains[name], err = m, f.putManifest(m, name)
 		}
@@ -106,7 +107,9 @@ func (m manifest) precedesPruneOf(other manifest) bool {
 	return m.Pruned.Before(other.Pruned) && (m.Generation == other.Generation || !began.After(other.Pruned))
 }
 
-func expires(manifest string) bool { return strings.Contains(manifest, replacedMark) }
+func expires(manifest string) bool {
+	return strings.Contains(manifest, replacedMark) || strings.Contains(manifest, doubtedMark)
+}
 
 // removeBundles spares those that a kept manifest names, and those of other folders.
 func (f folder) removeBundles(files map[string]bool, kept map[string]manifest) error {

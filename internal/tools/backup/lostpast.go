@@ -26,10 +26,10 @@ func (m manifest) pastOnly() manifest {
 
 // lackedPast returns m with only the files of Rewinds and of rows that can be read, and that the repository, which there describes, may need.
 func (r remote) lackedPast(ctx context.Context, f folder, m manifest, there types.Description) (_ manifest, err error) {
-	if m.undone, err = r.hasUndone(ctx, m, there); err != nil {
+	if err := r.lookUp(ctx, &m, there); err != nil {
 		return m, err
 	}
-	if (manifest{Description: there}).follows(m) { // It saw all that itself.
+	if (manifest{Description: there}).follows(m) && !m.forgotten { // It saw all that itself.
 		return m.withoutPast(), nil
 	}
 	needed := m.Landings

@@ -39,8 +39,8 @@ type manifest struct {
 	Tombstones []uint64 `json:"tombstones,omitempty"`
 	// lost is set by lackedPast, and says why it has left out a file of Rewinds or of rows.
 	lost error
-	// undone is set if the cluster has said that its history lacks the last state. See hasUndone.
-	undone bool
+	// undone is set if the cluster has said that its history lacks the last state, and forgotten if it can no longer tell. See lookUp.
+	undone, forgotten bool
 }
 
 // startOf returns when a generation began.

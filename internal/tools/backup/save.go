@@ -38,7 +38,7 @@ func (s *saver) save(ctx context.Context, f folder, now types.Description, mode 
 	}
 	last, err := f.manifest(now.Name)
 	if err == nil {
-		if last.undone, err = s.hasUndone(ctx, last, now); err != nil {
+		if err := s.lookUp(ctx, &last, now); err != nil {
 			return false, err
 		}
 	}
@@ -75,6 +75,8 @@ func (s *saver) save(ctx context.Context, f folder, now types.Description, mode 
 			s.note(now.Name, "stock Git cannot read one of its bundles, so the repository is saved afresh")
 		case last.Version == now.Version && !s.isOutdated(last) && last.hasRewinds() && last.Deleted.IsZero():
 			return false, s.saveLFS(ctx, last, last.lfsSaved(), mode)
+		case last.forgotten: // Bundles can build on any state, but what landing remembers may be of another history.
+			m.Bundles, m.Empty = last.Bundles, last.Empty
 		default:
 			m.Bundles, m.Empty, m.Landings, m.RewindsFile = last.Bundles, last.Empty, last.Landings, last.RewindsFile
 		}
@@ -137,6 +139,9 @@ func (f folder) withdraw(last, m manifest) error {
 
 // commit has m take the place of last.
 func (s *saver) commit(ctx context.Context, f folder, last, m manifest, mends bool) (err error) {
+	if err := s.keepIfDoubted(ctx, f, last, m); err != nil {
+		return err
+	}
 	if mends && len(m.own()) == 1 && m.lastBundle().Position == m.Position {
 		err = s.mend(ctx, f, last, m)
 	} else if err = s.setAside(f, last, m); err == nil {

@@ -4,6 +4,7 @@ package backup
 // This file decides whether it does.
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -11,10 +12,12 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"quorate/internal/api/types"
 	"quorate/internal/protocol"
+	"quorate/internal/tools/client"
 )
 
 // series names one unbroken history of a repository: its generation and, once its group has been reopened, its lineage.
@@ -72,21 +75,70 @@ func (m manifest) cursor() string {
 	return types.FormatCursor(protocol.NewMark(protocol.Position(position), id))
 }
 
-// hasUndone asks the cluster whether it has lost last's state, where a description of the repository shows no loss. A cluster that was put back
+// lookUp asks the cluster whether it has lost last's state, where a description of the repository shows no loss. A cluster that was put back
 // to a snapshot and then took more pushes has the same generation, no reset and a higher position, so only the state's id tells.
-func (t *Transfer) hasUndone(ctx context.Context, last manifest, now types.Description) (bool, error) {
+func (t *Transfer) lookUp(ctx context.Context, last *manifest, now types.Description) error {
 	present, cursor := manifest{Description: now}, last.cursor()
-	if !present.follows(last) || cursor == "" || cursor == present.cursor() || !now.Deleted.IsZero() { // A tombstone has no feed.
-		return false, nil
+	if !present.follows(*last) || cursor == "" || cursor == present.cursor() || !now.Deleted.IsZero() { // A tombstone has no feed.
+		return nil
 	}
 	_, err := t.Client.ListEvents(ctx, now.Name, types.ListEventsParams{Cursor: cursor, All: true, Limit: 1})
-	// A gateway of release 0.7.0 takes no cursor, and answers 400.
-	if e, ok := errors.AsType[*types.Error](err); ok && (e.Status == http.StatusGone || e.Status == http.StatusBadRequest) {
-		return e.Undone, nil
-	} else if absent(err) {
-		err = fmt.Errorf("it was deleted meanwhile: %w", errTransient)
+	switch e, refused := errors.AsType[*types.Error](err); {
+	case refused && e.Status == http.StatusGone:
+		last.undone, last.forgotten = e.Undone, !e.Undone
+		return nil
+	case refused && e.Status == http.StatusBadRequest: // A gateway of release 0.7.0 takes no cursor.
+		return nil
+	case absent(err):
+		return fmt.Errorf("it was deleted meanwhile: %w", errTransient)
 	}
-	return false, err
+	return err
+}
+
+// keepIfDoubted sets a state that the cluster has forgotten aside for good, unless the next state reaches all that it does. What is missing
+// may have been deleted or forced away, or else lost to a snapshot, and nothing can tell which. Only a prune of the repository ends that.
+func (t *Transfer) keepIfDoubted(ctx context.Context, f folder, last, next manifest) error {
+	if !last.forgotten {
+		return nil
+	}
+	if reaches, err := t.reachesAll(ctx, f, next, last); reaches || err != nil {
+		return err
+	}
+	last.Replaced = time.Now().UTC()
+	kept, err := f.putAside(last, fmt.Sprint(last.series(), doubtedMark, last.Replaced.UnixMilli()))
+	if err == nil && !last.precedesPruneOf(next) {
+		t.note(last.Name, "the cluster's history no longer reaches back to the last run, so it cannot tell whether the commits that are "+
+			"gone since were deleted or lost; the bundles that have them stay, with %s", kept)
+	}
+	return err
+}
+
+// reachesAll reports whether the references of next, which the cluster has, are known to reach all those of last.
+// It knows of those that have kept their value, gone forward, or been merged into the default branch.
+func (t *Transfer) reachesAll(ctx context.Context, f folder, next, last manifest) (bool, error) {
+	before, beforeErr := f.refs(last)
+	after, err := f.refs(next)
+	if isLoss(beforeErr) {
+		return false, err
+	} else if err = cmp.Or(beforeErr, err); err != nil {
+		return false, err
+	}
+	held := after.ids("")
+	for name, id := range before {
+		if _, found := slices.BinarySearch(held, id); found {
+			continue
+		} else if strings.HasPrefix(name, "refs/tags/") { // A list of commits says nothing of the tag's own object.
+			return false, nil
+		}
+		heirs := slices.DeleteFunc([]string{after[name], after[types.UnescapeRef(next.Head)]}, func(id string) bool { return id == "" })
+		page, err := t.Client.ListCommits(ctx, next.Name, types.ListCommitsParams{Rev: id, Not: heirs, Limit: 1})
+		if status := client.Status(err); status == http.StatusNotFound || status == http.StatusBadRequest || status == http.StatusUnprocessableEntity {
+			return false, nil
+		} else if err != nil || len(page.Commits) > 0 {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // refsUnder returns references that held together with an earlier description's generation, timeline and settings, and their stamp.
@@ -102,7 +154,7 @@ func (r remote) refsUnder(ctx context.Context, was types.Description) (refs, sta
 		return nil, stamp{}, err
 	}
 	before, after := manifest{Description: was}, manifest{Description: now}
-	if before.undone, err = r.hasUndone(ctx, before, now); err != nil {
+	if err := r.lookUp(ctx, &before, now); err != nil {
 		return nil, stamp{}, err
 	}
 	if !after.follows(before) || now.PositionOffset != was.PositionOffset || !reflect.DeepEqual(now.Settings, was.Settings) {
