@@ -67,4 +67,10 @@ func TestInitNeverGuessesAtItsMachines(t *testing.T) {
 	harness.Run(t, nil, "init", "--dir", dir, "db4@us east").Fails(t, "one machine or several")
 	harness.Run(t, nil, "init", "--dir", dir, "--gateways", "edge1,edge2", `db4@us\ east`).OK(t)
 	require.Equal(t, []provision.Machine{{Host: "db4", Zone: "us east"}}, planned(t, dir)[3:])
+
+	dir = t.TempDir()
+	harness.Run(t, nil, "init", "--dir", dir, "--gateways", "gw1@east", "gw2@west").Fails(t, `"gw2@west" may be one more`)
+	harness.Run(t, nil, "init", "--dir", dir, "--gateways", "gw1", "gw2", "db1@east").Fails(t, `"gw2" may be one more`)
+	harness.Run(t, nil, "init", "--dir", dir, "--gateways", "gw", "db1@east", "db2@west", "db3@north").OK(t)
+	require.Equal(t, threeMachines, planned(t, dir))
 }

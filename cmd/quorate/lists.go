@@ -113,9 +113,11 @@ func decodeHosts(ctx *kong.DecodeContext, target reflect.Value) error {
 			}
 		}
 	}
-	// In "--controls a b c", b and c would become storage nodes.
-	open := len(hosts) == 1 || list.HasSeparator(texts[0][max(len(texts[0])-1, 0):])
-	if next := ctx.Scan.Peek(); open && !joined && next.IsValue() {
+	// In "--controls a b c", b and c would become storage nodes. In "--controls a b@east", the zone sets b apart from the list.
+	next := ctx.Scan.Peek()
+	setApart := !strings.Contains(hosts[0], "@") && strings.Contains(next.String(), "@")
+	open := len(hosts) == 1 && !setApart || list.HasSeparator(texts[0][max(len(texts[0])-1, 0):])
+	if open && !joined && next.IsValue() {
 		return fmt.Errorf("%q may be one more of these, or a machine for a node: put commas and no spaces between these, and the nodes' machines first", next.String())
 	}
 	target.Set(reflect.AppendSlice(target, reflect.ValueOf(hosts)))
