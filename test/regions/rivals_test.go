@@ -139,18 +139,21 @@ func isSplit(t *testing.T, c *harness.Cluster, name string) bool {
 	return strings.Contains(string(view.TableRow("regions", name).GetValue()), `"urls":[]`)
 }
 
-func TestRegionsThatFollowEachOtherSaySo(t *testing.T) {
+func TestAPrimaryThatIsPutBackToBeforeItWasForcedTakesOverAgain(t *testing.T) {
 	t.Parallel()
 	a, b, work := pairWithApp(t, new(relay.Link))
 	putBack := snapshot(t, b)
 	lose(a, b)
 	a.Up()
+	tip := advance(work, b)
+	awaitSameList(t, b, a, "")
 	awaitStatus(t, a, "this cluster, a follower", "Healthy.")
 	putBack()
-	for _, c := range []*harness.Cluster{a, b} {
-		awaitStatus(t, c, "each follow the other", "promote --accept-loss")
-	}
-	a.Quorate("promote", "--accept-loss")
-	awaitStatus(t, b, "this cluster, a follower", "Healthy.")
-	advance(work, b)
+	awaitStatus(t, b, "this cluster, the primary", "Healthy.")
+	require.Contains(t, work.Git("ls-remote", b.Remote(0, "app")), tip, "it has copied its own later push back")
+	advance(work, a)
+	requireSame(t, b, a, "app")
+	list, err := a.API.ListUnsent(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, list.Unsent)
 }

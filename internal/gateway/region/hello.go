@@ -35,6 +35,8 @@ type lastWord struct {
 	term     terms.Term
 	role     terms.Role
 	progress *types.CopyProgress
+	// bar is set if it said that this region's term is barred.
+	bar terms.Bar
 }
 
 // watch has every address greeted of each region that could be the primary. That spreads the news of a promotion, and shows which
@@ -59,7 +61,7 @@ func (r *Region) toGreet() (all []types.Member) {
 
 func (r *Region) greet(ctx context.Context, a *link.Address) error {
 	s, theirs, asked := r.standing.Load(), new(regionpb.Hello), time.Now()
-	ours := r.hello(s)
+	ours := r.hello(s, a.Region)
 	ours.To, ours.Refuses = a.Region, a.Removed
 	ours.Macs = r.sign(s.members[a.Region], ours)
 	if err := a.Hello(ctx, &s.Record, ours, theirs); err != nil {
@@ -72,10 +74,10 @@ func (r *Region) greet(ctx context.Context, a *link.Address) error {
 		return nil
 	}
 	a.GroupsDown.Store(theirs.GroupsDown)
-	switch wait := r.takeHello(a.Region, theirs, asked).Wait; {
-	case wait && theirs.Refuses:
+	switch response := r.takeHello(a.Region, theirs, asked); {
+	case response.Wait && (theirs.Refuses || response.Bar.By != ""):
 		return link.ErrRefused
-	case wait:
+	case response.Wait:
 		return link.ErrRival
 	case theirs.InDoubt:
 		return types.Errorf(http.StatusServiceUnavailable, "%v", gateway.ErrRightsInDoubt)
@@ -111,9 +113,9 @@ func (r *Region) answerHello(secret string, theirs *regionpb.Hello) (*regionpb.H
 		if isOutdated(theirs) {
 			return nil, link.ErrOutdated
 		}
-		return r.hello(r.standing.Load()), nil
+		return r.hello(r.standing.Load(), from), nil
 	}
-	ours := r.hello(r.standing.Load())
+	ours := r.hello(r.standing.Load(), "")
 	refusal.Term, refusal.Primary, refusal.Lineage = ours.Term, ours.Primary, ours.Lineage
 	return refusal, nil
 }
@@ -136,6 +138,7 @@ type lineage struct {
 	Ancestry terms.Ancestry `json:"ancestry,omitzero"`
 	Role     terms.Role     `json:"role,omitempty"`
 	Contests terms.Ancestor `json:"contests,omitzero"`
+	Bar      terms.Bar      `json:"bar,omitzero"`
 }
 
 func (l lineage) encode() []byte {
@@ -162,14 +165,14 @@ func greetingIn(from string, h *regionpb.Hello) terms.Greeting {
 	l := decodeLineage(h.Lineage)
 	return terms.Greeting{
 		From: from, Term: terms.Term{Number: h.Term, Primary: primaryIn(h).Name, Ancestry: l.Ancestry},
-		Yielded: h.Yielded, Role: l.Role, Contests: l.Contests, Refuses: h.Refuses,
+		Yielded: h.Yielded, Role: l.Role, Contests: l.Contests, Refuses: h.Refuses, Bar: l.Bar,
 	}
 }
 
-func (r *Region) hello(s *standing) *regionpb.Hello {
-	g := r.view(s).Greeting()
+func (r *Region) hello(s *standing, to string) *regionpb.Hello {
+	g := r.view(s).Greeting(to)
 	h := &regionpb.Hello{
-		Term: g.Term.Number, Yielded: g.Yielded, Lineage: lineage{g.Term.Ancestry, g.Role, g.Contests}.encode(),
+		Term: g.Term.Number, Yielded: g.Yielded, Lineage: lineage{g.Term.Ancestry, g.Role, g.Contests, g.Bar}.encode(),
 		Level: r.level(), Rights: r.rights().present().sum, InDoubt: r.Access.InDoubt(),
 	}
 	h.Primary, _ = json.Marshal(s.members[g.Term.Primary]) // Strings and numbers always encode.
@@ -202,6 +205,16 @@ func (r *Region) meet(from string, theirs *regionpb.Hello) terms.Response {
 		r.start("beginning a term that all regions follow", func(ctx context.Context) error {
 			return r.change(ctx, during(s.Term, func(own *terms.Record) { own.Absorb([]terms.Term{view.Readable(g.Term)}, r.draw()) }))
 		})
+	case response.Sidestep:
+		r.start("beginning a term apart from a removed region's", func(ctx context.Context) error {
+			slog.Warn("a region goes by the promotion of one that was removed, which this primary does not follow", "region", from)
+			defer r.peers.Hurry()
+			return r.change(ctx, during(s.Term, func(own *terms.Record) { own.Sidestep(g.Term, r.draw()) }))
+		})
+	case response.Offer:
+		r.start("handing over to a primary that was put back", func(ctx context.Context) error {
+			return r.change(ctx, during(s.Term, (*terms.Record).Offer))
+		})
 	case response.Split:
 		r.start("splitting from "+from, func(ctx context.Context) error {
 			slog.Warn("a removed region is a primary, and so a separate cluster from now on", "region", from)
@@ -220,7 +233,7 @@ func (r *Region) takeHello(from string, theirs *regionpb.Hello, at time.Time) te
 		}
 	}
 	g := greetingIn(from, theirs)
-	said := lastWord{at: at, hello: theirs, term: g.Term, role: g.Role}
+	said := lastWord{at: at, hello: theirs, term: g.Term, role: g.Role, bar: response.Bar}
 	_ = json.Unmarshal(theirs.Progress, &said.progress) // Without it, the status shows none.
 	r.lastWords.Store(from, said)
 	return response
@@ -239,4 +252,14 @@ func (r *Region) roleOfPrimary(s *standing) terms.Role {
 		return said.role
 	}
 	return ""
+}
+
+// heardBar returns a bar of this region's term that another has just given in its own name.
+func (r *Region) heardBar(s *standing) terms.Bar {
+	for name := range s.members {
+		if said := r.lastWordOf(name); said.bar.By == name && link.Age(said.at) < link.LookLasts {
+			return said.bar
+		}
+	}
+	return terms.Bar{}
 }

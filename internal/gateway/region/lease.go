@@ -19,9 +19,15 @@ func (r *Region) isServing(s *standing) bool {
 	return mayServe(s) && r.hasLease(s) && mayServe(r.standing.Load()) // The last look may have brought news.
 }
 
+// obstacles names a region that has told of a rival, and one that refuses this region, be it through a follower. Either may be empty.
+func (r *Region) obstacles() (speaker, refuser string) {
+	speaker, refuser = r.peers.Obstacles()
+	return speaker, cmp.Or(r.lastWordOf(refuser).bar.By, refuser)
+}
+
 // rivalOf names the region whose promotion keeps a primary from serving, or else is empty.
 func (r *Region) rivalOf(s *standing) string {
-	speaker, refuser := r.peers.Obstacles()                                                      // The speaker may be a follower of the rival's.
+	speaker, refuser := r.obstacles()                                                            // The speaker may be a follower of the rival's.
 	if s == nil || !s.leads() || s.Phase != "" || s.stopped && s.Stop.Rival.Primary == refuser { // A refusal is the later news.
 		return ""
 	} else if s.stopped {
@@ -35,7 +41,7 @@ func (r *Region) refusal(s *standing) error {
 	if rival := r.rivalOf(s); rival != "" {
 		return fmt.Errorf("%w: this region and %s were each made the primary without knowing of the other", router.ErrNoQuorum, rival)
 	}
-	if _, refuser := r.peers.Obstacles(); refuser != "" && s.leads() {
+	if _, refuser := r.obstacles(); refuser != "" && s.leads() {
 		return fmt.Errorf("%w: the region %s refuses this one, and may be the primary", router.ErrNoQuorum, refuser)
 	}
 	return nil

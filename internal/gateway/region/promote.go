@@ -202,7 +202,8 @@ func (r *Region) yield(ctx context.Context, to string, term uint64, begins bool)
 	if err != nil {
 		return nil, err
 	}
-	yielded := &regionpb.Yield{OwesResets: owesResets(r.standing.Load().Record, adopted)}
+	s := r.standing.Load()
+	yielded := &regionpb.Yield{OwesResets: s.Deposed || owesResets(s.Record, adopted)}
 	err = r.changeIf(ctx, r.members.While(to, checkSuccessor), func(own *terms.Record) error { // It may have been removed meanwhile.
 		if begins && own.Leads() && own.Yield(term, to, r.draw()) {
 			slog.Warn("this region yields to another, which it then follows", "primary", to)

@@ -18,8 +18,9 @@ func (r *Region) rivalTerms(s *standing, region string) (rivals []terms.Term, _ 
 	if !r.keepsAncestry() {
 		return nil, conflict("--over works only once this cluster's upgrade is finished: run `quorate control finalize`")
 	}
-	if _, refuser := r.peers.Obstacles(); refuser == region {
-		return nil, conflict("%s has removed this region, or does not know it, and so would not follow it: see `quorate status`", region)
+	if _, refuser := r.obstacles(); refuser != "" {
+		return nil, conflict("nothing has changed, as %s has removed this region, or does not know it, and so would not follow it: "+
+			"see `quorate status`", refuser)
 	}
 	add := func(from string, t terms.Term) {
 		isListed := slices.ContainsFunc(rivals, func(listed terms.Term) bool { return listed.Compare(t) == terms.Same })
@@ -62,8 +63,8 @@ func (r *Region) checkServes(ctx context.Context, mustServe bool) error {
 	if rival := r.rivalOf(s); rival != "" {
 		problem := r.rivalProblem(s, rival)
 		return conflict("%s. %s", problem.What, problem.Do)
-	} else if mustServe {
-		return r.refusal(s)
+	} else if refusal := r.refusal(s); refusal != nil && mustServe { // The promotion is stored, so its outcome is known.
+		return conflict("this region is the primary of its own term, but it refuses clients: %v. See `quorate status`", refusal)
 	}
 	return nil
 }

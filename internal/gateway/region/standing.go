@@ -260,7 +260,7 @@ func (r *Region) draw() terms.Draw {
 func (r *Region) view(s *standing) terms.View {
 	return terms.View{
 		Record: s.Record, Membership: s.membership, KeepsAncestry: r.keepsAncestry(),
-		LastNumber: func(region string) uint64 { return r.lastWordOf(region).term.Number },
-		HasLease:   r.hasLease(s) && !r.Access.InDoubt(), PrimaryServes: r.roleOfPrimary(s) == terms.Serving,
+		LastTerm: func(region string) terms.Term { return r.lastWordOf(region).term }, HeardBar: r.heardBar(s),
+		HasLease: r.hasLease(s) && !r.Access.InDoubt(), PrimaryServes: r.roleOfPrimary(s) == terms.Serving,
 	}
 }

@@ -93,7 +93,7 @@ func (r *Region) fenceTables(ctx context.Context, table string, write func(clust
 	}
 	s, err := r.hold(ctx, func(s *standing) bool { return !r.isLooking(s) })
 	refused := r.refusal(s) != nil && table != memberTable // Changing the members is how a refusal is ended.
-	if err != nil || refused || !s.leads() && s.Yielded != term {
+	if err != nil || refused || !s.leads() && (s.Yielded != term || s.Deposed) {
 		return fmt.Errorf("%w: %w", auth.ErrNotEverywhere, errNotCrossed)
 	}
 	return nil

@@ -27,6 +27,8 @@ type Greeting struct {
 	Contests Ancestor
 	// Refuses says that the speaker does not count the listener as a member.
 	Refuses bool
+	// Bar is set if the speaker, or a region that it has just heard, will not follow the listener's term.
+	Bar Bar
 }
 
 // Membership is what a region knows of a name.
@@ -43,8 +45,10 @@ const (
 type View struct {
 	Record
 	Membership func(region string) Membership
-	// LastNumber returns the number of the term that a region last told this gateway of, or zero.
-	LastNumber func(region string) uint64
+	// LastTerm returns the term that a region last told this gateway of, if any.
+	LastTerm func(region string) Term
+	// HeardBar is one that a greeting has just brought this follower, as Response.Bar.
+	HeardBar Bar
 	// HasLease says that every other region has lately let this one go on, or has been out of reach.
 	HasLease bool
 	// HasWaited says that the speaker has kept this gateway waiting for long enough to have heard from any other that is serving.
@@ -63,9 +67,9 @@ func (v View) IsStopped() bool {
 // IsServing reports whether the gateway may answer clients as the primary.
 func (v View) IsServing() bool { return v.Leads() && v.Phase == "" && v.HasLease && !v.IsStopped() }
 
-// Greeting returns what the gateway says. An answer must be made after the question has been met.
-func (v View) Greeting() Greeting {
-	g := Greeting{From: v.Self, Term: v.Claimed()}
+// Greeting returns what the gateway says to a region. An answer must be made after the question has been met.
+func (v View) Greeting(to string) Greeting {
+	g := Greeting{From: v.Self, Term: v.Claimed(), Bar: v.barFor(to)}
 	switch {
 	case g.Term.Primary != v.Self:
 		if g.Yielded = v.Yielded; v.PrimaryServes {
@@ -86,7 +90,7 @@ func (v View) Greeting() Greeting {
 // Conflicts reports whether neither this region nor one in another term would follow the other, so that an operator must choose.
 func (v View) Conflicts(t Term) bool {
 	order := t.Compare(v.Current())
-	return order == Rival || order == Later && (v.Membership(t.Primary) == Removed || v.mayBeRival(t))
+	return order == Rival || order == Later && (v.bars(t) || v.mayBeRival(t))
 }
 
 // mayBeRival is for a term that is later only by its number. A region below level 13 passes a rival's on without its ancestry.
@@ -156,6 +160,12 @@ type Response struct {
 	TakeOver bool
 	// Absorb says that this primary must go on in a child of its own term and the speaker's.
 	Absorb bool
+	// Sidestep says that this primary must go on in a term that is a rival of the speaker's.
+	Sidestep bool
+	// Offer says that this follower must let its primary, which has been put back, take over from it again.
+	Offer bool
+	// Bar is the greeting's, if it counts. A primary then waits, and a follower passes it on.
+	Bar Bar
 	// Split says that the speaker, a removed region, is a separate cluster from now on, and is never asked again.
 	Split bool
 }
@@ -169,12 +179,15 @@ func (v View) Meet(g Greeting) (r Response) {
 	case g.Term.Primary == v.Self:
 		r = v.meetOwnTerm(g, order)
 	case membership == Removed:
-		return v.meetRemoved(g, order)
+		r = v.meetRemoved(g, order)
+		r.Sidestep = v.mustSidestep(g)
+		return r
 	case v.Membership(g.From) == Removed, membership == Stranger && v.isSplitFrom(g, order):
+	case v.bars(g.Term):
+		r.Sidestep = v.mustSidestep(g)
 	case order == Later && g.From != g.Term.Primary && v.mayBeRival(g.Term):
-		// Only that primary's own word can tell. Until it has spoken, this one neither follows nor serves.
-		unheard := v.LastNumber(g.Term.Primary) < g.Term.Number
-		r = Response{Wait: unheard && v.Leads(), Admit: membership == Stranger}
+		r = v.meetHearsay(g)
+		r.Admit = membership == Stranger
 	case order == Later, order == Same && g.Term.hasAncestry() && !v.Current().hasAncestry():
 		r = Response{News: News{Terms: []Term{g.Term}}, Admit: membership == Stranger}
 	case order == Same: // A gateway may have stored the term, and been restarted before it stored the primary's row.
@@ -183,8 +196,25 @@ func (v View) Meet(g Greeting) (r Response) {
 		r = v.meetRival(g)
 		r.Admit = membership == Stranger
 	}
+	if bar := v.barIn(g); v.Claimed().Primary != v.Self {
+		r.Bar = bar
+	} else if !r.Wait { // A rival that bars this region has stopped it as any rival does, and an operator can choose either.
+		r.Bar, r.Wait = bar, bar.By != ""
+	}
 	r.Wait = r.Wait || g.Refuses && v.Membership(g.From) == Member
 	return r
+}
+
+// meetHearsay is for a term that may be a successor or a rival. Only its primary's own word can tell, and until then this one neither
+// follows nor serves. If that word does not come at once, it stops, or else a cut link would let it serve beside a successor.
+func (v View) meetHearsay(g Greeting) Response {
+	switch {
+	case !v.Leads() || v.LastTerm(g.Term.Primary).Number >= g.Term.Number:
+		return Response{}
+	case v.HasWaited && !v.IsStopped():
+		return v.stopFor(g.Term, false)
+	}
+	return Response{Wait: true}
 }
 
 // meetOwnTerm is for a term that names this region as its primary.
@@ -201,42 +231,16 @@ func (v View) meetOwnTerm(g Greeting, order Order) (r Response) {
 		case Earlier, Rival:
 		}
 	}
+	r.Offer = order == Earlier && g.From == v.Primary && v.canOffer()
 	// The region was forced while its primary was yielding to it, or has been put back to before it led that term.
 	r.Absorb = v.Leads() && v.Phase == "" && (order == Later || order == Rival) && v.Membership(g.From) == Member
 	return r
 }
 
-// meetRemoved is for the term of a region that was promoted before it heard of its removal, or that never heard of its successor.
-// Nobody follows it. A primary that returns may have been given up for lost, so it waits for an operator's choice.
-func (v View) meetRemoved(g Greeting, order Order) (r Response) {
-	leadsOn := g.From == g.Term.Primary && (order == Later || order == Rival || g.Role == Serving)
-	if v.IsServing() {
-		return Response{Split: leadsOn}
-	}
-	return Response{Wait: leadsOn && order != Earlier || g.Refuses && v.Membership(g.From) == Member}
-}
-
-// isSplitFrom reports whether a stranger belongs to another cluster, though the two still share a signing key.
-// Either its term comes from a removed region's promotion, or each side has removed the other.
-func (v View) isSplitFrom(g Greeting, order Order) bool {
-	return slices.ContainsFunc(g.Term.Ancestry.Ancestors, func(a Ancestor) bool {
-		return v.Membership(a.Primary) == Removed && (!v.Claimed().includes(a) || g.Refuses && order == Rival)
-	})
-}
-
 // meetRival lets a primary that is serving go on beside one that is not.
 func (v View) meetRival(g Greeting) Response {
 	own := v.Claimed()
-	stop := func(mutual bool) Response {
-		if own.Primary != v.Self { // A follower has nothing to stop, but must not have a lease if it is promoted.
-			return Response{Wait: true}
-		}
-		news := News{Stop: Stop{g.Term, mutual}, StopIn: own.Number}
-		if !v.IsStopped() {
-			news.Ended = v.Stop.Rival.asAncestor()
-		}
-		return Response{News: news, Wait: true}
-	}
+	stop := func(mutual bool) Response { return v.stopFor(g.Term, mutual) }
 	switch {
 	case g.Refuses, g.From == "": // A stranger is met again once it has been admitted.
 		return Response{}
@@ -247,9 +251,9 @@ func (v View) meetRival(g Greeting) Response {
 		}
 		return Response{}
 	case !own.hasAncestry() || !g.Term.hasAncestry(): // The numbers are equal. Release 0.7.0 lets the first name win.
-		return Response{Absorb: v.Leads() && v.Self < g.From}
+		return Response{Absorb: v.Leads() && v.Phase == "" && v.Self < g.From}
 	case g.Role == Serving:
-		return stop(v.IsServing())
+		return stop(v.IsServing() && v.barIn(g).By == "") // One that bars this term goes on.
 	case g.Role == Stopped && g.Contests.ID != 0 && own.includes(g.Contests):
 		return stop(true)
 	case g.Role == Stopped, v.IsServing():
@@ -258,4 +262,17 @@ func (v View) meetRival(g Greeting) Response {
 		return stop(true)
 	}
 	return Response{Wait: true}
+}
+
+// stopFor is the response to a rival that this region may not serve beside.
+func (v View) stopFor(rival Term, mutual bool) Response {
+	own := v.Claimed()
+	if own.Primary != v.Self { // A follower has nothing to stop, but must not have a lease if it is promoted.
+		return Response{Wait: true}
+	}
+	news := News{Stop: Stop{rival, mutual}, StopIn: own.Number}
+	if !v.IsStopped() {
+		news.Ended = v.Stop.Rival.asAncestor()
+	}
+	return Response{News: news, Wait: true}
 }

@@ -29,6 +29,8 @@ type Record struct {
 	Backlog uint64 `json:"backlog,omitempty"`
 	// Yielded is the term that this region gave up to Primary, which may still copy from it under that term.
 	Yielded uint64 `json:"yielded,omitempty"`
+	// Deposed says that Primary once took that term by force, and so may lack its last writes. See Offer.
+	Deposed bool `json:"deposed,omitempty"`
 	// Phase, and the term that this region is to begin, are set while it takes over.
 	Phase        Phase    `json:"phase,omitempty"`
 	Next         uint64   `json:"next,omitempty"`
@@ -80,7 +82,7 @@ func (own Record) Under(t Term) Record {
 	}
 	if !next.Leads() {
 		next.Fencing, next.Refused = own.Fencing || own.Leads(), own.Refused
-	} else if own.Stop.isSet() && t.Compare(own.Stop.Rival) == Rival {
+	} else if own.Stop.isSet() && t.Compare(own.Stop.Rival) != Later {
 		next.Stop = own.Stop
 	}
 	return next
@@ -99,6 +101,19 @@ func (own *Record) Yield(term uint64, to string, d Draw) bool {
 // HasYielded reports whether the region has given up a term to a successor, and has heard of no later one.
 func (own Record) HasYielded(term uint64, to string) bool {
 	return own.Primary == to && own.Yielded == term
+}
+
+// Offer is for a former primary whose successor was forced, and has then been put back to when it was a follower. Each would follow the
+// other for ever. This region has copied the successor's pushes since, so it yields after the event, and the two end a planned switch.
+func (own *Record) Offer() {
+	if own.canOffer() {
+		own.Yielded, own.Deposed = own.Ancestry.Ancestors[0].Number, true
+	}
+}
+
+func (own Record) canOffer() bool {
+	parents := own.Ancestry.Ancestors
+	return !own.Leads() && own.Phase == "" && own.Yielded == 0 && !own.Fencing && len(parents) > 0 && parents[0].Primary == own.Self
 }
 
 // Drain is the successor's first step. A region that is being forced meanwhile keeps the term that it has told others of.
@@ -139,6 +154,15 @@ func (own *Record) Decline(from string, yielded uint64, next Term, d Draw) bool 
 func (own *Record) Absorb(others []Term, d Draw) {
 	if own.Leads() && own.Phase == "" {
 		own.takeOver(d.Child(own.Self, append([]Term{own.Current()}, others...)...))
+	}
+}
+
+// Sidestep has a primary go on in a child of its own term alone, which is a rival of a term that it will not follow. So the two stay apart
+// when this one restarts. Its number is above that term's, by which View.bars later knows an operator's choice between them.
+func (own *Record) Sidestep(barred Term, d Draw) {
+	if own.Leads() && own.Phase == "" {
+		d.NowMs = max(d.NowMs, barred.Number+1)
+		*own = own.Under(d.Child(own.Self, own.Current()))
 	}
 }
 

@@ -30,6 +30,7 @@ func (w *world) step(removals bool) {
 		w.require(!wasStopped || !r.serves(), "a cut link ends no stop")
 	case n < 58:
 		w.store(r)
+		w.change(r, func(own *Record) { own.Fencing = false })
 	case n < 63:
 		w.note("%s restarts", r.name)
 		r.restart()
@@ -155,7 +156,7 @@ func TestSeeds(t *testing.T) {
 		}
 	}
 	t.Log(seen)
-	require.Len(t, slices.Collect(maps.Keys(seen)), 8, "every kind of event has happened")
+	require.Len(t, slices.Collect(maps.Keys(seen)), 10, "every kind of event has happened")
 }
 
 // force promotes a region while it is cut off.
@@ -170,6 +171,23 @@ func (w *world) force(r *region) {
 func (w *world) switchTo(r *region) {
 	w.yield(r, true)
 	w.force(r)
+}
+
+// meetAround has a region greet some others, and them greet it. Those do not reach each other.
+func (w *world) meetAround(middle *region, others ...*region) {
+	for range 4 {
+		for _, other := range others {
+			w.greet(middle, other, true)
+			w.greet(other, middle, true)
+		}
+	}
+}
+
+// forceRemoved has east remove west, which north does not hear of, and west be forced, which north then follows.
+func (w *world) forceRemoved(east, west, north *region) {
+	east.members[west.name] = Removed
+	w.force(west)
+	w.greet(north, west, true)
 }
 
 // Each scenario begins with east as the primary of west and north.
@@ -216,7 +234,7 @@ var scenarios = map[string]func(w *world, east, west, north *region){
 		w.switchTo(west)
 		w.force(north)
 		west.restart()
-		w.require(!w.meet(north, west.view().Greeting()).Wait, "the serving region goes on")
+		w.require(!w.meet(north, west.view().Greeting(north.name)).Wait, "the serving region goes on")
 	},
 	"a follower that finalizes learns its term's ancestry": func(w *world, _, west, north *region) {
 		w.upgrading, north.finalized = true, false
@@ -247,6 +265,86 @@ var scenarios = map[string]func(w *world, east, west, north *region){
 		w.require(east.serves() && w.overrule(east, west.name), "the primary goes on, and can be chosen")
 		w.settle()
 		w.require(east.serves() && north.own().Primary == east.name, "the follower returns")
+	},
+	"a removed region stops if only its follower reaches the primary": func(w *world, east, west, north *region) {
+		w.forceRemoved(east, west, north)
+		w.meetAround(north, east, west)
+		w.require(east.serves() && !west.serves(), "two regions that a third links do not both take writes")
+		west.members[east.name], west.split[east.name] = Removed, true
+		w.greet(west, north, true)
+		w.require(west.serves(), "removing the other makes it a separate cluster")
+	},
+	"a removed region's follower that is promoted deposes no primary": func(w *world, east, west, north *region) {
+		west.skewMs, east.skewMs = 1e9, 0
+		w.forceRemoved(east, west, north)
+		w.force(north)
+		w.greet(east, north, true)
+		w.greet(east, north, true)
+		w.require(east.serves() && north.view().IsStopped(), "the primary goes on, and the other stops")
+		east.restart()
+		w.settle()
+		w.require(east.serves() && !north.serves(), "a restart changes nothing")
+		w.require(w.overrule(north, east.name), "the other can be chosen")
+		w.settle()
+		w.require(north.serves() && east.own().Primary == north.name, "one command ends a rivalry")
+	},
+	"nor does it take that primary's followers": func(w *world, east, west, north *region) {
+		w.enrol(east)
+		south := w.regions[3]
+		w.settle()
+		w.settle()
+		w.forceRemoved(east, west, north)
+		w.force(north)
+		w.greet(south, east, true)
+		w.meetAround(south, east, north)
+		w.require(east.serves() && south.own().Primary == east.name && !north.serves(), "only the primary serves")
+	},
+	"a primary that returns follows a member that has replaced a removed region": func(w *world, east, west, north *region) {
+		w.forceRemoved(east, west, north)
+		w.force(north)
+		east.restart()
+		w.settle()
+		w.require(north.serves() && east.own().Primary == north.name, "the serving region goes on")
+	},
+	"a follower that has missed a removed region's successor is only behind": func(w *world, east, west, north *region) {
+		w.switchTo(west)
+		w.settle()
+		w.switchTo(east)
+		east.members[west.name] = Removed
+		w.meet(east, north.view().Greeting(east.name))
+		w.require(east.view().Greeting(north.name).Bar == Bar{}, "its term is not barred")
+	},
+	"clusters that have split do not outbid each other": func(w *world, east, west, north *region) {
+		w.forceRemoved(east, west, north)
+		north.members[east.name] = Removed
+		before := east.own().Term
+		w.greet(east, north, true)
+		w.require(east.own().Term == before, "the primary keeps its term")
+	},
+	"a stop on hearsay outlasts a cut link and a restart": func(w *world, east, west, north *region) {
+		w.upgrading, east.finalized, north.finalized = true, false, false
+		w.switchTo(west)
+		west.record.Ancestry = Draw{ID: 1}.Child(west.name, north.own().Current()).Ancestry
+		w.greet(north, west, true)
+		w.force(north)
+		w.greet(east, north, true)
+		w.meetAround(east, west)
+		w.store(west)
+		west.restart()
+		w.force(west)
+		w.require(!west.serves(), "a primary does not serve beside one that may have replaced it")
+		w.settle()
+		w.require(north.serves() && west.own().Primary == north.name, "it follows that one on its own word")
+	},
+	"a primary that is put back to before it was forced takes over again": func(w *world, east, west, north *region) {
+		west.snapshot = west.clone()
+		w.force(west)
+		w.settle()
+		w.change(east, func(own *Record) { own.Fencing = false })
+		west.disk = west.snapshot.clone()
+		west.restart()
+		w.settle()
+		w.require(west.serves() && east.own().Primary == west.name && north.own().Term == west.own().Term, "one region serves")
 	},
 	"a region below level 13 does not make a rival pass for a successor": func(w *world, east, west, north *region) {
 		w.upgrading, east.finalized, west.skewMs, north.skewMs = true, false, 0, 1e9
@@ -289,6 +387,9 @@ var scenarios = map[string]func(w *world, east, west, north *region){
 		w.switchTo(south)
 		w.greet(south, east, true)
 		w.require(east.serves(), "the primary goes on")
+		east.restart()
+		w.greet(south, east, true)
+		w.require(east.own().Leads(), "nor does it follow that stranger after a restart")
 	},
 	"clusters that have removed each other ignore each other's switches": func(w *world, east, west, north *region) {
 		east.members[west.name] = Removed

@@ -8,9 +8,10 @@
 //   - A region moves only to a descendant of its term, and never leads because of what it hears.
 //   - A term's number is higher than those of its ancestors. Repositories record the number, and refuse a lower one.
 //   - A primary that meets a rival which is serving stops, until an operator chooses between them.
-//   - A removed region never stops a primary that is serving.
+//   - A removed region never stops a primary that is serving, and nor does a term that comes from its promotion.
 //
-// term.go orders terms, record.go has the steps of a switch, and meet.go what a region makes of another's greeting.
+// term.go orders terms, record.go has the steps of a switch, meet.go what a region makes of another's greeting,
+// and removed.go what it makes of a removed region's promotion.
 package terms
 
 import (

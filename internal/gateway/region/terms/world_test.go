@@ -30,6 +30,8 @@ type region struct {
 	looks map[string]bool
 	waits map[string]int
 	heard map[string]Term
+	// bar is the last that another region gave in its own name.
+	bar Bar
 	// skewMs is how wrong its clock is.
 	skewMs    int64
 	finalized bool
@@ -47,7 +49,7 @@ func (r *region) asks(other string) bool {
 func (r *region) view() View {
 	v := View{Record: r.own(), HasLease: true, KeepsAncestry: r.finalized}
 	v.Membership = func(name string) Membership { return r.members[name] }
-	v.LastNumber = func(name string) uint64 { return r.heard[name].Number }
+	v.LastTerm, v.HeardBar = func(name string) Term { return r.heard[name] }, r.bar
 	v.PrimaryServes = r.servedIn == v.Term
 	for name := range r.members {
 		v.HasLease = v.HasLease && (r.looks[name] || !r.asks(name))
@@ -60,6 +62,7 @@ func (r *region) serves() bool { return r.view().IsServing() }
 // restart loses all that control has not stored.
 func (r *region) restart() {
 	r.news, r.looks, r.waits, r.heard = News{}, map[string]bool{}, map[string]int{}, map[string]Term{}
+	r.bar = Bar{}
 }
 
 // broken ends a run.
@@ -148,7 +151,7 @@ func (w *world) change(r *region, edit func(*Record)) {
 	data, err := json.Marshal(own)
 	r.record = Record{}
 	w.require(err == nil && json.Unmarshal(data, &r.record) == nil && r.record.Equal(own), "a record is read as it was stored")
-	w.require(r.finalized || !own.Current().hasAncestry() && !own.Claimed().hasAncestry() && !own.Stop.isSet(),
+	w.require(r.finalized || !own.Current().hasAncestry() && !own.Claimed().hasAncestry() && !own.Stop.isSet() && !own.Deposed,
 		"below level 13 nothing is stored that release 0.7.0 would drop")
 }
 
@@ -168,12 +171,17 @@ func (w *world) meet(r *region, g Greeting) Response {
 	if r.members[g.From] == Member {
 		r.heard[g.From] = g.Term
 	}
+	if response.Bar.By == g.From || r.bar.By == g.From {
+		r.bar = response.Bar
+	}
 	if now := r.own(); now.Term != before.Term {
 		w.seen["a region follows"]++
 		w.require(!now.Leads(), "no greeting makes a region lead")
 		w.require(now.Term > before.Term, "a region's number rises")
 		w.require(w.upgrading || w.descends(now.Current(), before.Claimed()), "a region follows only a descendant of its term")
 		w.require(before.Membership(now.Primary) != Removed, "nobody follows a removed region")
+		w.require(!before.IsServing() || !w.promotedSince(now.Current(), before),
+			"a removed region's promotion deposes no primary that is serving")
 		w.require(now.Fencing || !before.Leads() && !before.Fencing, "a former primary copies nothing until it is fenced")
 	}
 	switch {
@@ -183,11 +191,36 @@ func (w *world) meet(r *region, g Greeting) Response {
 		w.seen["a primary absorbs a term"]++
 		w.change(r, func(own *Record) { own.Absorb([]Term{before.Readable(g.Term)}, w.draw(r)) })
 		w.born(r.own().Current(), before.Current(), g.Term)
+	case response.Sidestep:
+		w.seen["a primary sidesteps a term"]++
+		w.change(r, func(own *Record) { own.Sidestep(g.Term, w.draw(r)) })
+		w.born(r.own().Current(), before.Current())
+		w.require(r.serves() && r.own().Promoted == before.Promoted, "a primary that sidesteps goes on as it was")
+	case response.Offer:
+		w.seen["a former primary offers its term"]++
+		w.change(r, (*Record).Offer)
+		w.require(r.own().Deposed, "a term that was taken by force does not pass for one whose writes have all crossed")
 	case response.Split:
 		w.seen["clusters split"]++
 		r.split[g.From] = true
 	}
 	return response
+}
+
+// removedIn returns the promotions of removed regions that a term comes from, and that a region's own does not.
+func (w *world) removedIn(t Term, v View) (all []Ancestor) {
+	own := v.Claimed().asAncestor()
+	for a := range w.ancestors[t.asAncestor()] {
+		if !w.upgrading && v.Membership(a.Primary) == Removed && a != own && !w.ancestors[own][a] {
+			all = append(all, a)
+		}
+	}
+	return all
+}
+
+// promotedSince reports whether one of those came after the region's own term.
+func (w *world) promotedSince(t Term, v View) bool {
+	return slices.ContainsFunc(w.removedIn(t, v), func(a Ancestor) bool { return w.ancestors[a][v.Current().asAncestor()] })
 }
 
 // greet is a question and, unless that is lost, its answer.
@@ -197,7 +230,7 @@ func (w *world) greet(a, b *region, answered bool) {
 	}
 	w.note("%s greets %s, answered: %v", a.name, b.name, answered)
 	wasA, wasB := a.view(), b.view()
-	question, removed := wasA.Greeting(), a.members[b.name] == Removed
+	question, removed := wasA.Greeting(b.name), a.members[b.name] == Removed
 	if question.Refuses = removed; removed || b.members[a.name] != Member {
 		unproven := question
 		unproven.From = ""
@@ -213,9 +246,9 @@ func (w *world) greet(a, b *region, answered bool) {
 	if !answered {
 		return
 	}
-	answer := b.view().Greeting()
+	answer := b.view().Greeting(a.name)
 	if answer.Refuses = !accepted; !accepted {
-		answer.Yielded = 0
+		answer.Yielded, answer.Bar = 0, Bar{}
 	}
 	if removed && answer.Term.Primary != b.name {
 		a.looks[b.name] = true
@@ -263,6 +296,10 @@ func (w *world) checkMeeting(a, b *region, wasA, wasB View, accepted bool) {
 		}
 	case !accepted:
 		w.require(!a.serves() || a.members[theirs.Primary] == Removed, "a primary that a member refuses does not serve")
+	case bothLead && (wasA.IsServing() && len(w.removedIn(theirs, wasA)) > 0 || wasB.IsServing() && len(w.removedIn(wasA.Claimed(), wasB)) > 0):
+		// The question was made before its answer showed what to bar, and a bar ends a lease only in an answer.
+		b.looks[a.name] = b.looks[a.name] && !w.meet(b, a.view().Greeting(b.name)).Wait
+		w.require(!a.serves() || !b.serves(), "a primary and a removed region's successor do not both serve")
 	case bothLead && w.areRivals(wasA.Claimed(), theirs):
 		w.checkRivals(a, b, wasA, wasB)
 	case !w.upgrading:
@@ -343,7 +380,7 @@ func (w *world) open(r *region) {
 		if was.Phase == "" {
 			w.born(r.own().Claimed(), was.Current())
 		}
-		w.require(r.view().Greeting().Term.Primary == r.name, "a region that is opening names itself")
+		w.require(r.view().Greeting("").Term.Primary == r.name, "a region that is opening names itself")
 	}
 }
 
