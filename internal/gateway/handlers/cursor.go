@@ -51,7 +51,7 @@ func (s *Server) indexOf(ctx context.Context, place router.Place, state *pb.Stat
 	case from.mark == nil:
 		return 0, abandoned(place, from.position)
 	}
-	isUndone := !from.mark.Regional // Only the region that made a copy knows which state it had.
+	isUndone := !from.mark.Regional                                     // Only the region that made a copy knows which state it had.
 	if isUndone && from.mark.Position <= state.Meta.Origin.GetShown() { // It may be of another region, whose entries have other numbers here.
 		copied, found, disowned, err := s.Region.Copier().FindCopied(ctx, place, state, from.mark)
 		if found || err != nil {
