@@ -65,6 +65,26 @@ A save describes the repository, lists its references, and describes it again fo
 and the next run took it for lost. A restore in between, followed by a switch, would do the same. So any reset in between now starts the save again.
 Keeping the later description would not do: the references may be older than it, and the next run would skip the repository as unchanged.
 
+## The id of a copy
+
+A follower numbers its copies' entries itself. After a second switch the next primary had another state at that position, and said `undone`.
+Giving the event the id of the state that it copied would let the cursor go on anywhere. But a copy of several entries has no such state, and one region may copy a state twice,
+so pages would still need ids of their own. Those ids now have an `r`, for regional, and another region answers them with a plain 410.
+
+## A backup that is older than history
+
+Once the entry after a backup's last state is trimmed, the cluster cannot say whether it ever had that state. The backup took that for a yes.
+
+| Option | Why not, or why |
+|---|---|
+| Take it for a no | Every rare backup would save each repository whole, keep it for good, and keep pruned secrets too |
+| Each run leaves a token in control, which a put-back loses | No false alarms. But it must be written after the run's last read, says nothing of a run that was killed, and needs a new table and call |
+| Keep every entry's id for ever | A new stored format, which repair and moves must carry |
+| **Keep the state if the next does not reach all of it** | Chosen. The chain goes on, so only its bundles are pinned. A prune ends that, as it is an order to destroy what is unreachable |
+
+Only the last was built. Its cost is that deleted branches outlast `--keep` in a backup that runs less often than `history`, which is at least two days.
+The first test of reach was a fetch of the old values with the new as haves, which should be empty. It was not, with a filter or without, as a server may send more than it must. It now lists commits.
+
 ## Wrong guesses
 
 - **That only readers compared positions.** Both senders of webhooks did too, and dropped a reset that took positions down.
@@ -74,4 +94,3 @@ Keeping the later description would not do: the references may be older than it,
 
 - A webhook's receiver learns of a put-back only at a repository's next call, unless it asks. Nothing in the cluster knows that there is anything to say.
 - The cluster's cursor cannot tell if its reader has had no event since the snapshot, or if the machines' snapshots differ in time and the newest entry survived.
-- A backup cannot tell once the entry after its last state has been trimmed.

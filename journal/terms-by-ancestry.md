@@ -58,3 +58,47 @@ Seed 364 showed a number falling. A gateway kept only the last term that it had 
 Seed 31 broke the rule for followers as soon as it was written: a stranger that had proved only the signing key passed for a follower of its own term, so only one of two serving rivals stopped.
 
 The model has no time, so it does not check the length of a lease, and no second gateway. `test/regions` has both.
+
+## Four gaps that the first version left
+
+Each was found by an independent test, and at first only written into the manual.
+
+### A removed region, and a third that follows it
+
+East removes west, west is forced, and north follows west. If east and west cannot reach each other both took writes, though north reached both.
+Promoting north then deposed east, since north is a member and its term descends from east's.
+
+| Option | Why not, or why |
+|---|---|
+| East absorbs west's term by itself, as `--over` would | West becomes a removed follower at once, and the operator can no longer keep it, or keep both |
+| Every removal begins a term | West's promotion is then a plain rival. But a primary that is lost just after any removal returns as its own successor's rival, and west still hears nothing |
+| North infers a refusal from east's serving on | An old primary that has only just reconnected says the same, and would interrupt its successor |
+| **East says that it bars the term, and north passes that on** | Chosen. West treats it as east's own refusal. Only a bar at first hand is passed on, so none goes round in a circle |
+
+Only the last was built. A bar alone is not enough for north's promotion: it rests on east's serving, so one gateway's restart would have followed north.
+So a serving primary also **sidesteps**: it begins a child of its own term, which makes the two true rivals, and all the rules for rivals apply. That resets no position.
+Its number is put above the barred term's. Otherwise the operator's `--over` at north, whose term also comes from west's, would be barred again for ever.
+A region that refuses the primary causes no sidestep, or two split clusters would outbid each other twice a second.
+
+An east that was down throughout still follows north. It cannot be told from any other primary that was given up for lost.
+
+### Hearsay during the upgrade
+
+A stop is now stored once the wait has lasted two seconds. A first design stored it at once, and lifted it when the other primary spoke, since a restart would otherwise stop a primary
+whose rival is already stopped. That needs an order among three kinds of stop, for gateways that have heard different things. The wait does the same with a rule that rivals already had.
+
+### A put-back to before a forced promotion
+
+| Option | Why not, or why |
+|---|---|
+| The put-back region resumes its term | It has the oldest state of all, so the pushes that its follower had copied would come off their branches |
+| The follower promotes itself | Two followers would both do so, and so might one that hears a lagging gateway |
+| Record every deposed term as yielded | A change of rights that races a yield is acknowledged because the successor will copy it. A forced successor does not |
+| **The former primary yields after the event** | Chosen. The planned switch already survives a put-back, and copies the later pushes back. `Deposed` keeps the rule above true |
+
+It works only from the term's direct parent. Offering an older ancestor was built, and seed 2009 broke "a region follows only a descendant":
+a term's list does not say which of the later entries are that ancestor's own. Such regions still refuse clients, and `status` names the command.
+
+### `promote --over` at a refused region
+
+It stored the choice, found that a third region refused it, and returned that as a 503, which after a write to control reads "outcome unknown". It now refuses before it writes, and a refusal that comes later is a 409.

@@ -19,3 +19,5 @@ None was measured, as this is about meaning.
 `--pusher 'ada ci'` cannot be told from one person's name. It is read as one, which allows fewer pushers and never more, and the command says so.
 `--hidden` splits at every comma and semicolon although a prefix may hold one, because a misread prefix there shows what was to be hidden.
 An empty list is an error, since no list often means every repository or reference.
+
+Refusing every word after `--gateways a` went too far. In `--gateways gw db1@east db2@west`, which release 0.7.0 took, the zone sets the nodes' machines apart, so that is accepted again.

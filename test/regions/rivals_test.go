@@ -157,3 +157,24 @@ func TestAPrimaryThatIsPutBackToBeforeItWasForcedTakesOverAgain(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, list.Unsent)
 }
+
+func TestRegionsThatFollowEachOtherSaySo(t *testing.T) {
+	t.Parallel()
+	a, b, work := pairWithApp(t, new(relay.Link))
+	replaced := follow(t, a, new(relay.Link), small...) // Only this one could hand over to b again.
+	awaitStatus(t, replaced, "Healthy.")
+	putBack := snapshot(t, b)
+	promote(t, replaced)
+	awaitStatus(t, b, nameOf(t, replaced), "Healthy.")
+	lose(replaced, b)
+	advance(work, b)
+	awaitSameList(t, b, a, "")
+	awaitStatus(t, a, "this cluster, a follower", "Healthy.")
+	putBack()
+	for _, c := range []*harness.Cluster{a, b} {
+		awaitStatus(t, c, "each follow the other", "promote --accept-loss")
+	}
+	a.Quorate("promote", "--accept-loss")
+	awaitStatus(t, b, "this cluster, a follower", "Healthy.")
+	advance(work, b)
+}

@@ -196,6 +196,7 @@ func (v View) Meet(g Greeting) (r Response) {
 		r = v.meetRival(g)
 		r.Admit = membership == Stranger
 	}
+	r.Offer = order == Earlier && g.From == v.Primary && g.Term.Primary != g.From && v.canOffer()
 	if bar := v.barIn(g); v.Claimed().Primary != v.Self {
 		r.Bar = bar
 	} else if !r.Wait { // A rival that bars this region has stopped it as any rival does, and an operator can choose either.
@@ -231,7 +232,6 @@ func (v View) meetOwnTerm(g Greeting, order Order) (r Response) {
 		case Earlier, Rival:
 		}
 	}
-	r.Offer = order == Earlier && g.From == v.Primary && v.canOffer()
 	// The region was forced while its primary was yielding to it, or has been put back to before it led that term.
 	r.Absorb = v.Leads() && v.Phase == "" && (order == Later || order == Rival) && v.Membership(g.From) == Member
 	return r

@@ -346,6 +346,18 @@ var scenarios = map[string]func(w *world, east, west, north *region){
 		w.settle()
 		w.require(west.serves() && east.own().Primary == west.name && north.own().Term == west.own().Term, "one region serves")
 	},
+	"it does so from the region that it replaced, whichever it then followed": func(w *world, east, west, north *region) {
+		west.snapshot = west.clone()
+		w.switchTo(north)
+		w.settle()
+		w.force(west)
+		w.settle()
+		w.change(north, func(own *Record) { own.Fencing = false })
+		west.disk = west.snapshot.clone()
+		west.restart()
+		w.settle()
+		w.require(west.serves() && east.own().Primary == west.name, "one region serves")
+	},
 	"a region below level 13 does not make a rival pass for a successor": func(w *world, east, west, north *region) {
 		w.upgrading, east.finalized, west.skewMs, north.skewMs = true, false, 0, 1e9
 		w.force(west)
