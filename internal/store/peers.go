@@ -38,7 +38,9 @@ func (s *Store) importDownTo(
 ) error {
 	raw := s.path(disk.TempDir, disk.UniqueName())
 	defer s.objects.Remove(raw)
-	if _, err := s.staged.Spool(floor, raw+objects.PackExt, 0, data); err != nil {
+	scan := intake.NewScan(git.Format(format), s.objects.Scratch[floor], intake.Trusted)
+	defer scan.Free()
+	if err := s.staged.Spool(ctx, floor, raw+objects.PackExt, data, scan); err != nil {
 		return err
 	}
 	v, err := s.Read(repo)
@@ -49,7 +51,7 @@ func (s *Store) importDownTo(
 	source := v.state.objectsOn(storageID).Source(git.Format(format))
 	checker := s.intake(repo, source)
 	source.Scratch = s.objects.Scratch[floor]
-	if err := checker.Stage(ctx, intake.Trusted, raw+objects.PackExt); err != nil {
+	if err := checker.StageScanned(ctx, intake.Trusted, raw+objects.PackExt, scan); err != nil {
 		return err
 	}
 	file := s.objects.File(raw, source.Format())

@@ -16,6 +16,7 @@ import (
 	"quorate/internal/git/intake"
 	pb "quorate/internal/protocol/pb"
 	"quorate/internal/store/disk"
+	"quorate/internal/store/space"
 	"quorate/internal/store/staged"
 )
 
@@ -25,17 +26,44 @@ import (
 // the push's fault. After a *git.Missing the pack is kept, though not
 // durably, and View.Check tries again. The check ends when ctx does.
 func (s *Store) Stage(ctx context.Context, repo string, push *pb.Push, data io.Reader) error {
-	return s.stage(ctx, repo, push, true, func(p *staged.Pack) error {
+	scan := s.newScan(repo, push.Rules)
+	defer scan.Free()
+	return s.stage(ctx, repo, push, true, func(p *staged.Pack) (*intake.Scan, error) {
 		defer p.DropPartial()
-		return p.Receive(push.Pack, 0, data)
+		return scan, p.Receive(ctx, push.Pack, 0, data, scan)
 	})
+}
+
+// Upload is Stage for a pack that its pusher is still sending, which will probably be checked by those rules.
+// Once data has ended, describe returns the push. Nothing is kept of a pack that is cut off.
+func (s *Store) Upload(ctx context.Context, repo string, rules *pb.Rules, data io.Reader, describe func() *pb.Push) error {
+	scan := s.newScan(repo, rules)
+	defer scan.Free()
+	upload, err := s.staged.Upload(ctx, data, scan)
+	if err != nil {
+		return err
+	}
+	defer upload.Discard()
+	push := describe()
+	return s.stage(ctx, repo, push, true, func(p *staged.Pack) (*intake.Scan, error) { return scan, p.Adopt(push.Pack, upload) })
+}
+
+// newScan returns nil if this replica does not know the repository's object format yet.
+func (s *Store) newScan(repo string, rules *pb.Rules) *intake.Scan {
+	row, err := s.Row(repo)
+	if err != nil || row.GetState().GetMeta().GetStorageId() == 0 { // The check meets the error again.
+		return nil
+	}
+	return intake.NewScan(git.Format(row.State.Meta.Format), s.objects.Scratch[space.Growth], rules)
 }
 
 // Resume is Stage for a copy whose data starts at an offset, which is at most
 // what Received says. If the copy is cut off, what arrived stays for the next.
 // The check goes on if the sender leaves, as a run will want the result.
 func (s *Store) Resume(ctx context.Context, repo string, push *pb.Push, offset uint64, data io.Reader) error {
-	return s.stage(ctx, repo, push, false, func(p *staged.Pack) error { return p.Receive(push.Pack, offset, data) })
+	return s.stage(ctx, repo, push, false, func(p *staged.Pack) (*intake.Scan, error) {
+		return nil, p.Receive(ctx, push.Pack, offset, data, nil)
+	})
 }
 
 // Received returns how many bytes of a pack Resume can do without. That is never all.
@@ -48,9 +76,9 @@ func (s *Store) Received(ctx context.Context, repo string, pack *pb.Pack) (uint6
 	return min(p.PartialBytes(), pack.Size-1), nil
 }
 
-// stage takes in a pack, which a pusher has offered or else a peer has accepted.
-func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, offered bool, receive func(*staged.Pack) error) error {
-	if len(push.Pack.GetHash()) != sha256.Size {
+// stage takes in a pack, which a pusher has offered or else a peer has accepted. Receive returns the scan that has read it, if any.
+func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, offered bool, receive func(*staged.Pack) (*intake.Scan, error)) error {
+	if len(push.GetPack().GetHash()) != sha256.Size {
 		return errors.New("the push describes no pack")
 	}
 	p, err := s.staged.Take(ctx, repo, push.Pack)
@@ -65,8 +93,9 @@ func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, offered b
 		}
 		p.Discard()
 	}
+	var scan *intake.Scan
 	if !p.Raw() {
-		if err := receive(p); err != nil {
+		if scan, err = receive(p); err != nil {
 			return err
 		}
 	}
@@ -80,17 +109,18 @@ func (s *Store) stage(ctx context.Context, repo string, push *pb.Push, offered b
 	}
 	checker := v.intakeFor(push)
 	checker.Offered = offered
-	checking, stop := context.WithCancel(s.ctx)
-	defer stop()
-	if offered {
-		defer context.AfterFunc(ctx, stop)()
+	if !offered { // A run is waiting for it, so it is no part of the copy's job.
+		return v.finishStaging(s.ctx, checker, push, p, scan)
 	}
-	return v.finishStaging(checking, checker, push, p)
+	checking, stop := context.WithCancel(ctx)
+	defer stop()
+	defer context.AfterFunc(s.ctx, stop)()
+	return v.finishStaging(checking, checker, push, p, scan)
 }
 
 // finishStaging checks a raw pack.
-func (v *View) finishStaging(ctx context.Context, repo intake.Repo, push *pb.Push, p *staged.Pack) error {
-	return p.Finish(v.state.storageID(), v.state.format(), func(path string) error { return repo.Stage(ctx, push.Rules, path) })
+func (v *View) finishStaging(ctx context.Context, repo intake.Repo, push *pb.Push, p *staged.Pack, scan *intake.Scan) error {
+	return p.Finish(v.state.storageID(), v.state.format(), func(path string) error { return repo.StageScanned(ctx, push.Rules, path, scan) })
 }
 
 func (v *View) checkStaged(repo intake.Repo, push *pb.Push, earlier *intake.Checked, result *checked) error {
@@ -101,7 +131,7 @@ func (v *View) checkStaged(repo intake.Repo, push *pb.Push, earlier *intake.Chec
 	}
 	defer p.Release()
 	if p.Raw() {
-		if err := v.finishStaging(v.s.ctx, repo, push, p); err != nil {
+		if err := v.finishStaging(v.s.ctx, repo, push, p, nil); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"quorate/internal/base/loop"
 )
 
 type jobKey struct{}
@@ -71,6 +73,20 @@ func Adopt(ctx context.Context, pid int) (ended func(total time.Duration)) {
 		return j.watch(pid, processClock(pid))
 	}
 	return func(time.Duration) {}
+}
+
+// Join makes the calling goroutine a part of the job of ctx, until it calls leave. It should call Yield as the job's own does.
+func Join(ctx context.Context) (leave func()) {
+	j := jobOf(ctx)
+	if j == nil {
+		return func() {}
+	}
+	unlock := loop.LockOSThread() // The thread's processor time is then the job's.
+	ended := j.watch(0, threadClock())
+	return func() {
+		ended(0)
+		unlock()
+	}
 }
 
 // Unreserve lets other jobs start in place of one that will wait for a client from now on, which may take any time.

@@ -22,7 +22,7 @@ func (svc *Service) Copy(ctx context.Context, repo string, position uint64, push
 	if from != nil {
 		s := &gateway.Session{Ctx: ctx, Repo: repo, Memory: memory.For(repo), Conn: packConn{from: from}}
 		defer s.Memory.Release()
-		if err := svc.receivePack(s, git.Format(push.Meta.Format).Size(), &p); err != nil {
+		if err := svc.receivePack(s, git.Format(push.Meta.Format).Size(), &p, nil); err != nil {
 			return router.Answer{Status: router.Refused, Err: err}
 		}
 	}

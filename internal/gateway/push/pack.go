@@ -4,14 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
-	"os"
 	"sync"
 
-	"quorate/internal/base/admission"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/offloop"
 	"quorate/internal/gateway/request"
@@ -22,18 +18,16 @@ import (
 	"quorate/internal/services/staging"
 )
 
-const (
-	firstReadBytes = 16 << 10
-	spoolReadBytes = 256 << 10
-)
-
-var errSpool = fmt.Errorf("%w: this gateway cannot store a large pack now, try again shortly", admission.ErrBusy)
+const firstReadBytes = 16 << 10
 
 // pack is a push's pack: none, inline, or in a spool.
 type pack struct {
 	about  *pb.Pack
 	inline []byte
 	spool  staging.Spool
+	// upload, unless nil, has been sending the spool to the nodes as it grew. It is given up past uploadLimit.
+	upload      *staging.Upload
+	uploadLimit uint64
 	// stagedFor is the configuration whose nodes were last sent the spool.
 	stagedFor *pb.Config
 	// copied says that it joins packs which another region has accepted. Only the spool bounds its size.
@@ -60,6 +54,12 @@ func (svc *Service) stage(ctx context.Context, repo string, position uint64, pus
 	}
 	ctx, p.release = context.WithCancel(ctx)
 	p.stagedFor = svc.Map.Config(svc.Map.Group(repo))
+	if upload := p.upload; upload != nil && upload.Config() == p.stagedFor {
+		p.upload = nil
+		p.storedBytes, err = upload.Stage(ctx, position, push)
+		return err
+	}
+	p.abandonUpload()
 	p.storedBytes, err = svc.Stager.Stage(ctx, p.stagedFor, repo, position, push, p.share())
 	return err
 }
@@ -84,6 +84,7 @@ func (l sharedSpool) Close() error {
 }
 
 func (p *pack) discard() {
+	p.abandonUpload()
 	if p.release != nil {
 		p.release()
 	}
@@ -95,19 +96,9 @@ func (p *pack) discard() {
 	}
 }
 
-// spool is a file with no name, so nothing is left of it however the gateway ends.
-type spool struct {
-	*os.File
-	room admission.Reservation
-}
-
-func (s *spool) Close() error {
-	defer s.room.Release()
-	return s.File.Close()
-}
-
 // receivePack reads a pack to its end. It stays in memory while it is small and memory is plentiful.
-func (svc *Service) receivePack(s *gateway.Session, idBytes int, p *pack) error {
+// It calls large, unless that is nil, once the spool has more than an inline pack may and the client is still sending.
+func (svc *Service) receivePack(s *gateway.Session, idBytes int, p *pack, large func()) error {
 	var in io.Reader = s
 	if s.Stateful {
 		bounded := untilPackEnd(s, formatOf(idBytes))
@@ -127,7 +118,7 @@ func (svc *Service) receivePack(s *gateway.Session, idBytes int, p *pack) error 
 		return svc.packTooLarge()
 	case !whole:
 		request.From(s.Ctx).Large = len(data) > protocol.MaxInlinePackBytes
-		return offloop.Do(func() error { return svc.spoolPack(s, io.MultiReader(bytes.NewReader(data), in), p) })
+		return offloop.Do(func() error { return svc.spoolPack(s, io.MultiReader(bytes.NewReader(data), in), p, large) })
 	case objects > 0:
 		p.about, p.inline = protocol.InlinePack(data), data
 		return nil
@@ -172,66 +163,4 @@ func readSmall(in io.Reader, s *gateway.Session) ([]byte, error) {
 			data = append(make([]byte, 0, len(data)+more), data...)
 		}
 	}
-}
-
-func (svc *Service) spoolPack(s *gateway.Session, in io.Reader, p *pack) error {
-	var file *os.File // If it is made too late, the collector closes it.
-	err := svc.Disk.Do(func() (err error) {
-		if file, err = os.CreateTemp(cmp.Or(svc.Config.Spool, svc.Config.State), "spool-"); err != nil {
-			return err
-		}
-		if err = os.Remove(file.Name()); err != nil {
-			file.Close()
-		}
-		return err
-	})
-	if err != nil {
-		return svc.spoolFailed(err)
-	}
-	spool := &spool{file, svc.Spool.For(s.Repo)}
-	p.spool = spool
-	buf := make([]byte, firstReadBytes)
-	if s.Memory.TakeSpare(spoolReadBytes) {
-		buf = make([]byte, spoolReadBytes)
-	}
-	hash, size := sha256.New(), int64(0)
-	for ended := false; !ended; {
-		n, err := in.Read(buf)
-		ended = errors.Is(err, io.EOF)
-		if err != nil && !ended {
-			return err
-		}
-		size += int64(n)
-		if size > int64(svc.limits.MaxPackBytes) && !p.copied {
-			return svc.packTooLarge()
-		}
-		if err := spool.room.Take(int64(n)); err != nil {
-			return err
-		}
-		write := func() error {
-			_, err := file.Write(buf[:n])
-			return err
-		}
-		if err := svc.Disk.Do(write); err != nil {
-			return svc.spoolFailed(err)
-		}
-		hash.Write(buf[:n])
-	}
-	p.about = &pb.Pack{Hash: hash.Sum(nil), Size: uint64(size), Staged: size > protocol.MaxInlinePackBytes}
-	if p.about.Staged {
-		return nil
-	}
-	if err := s.Memory.Take(size); err != nil {
-		return err
-	}
-	p.inline = make([]byte, size)
-	if _, err := file.ReadAt(p.inline, 0); err != nil {
-		return svc.spoolFailed(err)
-	}
-	return nil
-}
-
-func (svc *Service) spoolFailed(err error) error {
-	svc.Log.Error("cannot spool a pack", "error", err)
-	return errSpool
 }

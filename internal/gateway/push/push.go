@@ -24,6 +24,8 @@ import (
 // Stager hands a group's replicas a large pack, or a push that its webhook may read. A *staging.Client is one.
 type Stager interface {
 	Stage(ctx context.Context, group *pb.Config, repo string, least uint64, push *pb.Push, pack staging.Spool) (storedBytes uint64, _ error)
+	// Upload may return nil, and the pack is then staged once it is whole.
+	Upload(group *pb.Config, repo string, push *pb.Push, pack staging.Spool) *staging.Upload
 	Hold(ctx context.Context, group *pb.Config, repo string, push *pb.Push, inline []byte) error
 }
 

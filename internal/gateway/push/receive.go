@@ -58,7 +58,7 @@ func (svc *Service) Receive(s *gateway.Session) error {
 	}
 	if err == nil && p.HasPack() {
 		defer w.pack.discard()
-		err = svc.receivePack(s, p.IDBytes, &w.pack)
+		err = svc.receivePack(s, p.IDBytes, &w.pack, func() { w.beginUpload(s.Writable) })
 	}
 	receiving.Stop()
 	if err != nil {

@@ -173,6 +173,11 @@ func (c *cluster) Stage(_ context.Context, group *pb.Config, _ string, _ uint64,
 	return 0, err
 }
 
+func (*cluster) Upload(_ *pb.Config, _ string, _ *pb.Push, pack staging.Spool) *staging.Upload {
+	pack.Close()
+	return nil
+}
+
 func (*cluster) Hold(context.Context, *pb.Config, string, *pb.Push, []byte) error { return nil }
 
 // rig is a gateway in front of a cluster.

@@ -12,7 +12,8 @@ import (
 // runBytes bounds what one call of the assembly writes, as the garbage collector cannot interrupt it.
 const runBytes = 256 << 10
 
-var usable = cpu.X86.HasAVX2 && cpu.X86.HasBMI2
+// Usable says that this processor has the instructions. If not, every attempt gives up.
+var Usable = cpu.X86.HasAVX2 && cpu.X86.HasBMI2
 
 type decoder struct {
 	in, out []byte
@@ -20,6 +21,8 @@ type decoder struct {
 	literal, distance *code
 	// bit counts the bits read, and may pass the end of in, where all are zero. Written counts the bytes of out.
 	bit, written int
+	// stream, unless nil, moves in and out along data that is too long for them.
+	stream *stream
 
 	ownLiteral, ownDistance code
 }
@@ -29,7 +32,7 @@ var decoders = sync.Pool{New: func() any { return new(decoder) }}
 // Try fills out from the deflate blocks and the Adler-32 at the start of in, which must hold just that much, and returns their length.
 // If it gives up, out holds anything.
 func Try(out, in []byte) (length int, ok bool) {
-	if !usable {
+	if !Usable {
 		return 0, false
 	}
 	d := decoders.Get().(*decoder)
@@ -38,7 +41,7 @@ func Try(out, in []byte) (length int, ok bool) {
 	end := (d.bit + 7) / 8
 	d.in, d.out = nil, nil
 	decoders.Put(d)
-	return end + 4, ok && end+4 <= len(in) && binary.BigEndian.Uint32(in[end:]) == checksum(out)
+	return end + 4, ok && end+4 <= len(in) && binary.BigEndian.Uint32(in[end:]) == checksum(1, out)
 }
 
 // peek returns at least the next 57 bits.
@@ -59,7 +62,7 @@ func (d *decoder) take(count int) int {
 }
 
 func (d *decoder) blocks() (ok bool) {
-	for {
+	for d.stream == nil || d.advance(blockMargin) {
 		header := d.take(3)
 		switch header >> 1 {
 		case 0:
@@ -76,6 +79,7 @@ func (d *decoder) blocks() (ok bool) {
 			return ok
 		}
 	}
+	return false
 }
 
 func (d *decoder) stored() bool {
@@ -149,6 +153,9 @@ func run(d *decoder, limit int)
 func (d *decoder) symbols() bool {
 	for d.bit <= 8*len(d.in) {
 		run(d, min(len(d.out), d.written+runBytes))
+		if d.stream != nil && !d.advance(symbolMargin) {
+			return false
+		}
 		input := d.peek()
 		entry := d.literal.entry(input)
 		d.bit += int(uint8(entry))
@@ -189,9 +196,10 @@ func (d *decoder) match(length int, input uint64) bool {
 //go:noescape
 func sums(data []byte) (plain, weighted uint32)
 
-func checksum(data []byte) uint32 {
+// checksum adds data to an Adler-32, which begins as 1.
+func checksum(sum uint32, data []byte) uint32 {
 	const modulus = 65521
-	a, b := uint64(1), uint64(0)
+	a, b := uint64(sum&0xffff), uint64(sum>>16)
 	for len(data) >= 32 {
 		size := min(len(data)&^31, 4096)
 		plain, weighted := sums(data[:size])

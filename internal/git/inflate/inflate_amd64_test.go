@@ -64,7 +64,7 @@ func (f fence) piece(size int, atEnd bool) []byte {
 type comparer struct{ in, out fence }
 
 func newComparer(t testing.TB) comparer {
-	if !usable {
+	if !Usable {
 		t.Skip("this processor lacks AVX2 or BMI2, so the assembly is never used")
 	}
 	return comparer{newFence(t), newFence(t)}
@@ -119,7 +119,7 @@ func TestChecksumOfTheLargestBytes(t *testing.T) {
 	newComparer(t)
 	data := bytes.Repeat([]byte{0xff}, 3*4096)
 	for size := range data {
-		require.Equal(t, adler32.Checksum(data[:size]), checksum(data[:size]))
+		require.Equal(t, adler32.Checksum(data[:size]), checksum(1, data[:size]))
 	}
 }
 

@@ -10,6 +10,6 @@ import (
 // LimitArraysOnHeap lasts until the end of a test, which must not be parallel.
 func LimitArraysOnHeap(t *testing.T, bytes int) {
 	before := pack.MaxArrayHeapBytes
-	pack.MaxArrayHeapBytes, jobs = bytes, sync.Pool{New: jobs.New}
+	pack.MaxArrayHeapBytes, idleJobs = bytes, sync.Pool{New: idleJobs.New}
 	t.Cleanup(func() { pack.MaxArrayHeapBytes = before })
 }

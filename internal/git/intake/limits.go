@@ -50,7 +50,7 @@ func limitsOf(rules *pb.Rules, packBytes int) (limits, error) {
 	return limits{
 		objectBytes:   min(cmp.Or(rules.GetMaxObjectBytes(), DefaultMaxObjectBytes), pack.MaxObjectBytes),
 		objects:       min(cmp.Or(rules.GetMaxObjects(), DefaultMaxObjects), math.MaxInt32/2),
-		expandedBytes: cmp.Or(rules.GetMaxExpandedBytes(), defaultExpandedBytes(packBytes)),
+		expandedBytes: expandedLimit(rules, packBytes),
 		deltaDepth:    min(cmp.Or(rules.GetMaxDeltaDepth(), DefaultMaxDeltaDepth), pack.MaxChain),
 		treeDepth:     cmp.Or(rules.GetMaxTreeDepth(), DefaultMaxTreeDepth),
 		lenient:       rules.GetLenient(),
@@ -58,8 +58,8 @@ func limitsOf(rules *pb.Rules, packBytes int) (limits, error) {
 	}, nil
 }
 
-func defaultExpandedBytes(packBytes int) uint64 {
-	return ExpandedBaseBytes + ExpandedRatio*uint64(packBytes)
+func expandedLimit(rules *pb.Rules, packBytes int) uint64 {
+	return cmp.Or(rules.GetMaxExpandedBytes(), ExpandedBaseBytes+ExpandedRatio*uint64(packBytes))
 }
 
 // workBytes bounds the reading of stored objects for a push, as a multiple of what its own may expand to.

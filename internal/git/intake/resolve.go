@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/base/jobs"
 	"quorate/internal/git"
 	"quorate/internal/git/fsck"
 	"quorate/internal/git/pack"
@@ -89,7 +90,10 @@ func (j *job) inParallel(count int, do func(*worker, int32) error) error {
 	}
 	workers, ctx := errgroup.WithContext(j.ctx)
 	for range min(maxWorkers, (runtime.GOMAXPROCS(0)+1)/2) {
-		workers.Go(func() error { return (&worker{job: j, ctx: ctx}).takeShare(count, do) })
+		workers.Go(func() error {
+			defer jobs.Join(ctx)()
+			return (&worker{job: j, ctx: ctx}).takeShare(count, do)
+		})
 	}
 	return workers.Wait()
 }
@@ -113,26 +117,22 @@ type worker struct {
 }
 
 func (w *worker) whole(i int32) (err error) {
+	if id := w.scannedID(i); !id.IsZero() {
+		return w.hashedBlob(i, id)
+	}
 	e, stream := w.entry(i)
-	object := base{kind: e.Kind}
 	if e.Kind == git.Blob && e.Size > pack.MaxHeapBytes {
-		// Most such blobs are no base, and need never be in memory.
 		hasher := w.format.NewHasher(e.Kind, e.Size)
 		if _, err := pack.InflateTo(hasher, e.Size, stream); err != nil {
 			return err
 		}
-		object.id, err = hasher.Finish()
+		id, err := hasher.Finish()
 		if err != nil {
 			return err
 		}
-		if err := w.admit(i, &object, nil); err != nil || object.byOffset|object.byID == 0 {
-			return err
-		}
-		if err := w.inflate(i, &object); err != nil {
-			return err
-		}
-		return w.descend(object)
+		return w.hashedBlob(i, id)
 	}
+	object := base{kind: e.Kind}
 	if err := w.inflate(i, &object); err != nil {
 		return err
 	}
@@ -141,6 +141,26 @@ func (w *worker) whole(i int32) (err error) {
 		return err
 	}
 	return w.descend(object)
+}
+
+// hashedBlob is whole for a blob whose id is known. Most are no base, and need never be in memory.
+func (w *worker) hashedBlob(i int32, id git.ID) error {
+	object := base{id: id, kind: git.Blob}
+	if err := w.admit(i, &object, nil); err != nil || object.byOffset|object.byID == 0 {
+		return err
+	}
+	if err := w.inflate(i, &object); err != nil {
+		return err
+	}
+	return w.descend(object)
+}
+
+// scannedID returns the id that a Scan has found for an item, or zero.
+func (j *job) scannedID(i int32) git.ID {
+	if int(i) >= j.blobIDs.Len {
+		return git.ID{}
+	}
+	return *j.blobIDs.At(int(i))
 }
 
 func (w *worker) borrow(number int32) error {
@@ -257,7 +277,7 @@ func (w *worker) checkForReaders(object *base) error {
 
 // admit enters an object and the links just found in it, and takes over its deltas.
 func (w *worker) admit(i int32, object, from *base) error {
-	if err := w.ctx.Err(); err != nil {
+	if err := jobs.Yield(w.ctx); err != nil {
 		return err
 	}
 	if w.into != nil {
@@ -291,7 +311,7 @@ func (w *worker) admit(i int32, object, from *base) error {
 }
 
 func (w *worker) inflate(i int32, object *base) error {
-	if int(i) < len(w.kept) {
+	if int(i) < len(w.kept) && w.kept[i] != nil {
 		object.Data, object.shared = w.kept[i], true
 		return nil
 	}

@@ -54,7 +54,9 @@ type job struct {
 	// mapping has data, unless that is on the heap.
 	mapping *pack.Mapping
 	items   pack.Array[item]
-	// kept holds the first entries inflated, in arena if they fit. Nothing may refer to the arena after free.
+	// blobIDs has, for each item, the id that a Scan has found for it, or zero. It is empty after any other scan.
+	blobIDs pack.Array[git.ID]
+	// kept holds the first entries inflated, in arena if they fit, apart from blobs in blobIDs. Nothing may refer to the arena after free.
 	kept  [][]byte
 	arena []byte
 	// room is what is left of the arena.
@@ -79,11 +81,11 @@ type job struct {
 	nestings pack.Array[nesting]
 }
 
-var jobs = sync.Pool{New: func() any { return &job{arena: make([]byte, arenaBytes)} }}
+var idleJobs = sync.Pool{New: func() any { return &job{arena: make([]byte, arenaBytes)} }}
 
 // newJob returns a job that must be freed. It has the tables of an earlier one, so a small pack needs no new ones.
 func newJob(ctx context.Context, source *pack.Source) *job {
-	j := jobs.Get().(*job)
+	j := idleJobs.Get().(*job)
 	j.ctx, j.source = ctx, source
 	return j
 }
@@ -94,12 +96,13 @@ func (j *job) free() {
 		items: j.items, nestings: j.nestings, table: table{slots: j.slots, buckets: j.buckets}, kept: j.kept, arena: j.arena,
 		solo: worker{links: j.solo.links, folders: j.solo.folders}, checksums: j.checksums,
 	}
-	jobs.Put(j)
+	idleJobs.Put(j)
 }
 
 // reset forgets all that was learned from the pack.
 func (j *job) reset() {
 	j.items.Reset()
+	j.blobIDs.Reset()
 	j.slots.Reset()
 	j.buckets.Reset()
 	j.nestings.Reset()
@@ -280,19 +283,26 @@ func (s *scanner) expand(size uint64) error {
 
 // inflate returns at least the start of an entry's content, and the length of its stream.
 func (s *scanner) inflate(e pack.Entry) (head []byte, length int, err error) {
-	const overheadBytes = 32
-	s.keptBytes += e.Size + overheadBytes
-	if s.keptBytes <= maxKeptBytes {
-		if head = s.carve(e.Size); head == nil {
-			head = make([]byte, e.Size)
-		}
-		s.kept = append(s.kept, head)
+	if head = s.keep(e.Size); head != nil {
 		length, err = pack.Inflate(head, s.data[e.Start:])
 		return head, length, err
 	}
 	var start deltaHead
 	length, err = pack.InflateTo(&start, e.Size, s.data[e.Start:])
 	return start, length, err
+}
+
+// keep returns room for the content of the next entry, or nil if enough is kept already.
+func (s *scanner) keep(size uint64) (content []byte) {
+	const overheadBytes = 32
+	if s.keptBytes += size + overheadBytes; s.keptBytes > maxKeptBytes {
+		return nil
+	}
+	if content = s.carve(size); content == nil {
+		content = make([]byte, size)
+	}
+	s.kept = append(s.kept, content)
+	return content
 }
 
 // chain makes e, which will be the next item, the first delta of its base, and returns the one that was.

@@ -25,7 +25,12 @@ import (
 // whether its edge is stored by then. It appends the bases that a thin pack lacks, writes NAME.idx
 // and NAME.edge beside it, and syncs nothing. After a *git.Missing the pack
 // is as it was. The files are the caller's to sync or to remove.
-func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err error) {
+func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) error {
+	return r.StageScanned(ctx, rules, path, nil)
+}
+
+// StageScanned is Stage for a pack that scan has read as it arrived, unless that is nil.
+func (r Repo) StageScanned(ctx context.Context, rules *pb.Rules, path string, scan *Scan) (err error) {
 	defer pack.Guard(debug.SetPanicOnFault(true), &err)
 	loop.Compute()
 	received, err := pack.Map(path)
@@ -34,12 +39,20 @@ func (r Repo) Stage(ctx context.Context, rules *pb.Rules, path string) (err erro
 	}
 	defer received.Free()
 	defer received.Shed()()
+	if scan == nil {
+		scan = NewScan(r.Source.ObjectFormat, r.Source.Scratch, rules)
+		defer scan.Free()
+		if err := scan.readFile(ctx, path); err != nil {
+			return err
+		}
+	}
 	r = r.masked()
 	source := *r.Source
-	j := newJob(ctx, &source)
-	defer j.free()
-	j.mapping = received
-	if err := j.start(rules, received.Data); err != nil {
+	j := scan.job
+	j.ctx, j.solo.ctx, j.source, j.mapping = ctx, ctx, &source, received
+	if scan.standsFor(source.ObjectFormat, rules, len(received.Data)) {
+		j.data = received.NeedEnds(received.Data)[:len(received.Data)-j.format.Size()]
+	} else if err := j.start(rules, received.Data); err != nil {
 		return err
 	}
 	source.Meter = j.baseMeter(r.Offered)

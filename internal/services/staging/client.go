@@ -29,7 +29,7 @@ const (
 
 var errDiskStalled = fmt.Errorf("%w, as its disk has stalled", streams.ErrSilent)
 
-// Spool holds a whole pack. An *os.File will do.
+// Spool holds a pack. An *os.File will do.
 type Spool interface {
 	io.ReaderAt
 	io.Closer
@@ -51,44 +51,75 @@ func NewClient(s *streams.Client, log *slog.Logger) *Client { return &Client{s, 
 // It returns what the pack will add to the repository's size, or zero if no node can say yet.
 // If a majority finds the pack invalid the error is a *git.Rejection.
 func (c *Client) Stage(ctx context.Context, config *pb.Config, repo string, least uint64, push *pb.Push, pack Spool) (uint64, error) {
-	if err := c.Hold(ctx, config, repo, &pb.Push{Pack: push.Pack}, nil); err != nil {
-		pack.Close()
+	return c.newDelivery(config, repo, pack).stage(ctx, least, push, nil)
+}
+
+// delivery is the sending of one pack to a group's nodes.
+type delivery struct {
+	*Client
+	config *pb.Config
+	repo   string
+	pack   Spool
+	began  time.Time
+	// sending may outlast the push.
+	sending context.Context
+	cancel  context.CancelFunc
+	senders sync.WaitGroup
+}
+
+func (c *Client) newDelivery(config *pb.Config, repo string, pack Spool) *delivery {
+	d := &delivery{Client: c, config: config, repo: repo, pack: pack, began: time.Now()}
+	d.sending, d.cancel = context.WithCancel(c.streams.Context())
+	return d
+}
+
+// stage is Client.Stage. It lets the upload end first, unless that is nil.
+func (d *delivery) stage(ctx context.Context, least uint64, push *pb.Push, upload *Upload) (uint64, error) {
+	var grace time.Duration
+	defer func() { d.end(grace) }()
+	if err := d.Hold(ctx, d.config, d.repo, &pb.Push{Pack: push.Pack}, nil); err != nil {
 		return 0, err
 	}
 	// The caller may go on to change its push while stragglers are still sending.
-	first := &stagingpb.StageRequest{At: &streamspb.At{Repo: repo, Min: least}, Push: push.CloneVT()}
-	start := time.Now()
-	sending, cancel := context.WithCancel(c.streams.Context())
-	var senders sync.WaitGroup
-	storedBytes, err := tally(ctx, config, c.streams.AwaitsRestart, func(node string, results chan<- result) {
-		senders.Go(func() {
-			r := result{node: node}
-			r.staged, r.err = c.stageAt(sending, node, first, pack)
-			if r.err != nil && sending.Err() == nil {
-				c.log.Warn("could not stage a pack", "repo", repo, "error", r.err)
+	request := &stagingpb.StageRequest{At: &streamspb.At{Repo: d.repo, Min: least}, Push: push.CloneVT()}
+	upload.finish(request)
+	storedBytes, err := tally(ctx, d.config, d.streams.AwaitsRestart, func(node string, results chan<- result) {
+		uploaded := upload.take(node)
+		d.senders.Go(func() {
+			r, done := uploaded()
+			if !done {
+				r = d.callAt(node, func(ctx context.Context, stub stagingpb.StagingClient) (*stagingpb.Staged, error) {
+					return sendPack(ctx, stub, request, d.pack)
+				})
+			}
+			if r.err != nil && d.sending.Err() == nil {
+				d.log.Warn("could not stage a pack", "repo", d.repo, "error", r.err)
 			}
 			results <- r
 		})
 	})
-	var grace time.Duration
 	if err == nil {
-		grace = stragglerGrace + time.Since(start)
+		grace = stragglerGrace + time.Since(d.began)
 	}
-	deadline := time.AfterFunc(grace, cancel)
-	go func() {
-		senders.Wait()
-		deadline.Stop()
-		cancel()
-		pack.Close()
-	}()
 	return storedBytes, err
 }
 
-// stageAt waits for as long as a node's check takes, but not for a disk that has stalled.
-func (c *Client) stageAt(ctx context.Context, node string, first *stagingpb.StageRequest, pack io.ReaderAt) (*stagingpb.Staged, error) {
-	session, err := c.streams.Open(ctx, node, streams.Narrow)
+// end gives those who are still sending that long, and then closes the pack.
+func (d *delivery) end(grace time.Duration) {
+	deadline := time.AfterFunc(grace, d.cancel)
+	go func() {
+		d.senders.Wait()
+		deadline.Stop()
+		d.cancel()
+		d.pack.Close()
+	}()
+}
+
+// callAt waits for as long as a node's check takes, but not for a disk that has stalled.
+func (d *delivery) callAt(node string, send func(context.Context, stagingpb.StagingClient) (*stagingpb.Staged, error)) result {
+	session, err := d.streams.Open(d.sending, node, streams.Narrow)
 	if err != nil {
-		return nil, err
+		return result{node: node, err: err}
 	}
 	defer session.Cancel(nil)
 	ping := func(ctx context.Context, empty *streamspb.Empty, _ ...grpc.CallOption) (*streamspb.Empty, error) {
@@ -100,8 +131,8 @@ func (c *Client) stageAt(ctx context.Context, node string, first *stagingpb.Stag
 		return empty, nil
 	}
 	streams.Watch(session.Ctx, ping, diskPingTimeout, func() { session.Cancel(errDiskStalled) })
-	staged, err := sendPack(session.Ctx, stagingpb.NewStagingClient(session.Conn), first, pack)
-	return staged, session.Explain(err)
+	staged, err := send(session.Ctx, stagingpb.NewStagingClient(session.Conn))
+	return result{node, staged, session.Explain(err)}
 }
 
 func sendPack(ctx context.Context, stub stagingpb.StagingClient, first *stagingpb.StageRequest, pack io.ReaderAt) (*stagingpb.Staged, error) {
@@ -109,10 +140,20 @@ func sendPack(ctx context.Context, stub stagingpb.StagingClient, first *stagingp
 	if err != nil {
 		return nil, err
 	}
-	err = stream.Send(first)
+	return sendAll(stream, first, io.NewSectionReader(pack, 0, int64(first.Push.GetPack().GetSize())), nil)
+}
+
+// sendAll sends first and all of data. It then sends what last returns, unless that is nil, and waits for the answer.
+func sendAll(
+	stream grpc.ClientStreamingClient[stagingpb.StageRequest, stagingpb.Staged],
+	first *stagingpb.StageRequest, data io.Reader, last func() *stagingpb.StageRequest,
+) (*stagingpb.Staged, error) {
+	err := stream.Send(first)
 	if err == nil {
-		send := streams.ChunkWriter(func(data []byte) error { return stream.Send(&stagingpb.StageRequest{Data: data}) })
-		err = send.CopyFrom(io.NewSectionReader(pack, 0, int64(first.Push.GetPack().GetSize())))
+		err = streams.ChunkWriter(func(data []byte) error { return stream.Send(&stagingpb.StageRequest{Data: data}) }).CopyFrom(data)
+	}
+	if err == nil && last != nil {
+		err = stream.Send(last())
 	}
 	if err != nil && !errors.Is(err, io.EOF) { // EOF means that the node has answered early.
 		return nil, err

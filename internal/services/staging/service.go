@@ -3,6 +3,8 @@ package staging
 import (
 	"context"
 	"errors"
+	"io"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -10,46 +12,110 @@ import (
 	"quorate/internal/base/jobs"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
 	"quorate/internal/services/reads/views"
 	"quorate/internal/services/staging/stagingpb"
 	"quorate/internal/services/streams"
 )
 
-// stageAwait is short, as a replica that is behind can still keep the pack and check it later.
-const stageAwait = time.Second
+const (
+	// stageAwait is short, as a replica that is behind can still keep the pack and check it later.
+	stageAwait = time.Second
+	// maxUploads bounds what slow pushers can hold of a node, which is up to 14 MB and 8 threads each.
+	maxUploads = 8
+)
 
 // Service is a node's side of staging.
 type Service struct {
 	stagingpb.UnimplementedStagingServer
 	Views *views.Opener
 	Jobs  *jobs.Scheduler
+
+	uploads atomic.Int32
 }
 
 // Register implements streams.Service.
 func (s *Service) Register(r grpc.ServiceRegistrar) { stagingpb.RegisterStagingServer(r, s) }
 
+type packStream = grpc.ClientStreamingServer[stagingpb.StageRequest, stagingpb.Staged]
+
 // Stage checks a pack and keeps it.
-func (s *Service) Stage(stream grpc.ClientStreamingServer[stagingpb.StageRequest, stagingpb.Staged]) error {
-	ctx := stream.Context()
-	first, err := stream.Recv()
+func (s *Service) Stage(stream packStream) error {
+	first, err := receiveFirst(stream)
 	if err != nil {
 		return err
 	}
-	repo := first.At.GetRepo()
-	if err := protocol.ValidStoredName(repo); err != nil {
-		return err
-	}
-	if first.Push.GetPack() == nil {
+	if first.Push.Pack == nil {
 		return errors.New("the push describes no pack")
 	}
-	_ = s.Views.Await(ctx, first.At, stageAwait) // See stageAwait.
-	pack := streams.ReadChunks(nil, stream.Recv)
-	err = s.Jobs.Run(ctx, jobs.Spec{Class: jobs.Staging, Repo: repo, Subject: first.Push.Pusher}, func(ctx context.Context) error {
-		return Outcome(pack, s.Views.Store.Stage(ctx, repo, first.Push, pack))
+	_ = s.Views.Await(stream.Context(), first.At, stageAwait) // See stageAwait.
+	pack := streams.ReadChunks(nil, receiver(stream))
+	err = s.Jobs.Run(stream.Context(), specOf(first), func(ctx context.Context) error {
+		return Outcome(pack, s.Views.Store.Stage(ctx, first.At.Repo, first.Push, pack))
 	})
+	return s.answer(stream, first.At.Repo, first.Push.Pack, err)
+}
+
+// Upload answers Client.Upload.
+func (s *Service) Upload(stream packStream) error {
+	defer s.uploads.Add(-1)
+	if s.uploads.Add(1) > maxUploads {
+		return streams.ErrBusy
+	}
+	first, err := receiveFirst(stream)
+	if err != nil {
+		return err
+	}
+	var last *stagingpb.StageRequest
+	receive := receiver(stream)
+	pack := streams.ReadChunks(nil, func() (*stagingpb.StageRequest, error) {
+		request, err := receive()
+		if err == nil && request.Push != nil {
+			last, err = request, io.EOF
+		}
+		return request, err
+	})
+	err = s.Jobs.Run(stream.Context(), specOf(first), func(ctx context.Context) error {
+		jobs.Unreserve(ctx) // The pusher may take any time, and packs that are whole must not wait for that.
+		return Outcome(pack, s.Views.Store.Upload(ctx, first.At.Repo, first.Push.Rules, pack, func() *pb.Push {
+			if last != nil {
+				_ = s.Views.Await(ctx, last.At, stageAwait) // See stageAwait.
+			}
+			return last.GetPush()
+		}))
+	})
+	return s.answer(stream, first.At.Repo, last.GetPush().GetPack(), err)
+}
+
+func receiveFirst(stream packStream) (*stagingpb.StageRequest, error) {
+	first, err := stream.Recv()
+	if err != nil {
+		return nil, err
+	}
+	if first.Push == nil {
+		return nil, errors.New("the request has no push")
+	}
+	return first, protocol.ValidStoredName(first.At.GetRepo())
+}
+
+// receiver returns a Recv that uses one request over and over. A new one for each chunk would keep the collector running.
+func receiver(stream packStream) func() (*stagingpb.StageRequest, error) {
+	request := new(stagingpb.StageRequest)
+	return func() (*stagingpb.StageRequest, error) {
+		request.Data = request.Data[:0]
+		return request, stream.RecvMsg(request)
+	}
+}
+
+func specOf(first *stagingpb.StageRequest) jobs.Spec {
+	return jobs.Spec{Class: jobs.Staging, Repo: first.At.Repo, Subject: first.Push.Pusher}
+}
+
+// answer says how the staging of a pack has ended.
+func (s *Service) answer(stream packStream, repo string, pack *pb.Pack, err error) error {
 	staged := &stagingpb.Staged{Disk: s.Views.Store.Watermark().GetDisk()}
 	if err == nil {
-		staged.StoredBytes, err = s.Views.Store.StagedBytes(ctx, repo, first.Push.Pack)
+		staged.StoredBytes, err = s.Views.Store.StagedBytes(stream.Context(), repo, pack)
 	}
 	if rejection, ok := errors.AsType[*git.Rejection](err); ok {
 		staged.Verdict, staged.Reason = rejection.Verdict, rejection.Reason

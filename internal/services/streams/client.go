@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	vtcodec "github.com/planetscale/vtprotobuf/codec/grpc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/connectivity"
@@ -244,8 +243,7 @@ func (c *Client) connect(to route) (*connection, error) {
 		grpc.WithReadBufferSize(0), // TLS has a buffer already, and a second would take 32 KB for each node.
 		grpc.WithStaticStreamWindowSize(int32(to.window)),
 		grpc.WithStaticConnWindowSize(connectionWindow),
-		// The usual codec refuses names that are not UTF-8, which Git allows.
-		grpc.WithDefaultCallOptions(grpc.ForceCodec(vtcodec.Codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)),
 	)
 	if err == nil {
 		c.conns[to] = &connection{ClientConn: conn}

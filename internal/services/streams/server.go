@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	vtcodec "github.com/planetscale/vtprotobuf/codec/grpc"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
@@ -47,7 +46,7 @@ type Server struct {
 func NewServer(services ...Service) *Server {
 	s := &Server{open: semaphore.NewWeighted(maxStreams), serving: map[string]*sync.RWMutex{}}
 	s.grpc = grpc.NewServer(
-		grpc.ForceServerCodec(vtcodec.Codec{}),
+		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.StaticStreamWindowSize(int32(Wide)),
 		grpc.StaticConnWindowSize(connectionWindow),

@@ -35,6 +35,7 @@ type Disk struct {
 	open *cache.Cache[string, *handle]
 	// removals counts the calls of Forget.
 	removals atomic.Uint64
+	sharing  sharing
 }
 
 // Sync syncs a file or a folder.
@@ -62,7 +63,7 @@ func (d *Disk) SyncLarge(path string) (size int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if err := writeBack(file, 0, info.Size()); err != nil {
+	if _, err := d.writeBack(file, 0, info.Size()); err != nil {
 		return 0, err
 	}
 	return info.Size(), file.Sync()
@@ -128,7 +129,7 @@ func (d *Disk) Extend(path string, offset int64, fill func(io.Writer) error) (en
 		return 0, err
 	}
 	written, _ := at.Seek(0, io.SeekCurrent) // It fails only for a place before the start.
-	if err := writeBack(file, offset, offset+written); err != nil {
+	if _, err := d.writeBack(file, offset, offset+written); err != nil {
 		return 0, err
 	}
 	return offset + written, file.SyncData()

@@ -47,7 +47,7 @@ func New(system vfs.FS) *Disk {
 }
 
 func newDisk(system vfs.FS, openFiles int64) *Disk {
-	return &Disk{FS: system, open: cache.New(cache.Options[string, *handle]{
+	return &Disk{FS: system, sharing: sharing{turn: make(chan struct{}, 1)}, open: cache.New(cache.Options[string, *handle]{
 		Bytes: openFiles * cache.OverheadBytes, Shards: tableShards,
 		Dropped: func(_ string, h *handle) { h.release() },
 	})}

@@ -2,22 +2,134 @@ package disk
 
 import (
 	"errors"
+	"io"
+	"os"
+	"strconv"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/base/loop"
 )
 
-const writeBackBytes = 1 << 20
+// A disk serves its queue in order, and a sync also waits for all that the disk has cached. So every push waits for
+// whatever large writes are ahead of the log's. Twenty writers with a megabyte each are as bad as one with twenty.
+//
+// Invariant: while the log is in use, all the large writes of a Disk together have at most stepBytes in its queue.
 
-// writeBack sends a file's bytes to the disk a little at a time, so that the
-// fsync which follows has few left. All at once, they would stand in the disk's
-// queue before the log's writes, and every push would wait for them.
-func writeBack(file vfs.File, from, to int64) (err error) {
-	for ; err == nil && from+writeBackBytes < to && file.Fd() != vfs.InvalidFd; from += writeBackBytes {
-		err = unix.SyncFileRange(int(file.Fd()), from, writeBackBytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+func envInt(name string, v int64) int64 {
+	if n, err := strconv.Atoi(os.Getenv(name)); err == nil {
+		return int64(n)
 	}
-	if errors.Is(err, errors.ErrUnsupported) {
-		return nil
+	return v
+}
+
+var (
+	// stepBytes take a fast disk about as long as one write of the log.
+	stepBytes = envInt("X_STEP", 512) << 10
+	restX     = time.Duration(envInt("X_REST", 1))
+)
+
+const (
+	// syncBytes bounds what the first write of the log finds ahead of it after a quiet time.
+	syncBytes = 8 << 20
+	// The log is in use for logLinger after each write.
+	logLinger = time.Second
+	// A step that ends within cleanStep had nothing to write, so the next one needs no new turn.
+	cleanStep = 100 * time.Microsecond
+)
+
+var started = time.Now()
+
+// sharing divides a disk between the log and large writes.
+type sharing struct {
+	// turn is held for a step, and for the rest that follows it. Go serves those who wait in order.
+	turn chan struct{}
+	// logUntil is when the log ceases to be in use, and logTime the sum of its writes' times.
+	logUntil, logTime atomic.Int64
+}
+
+// logged notes a write of the log that has just ended.
+func (s *sharing) logged(began time.Time) {
+	now := time.Now()
+	s.logTime.Add(int64(now.Sub(began)))
+	s.logUntil.Store(int64(now.Sub(started) + logLinger))
+}
+
+func (s *sharing) logInUse() bool { return int64(time.Since(started)) < s.logUntil.Load() }
+
+// inTurn runs step once no other is running. The next then waits for as long as the log's writes took meanwhile, though no
+// longer than the step did. So a log that is hardly used costs large writes nothing, and a busy one leaves them half of the time.
+func (s *sharing) inTurn(step func() error) error {
+	s.turn <- struct{}{}
+	began, logTime := time.Now(), s.logTime.Load()
+	err := step()
+	if rest := min(time.Since(began), time.Duration(s.logTime.Load()-logTime)); rest > 0 {
+		time.AfterFunc(rest*restX, func() { <-s.turn })
+	} else {
+		<-s.turn
 	}
 	return err
+}
+
+// writeBack sends a file's bytes to the disk a step at a time, so that the fsync which follows has less than a step left.
+// It returns where it stopped.
+func (d *Disk) writeBack(file vfs.File, from, to int64) (_ int64, err error) {
+	more := func() bool { return err == nil && from+stepBytes <= to }
+	step := func() error {
+		for began := time.Now(); more() && time.Since(began) < cleanStep; from += stepBytes {
+			err = syncRange(file, from, stepBytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		}
+		return err
+	}
+	for more() {
+		if d.sharing.logInUse() {
+			err = d.sharing.inTurn(step)
+		} else {
+			err = step()
+		}
+	}
+	return from, err
+}
+
+func syncRange(file vfs.File, from, length int64, flags int) error {
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	if err := unix.SyncFileRange(int(file.Fd()), from, length, flags); !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return nil
+}
+
+// LargeWriter returns a writer of a file from an offset on, which sends the bytes to the disk as they come. So it is no
+// faster than the disk, and a sync at the end has little to do. After an error the file's new bytes must be thrown away.
+func (d *Disk) LargeWriter(file vfs.File, offset int64) io.Writer {
+	return &largeWriter{disk: d, file: file, end: offset, sent: offset, synced: offset}
+}
+
+type largeWriter struct {
+	disk *Disk
+	file vfs.File
+	// The bytes are written up to end, on their way to the disk up to sent, and durable up to synced.
+	end, sent, synced int64
+}
+
+func (w *largeWriter) Write(p []byte) (int, error) {
+	loop.Detach()
+	n, err := w.file.WriteAt(p, w.end)
+	if w.end += int64(n); err != nil || w.end-w.sent < stepBytes {
+		return n, err
+	}
+	if w.disk.sharing.logInUse() {
+		w.sent, err = w.disk.writeBack(w.file, w.sent, w.end)
+	} else { // The disk works while the next bytes are copied.
+		w.sent, err = w.end, syncRange(w.file, w.sent, w.end-w.sent, unix.SYNC_FILE_RANGE_WRITE)
+	}
+	if err == nil && w.end-w.synced >= syncBytes {
+		w.synced, err = w.end, w.file.SyncData()
+	}
+	return n, err
 }

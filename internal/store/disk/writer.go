@@ -3,6 +3,7 @@ package disk
 import (
 	"io"
 	"os"
+	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,9 +15,10 @@ import (
 // MaxLoopBytes is the most that a task copies from or to the page cache without detaching. It takes about 100 µs.
 const MaxLoopBytes = 256 << 10
 
-// WriteDurably writes data at an offset, and syncs it, on the caller's own thread.
+// WriteDurably writes data at an offset, and syncs it, on the caller's own thread. It is for the log, to which large writes give way.
 // By io_uring a push waited twice as long for the log, and Linux's AIO delays a failover. journal/where-a-push-waits.md has the measurements.
 func (d *Disk) WriteDurably(file vfs.File, data []byte, offset int64) error {
+	defer d.sharing.logged(time.Now())
 	if d.FS != vfs.Default { // It is a test's, which must see every sync.
 		return writeAndSync(file, data, offset)
 	}

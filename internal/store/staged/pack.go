@@ -1,9 +1,6 @@
 package staged
 
 import (
-	"bytes"
-	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -11,21 +8,14 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/intake"
 	"quorate/internal/git/pack"
 	"quorate/internal/protocol/pb"
-	"quorate/internal/store/disk"
 	"quorate/internal/store/objects"
-	"quorate/internal/store/space"
 )
-
-// spoolStepBytes of a pack are synced at a time. One sync of gigabytes would
-// hold up the log's, and with it every push, on all its replicas at once.
-const spoolStepBytes = 8 << 20
 
 // checkedExts are the files that intake makes of a large pack.
 var checkedExts = []string{objects.IndexExt, objects.EdgeExt, objects.PackExt}
@@ -130,75 +120,6 @@ func (p *Pack) PartialBytes() uint64 {
 		}
 	}
 	return 0
-}
-
-// Receive adds data to the first offset bytes of p's partial file, and makes that its raw one.
-// The partial file outlasts a failure only if data was cut off and all that came before is synced.
-func (p *Pack) Receive(described *pb.Pack, offset uint64, data io.Reader) error {
-	p.partial = cmp.Or(p.partial, filepath.Join(p.area.Temp, disk.UniqueName()))
-	source := &watchedReader{Reader: data}
-	err := p.receive(described, offset, source)
-	switch {
-	case err == nil:
-		p.raw, p.partial = p.partial, ""
-	case source.failure == nil || !errors.Is(err, source.failure) || p.area.Files.Disk.Sync(p.partial+objects.PackExt) != nil:
-		p.DropPartial()
-	}
-	return err
-}
-
-// watchedReader tells a failure of a pack's source from one of the disk.
-type watchedReader struct {
-	io.Reader
-	failure error
-}
-
-func (r *watchedReader) Read(p []byte) (int, error) {
-	n, err := r.Reader.Read(p)
-	if err != nil && err != io.EOF {
-		r.failure = err
-	}
-	return n, err
-}
-
-func (p *Pack) receive(described *pb.Pack, offset uint64, data io.Reader) error {
-	if err := p.area.Space.Expect(space.Growth, described.Size-offset); err != nil {
-		return err
-	}
-	path, hash := p.partial+objects.PackExt, sha256.New()
-	defer p.area.Files.Disk.Forget(path) // It is about to be renamed.
-	if _, err := io.CopyN(hash, io.NewSectionReader(p.area.Files.Disk.File(path), 0, int64(offset)), int64(offset)); err != nil {
-		return fmt.Errorf("the start of the pack is gone: %w", err)
-	}
-	size, err := p.area.Spool(space.Growth, path, int64(offset), io.TeeReader(io.LimitReader(data, int64(described.Size-offset)+1), hash))
-	if err != nil {
-		return err
-	}
-	if offset+size != described.Size || !bytes.Equal(hash.Sum(nil), described.Hash) {
-		return errors.New("the pack that arrived is not the one that the push describes")
-	}
-	return os.Truncate(path, int64(described.Size)) // An earlier source may have sent too much.
-}
-
-// Spool copies a pack to a scratch file, from an offset in the file on, down to a floor of free space.
-func (a *Area) Spool(floor space.Floor, path string, offset int64, data io.Reader) (size uint64, _ error) {
-	file, err := a.Files.Disk.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	for out := a.Files.Scratch[floor].Metered(io.NewOffsetWriter(file, offset)); ; {
-		n, err := io.CopyN(out, data, spoolStepBytes)
-		if err == nil {
-			err = file.SyncData()
-		}
-		size += uint64(n)
-		if err == io.EOF { //nolint:errorlint // Only the bare error is the stream's end.
-			return size, nil
-		} else if err != nil {
-			return size, err
-		}
-	}
 }
 
 // Finish makes a raw pack ready, if check passes the file at path. After a *git.Missing it stays raw.

@@ -169,9 +169,10 @@ const file_internal_services_staging_stagingpb_staging_proto_rawDesc = "" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x123\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x19.quorate.protocol.VerdictR\averdict\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12!\n" +
-	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes2\x8e\x01\n" +
+	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes2\xd2\x01\n" +
 	"\aStaging\x12A\n" +
-	"\x05Stage\x12\x1d.quorate.staging.StageRequest\x1a\x17.quorate.staging.Staged(\x01\x12@\n" +
+	"\x05Stage\x12\x1d.quorate.staging.StageRequest\x1a\x17.quorate.staging.Staged(\x01\x12B\n" +
+	"\x06Upload\x12\x1d.quorate.staging.StageRequest\x1a\x17.quorate.staging.Staged(\x01\x12@\n" +
 	"\x04Hold\x12\x1d.quorate.staging.StageRequest\x1a\x17.quorate.staging.Staged0\x01B-Z+quorate/internal/services/staging/stagingpbb\x06proto3"
 
 var (
@@ -199,11 +200,13 @@ var file_internal_services_staging_stagingpb_staging_proto_depIdxs = []int32{
 	3, // 1: quorate.staging.StageRequest.push:type_name -> quorate.protocol.Push
 	4, // 2: quorate.staging.Staged.verdict:type_name -> quorate.protocol.Verdict
 	0, // 3: quorate.staging.Staging.Stage:input_type -> quorate.staging.StageRequest
-	0, // 4: quorate.staging.Staging.Hold:input_type -> quorate.staging.StageRequest
-	1, // 5: quorate.staging.Staging.Stage:output_type -> quorate.staging.Staged
-	1, // 6: quorate.staging.Staging.Hold:output_type -> quorate.staging.Staged
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
+	0, // 4: quorate.staging.Staging.Upload:input_type -> quorate.staging.StageRequest
+	0, // 5: quorate.staging.Staging.Hold:input_type -> quorate.staging.StageRequest
+	1, // 6: quorate.staging.Staging.Stage:output_type -> quorate.staging.Staged
+	1, // 7: quorate.staging.Staging.Upload:output_type -> quorate.staging.Staged
+	1, // 8: quorate.staging.Staging.Hold:output_type -> quorate.staging.Staged
+	6, // [6:9] is the sub-list for method output_type
+	3, // [3:6] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
 	3, // [3:3] is the sub-list for extension extendee
 	0, // [0:3] is the sub-list for field type_name

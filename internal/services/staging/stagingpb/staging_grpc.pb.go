@@ -21,8 +21,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Staging_Stage_FullMethodName = "/quorate.staging.Staging/Stage"
-	Staging_Hold_FullMethodName  = "/quorate.staging.Staging/Hold"
+	Staging_Stage_FullMethodName  = "/quorate.staging.Staging/Stage"
+	Staging_Upload_FullMethodName = "/quorate.staging.Staging/Upload"
+	Staging_Hold_FullMethodName   = "/quorate.staging.Staging/Hold"
 )
 
 // StagingClient is the client API for Staging service.
@@ -30,6 +31,9 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type StagingClient interface {
 	Stage(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StageRequest, Staged], error)
+	// Upload is Stage for a pack that its pusher is still sending. The first push describes no pack. A last request, which is
+	// like the first of Stage, follows the data. A node may refuse an upload or not know the call, and is then sent the whole pack.
+	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StageRequest, Staged], error)
 	// Hold takes a whole push in one request, answers once, and keeps the push until the stream ends.
 	Hold(ctx context.Context, in *StageRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Staged], error)
 }
@@ -55,9 +59,22 @@ func (c *stagingClient) Stage(ctx context.Context, opts ...grpc.CallOption) (grp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Staging_StageClient = grpc.ClientStreamingClient[StageRequest, Staged]
 
+func (c *stagingClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StageRequest, Staged], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Staging_ServiceDesc.Streams[1], Staging_Upload_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[StageRequest, Staged]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Staging_UploadClient = grpc.ClientStreamingClient[StageRequest, Staged]
+
 func (c *stagingClient) Hold(ctx context.Context, in *StageRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Staged], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Staging_ServiceDesc.Streams[1], Staging_Hold_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Staging_ServiceDesc.Streams[2], Staging_Hold_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -79,6 +96,9 @@ type Staging_HoldClient = grpc.ServerStreamingClient[Staged]
 // for forward compatibility.
 type StagingServer interface {
 	Stage(grpc.ClientStreamingServer[StageRequest, Staged]) error
+	// Upload is Stage for a pack that its pusher is still sending. The first push describes no pack. A last request, which is
+	// like the first of Stage, follows the data. A node may refuse an upload or not know the call, and is then sent the whole pack.
+	Upload(grpc.ClientStreamingServer[StageRequest, Staged]) error
 	// Hold takes a whole push in one request, answers once, and keeps the push until the stream ends.
 	Hold(*StageRequest, grpc.ServerStreamingServer[Staged]) error
 	mustEmbedUnimplementedStagingServer()
@@ -93,6 +113,9 @@ type UnimplementedStagingServer struct{}
 
 func (UnimplementedStagingServer) Stage(grpc.ClientStreamingServer[StageRequest, Staged]) error {
 	return status.Error(codes.Unimplemented, "method Stage not implemented")
+}
+func (UnimplementedStagingServer) Upload(grpc.ClientStreamingServer[StageRequest, Staged]) error {
+	return status.Error(codes.Unimplemented, "method Upload not implemented")
 }
 func (UnimplementedStagingServer) Hold(*StageRequest, grpc.ServerStreamingServer[Staged]) error {
 	return status.Error(codes.Unimplemented, "method Hold not implemented")
@@ -125,6 +148,13 @@ func _Staging_Stage_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Staging_StageServer = grpc.ClientStreamingServer[StageRequest, Staged]
 
+func _Staging_Upload_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(StagingServer).Upload(&grpc.GenericServerStream[StageRequest, Staged]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Staging_UploadServer = grpc.ClientStreamingServer[StageRequest, Staged]
+
 func _Staging_Hold_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(StageRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -147,6 +177,11 @@ var Staging_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Stage",
 			Handler:       _Staging_Stage_Handler,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "Upload",
+			Handler:       _Staging_Upload_Handler,
 			ClientStreams: true,
 		},
 		{
