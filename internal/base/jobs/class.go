@@ -12,7 +12,7 @@ import (
 type Class int
 
 const (
-	// Staging is checking a push's large pack.
+	// Staging is taking in and checking a push's large pack.
 	Staging Class = iota
 	// Request is other work that a client waits for, such as a clone, an archive or a purge.
 	Request
@@ -31,7 +31,7 @@ func (c Class) String() string {
 
 // floor returns how many of so many cores the class may use under any load.
 func (c Class) floor(cores float64) float64 {
-	return [classes]float64{max(4, cores/2), max(1, cores/8), max(1, cores/8), max(0.25, cores/32), max(0.25, cores/32)}[c]
+	return [classes]float64{max(1, cores/8), max(1, cores/8), max(1, cores/8), max(0.25, cores/32), max(0.25, cores/32)}[c]
 }
 
 // Spec describes a job.

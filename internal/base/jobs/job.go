@@ -169,7 +169,7 @@ func (j *job) watch(pid int, c clock) (ended func(total time.Duration)) {
 func (j *job) running() bool { return j.resumed.Load() == nil }
 
 func (j *job) mustRun() bool {
-	return j.started && (j.Class == Staging || slices.ContainsFunc(j.held, func(m *Mutex) bool { return m.waiters.Load() > 0 }))
+	return j.started && slices.ContainsFunc(j.held, func(m *Mutex) bool { return m.waiters.Load() > 0 })
 }
 
 func (j *job) pause(now time.Time) {

@@ -14,7 +14,7 @@
 // Invariants:
 //   - Jobs may use all the cores, unless pushes are arriving and short work has to wait for a processor.
 //   - Each class has a floor of processor time, and may start one job beyond its memory and disk space. So every job ends.
-//   - A job of class Staging is never paused. Nor is one that holds a Mutex for which anybody waits.
+//   - A job is never paused while it holds a Mutex for which anybody waits.
 package jobs
 
 import (
@@ -92,9 +92,9 @@ func (s *Scheduler) Run(ctx context.Context, spec Spec, work func(context.Contex
 		return err
 	}
 	s.classes[spec.Class].metrics.waits.Observe(time.Since(j.arrived).Seconds())
-	defer loop.LockOSThread()() // The thread's processor time is then the job's.
-	defer j.watch(0, threadClock())(0)
-	return work(context.WithValue(ctx, jobKey{}, j))
+	ctx = context.WithValue(ctx, jobKey{}, j)
+	defer Join(ctx)()
+	return work(ctx)
 }
 
 // NotePush says that a push has come, for which jobs are to give way.

@@ -3,6 +3,7 @@ package jobs
 import (
 	"context"
 	"math"
+	"sync"
 	"time"
 )
 
@@ -16,6 +17,9 @@ const (
 // Transfers schedules the sending of long answers by a gateway. There may be thousands, which mostly
 // wait for their clients. So they reserve no memory and keep no thread, and are charged by their bytes.
 type Transfers struct{ scheduler *Scheduler }
+
+// SharedTransfers is shared by the process, as its cores are. It is made after their number has been set.
+var SharedTransfers = sync.OnceValue(NewTransfers)
 
 // NewTransfers returns a scheduler of transfers. They give way to any short work, with or without pushes.
 func NewTransfers() Transfers {

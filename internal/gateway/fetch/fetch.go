@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -45,9 +44,6 @@ var (
 	}, []string{"path"})
 	fetchesInMessages, fetchesOnStreams = fetches.WithLabelValues("in_process"), fetches.WithLabelValues("stock")
 )
-
-// transfers is shared by the process, as its cores are. It is made after their number has been set.
-var transfers = sync.OnceValue(jobs.NewTransfers)
 
 var errNoPack = errors.New("a replica ended the negotiation without a pack")
 
@@ -215,7 +211,7 @@ func (svc *Service) sendLong(s *gateway.Session, q *wire.Request, made []byte, r
 		svc.Erasures.Watch(sending, contents, pack.Close)
 		piece := gateway.WriteBuffers.Get().(*[gateway.WriteBytes]byte)
 		defer gateway.WriteBuffers.Put(piece)
-		transfer := transfers().Begin(s.Repo, s.Subject)
+		transfer := jobs.SharedTransfers().Begin(s.Repo, s.Subject)
 		defer transfer.End()
 		err = pack.Each(s.Ctx, piece[:pieceBytes], func(data []byte) error {
 			if _, err := s.Write(q.AppendPack(buffer[:0], data)); err != nil {

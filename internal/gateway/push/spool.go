@@ -11,13 +11,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/base/admission"
+	"quorate/internal/base/jobs"
 	"quorate/internal/gateway"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
-// spoolReadBytes are written and hashed while as many more are read.
-const spoolReadBytes = 256 << 10
+const (
+	// spoolReadBytes are written and hashed while as many more are read.
+	spoolReadBytes = 256 << 10
+	// To take in a byte, hash it and pass it on to the nodes costs as much as to send this many.
+	spoolCost = 4
+)
 
 var errSpool = fmt.Errorf("%w: this gateway cannot store a large pack now, try again shortly", admission.ErrBusy)
 
@@ -62,6 +67,8 @@ func (svc *Service) spoolPack(s *gateway.Session, in io.Reader, p *pack, large f
 	}
 	next, other := make([]byte, bufferBytes), make([]byte, bufferBytes)
 	hash, size := sha256.New(), int64(0)
+	transfer := jobs.SharedTransfers().Begin(s.Repo, s.Subject)
+	defer transfer.End()
 	var storing errgroup.Group
 	defer storing.Wait() //nolint:errcheck // Only after another failure is anything left to wait for.
 	for ended := false; !ended; next, other = other, next {
@@ -80,6 +87,9 @@ func (svc *Service) spoolPack(s *gateway.Session, in io.Reader, p *pack, large f
 		size += int64(len(data))
 		storing.Go(func() error { return svc.Disk.Do(func() error { return writeAll(spool, data) }) })
 		storing.Go(func() error { return writeAll(hash, data) })
+		if err := transfer.Sent(s.Ctx, spoolCost*len(data)); err != nil {
+			return err
+		}
 	}
 	if err := storing.Wait(); err != nil {
 		return svc.spoolFailed(err)
