@@ -70,6 +70,21 @@ func newComparer(t testing.TB) comparer {
 	return comparer{newFence(t), newFence(t)}
 }
 
+// stingy shows no more than it must.
+type stingy struct{ rest []byte }
+
+func (s *stingy) Peek(n int) []byte { return s.rest[:min(n, len(s.rest))] }
+func (s *stingy) Discard(n int)     { s.rest = s.rest[n:] }
+
+// requireStreamed requires that TryStream takes a stream just if it is sound, and never writes more than it was told to.
+func requireStreamed(t *testing.T, stream, want []byte, sound bool) {
+	var out bytes.Buffer
+	in := &stingy{stream}
+	require.Equal(t, sound, TryStream(&out, uint64(len(want)), in))
+	require.LessOrEqual(t, out.Len(), len(want))
+	require.True(t, !sound || len(in.rest) == 0 && bytes.Equal(want, out.Bytes()))
+}
+
 // compare requires that Try takes just the streams that package flate takes, with the same result.
 // It mends the checksum first, which would hide most differences.
 func (c comparer) compare(t *testing.T, stream []byte, otherSize uint16) (accepted bool) {
@@ -92,7 +107,14 @@ func (c comparer) compare(t *testing.T, stream []byte, otherSize uint16) (accept
 		require.True(t, !ok || length == len(in) && bytes.Equal(want, out))
 		_, ok = Try(c.out.piece(int(otherSize), atEnd), in)
 		require.Equal(t, err == nil && int(otherSize) == len(want), ok)
+		requireStreamed(t, in, want, err == nil)
+		requireStreamed(t, in, make([]byte, len(want)+1), false)
+		requireStreamed(t, in[:int(otherSize)%len(in)], want, false)
+		if len(want) > 0 {
+			requireStreamed(t, in, want[:len(want)-1], false)
+		}
 		in[len(in)-1]++
+		requireStreamed(t, in, want, false)
 		_, ok = Try(out, in)
 		require.False(t, ok, "the checksum is wrong")
 		_, ok = Try(out, in[:int(otherSize)%len(in)])

@@ -66,20 +66,18 @@ func (s *Scan) Readers(ctx context.Context) []func(io.Reader) error {
 	return []func(io.Reader) error{entries, checksum}
 }
 
+// readFile reads a pack that has arrived already, if it is worth the threads.
 func (s *Scan) readFile(ctx context.Context, path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if info, err := file.Stat(); err != nil || info.Size() < int64(minScannedFileBytes) {
+	if info, err := file.Stat(); err != nil || info.Size() < parallelAboveBytes {
 		return err
 	}
 	return fanout.Copy(ctx, file, s.Readers(ctx)...)
 }
-
-// minScannedFileBytes is where a file is worth the threads of a Scan. Tests lower it.
-var minScannedFileBytes = parallelAboveBytes
 
 // standsFor reports whether the Scan has done all that job.start would for such a pack.
 func (s *Scan) standsFor(format git.Format, rules *pb.Rules, size int) bool {

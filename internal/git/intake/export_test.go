@@ -13,3 +13,6 @@ func LimitArraysOnHeap(t *testing.T, bytes int) {
 	pack.MaxArrayHeapBytes, idleJobs = bytes, sync.Pool{New: idleJobs.New}
 	t.Cleanup(func() { pack.MaxArrayHeapBytes = before })
 }
+
+// Passed reports whether the Scan stands for a pack of that size.
+func (s *Scan) Passed(size int) bool { return s.standsFor(s.job.format, s.rules, size) }

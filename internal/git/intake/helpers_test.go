@@ -1,6 +1,7 @@
 package intake_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/base/fanout"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/graph"
@@ -56,13 +58,35 @@ func (s *server) checkStaged(push *pb.Push, data []byte) (*intake.Checked, *pack
 	return checked, file, err
 }
 
-// judge returns what the server says to a pack, which must be the same inline and staged.
+// stageScanned stages a pack as one that has been scanned on its way, and reports whether the scan has passed it.
+func (s *server) stageScanned(rules *pb.Rules, data []byte) (path string, passed bool, _ error) {
+	scan := intake.NewScan(s.ObjectFormat, s.Repo.Source.Scratch, rules)
+	defer scan.Free()
+	require.NoError(s.t, fanout.Copy(s.t.Context(), bytes.NewReader(data), scan.Readers(s.t.Context())...))
+	path, passed = s.save(data), scan.Passed(len(data))
+	return path, passed, s.StageScanned(s.t.Context(), rules, path, scan)
+}
+
+func (s *server) read(path string) []byte {
+	data, err := os.ReadFile(path)
+	require.NoError(s.t, err)
+	return data
+}
+
+// judge returns what the server says to a pack, which must be the same inline, staged, and scanned as it arrives.
 func (s *server) judge(rules *pb.Rules, data []byte) error {
 	s.t.Helper()
 	push := &pb.Push{Rules: rules}
 	_, inline := s.Check(push, data, nil)
-	_, _, staged := s.checkStaged(push, data)
+	_, file, staged := s.checkStaged(push, data)
 	require.Equal(s.t, verdict(inline), verdict(staged), "inline: %v, staged: %v", inline, staged)
+	if path, passed, err := s.stageScanned(rules, data); file == nil {
+		require.Equal(s.t, verdict(staged), verdict(err), "staged: %v, scanned: %v", staged, err)
+	} else {
+		require.NoError(s.t, err)
+		require.True(s.t, passed, "the scan gave up on a sound pack")
+		require.Equal(s.t, s.read(pack.Sibling(file.Path(), ".idx")), s.read(pack.Sibling(path, ".idx")))
+	}
 	require.NotEqual(s.t, "fault", verdict(inline), inline)
 	return inline
 }

@@ -41,24 +41,28 @@ const (
 	cleanStep = 100 * time.Microsecond
 )
 
+// started is the origin of sharing's clock.
 var started = time.Now()
 
 // sharing divides a disk between the log and large writes.
 type sharing struct {
 	// turn is held for a step, and for the rest that follows it. Go serves those who wait in order.
 	turn chan struct{}
-	// logUntil is when the log ceases to be in use, and logTime the sum of its writes' times.
-	logUntil, logTime atomic.Int64
+	// logEnded is when the log's last write ended, or zero, and logTime the sum of its writes' times.
+	logEnded, logTime atomic.Int64
 }
 
 // logged notes a write of the log that has just ended.
 func (s *sharing) logged(began time.Time) {
 	now := time.Now()
 	s.logTime.Add(int64(now.Sub(began)))
-	s.logUntil.Store(int64(now.Sub(started) + logLinger))
+	s.logEnded.Store(int64(now.Sub(started)))
 }
 
-func (s *sharing) logInUse() bool { return int64(time.Since(started)) < s.logUntil.Load() }
+func (s *sharing) logInUse() bool {
+	ended := time.Duration(s.logEnded.Load())
+	return ended != 0 && time.Since(started)-ended < logLinger
+}
 
 // inTurn runs step once no other is running. The next then waits for as long as the log's writes took meanwhile, though no
 // longer than the step did. So a log that is hardly used costs large writes nothing, and a busy one leaves them half of the time.
