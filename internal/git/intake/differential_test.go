@@ -37,7 +37,7 @@ func (r *rivals) hash(object git.Object) git.ID { return gittest.Hash(r.ObjectFo
 // agree reports whether both accept a pack, and fails if only one does.
 func (r *rivals) agree(data []byte, what string) bool {
 	r.t.Helper()
-	ours := r.judge(newest(), data)
+	ours := r.judgeScanned(newest(), data)
 	_, theirs := r.stock.Try(nil, "index-pack", r.strict, r.save(data))
 	require.Equal(r.t, theirs == nil, ours == nil, "%q\nours: %v\nGit's: %v", what, ours, theirs)
 	r.verdicts[ours == nil]++

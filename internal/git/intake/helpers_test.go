@@ -73,22 +73,37 @@ func (s *server) read(path string) []byte {
 	return data
 }
 
-// judge returns what the server says to a pack, which must be the same inline, staged, and scanned as it arrives.
+// judge returns what the server says to a pack, which must be the same inline and staged.
 func (s *server) judge(rules *pb.Rules, data []byte) error {
+	s.t.Helper()
+	_, err := s.judgeKeeping(rules, data)
+	return err
+}
+
+// judgeKeeping also returns the staged pack, if Stage has accepted it.
+func (s *server) judgeKeeping(rules *pb.Rules, data []byte) (*pack.File, error) {
 	s.t.Helper()
 	push := &pb.Push{Rules: rules}
 	_, inline := s.Check(push, data, nil)
 	_, file, staged := s.checkStaged(push, data)
 	require.Equal(s.t, verdict(inline), verdict(staged), "inline: %v, staged: %v", inline, staged)
-	if path, passed, err := s.stageScanned(rules, data); file == nil {
-		require.Equal(s.t, verdict(staged), verdict(err), "staged: %v, scanned: %v", staged, err)
-	} else {
-		require.NoError(s.t, err)
-		require.True(s.t, passed, "the scan gave up on a sound pack")
-		require.Equal(s.t, s.read(pack.Sibling(file.Path(), ".idx")), s.read(pack.Sibling(path, ".idx")))
-	}
 	require.NotEqual(s.t, "fault", verdict(inline), inline)
-	return inline
+	return file, inline
+}
+
+// judgeScanned is judge, and requires the same of a pack that is scanned as it arrives.
+func (s *server) judgeScanned(rules *pb.Rules, data []byte) error {
+	s.t.Helper()
+	file, judged := s.judgeKeeping(rules, data)
+	path, passed, err := s.stageScanned(rules, data)
+	if file == nil {
+		require.Equal(s.t, verdict(judged), verdict(err), "judged: %v, scanned: %v", judged, err)
+		return judged
+	}
+	require.NoError(s.t, err)
+	require.True(s.t, passed, "the scan gave up on a sound pack")
+	require.Equal(s.t, s.read(pack.Sibling(file.Path(), ".idx")), s.read(pack.Sibling(path, ".idx")))
+	return judged
 }
 
 func verdict(err error) string {

@@ -84,7 +84,7 @@ func TestDeltasMayComeBeforeTheirBases(t *testing.T) {
 		writeDelta(w, version(4), version(3))
 		w.Object(id(version(3)), git.Blob, version(3).Data)
 	})
-	require.NoError(t, s.judge(nil, data))
+	require.NoError(t, s.judgeScanned(nil, data))
 	require.Equal(t, []git.ID{id(version(3)), id(version(4)), id(version(5)), id(version(1)), id(version(2))}, objectIDs(s.accept(data)))
 }
 
@@ -92,8 +92,8 @@ func TestWhatIsMissingIsNamedAndAStagedPackStaysAsItWas(t *testing.T) {
 	s := emptyServer(t)
 	thin := gittest.WritePack(git.SHA1, 1, func(w *pack.Writer) { writeDelta(w, version(1), version(0)) })
 	want := &git.Missing{IDs: [][]byte{id(version(0)).Bytes()}}
-	require.Equal(t, want, s.judge(nil, thin))
-	require.Equal(t, want, s.judge(nil, gittest.Pack(git.SHA1, gittest.Tree(gittest.Entry("100644 a", id(version(0)))))))
+	require.Equal(t, want, s.judgeScanned(nil, thin))
+	require.Equal(t, want, s.judgeScanned(nil, gittest.Pack(git.SHA1, gittest.Tree(gittest.Entry("100644 a", id(version(0)))))))
 
 	checked, err := s.Check(&pb.Push{}, nil, nil)
 	require.NoError(t, err)
@@ -118,10 +118,10 @@ func TestTheVerdictDoesNotDependOnWhichOfThePacksObjectsAreStoredAlready(t *test
 	s := emptyServer(t)
 	for _, stored := range []git.Object{version(0), version(1)} {
 		s.Add(stored)
-		require.NoError(t, s.judge(nil, chain))
-		require.ErrorContains(t, s.judge(&pb.Rules{MaxDeltaDepth: 1}, chain), "max_delta_depth")
+		require.NoError(t, s.judgeScanned(nil, chain))
+		require.ErrorContains(t, s.judgeScanned(&pb.Rules{MaxDeltaDepth: 1}, chain), "max_delta_depth")
 	}
-	require.ErrorContains(t, s.judge(nil, cycle), "cycle")
+	require.ErrorContains(t, s.judgeScanned(nil, cycle), "cycle")
 }
 
 func TestAStoredObjectIsNeverReplaced(t *testing.T) {
@@ -135,7 +135,7 @@ func TestAStoredObjectIsNeverReplaced(t *testing.T) {
 	s.Publish(func(yield func(git.ID, git.Packed) bool) {
 		yield(id(version(1)), git.Packed{Kind: git.Blob, Size: 5, Deflated: pack.Deflate([]byte("other"))})
 	})
-	require.ErrorContains(t, s.judge(nil, gittest.Pack(git.SHA1, version(1))), "differs from the stored object")
+	require.ErrorContains(t, s.judgeScanned(nil, gittest.Pack(git.SHA1, version(1))), "differs from the stored object")
 }
 
 func TestEachLimitAdmitsItsValueAndNamesItselfPastIt(t *testing.T) {
@@ -163,9 +163,9 @@ func TestEachLimitAdmitsItsValueAndNamesItselfPastIt(t *testing.T) {
 		"max_tree_depth":     {deep, &pb.Rules{MaxTreeDepth: 3}, &pb.Rules{MaxTreeDepth: 2}},
 	} {
 		s := emptyServer(t)
-		require.NoError(t, s.judge(test.fits, test.data), name)
-		require.NoError(t, s.judge(intake.Trusted, test.data), name)
-		require.ErrorContains(t, s.judge(test.tight, test.data), name)
+		require.NoError(t, s.judgeScanned(test.fits, test.data), name)
+		require.NoError(t, s.judgeScanned(intake.Trusted, test.data), name)
+		require.ErrorContains(t, s.judgeScanned(test.tight, test.data), name)
 	}
 }
 
