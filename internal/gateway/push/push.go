@@ -9,10 +9,12 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/auth/webhook"
 	"quorate/internal/base/admission"
+	"quorate/internal/base/cache"
 	"quorate/internal/config"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/advertise"
 	"quorate/internal/gateway/flight"
+	"quorate/internal/gateway/race"
 	"quorate/internal/gateway/request"
 	"quorate/internal/gateway/tenancy"
 	"quorate/internal/git/signing"
@@ -61,12 +63,14 @@ type Service struct {
 	Disk     SpoolDisk
 	limits   *config.Limits
 	webhooks *webhook.Client
-	// runs is the reads of history in progress.
-	runs flight.Group[run, []*pb.Entry]
+	rivals   race.Rivals
+	// runs is the reads of history in progress, and newestRuns those that have ended at a repository's newest entry.
+	runs       flight.Group[run, []*pb.Entry]
+	newestRuns *cache.Cache[run, []*pb.Entry]
 }
 
 // New returns a Service.
 func New(o Options) *Service {
 	hooks := o.Config.Webhooks
-	return &Service{Options: o, limits: &o.Config.Limits, webhooks: webhook.New(hooks.Allow, hooks.Timeout.Duration)}
+	return &Service{Options: o, limits: &o.Config.Limits, webhooks: webhook.New(hooks.Allow, hooks.Timeout.Duration), newestRuns: newRunCache()}
 }

@@ -84,7 +84,7 @@ func (svc *Service) apply(s *gateway.Session, p *wire.Push, w *write) error {
 	w.keepAlive = startKeepAlive(s, p)
 	defer w.keepAlive.Stop() // After a panic, a write would end the process.
 	answer := w.run()
-	if !s.Stateful && isPlainLoss(w.push, answer.Outcome) && svc.mayHaveApplied(s.Ctx, w, s.MayBeCopy) {
+	if !s.Stateful && isPlainLoss(w.push, answer.Outcome) && w.mayHaveApplied(s.MayBeCopy) {
 		answer.Outcome = &pb.Outcome{Verdict: pb.Verdict_STALE, Reason: movedOn}
 	}
 	// A webhook may yet agree to a first send that is waiting for it. Every other rule would stop that too.

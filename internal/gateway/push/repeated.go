@@ -43,7 +43,7 @@ func (w *write) rejectForRoom(reason string, at *pb.State) progress {
 // landedWithoutRow returns the first answer that the history has for w, if the branch still reaches it. Rules before version 6 wrote no rows.
 func (w *write) landedWithoutRow() (first *pb.Update, _ error) {
 	ours := w.push.Updates[0]
-	err := w.searchBack(w.ctx, w.repo, func(entry *pb.Entry) bool {
+	err := w.searchBack(func(entry *pb.Entry) bool {
 		for _, voted := range entry.Pushes {
 			applied := protocol.AppliedUpdates(voted)
 			if voted.Push.Op == pb.Op_OP_LAND && len(applied) == 1 && applied[0].Ref == ours.Ref && bytes.Equal(voted.Push.Updates[0].New, ours.New) {

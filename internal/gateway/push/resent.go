@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/base/cache"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
@@ -27,17 +28,18 @@ const (
 // errSearchCut ends a search that has used up its reads.
 var errSearchCut = errors.New("the history is too long to search")
 
-// searchBack shows a repository's entries to visit, in runs from the newest, until one run has an entry of which it says true.
+// searchBack shows the repository's entries to visit, in runs from the newest, until one run has an entry of which it says true.
 //
 // Hundreds may lose at once, and an entry may be of megabytes. So runs begin at round positions, and equal reads are shared.
-func (svc *Service) searchBack(ctx context.Context, repo string, visit func(*pb.Entry) (enough bool)) error {
+func (w *write) searchBack(visit func(*pb.Entry) (enough bool)) (err error) {
 	// The push has been admitted, and a refusal now would only leave the question open.
-	cluster := svc.Repos.Cluster.Cluster
-	place, err := cluster.Locate(ctx, repo, nil)
-	if err != nil {
-		return err
+	ctx, cluster, place := w.ctx, w.Repos.Cluster.Cluster, w.place
+	if !w.rejectedAtPlace {
+		if place, err = cluster.Locate(ctx, w.repo, nil); err != nil {
+			return err
+		}
 	}
-	place.Repo = strings.Clone(repo) // A shared read may outlive the request.
+	place.Repo = strings.Clone(w.repo) // A shared read may outlive the request.
 	enough, reads := false, 0
 	for end, count := place.Position, uint64(firstSearch); end > 0 && !enough; count *= 4 {
 		start := (end - min(end, firstSearch/2)) / count * count
@@ -45,7 +47,7 @@ func (svc *Service) searchBack(ctx context.Context, repo string, visit func(*pb.
 			if reads == maxSearchReads {
 				return errSearchCut
 			}
-			entries, err := svc.readRun(ctx, place, run{place.Repo, place.Lineage, after, end})
+			entries, err := w.readRun(ctx, place, after, end)
 			if errors.Is(err, router.ErrTrimmed) {
 				after, err = router.LastTrimmed(ctx, cluster, place, after)
 				start = 0 // Nothing earlier is kept.
@@ -67,19 +69,44 @@ func (svc *Service) searchBack(ctx context.Context, repo string, visit func(*pb.
 type run struct {
 	repo                string
 	lineage, after, end uint64
+	// id, unless zero, is that of the entry at end, which stands for all before it.
+	id uint64
 }
 
-func (svc *Service) readRun(ctx context.Context, place router.Place, r run) ([]*pb.Entry, error) {
+// newRunCache serves the losers of a race, who all read the same run within milliseconds.
+func newRunCache() *cache.Cache[run, []*pb.Entry] {
+	const budgetBytes, decodedRatio = 1 << 20, 4
+	return cache.New(cache.Options[run, []*pb.Entry]{Bytes: budgetBytes, Size: func(r run, entries []*pb.Entry) int64 {
+		size := len(r.repo)
+		for _, entry := range entries {
+			size += decodedRatio * entry.SizeVT()
+		}
+		return int64(size)
+	}})
+}
+
+func (svc *Service) readRun(ctx context.Context, place router.Place, after, end uint64) ([]*pb.Entry, error) {
+	r := run{repo: place.Repo, lineage: place.Lineage, after: after, end: end}
+	if end == place.Position {
+		r.id = place.ID
+	}
+	if entries, found := svc.newestRuns.Get(r); found {
+		return entries, nil
+	}
 	return svc.runs.Share(ctx, r, func(ctx context.Context) ([]*pb.Entry, error) {
-		return router.StoredEntries(ctx, svc.Repos.Cluster.Cluster, place, r.after, r.end-r.after)
+		entries, err := router.StoredEntries(ctx, svc.Repos.Cluster.Cluster, place, after, end-after)
+		if err == nil && r.id != 0 {
+			svc.newestRuns.Add(r, entries)
+		}
+		return entries, err
 	})
 }
 
 // mayHaveApplied reports whether an earlier send of a push that has lost may have applied. In doubt it says yes.
 // For a likely copy it looks on past the winner while its reads last, as a reference can come back to a value.
-func (svc *Service) mayHaveApplied(ctx context.Context, w *write, likelyCopy bool) bool {
+func (w *write) mayHaveApplied(likelyCopy bool) bool {
 	search, found := newSearch(w.push), false
-	err := svc.searchBack(ctx, w.repo, func(entry *pb.Entry) bool {
+	err := w.searchBack(func(entry *pb.Entry) bool {
 		found = found || search.finds(entry)
 		return found || search.metWinner && !likelyCopy
 	})
@@ -113,7 +140,7 @@ func (svc *Service) leftNoTrace(ctx context.Context, w *write) bool {
 			w.push.Op != pb.Op_OP_UPDATE && protocol.Hides(view.State.Meta.GetSettings(), u.Ref)
 	}) {
 		search, found := newSearch(w.push), false
-		err := svc.searchBack(ctx, w.repo, func(entry *pb.Entry) bool {
+		err := w.searchBack(func(entry *pb.Entry) bool {
 			found = found || search.finds(entry)
 			return found
 		})

@@ -1,6 +1,7 @@
 package push
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,8 +11,10 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/offloop"
+	"quorate/internal/gateway/race"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
+	"quorate/internal/git"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/streams"
@@ -78,9 +81,19 @@ func (w *write) submit() progress {
 			push.Rewinds = []*pb.Rewinds{{Ref: push.Updates[0].Ref, WholeFrom: from}}
 		}
 	}
+	var answer router.Answer
+	if start, contested := w.start(); contested {
+		switch w.rivals.Enter(start) {
+		case race.First:
+			defer func() { w.rivals.Finish(start, answer.Outcome.GetVerdict() == pb.Verdict_ACCEPTED) }()
+		case race.Beaten:
+			return nextAttempt
+		case race.Open:
+		}
+	}
 	// Unless its answer has begun, Git may send the push again, and the pusher would be told only what became of the copy.
 	w.keepAlive.Begin()
-	answer := w.Repos.Cluster.Submit(w.ctx, w.repo, push, w.pack.inline)
+	answer = w.Repos.Cluster.Submit(w.ctx, w.repo, push, w.pack.inline)
 	switch o := answer.Outcome; {
 	case o.GetVerdict() == pb.Verdict_OVER_QUOTA:
 		return w.rejectForRoom(w.overQuota(), &pb.State{Meta: meta, Position: answer.Position})
@@ -91,6 +104,19 @@ func (w *write) submit() progress {
 		return nextAttempt
 	}
 	return w.end(answer)
+}
+
+// start returns where a push begins that others may be racing. Rivals may list their references in any order, so it is the least that changes.
+// The replicas must see a keyed push lose. And one that has waited before does not use up its attempts by waiting again.
+func (w *write) start() (_ race.Start, contested bool) {
+	var least *pb.Update
+	for _, u := range w.push.Updates {
+		if !bytes.Equal(u.Old, u.New) && (least == nil || u.Ref < least.Ref) {
+			least = u
+		}
+	}
+	contested = least != nil && w.push.Op == pb.Op_OP_PUSH && w.push.Key == "" && w.attempts < 2
+	return race.Start{Repo: w.repo, Ref: least.GetRef(), Old: git.IDOf(least.GetOld())}, contested
 }
 
 // needsNewView reports whether an outcome is not yet the pusher's answer.

@@ -103,6 +103,7 @@ func (w *write) readView() progress {
 
 func (w *write) checkPolicy() progress {
 	if rejection := w.check(w.view); rejection != nil {
+		w.rejectedAtPlace = !w.cached && rejection.Verdict == pb.Verdict_STALE && w.view.State.Position == w.place.Position
 		return w.reject(rejection, w.view.State)
 	}
 	return nextStep

@@ -94,6 +94,8 @@ type attempt struct {
 	// check that its generation and settings still hold. It may not refuse one, or cause a webhook to be asked or a pack to be staged.
 	cached bool
 	place  router.Place
+	// rejectedAtPlace says that the push has lost to what the repository was at place, so no later entry bears on its answer.
+	rejectedAtPlace bool
 	// allowance is nil if no quota applies.
 	allowance *pb.Allowance
 	usage     usage
