@@ -54,7 +54,23 @@ func TestALoserIsToldTheWinnerAndItsPackGoesNowhere(t *testing.T) {
 	require.Contains(t, report, "ng refs/heads/other atomic push failed\n")
 	require.Empty(t, r.pushes)
 	require.Empty(t, r.staged)
+	require.Zero(t, r.uploads)
+	require.Contains(t, r.push(packOf(1, 1<<20), create("refs/heads/other")), "ok ")
+	require.Equal(t, 1, r.uploads)
 	r.requireNothingHeld()
+}
+
+func TestEachFurtherLoserAsksTheClusterOnlyHowFarItIs(t *testing.T) {
+	r := newRig(t)
+	r.set(trunk, id(1))
+	require.Contains(t, r.push(smallPack, &pb.Update{Ref: trunk, Old: id(1), New: id(2)}), "ok ")
+	lose := func(to byte) {
+		require.Contains(t, r.push(smallPack, &pb.Update{Ref: trunk, Old: id(1), New: id(to)}), "(stale info)")
+	}
+	lose(3)
+	locates, reads := r.locates, r.reads
+	lose(4)
+	require.Equal(t, []int{locates + 1, reads}, []int{r.locates, r.reads})
 }
 
 func TestALoserIsToldHowToLandWhereItMay(t *testing.T) {

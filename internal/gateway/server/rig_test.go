@@ -67,8 +67,9 @@ type cluster struct {
 	// fetched has the answers to the next rounds of fetches.
 	fetched []*pb.Fetched
 	reads   int
-	// locates counts what it says, and pushes and staged hold what arrived.
+	// locates and uploads count what they say, and pushes and staged hold what arrived.
 	locates int
+	uploads int
 	pushes  []*pb.Push
 	staged  [][]byte
 }
@@ -102,7 +103,7 @@ func (c *cluster) Locate(_ context.Context, repo string, _ *pb.Read) (router.Pla
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.locates++
-	return router.Place{Repo: repo, Position: c.position}, nil
+	return router.Place{Repo: repo, Position: c.position, ID: protocol.ShortID(fmt.Append(nil, c.position))}, nil
 }
 
 func (c *cluster) Read(_ context.Context, _ router.Place, read *pb.Read) (*pb.Reading, error) {
@@ -173,7 +174,10 @@ func (c *cluster) Stage(_ context.Context, group *pb.Config, _ string, _ uint64,
 	return 0, err
 }
 
-func (*cluster) Upload(_ *pb.Config, _ string, _ *pb.Push, pack staging.Spool) *staging.Upload {
+func (c *cluster) Upload(_ *pb.Config, _ string, _ *pb.Push, pack staging.Spool) *staging.Upload {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.uploads++
 	pack.Close()
 	return nil
 }

@@ -3,8 +3,6 @@ package disk
 import (
 	"errors"
 	"io"
-	"os"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -19,20 +17,9 @@ import (
 //
 // Invariant: while the log is in use, all the large writes of a Disk together have at most stepBytes in its queue.
 
-func envInt(name string, v int64) int64 {
-	if n, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		return int64(n)
-	}
-	return v
-}
-
-var (
-	// stepBytes take a fast disk about as long as one write of the log.
-	stepBytes = envInt("X_STEP", 512) << 10
-	restX     = time.Duration(envInt("X_REST", 1))
-)
-
 const (
+	// stepBytes take a fast disk about as long as one write of the log.
+	stepBytes = 512 << 10
 	// syncBytes bounds what the first write of the log finds ahead of it after a quiet time.
 	syncBytes = 8 << 20
 	// The log is in use for logLinger after each write.
@@ -71,7 +58,7 @@ func (s *sharing) inTurn(step func() error) error {
 	began, logTime := time.Now(), s.logTime.Load()
 	err := step()
 	if rest := min(time.Since(began), time.Duration(s.logTime.Load()-logTime)); rest > 0 {
-		time.AfterFunc(rest*restX, func() { <-s.turn })
+		time.AfterFunc(rest, func() { <-s.turn })
 	} else {
 		<-s.turn
 	}
