@@ -24,7 +24,7 @@ const (
 	syncBytes = 8 << 20
 	// The log is in use for logLinger after each write.
 	logLinger = time.Second
-	// A step that ends within cleanStep had nothing to write, so the next one needs no new turn.
+	// A step that ends within cleanStep had little to write, so the next one needs no new turn.
 	cleanStep = 100 * time.Microsecond
 )
 
@@ -75,6 +75,9 @@ func (d *Disk) writeBack(file vfs.File, from, to int64) (_ int64, err error) {
 		}
 		return err
 	}
+	if more() && isClean(file, from, to) { // A staged pack is synced again as it is published, and its push must not queue for that.
+		return to, nil
+	}
 	for more() {
 		if d.sharing.logInUse() {
 			err = d.sharing.inTurn(step)
@@ -83,6 +86,13 @@ func (d *Disk) writeBack(file vfs.File, from, to int64) (_ int64, err error) {
 		}
 	}
 	return from, err
+}
+
+// isClean reports whether the kernel says that none of a range waits to be written. Linux before 6.5 cannot say.
+func isClean(file vfs.File, from, to int64) bool {
+	var cached unix.Cachestat_t
+	err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{Off: uint64(from), Len: uint64(to - from)}, &cached, 0)
+	return err == nil && cached.Dirty == 0
 }
 
 func syncRange(file vfs.File, from, length int64, flags int) error {
