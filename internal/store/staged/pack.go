@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"time"
 
-
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/intake"
