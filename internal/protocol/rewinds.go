@@ -26,9 +26,8 @@ type Move struct {
 	Rewinds *pb.Rewinds
 	// Past and Future limit how many of those commits are named that are dated up to the push, and later.
 	Past, Future int
-	// Whole and Sample decide how much a delete reads: see graph.Move.
-	Whole  bool
-	Sample int
+	// Whole has a delete read all of its history.
+	Whole bool
 }
 
 // MaxSkips is how many commits that were left out a branch remembers. Each such landing stores them all.

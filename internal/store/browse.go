@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"quorate/internal/base/loop"
 	"quorate/internal/git"
 	"quorate/internal/git/browse"
+	"quorate/internal/git/pack"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
+	"quorate/internal/store/objects"
 	"quorate/internal/store/space"
 )
 
@@ -59,6 +62,7 @@ func (v *View) browsable(seeHidden bool) *browse.Repo {
 		Source: v.source(), Refs: v, Head: v.state.headBranch, StoresUnreadable: protocol.StoresUnreadable(v.state.meta()),
 		Cache: v.s.browsing, Name: fmt.Sprint(v.r.name, " ", v.state.storageID(), " ", graphFile),
 		CommitGraph:  func() []byte { return v.readCommitGraph(graphFile) },
+		Origin:       v.lendOrigin,
 		SharedGitDir: v.sharedGitDir,
 		VerifyPacks:  v.VerifyPacks,
 		GitDir: func() (string, browse.Dir, error) {
@@ -73,6 +77,34 @@ func (v *View) browsable(seeHidden bool) *browse.Repo {
 		repo.Hidden = func(ref string) bool { return protocol.HidesFromReaders(settings, ref) }
 	}
 	return repo
+}
+
+// lendOrigin is browse.Repo's Origin. That is the repository that made a fork's largest linked pack, if it still has it or the fork
+// has no commit-graph: one that was made just after an import has linked the pack before its indexes were written.
+func (v *View) lendOrigin(use func(*browse.Repo)) {
+	linked := v.state.published().Where(objects.Pack.Linked).Packs
+	if len(linked) == 0 {
+		return
+	}
+	largest := slices.MaxFunc(linked, bySize)
+	origin, err := v.s.Read(largest.Origin)
+	if err != nil { // The fork's own commits give the same answers.
+		return
+	}
+	defer origin.Close()
+	theirs := origin.state.published()
+	stillHas := slices.ContainsFunc(theirs.Packs, func(p objects.Pack) bool { return p.Name == largest.OriginName })
+	// An origin with links of its own might lead back here.
+	if !theirs.HasLinks() && origin.state.format() == v.state.format() && (stillHas || v.state.published().GraphFile() == "" && len(theirs.Packs) > 0) {
+		use(origin.browsable(true))
+	}
+}
+
+// only is intake.Repo's Only.
+func (v *View) only(source *pack.Source, tip, other git.ID) ([]git.ID, error) {
+	repo := v.browsable(true)
+	repo.Source = source
+	return repo.Only(v.s.ctx, tip, other)
 }
 
 // readCommitGraph returns nothing if it fails: the commits are then read one by one.

@@ -119,7 +119,7 @@ func (st *repoState) source() *pack.Source { return st.published().Source(st.for
 
 // memoryBytes estimates the memory held.
 func (st *repoState) memoryBytes() int64 {
-	return int64(2<<10 + st.tables.MemoryBytes() + st.objects.MemoryBytes() + 64*(len(st.ancestors.GetIds())+len(st.ancestors.GetThroughTips().GetIds())) + 600*st.updates)
+	return int64(2<<10 + st.tables.MemoryBytes() + st.objects.MemoryBytes() + 3*st.ancestors.SizeVT() + 600*st.updates)
 }
 
 // tips returns the references' values.

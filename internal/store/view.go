@@ -104,7 +104,7 @@ func (s *Store) intake(repo string, source *pack.Source) intake.Repo {
 // intake returns a checker against the published objects.
 func (v *View) intake() intake.Repo {
 	repo := v.s.intake(v.r.name, v.source())
-	repo.Index, repo.MayDefer = (*landingIndex)(v.r), v.mayDefer
+	repo.Index, repo.MayDefer, repo.Only = (*landingIndex)(v.r), v.mayDefer, v.only
 	return repo
 }
 

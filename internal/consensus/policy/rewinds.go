@@ -13,8 +13,6 @@ import (
 const (
 	// rewindCommits is how many commits a push names of all that it takes off its branches, which bounds its outcome.
 	rewindCommits = 1 << 16
-	// sampledCommits is how many commits the updates of one push share for their Move.Sample.
-	sampledCommits = 4096
 	// deleteCommits is how many a deleted branch is remembered by. All its history goes, and most never come back.
 	deleteCommits = 32
 )
@@ -70,7 +68,6 @@ func WatchedMoves(meta *pb.Meta, push *pb.Push) (moves []protocol.Move) {
 		m.Past, m.Future = share, share
 		if len(m.New) == 0 {
 			m.Past = min(share, deleteCommits)
-			m.Sample = min(max(1, sampledCommits/len(push.Updates)), deleteCommits)
 		}
 	}
 	return moves

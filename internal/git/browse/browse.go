@@ -66,6 +66,8 @@ type Repo struct {
 	Name string
 	// CommitGraph returns the contents of Git's commit-graph file, or nothing.
 	CommitGraph func() []byte
+	// Origin, unless nil, may give use the repository whose packs this one shares. Its history then stands in for the commit-graph.
+	Origin func(use func(*Repo))
 	// GitDir makes a bare repository with Source's objects and no references, which may be written to.
 	GitDir func() (path string, dir Dir, err error)
 	// SharedGitDir is GitDir for reading only. The folder may be older than Source, but has all that needs reach.

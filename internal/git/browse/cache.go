@@ -1,6 +1,8 @@
 package browse
 
 import (
+	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -40,6 +42,7 @@ type Cache struct {
 	// takes less memory than having each of a busy repository's requests load its own.
 	oversized  atomic.Pointer[index]
 	indexBytes int64
+	serials    atomic.Uint64
 }
 
 // folderAt is a folder in a commit.
@@ -86,6 +89,7 @@ type index struct {
 	*graph.History
 	load           sync.Once
 	name           string
+	serial         uint64
 	charged        atomic.Int64
 	idle           atomic.Bool
 	octopusParents atomic.Int64
@@ -128,7 +132,7 @@ func (c *Cache) index(name string) *index {
 	}
 	return c.indexes.Update(name, func(x *index, found bool) *index {
 		if !found {
-			x = &index{name: name}
+			x = &index{name: name, serial: c.serials.Add(1)}
 		}
 		return x
 	})
@@ -136,6 +140,9 @@ func (c *Cache) index(name string) *index {
 
 // history returns the repository's index.
 func (r *reader) history() *index {
+	if r.index == nil && r.repo.Origin != nil {
+		r.repo.Origin(r.shareHistory)
+	}
 	if r.index == nil {
 		r.index = r.repo.Cache.index(r.repo.Name)
 		r.index.load.Do(func() { r.index.History = graph.NewHistory(r.Format(), r.repo.CommitGraph()) })
@@ -143,10 +150,29 @@ func (r *reader) history() *index {
 	return r.index
 }
 
+// shareHistory gives a fork an index that starts from its origin's, so that a family of any size loads and reads its shared commits once.
+// A fork never adds to the origin's, or one that pushed a million commits would delay and crowd out its relatives.
+func (r *reader) shareHistory(origin *Repo) {
+	theirs := origin.newReader(r.ctx)
+	defer theirs.Close()
+	defer theirs.chargeIndex()
+	theirs.small, theirs.source.MaxBytes = r.small, r.source.MaxBytes
+	base := theirs.history()
+	r.index = r.repo.Cache.index(fmt.Sprint(r.repo.Name, " on ", base.serial)) // One on an evicted base is not used again, and so frees that.
+	// An origin that is idle has yet to read the commits after its commit-graph. If it cannot, the fork reads those that it needs.
+	if r.index.charged.Load() == 0 {
+		if _, err := theirs.trunk(); errors.Is(err, git.ErrLarge) && r.small {
+			r.index, r.reads = &index{History: base.Fork()}, smallReads // The question is asked again as a large one, whose index is kept.
+			return
+		}
+	}
+	r.index.load.Do(func() { r.index.History = base.Fork() })
+}
+
 // chargeIndex tells the cache if the index has grown.
 func (r *reader) chargeIndex() {
 	x, c := r.index, r.repo.Cache
-	if x == nil {
+	if x == nil || x.name == "" {
 		return
 	}
 	if bytes := x.memoryBytes(); x.charged.Swap(bytes) != bytes {

@@ -58,7 +58,7 @@ func newFixture(t *testing.T, format git.Format) *fixture {
 	return f
 }
 
-// eachHistory runs test on a history that is wholly in a commit-graph, one that is partly, and one that has none.
+// eachHistory runs test on a history that is wholly in a commit-graph, one that is partly, one that has none, and a fork's.
 func eachHistory(t *testing.T, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	if *realRepo != "" {
@@ -68,20 +68,29 @@ func eachHistory(t *testing.T, test func(*testing.T, *fixture)) {
 		test(t, f)
 		return
 	}
-	for seed, name := range []string{"indexed", "half indexed with wrong dates", "sha256 without an index"} {
+	for seed, name := range []string{"indexed", "half indexed with wrong dates", "sha256 without an index", "a fork that is ahead of its origin"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t, []git.Format{git.SHA1, git.SHA1, git.SHA256}[seed])
+			f := newFixture(t, []git.Format{git.SHA1, git.SHA1, git.SHA256, git.SHA1}[seed])
 			f.wrongDates = seed == 1
 			f.Generate(gittest.History{Seed: uint64(seed), Commits: 300, WrongDates: f.wrongDates})
-			if seed < 2 {
-				tip := f.ID([]string{"main", "v150^0"}[seed]).String()
-				f.Pipe([]byte(tip), "commit-graph", "write", "--stdin-commits", "--changed-paths")
+			if indexed := []string{"main", "v150^0", "", "v150^0"}[seed]; indexed != "" {
+				f.Pipe([]byte(f.ID(indexed).String()), "commit-graph", "write", "--stdin-commits", "--changed-paths")
 			}
-			f.refresh()
+			if f.refresh(); seed == 3 {
+				f.forkFrom("main~20")
+			}
 			test(t, f)
 		})
 	}
+}
+
+// forkFrom gives the repository an origin that has the commit-graph, and one branch.
+func (f *fixture) forkFrom(rev string) (origin *Repo) {
+	origin = new(*f.repo)
+	origin.Name, origin.Refs = "origin", refMap{"refs/heads/main": {Name: "refs/heads/main", Id: f.ID(rev).Bytes()}}
+	f.repo.Origin = func(use func(*Repo)) { use(origin) }
+	return origin
 }
 
 // refresh packs what Git has written, unreachable objects too, and opens it. The cache stays.

@@ -21,6 +21,7 @@ var slotSeed = maphash.MakeSeed()
 // added holds the commits that the file lacks, in about as little memory. Each has a place, in the order of their arrival.
 // Readers take no lock: a commit is written before count or a slot shows it, and never changes.
 type added struct {
+	format  git.Format
 	idSize  int
 	writing sync.Mutex
 	count   atomic.Uint32
@@ -45,7 +46,7 @@ type newCommit struct {
 }
 
 func (a *added) init(format git.Format) {
-	a.idSize = format.Size()
+	a.format, a.idSize = format, format.Size()
 	a.tables.Store(&addedTables{slots: make([]atomic.Uint32, 1)})
 }
 

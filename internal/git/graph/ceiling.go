@@ -77,7 +77,7 @@ func (o *outline) free() {
 // extend adds all that starts reach. It calls lagging, once, if it reads much for want of ceilings.
 func (o *outline) extend(starts []git.ID, lagging func() error) error {
 	reads, lacked := 0, o.lacking.Len
-	_, err := o.breadthFirst(starts, func(place int32) (bool, error) {
+	return o.breadthFirst(starts, func(place int32) (bool, error) {
 		if o.at(place).read {
 			return false, nil
 		}
@@ -89,7 +89,6 @@ func (o *outline) extend(starts []git.ID, lagging func() error) error {
 		}
 		return true, o.read(place)
 	})
-	return err
 }
 
 func (o *outline) read(place int32) error {

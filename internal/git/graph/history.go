@@ -13,8 +13,8 @@ type Commit uint32
 // Generation is one for a root, and otherwise one more than the highest of a commit's parents.
 type Generation uint32
 
-// History is the shape of a repository's commits, in memory: Git's commit-graph file, if there
-// is one, and the commits that have been read since. It is safe for concurrent use.
+// History is the shape of a repository's commits, in memory: Git's commit-graph file or the start of another
+// History, if there is either, and the commits that have been read since. It is safe for concurrent use.
 //
 // Invariants:
 //   - With a commit it holds all of that commit's ancestors, so generations are exact.
@@ -23,7 +23,10 @@ type Generation uint32
 type History struct {
 	file      file
 	fileBytes int
-	added     added
+	base      *History
+	// The commits before firstAdded are those of the file or of the base.
+	firstAdded Commit
+	added      added
 	// trunk is the last answer of Ancestors.
 	trunk atomic.Pointer[ancestors]
 }
@@ -34,15 +37,24 @@ func NewHistory(format git.Format, commitGraph []byte) *History {
 	h := &History{}
 	h.added.init(format)
 	if parsed, err := parseFile(commitGraph, format); err == nil {
-		h.file, h.fileBytes = parsed, len(commitGraph)
+		h.file, h.fileBytes, h.firstAdded = parsed, len(commitGraph), Commit(parsed.count)
 	}
 	return h
 }
 
-// Len counts the commits.
-func (h *History) Len() int { return int(h.file.count + h.added.count.Load()) }
+// Fork returns a history that starts with the commits which h has now, and shares their memory. Neither sees what the other adds later.
+func (h *History) Fork() *History {
+	trunk := h.trunk.Load() // First, so that its commits are counted.
+	fork := &History{base: h, firstAdded: Commit(h.Len())}
+	fork.added.init(h.added.format)
+	fork.trunk.Store(trunk)
+	return fork
+}
 
-// MemoryBytes estimates the memory held.
+// Len counts the commits.
+func (h *History) Len() int { return int(h.firstAdded) + int(h.added.count.Load()) }
+
+// MemoryBytes estimates the memory held, apart from the base's.
 func (h *History) MemoryBytes() int64 {
 	return int64(h.fileBytes + h.added.memoryBytes() + h.Len()/8)
 }
@@ -52,8 +64,13 @@ func (h *History) Find(id git.ID) (Commit, bool) {
 	if c, found := h.file.find(id); found {
 		return c, true
 	}
+	if h.base != nil {
+		if c, found := h.base.Find(id); found && c < h.firstAdded {
+			return c, true
+		}
+	}
 	if place, found := h.added.find(id); found {
-		return Commit(h.file.count + place), true
+		return h.firstAdded + Commit(place), true
 	}
 	return 0, false
 }
@@ -113,21 +130,29 @@ func (h *History) insert(commit newCommit) {
 	h.added.insert(commit)
 }
 
-func (h *History) inFile(c Commit) bool { return uint32(c) < h.file.count }
+// holder returns the history that has a commit itself, and whether that is in its file.
+func (h *History) holder(c Commit) (_ *History, inFile bool) {
+	for h.base != nil && c < h.firstAdded {
+		h = h.base
+	}
+	return h, c < h.firstAdded
+}
 
 func (h *History) row(c Commit) row {
-	if h.inFile(c) {
+	h, inFile := h.holder(c)
+	if inFile {
 		return h.file.row(c)
 	}
-	return h.added.row(uint32(c) - h.file.count)
+	return h.added.row(uint32(c - h.firstAdded))
 }
 
 // ID returns a commit's id.
 func (h *History) ID(c Commit) git.ID {
-	if h.inFile(c) {
+	h, inFile := h.holder(c)
+	if inFile {
 		return git.IDOf(h.file.id(c))
 	}
-	return git.IDOf(h.added.id(uint32(c) - h.file.count))
+	return git.IDOf(h.added.id(uint32(c - h.firstAdded)))
 }
 
 // Tree returns a commit's tree.
@@ -141,11 +166,15 @@ func (h *History) Generation(c Commit) Generation { return h.row(c).generation()
 
 // AppendParents appends a commit's parents in order.
 func (h *History) AppendParents(parents []Commit, c Commit) []Commit {
-	if h.inFile(c) {
+	h, inFile := h.holder(c)
+	if inFile {
 		return h.row(c).appendParents(parents, h.file.edges)
 	}
 	return h.row(c).appendParents(parents, h.added.tables.Load().edges)
 }
 
 // MayChange reports false only if a commit has the same at a path as its first parent has.
-func (h *History) MayChange(c Commit, p Path) bool { return !h.inFile(c) || h.file.mayChange(c, p) }
+func (h *History) MayChange(c Commit, p Path) bool {
+	h, inFile := h.holder(c)
+	return !inFile || h.file.mayChange(c, p)
+}

@@ -3,6 +3,7 @@ package graph
 // Replicas vote on what Losses returns, so a change to that needs a new protocol.RulesVersion.
 
 import (
+	"errors"
 	"iter"
 	"math"
 	"math/bits"
@@ -19,8 +20,6 @@ const (
 	nearCommits = 256
 	// maxSeparateReads is how many commits are read for one move after another. All the history of the other moves is then read, once.
 	maxSeparateReads = 1 << 17
-	// visitsPerRead is how many steps through commits in memory count as one read.
-	visitsPerRead = 128
 	// passMoves is how many moves one pass over the commits serves. Each has a bit.
 	passMoves = 64
 	// dateRanges bounds each set of dates in a Loss.
@@ -34,8 +33,6 @@ type Move struct {
 	Past, Future int
 	// Whole has a delete read all of its history.
 	Whole bool
-	// Sample is how many commits below From a delete that is Whole reads first.
-	Sample int
 }
 
 // Loss is what a move takes off its branch. Where dates are wrong it may have some commits that stay.
@@ -57,6 +54,11 @@ type Repo struct {
 	Ceiling func(git.ID) (*Ceiling, error)
 	// Lagging, unless nil, is told of a move that has to read much for want of ceilings. Its error ends the work on that move, and is the result.
 	Lagging func(move int) error
+	// Only, unless nil, returns exactly the commits that tip reaches and other does not, without reading those
+	// between the two. It may fail with git.ErrLarge. It changes what is read, and never what is learned.
+	Only func(tip, other git.ID) ([]git.ID, error)
+	// WalksFar asks for the losses of level 12, which walks by date however far apart a move's values are.
+	WalksFar bool
 }
 
 // Losses returns the loss of each move, which is nil for a fast-forward. Now is in seconds.
@@ -79,7 +81,10 @@ func (r Repo) Losses(moves []Move, now int64) (_ []*Loss, err error) {
 		err = r.lossesOfDeletes(moves, deletes, now, losses)
 	}
 	if len(others) > 0 && err == nil {
-		g := movesGraph{subgraph: newSubgraph(r), now: now, unreadDates: map[Move]int64{}}
+		g := movesGraph{subgraph: newSubgraph(r), now: now, only: r.Only, maxReads: nearReads}
+		if r.WalksFar {
+			g.maxReads = 0
+		}
 		defer g.free()
 		err = g.losses(moves, others, losses)
 	}
@@ -101,21 +106,21 @@ type movesGraph struct {
 	reads int
 	// unread has the commits whose whole history is still to be added.
 	unread []git.ID
-	// unreadDates has, for each delete, the date that stands for the commits that are not read.
-	unreadDates map[Move]int64
+	// maxReads bounds each walk by date, unless it is zero, and only is Repo.Only.
+	maxReads int
+	only     func(tip, other git.ID) ([]git.ID, error)
 }
 
 // losses sets the losses of some of the moves.
 func (g *movesGraph) losses(moves []Move, which []int, losses []*Loss) error {
-	var forced []int
-	for _, i := range which {
-		if forward, err := g.readMove(moves[i]); err != nil {
-			return err
-		} else if !forward {
-			forced = append(forced, i)
-		}
+	forced, err := readEach(moves, which, g.readMove)
+	if errors.Is(err, errFar) {
+		forced, err = readEach(moves, which, g.exactReader())
 	}
-	if err := g.readAncestors(slices.DeleteFunc(g.unread, git.ID.IsZero), math.MaxInt); err != nil {
+	if err != nil {
+		return err
+	}
+	if err := g.readAncestors(slices.DeleteFunc(g.unread, git.ID.IsZero)); err != nil {
 		return err
 	}
 	order := newTable[int32]()
@@ -125,26 +130,34 @@ func (g *movesGraph) losses(moves []Move, which []int, losses []*Loss) error {
 	}
 	return g.inPasses(&order, g.now, moves, forced, losses, func(p *pass) {
 		p.collectFuture()
-		unread := p.collectPast()
-		p.each(unread, func(bit int, loss *Loss) { loss.doubt(g.unreadDates[p.moves[bit]]) })
+		p.collectPast()
 	})
+}
+
+// readEach returns those of the moves that may take a commit off.
+func readEach(moves []Move, which []int, read func(Move) (forward bool, _ error)) (forced []int, _ error) {
+	for _, i := range which {
+		if forward, err := read(moves[i]); err != nil {
+			return nil, err
+		} else if !forward {
+			forced = append(forced, i)
+		}
+	}
+	return forced, nil
 }
 
 // readMove adds the commits that a move takes off its branch, and enough others to tell them apart. It may find that there are none.
 func (g *movesGraph) readMove(m Move) (forward bool, _ error) {
-	if g.reads > maxSeparateReads {
+	if g.reads > maxSeparateReads || m.To.IsZero() {
 		g.unread = append(g.unread, m.From, m.To)
 		return false, nil
 	}
-	if m.To.IsZero() {
-		return false, g.readDelete(m)
-	}
-	s := search{source: g.source}
+	s := search{source: g.source, maxReads: g.maxReads}
 	forward, err := s.reaches(m.To, m.From)
 	if g.reads += s.reads; forward || err != nil {
 		return forward, err
 	}
-	w := tableWalk{subgraph: g.subgraph, now: g.now}
+	w := tableWalk{subgraph: g.subgraph, now: g.now, maxMet: g.maxReads}
 	err = w.run(m.From, m.To)
 	g.reads += w.met
 	if w.future > m.Future { // The lowest must then stand for others, and a walk by dates may have gone on below it.
@@ -153,41 +166,9 @@ func (g *movesGraph) readMove(m Move) (forward bool, _ error) {
 	return false, err
 }
 
-// readDelete adds the nearest commits of a deleted branch, or has all of them added.
-func (g *movesGraph) readDelete(m Move) error {
-	from := []git.ID{m.From}
-	sample, _, err := Difference(g.source, from, nil, m.Sample)
-	if err != nil {
-		return err
-	}
-	for _, node := range sample {
-		place, err := g.place(node.ID)
-		if err == nil {
-			err = g.fill(place, node.time, node.Parents())
-		}
-		if err != nil {
-			return err
-		}
-	}
-	oldest := sample[len(sample)-1].time
-	if m.Whole || oldest > g.now { // A date in the future cannot stand for the rest.
-		g.unread = append(g.unread, m.From)
-		return nil
-	}
-	g.unreadDates[m] = oldest
-	return g.readAncestors(from, nearCommits)
-}
-
-// readAncestors adds up to limit of the commits that starts reach, the nearest first.
-func (g *movesGraph) readAncestors(starts []git.ID, limit int) error {
-	met, err := g.breadthFirst(starts, func(place int32) (bool, error) {
-		if limit--; limit < 0 {
-			return false, nil
-		}
-		return true, g.read(place)
-	})
-	g.reads += met / visitsPerRead
-	return err
+// readAncestors adds all the commits that starts reach.
+func (g *movesGraph) readAncestors(starts []git.ID) error {
+	return g.breadthFirst(starts, func(place int32) (bool, error) { return true, g.read(place) })
 }
 
 // pass works out the losses of up to passMoves moves together.
@@ -241,6 +222,9 @@ func (p *pass) mark(childrenFirst *pack.Array[int32]) {
 	}
 	for bit, m := range p.moves {
 		add(p.graph.find(m.From), mark{from: 1 << bit})
+		for _, place := range p.graph.kept[m] {
+			add(place, mark{to: 1 << bit})
+		}
 		if !m.To.IsZero() {
 			add(p.graph.find(m.To), mark{to: 1 << bit})
 		}
@@ -335,20 +319,17 @@ func (p *pass) collectFuture() {
 	p.each(descendants.moves, func(_ int, loss *Loss) { loss.Descendants, loss.Partial = descendants.dates, true })
 }
 
-// collectPast lists the newest of the other commits, and has one date cover the rest. It returns the moves that lose a commit which was not read.
-func (p *pass) collectPast() (unread uint64) {
+// collectPast lists the newest of the other commits, and has one date cover the rest.
+func (p *pass) collectPast() {
 	past, _ := newQuotas()
 	var covered uint64
 	for d := range p.newestFirst {
-		if v := p.graph.at(d.place); !v.read {
-			unread |= p.lost(d.place)
-		} else if v.time <= p.now {
+		if v := p.graph.at(d.place); v.read && v.time <= p.now {
 			unlisted := p.list(v, p.lost(d.place), &past)
 			p.doubt(unlisted&^covered, v.time)
 			covered |= unlisted
 		}
 	}
-	return unread
 }
 
 func (p *pass) doubt(moves uint64, date int64) {

@@ -67,6 +67,8 @@ type search struct {
 	shown, reads int
 	// It reports false once it has passed more commits of a kind than these, unless they are zero. With maxShown it hides none.
 	maxShown, maxHidden int
+	// It fails with errFar once it has read more commits than maxReads, unless that is zero.
+	maxReads int
 }
 
 // waiting is a queued commit, with the number of forgotten ones that have led to it.
@@ -130,6 +132,9 @@ func (s *search) add(id git.ID, hidden bool, run int) error {
 	}
 	if s.reads++; s.reads%longWalkNodes == 0 {
 		loop.Compute()
+	}
+	if s.maxReads > 0 && s.reads > s.maxReads {
+		return errFar
 	}
 	if !hidden {
 		s.shown++

@@ -26,6 +26,8 @@ type subgraph struct {
 	edges    pack.Array[int32]
 	// searches counts the walks.
 	searches int32
+	// kept has, for some moves, commits that the new value reaches by a way that has not been read.
+	kept map[Move][]int32
 }
 
 // vertex is a commit, of which only the id is known until it is read.
@@ -126,8 +128,8 @@ func (g *subgraph) read(place int32) error {
 	return g.fill(place, header.Time(), header.Parents())
 }
 
-// breadthFirst meets each commit that starts reach, the nearest first, but goes on only from those for which visit reports true. It counts those that it meets.
-func (g *subgraph) breadthFirst(starts []git.ID, visit func(place int32) (bool, error)) (met int, _ error) {
+// breadthFirst meets each commit that starts reach, the nearest first, but goes on only from those for which visit reports true.
+func (g *subgraph) breadthFirst(starts []git.ID, visit func(place int32) (bool, error)) error {
 	g.searches++
 	queue := newTable[int32]()
 	defer queue.Reset()
@@ -146,7 +148,7 @@ func (g *subgraph) breadthFirst(starts []git.ID, visit func(place int32) (bool, 
 			err = meet(place)
 		}
 		if err != nil {
-			return 0, err
+			return err
 		}
 	}
 	for i := 0; i < queue.Len; i++ {
@@ -155,17 +157,17 @@ func (g *subgraph) breadthFirst(starts []git.ID, visit func(place int32) (bool, 
 		}
 		place := *queue.At(i)
 		if goesOn, err := visit(place); err != nil {
-			return 0, err
+			return err
 		} else if !goesOn {
 			continue
 		}
 		for parent := range g.parents(g.at(place)) {
 			if err := meet(parent); err != nil {
-				return 0, err
+				return err
 			}
 		}
 	}
-	return queue.Len, nil
+	return nil
 }
 
 // tableWalk goes as a Walk does, but has only its queue on the heap.
@@ -176,6 +178,8 @@ type tableWalk struct {
 	// future counts the commits that are not hidden, and are dated after now.
 	now    int64
 	future int
+	// It fails with errFar once it has met more commits than maxMet, unless that is zero.
+	maxMet int
 }
 
 // run reads the commits that shown reaches and hidden does not, and enough others to tell them apart.
@@ -213,7 +217,9 @@ func (w *tableWalk) add(place int32, hidden bool) error {
 	switch {
 	case v.search != w.searches:
 		v.search, v.order, v.hidden, v.queued = w.searches, int32(w.met), hidden, false
-		w.met++
+		if w.met++; w.maxMet > 0 && w.met > w.maxMet {
+			return errFar
+		}
 		w.shown += int(oneIf(!hidden))
 		w.future += int(oneIf(!hidden && v.time > w.now))
 	case v.hidden || !hidden:

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"quorate/internal/git"
-	"quorate/internal/git/graph"
 	"quorate/internal/git/pack"
 	"quorate/internal/protocol/pb"
 )
@@ -322,5 +321,5 @@ func (c *Checked) Reaches(tip, ancestor []byte) (bool, error) {
 	if kind != git.Commit || len(ancestor) != len(tip) {
 		return false, err
 	}
-	return graph.Reaches(&c.all, id, git.IDOf(ancestor))
+	return c.commits().Reaches(id, git.IDOf(ancestor))
 }

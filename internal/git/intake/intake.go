@@ -10,6 +10,7 @@ import (
 	"context"
 	"runtime/debug"
 
+	"quorate/internal/git"
 	"quorate/internal/git/graph"
 	"quorate/internal/git/pack"
 	"quorate/internal/git/signing"
@@ -24,6 +25,8 @@ type Repo struct {
 	Graph  *graph.Cache
 	// Index may be nil. Landings then read all that Graph lacks.
 	Index Index
+	// Only, unless nil, is graph.Repo's for the objects of a source.
+	Only func(source *pack.Source, tip, other git.ID) ([]git.ID, error)
 	// MayDefer is land.Landing's.
 	MayDefer bool
 	// Signing has the keys that landings name.

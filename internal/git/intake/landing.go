@@ -93,9 +93,18 @@ func (c *Checked) Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds, c
 	return outcome, nil
 }
 
+// commits returns the repository with the push's commits.
+func (c *Checked) commits() graph.Repo {
+	repo := graph.Repo{Source: &c.all, Scratch: c.all.Scratch}
+	if only := c.repo.Only; only != nil {
+		repo.Only = func(tip, other git.ID) ([]git.ID, error) { return only(&c.all, tip, other) }
+	}
+	return repo
+}
+
 // Rewind returns, for each move, its branch's rewinds with the commits that it takes off, or nil if it takes none.
 func (c *Checked) Rewind(moves []protocol.Move) ([]*pb.Rewinds, error) {
-	repo := graph.Repo{Source: &c.all, Scratch: c.all.Scratch}
+	repo := c.commits()
 	if index := c.repo.Index; index != nil {
 		repo.Ceiling = index.Ceiling
 		repo.Lagging = func(move int) error {

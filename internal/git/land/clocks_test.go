@@ -36,7 +36,7 @@ func TestWhateverTheClocksSayNoCommitThatWasForcedOffLands(t *testing.T) {
 				all = append(all, b.add(gittest.Commit(tree, clock+i, "more", parents...)))
 			}
 			kept := random.IntN(100)
-			move := protocol.Move{Update: &pb.Update{Old: all[400].Bytes()}, Past: 1 + random.IntN(8), Future: 1 + random.IntN(8), Sample: 32, Whole: seed < 24}
+			move := protocol.Move{Update: &pb.Update{Old: all[400].Bytes()}, Past: 1 + random.IntN(8), Future: 1 + random.IntN(8), Whole: seed < 24}
 			if seed%3 == 0 {
 				move.New = all[kept].Bytes()
 			}

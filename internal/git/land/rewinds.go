@@ -49,7 +49,8 @@ func Rewind(repo graph.Repo, push *pb.Push, moves []protocol.Move) ([]*pb.Rewind
 func lossesOf(repo graph.Repo, push *pb.Push, moves []protocol.Move) ([]*graph.Loss, error) {
 	asked := make([]graph.Move, len(moves))
 	for i, m := range moves {
-		asked[i] = graph.Move{From: git.IDOf(m.Old), To: git.IDOf(m.New), Past: m.Past, Future: m.Future, Whole: m.Whole, Sample: m.Sample}
+		asked[i] = graph.Move{From: git.IDOf(m.Old), To: git.IDOf(m.New), Past: m.Past, Future: m.Future, Whole: m.Whole}
 	}
+	repo.WalksFar = push.Rules.GetVersion() < protocol.Level13
 	return repo.Losses(asked, push.TimeMs/1000)
 }

@@ -11,6 +11,9 @@
 // pull, other pushers have that side. After a fast-forward to a branch that merged
 // this one, they have the first parent's. The two look alike, so from the first such
 // merge on, a second line is kept, which goes through the former tips.
+//
+// A list that is made afresh, as after a refill, knows no former tip. It keeps the
+// sides of the merges that are long for their distance, which thin out by the same rule.
 package ancestry
 
 import (
@@ -63,12 +66,15 @@ func Follow(source git.Source, earlier *db.StoredAncestors, branch string, tip g
 	return list, nil
 }
 
-// Commits returns those of both lines, each once and the tip first. The caller must not change them.
+// Commits returns those of both lines and their sides, each once and the tip first. The caller must not change them.
 func Commits(list *db.StoredAncestors) [][]byte {
 	ids := slices.Clip(list.GetIds())
-	for _, id := range list.GetThroughTips().GetIds() {
-		if indexOf(list.Ids, id) < 0 {
-			ids = append(ids, id)
+	second := list.GetThroughTips()
+	for _, more := range slices.Concat([]*db.StoredAncestors{second}, list.GetSides(), second.GetSides()) {
+		for _, id := range more.GetIds() {
+			if indexOf(ids, id) < 0 {
+				ids = append(ids, id)
+			}
 		}
 	}
 	return ids
@@ -88,6 +94,7 @@ func followLine(source git.Source, earlier *db.StoredAncestors, tip git.ID, limi
 	known := earlier.GetIds()
 	place := func(id git.ID) int { return indexOf(known, id.Bytes()) }
 	var walked []git.ID
+	var merged []sideStart
 	next, read := tip, 0
 	for !next.IsZero() && place(next) < 0 && len(walked) < MaxDistance {
 		if len(walked) == limit || limit < MaxDistance && read > maxLimitedBytes {
@@ -98,6 +105,9 @@ func followLine(source git.Source, earlier *db.StoredAncestors, tip git.ID, limi
 			return nil, err
 		}
 		walked, next, read = append(walked, next), below(header), read+len(header.Rest)
+		if limit >= MaxDistance && next == header.FirstParent() { // The first parent that the second line passes by is on the first.
+			merged = appendSideStarts(merged, header, next, len(walked)-1, len(walked))
+		}
 	}
 	top, joined := uint64(freshHeight), place(next)
 	if joined >= 0 {
@@ -117,6 +127,17 @@ func followLine(source git.Source, earlier *db.StoredAncestors, tip git.ID, limi
 			keep(known[i], height)
 		}
 	}
+	if joined >= 0 {
+		list.Sides = thinSides(earlier.Sides, earlier.Heights[joined], top)
+	}
+	if len(merged) == 0 {
+		return list, nil
+	}
+	sides, err := findSides(source, merged, slices.Concat(walked, git.IDsOf(known)), top)
+	if err != nil {
+		return nil, err
+	}
+	list.Sides = longestSides(append(list.Sides, sides...), top)
 	return list, nil
 }
 

@@ -1,7 +1,7 @@
 package ancestry
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -9,7 +9,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
-	"quorate/internal/tools/knownissue"
+	"quorate/internal/store/db"
 )
 
 func TestThePlainPullOfAnOldCloneLeavesTheBranchsCommitsListed(t *testing.T) {
@@ -36,10 +36,45 @@ func TestThePlainPullOfAnOldCloneLeavesTheBranchsCommitsListed(t *testing.T) {
 
 	list, err = Follow(store, nil, "main", pulled[302], MaxDistance)
 	require.NoError(t, err)
-	if !slices.ContainsFunc(Commits(list), func(id []byte) bool { return slices.Contains(line[1:], git.IDOf(id)) }) {
-		err = errors.New("a fresh list passes by the branch's commits")
+	requireSideCovers(t, list, line[1:], 3)
+}
+
+// requireSideCovers checks that whoever has one of the newer commits of a side, which begins at a distance, has a listed one at most twice as far.
+func requireSideCovers(t *testing.T, list *db.StoredAncestors, side []git.ID, distance int) {
+	t.Helper()
+	for behind := 0; 2*(distance+behind) < len(side); behind++ {
+		has := side[len(side)-2*behind-distance-1 : len(side)-behind]
+		require.True(t, slices.ContainsFunc(Commits(list), func(id []byte) bool { return slices.Contains(has, git.IDOf(id)) }), "%d behind", behind)
 	}
-	knownissue.Expect(t, "clients10-pull-merge-makes-pushers-resend", "a fresh list passes by", err)
+}
+
+func TestAFreshListKeepsTheLongSidesOfMergesUntilTheyAreFarOrForcedOff(t *testing.T) {
+	store := gittest.NewStore(t, git.SHA1)
+	merge := func(line []git.ID, second git.ID) []git.ID {
+		return append(slices.Clone(line), store.Add(gittest.Commit(store.Add(gittest.Tree()), 1, "merge", line[len(line)-1], second)))
+	}
+	follow := func(list *db.StoredAncestors, line []git.ID) *db.StoredAncestors {
+		list, err := Follow(store, list, "main", line[len(line)-1], MaxDistance)
+		require.NoError(t, err)
+		require.LessOrEqual(t, len(Commits(list)), 60)
+		return list
+	}
+	branch := extend(store, nil, "main", 300)
+	own := extend(store, slices.Clone(branch[:1]), "own", 400)
+	line := merge(own, branch[299])
+	for i := range 10 { // Each topic is nearer than the pull, and none may take its place.
+		line = merge(line, extend(store, slices.Clone(line), fmt.Sprint("topic", i), 3)[len(line)+2])
+	}
+	list := follow(nil, line)
+	requireSideCovers(t, list, branch[1:], 11)
+
+	line = extend(store, line, "later", 40)
+	list = follow(list, line)
+	requireSideCovers(t, list, branch[1:], 51)
+	require.Empty(t, follow(list, extend(store, slices.Clone(line), "much later", 5000)).Sides)
+	for _, id := range Commits(follow(list, own)) {
+		require.Contains(t, own, git.IDOf(id), "it was forced off")
+	}
 }
 
 func TestAFastForwardToABranchThatMergedTheTipListsThatBranch(t *testing.T) {

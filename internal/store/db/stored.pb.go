@@ -494,7 +494,9 @@ type StoredAncestors struct {
 	// The state's, when the first id was the tip. While it stays, nothing has been forced off the default branch.
 	RewindsDigest []byte `protobuf:"bytes,4,opt,name=rewinds_digest,json=rewindsDigest,proto3" json:"rewinds_digest,omitempty"`
 	// A second list from the same tip, once a merge has had the tip before it as other than its first parent. It goes through such tips.
-	ThroughTips   *StoredAncestors `protobuf:"bytes,5,opt,name=through_tips,json=throughTips,proto3" json:"through_tips,omitempty"`
+	ThroughTips *StoredAncestors `protobuf:"bytes,5,opt,name=through_tips,json=throughTips,proto3" json:"through_tips,omitempty"`
+	// What some merges on this line have brought. Each begins with the height of its merge, and has no id for that.
+	Sides         []*StoredAncestors `protobuf:"bytes,6,rep,name=sides,proto3" json:"sides,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +562,13 @@ func (x *StoredAncestors) GetRewindsDigest() []byte {
 func (x *StoredAncestors) GetThroughTips() *StoredAncestors {
 	if x != nil {
 		return x.ThroughTips
+	}
+	return nil
+}
+
+func (x *StoredAncestors) GetSides() []*StoredAncestors {
+	if x != nil {
+		return x.Sides
 	}
 	return nil
 }
@@ -883,13 +892,14 @@ const file_internal_store_db_stored_proto_rawDesc = "" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x18\n" +
 	"\aobjects\x18\x02 \x01(\x04R\aobjects\x12\x1f\n" +
 	"\vsummary_sum\x18\x03 \x01(\aR\n" +
-	"summarySum\"\xc2\x01\n" +
+	"summarySum\"\xfb\x01\n" +
 	"\x0fStoredAncestors\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\fR\x06branch\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\fR\x03ids\x12\x18\n" +
 	"\aheights\x18\x03 \x03(\x04R\aheights\x12%\n" +
 	"\x0erewinds_digest\x18\x04 \x01(\fR\rrewindsDigest\x12D\n" +
-	"\fthrough_tips\x18\x05 \x01(\v2!.quorate.store.db.StoredAncestorsR\vthroughTips\"A\n" +
+	"\fthrough_tips\x18\x05 \x01(\v2!.quorate.store.db.StoredAncestorsR\vthroughTips\x127\n" +
+	"\x05sides\x18\x06 \x03(\v2!.quorate.store.db.StoredAncestorsR\x05sides\"A\n" +
 	"\vStoredPacks\x122\n" +
 	"\x05packs\x18\x01 \x03(\v2\x1c.quorate.store.db.StoredPackR\x05packs\"\x88\x01\n" +
 	"\vStoredPurge\x12\x14\n" +
@@ -943,12 +953,13 @@ var file_internal_store_db_stored_proto_depIdxs = []int32{
 	14, // 2: quorate.store.db.StoredPack.format:type_name -> quorate.protocol.ObjectFormat
 	5,  // 3: quorate.store.db.StoredPack.indexes:type_name -> quorate.store.db.StoredIndex
 	6,  // 4: quorate.store.db.StoredAncestors.through_tips:type_name -> quorate.store.db.StoredAncestors
-	4,  // 5: quorate.store.db.StoredPacks.packs:type_name -> quorate.store.db.StoredPack
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	6,  // 5: quorate.store.db.StoredAncestors.sides:type_name -> quorate.store.db.StoredAncestors
+	4,  // 6: quorate.store.db.StoredPacks.packs:type_name -> quorate.store.db.StoredPack
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_db_stored_proto_init() }

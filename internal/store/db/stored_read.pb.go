@@ -204,6 +204,12 @@ func (m *StoredAncestors) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			m.ThroughTips.ReadFields(r)
 			r.Leave(outer)
+		case 6:
+			item := new(StoredAncestors)
+			m.Sides = append(protoread.Room(r, m.Sides), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

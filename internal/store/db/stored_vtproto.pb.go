@@ -199,6 +199,13 @@ func (m *StoredAncestors) CloneVT() *StoredAncestors {
 		copy(tmpBytes, rhs)
 		r.RewindsDigest = tmpBytes
 	}
+	if rhs := m.Sides; rhs != nil {
+		tmpContainer := make([]*StoredAncestors, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Sides = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -552,6 +559,23 @@ func (this *StoredAncestors) EqualVT(that *StoredAncestors) bool {
 	}
 	if !this.ThroughTips.EqualVT(that.ThroughTips) {
 		return false
+	}
+	if len(this.Sides) != len(that.Sides) {
+		return false
+	}
+	for i, vx := range this.Sides {
+		vy := that.Sides[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &StoredAncestors{}
+			}
+			if q == nil {
+				q = &StoredAncestors{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1159,6 +1183,18 @@ func (m *StoredAncestors) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Sides) > 0 {
+		for iNdEx := len(m.Sides) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Sides[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.ThroughTips != nil {
 		size, err := m.ThroughTips.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1658,6 +1694,12 @@ func (m *StoredAncestors) SizeVT() (n int) {
 	if m.ThroughTips != nil {
 		l = m.ThroughTips.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Sides) > 0 {
+		for _, e := range m.Sides {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n

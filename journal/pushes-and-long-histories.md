@@ -1,0 +1,37 @@
+# Pushes that paid for the history
+
+The times are single runs of the scripts that showed each problem, on a machine with a load of over 100.
+
+## A rebase from far behind
+
+With landing on, a forced push records what it takes off its branch. To learn that, every replica walked by date from both values, and so read each commit between the two bases, twice.
+One commit from 40,000 behind took 0.7 s, and from 400,000 it took 19 s.
+
+The API keeps the shape of the history in memory, and can answer in milliseconds. But replicas vote on the answer, and a walk by date lists a few commits too many where dates are wrong.
+
+| Option | Why not |
+|---|---|
+| Make the same walk over the commit-graph's dates | The file keeps 34 bits of a date, so one odd commit would split the vote between replicas with and without the file |
+| Treat a far move as a delete, which reads 256 commits | It would doubt every older commit, and refuse landings that succeed today |
+| Always give the exact answer | An amend in an idle repository would first load the whole history |
+| **Walk up to 4,096 commits, and beyond that give the exact answer** | Chosen |
+
+An exact answer is the same however it is found, so a replica whose index fails reads the whole history and votes alike. One far move makes all the moves of its push exact,
+as they share one graph, and what one had read would otherwise change another's result. Level 12 keeps its walk. The check of a protected branch uses the same index, and needs no level.
+
+From 100,000 behind the update now takes 92 ms, beside 43 from 10 behind. **The cost:** the first such push after a restart loads the commit-graph, and reads the commits that are newer, which can be a quarter of all.
+That is more than the old walk took from between 4,096 behind and that quarter.
+
+## A fork
+
+A push to a fork checks that the fork's own history reaches what the push builds on. A fork that was made just after an import had linked its parent's pack before that had a commit-graph, and read all 100,000 commits: 3.0 to 3.7 s.
+
+The plan was to hand the file to such forks later. But every fork, early or late, also loaded its own copy of the file and read the newer commits again, which a short-lived fork does for its only pushes.
+So a fork's history now starts from its parent's, in memory. One history for the whole family would have been less code, but a fork that pushed a million commits would have held the lock and the memory of all its relatives.
+
+The nodes' time for such a push is now 3 ms in an early fork, and was 63 ms in the forks that came first and loaded the parent's history. Stock Git, as for a blame, still has no commit-graph in an early fork.
+
+## Left
+
+[A landing that merges a very old commit](bugs/far-merge-holds-its-branch.md) still reads all the commits since. The history in memory would spare half of those reads. The other half look at each commit's `landed-from`,
+and would need a stored index of that for the whole history, at one more row for each landing.
