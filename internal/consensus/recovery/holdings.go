@@ -149,11 +149,14 @@ func (r *Recovery) askAgain(member protocol.Peer, before *holdings) {
 	r.askHoldings(member, slices.Sorted(maps.Keys(before.groups)), func(*pb.AskHoldings) {}, func(page []*pb.Config, _ *pb.Holdings, now *holdings) {
 		for _, config := range page {
 			group := config.Group
-			for repo, earlier := range before.groups[group].entries {
+			for _, repo := range slices.Sorted(maps.Keys(before.groups[group].entries)) {
+				earlier := before.groups[group].entries[repo]
 				if held := now.groups[group].entries[repo]; held == nil {
 					before.forget(group, repo)
 				} else if compareHeld(held, earlier) < 0 {
 					before.groups[group].entries[repo] = held
+				} else if held.RecordedIn == nil { // The member with which the node has compared the group may lack this too.
+					r.Replica.Learn(&pb.Summary{Repo: repo, Position: held.Position, Id: held.Id}, member.Node)
 				}
 			}
 		}

@@ -55,6 +55,8 @@ type Replica interface {
 	Learn(ahead *pb.Summary, source string)
 	// Refill is Learn for repositories of which this node has nothing.
 	Refill(ahead []*pb.Summary, source string)
+	// Promised returns a group's promise, or nil.
+	Promised(group uint32) *pb.Epoch
 	// Backlog counts the repositories that await repair.
 	Backlog() int
 	// Repaired counts the repairs that have ended.
@@ -95,33 +97,42 @@ type Finder struct {
 	// comparing holds the peers being compared with, each with those who wait
 	// for a comparison that starts after theirs did.
 	comparing map[string][]func(*comparison)
+	running   map[string]*comparison
 	listing   int
-	// unchecked holds the peers with which no comparison has succeeded since the start, a broken connection or one that failed.
-	unchecked map[string]bool
+	debts
+	// failed holds the peers with which the last comparison failed, unless their link has come back since.
+	failed map[string]bool
 	// calmAt is when the node started, or was last seen without a storm to repair.
 	calmAt time.Time
 }
 
-// comparison is one pass over the groups shared with a peer.
+// comparison is one pass over the groups shared with a peer, or over those of them that are owed.
 type comparison struct {
-	peer   string
+	peer string
+	// groups holds those that are left, in order.
 	groups []uint32
-	// paging is set once a part of it has been answered.
-	paging bool
+	// paging is set once a part of it has been answered, and stalled once the peer has refused one or been silent.
+	paging, stalled bool
+	// askedAfter is the count of debts.events when its last question was sent.
+	askedAfter uint64
 	// ahead holds the positions that the peer has and this node lacked.
 	ahead    map[string]uint64
 	complete bool
 	waiting  []func(*comparison)
 }
 
-// NewFinder returns a finder that compares at once, and then now and then.
+// NewFinder returns a finder that compares at once, as a node that starts has been away from every group, and then now and then.
 func NewFinder(o Options) *Finder {
 	f := &Finder{Options: o, calls: call.NewTable(o.Env), comparing: map[string][]func(*comparison){}, calmAt: o.Env.Now()}
-	f.unchecked = map[string]bool{}
-	for _, peer := range f.Peers() {
-		f.unchecked[peer] = true
+	f.running, f.failed = map[string]*comparison{}, map[string]bool{}
+	f.debts = debts{broken: map[string]bool{}, owed: map[string]map[uint32]uint64{}, eventAt: o.Env.Now()}
+	for peer, groups := range f.sharedGroups() {
+		for _, group := range groups {
+			f.owe(peer, group)
+		}
 	}
-	f.routine()
+	f.pay()
+	f.routineLater()
 	return f
 }
 
@@ -129,7 +140,11 @@ func (f *Finder) routine() {
 	for _, peer := range f.Peers() {
 		f.compareInTurn(peer, nil)
 	}
-	gap := max(compareGap, time.Duration(len(f.shared))*compareGapPerPeer)
+	f.routineLater()
+}
+
+func (f *Finder) routineLater() {
+	gap := max(compareGap, time.Duration(len(f.sharedGroups()))*compareGapPerPeer)
 	f.Env.After(gap/2+time.Duration(f.Env.Random()%uint64(gap)), f.routine)
 }
 
@@ -148,17 +163,24 @@ func (f *Finder) sharedGroups() map[string][]uint32 {
 // MapChanged tells the finder that configurations have changed.
 func (f *Finder) MapChanged() { f.shared = nil }
 
-// Changed tells the finder that a node came up or went down. Either side of a
-// broken connection may have missed entries.
+// Changed tells the finder that a node came up or went down.
 func (f *Finder) Changed(node string, up bool) {
 	f.calls.Changed(node, up)
 	if f.sharedGroups()[node] == nil {
 		return
 	}
-	f.unchecked[node] = true
-	if up {
-		f.compare(node, nil)
+	if !up {
+		f.broken[node] = true
+		return
 	}
+	delete(f.failed, node)
+	f.oweFor(node)
+	f.pay()
+}
+
+// isUnchecked reports whether a peer may have more than this node knows of.
+func (f *Finder) isUnchecked(peer string) bool {
+	return f.failed[peer] || f.Env.UpFor(peer) == 0 || len(f.owed[peer]) > 0
 }
 
 // Receive handles a message addressed to the finder.
@@ -166,7 +188,7 @@ func (f *Finder) Receive(from protocol.Peer, m *pb.Message) {
 	answer := func(body protocol.Body) { f.Env.Send(from.Node, protocol.AnswerTo(m, body)) }
 	switch body := m.Body.(type) {
 	case *pb.Message_Compare:
-		f.list(body.Compare, answer)
+		f.list(from.Node, body.Compare, answer)
 	case *pb.Message_Survey:
 		if body.Survey.GetOnlyDigests() {
 			answer(&pb.Message_Surveyed{Surveyed: f.sharedDigests()})
@@ -177,7 +199,11 @@ func (f *Finder) Receive(from protocol.Peer, m *pb.Message) {
 		repos := slices.DeleteFunc(slices.Clone(body.Listed.Repos), func(s *pb.Summary) bool {
 			return !protocol.Believes(f.Map.Config(f.Map.Group(s.Repo)), from, nil)
 		})
-		f.calls.Deliver(from, &pb.Message{Id: m.Id, Body: &pb.Message_Listed{Listed: &pb.Listed{Repos: repos, Resume: body.Listed.Resume}}})
+		current := slices.DeleteFunc(slices.Clone(body.Listed.Current), func(group uint32) bool { // A disk that is being filled is not.
+			return group >= f.Map.Groups() || !slices.ContainsFunc(f.Map.Config(group).GetMembers(), from.Is)
+		})
+		listed := &pb.Listed{Repos: repos, Resume: body.Listed.Resume, Current: current}
+		f.calls.Deliver(from, &pb.Message{Id: m.Id, Body: &pb.Message_Listed{Listed: listed}})
 	default:
 		f.calls.Deliver(from, m)
 	}
@@ -205,13 +231,22 @@ func (f *Finder) compareInTurn(peer string, done func(*comparison)) {
 }
 
 func (f *Finder) begin(peer string) {
-	c := &comparison{peer: peer, groups: f.sharedGroups()[peer], ahead: map[string]uint64{}, waiting: f.comparing[peer]}
+	c := &comparison{peer: peer, groups: f.sharedGroups()[peer], waiting: f.comparing[peer]}
 	f.comparing[peer] = nil
+	if f.Env.UpFor(peer) > 0 { // If the link breaks before this has ended, it counts as broken again.
+		delete(f.broken, peer)
+	}
+	f.run(c)
+}
+
+func (f *Finder) run(c *comparison) {
+	c.ahead, f.running[c.peer] = map[string]uint64{}, c
 	f.ask(c)
 }
 
 func (f *Finder) end(c *comparison) {
-	f.unchecked[c.peer] = !c.complete
+	f.failed[c.peer] = !c.complete
+	delete(f.running, c.peer)
 	if len(f.comparing[c.peer]) > 0 {
 		f.begin(c.peer)
 	} else {
@@ -220,6 +255,7 @@ func (f *Finder) end(c *comparison) {
 	for _, done := range c.waiting {
 		done(c)
 	}
+	f.pay()
 }
 
 func (f *Finder) putsOff() bool {
@@ -244,6 +280,7 @@ func (f *Finder) ask(c *comparison) {
 		To: pb.Role_REPAIR, From: pb.Role_REPAIR,
 		Body: &pb.Message_Compare{Compare: &pb.Compare{Groups: c.groups, Digests: digests}},
 	}
+	c.askedAfter = f.events
 	timeout := compareTimeout
 	if f.Env.UpFor(c.peer) == 0 {
 		timeout = retryGap // One that is still starting drops the question, and the next comparison waits for this one.
@@ -254,6 +291,10 @@ func (f *Finder) ask(c *comparison) {
 			f.differences(c, listed)
 		} else if f.Env.UpFor(c.peer) > 0 {
 			f.Env.After(retryGap, func() { f.ask(c) })
+			if !c.stalled { // Another member may answer for its groups.
+				c.stalled = true
+				f.pay()
+			}
 		} else {
 			f.end(c)
 		}
@@ -273,11 +314,14 @@ func (f *Finder) differences(c *comparison, listed *pb.Listed) {
 			c.ahead[theirs.Repo] = theirs.Position
 			f.Replica.Learn(theirs, c.peer)
 		}
-		if err != nil {
+		compared := len(c.groups)
+		if err != nil { // The routine comparison tries again.
 			f.Log.Error("could not list a group", "error", err)
 		} else if listed.Resume != 0 {
-			i, _ := slices.BinarySearch(c.groups, listed.Resume)
-			c.groups = c.groups[i:]
+			compared, _ = slices.BinarySearch(c.groups, listed.Resume)
+		}
+		f.paid(c, c.groups[:compared], listed.Current)
+		if c.groups = c.groups[compared:]; len(c.groups) > 0 {
 			f.ask(c)
 			return
 		}
@@ -310,13 +354,13 @@ func (f *Finder) aheadOfMine(theirs []*pb.Summary) (ahead, lacked []*pb.Summary,
 }
 
 // list answers a peer's comparison.
-func (f *Finder) list(theirs *pb.Compare, answer func(protocol.Body)) {
+func (f *Finder) list(asker string, theirs *pb.Compare, answer func(protocol.Body)) {
 	if f.listing >= maxListings || f.putsOff() {
 		answer(protocol.Refuse(pb.Why_BUSY, ""))
 		return
 	}
 	f.listing++
-	listed := &pb.Listed{}
+	listed := &pb.Listed{Current: f.currentIn(theirs.Groups, asker)}
 	var err error
 	f.Env.Go("", func() {
 		for i, group := range theirs.Groups {

@@ -83,7 +83,7 @@ func (f *Finder) survey(equal []string, answer func(protocol.Body)) {
 		}
 	}
 	if f.putsOff() || len(s.unchecked) == 0 {
-		s.unchecked = slices.DeleteFunc(s.unchecked, func(peer string) bool { return !f.unchecked[peer] })
+		s.unchecked = slices.DeleteFunc(s.unchecked, func(peer string) bool { return !f.isUnchecked(peer) })
 		end()
 	} else {
 		f.compareAll(s, end)

@@ -375,6 +375,9 @@ func (p *repo) snapshot(source string, sources int) {
 
 // Learn implements repair.Replica.
 func (r *Replica) Learn(ahead *pb.Summary, source string) {
+	if waiting, _ := r.refills.Find(ahead.Repo); waiting != nil && waiting.Position >= ahead.Position && r.repos[ahead.Repo] == nil {
+		return
+	}
 	p := r.repo(ahead.Repo)
 	p.learn(ahead.Position, ahead.Id, source)
 	p.advance()

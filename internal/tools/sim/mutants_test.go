@@ -203,6 +203,7 @@ func TestMutants(t *testing.T) {
 	require.True(t, t.Run("and those of giving way", TestScenariosOfGivingWay))
 	require.True(t, t.Run("and those of an emptied holder", TestScenariosOfAnEmptiedHolder))
 	require.True(t, t.Run("and those of refills", TestScenariosOfRefills))
+	require.True(t, t.Run("and those of comparisons", TestScenariosOfComparisons))
 	assertions, err := filepath.Abs("../../protocol/assert.go")
 	require.NoError(t, err)
 	noAssertions := filepath.Join(t.TempDir(), "assert.go")

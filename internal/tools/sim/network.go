@@ -145,6 +145,8 @@ func (p *process) hasHeardFromSuccessorOf(sender *process) bool {
 
 func (w *world) countRounds(m *pb.Message) {
 	switch {
+	case len(m.GetCompare().GetGroups()) > 0:
+		w.counts["comparisons"]++
 	case m.GetRecord().GetUnsettled():
 		w.counts["unsettled records"]++
 	case m.GetRecord().GetUnvoted():

@@ -154,6 +154,9 @@ func (p *process) serve(newDisk bool) {
 		Recovery: recovery.Options{Cluster: cluster{p}, NewDisk: newDisk, Notes: p.notes, FormerDisks: p.ranOn, SaveNotes: p.saveNotes},
 	})
 	p.client = p.set.Client
+	for _, peer := range p.set.Finder.Peers() {
+		p.greet(peer)
+	}
 	p.setServing(true)
 	groups := make([]uint32, p.cluster.Groups())
 	for i := range groups {
@@ -247,8 +250,19 @@ func (p *process) announce(node *machine, up bool) {
 			p.clientLoop.Do(func() { p.client.Changed(node.name, up) })
 		} else if p.set != nil {
 			p.set.Changed(node.name, up)
+			if up {
+				p.greet(node.name)
+			}
 		}
 	})
+}
+
+// greet stands for the first heartbeat on a connection between peers, which carries the sender's watermark.
+// It is a comparison of nothing, so a scenario that jams comparisons keeps a restarted node from being heard of.
+func (p *process) greet(node string) {
+	if slices.Contains(p.set.Finder.Peers(), node) {
+		p.send(node, &pb.Message{To: pb.Role_REPAIR, From: pb.Role_REPAIR, Body: &pb.Message_Compare{Compare: &pb.Compare{}}})
+	}
 }
 
 // suspect tells the replica that a copy, or the scrub, found a repository damaged.

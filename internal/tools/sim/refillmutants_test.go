@@ -10,4 +10,8 @@ var refillMutants = []mutant{
 	{"rule 15 takes a listing with a recorded entry for settled", "consensus/coordinator/quiet.go", "held.Recorded || ", ""},
 	{"rule 15 secures many repositories once one is held", "consensus/replica/secure.go", "delete(g.securing.lacking, p.name)", "clear(g.securing.lacking)"},
 	{"rule 15 does not notice that SecureAll is unknown", "consensus/coordinator/move.go", "m.GetRefusal().GetWhy() != pb.Why_UNSUPPORTED", "true"},
+	{"rule 14 overlooks a lost coordinator", "consensus/repair/owed.go", "f.Replica.Promised(group).GetNode() != peer && ", ""},
+	{"rule 14 forgets a broken link once it is back", "consensus/repair/owed.go", "!f.broken[other] && ", ""},
+	{"rule 14 takes a member that was away for current", "consensus/repair/owed.go", "!slices.ContainsFunc(nodes, mayHaveMore)", "mayHaveMore != nil && nodes != nil"},
+	{"rule 20 leaves what one member has to the routine comparison", "consensus/recovery/holdings.go", "else if held.RecordedIn == nil {", "else if false {"},
 }

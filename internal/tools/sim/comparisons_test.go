@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
+)
+
+// These end within 15 s of the start, which is before any routine comparison.
+func TestScenariosOfComparisons(t *testing.T) {
+	playAll(t, []scenario{
+		{"only the member that was away compares, and with one other", (*scene).returnAfterACut},
+		{"so does one that was cut off from the coordinator alone", (*scene).cutFromTheCoordinator},
+		{"so does a coordinator that sees its links break one after the other", (*scene).linksBreakInTurn},
+	})
+	playWith(t, 5, 3, []scenario{
+		{"a member that was away too is not enough", (*scene).twoReturn},
+		{"a restarted member catches up with what only another has", (*scene).restartBesideALaggingMember},
+	})
+}
+
+var compares = kind[*pb.Message_Compare]()
+
+// breakLinks cuts a node off from others until mend is called.
+func (s *scene) breakLinks(node *machine, from ...*machine) (mend func()) {
+	add := func(n int) {
+		for _, other := range from {
+			s.cuts[node.index][other.index] += n
+			s.cuts[other.index][node.index] += n
+		}
+		s.changed()
+	}
+	add(1)
+	return func() { add(-1) }
+}
+
+// withoutNotes keeps the keepers of rule 20 from catching up, so that only a comparison can.
+func (s *scene) withoutNotes() { s.jam(traffic{kind: kind[*pb.Message_Declare]()}) }
+
+func (s *scene) returnAfterACut() {
+	s.create(s.a)
+	mend := s.breakLinks(s.c, s.a, s.b, s.g1, s.g2)
+	s.takesPush()
+	s.counts["comparisons"] = 0
+	mend()
+	s.wait(3 * time.Second)
+	s.requireCurrent(s.c)
+	require.Equal(s.t, 1, s.counts["comparisons"])
+}
+
+func (s *scene) requireCurrent(node *machine) {
+	require.Equal(s.t, s.r.head().Position, node.disk.copyOf(s.r.name).position())
+}
+
+func (s *scene) cutFromTheCoordinator() {
+	s.create(s.a)
+	s.withoutNotes()
+	mend := s.breakLinks(s.c, s.a)
+	s.takesPush()
+	mend()
+	s.wait(2 * time.Second)
+	s.requireCurrent(s.c)
+}
+
+// A is paused while B takes over. It then finds each of its connections reset, and never sees both peers down.
+func (s *scene) linksBreakInTurn() {
+	s.create(s.a)
+	s.jam(traffic{to: s.a})
+	s.elect(s.b)
+	s.takesPush()
+	s.jams = nil
+	s.withoutNotes()
+	for _, peer := range []*machine{s.b, s.c} {
+		s.a.process.announce(peer, false)
+		s.a.process.announce(peer, true)
+		s.wait(time.Second)
+	}
+	s.requireCurrent(s.a)
+}
+
+// byName returns the members in the order in which a node asks those that are equally healthy.
+func (s *scene) byName() (members []*machine) {
+	for _, name := range slices.Sorted(slices.Values(protocol.NodesOf(s.control.config(0)))) {
+		members = append(members, s.named[name])
+	}
+	return members
+}
+
+// Two miss a push and return together, and each asks the other first.
+func (s *scene) twoReturn() {
+	members := s.byName()
+	s.create(members[4])
+	s.withoutNotes()
+	mends := []func(){s.breakLinks(members[0], members[1:]...), s.breakLinks(members[1], members[2:]...)}
+	s.takesPush()
+	release := s.jam(traffic{kind: compares})
+	for _, mend := range mends {
+		mend()
+	}
+	s.wait(time.Second)
+	release()
+	s.wait(2 * time.Second)
+	s.requireCurrent(members[0])
+	s.requireCurrent(members[1])
+}
+
+// The member with which the restarted one compares has missed the push too, and does not know it.
+func (s *scene) restartBesideALaggingMember() {
+	members := s.byName()
+	lagging, restarted := members[0], members[1]
+	s.create(members[4])
+	s.withoutNotes()
+	restarted.process.kill()
+	s.jam(traffic{to: lagging, kind: runs}, traffic{to: lagging, kind: records}, traffic{to: lagging, kind: kind[*pb.Message_Publish]()})
+	s.takesPush()
+	s.startWithControl(restarted)
+	s.wait(8 * time.Second)
+	s.requireCurrent(restarted)
+}
