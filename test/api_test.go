@@ -321,8 +321,12 @@ func everyEndpointNeedsItsScope(s *apiScenario) {
 	spec, err := harness.Specification()
 	require.NoError(s, err)
 	outsider := s.as("other/*", auth.Admin, "eve")
-	lesser := map[any]harness.REST{"read": outsider, "write": s.as("*", auth.Read, "eve"), "admin": s.as("*", auth.Write, "eve")}
+	lesser := map[any]harness.REST{"read": outsider, "write": s.as("*", auth.Read, "eve"), "create": s.as("*", auth.Write, "eve")}
+	lesser["admin"] = s.as("*", auth.Create, "eve")
 	lesser["status"] = lesser["admin"]
+	for _, other := range []harness.REST{outsider, lesser["create"], lesser["admin"]} { // Its rule is not a scope alone.
+		other.Call("POST tokens/revoke", fmt.Sprintf(`{"token": %q}`, lesser["write"].Token)).Is(http.StatusForbidden)
+	}
 	for path, item := range spec.Paths.Map() {
 		for method, operation := range item.Operations() {
 			line := method + " " + regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path[1:], s.repo)

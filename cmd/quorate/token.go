@@ -26,7 +26,7 @@ type tokenCommand struct {
 
 type grantFlags struct {
 	Repo  []string `placeholder:"GLOB" help:"The repositories, required unless the scope is status. * matches any run of characters, / too. It may be repeated."`
-	Scope filled   `placeholder:"read|write|admin|status" help:"What may be done, to all of them."`
+	Scope filled   `placeholder:"read|write|create|admin|status" help:"What may be done, to all of them."`
 	Grant []string `placeholder:"SCOPE:GLOB" help:"A scope over a glob of its own, in place of those two or beside them. It may be repeated."`
 	Ref   []string `type:"refs" placeholder:"REF" help:"Write only this reference, or with a final / or *, this prefix. It may be repeated."`
 
@@ -40,7 +40,7 @@ func (f *grantFlags) AfterApply() error {
 	}
 	switch {
 	case f.Scope == "" && (len(f.Repo) > 0 || len(f.Grant) == 0):
-		return errors.New("missing flags: --scope=read|write|admin|status, with --repo=GLOB; or give --grant=SCOPE:GLOB")
+		return errors.New("missing flags: --scope=read|write|create|admin|status, with --repo=GLOB; or give --grant=SCOPE:GLOB")
 	case f.Scope != "" && len(f.Repo) == 0:
 		return errors.New("missing flags: --repo=GLOB")
 	}

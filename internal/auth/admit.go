@@ -42,7 +42,7 @@ func (a *Access) Admit(r *http.Request, name string, action Scope) (_ *Token, re
 		return nil, name, fmt.Errorf("%w: give the cluster's token whole and with nothing around it, as the password or as a bearer token", ErrUnauthenticated)
 	}
 	target, isStage := protocol.CutStage(name)
-	if isStage {
+	if isStage || action == Create { // A forge knows no such action.
 		action = Admin
 	}
 	grant, err := a.Forge.Ask(Question{Credential: credential, Name: target, Action: action})

@@ -12,14 +12,16 @@ import (
 	"quorate/internal/protocol"
 )
 
-// Scope is how much may be done. Read, Write and Admin each include those before them.
+// Scope is how much may be done. Read, Write, Create and Admin each include those before them.
 type Scope string
 
 // The scopes.
 const (
 	Read  Scope = "read"
 	Write Scope = "write"
-	Admin Scope = "admin"
+	// Create makes, forks and deletes repositories, tightens their settings and makes tokens. It lifts no restriction.
+	Create Scope = "create"
+	Admin  Scope = "admin"
 	// Status reads the cluster's status, and nothing of any repository. Only Admin includes it.
 	Status Scope = "status"
 )
@@ -27,8 +29,10 @@ const (
 func (s Scope) includes(other Scope) bool {
 	switch other {
 	case Read:
-		return s == Read || s == Write || s == Admin
-	case Write, Admin, Status:
+		return s == Read || s.includes(Write)
+	case Write:
+		return s == Write || s.includes(Create)
+	case Create, Admin, Status:
 		return s == other || s == Admin
 	}
 	return false
@@ -84,6 +88,11 @@ func (g *Grant) Allows(repo string, scope Scope) bool {
 		slices.ContainsFunc(g.Also, func(p Permission) bool { return p.allows(repo, scope) })
 }
 
+// AllowsAny reports whether g has scope over some repository.
+func (g *Grant) AllowsAny(scope Scope) bool {
+	return slices.ContainsFunc(g.Permissions(), func(p Permission) bool { return p.Scope.includes(scope) })
+}
+
 // Writable returns what g may write in repo.
 func (g *Grant) Writable(repo string) Writable {
 	all := Writable{}
@@ -107,7 +116,7 @@ const ImportSuffix = " (import)"
 func (g *Grant) check() error {
 	for _, p := range g.Permissions() {
 		if !Admin.includes(p.Scope) {
-			return fmt.Errorf("%w: scope must be read, write, admin or status", ErrInvalid)
+			return fmt.Errorf("%w: scope must be read, write, create, admin or status", ErrInvalid)
 		}
 		if p.Scope == Status && p.Repo != Everything {
 			return fmt.Errorf("%w: the status scope is of the whole cluster, so repo must be *", ErrInvalid)

@@ -19,7 +19,7 @@ type Rights struct {
 	RemovedSSHKeys []string `json:"removed_ssh_keys,omitempty"`
 	// RemovedAt has the removed keys of an earlier release's backup. Their times are not used.
 	RemovedAt map[string]int64 `json:"ssh_keys_removed_at,omitempty"`
-	// Revoked has the ids of tokens and the names of certificates.
+	// Revoked has the ids of tokens, the names of certificates, and the floor.
 	Revoked []string `json:"revoked"`
 	// RetiredKeys has the ids of signing keys.
 	RetiredKeys []string `json:"retired_keys"`
@@ -49,6 +49,8 @@ func (r Rights) Union(other Rights) Rights {
 		KeyChanges: slices.Concat(r.KeyChanges, more.KeyChanges), SSHKeys: []SSHKey{},
 		Revoked: sorted(r.Revoked, more.Revoked), RetiredKeys: sorted(r.RetiredKeys, more.RetiredKeys),
 	}
+	floor := floorAmong(all.Revoked)
+	all.Revoked = slices.DeleteFunc(all.Revoked, func(key string) bool { return IsUnder(floor, key) })
 	slices.SortFunc(all.KeyChanges, func(a, b KeyChange) int { return cmp.Compare(a.rowKey(), b.rowKey()) })
 	last := unreplaced(all.KeyChanges)
 	for _, fingerprint := range slices.Sorted(maps.Keys(last)) {
@@ -94,7 +96,9 @@ func (r Rights) Lacks(other Rights) Rights {
 	}
 	changes = slices.DeleteFunc(changes, func(c KeyChange) bool { return rows[c.rowKey()] })
 	slices.SortStableFunc(changes, func(a, b KeyChange) int { return rank(a) - rank(b) })
-	return Rights{KeyChanges: changes, Revoked: without(other.Revoked, r.Revoked), RetiredKeys: without(other.RetiredKeys, r.RetiredKeys)}
+	floor := floorAmong(r.Revoked, other.Revoked)
+	revoked := slices.DeleteFunc(without(other.Revoked, r.Revoked), func(key string) bool { return IsUnder(floor, key) })
+	return Rights{KeyChanges: changes, Revoked: revoked, RetiredKeys: without(other.RetiredKeys, r.RetiredKeys)}
 }
 
 func without(all, some []string) []string {
@@ -107,7 +111,8 @@ func without(all, some []string) []string {
 
 // Restore adds the saved rows. It returns once they and all earlier ones are in force at every gateway.
 func (a *Access) Restore(ctx context.Context, by *Token, saved Rights) error {
-	ends := func(id string) bool { return slices.Contains(saved.Revoked, id) }
+	floor := floorAmong(saved.Revoked)
+	ends := func(id string) bool { return slices.Contains(saved.Revoked, id) || IsUnder(floor, id) }
 	retires := func(id string) bool { return slices.Contains(saved.RetiredKeys, id) }
 	if ends(by.ID) || slices.ContainsFunc(by.ancestors, ends) || slices.ContainsFunc(by.keys(), retires) {
 		return fmt.Errorf("%w: the token in use was revoked, or its key retired, before the backup: "+

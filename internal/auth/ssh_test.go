@@ -104,7 +104,7 @@ func TestSSHCertificatesAreRevokedBySerialIDOrKey(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, access.RevokeCertificates(t.Context(), names))
 		// Revoking a token forgets the revocations that have expired.
-		_, err = access.Revoke(t.Context(), &auth.Token{}, rand.Text())
+		_, err = access.Revoke(t.Context(), &auth.Token{Grant: grant(auth.Everything, auth.Admin)}, rand.Text())
 		require.NoError(t, err)
 		_, err = access.VerifySSH(cert)
 		require.ErrorContains(t, err, "revoked")

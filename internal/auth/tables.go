@@ -17,6 +17,9 @@ type Table[T any] interface {
 	Get(key string) (T, bool)
 	// Under yields the rows whose keys start with prefix, in order.
 	Under(prefix string) iter.Seq2[string, T]
+	// Before returns the last key that sorts before another, or nothing.
+	Before(key string) string
+	Len() int
 	// Refresh brings the cache up to date for the keys that start with prefix.
 	Refresh(ctx context.Context, prefix string) error
 	// Add stores those of the rows whose keys are new. It returns once they and all earlier rows are in force at every gateway.
@@ -32,19 +35,5 @@ type Tables struct {
 	SSHKeys Table[KeyChange]
 }
 
-// Revocation is a row of Tables.Revoked, whose key is a token's id or names SSH certificates.
-// It is for good: no clock is trusted to say that a token has expired everywhere.
+// Revocation is a row of Tables.Revoked, whose key is a token's id, names SSH certificates, or is a floor: see revoke.go.
 type Revocation struct{}
-
-func (a *Access) revoked(name string) bool {
-	_, found := a.tables.Revoked.Get(name)
-	return found
-}
-
-func (a *Access) revoke(ctx context.Context, names ...string) error {
-	rows := map[string]Revocation{}
-	for _, name := range names {
-		rows[name] = Revocation{}
-	}
-	return a.tables.Revoked.Add(ctx, rows)
-}

@@ -2,7 +2,6 @@ package auth
 
 import (
 	"cmp"
-	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/base64"
@@ -79,6 +78,8 @@ type Access struct {
 	AwaitChanges func()
 	// InDoubt reports whether too few could be asked for AwaitChanges to have found every change. It never blocks. Set it before the first request.
 	InDoubt func() bool
+	// DatesIDs reports whether every gateway knows ids that have a time in them. Set it before the first request.
+	DatesIDs func() bool
 	// AuthorityFile has the certificates by which Proven checks a process's. Set it before the first request.
 	AuthorityFile string
 	// IsRegion reports whether a secret is a follower's. Refresh copies the primary's rights, and reports whether it did.
@@ -111,7 +112,7 @@ func NewAccess(keyFile string, tables Tables) (*Access, error) {
 		Size: func(text string, _ verifiedToken) int64 { return 2 * int64(len(text)) },
 	})
 	return &Access{
-		AwaitChanges: func() {}, InDoubt: func() bool { return false },
+		AwaitChanges: func() {}, InDoubt: func() bool { return false }, DatesIDs: func() bool { return true },
 		tables: tables, first: first, firstID: keyID(first), verified: verified, now: time.Now,
 	}, nil
 }
@@ -226,10 +227,8 @@ func (a *Access) Issue(parent *Token, grant Grant, ttl time.Duration) (*Issued, 
 	if err := grant.checkTyped(); err != nil {
 		return nil, err
 	}
-	for _, p := range grant.Permissions() {
-		if !parent.Allows(p.Repo, Admin) {
-			return nil, fmt.Errorf("%w: this token is not admin of all of %s", ErrForbidden, p.Repo)
-		}
+	if err := parent.delegate(&grant); err != nil {
+		return nil, err
 	}
 	grant.Issuers = parent.chain()
 	left := parent.Expires.Sub(a.now())
@@ -252,11 +251,32 @@ func (a *Access) Issue(parent *Token, grant Grant, ttl time.Duration) (*Issued, 
 	if err != nil {
 		return nil, err
 	}
-	child := Token{Grant: grant, Expires: expires, ancestors: append(slices.Clip(parent.ancestors), parent.ID), makersKeys: parent.makersKeys}
+	child := Token{Grant: grant, ID: a.newID(parent, expires), Expires: expires, ancestors: append(slices.Clip(parent.ancestors), parent.ID), makersKeys: parent.makersKeys}
 	if keyID(key) != parent.Key {
 		child.makersKeys = parent.keys()
 	}
 	return sign(key, child)
+}
+
+// delegate refuses a grant that t may not hand on. Only an admin chooses any subject, since a protection rule goes by that.
+// What the create scope makes has its maker's subject, or that, a slash and more.
+func (t *Token) delegate(grant *Grant) error {
+	creates, admin := slices.ContainsFunc(t.Permissions(), func(p Permission) bool { return p.Scope == Create }), true
+	for _, p := range grant.Permissions() {
+		switch {
+		case t.Allows(p.Repo, Admin):
+		case !creates:
+			return fmt.Errorf("%w: this token is not admin of all of %s", ErrForbidden, p.Repo)
+		case t.Allows(p.Repo, p.Scope) && (p.Scope == Read || t.Allows(p.Repo, Create)):
+			admin = false
+		default:
+			return fmt.Errorf("%w: this token may not give %s scope over all of %s", ErrForbidden, p.Scope, p.Repo)
+		}
+	}
+	if !admin && grant.Subject != t.Subject && !strings.HasPrefix(grant.Subject, t.Subject+"/") {
+		grant.Subject = t.Subject + "/" + grant.Subject
+	}
+	return grant.check()
 }
 
 // IssueForPush makes the token with which a pre-receive webhook reads a repository, and a push that is held under the token's id.
@@ -306,9 +326,9 @@ func holdsToken(text string) bool {
 	})
 }
 
-// sign gives a token its id and its key, and returns it with its text.
+// sign gives a token its key, and an id if it has none, and returns it with its text.
 func sign(key ed25519.PrivateKey, t Token) (*Issued, error) {
-	t.ID, t.Expires, t.Key = rand.Text(), t.Expires.UTC().Truncate(time.Second), keyID(key)
+	t.ID, t.Expires, t.Key = cmp.Or(t.ID, rand.Text()), t.Expires.UTC().Truncate(time.Second), keyID(key)
 	unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims{
 		RegisteredClaims: jwt.RegisteredClaims{ID: t.ID, Subject: t.Subject, ExpiresAt: jwt.NewNumericDate(t.Expires)},
 		Repo:             t.Repo, Scope: t.Scope, Refs: t.Refs, Also: t.Also, Ancestors: t.ancestors, Keys: t.makersKeys, Push: t.InspectsPush, Issuers: t.Issuers,
@@ -319,26 +339,4 @@ func sign(key ed25519.PrivateKey, t Token) (*Issued, error) {
 		return nil, fmt.Errorf("%w: the token would be over %d bytes: give fewer or shorter globs", ErrInvalid, maxTokenBytes)
 	}
 	return &Issued{t, secret}, err
-}
-
-// randomID matches the id of a token, or of a change of an SSH key.
-var randomID = regexp.MustCompile(`^[A-Z2-7]{26}$`)
-
-// Revoke ends a token, given as its id or as itself, and all that descend from it. It returns the id.
-func (a *Access) Revoke(ctx context.Context, by *Token, idOrSecret string) (string, error) {
-	id := idOrSecret
-	if !randomID.MatchString(id) {
-		if err := a.tables.Keys.Refresh(ctx, ""); err != nil { // Its key may be new.
-			return "", err
-		}
-		t, err := a.parse(idOrSecret)
-		if err != nil {
-			return "", fmt.Errorf("%w: that is neither a token of this cluster nor a token's id", ErrInvalid)
-		}
-		id = t.ID
-	}
-	if id == by.ID || slices.Contains(by.ancestors, id) {
-		return "", fmt.Errorf("%w: that would end the token in use, and might lock you out: use another admin token", ErrInvalid)
-	}
-	return id, a.revoke(ctx, id)
 }

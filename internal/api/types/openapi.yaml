@@ -43,7 +43,7 @@ paths:
       operationId: createRepo
       x-go-name: Create
       summary: Create a repository or a fork. A deleted name gets 409 until it is purged.
-      x-scope: admin
+      x-scope: create
       parameters: [{$ref: "#/components/parameters/onBehalfOf"}]
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/CreateRequest"}}}}
       responses:
@@ -54,7 +54,7 @@ paths:
       operationId: deleteRepo
       x-go-name: Delete
       summary: Delete a repository. It can be brought back within the nodes' history, which is 14 days by default.
-      x-scope: admin
+      x-scope: create
       parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/onBehalfOf"}]
       responses: &done
         "204": {description: Done.}
@@ -65,7 +65,7 @@ paths:
       operationId: undeleteRepo
       x-go-name: Undelete
       summary: Bring a deleted repository back, in a new generation.
-      x-scope: admin
+      x-scope: create
       responses: *done
   /repos/{name}/-/purge:
     parameters: *write
@@ -108,15 +108,15 @@ paths:
       operationId: getSettings
       x-go-name: Settings
       summary: Show the settings.
-      x-scope: admin
+      x-scope: create
       responses: &settings
         "200": {description: All the settings., content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: changeSettings
       x-go-name: Configure
-      summary: Change the settings that the body has, all at once. A list is replaced whole.
-      x-scope: admin
+      summary: Change the settings that the body has, all at once. A list is replaced whole. Lifting a restriction needs admin scope.
+      x-scope: create
       parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/onBehalfOf"}]
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
       responses: *settings
@@ -201,14 +201,14 @@ paths:
       operationId: protect
       x-go-name: ReplaceProtection
       summary: Add a protection rule, in place of any with its pattern.
-      x-scope: admin
+      x-scope: create
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Protection"}}}}
       responses: *settings
     patch:
       operationId: tighten
       x-go-name: Protect
       summary: Add to the rule with a pattern, or make one. What the body leaves out, or gives as false, stays as it is.
-      x-scope: admin
+      x-scope: create
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Protection"}}}}
       responses: *settings
     delete:
@@ -467,7 +467,7 @@ paths:
   /tokens:
     post:
       operationId: createToken
-      summary: Make a token. Needs admin scope over all that its glob matches, for all of its life.
+      summary: Make a token. Needs create or admin scope over all that its glob matches, for all of its life.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}}
       responses: &issued
         "201": {description: The new token., content: {application/json: {schema: {$ref: "#/components/schemas/IssuedToken"}}}}
@@ -483,14 +483,13 @@ paths:
   /tokens/revoke:
     post:
       operationId: revokeToken
-      summary: End a token, and all that descend from it.
-      x-scope: admin
+      summary: End a token, and all that descend from it. Needs admin scope over all repositories, or else create scope and that the caller's token made it.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RevokeRequest"}}}}
       responses: *done
   /tenants:
     get:
       operationId: listTenants
-      summary: List the tenants in order of prefix, with what they use in this region. Needs status scope, or else shows only those over which the caller has admin scope.
+      summary: List the tenants in order of prefix, with what they use in this region. Needs status scope, or else shows only those over which the caller has create scope.
       parameters: [{name: prefix, in: query, description: List only the tenants whose prefixes start with this., schema: {type: string}}]
       responses:
         "200": {description: The tenants., content: {application/json: {schema: {$ref: "#/components/schemas/TenantList"}}}}
@@ -765,7 +764,7 @@ components:
     Time: {type: string, format: date-time, x-omitzero: true, x-omitempty: false}
     ID: {type: string, pattern: "^([0-9a-fA-F]{40}|[0-9a-fA-F]{64})?$", description: "An object's id. All zeros, or nothing, is no value."}
     Format: {type: string, enum: [sha1, sha256], x-go-type: string}
-    Scope: {type: string, enum: [read, write, admin, status], x-go-type: auth.Scope}
+    Scope: {type: string, enum: [read, write, create, admin, status], x-go-type: auth.Scope}
     Issuers:
       type: array
       description: The subjects by whose tokens a token or key was made, from the first admin's down. Set by the server.
@@ -785,6 +784,7 @@ components:
         kept_since: {allOf: [{$ref: "#/components/schemas/Time"}], x-go-type: time.Time, x-omitzero: true, x-omitempty: false, description: "With 410 for a cursor that is too old, the time since which the nodes' history keeps every event."}
     CreateRequest:
       type: object
+      description: It may give any of the Settings.
       additionalProperties: false
       properties:
         default_branch: {type: string, default: main}
@@ -792,6 +792,17 @@ components:
         landing: {type: boolean}
         blocked: {type: boolean}
         stale_reads: {type: boolean}
+        landing_strict: {type: boolean}
+        landing_merge_commits: {type: boolean}
+        sign_commits: {type: boolean}
+        read_only: {type: boolean}
+        hidden: {type: array, items: {type: string}}
+        hidden_from_fetch: {type: array, items: {type: string}}
+        quota_bytes: {type: integer, format: uint64, minimum: 0, description: "A fork that the create scope makes has its parent's, or less.", x-go-type-skip-optional-pointer: false}
+        protections: {type: array, items: {$ref: "#/components/schemas/Protection"}}
+        lfs_url: {type: string, description: "A fork's default is its parent's.", x-go-type-skip-optional-pointer: false}
+        pre_receive: {allOf: [{$ref: "#/components/schemas/Webhook"}], x-go-type: Webhook, x-go-type-skip-optional-pointer: false}
+        post_receive: {allOf: [{$ref: "#/components/schemas/Webhook"}], x-go-type: Webhook, x-go-type-skip-optional-pointer: false}
         fork_of: {type: string, description: "Makes a fork of this repository, which the caller must be able to read. The new name is that of the parent up to any ~, then ~ and more. The default branch and the object format are the parent's."}
         fork_refs: {type: string, enum: [all, default, none], x-go-type: string, description: "What a fork starts with: all the parent's branches and tags that are not hidden (the default), its default branch alone, or nothing."}
     StageRequest:
@@ -1492,7 +1503,7 @@ components:
         ssh_keys: {type: array, nullable: true, items: {$ref: "#/components/schemas/SSHKey"}, description: "What the changes come to. A restore with no changes adds those that the cluster has never had."}
         removed_ssh_keys: {type: array, items: {type: string}, description: Fingerprints. A restore ignores them.}
         ssh_keys_removed_at: {type: object, additionalProperties: {type: integer, format: int64}, description: "Earlier releases gave it. A restore with no changes removes these keys, whatever the times."}
-        revoked: {type: array, nullable: true, items: {type: string}, description: The ids of tokens and the names of SSH certificates.}
+        revoked: {type: array, nullable: true, items: {type: string}, description: "The ids of tokens, the names of SSH certificates, and a row that stands for the tokens that have expired."}
         retired_keys: {type: array, nullable: true, items: {type: string}, description: The ids of signing keys.}
     Access:
       type: object

@@ -55,6 +55,15 @@ func (s Settings) Stored() *pb.Settings {
 	return stored
 }
 
+// Settings returns what a request sets, apart from the default branch.
+func (r CreateRequest) Settings() Settings {
+	return Settings{
+		Landing: &r.Landing, LandingStrict: &r.LandingStrict, LandingMergeCommits: &r.LandingMergeCommits, SignCommits: &r.SignCommits,
+		ReadOnly: &r.ReadOnly, Blocked: &r.Blocked, StaleReads: &r.StaleReads, QuotaBytes: r.QuotaBytes, LFSURL: r.LFSURL,
+		Hidden: &r.Hidden, HiddenFromFetch: &r.HiddenFromFetch, Protections: &r.Protections, PreReceive: r.PreReceive, PostReceive: r.PostReceive,
+	}
+}
+
 func own(s *pb.Settings) *pb.Settings { return cmp.Or(s.GetSuspended(), s, &pb.Settings{}) }
 
 func escapeAll(prefixes []string) *[]string {

@@ -246,7 +246,7 @@ type CopyProgress struct {
 // Count defines model for Count.
 type Count = uint64
 
-// CreateRequest defines model for CreateRequest.
+// CreateRequest It may give any of the Settings.
 type CreateRequest struct {
 	Blocked       bool   `json:"blocked,omitempty"`
 	DefaultBranch string `json:"default_branch,omitempty"`
@@ -255,10 +255,25 @@ type CreateRequest struct {
 	ForkOf string `json:"fork_of,omitempty"`
 
 	// ForkRefs What a fork starts with: all the parent's branches and tags that are not hidden (the default), its default branch alone, or nothing.
-	ForkRefs     string `json:"fork_refs,omitempty"`
-	Landing      bool   `json:"landing,omitempty"`
-	ObjectFormat Format `json:"object_format,omitempty"`
-	StaleReads   bool   `json:"stale_reads,omitempty"`
+	ForkRefs            string   `json:"fork_refs,omitempty"`
+	Hidden              []string `json:"hidden,omitempty"`
+	HiddenFromFetch     []string `json:"hidden_from_fetch,omitempty"`
+	Landing             bool     `json:"landing,omitempty"`
+	LandingMergeCommits bool     `json:"landing_merge_commits,omitempty"`
+	LandingStrict       bool     `json:"landing_strict,omitempty"`
+
+	// LFSURL A fork's default is its parent's.
+	LFSURL       *string      `json:"lfs_url,omitempty"`
+	ObjectFormat Format       `json:"object_format,omitempty"`
+	PostReceive  *Webhook     `json:"post_receive,omitempty"`
+	PreReceive   *Webhook     `json:"pre_receive,omitempty"`
+	Protections  []Protection `json:"protections,omitempty"`
+
+	// QuotaBytes A fork that the create scope makes has its parent's, or less.
+	QuotaBytes  *uint64 `json:"quota_bytes,omitempty"`
+	ReadOnly    bool    `json:"read_only,omitempty"`
+	SignCommits bool    `json:"sign_commits,omitempty"`
+	StaleReads  bool    `json:"stale_reads,omitempty"`
 }
 
 // Description defines model for Description.

@@ -77,7 +77,7 @@ func NewAccess(t testing.TB) (*auth.Access, *auth.Issued) {
 	require.NoError(t, err)
 	file := write(t, key)
 	access, err := auth.NewAccess(file, auth.Tables{
-		Keys: newTable[auth.SigningKey](), Revoked: newTable[auth.Revocation](), SSHKeys: newTable[auth.KeyChange](),
+		Keys: NewTable[auth.SigningKey](), Revoked: NewTable[auth.Revocation](), SSHKeys: NewTable[auth.KeyChange](),
 	})
 	require.NoError(t, err)
 	admin, err := auth.AdminToken(file)
@@ -97,7 +97,8 @@ type table[T any] struct {
 	rows      sync.Map
 }
 
-func newTable[T any]() *table[T] { return &table[T]{} }
+// NewTable returns an empty one in memory. It keeps the rows under a floor.
+func NewTable[T any]() auth.Table[T] { return &table[T]{} }
 
 func (t *table[T]) Get(key string) (T, bool) {
 	stored, _ := t.rows.Load(key)
@@ -118,6 +119,22 @@ func (t *table[T]) Under(prefix string) iter.Seq2[string, T] {
 			}
 		}
 	}
+}
+
+func (t *table[T]) Before(key string) (last string) {
+	for other := range t.rows.Range {
+		if other.(string) < key {
+			last = max(last, other.(string))
+		}
+	}
+	return last
+}
+
+func (t *table[T]) Len() (rows int) {
+	for range t.rows.Range {
+		rows++
+	}
+	return rows
 }
 
 func (*table[T]) Refresh(context.Context, string) error { return nil }

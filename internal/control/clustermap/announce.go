@@ -129,7 +129,7 @@ func (r *Relay) adviseOn(lists voters, untold []string) string {
 // keepOffering sends on each answer in which a node has every row, until it has also withdrawn its absences.
 func (r *Relay) keepOffering(ctx context.Context, node string, answers chan<- answer) {
 	for err := ctx.Err(); err == nil; err = wake.After(ctx, relayGrace) {
-		if heard := r.exchange(ctx, node, nil); heard.hasOurs {
+		if heard := r.exchange(ctx, node); heard.hasOurs {
 			select {
 			case answers <- heard:
 			case <-ctx.Done():

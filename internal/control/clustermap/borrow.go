@@ -18,7 +18,7 @@ func (c *Client) borrowedIn(view *View, prefix string) map[string]borrowedRow {
 	counting := map[string]borrowedRow{}
 	if all := c.borrowed.Load(); all != nil {
 		for key, b := range *all {
-			if strings.HasPrefix(key, prefix) && view.Row(key).EqualVT(b.over) {
+			if strings.HasPrefix(key, prefix) && view.Row(key).EqualVT(b.over) && !view.isDropped(key) {
 				counting[key] = b
 			}
 		}
@@ -26,15 +26,32 @@ func (c *Client) borrowedIn(view *View, prefix string) map[string]borrowedRow {
 	return counting
 }
 
-// shown returns the row that the tables show under a key: a borrowed one that counts, or else the view's.
+// shown returns the row that the tables show under a key: a borrowed one that counts, or else the view's, which may be nil.
 func (c *Client) shown(key string) *Row {
 	row := c.View().Row(key)
 	if all := c.borrowed.Load(); all != nil {
-		if b, found := (*all)[key]; found && row.EqualVT(b.over) {
+		if b, found := (*all)[key]; found && row.EqualVT(b.over) && !c.View().isDropped(key) {
 			return b.row
 		}
 	}
 	return row
+}
+
+// droppedBy returns the keys of the rows, borrowed or not, that the tables show now and that are under the floor of the next view.
+func (c *Client) droppedBy(next *View) (keys []string) {
+	view := c.View()
+	if view == nil || view.values.floor == next.values.floor {
+		return nil
+	}
+	for _, row := range view.rowsUnder(next.values.floor) {
+		keys = append(keys, row.Key)
+	}
+	for key := range c.borrowedIn(view, revokedRows) {
+		if next.isDropped(key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 // Borrow has this process use another cluster's values at once, but for keys whose rows have changed since a view. It needs no control.

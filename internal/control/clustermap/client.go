@@ -14,7 +14,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -104,6 +103,8 @@ type Client struct {
 	copied atomic.Pointer[rowQueue]
 	// confirmed is for a gateway's Relay.
 	confirmed confirmation
+	// announcement is the last after which a gateway has said that it has caught up.
+	announcement atomic.Pointer[string]
 	// epoch is the last of control's that was read.
 	epoch atomic.Pointer[seenEpoch]
 	// granted is when a node's answer last may have begun a gateway's lease. Its previous run may have given one just before its start.
@@ -394,7 +395,7 @@ func (c *Client) install(view *View, taken []*Row) {
 	for _, row := range taken {
 		if row.Config == nil {
 			change.Other = true
-			if strings.HasPrefix(row.Key, valueRows) {
+			if isValue(row) {
 				change.values = append(change.values, row.Key)
 			}
 		} else if groups != nil {
@@ -402,6 +403,7 @@ func (c *Client) install(view *View, taken []*Row) {
 			change.Groups = append(change.Groups, row.Config.Group)
 		}
 	}
+	change.values = append(change.values, c.droppedBy(view)...)
 	c.groups.Store(groups)
 	c.view.Store(view)
 	for _, fn := range c.subscribers {

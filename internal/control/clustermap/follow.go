@@ -214,6 +214,9 @@ func (c *Client) checkWatch(ctx context.Context, at *Loaded) error {
 		if !at.continuesIn(s.term, s.revision) {
 			break
 		}
+		if last := c.announcement.Load(); last != nil && *last == s.announcement {
+			tablesAt = max(tablesAt, s.announced)
+		}
 		if tablesAt, err = c.catchUp(ctx, tablesAt, s.announced); err != nil {
 			return err
 		}

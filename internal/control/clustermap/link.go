@@ -241,6 +241,11 @@ func First(found Entries) ([]byte, int64) {
 // Watch calls fn with each batch of keys put under prefix after a revision. It
 // returns when fn fails, the connection breaks or that revision is compacted.
 func (l *Link) Watch(ctx context.Context, prefix string, after int64, fn func(Entries) error) error {
+	return l.watchThrough(ctx, prefix, prefix, after, fn)
+}
+
+// watchThrough is Watch for the keys from first through those that start with last.
+func (l *Link) watchThrough(ctx context.Context, first, last string, after int64, fn func(Entries) error) error {
 	conn, err := l.current()
 	if err != nil {
 		return err
@@ -253,7 +258,7 @@ func (l *Link) Watch(ctx context.Context, prefix string, after int64, fn func(En
 	}
 	err = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
 		CreateRequest: &etcdserverpb.WatchCreateRequest{
-			Key: []byte(prefix), RangeEnd: []byte(etcd.GetPrefixRangeEnd(prefix)), StartRevision: after + 1,
+			Key: []byte(first), RangeEnd: []byte(etcd.GetPrefixRangeEnd(last)), StartRevision: after + 1,
 			Filters: []etcdserverpb.WatchCreateRequest_FilterType{etcdserverpb.WatchCreateRequest_NODELETE},
 		},
 	}})

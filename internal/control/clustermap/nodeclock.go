@@ -56,11 +56,11 @@ func (c *NodeClock) compare(ctx context.Context, view *View, self string, ask as
 	defer cancel()
 	others := view.otherClocks(self)
 	times := make([]time.Time, len(others))
-	_, digest := view.tables()
+	question := frame([]*Row{view.sumsOfValues()})
 	var asking sync.WaitGroup
 	for i := range times {
 		asking.Go(func() {
-			data, failure := ask(ctx, others[i].Info.Name, digest, nil)
+			data, failure := ask(ctx, others[i].Info.Name, view.values.digest, question)
 			if theirs, err := parseSnapshot(data); failure == nil && err == nil && theirs.Row(clockRow) != nil {
 				times[i] = time.UnixMilli(int64(theirs.Row(clockRow).Version))
 			}

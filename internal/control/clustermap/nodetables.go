@@ -44,13 +44,15 @@ type Voter struct {
 }
 
 // Tables takes in the rows that a gateway offers, if any. It returns the rows above and, unless
-// the gateway's digest shows that it has the same, the cluster's row and this process's copy of every Table.
+// the gateway's digest shows that it has the same, the cluster's row and this process's rows in the buckets that differ.
 func (c *Client) Tables(self Voter, theirs uint64, offered []byte) []byte {
+	var theirSums *Row
 	if view, err := parseSnapshot(offered); err == nil {
+		theirSums = view.Row(sumsRow)
 		if view.Row(leaseRow) != nil {
 			c.granted.Store(new(time.Now()))
 		}
-		if rows, _ := view.tables(); len(rows) > 0 { // A question alone does not wait for the disk.
+		if rows := view.valuesUnlike(nil); len(rows) > 0 { // A question alone does not wait for the disk.
 			c.publish(rows...)
 		}
 	}
@@ -72,8 +74,8 @@ func (c *Client) Tables(self Voter, theirs uint64, offered []byte) []byte {
 	if !c.hasSaved() {
 		answer = append(answer, &Row{Key: unsavedRow})
 	}
-	if rows, digest := view.tables(); digest != theirs {
-		answer = append(append(answer, &Row{Key: ClusterRow}), rows...)
+	if view.values.digest != theirs {
+		answer = append(append(answer, &Row{Key: ClusterRow}, view.sumsOfValues()), view.valuesUnlike(theirSums)...)
 	}
 	return frame(answer)
 }

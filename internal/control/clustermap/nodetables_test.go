@@ -41,7 +41,7 @@ func heardFrom(t *testing.T, node *Client, self Voter) answer {
 	r := &Relay{Client: withoutControl(t, 3), Ask: func(_ context.Context, _ string, digest uint64, offered []byte) ([]byte, error) {
 		return node.Tables(self, digest, offered), nil
 	}}
-	heard, _ := r.askNode(t.Context(), self.Node, 0, nil)
+	heard, _ := r.askNode(t.Context(), self.Node)
 	require.Equal(t, self.Node, heard.node)
 	return heard
 }

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	etcd "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/singleflight"
 
@@ -47,14 +46,6 @@ func (c *confirmation) extend(at time.Time) {
 	if c.within(tablesLease) {
 		c.at.Store(&at)
 	}
-}
-
-// tables returns the rows of every Table, and a digest of them.
-func (v *View) tables() (rows []*Row, digest uint64) {
-	for key, row := range v.Under(valueRows) {
-		rows, digest = append(rows, row), digest+(xxhash.Sum64String(key)|1)*row.Version
-	}
-	return rows, digest
 }
 
 // pull takes in control's rows whose keys start with prefix, and returns the revision at which it read them.
@@ -214,7 +205,7 @@ func (r *Relay) poll(ctx context.Context) *tally {
 	answers := make(chan answer, 1+len(nodes))
 	go func() { answers <- r.askControl(ctx) }()
 	for _, node := range nodes {
-		go func() { answers <- r.exchange(ctx, node, frame([]*Row{{Key: leaseRow}})) }()
+		go func() { answers <- r.exchange(ctx, node, &Row{Key: leaseRow}) }()
 	}
 	t.gather(answers, t.voters.half(r.Up))
 	if len(t.clocks) > len(nodes)/2 {
@@ -263,21 +254,24 @@ func (t *tally) gather(answers <-chan answer, enoughAreUp bool) {
 
 // exchange leaves this gateway and a node each with the newer of their rows.
 // If control failed just after a change, the gateway that made it may be the only one to know.
-func (r *Relay) exchange(ctx context.Context, node string, question []byte) answer {
-	_, digest := r.Client.View().tables()
-	heard, theirs := r.askNode(ctx, node, digest, question)
-	rows, digest := r.Client.View().tables()
-	rows = slices.DeleteFunc(rows, func(row *Row) bool { return theirs.Like(row).GetVersion() >= row.Version })
-	if len(rows) > 0 && theirs.Row(ClusterRow) != nil {
-		later, _ := r.askNode(ctx, node, digest, frame(rows)) // The next round offers them again.
+func (r *Relay) exchange(ctx context.Context, node string, question ...*Row) answer {
+	heard, theirs := r.askNode(ctx, node, question...)
+	if theirs.Row(ClusterRow) == nil { // It has the same, or has not answered.
+		return heard
+	}
+	rows := r.Client.View().valuesUnlike(theirs.Row(sumsRow))
+	if rows = slices.DeleteFunc(rows, func(row *Row) bool { return theirs.Like(row).GetVersion() >= row.Version }); len(rows) > 0 {
+		later, _ := r.askNode(ctx, node, rows...) // The next round offers them again.
 		heard.hasOurs, heard.leasesEnd = later.hasOurs, later.leasesEnd
 	}
 	return heard
 }
 
-// askNode takes in a node's rows, and returns them with its answer. The answer's hasOurs is about the rows that the node has.
-func (r *Relay) askNode(ctx context.Context, node string, digest uint64, offered []byte) (answer, *View) {
-	data, err := r.Ask(ctx, node, digest, offered)
+// askNode offers a node some rows. It takes in those of the node's that differ, and returns them with its answer.
+// The answer's hasOurs is about the rows that the node has.
+func (r *Relay) askNode(ctx context.Context, node string, offered ...*Row) (answer, *View) {
+	view := r.Client.View()
+	data, err := r.Ask(ctx, node, view.values.digest, frame(append(offered, view.sumsOfValues())))
 	if err != nil {
 		return answer{}, new(View)
 	}
@@ -286,8 +280,7 @@ func (r *Relay) askNode(ctx context.Context, node string, digest uint64, offered
 		r.Client.log.Error("cannot read a node's tables", "node", node, "error", err)
 		return answer{}, new(View)
 	}
-	rows, _ := theirs.tables()
-	r.Client.publish(rows...)
+	r.Client.publish(theirs.valuesUnlike(nil)...)
 	heard := answer{
 		node: node, sure: theirs.Row(unsureRow) == nil, hasOurs: theirs.Row(unsavedRow) == nil, waits: theirs.Row(waitsRow) != nil,
 		leasesEnd: time.Now().Add(time.Duration(theirs.Row(leaseRow).GetVersion()) * time.Millisecond),

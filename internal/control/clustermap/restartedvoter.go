@@ -89,8 +89,7 @@ func (c *Client) CompareTables(ctx context.Context, self Voter, ask askTables) {
 func (c *Client) readVoter(ctx context.Context, node string, ask askTables) {
 	ctx, cancel := context.WithTimeout(ctx, tablesLease)
 	defer cancel()
-	_, digest := c.View().tables()
-	if heard, _ := (&Relay{Client: c, Ask: ask}).askNode(ctx, node, digest, nil); heard.node != "" {
+	if heard, _ := (&Relay{Client: c, Ask: ask}).askNode(ctx, node); heard.node != "" {
 		c.readVoters.Store(node, true)
 	}
 }

@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	etcd "go.etcd.io/etcd/client/v3"
 
@@ -44,14 +46,48 @@ func (c *Client) watchRollCalls(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.link.Watch(ctx, rollCallKey, reply.Header.Revision, func(calls Entries) error { return c.answerCalls(ctx, &answer, calls) })
+	// One watch keeps the order of its keys. So a gateway that watches the tables too has every earlier row when it sees
+	// an announcement, and need not have control search all the rows for the new ones.
+	last := rollCallKey
+	if answer.Role == string(auth.Gateway) {
+		last = RowKeys + valueRows
+	}
+	return c.link.watchThrough(ctx, rollCallKey, last, reply.Header.Revision, func(calls Entries) error { return c.answerCalls(ctx, &answer, calls) })
 }
 
-func (c *Client) answerCalls(ctx context.Context, answer *rollCallAnswer, calls Entries) (err error) {
-	for _, call := range calls.Kvs {
-		if string(call.Key) == tablesCallKey && err == nil {
-			answer.TablesAt, err = c.catchUp(ctx, answer.TablesAt, call.ModRevision)
+// followTables takes in the tables' rows that a gateway's watch has seen, and catches up with the last announcement among them.
+func (c *Client) followTables(ctx context.Context, answer *rollCallAnswer, seen Entries) (err error) {
+	var announcement *mvccpb.KeyValue
+	values := &etcdserverpb.RangeResponse{}
+	for _, kv := range seen.Kvs {
+		if string(kv.Key) == tablesCallKey {
+			announcement = kv
+		} else if bytes.HasPrefix(kv.Key, []byte(RowKeys+valueRows)) {
+			values.Kvs = append(values.Kvs, kv)
 		}
+	}
+	switch {
+	case answer.TablesAt > 0:
+		var rows []*Row
+		if rows, err = parseRows(values); len(rows) > 0 {
+			c.publish(rows...)
+		}
+		if err == nil && announcement != nil {
+			answer.TablesAt = max(answer.TablesAt, announcement.ModRevision)
+		}
+	case announcement != nil: // The first of this watch needs the rows from before it, and proof that control is this cluster's.
+		answer.TablesAt, err = c.catchUp(ctx, 0, announcement.ModRevision)
+	}
+	if err == nil && announcement != nil {
+		c.announcement.Store(new(string(announcement.Value)))
+	}
+	return err
+}
+
+func (c *Client) answerCalls(ctx context.Context, answer *rollCallAnswer, calls Entries) error {
+	err := c.followTables(ctx, answer, calls)
+	if !slices.ContainsFunc(calls.Kvs, func(call *mvccpb.KeyValue) bool { return bytes.HasPrefix(call.Key, []byte(rollCallKey)) }) {
+		return err
 	}
 	// Describing may wait for a disk, so a change to the tables does not ask for it.
 	byStatus := slices.ContainsFunc(calls.Kvs, func(call *mvccpb.KeyValue) bool { return string(call.Key) == rollCallKey })

@@ -74,7 +74,7 @@ func (State) EnumDescriptor() ([]byte, []int) {
 }
 
 // Row is one item of what every process caches. Of two rows with one key, the
-// higher version is the newer, whichever control wrote it. Rows are never deleted.
+// higher version is the newer, whichever control wrote it. Rows are never deleted, but under a floor: see values.go.
 type Row struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`

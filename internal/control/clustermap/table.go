@@ -16,7 +16,7 @@ import (
 // maxValueBytes keeps what every process caches small.
 const maxValueBytes = 16 << 10
 
-// Table is a small map, stored as JSON, that every process caches. No row is ever deleted. Get, Under and All never block.
+// Table is a map, stored as JSON, that every process caches. No row is ever deleted, but by a floor. Reading it never blocks.
 // A change returns once it and all earlier ones are in force at every gateway, or else auth.ErrNotEverywhere.
 type Table[T any] struct {
 	client *Client
@@ -61,6 +61,10 @@ func (t *Table[T]) decode(changed []string) {
 			values = t.cached.Load().copy()
 		}
 		row, value := t.client.shown(full), new(T)
+		if row == nil {
+			values.delete(tableKey(key))
+			continue
+		}
 		if err := json.Unmarshal(row.Value, value); err != nil && len(row.Value) > 0 {
 			t.client.log.Error("cannot read a row", "key", row.Key, "error", err)
 			value = new(T)
@@ -101,6 +105,12 @@ func (t *Table[T]) Under(prefix string) iter.Seq2[string, T] {
 		}
 	}
 }
+
+// Before returns the last key that sorts before another, or nothing.
+func (t *Table[T]) Before(key string) string { return string(t.cached.Load().before(tableKey(key))) }
+
+// Len returns the number of rows.
+func (t *Table[T]) Len() int { return t.cached.Load().len() }
 
 // All returns a copy of the table.
 func (t *Table[T]) All() map[string]T { return maps.Collect(t.Under("")) }
@@ -144,7 +154,7 @@ func (t *Table[T]) newRows(view *View, values map[string]T) (rows []*Row, _ erro
 		if err != nil {
 			return nil, err
 		}
-		if view.Row(t.prefix+key) == nil {
+		if view.Row(t.prefix+key) == nil && !view.isDropped(t.prefix+key) {
 			rows = append(rows, &Row{Key: t.prefix + key, Version: 1, Value: data})
 		}
 	}

@@ -61,3 +61,18 @@ func (t tree[K, V]) from(first K) iter.Seq2[K, V] {
 		}
 	}
 }
+
+func (t tree[K, V]) delete(key K) { t.items.Delete(item[K, V]{key: key}) }
+
+// before returns the last key that is less than another, or the zero value.
+func (t tree[K, V]) before(key K) (last K) {
+	if t.items != nil {
+		t.items.DescendLessOrEqual(item[K, V]{key: key}, func(i item[K, V]) bool {
+			if i.key.less(key) {
+				last = i.key
+			}
+			return !i.key.less(key)
+		})
+	}
+	return last
+}

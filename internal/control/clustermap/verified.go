@@ -44,9 +44,10 @@ type standing struct {
 	verifiedAt int64
 	// listed says that this very process is on the roll, so that a change waits for it.
 	listed bool
-	// announced is the revision of the last announcement.
-	announced int64
-	term      Entries
+	// announced is the revision of the last announcement, and announcement its random value.
+	announcement string
+	announced    int64
+	term         Entries
 }
 
 func (c *Client) standing(ctx context.Context) (standing, error) {
@@ -61,7 +62,8 @@ func (c *Client) standing(ctx context.Context) (standing, error) {
 	unlisted, _ := First(found[3])
 	own, _ := First(found[4])
 	s := standing{revision: header.Revision, recovering: recovery.GetRecovery().GetWaiting(), verifiedAt: verifiedAt, term: found[0]}
-	_, s.announced = First(found[5])
+	announcement, announced := First(found[5])
+	s.announcement, s.announced = string(announcement), announced
 	verifiedIn, _ := strconv.ParseUint(string(verifiedTerm), 10, 64) // Zero says that it never was.
 	s.verified = !s.recovering && c.ranSince(verifiedIn, header.RaftTerm)
 	var answer rollCallAnswer

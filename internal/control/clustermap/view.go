@@ -43,6 +43,7 @@ type View struct {
 	// groups holds the configurations, which are most rows; rows holds the others.
 	groups    tree[groupKey, *pb.Config]
 	rows      tree[rowKey, *Row]
+	values    values
 	cluster   *Cluster
 	doublings uint32
 	// reopenings is the sum of the groups' lineages.
@@ -183,8 +184,11 @@ func (v *View) newerThan(other *View) []*Row {
 	return slices.DeleteFunc(v.all(), func(row *Row) bool { return other.Like(row).GetVersion() >= row.Version })
 }
 
-// Like returns the view's row with the same key as row, or nil.
+// Like returns the view's row with the same key as row, or nil. For one under its floor it returns row itself.
 func (v *View) Like(row *Row) *Row {
+	if v.isDropped(row.Key) {
+		return row
+	}
 	if row.Config == nil {
 		return v.Row(row.Key)
 	}
@@ -200,6 +204,9 @@ func (v *View) With(rows []*Row) (*View, []*Row) {
 	next.groups, next.rows = v.groups.copy(), v.rows.copy()
 	next.records, next.configs = new(sync.Map), sync.OnceValue(next.listConfigs)
 	next.snapshot = sync.OnceValue(next.encode)
+	if slices.ContainsFunc(rows, isValue) {
+		next.values = v.values.copy()
+	}
 	taken := make([]*Row, 0, len(rows))
 	for _, row := range rows {
 		old := next.Like(row)
@@ -243,6 +250,9 @@ func (v *View) DigestWithoutGroups() uint64 { return v.othersDigest }
 
 func (v *View) setRow(old, row *Row) {
 	v.rows.set(keyOf(row.Key), row)
+	if isValue(row) {
+		v.setValue(old, row)
+	}
 	switch row.Key {
 	case ClusterRow:
 		v.cluster = row.Cluster

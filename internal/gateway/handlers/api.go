@@ -164,10 +164,10 @@ func (s *Server) serve(c *call) (err error) {
 	if err := c.need(cmp.Or(c.repo, auth.Everything), chosen.scope); err != nil {
 		return err
 	}
-	if err := c.admit(chosen); err != nil {
+	if err := s.admit(c, chosen); err != nil {
 		return err
 	}
-	request.From(c.Context()).Admin = chosen.scope == auth.Admin
+	request.From(c.Context()).Admin = c.administers(chosen)
 	c.admitted = rightsCheck{s.Access, chosen.scope, time.Now()}
 	held := s.memoryFor(c, chosen)
 	defer held.Release()

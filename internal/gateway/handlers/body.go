@@ -9,7 +9,6 @@ import (
 	"os"
 	"time"
 
-	"quorate/internal/auth"
 	"quorate/internal/base/admission"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
@@ -27,7 +26,7 @@ const (
 
 // memoryFor returns the reservation for a call. A repository's admins have a share of their own, so they can block one whose clients have used up theirs.
 func (s *Server) memoryFor(c *call, r route) admission.Reservation {
-	if r.scope == auth.Admin {
+	if c.administers(r) {
 		return s.Memory.ForHolder("admins of "+c.repo, c.token.Holder())
 	}
 	return s.Memory.ForHolder(c.repo, c.token.Holder())

@@ -59,6 +59,9 @@ func (s *Server) startFromParent(c *call, request types.CreateRequest, push *pb.
 	}
 	meta.Format, meta.ForkPosition = state.Meta.Format, state.Position
 	meta.Settings.LfsUrl = state.Meta.Settings.GetLfsUrl() // The fork's commits point to files on that server.
+	if !c.admin() {                                        // Otherwise a fork would lift the quota.
+		meta.Settings.QuotaBytes = state.Meta.Settings.GetQuotaBytes()
+	}
 	if request.DefaultBranch == "" {
 		meta.Head = cmp.Or(head, meta.Head)
 	}

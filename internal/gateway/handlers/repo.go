@@ -67,7 +67,7 @@ func (s *Server) createRepo(c *call) error {
 	if _, reserved := protocol.CutUnsent(c.repo); reserved {
 		return invalid("invalid repository name: use only letters, digits and . _ - ~ /")
 	}
-	meta := &pb.Meta{Settings: &pb.Settings{Landing: request.Landing, Blocked: request.Blocked, StaleReads: request.StaleReads}}
+	meta := &pb.Meta{Settings: &pb.Settings{}}
 	meta.Head, err = c.head(cmp.Or(request.DefaultBranch, "main"))
 	if err != nil {
 		return err
@@ -85,6 +85,11 @@ func (s *Server) createRepo(c *call) error {
 		if err := s.startFromParent(c, request, push); err != nil {
 			return err
 		}
+	}
+	if err := s.startSettings(c, request, meta); err != nil {
+		return err
+	}
+	if request.ForkOf != "" {
 		if err := s.inheritPast(c.Context(), push); err != nil {
 			return err
 		}
@@ -171,7 +176,15 @@ func (c *call) tag(state *pb.State) {
 }
 
 func (s *Server) deleteRepo(c *call) error {
-	_, err := s.write(c, &pb.Push{Op: pb.Op_OP_DELETE, Meta: &pb.Meta{Owed: true}})
+	push := &pb.Push{Op: pb.Op_OP_DELETE, Meta: &pb.Meta{Owed: true}}
+	if err := s.holdToSettings(c, push); err != nil {
+		return err
+	}
+	answer, err := s.decide(c, push, nil)
+	if answer.Outcome.GetVerdict() == pb.Verdict_STALE {
+		return problem(http.StatusConflict, "it was not deleted, as its settings have just changed: try again")
+	}
+	_, err = written(push, answer, err)
 	return c.done(err)
 }
 

@@ -115,18 +115,13 @@ func (s *Server) configure(c *call, edit func(change *pb.Meta) error) error {
 			return err
 		}
 		if protocol.IsUnfinished(state.Meta) {
-			if change.Head == "" || c.transfer() {
+			if change.Head == "" || c.transfer() || !c.admin() {
 				return errUnfinished
 			}
 			change.Settings.Blocked = true // An admin who abandons a restore must open the repository on purpose.
 		}
-		if change.Settings.SizeVT() > maxSettingsBytes {
-			return invalid("the settings would be larger than %d bytes", maxSettingsBytes)
-		}
-		if protocol.Signs(change.Settings) && !protocol.Signs(old) { // So that no push needs control to make the key.
-			if _, err := s.Signing.Ensure(c.Context()); err != nil {
-				return err
-			}
+		if err := s.readySettings(c, old, change.Settings); err != nil {
+			return err
 		}
 		rewinds, err := s.newlyWatched(c, state, change)
 		if err != nil {
@@ -147,6 +142,26 @@ func (s *Server) configure(c *call, edit func(change *pb.Meta) error) error {
 		return reply(c, http.StatusOK, types.SettingsOf(cmp.Or(answer.Outcome.Meta, state.Meta)))
 	}
 	return fmt.Errorf("%w: the settings keep changing", admission.ErrBusy)
+}
+
+// startSettings gives a new repository the settings of a request, over those that it has from its parent.
+func (s *Server) startSettings(c *call, request types.CreateRequest, meta *pb.Meta) error {
+	inherited := meta.Settings.CloneVT()
+	if err := c.applyPatch(meta, request.Settings()); err != nil {
+		return err
+	}
+	return s.readySettings(c, inherited, meta.Settings)
+}
+
+// readySettings refuses settings that the caller may not put in place of the old ones, and makes what they need.
+func (s *Server) readySettings(c *call, old, settings *pb.Settings) (err error) {
+	if settings.SizeVT() > maxSettingsBytes {
+		return invalid("the settings would be larger than %d bytes", maxSettingsBytes)
+	}
+	if err = c.checkTightens(old, settings); err == nil && protocol.Signs(settings) && !protocol.Signs(old) {
+		_, err = s.Signing.Ensure(c.Context()) // So that no push needs control to make the key.
+	}
+	return err
 }
 
 func (c *call) applyPatch(change *pb.Meta, patch types.Settings) (err error) {

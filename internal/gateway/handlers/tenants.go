@@ -55,13 +55,12 @@ func (s *Server) removeTenant(c *call) error {
 
 // listTenants shows a tenant to the cluster's operators, and to whoever runs all its repositories.
 func (s *Server) listTenants(c *call) error {
-	mayRun := func(p auth.Permission) bool { return c.token.Allows(p.Repo, auth.Admin) }
 	operates := c.token.Allows(auth.Everything, auth.Status)
-	if !operates && !slices.ContainsFunc(c.token.Permissions(), mayRun) {
+	if !operates && !c.token.AllowsAny(auth.Create) {
 		return c.need(auth.Everything, auth.Status)
 	}
 	list, err := s.Limits.List(c.Context(), slices.DeleteFunc(slices.Clone(s.Tenants.All()), func(t *tenants.Tenant) bool {
-		return !strings.HasPrefix(t.Prefix, c.query("prefix")) || !operates && !mayRun(auth.Permission{Repo: t.Prefix + "*"})
+		return !strings.HasPrefix(t.Prefix, c.query("prefix")) || !operates && !c.token.Allows(t.Prefix+"*", auth.Create)
 	}))
 	if err != nil {
 		return err
@@ -70,10 +69,14 @@ func (s *Server) listTenants(c *call) error {
 }
 
 // admit holds a call to its tenant's rate. An operator must be able to look at and block a repository whose tenant is flooding the cluster.
-func (c *call) admit(r route) error {
+func (s *Server) admit(c *call, r route) error {
 	record, operator := request.From(c.Context()), c.token.Allows(auth.Everything, auth.Admin)
 	record.Unlimited = operator && c.transfer()
-	return record.Admit(true, c.token.InspectsPush || operator && (r.scope == auth.Admin || r.path == repoPath))
+	if c.repo == "" && !operator && c.Method != http.MethodGet { // Making and revoking tokens counts toward the tenant of the token's first glob.
+		start, _, _ := strings.Cut(c.token.Repo, "*")
+		return s.Limits.Admit(start, true)
+	}
+	return record.Admit(true, c.token.InspectsPush || operator && (c.administers(r) || r.path == repoPath))
 }
 
 // claimRoom is for a write that may bring a repository into being. Package push claims room for packs.

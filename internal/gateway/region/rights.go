@@ -23,7 +23,7 @@ import (
 // sharedTables are the same in every region. They are copied in this order, so that no certificate works for a moment although it was revoked.
 // Rows are merged by union, so a revocation that never crossed reaches the next primary too. Where two values differ, the primary's wins,
 // unless the other removes a region.
-var sharedTables = []string{"revoked", "keys", "ssh", signing.TableName, "webhooks", tenants.TableName, memberTable}
+var sharedTables = []string{clustermap.RevokedTable, "keys", "ssh", signing.TableName, "webhooks", tenants.TableName, memberTable}
 
 // buckets is how many parts of the rows are compared, so that a change moves few of them.
 const buckets = 256
@@ -33,10 +33,10 @@ type sharedTable = clustermap.Table[json.RawMessage]
 // rights is this region's copy of the shared tables.
 type rights struct {
 	tables map[string]*sharedTable
-	// outdated says that last may lack a change.
-	outdated atomic.Bool
-	mu       sync.Mutex
-	last     *rowSet
+	// changed has the keys, with their tables' names, whose rows last may lack.
+	mu      sync.Mutex
+	changed map[string]bool
+	last    *rowSet
 	// merged is the primary's sum and this region's, as they were after the last exchange.
 	merged atomic.Pointer[[2]uint64]
 }
@@ -49,15 +49,17 @@ type rowSet struct {
 }
 
 func newRights(control *clustermap.Client) *rights {
-	r := &rights{tables: map[string]*sharedTable{}}
+	r := &rights{tables: map[string]*sharedTable{}, changed: map[string]bool{}, last: &rowSet{}}
 	for _, name := range sharedTables {
 		r.tables[name] = clustermap.NewTable[json.RawMessage](control, name)
+		r.tables[name].OnChange(func(keys []string) {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			for _, key := range keys {
+				r.changed[name+"/"+key] = true
+			}
+		})
 	}
-	control.OnChange(func(change clustermap.Change) {
-		if change.Other {
-			r.outdated.Store(true)
-		}
-	})
 	return r
 }
 
@@ -72,19 +74,34 @@ func orNull(value json.RawMessage) json.RawMessage {
 func (r *rights) present() *rowSet {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.outdated.Swap(false) {
+	if len(r.changed) == 0 {
 		return r.last
 	}
-	r.last = &rowSet{}
-	for name, table := range r.tables {
-		for key, value := range table.Under("") {
-			row := &regionpb.Row{Key: name + "/" + key, Value: orNull(value)}
-			hash := sha256.Sum256(slices.Concat([]byte(row.Key), []byte{0}, row.Value))
-			i, sum := xxhash.Sum64String(row.Key)%buckets, binary.BigEndian.Uint64(hash[:])
-			r.last.rows[i], r.last.sums[i], r.last.sum = append(r.last.rows[i], row), r.last.sums[i]+sum, r.last.sum+sum
+	set, rebuilt := new(*r.last), map[uint64]bool{}
+	for key := range r.changed {
+		i := xxhash.Sum64String(key) % buckets
+		if !rebuilt[i] { // Earlier sets share the bucket.
+			rebuilt[i], set.rows[i] = true, slices.DeleteFunc(slices.Clone(set.rows[i]), func(row *regionpb.Row) bool {
+				if r.changed[row.Key] {
+					set.sums[i], set.sum = set.sums[i]-sumOf(row), set.sum-sumOf(row)
+				}
+				return r.changed[row.Key]
+			})
+		}
+		table, name, _ := strings.Cut(key, "/")
+		if value, found := r.tables[table].Get(name); found {
+			row := &regionpb.Row{Key: key, Value: orNull(value)}
+			sum := sumOf(row)
+			set.rows[i], set.sums[i], set.sum = append(set.rows[i], row), set.sums[i]+sum, set.sum+sum
 		}
 	}
-	return r.last
+	r.last, r.changed = set, map[string]bool{}
+	return set
+}
+
+func sumOf(row *regionpb.Row) uint64 {
+	hash := sha256.Sum256(slices.Concat([]byte(row.Key), []byte{0}, row.Value))
+	return binary.BigEndian.Uint64(hash[:])
 }
 
 // differing returns the rows of the buckets whose sums are not another region's.

@@ -72,7 +72,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	go ctl.LearnControlNames(ctx)
 	access, err := auth.NewAccess(cfg.TokenKey, auth.Tables{
 		Keys:    clustermap.NewTable[auth.SigningKey](ctl, "keys"),
-		Revoked: clustermap.NewTable[auth.Revocation](ctl, "revoked"),
+		Revoked: clustermap.NewTable[auth.Revocation](ctl, clustermap.RevokedTable),
 		SSHKeys: clustermap.NewTable[auth.KeyChange](ctl, "ssh"),
 	})
 	if err != nil {
@@ -116,6 +116,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	go relay.Run(ctx)
 	ctl.AnnounceThrough(relay)
 	access.UseClock(relay.Now)
+	access.DatesIDs = func() bool { return ctl.Level() >= protocol.Level13 }
 	access.AwaitChanges, access.InDoubt, access.AuthorityFile = relay.Await, relay.InDoubt, cfg.TLS.CA
 
 	hooks.Feed = &feed.Reader{
@@ -149,6 +150,8 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	})
 	g.join(own, cluster, hooks, rest)
 	go own.Run()
+	go ctl.KeepDiscarding(ctx)
+	go keepDroppingRevocations(ctx, access, own)
 	closeSSH, err := g.listenSSH()
 	if err != nil {
 		return err

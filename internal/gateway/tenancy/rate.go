@@ -56,6 +56,9 @@ func (p *pace) set(limit, share float64) {
 
 // Admit is request.Log.Admit.
 func (l *Limits) Admit(repo string, first bool) error {
+	if l == nil {
+		return nil
+	}
 	for t := range l.Tenants().Matching(repo) {
 		if t.MaxRate > 0 && !l.rates.allow(t, first) {
 			return fmt.Errorf("%w: %s may make %v requests a second; try again shortly", gateway.ErrOverRate, t.Prefix, t.MaxRate)

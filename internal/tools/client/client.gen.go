@@ -396,7 +396,7 @@ func (c *Client) Settings(ctx context.Context, name string, headers ...Header) (
 	return fetch[types.Settings](ctx, c, r)
 }
 
-// Configure calls PATCH /repos/{name}/-/settings. Change the settings that the body has, all at once. A list is replaced whole.
+// Configure calls PATCH /repos/{name}/-/settings. Change the settings that the body has, all at once. A list is replaced whole. Lifting a restriction needs admin scope.
 func (c *Client) Configure(ctx context.Context, name string, body types.Settings, headers ...Header) (types.Settings, error) {
 	r := call{method: "PATCH", path: expand("/repos/{name}/-/settings", name), headers: headers, body: body}
 	return fetch[types.Settings](ctx, c, r)
@@ -497,7 +497,7 @@ func (c *Client) RemoveTenant(ctx context.Context, prefix string, headers ...Hea
 	return c.do(ctx, r)
 }
 
-// ListTenants calls GET /tenants. List the tenants in order of prefix, with what they use in this region. Needs status scope, or else shows only those over which the caller has admin scope.
+// ListTenants calls GET /tenants. List the tenants in order of prefix, with what they use in this region. Needs status scope, or else shows only those over which the caller has create scope.
 func (c *Client) ListTenants(ctx context.Context, params types.ListTenantsParams, headers ...Header) (types.TenantList, error) {
 	r := call{method: "GET", path: expand("/tenants"), headers: headers, query: url.Values{}}
 	add(r.query, "prefix", params.Prefix)
@@ -510,13 +510,13 @@ func (c *Client) SetTenant(ctx context.Context, body types.TenantRequest, header
 	return fetch[types.TenantLimits](ctx, c, r)
 }
 
-// CreateToken calls POST /tokens. Make a token. Needs admin scope over all that its glob matches, for all of its life.
+// CreateToken calls POST /tokens. Make a token. Needs create or admin scope over all that its glob matches, for all of its life.
 func (c *Client) CreateToken(ctx context.Context, body types.TokenRequest, headers ...Header) (types.IssuedToken, error) {
 	r := call{method: "POST", path: expand("/tokens"), headers: headers, body: body}
 	return fetch[types.IssuedToken](ctx, c, r)
 }
 
-// RevokeToken calls POST /tokens/revoke. End a token, and all that descend from it.
+// RevokeToken calls POST /tokens/revoke. End a token, and all that descend from it. Needs admin scope over all repositories, or else create scope and that the caller's token made it.
 func (c *Client) RevokeToken(ctx context.Context, body types.RevokeRequest, headers ...Header) error {
 	r := call{method: "POST", path: expand("/tokens/revoke"), headers: headers, body: body}
 	return c.do(ctx, r)
