@@ -10,6 +10,7 @@ type repoFork struct {
 	Refs          string  `default:"all" enum:"all,default,none" help:"What the fork starts with: all branches and tags, the default branch, or none."`
 	DefaultBranch refName `help:"The branch that HEAD points to, if not the parent's."`
 	Landing       bool    `help:"Let the server land pushes on a branch that has moved."`
+	expiryFlag
 }
 
 func (*repoFork) Help() string {
@@ -17,5 +18,7 @@ func (*repoFork) Help() string {
 }
 
 func (c *repoFork) Run(s *session) error {
-	return s.create(c.Name, types.CreateRequest{ForkOf: c.Parent, ForkRefs: c.Refs, DefaultBranch: string(c.DefaultBranch), Landing: c.Landing})
+	return s.create(c.Name, types.CreateRequest{
+		ForkOf: c.Parent, ForkRefs: c.Refs, DefaultBranch: string(c.DefaultBranch), Landing: c.Landing, ExpireAfter: c.ExpireAfter,
+	})
 }

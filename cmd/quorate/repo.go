@@ -67,10 +67,17 @@ type repoCreate struct {
 	DefaultBranch refName `default:"main" help:"The branch that HEAD points to."`
 	ObjectFormat  string  `default:"sha1" enum:"sha1,sha256" help:"sha1 or sha256."`
 	Landing       bool    `help:"Let the server land pushes on a branch that has moved."`
+	expiryFlag
+}
+
+type expiryFlag struct {
+	ExpireAfter *string `placeholder:"D" help:"Delete it after this long without a write, such as 2h or 30d. 0 for never."`
 }
 
 func (c *repoCreate) Run(s *session) error {
-	return s.create(c.Name, types.CreateRequest{DefaultBranch: string(c.DefaultBranch), ObjectFormat: c.ObjectFormat, Landing: c.Landing})
+	return s.create(c.Name, types.CreateRequest{
+		DefaultBranch: string(c.DefaultBranch), ObjectFormat: c.ObjectFormat, Landing: c.Landing, ExpireAfter: c.ExpireAfter,
+	})
 }
 
 // create makes a repository, and prints its URL.
@@ -220,6 +227,7 @@ type repoSettings struct {
 	LFSURL              *string   `name:"lfs-url" placeholder:"URL" help:"The Git LFS server to which clients are sent. Empty for the cluster's."`
 	PreReceive          *string   `placeholder:"URL" help:"The webhook that is asked before each push, signed with QUORATE_WEBHOOK_SECRET. Empty for none."`
 	PostReceive         *string   `placeholder:"URL" help:"The webhook that is told after each push, signed likewise. Empty for none."`
+	expiryFlag
 }
 
 func (c *repoSettings) Run(s *session) error {
@@ -227,7 +235,7 @@ func (c *repoSettings) Run(s *session) error {
 		DefaultBranch: (*string)(c.DefaultBranch), ReadOnly: c.ReadOnly, Blocked: c.Blocked, StaleReads: c.StaleReads,
 		Landing: c.Landing, LandingStrict: c.LandingStrict, LandingMergeCommits: c.LandingMergeCommits, SignCommits: c.SignCommits,
 		PreReceive: webhook(c.PreReceive), PostReceive: webhook(c.PostReceive), LFSURL: c.LFSURL,
-		Hidden: prefixes(c.Hidden), HiddenFromFetch: prefixes(c.HiddenFromFetch),
+		Hidden: prefixes(c.Hidden), HiddenFromFetch: prefixes(c.HiddenFromFetch), ExpireAfter: c.ExpireAfter,
 	}
 	if c.Quota != nil {
 		var size config.Size
@@ -275,6 +283,9 @@ func (s *session) printSettings(settings types.Settings, err error) error {
 		fmt.Fprintf(w, "hidden from fetch\t%s\n", strings.Join(*settings.HiddenFromFetch, ","))
 		if quota := *settings.QuotaBytes; quota > 0 {
 			fmt.Fprintf(w, "quota\t%s\n", humanize.IBytes(quota))
+		}
+		if settings.ExpireAfter != nil {
+			fmt.Fprintf(w, "expire after\t%s\n", *settings.ExpireAfter)
 		}
 		fmt.Fprintf(w, "stale reads\t%t\n", *settings.StaleReads)
 		fmt.Fprintf(w, "sign commits\t%t\n", *settings.SignCommits)

@@ -25,14 +25,15 @@ type tenantPrefix struct {
 
 type tenantSet struct {
 	tenantPrefix
-	MaxRepos *uint64      `placeholder:"N" help:"How many repositories it may have, forks included. 0 for no limit."`
-	MaxBytes *config.Size `placeholder:"SIZE" help:"What its Git objects and LFS files may take, such as 20GiB. 0 for no limit."`
-	MaxRate  *float64     `placeholder:"R" help:"How many Git commands and API calls it may make in a second. 0 for no limit."`
-	Weight   *float64     `placeholder:"W" help:"Its share of a busy machine, beside the 1 that other tenants have."`
+	MaxRepos    *uint64      `placeholder:"N" help:"How many repositories it may have, forks included. 0 for no limit."`
+	MaxBytes    *config.Size `placeholder:"SIZE" help:"What its Git objects and LFS files may take, such as 20GiB. 0 for no limit."`
+	MaxRate     *float64     `placeholder:"R" help:"How many Git commands and API calls it may make in a second. 0 for no limit."`
+	Weight      *float64     `placeholder:"W" help:"Its share of a busy machine, beside the 1 that other tenants have."`
+	ExpireAfter *string      `placeholder:"D" help:"Have EVERY repository that is created there from now on deleted after this long without a write, such as 2h. 0 for never."`
 }
 
 func (c *tenantSet) Run(s *session) error {
-	request := types.TenantRequest{Prefix: c.Prefix, MaxRepos: c.MaxRepos, MaxRate: c.MaxRate, Weight: c.Weight}
+	request := types.TenantRequest{Prefix: c.Prefix, MaxRepos: c.MaxRepos, MaxRate: c.MaxRate, Weight: c.Weight, ExpireAfter: c.ExpireAfter}
 	if c.MaxBytes != nil {
 		request.MaxBytes = new(uint64(*c.MaxBytes))
 	}
@@ -46,6 +47,7 @@ func (c *tenantSet) Run(s *session) error {
 	return output(s.json, l, func(w io.Writer) {
 		fmt.Fprintf(w, "prefix\t%s\nmax repos\t%s\nmax bytes\t%s\nmax rate\t%s\nweight\t%v\n", l.Prefix,
 			limitText(l.MaxRepos, l.MaxRepos), limitText(l.MaxBytes, humanize.IBytes(l.MaxBytes)), limitText(l.MaxRate, l.MaxRate), l.Weight)
+		fmt.Fprintf(w, "expire after\t%s\n", limitText(l.ExpireAfter, l.ExpireAfter))
 	})
 }
 
@@ -67,12 +69,13 @@ func (c *tenantList) Run(s *session) error {
 		return err
 	}
 	err = output(s.json, list, func(w io.Writer) {
-		fmt.Fprintln(w, "PREFIX\tREPOS\tMAX\tSTORED\tMAX\tDELETED\tPUSHES\tIN\tOUT\tCPU\tMAX RATE\tWEIGHT")
+		fmt.Fprintln(w, "PREFIX\tREPOS\tMAX\tSTORED\tMAX\tDELETED\tPUSHES\tIN\tOUT\tCPU\tMAX RATE\tWEIGHT\tEXPIRY")
 		for _, t := range list.Tenants {
 			cpu := time.Duration(t.CPUSeconds * float64(time.Second)).Round(time.Millisecond)
-			fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%s\t%d\t%s\t%s\t%v\t%s\t%v\n", t.Prefix, t.Repos, limitText(t.MaxRepos, t.MaxRepos),
+			fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%s\t%d\t%s\t%s\t%v\t%s\t%v\t%s\n", t.Prefix, t.Repos, limitText(t.MaxRepos, t.MaxRepos),
 				humanize.IBytes(t.Bytes), limitText(t.MaxBytes, humanize.IBytes(t.MaxBytes)), humanize.IBytes(t.DeletedBytes),
-				t.Pushes, humanize.IBytes(t.BytesIn), humanize.IBytes(t.BytesOut), cpu, limitText(t.MaxRate, t.MaxRate), t.Weight)
+				t.Pushes, humanize.IBytes(t.BytesIn), humanize.IBytes(t.BytesOut), cpu, limitText(t.MaxRate, t.MaxRate), t.Weight,
+				limitText(t.ExpireAfter, t.ExpireAfter))
 		}
 	})
 	if err == nil && list.Incomplete {

@@ -119,12 +119,13 @@ func (c *importCommand) Run(s *session) error {
 
 type backupCommand struct {
 	transferFlags
-	Dest   location         `arg:"" help:"The backup's folder, or s3://BUCKET/PATH."`
-	Prefix once             `placeholder:"PREFIX" help:"Save only names that start with this."`
-	Full   bool             `xor:"mode,follow" help:"Save each repository afresh, in one new bundle."`
-	Quick  bool             `xor:"mode" help:"Check only the sizes of bundles, and not their checksums or objects."`
-	Keep   *config.Duration `placeholder:"30d" help:"Keep earlier states for this long. The backup remembers it."`
-	Follow bool             `xor:"follow" help:"Go on saving each change within seconds, until stopped."`
+	Dest        location         `arg:"" help:"The backup's folder, or s3://BUCKET/PATH."`
+	Prefix      once             `placeholder:"PREFIX" help:"Save only names that start with this."`
+	Full        bool             `xor:"mode,follow" help:"Save each repository afresh, in one new bundle."`
+	Quick       bool             `xor:"mode" help:"Check only the sizes of bundles, and not their checksums or objects."`
+	Keep        *config.Duration `placeholder:"30d" help:"Keep earlier states for this long. The backup remembers it."`
+	KeepDeleted *config.Duration `placeholder:"90d" help:"Remove the repositories that were deleted longer ago than this. Without it, a run removes none."`
+	Follow      bool             `xor:"follow" help:"Go on saving each change within seconds, until stopped."`
 }
 
 func (*backupCommand) Help() string {
@@ -140,6 +141,9 @@ func (c *backupCommand) Run(s *session) error {
 	}
 	if c.Keep != nil {
 		options.Keep = &c.Keep.Duration
+	}
+	if c.KeepDeleted != nil {
+		options.KeepDeleted = &c.KeepDeleted.Duration
 	}
 	save := t.Backup
 	if c.Follow {

@@ -54,6 +54,8 @@ const (
 	roomGap = 3 * time.Second
 	// mapCopyFile, in the data folder, is a copy of the state folder's map.
 	mapCopyFile = "map-copy"
+	// idleFile, in the state folder, says for how long the repositories that expire have had no write.
+	idleFile = "idle"
 )
 
 var (
@@ -230,6 +232,7 @@ func (n *node) endAtDoubling(ctx context.Context, doublings uint32) {
 
 func (n *node) openStore() (err error) {
 	n.deliverer = feed.New(webhook.New(n.cfg.Webhooks.Allow, n.cfg.Webhooks.Timeout.Duration), n.firstUp, n.log)
+	n.tenants.Idle = tenants.OpenIdle(filepath.Join(n.cfg.State, idleFile))
 	n.jobs = jobs.New(jobs.Options{Delay: n.pushDelay})
 	n.store, err = store.Open(store.Options{
 		Dir: n.cfg.Data, Groups: n.control.View().Cluster().Groups, Doublings: n.control.Map().Doublings(),
@@ -238,7 +241,7 @@ func (n *node) openStore() (err error) {
 		OnSpaceRecovered: func() { n.stop(errRoomy) },
 		Damaged:          n.diskDamaged, Unsound: n.Damaged, Jobs: n.jobs, MemberDown: n.memberDown, Turn: n.turn,
 		LastWordMs: n.lastWordMs, Reopened: n.reopened, Superseded: n.superseded, Purged: n.forgetPacks, Undelivered: n.deliverer.Note,
-		Changed: n.tenants.Changed,
+		Changed: n.tenants.Changed, Expiring: n.tenants.Idle.Published,
 	})
 	if err == nil {
 		if err = n.store.Quarantine().FindOverruled(); err != nil {

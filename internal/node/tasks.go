@@ -17,6 +17,7 @@ import (
 	"quorate/internal/services/copier"
 	"quorate/internal/services/inspect"
 	"quorate/internal/services/streams"
+	"quorate/internal/services/tenants"
 )
 
 const (
@@ -61,6 +62,10 @@ func (n *node) doTasks(ctx context.Context, set *roles.Set, moved *batch[*pb.Con
 		for wake.After(ctx, expireGap) == nil {
 			n.expire(ctx, cluster)
 		}
+	})
+	tasks.Go(func() {
+		confirm := tenants.Client{Streams: peers}.Confirm
+		n.tenants.Idle.Run(ctx, tenants.Peers{Self: n.cfg.Name, Map: set.Map, Confirm: confirm, Board: n.control})
 	})
 	tasks.Go(func() { n.purgeOrphans(ctx, cluster, inspect.NewClient(peers)) })
 	tasks.Wait()

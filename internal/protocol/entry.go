@@ -226,6 +226,7 @@ func WithID(p *pb.Push, id []byte, at time.Time) *pb.Push {
 		Updates: p.Updates, Pack: p.Pack, Rules: p.Rules, Key: p.Key, Meta: p.Meta, OldSettings: p.OldSettings,
 		ReceivedMs: p.ReceivedMs, Rejected: p.Rejected, ExpiryQuorum: p.ExpiryQuorum, ComputedFrom: p.ComputedFrom, Trace: p.Trace,
 		Options: p.Options, Allowance: p.Allowance, OnBehalfOf: p.OnBehalfOf, SigningKey: p.SigningKey, Rewinds: p.Rewinds, Lineage: p.Lineage,
-		NewTimeline: p.NewTimeline, Staging: p.Staging, Replace: p.Replace, Consumed: p.Consumed, Term: p.Term, ResumesLandings: p.ResumesLandings, Restores: p.Restores,
+		NewTimeline: p.NewTimeline, Staging: p.Staging, Replace: p.Replace, Consumed: p.Consumed, Term: p.Term, ResumesLandings: p.ResumesLandings,
+		IfLastEntry: p.IfLastEntry, Restores: p.Restores,
 	}
 }

@@ -3,6 +3,7 @@ package protocol
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"quorate/internal/protocol/pb"
 )
@@ -35,4 +36,14 @@ func MayHideTags(s *pb.Settings) bool {
 
 func hasAnyPrefix(ref string, prefixes []string) bool {
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(ref, prefix) })
+}
+
+// ExpiresAfter returns how long a repository may go without a write before it is deleted, or zero for ever.
+// One that is blocked or read-only does not expire, as it takes no writes and may be evidence.
+func ExpiresAfter(state *pb.State) time.Duration {
+	s := state.GetMeta().GetSettings()
+	if s.GetExpireAfterSeconds() == 0 || !Exists(state) || s.Blocked || s.ReadOnly {
+		return 0
+	}
+	return time.Duration(s.ExpireAfterSeconds) * time.Second
 }

@@ -247,6 +247,9 @@ func (s *Store) account(name string, from, to *pb.State) {
 		s.existing.Add(-1)
 		s.byGroup[s.group(name)].Add(-1)
 	}
+	if s.options.Expiring != nil && protocol.ExpiresAfter(from)+protocol.ExpiresAfter(to) > 0 {
+		s.options.Expiring(name, to)
+	}
 	if s.options.Undelivered != nil && (protocol.HasUndelivered(from) || protocol.HasUndelivered(to)) {
 		s.options.Undelivered(name, to)
 	}

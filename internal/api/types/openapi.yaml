@@ -796,6 +796,7 @@ components:
         landing_merge_commits: {type: boolean}
         sign_commits: {type: boolean}
         read_only: {type: boolean}
+        expire_after: {type: string, description: "The default is its tenant's, and never its parent's.", x-go-type-skip-optional-pointer: false}
         hidden: {type: array, items: {type: string}}
         hidden_from_fetch: {type: array, items: {type: string}}
         quota_bytes: {type: integer, format: uint64, minimum: 0, description: "A fork that the create scope makes has its parent's, or less.", x-go-type-skip-optional-pointer: false}
@@ -972,6 +973,7 @@ components:
         max_bytes: {type: integer, format: uint64, minimum: 0, x-go-type-skip-optional-pointer: false}
         max_rate: {type: number, format: double, minimum: 0, description: "Git commands and API calls a second, over all gateways of a region.", x-go-type-skip-optional-pointer: false}
         weight: {type: number, format: double, minimum: 0.01, maximum: 1000, description: Its share of a busy machine. The default is 1., x-go-type-skip-optional-pointer: false}
+        expire_after: {type: string, description: "What repositories that are created from now on get as their setting, such as 2h.", x-go-type-skip-optional-pointer: false}
     TenantLimits:
       type: object
       description: A limit of 0 is none.
@@ -982,6 +984,7 @@ components:
         max_bytes: {type: integer, format: uint64, minimum: 0}
         max_rate: {type: number, format: double}
         weight: {type: number, format: double}
+        expire_after: {type: string}
     Tenant:
       allOf:
         - $ref: "#/components/schemas/TenantLimits"
@@ -1038,6 +1041,7 @@ components:
         hidden: {type: array, description: Prefixes that Git pushers neither see nor write., items: {type: string}, x-go-type-skip-optional-pointer: false}
         hidden_from_fetch: {type: array, description: Prefixes that only an admin sees or writes through the API., items: {type: string}, x-go-type-skip-optional-pointer: false}
         quota_bytes: {type: integer, format: uint64, minimum: 0, description: A push that would take size_bytes past this is refused. Zero for no quota., x-go-type-skip-optional-pointer: false}
+        expire_after: {type: string, description: "It is deleted after this long without a write, such as 2h or 30d. 0 for never. An answer then leaves it out.", x-go-type-skip-optional-pointer: false}
         protections: {type: array, items: {$ref: "#/components/schemas/Protection"}, x-go-type-skip-optional-pointer: false}
         lfs_url: {type: string, description: The Git LFS server to which clients are sent. Empty for the cluster's., x-go-type-skip-optional-pointer: false}
         pre_receive: {allOf: [{$ref: "#/components/schemas/Webhook"}], x-go-type: Webhook, x-go-type-skip-optional-pointer: false}

@@ -2,10 +2,13 @@ package types
 
 import (
 	"cmp"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
+	"quorate/internal/config"
 	"quorate/internal/protocol/pb"
 )
 
@@ -24,7 +27,7 @@ func SettingsOf(meta *pb.Meta) Settings {
 		Landing:       new(s.Landing), LandingStrict: new(s.LandingStrict), LandingMergeCommits: new(s.LandingMergeCommits),
 		ReadOnly: new(s.ReadOnly), Blocked: new(meta.Settings.GetBlocked()), StaleReads: new(s.StaleReads), SignCommits: new(s.SignCommits),
 		Hidden: escapeAll(s.Hidden), HiddenFromFetch: escapeAll(s.HiddenFromFetch), QuotaBytes: new(s.QuotaBytes),
-		Protections: &protections, LFSURL: new(s.LfsUrl),
+		Protections: &protections, LFSURL: new(s.LfsUrl), ExpireAfter: expiryText(s.ExpireAfterSeconds),
 		PreReceive: &Webhook{URL: s.PreReceive.GetUrl()}, PostReceive: &Webhook{URL: s.PostReceive.GetUrl()},
 	}
 }
@@ -48,6 +51,7 @@ func (s Settings) Stored() *pb.Settings {
 		ReadOnly: *s.ReadOnly, Blocked: *s.Blocked, StaleReads: *s.StaleReads, QuotaBytes: *s.QuotaBytes, LfsUrl: *s.LFSURL,
 		Hidden: unescape(s.Hidden), HiddenFromFetch: unescape(s.HiddenFromFetch), PreReceive: hook(s.PreReceive), PostReceive: hook(s.PostReceive),
 	}
+	stored.ExpireAfterSeconds, _ = ParseExpiry(*cmp.Or(s.ExpireAfter, new("")))
 	for _, p := range *s.Protections {
 		rule := &pb.Protection{Pattern: UnescapeRef(p.Pattern), NoForce: p.NoForce, NoDelete: p.NoDelete, Pushers: p.Pushers}
 		stored.Protections = append(stored.Protections, rule)
@@ -59,9 +63,30 @@ func (s Settings) Stored() *pb.Settings {
 func (r CreateRequest) Settings() Settings {
 	return Settings{
 		Landing: &r.Landing, LandingStrict: &r.LandingStrict, LandingMergeCommits: &r.LandingMergeCommits, SignCommits: &r.SignCommits,
-		ReadOnly: &r.ReadOnly, Blocked: &r.Blocked, StaleReads: &r.StaleReads, QuotaBytes: r.QuotaBytes, LFSURL: r.LFSURL,
+		ReadOnly: &r.ReadOnly, Blocked: &r.Blocked, StaleReads: &r.StaleReads, QuotaBytes: r.QuotaBytes, LFSURL: r.LFSURL, ExpireAfter: r.ExpireAfter,
 		Hidden: &r.Hidden, HiddenFromFetch: &r.HiddenFromFetch, Protections: &r.Protections, PreReceive: r.PreReceive, PostReceive: r.PostReceive,
 	}
+}
+
+// maxExpiry keeps sums of such times far from overflowing.
+const maxExpiry = 3650 * 24 * time.Hour
+
+// ParseExpiry reads expire_after, and returns its seconds. Zero is never.
+func ParseExpiry(text string) (seconds uint64, _ error) {
+	var d config.Duration
+	if err := d.UnmarshalText([]byte(cmp.Or(text, "0"))); err != nil || d.Duration < 0 || d.Duration > maxExpiry || d.Duration%time.Second != 0 {
+		return 0, fmt.Errorf(`expire_after must be whole seconds from 1s to 3650d, such as "90m" or "30d", or "0" for never, and %.40q is not`, text)
+	}
+	return uint64(d.Duration / time.Second), nil
+}
+
+// expiryText returns nil for never. A program of 0.7.0 then sees the settings that it knows, and computes the same Fingerprint.
+func expiryText(seconds uint64) *string {
+	if seconds == 0 {
+		return nil
+	}
+	text, _ := config.Duration{Duration: time.Duration(seconds) * time.Second}.MarshalText() // It never fails.
+	return new(string(text))
 }
 
 func own(s *pb.Settings) *pb.Settings { return cmp.Or(s.GetSuspended(), s, &pb.Settings{}) }

@@ -37,19 +37,22 @@ func (r TenantRequest) Check() error {
 	case r.MaxRate != nil && *r.MaxRate != 0 && !(*r.MaxRate >= minRate && *r.MaxRate <= maxRate):
 		return fmt.Errorf("a rate must be from %v to %v requests a second, or 0 for no limit", minRate, maxRate)
 	}
-	return CheckTenantPrefix(r.Prefix)
+	_, err := ParseExpiry(*cmp.Or(r.ExpireAfter, new("")))
+	return cmp.Or(CheckTenantPrefix(r.Prefix), err)
 }
 
 // Applied returns a tenant's limits after the request.
 func (r TenantRequest) Applied(l TenantLimits) TenantLimits {
 	l.MaxRepos, l.MaxBytes = *cmp.Or(r.MaxRepos, &l.MaxRepos), *cmp.Or(r.MaxBytes, &l.MaxBytes)
 	l.MaxRate, l.Weight = *cmp.Or(r.MaxRate, &l.MaxRate), *cmp.Or(r.Weight, &l.Weight)
+	seconds, _ := ParseExpiry(*cmp.Or(r.ExpireAfter, &l.ExpireAfter)) // Check has passed it.
+	l.ExpireAfter = *cmp.Or(expiryText(seconds), new(""))
 	return l
 }
 
 // Request returns the request that sets all these limits.
 func (l TenantLimits) Request() TenantRequest {
-	return TenantRequest{Prefix: l.Prefix, MaxRepos: &l.MaxRepos, MaxBytes: &l.MaxBytes, MaxRate: &l.MaxRate, Weight: &l.Weight}
+	return TenantRequest{Prefix: l.Prefix, MaxRepos: &l.MaxRepos, MaxBytes: &l.MaxBytes, MaxRate: &l.MaxRate, Weight: &l.Weight, ExpireAfter: &l.ExpireAfter}
 }
 
 // MergeTenants returns some tenants, and those of the others that have other prefixes, in order of prefix.

@@ -251,6 +251,9 @@ type CreateRequest struct {
 	Blocked       bool   `json:"blocked,omitempty"`
 	DefaultBranch string `json:"default_branch,omitempty"`
 
+	// ExpireAfter The default is its tenant's, and never its parent's.
+	ExpireAfter *string `json:"expire_after,omitempty"`
+
 	// ForkOf Makes a fork of this repository, which the caller must be able to read. The new name is that of the parent up to any ~, then ~ and more. The default branch and the object format are the parent's.
 	ForkOf string `json:"fork_of,omitempty"`
 
@@ -1101,6 +1104,9 @@ type Settings struct {
 	Blocked       *bool   `json:"blocked,omitempty"`
 	DefaultBranch *string `json:"default_branch,omitempty"`
 
+	// ExpireAfter It is deleted after this long without a write, such as 2h or 30d. 0 for never. An answer then leaves it out.
+	ExpireAfter *string `json:"expire_after,omitempty"`
+
 	// Hidden Prefixes that Git pushers neither see nor write.
 	Hidden *[]string `json:"hidden,omitempty"`
 
@@ -1273,11 +1279,12 @@ type Tenant struct {
 
 // TenantLimits A limit of 0 is none.
 type TenantLimits struct {
-	MaxBytes uint64  `json:"max_bytes"`
-	MaxRate  float64 `json:"max_rate"`
-	MaxRepos uint64  `json:"max_repos"`
-	Prefix   string  `json:"prefix"`
-	Weight   float64 `json:"weight"`
+	ExpireAfter string  `json:"expire_after,omitempty"`
+	MaxBytes    uint64  `json:"max_bytes"`
+	MaxRate     float64 `json:"max_rate"`
+	MaxRepos    uint64  `json:"max_repos"`
+	Prefix      string  `json:"prefix"`
+	Weight      float64 `json:"weight"`
 }
 
 // TenantList defines model for TenantList.
@@ -1289,7 +1296,9 @@ type TenantList struct {
 
 // TenantRequest What it leaves out stays as it is. A limit of 0 is none.
 type TenantRequest struct {
-	MaxBytes *uint64 `json:"max_bytes,omitempty"`
+	// ExpireAfter What repositories that are created from now on get as their setting, such as 2h.
+	ExpireAfter *string `json:"expire_after,omitempty"`
+	MaxBytes    *uint64 `json:"max_bytes,omitempty"`
 
 	// MaxRate Git commands and API calls a second, over all gateways of a region.
 	MaxRate *float64 `json:"max_rate,omitempty"`

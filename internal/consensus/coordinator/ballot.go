@@ -56,6 +56,17 @@ func (r *repo) hold(first *push) {
 		r.finish(first, overdue())
 		return
 	}
+	// Replicas cannot vote on this, as an entry with no push may come between their votes and its own.
+	// But it has its turn alone, so no other push can come between now and then.
+	if first.IfLastEntry != nil && !bytes.Equal(first.IfLastEntry, r.state.Id) {
+		if r.phase == presumed {
+			r.turns.again([]*push{first})
+			r.settle()
+		} else {
+			r.finish(first, r.result(&pb.Outcome{Verdict: pb.Verdict_STALE, Reason: "the repository has been written to since"}))
+		}
+		return
+	}
 	b := &ballot{repo: r, pushes: r.chain(first), before: r.coordinator.arrivals, openedAt: now}
 	for _, p := range b.pushes {
 		p.stage, p.ballot = voting, b

@@ -48,3 +48,17 @@ func (c *Client) ReadPost(ctx context.Context, board, key string) ([]byte, error
 	value, _ := First(found[0])
 	return value, nil
 }
+
+// TakePost removes a board's oldest post and returns it, or nil if there is none or another has just taken it.
+// If it fails the post may be gone all the same.
+func (c *Client) TakePost(ctx context.Context, board string) ([]byte, error) {
+	found, _, err := c.link.Get(ctx, etcd.OpGet(boardKeys+board+"/", etcd.WithFirstRev()...))
+	if err != nil || len(found[0].Kvs) == 0 {
+		return nil, err
+	}
+	post := found[0].Kvs[0]
+	if reply, err := c.link.Txn(ctx, Unchanged(string(post.Key), post.ModRevision), etcd.OpDelete(string(post.Key))); err != nil || !reply.Succeeded {
+		return nil, err
+	}
+	return post.Value, nil
+}

@@ -41,6 +41,8 @@ func needingAdmin(before, after *pb.Settings) string {
 		return "lift read_only"
 	case raises(before.QuotaBytes, after.QuotaBytes):
 		return "raise quota_bytes"
+	case raises(before.ExpireAfterSeconds, after.ExpireAfterSeconds):
+		return "lengthen expire_after"
 	case !hasAll(after.Hidden, before.Hidden), !hasAll(after.HiddenFromFetch, before.HiddenFromFetch):
 		return "show hidden references"
 	case slices.ContainsFunc(before.Protections, weakened):

@@ -144,8 +144,13 @@ func (s *Server) configure(c *call, edit func(change *pb.Meta) error) error {
 	return fmt.Errorf("%w: the settings keep changing", admission.ErrBusy)
 }
 
-// startSettings gives a new repository the settings of a request, over those that it has from its parent.
+// startSettings gives a new repository the settings of a request, over those that it has from its parent and its tenant.
 func (s *Server) startSettings(c *call, request types.CreateRequest, meta *pb.Meta) error {
+	for t := range s.Tenants.Present().Matching(c.repo) {
+		if seconds, _ := types.ParseExpiry(t.ExpireAfter); seconds > 0 { // It was checked when it was set.
+			meta.Settings.ExpireAfterSeconds = min(seconds, cmp.Or(meta.Settings.ExpireAfterSeconds, seconds))
+		}
+	}
 	inherited := meta.Settings.CloneVT()
 	if err := c.applyPatch(meta, request.Settings()); err != nil {
 		return err
@@ -184,6 +189,11 @@ func (c *call) applyPatch(change *pb.Meta, patch types.Settings) (err error) {
 		return invalid("lfs_url %s", config.ServiceURLRule)
 	}
 	s.QuotaBytes = *cmp.Or(patch.QuotaBytes, &s.QuotaBytes)
+	if patch.ExpireAfter != nil {
+		if s.ExpireAfterSeconds, err = types.ParseExpiry(*patch.ExpireAfter); err != nil {
+			return invalid("%v", err)
+		}
+	}
 	err = cmp.Or(c.replacePrefixes("hidden", &s.Hidden, patch.Hidden), c.replacePrefixes("hidden_from_fetch", &s.HiddenFromFetch, patch.HiddenFromFetch))
 	if err != nil {
 		return err

@@ -151,6 +151,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	g.join(own, cluster, hooks, rest)
 	go own.Run()
 	go ctl.KeepDiscarding(ctx)
+	go g.keepExpiring(ctx, ctl, own)
 	go keepDroppingRevocations(ctx, access, own)
 	closeSSH, err := g.listenSSH()
 	if err != nil {

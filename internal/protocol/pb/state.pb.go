@@ -832,9 +832,11 @@ type Settings struct {
 	// The repository's own settings, while an unfinished replacement blocks it.
 	Suspended *Settings `protobuf:"bytes,60,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	// Only earlier releases set it.
-	RaisedTo      uint64 `protobuf:"varint,61,opt,name=raised_to,json=raisedTo,proto3" json:"raised_to,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RaisedTo uint64 `protobuf:"varint,61,opt,name=raised_to,json=raisedTo,proto3" json:"raised_to,omitempty"`
+	// From level 13, if not zero: the repository is deleted once it has had no write for this many seconds. No rule reads it.
+	ExpireAfterSeconds uint64 `protobuf:"varint,70,opt,name=expire_after_seconds,json=expireAfterSeconds,proto3" json:"expire_after_seconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -975,6 +977,13 @@ func (x *Settings) GetSuspended() *Settings {
 func (x *Settings) GetRaisedTo() uint64 {
 	if x != nil {
 		return x.RaisedTo
+	}
+	return 0
+}
+
+func (x *Settings) GetExpireAfterSeconds() uint64 {
+	if x != nil {
+		return x.ExpireAfterSeconds
 	}
 	return 0
 }
@@ -2570,8 +2579,10 @@ type Push struct {
 	Restores bool `protobuf:"varint,290,opt,name=restores,proto3" json:"restores,omitempty"`
 	// From level 13, in OP_CONFIGURE: its rewinds only name branches. An admin has asked that each stop doubting dates after this push.
 	ResumesLandings bool `protobuf:"varint,300,opt,name=resumes_landings,json=resumesLandings,proto3" json:"resumes_landings,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From level 13, in OP_DELETE: the id of the entry that must still be the last at its turn. Only the coordinator reads it (rule 5).
+	IfLastEntry   []byte `protobuf:"bytes,320,opt,name=if_last_entry,json=ifLastEntry,proto3" json:"if_last_entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Push) Reset() {
@@ -2812,6 +2823,13 @@ func (x *Push) GetResumesLandings() bool {
 		return x.ResumesLandings
 	}
 	return false
+}
+
+func (x *Push) GetIfLastEntry() []byte {
+	if x != nil {
+		return x.IfLastEntry
+	}
+	return nil
 }
 
 // Staging names a stage that has been filled.
@@ -3670,7 +3688,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\apushers\x18\x04 \x03(\tR\apushers\"3\n" +
 	"\aWebhook\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\tR\x06secret\"\x89\x05\n" +
+	"\x06secret\x18\x02 \x01(\tR\x06secret\"\xbb\x05\n" +
 	"\bSettings\x12\x18\n" +
 	"\alanding\x18\x01 \x01(\bR\alanding\x12\x16\n" +
 	"\x06hidden\x18\x02 \x03(\tR\x06hidden\x12>\n" +
@@ -3690,7 +3708,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\vquota_bytes\x183 \x01(\x04R\n" +
 	"quotaBytes\x128\n" +
 	"\tsuspended\x18< \x01(\v2\x1a.quorate.protocol.SettingsR\tsuspended\x12\x1b\n" +
-	"\traised_to\x18= \x01(\x04R\braisedTo\"\x90\x05\n" +
+	"\traised_to\x18= \x01(\x04R\braisedTo\x120\n" +
+	"\x14expire_after_seconds\x18F \x01(\x04R\x12expireAfterSeconds\"\x90\x05\n" +
 	"\x04Meta\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -3828,7 +3847,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x0fmax_delta_depth\x18\x04 \x01(\rR\rmaxDeltaDepth\x12,\n" +
 	"\x12max_expanded_bytes\x18\x05 \x01(\x04R\x10maxExpandedBytes\x12$\n" +
 	"\x0emax_tree_depth\x18\x06 \x01(\rR\fmaxTreeDepth\x12\x18\n" +
-	"\alenient\x18\a \x01(\bR\alenient\"\x92\t\n" +
+	"\alenient\x18\a \x01(\bR\alenient\"\xb7\t\n" +
 	"\x04Push\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x14.quorate.protocol.OpR\x02op\x12\x16\n" +
@@ -3865,7 +3884,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\areplace\x18\x97\x01 \x01(\v2\x19.quorate.protocol.ReplaceR\areplace\x12\x13\n" +
 	"\x04term\x18\xaa\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\brestores\x18\xa2\x02 \x01(\bR\brestores\x12*\n" +
-	"\x10resumes_landings\x18\xac\x02 \x01(\bR\x0fresumesLandings\"E\n" +
+	"\x10resumes_landings\x18\xac\x02 \x01(\bR\x0fresumesLandings\x12#\n" +
+	"\rif_last_entry\x18\xc0\x02 \x01(\fR\vifLastEntry\"E\n" +
 	"\aStaging\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

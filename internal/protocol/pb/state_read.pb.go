@@ -262,6 +262,8 @@ func (m *Settings) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 61:
 			m.RaisedTo = r.Varint()
+		case 70:
+			m.ExpireAfterSeconds = r.Varint()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -939,6 +941,8 @@ func (m *Push) ReadFields(r *protoread.Reader) {
 			m.Restores = r.Varint() != 0
 		case 300:
 			m.ResumesLandings = r.Varint() != 0
+		case 320:
+			m.IfLastEntry = r.Bytes()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -221,6 +221,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.QuotaBytes = m.QuotaBytes
 	r.Suspended = m.Suspended.CloneVT()
 	r.RaisedTo = m.RaisedTo
+	r.ExpireAfterSeconds = m.ExpireAfterSeconds
 	if rhs := m.Hidden; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -831,6 +832,11 @@ func (m *Push) CloneVT() *Push {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.SigningKey = tmpBytes
+	}
+	if rhs := m.IfLastEntry; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.IfLastEntry = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1502,6 +1508,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.RaisedTo != that.RaisedTo {
+		return false
+	}
+	if this.ExpireAfterSeconds != that.ExpireAfterSeconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2352,6 +2361,9 @@ func (this *Push) EqualVT(that *Push) bool {
 		return false
 	}
 	if this.ResumesLandings != that.ResumesLandings {
+		return false
+	}
+	if string(this.IfLastEntry) != string(that.IfLastEntry) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3336,6 +3348,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpireAfterSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpireAfterSeconds))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.RaisedTo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaisedTo))
@@ -4907,6 +4926,15 @@ func (m *Push) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.IfLastEntry) > 0 {
+		i -= len(m.IfLastEntry)
+		copy(dAtA[i:], m.IfLastEntry)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IfLastEntry)))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.ResumesLandings {
 		i--
 		if m.ResumesLandings {
@@ -6275,6 +6303,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.RaisedTo != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RaisedTo))
 	}
+	if m.ExpireAfterSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpireAfterSeconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6952,6 +6983,10 @@ func (m *Push) SizeVT() (n int) {
 	}
 	if m.ResumesLandings {
 		n += 3
+	}
+	l = len(m.IfLastEntry)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -30,6 +30,7 @@ type Service struct {
 	tenantspb.UnimplementedTenantsServer
 	Store *store.Store
 	Map   *protocol.Map
+	Idle  *Idle
 	// Groups returns, in order, the groups that the node's disk is a member of and holds in full.
 	Groups func() []uint32
 

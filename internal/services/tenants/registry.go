@@ -4,8 +4,9 @@
 //	meters.go    the pushes, bytes and processor time that each process has counted for them
 //	census.go    a node's sums of their repositories and bytes
 //	count.go     the cluster's sums
+//	idle.go      which repositories have expired
 //
-// Nothing here is stored in a repository, or is part of a vote. What a tenant holds is summed from the replicas when it
+// No usage is stored in a repository, or is part of a vote. What a tenant holds is summed from the replicas when it
 // is needed, so no delete, restore, move or switch of regions can leave a wrong total behind.
 package tenants
 
@@ -88,8 +89,13 @@ func (r *Registry) latest(start string) map[string]change {
 	return all
 }
 
-// Present returns the tenants by prefix. It never blocks.
-func (r *Registry) Present() *tenant.Prefixes[*Tenant] { return r.present.Load() }
+// Present returns the tenants by prefix. It never blocks, and a nil registry has none.
+func (r *Registry) Present() *tenant.Prefixes[*Tenant] {
+	if r == nil {
+		return nil
+	}
+	return r.present.Load()
+}
 
 // All returns the tenants in order of prefix.
 func (r *Registry) All() []*Tenant { return r.Present().All() }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,6 +38,8 @@ type Options struct {
 	Mode   Mode
 	// Keep, unless nil, is how long the backup keeps earlier states from now on.
 	Keep *time.Duration
+	// KeepDeleted, unless nil, is how long after its deletion this run removes a repository.
+	KeepDeleted *time.Duration
 }
 
 // saver is one run that holds a backup's lock.
@@ -70,6 +73,9 @@ func (t *Transfer) Backup(ctx context.Context, location string, options Options)
 }
 
 func (t *Transfer) newSaver(ctx context.Context, location string, options Options) (*saver, error) {
+	if options.KeepDeleted != nil && *options.KeepDeleted < 0 {
+		return nil, errors.New("--keep-deleted must not be negative")
+	}
 	b, err := bucket.Create(location)
 	if err != nil {
 		return nil, err
@@ -124,6 +130,12 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 	}
 	all := enlisted.Repos
 	s.addMembers(all.names("")...)
+	amended := catalog{}
+	gone, unforgotten := s.forgetDeleted(ctx, all, listed)
+	for _, name := range gone {
+		amended[name] = all[name]
+		delete(all, name)
+	}
 	names := all.names(s.Prefix)
 	accessErr := retry(ctx, func() error { // Its failure must not cost the repositories their backup.
 		_, err := s.saveAccess(ctx, nil)
@@ -133,7 +145,6 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 		s.note(wholeCluster, "the bucket may keep unfinished uploads: %v", err)
 	}
 	var mu sync.Mutex
-	amended := catalog{}
 	report, err := s.inTurns(ctx, listed.lendersFirst(names), func(ctx context.Context, name string) (bool, error) {
 		if listed.incomplete != nil && !listed.has(name) {
 			return false, errors.New("the cluster could not list it, so its backup is left as it is")
@@ -164,6 +175,9 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 		return report, err
 	}
 	report.Failed = append(report.Failed, s.tidyFamilies(ctx, names)...)
+	_, failed := s.forgetDeleted(ctx, amended, listed) // Those that this run has marked.
+	report.Failed = slices.Concat(report.Failed, unforgotten, failed)
+	report.Notes = append(report.Notes, s.takeNotes()...)
 	for _, failure := range []error{accessErr, listed.incomplete} {
 		if failure != nil {
 			report.Failed = append(report.Failed, Failure{wholeCluster, failure.Error()})

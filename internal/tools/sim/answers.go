@@ -100,6 +100,9 @@ func (o *op) justified(v *version, outcome *pb.Outcome) bool {
 	case pb.Verdict_NAME_CLASH:
 		return o.updated(v.refs, push.Updates).clash()
 	case pb.Verdict_STALE:
+		if push.IfLastEntry != nil {
+			return !bytes.Equal(push.IfLastEntry, v.Id)
+		}
 		if push.Replace != nil {
 			return !bytes.Equal(push.Replace.At, protocol.ContentsID(v.State))
 		}

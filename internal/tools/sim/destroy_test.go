@@ -135,3 +135,36 @@ func (s *scene) forbiddenPurgeBehindALostPack() {
 	}
 	s.takesPurgeInTheEnd()
 }
+
+func (s *scene) expiryBehindAPush() {
+	expire := func(last []byte) *router.Answer {
+		return s.push(s.g2, &pb.Push{Op: pb.Op_OP_DELETE, IfLastEntry: last})
+	}
+	lastOn := func(node *machine) []byte {
+		s.wait(time.Second)
+		return node.disk.copyOf(s.r.name).row.State.Id
+	}
+	s.create(s.a)
+	idleAt, release := lastOn(s.b), s.jam(traffic{kind: records})
+	pushed, behind := s.pushX(s.g1, nil), expire(idleAt)
+	release()
+	s.wait(moment)
+	s.accepted(pushed)
+	require.Equal(s.t, pb.Verdict_STALE, behind.Outcome.GetVerdict())
+
+	idleAt = lastOn(s.b)
+	s.jam(traffic{to: s.b}, traffic{kind: kind[*pb.Message_Publish]()})
+	c := s.r.child(nil)
+	s.accepted(s.push(s.g1, pushOf(update(refMain, nil, c)), c))
+	s.a.process.kill()
+	s.jams = nil
+	s.elect(s.b)
+	unheard := expire(idleAt)
+	s.wait(5 * time.Second)
+	require.Equal(s.t, pb.Verdict_STALE, unheard.Outcome.GetVerdict(), unheard.Err)
+
+	expired := expire(lastOn(s.b))
+	s.wait(time.Second)
+	s.accepted(expired)
+	s.a.start()
+}

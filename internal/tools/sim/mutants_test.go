@@ -37,6 +37,7 @@ var mutants = []mutant{
 	{"rule 4 has a since that is too late", "consensus/router/resolve.go", "s.id, Since: s.push.since}", "s.id, Since: position - 1}"},
 	{"rule 5 ignores prefixes", "protocol/conflict.go", "needs = append(needs, Need{Name: folder, Shared: true})", "_ = folder"},
 	{"rule 5 lets a delete pass pushes", "protocol/conflict.go", "return []Need{{}}", `return append(needs, Need{Name: "whole"})`},
+	{"rule 5 deletes what has been written to since it expired", "consensus/coordinator/ballot.go", "first.IfLastEntry != nil &&", "false &&"},
 	{"rule 6 votes from ahead", "consensus/replica/vote.go", "touched || errors.Is(err, ErrTrimmed)", "errors.Is(err, ErrTrimmed)"},
 	{"rule 6 votes from behind", "consensus/replica/vote.go", "p.learn(asked.Position, asked.Id, req.from.Node)",
 		"asked = &pb.Run{Position: min(asked.Position, p.published()), Pushes: asked.Pushes, Packs: asked.Packs}"},

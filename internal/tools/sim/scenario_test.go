@@ -86,6 +86,7 @@ func TestScenarios(t *testing.T) {
 		{"replicas that are all suspected clear themselves", (*scene).allSuspected},
 		{"replicas that have all diverged take a purge", (*scene).purgeWhileDiverged},
 		{"they commit first the entry that they had recorded", (*scene).purgeAfterARecordedEntry},
+		{"an expiry loses to a push that is ahead of it, even one that only the last coordinator answered", (*scene).expiryBehindAPush},
 		{"a purge gets past a recorded entry whose packs are all lost", (*scene).purgeBehindALostPack},
 		{"and past a published one that a replica cannot catch up with", (*scene).purgeBehindALostEntry},
 		{"one that has given up objects is never refused", (*scene).purgeFailsHalfway},

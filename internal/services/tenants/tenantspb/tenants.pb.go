@@ -223,6 +223,112 @@ func (x *Tally) GetDeletedBytes() uint64 {
 	return 0
 }
 
+type IdleRepos struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Repos         []*IdleRepo            `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdleRepos) Reset() {
+	*x = IdleRepos{}
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdleRepos) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdleRepos) ProtoMessage() {}
+
+func (x *IdleRepos) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdleRepos.ProtoReflect.Descriptor instead.
+func (*IdleRepos) Descriptor() ([]byte, []int) {
+	return file_internal_services_tenants_tenantspb_tenants_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *IdleRepos) GetRepos() []*IdleRepo {
+	if x != nil {
+		return x.Repos
+	}
+	return nil
+}
+
+type IdleRepo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The id of its last entry.
+	Entry []byte `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	// Only in a node's file: for how long that has been the last.
+	IdleMs        int64 `protobuf:"varint,3,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdleRepo) Reset() {
+	*x = IdleRepo{}
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdleRepo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdleRepo) ProtoMessage() {}
+
+func (x *IdleRepo) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdleRepo.ProtoReflect.Descriptor instead.
+func (*IdleRepo) Descriptor() ([]byte, []int) {
+	return file_internal_services_tenants_tenantspb_tenants_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *IdleRepo) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *IdleRepo) GetEntry() []byte {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *IdleRepo) GetIdleMs() int64 {
+	if x != nil {
+		return x.IdleMs
+	}
+	return 0
+}
+
 var File_internal_services_tenants_tenantspb_tenants_proto protoreflect.FileDescriptor
 
 const file_internal_services_tenants_tenantspb_tenants_proto_rawDesc = "" +
@@ -241,9 +347,16 @@ const file_internal_services_tenants_tenantspb_tenants_proto_rawDesc = "" +
 	"\bprogress\x18\x03 \x01(\x04R\bprogress\x12\x14\n" +
 	"\x05repos\x18\x04 \x01(\x04R\x05repos\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12#\n" +
-	"\rdeleted_bytes\x18\x06 \x01(\x04R\fdeletedBytes2J\n" +
+	"\rdeleted_bytes\x18\x06 \x01(\x04R\fdeletedBytes\"<\n" +
+	"\tIdleRepos\x12/\n" +
+	"\x05repos\x18\x01 \x03(\v2\x19.quorate.tenants.IdleRepoR\x05repos\"M\n" +
+	"\bIdleRepo\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x17\n" +
+	"\aidle_ms\x18\x03 \x01(\x03R\x06idleMs2\x8d\x01\n" +
 	"\aTenants\x12?\n" +
-	"\x05Count\x12\x1d.quorate.tenants.CountRequest\x1a\x17.quorate.tenants.CensusB-Z+quorate/internal/services/tenants/tenantspbb\x06proto3"
+	"\x05Count\x12\x1d.quorate.tenants.CountRequest\x1a\x17.quorate.tenants.Census\x12A\n" +
+	"\aConfirm\x12\x1a.quorate.tenants.IdleRepos\x1a\x1a.quorate.tenants.IdleReposB-Z+quorate/internal/services/tenants/tenantspbb\x06proto3"
 
 var (
 	file_internal_services_tenants_tenantspb_tenants_proto_rawDescOnce sync.Once
@@ -257,21 +370,26 @@ func file_internal_services_tenants_tenantspb_tenants_proto_rawDescGZIP() []byte
 	return file_internal_services_tenants_tenantspb_tenants_proto_rawDescData
 }
 
-var file_internal_services_tenants_tenantspb_tenants_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_services_tenants_tenantspb_tenants_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_services_tenants_tenantspb_tenants_proto_goTypes = []any{
 	(*CountRequest)(nil), // 0: quorate.tenants.CountRequest
 	(*Census)(nil),       // 1: quorate.tenants.Census
 	(*Tally)(nil),        // 2: quorate.tenants.Tally
+	(*IdleRepos)(nil),    // 3: quorate.tenants.IdleRepos
+	(*IdleRepo)(nil),     // 4: quorate.tenants.IdleRepo
 }
 var file_internal_services_tenants_tenantspb_tenants_proto_depIdxs = []int32{
 	2, // 0: quorate.tenants.Census.tallies:type_name -> quorate.tenants.Tally
-	0, // 1: quorate.tenants.Tenants.Count:input_type -> quorate.tenants.CountRequest
-	1, // 2: quorate.tenants.Tenants.Count:output_type -> quorate.tenants.Census
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 1: quorate.tenants.IdleRepos.repos:type_name -> quorate.tenants.IdleRepo
+	0, // 2: quorate.tenants.Tenants.Count:input_type -> quorate.tenants.CountRequest
+	3, // 3: quorate.tenants.Tenants.Confirm:input_type -> quorate.tenants.IdleRepos
+	1, // 4: quorate.tenants.Tenants.Count:output_type -> quorate.tenants.Census
+	3, // 5: quorate.tenants.Tenants.Confirm:output_type -> quorate.tenants.IdleRepos
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_services_tenants_tenantspb_tenants_proto_init() }
@@ -285,7 +403,7 @@ func file_internal_services_tenants_tenantspb_tenants_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_services_tenants_tenantspb_tenants_proto_rawDesc), len(file_internal_services_tenants_tenantspb_tenants_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

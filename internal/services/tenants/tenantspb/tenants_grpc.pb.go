@@ -21,7 +21,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Tenants_Count_FullMethodName = "/quorate.tenants.Tenants/Count"
+	Tenants_Count_FullMethodName   = "/quorate.tenants.Tenants/Count"
+	Tenants_Confirm_FullMethodName = "/quorate.tenants.Tenants/Confirm"
 )
 
 // TenantsClient is the client API for Tenants service.
@@ -30,6 +31,8 @@ const (
 type TenantsClient interface {
 	// Count adds up the node's replicas under some prefixes.
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*Census, error)
+	// Confirm returns those that have been idle for their whole expire_after on this node too.
+	Confirm(ctx context.Context, in *IdleRepos, opts ...grpc.CallOption) (*IdleRepos, error)
 }
 
 type tenantsClient struct {
@@ -50,12 +53,24 @@ func (c *tenantsClient) Count(ctx context.Context, in *CountRequest, opts ...grp
 	return out, nil
 }
 
+func (c *tenantsClient) Confirm(ctx context.Context, in *IdleRepos, opts ...grpc.CallOption) (*IdleRepos, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(IdleRepos)
+	err := c.cc.Invoke(ctx, Tenants_Confirm_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // TenantsServer is the server API for Tenants service.
 // All implementations must embed UnimplementedTenantsServer
 // for forward compatibility.
 type TenantsServer interface {
 	// Count adds up the node's replicas under some prefixes.
 	Count(context.Context, *CountRequest) (*Census, error)
+	// Confirm returns those that have been idle for their whole expire_after on this node too.
+	Confirm(context.Context, *IdleRepos) (*IdleRepos, error)
 	mustEmbedUnimplementedTenantsServer()
 }
 
@@ -68,6 +83,9 @@ type UnimplementedTenantsServer struct{}
 
 func (UnimplementedTenantsServer) Count(context.Context, *CountRequest) (*Census, error) {
 	return nil, status.Error(codes.Unimplemented, "method Count not implemented")
+}
+func (UnimplementedTenantsServer) Confirm(context.Context, *IdleRepos) (*IdleRepos, error) {
+	return nil, status.Error(codes.Unimplemented, "method Confirm not implemented")
 }
 func (UnimplementedTenantsServer) mustEmbedUnimplementedTenantsServer() {}
 func (UnimplementedTenantsServer) testEmbeddedByValue()                 {}
@@ -108,6 +126,24 @@ func _Tenants_Count_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tenants_Confirm_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(IdleRepos)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TenantsServer).Confirm(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tenants_Confirm_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TenantsServer).Confirm(ctx, req.(*IdleRepos))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Tenants_ServiceDesc is the grpc.ServiceDesc for Tenants service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -118,6 +154,10 @@ var Tenants_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Count",
 			Handler:    _Tenants_Count_Handler,
+		},
+		{
+			MethodName: "Confirm",
+			Handler:    _Tenants_Confirm_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

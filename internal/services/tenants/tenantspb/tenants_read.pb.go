@@ -81,3 +81,46 @@ func (m *Tally) ReadFields(r *protoread.Reader) {
 		}
 	}
 }
+
+func (m *IdleRepos) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *IdleRepos) ReadFields(r *protoread.Reader) {
+	var blockRepos []IdleRepo
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			item := protoread.Take(r, &blockRepos)
+			m.Repos = append(protoread.Room(r, m.Repos), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *IdleRepo) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *IdleRepo) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Name = r.Text()
+		case 2:
+			m.Entry = r.Bytes()
+		case 3:
+			m.IdleMs = int64(r.Varint())
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}

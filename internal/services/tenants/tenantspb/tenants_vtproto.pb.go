@@ -90,6 +90,52 @@ func (m *Tally) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *IdleRepos) CloneVT() *IdleRepos {
+	if m == nil {
+		return (*IdleRepos)(nil)
+	}
+	r := new(IdleRepos)
+	if rhs := m.Repos; rhs != nil {
+		tmpContainer := make([]*IdleRepo, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Repos = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *IdleRepos) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *IdleRepo) CloneVT() *IdleRepo {
+	if m == nil {
+		return (*IdleRepo)(nil)
+	}
+	r := new(IdleRepo)
+	r.Name = m.Name
+	r.IdleMs = m.IdleMs
+	if rhs := m.Entry; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Entry = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *IdleRepo) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (this *CountRequest) EqualVT(that *CountRequest) bool {
 	if this == that {
 		return true
@@ -192,6 +238,64 @@ func (this *Tally) EqualVT(that *Tally) bool {
 
 func (this *Tally) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Tally)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *IdleRepos) EqualVT(that *IdleRepos) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Repos) != len(that.Repos) {
+		return false
+	}
+	for i, vx := range this.Repos {
+		vy := that.Repos[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &IdleRepo{}
+			}
+			if q == nil {
+				q = &IdleRepo{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *IdleRepos) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*IdleRepos)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *IdleRepo) EqualVT(that *IdleRepo) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Name != that.Name {
+		return false
+	}
+	if string(this.Entry) != string(that.Entry) {
+		return false
+	}
+	if this.IdleMs != that.IdleMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *IdleRepo) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*IdleRepo)
 	if !ok {
 		return false
 	}
@@ -377,6 +481,103 @@ func (m *Tally) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *IdleRepos) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *IdleRepos) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *IdleRepos) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Repos) > 0 {
+		for iNdEx := len(m.Repos) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Repos[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *IdleRepo) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *IdleRepo) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *IdleRepo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IdleMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdleMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.Entry) > 0 {
+		i -= len(m.Entry)
+		copy(dAtA[i:], m.Entry)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Entry)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Name) > 0 {
+		i -= len(m.Name)
+		copy(dAtA[i:], m.Name)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *CountRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -445,6 +646,43 @@ func (m *Tally) SizeVT() (n int) {
 	}
 	if m.DeletedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletedBytes))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *IdleRepos) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Repos) > 0 {
+		for _, e := range m.Repos {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *IdleRepo) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Name)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Entry)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IdleMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdleMs))
 	}
 	n += len(m.unknownFields)
 	return n
