@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
-	"syscall"
 	"time"
 
 	"quorate/internal/control/clustermap"
@@ -69,11 +68,4 @@ func (h *heatMeter) take(now time.Time, used time.Duration) (heat []*clustermap.
 		}
 	}
 	return heat
-}
-
-// processorTime leaves out stock Git's, most of which is maintenance.
-func processorTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for bad arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

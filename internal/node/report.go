@@ -8,6 +8,7 @@ import (
 	"quorate/internal/base/wake"
 	"quorate/internal/consensus/recovery"
 	"quorate/internal/control/clustermap"
+	"quorate/internal/process/telemetry"
 	"quorate/internal/store/disk"
 )
 
@@ -91,7 +92,7 @@ func (n *node) usage() *clustermap.Usage {
 	})
 	return &clustermap.Usage{
 		Repositories: usage.Repositories, FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, ReadOnly: !usage.Writable,
-		Reopenings: n.reopeningsHeeded(), Groups: groups, GroupSizes: sizes, Heat: n.heat.take(time.Now(), processorTime()),
+		Reopenings: n.reopeningsHeeded(), Groups: groups, GroupSizes: sizes, Heat: n.heat.take(time.Now(), telemetry.ProcessorTime()),
 		Overdue: uint32(len(overdue)), OverdueNames: overdue[:min(len(overdue), report.ShownNames)],
 		FailedDisk: n.failedDisk, HeldGroups: held, Promised: n.promisedPastTheMap(), Declined: n.declines.at(time.Now()),
 	}

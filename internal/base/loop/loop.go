@@ -260,7 +260,7 @@ func (s *scheduler) runNext(r *runner, at time.Duration) {
 	s.unlock()
 	t.resume()
 	t.stopWork()
-	tenant.Spend(cmp.Or(t.account, t.nextAccount), t.worked)
+	tenant.Turn(cmp.Or(t.account, t.nextAccount), t.worked)
 	s.mu.Lock()
 	s.release(r)
 	s.endTurn(t)

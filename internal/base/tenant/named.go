@@ -12,7 +12,11 @@ type Named struct {
 }
 
 // Meter counts what a tenant has used.
-type Meter struct{ Pushes, BytesIn, BytesOut, Nanoseconds atomic.Uint64 }
+type Meter struct {
+	Pushes, BytesIn, BytesOut, Nanoseconds atomic.Uint64
+	// turns is time that Settle has yet to add to Nanoseconds.
+	turns atomic.Int64
+}
 
 var named atomic.Pointer[Prefixes[Named]]
 
@@ -23,6 +27,28 @@ func Name(tenants map[string]Named) { named.Store(NewPrefixes(tenants)) }
 func Spend(repo string, took time.Duration) {
 	for t := range named.Load().Matching(repo) {
 		t.Nanoseconds.Add(uint64(took))
+	}
+}
+
+// allTurns is the sum of all that Turn was given since the last Settle, whosever it was.
+var allTurns atomic.Int64
+
+// Turn counts a stretch of short work by its length, as reading a thread's processor time would cost more than much of that work.
+func Turn(repo string, took time.Duration) {
+	if tenants := named.Load(); tenants != nil {
+		allTurns.Add(int64(took))
+		for t := range tenants.Matching(repo) {
+			t.turns.Add(int64(took))
+		}
+	}
+}
+
+// Settle turns the turns into processor time, given what the whole process has used since the last call.
+// On a starved machine a turn is mostly a wait for a processor, and nobody is to pay for that.
+func Settle(used time.Duration) {
+	part := min(1, float64(used)/float64(max(allTurns.Swap(0), 1)))
+	for _, t := range named.Load().All() {
+		t.Nanoseconds.Add(uint64(part * float64(t.turns.Swap(0))))
 	}
 }
 

@@ -41,3 +41,16 @@ func TestAnOperatorsLongestPrefixSharesAndAllOfThemPay(t *testing.T) {
 		Spend("acme/ci-7", 1)
 	}))
 }
+
+func TestNobodyPaysForAWaitForAProcessor(t *testing.T) {
+	acme := Named{Tenant{"acme/", 1}, new(Meter)}
+	Name(map[string]Named{acme.Name: acme})
+	defer Name(nil)
+	Turn("acme/app", time.Second)
+	Settle(time.Minute)
+	require.EqualValues(t, time.Second, acme.Nanoseconds.Load())
+	Turn("acme/app", 4*time.Second)
+	Turn("other/app", 4*time.Second)
+	Settle(2 * time.Second)
+	require.EqualValues(t, 2*time.Second, acme.Nanoseconds.Load())
+}

@@ -11,8 +11,10 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/base/tenant"
 	"quorate/internal/base/wake"
 	"quorate/internal/control/clustermap"
+	"quorate/internal/process/telemetry"
 )
 
 const (
@@ -43,18 +45,18 @@ func totalsIn(post []byte) (totals map[string]Totals) {
 }
 
 // StartPosting posts the meters of the process with a name, until stop is called and once more then. It does nothing while there is no tenant.
-func (r *Registry) StartPosting(process string) (stop func()) {
+func (r *Registry) StartPosting(name string) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var posting sync.WaitGroup
-	posting.Go(func() { r.keepPosting(ctx, process) })
+	posting.Go(func() { r.keepPosting(ctx, name) })
 	return func() {
 		cancel()
 		posting.Wait()
 	}
 }
 
-func (r *Registry) keepPosting(ctx context.Context, process string) {
-	p := poster{Registry: r, process: process}
+func (r *Registry) keepPosting(ctx context.Context, name string) {
+	p := poster{Registry: r, name: name}
 	for gap := leastPostGap; r.awaitAny(ctx) == nil && wake.After(ctx, wake.OnBeat(gap)) == nil; {
 		gap = leastPostGap + time.Duration(len(r.control.View().Disks()))*postGapPerNode + time.Duration(p.post(ctx))*postGapPerByte
 	}
@@ -69,10 +71,12 @@ func (r *Registry) awaitAny(ctx context.Context) error {
 
 type poster struct {
 	*Registry
-	process string
+	name string
 	// earlier has the totals of the process's earlier runs. It is nil until they have been read.
 	earlier, posted map[string]Totals
 	postedAt        time.Time
+	// used is the process's processor time at the last try.
+	used time.Duration
 }
 
 // post returns the size of what it has posted, if anything. After a failure the next post has all the same.
@@ -80,8 +84,10 @@ func (p *poster) post(ctx context.Context) (bytes int) {
 	if p.Present() == nil {
 		return 0
 	}
-	if p.earlier == nil {
-		last, err := p.control.ReadPost(ctx, metersBoard, p.process)
+	used := telemetry.ProcessorTime()
+	tenant.Settle(used - p.used)
+	if p.used = used; p.earlier == nil {
+		last, err := p.control.ReadPost(ctx, metersBoard, p.name)
 		if err != nil {
 			return 0
 		}
@@ -99,7 +105,7 @@ func (p *poster) post(ctx context.Context) (bytes int) {
 		return 0
 	}
 	text, _ := json.Marshal(totals) // Numbers always encode.
-	if p.control.Post(ctx, metersBoard, p.process, text) == nil {
+	if p.control.Post(ctx, metersBoard, p.name, text) == nil {
 		p.posted, p.postedAt = totals, time.Now()
 	}
 	return len(text)
