@@ -22,8 +22,8 @@ const (
 	dropGap = 5 * time.Second
 	// expiryGap is how often it asks control for repositories that have expired.
 	expiryGap = 2 * time.Second
-	// Each delete waits out gateway.ReadLease, so this many at once make about 250 a second.
-	expiredAtOnce = 128
+	// Each delete waits out gateway.ReadLease, so this many at once make about 500 a second.
+	expiredAtOnce = 256
 	// expiryPusher is whom history names for such a delete.
 	expiryPusher = "expiry"
 )

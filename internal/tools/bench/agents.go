@@ -21,6 +21,7 @@ type Agents struct {
 	Tenants int           `default:"50" help:"Tenants, each with one parent and one token. The second forks half as often as the first, and so on."`
 	Pushes  int           `default:"7" help:"Pushes to each fork."`
 	Pause   time.Duration `default:"200ms" help:"The mean time for which an agent works before each push."`
+	Leave   bool          `help:"Delete no fork, and leave that to its tenant's --expire-after."`
 
 	tenants []*tenant
 }
@@ -78,7 +79,7 @@ func (a *Agents) drive(ctx context.Context, r *run) {
 		fork := r.open(name, t.parent.first)
 		fork.tree, fork.mainStays = parentAge.tree(), true
 		a.work(ctx, r, rng, t, fork)
-		if r.close(ctx, fork) == nil { // Otherwise it stays, and is judged at the end of the run.
+		if fork.removed = r.close(ctx, fork) == nil; fork.removed && !a.Leave { // Otherwise it stays, and is judged at the end of the run.
 			r.remove(ctx, fork)
 		}
 	})
@@ -102,7 +103,6 @@ func (a *Agents) work(ctx context.Context, r *run, rng *rand.Rand, t *tenant, fo
 
 // remove deletes a repository, and checks that it is gone.
 func (r *run) remove(ctx context.Context, repo *repository) {
-	repo.removed = true
 	if !r.call(r.now(), repo, "deletions", http.MethodDelete, repo.name, "") {
 		return
 	}
