@@ -1,6 +1,7 @@
 package request
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
@@ -100,7 +101,7 @@ func (l *Log) Begin(ctx context.Context, operation Operation, transport, remote 
 func (l *Log) BeginPart(ctx context.Context, operation Operation, repo string) (context.Context, *Request) {
 	whole := From(ctx)
 	ctx, r := l.Begin(ctx, operation, whole.Transport, whole.Remote)
-	r.ID, r.Repo, r.Subject, r.Admin, r.proxy = whole.ID, repo, whole.Subject, whole.Admin, whole.proxy
+	r.ID, r.Repo, r.Subject, r.Admin, r.proxy = cmp.Or(whole.ID, r.ID), repo, whole.Subject, whole.Admin, whole.proxy
 	r.Unlimited = whole.Unlimited
 	return ctx, r
 }

@@ -1,0 +1,66 @@
+# Tenants: limits and usage without a stored total
+
+## The problem
+
+An adopter could cap and bill nothing by customer. A fork had no quota, a customer with an admin token lifted its own, and no listing had a size.
+Every earlier feature that kept a fact about repositories outside their logs had bred bugs where it met deletes, restores and followers.
+
+## What a tenant holds
+
+| Option | Why not, or what it costs |
+|---|---|
+| A counter in control, changed with each create and push | Control would be on the path of a push. A write and its counter are two transactions, so every unknown outcome, restore and switch leaves it wrong for good |
+| A counter in one repository's table | The same two transactions, and one group that stops all of a tenant's pushes |
+| Each node reports only the repositories for which it is the first replica that is up | Small reports, but two nodes that disagree on who is up count a group twice or never, and a refilling node reports too little |
+| **Nodes sum by group on request, and the gateway takes each group from the member that has come furthest** | Chosen. Nothing is stored, so nothing can stay wrong |
+
+"Furthest" is the sum of the positions under the prefix. Tombstones stay, so every write raises it, and a replica that has missed deletes does not win by having more.
+An entry that is only recorded counts, since it may have been acknowledged. So any majority of a group shows all that was answered before the count, and a paused node holds nothing up.
+
+A node scans a prefix once. After that a write only marks its repository, and a count measures the marked ones.
+
+A fork is charged only for its own packs. That left a way round the limit: push, fork, delete the parent, and push again. A deleted repository now counts while a live fork descends from it.
+Counting all deleted repositories was rejected. With forks that live for an hour and 14 days of history they are 336 times the live ones, and a delete would seem to free nothing.
+
+## Holding a limit across gateways
+
+A count for every write would be exact, and would cost a round to every node. A count on a timer lets through any amount between two ticks.
+A gateway instead lets through a hundredth of the room that it last saw, and then counts again. That bounds the overshoot with no clock in the bound, and limits under 100 are exact.
+In the unit test, 20,000 creates from 32 clients stop at exactly 20,000 after under 1,000 counts.
+
+A first version of the rule would have refused a write that only its own gateway's writes in flight stood in the way of, although the count might already include those. Such a write now waits for up to four counts.
+
+The rate is divided by demand through a board in control, once a second. Giving each gateway the whole rate was simpler, and wrong by the number of gateways. Dividing it equally refuses a tenant that is under its rate and uses one gateway.
+A Git command is charged at its first request, so that none is cut off halfway. Its later requests have a bucket eight times as large, since a client can skip the first.
+
+## Counters
+
+Each process posts its running totals under its own name. Adding differences to one shared number counts twice whenever a transaction is repeated. Asking the live processes makes a bill fall whenever one is down.
+
+Short work is timed by the length of its turn on the event loop. The first run on a starved machine billed 1,414 seconds in five minutes on three cores: most of each turn was a wait for a processor.
+Turns are now scaled down so that their sum is no more than the process has really used.
+
+## The create scope
+
+Two things lifted a restriction without touching a setting. A fork of a repository with a quota had none, so the scope's forks inherit it. And a protection rule names its pushers by subject, which the maker of a token chooses.
+Refusing other subjects would leave a platform unable to name its agents, so the subject gets its maker's as a prefix.
+
+## Expiry
+
+| Option | Why not |
+|---|---|
+| Compare the last entry's date with a majority's clocks | A gateway whose clock is behind dates a fresh write in the past, and clocks that share a bad source jump together |
+| A delete that is conditional on the position, in the vote | An entry with no push can come between the votes and their entry, so a replica that replays it would decide otherwise |
+| Conditional on the digest of the references | A push and its undo between the check and the delete go unnoticed |
+| The node deletes, as it purges tombstones | It passes the regions' fence, so a primary that has just yielded would still delete |
+| **Each replica times its own idleness on the monotonic clock, a majority agrees, and the coordinator checks the last entry's id at the delete's turn** | Chosen. It can only be late |
+
+The simulator's scenario failed at its first run. The router copies a push field by field, and dropped the new condition, so the delete was unconditional. The process tests had not been written yet, and would not have seen it.
+
+## What still stands in the way
+
+- Tombstones' rows stay for good, and each hour a node reads all those that still have contents. At 100,000 forks an hour that is 34 million in 14 days. Short-lived forks want a shorter history of their own, which the 48 hours of idempotency keys forbid today.
+- `tenant list` reads every process's post. That was not measured with a thousand nodes and thousands of tenants, where it may be tens of megabytes.
+- A count asks every node, even for a tenant that lives in one group.
+- A gateway's processor time for the API and SSH is not counted.
+- A name that is deleted and used again keeps its earlier generations in a backup for good.
