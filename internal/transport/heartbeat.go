@@ -36,6 +36,8 @@ type pings struct {
 	// echo is the peer's count of what it has heard from this process. It last rose at answeredAt.
 	echo       uint64
 	answeredAt time.Duration
+	// unheard counts the batches written that echo does not cover yet, and owed those of them up to the ping that began a doubt.
+	unheard, owed uint64
 	// awaitedAt, unless zero, is when the first request since then was queued.
 	awaitedAt time.Duration
 	// doubted says that a ping has been sent since then, and silence is how long that has gone unanswered.
@@ -226,7 +228,7 @@ func (p *peer) doubt(now time.Duration) {
 	if len(p.conns) == 0 {
 		p.use(now)
 	} else if !p.pings.doubted {
-		p.pings.doubted, p.pings.nextPing = true, p.verdict.OverdueAfter
+		p.pings.doubted, p.pings.owed, p.pings.nextPing = true, p.pings.unheard+1, p.verdict.OverdueAfter
 		p.pings.silence.Skip(now)
 		p.flush(true)
 		p.watch()
@@ -296,6 +298,7 @@ func (p *peer) nextHeader(messages int) header {
 	if h.stamp != 0 {
 		h.echo, h.held = p.pings.stamp, max(h.stamp-p.pings.stampReadAt, 0)
 	}
+	p.pings.unheard++
 	p.dueAt, p.ping, p.pings.stamp, p.outage.untold = 0, false, 0, false
 	return h
 }
@@ -308,13 +311,10 @@ func (p *peer) hear(now time.Duration, h *header, fromNode bool) {
 		s.stamp, s.stampReadAt = h.stamp, now
 	}
 	if p.inOutage() {
-		p.endOutage(now, h)
+		p.endOutage(now)
 	}
 	if h.heard != s.echo {
-		if s.awaitedAt != 0 {
-			p.late.Stop()
-		}
-		*s = pings{liveness: health.Answering, echo: h.heard, answeredAt: now, stamp: s.stamp, stampReadAt: s.stampReadAt}
+		p.heardBack(now, h.heard)
 	}
 	if fromNode {
 		p.measure(now, h)
@@ -329,6 +329,22 @@ func (p *peer) hear(now time.Duration, h *header, fromNode bool) {
 	if h.ping {
 		p.flush(false)
 	}
+}
+
+// heardBack follows a rise of the peer's count. That ends a doubt only if it covers the ping: the first batch
+// from a peer that has been idle may tell of what it heard long ago, though nothing reaches it now.
+func (p *peer) heardBack(now time.Duration, heard uint64) {
+	s := &p.pings
+	more := heard - s.echo
+	s.echo, s.unheard, s.owed = heard, s.unheard-min(s.unheard, more), s.owed-min(s.owed, more)
+	if s.owed > 0 {
+		s.silence.Length = 0 // The ping may be behind much else on a slow link.
+		return
+	}
+	if s.awaitedAt != 0 {
+		p.late.Stop()
+	}
+	*s = pings{liveness: health.Answering, echo: heard, unheard: s.unheard, answeredAt: now, stamp: s.stamp, stampReadAt: s.stampReadAt}
 }
 
 // measure gives the monitor a sample. A round trip includes the time spent in either side's queue.

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/protocol"
+	"quorate/internal/protocol/health"
 	"quorate/internal/protocol/pb"
 )
 
@@ -73,6 +74,18 @@ func TestCutInEitherDirectionTakesBothSidesDownUntilItHeals(t *testing.T) {
 			b.awaitUp("a")
 		})
 	}
+}
+
+func TestWordOfAnEarlierBatchIsNoAnswerToAPing(t *testing.T) {
+	p := newNetwork(t).start("a", auth.Node).peer("b")
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pings = pings{liveness: health.Overdue, echo: 10, doubted: true, unheard: 3, owed: 2}
+	p.heardBack(time.Hour, 11)
+	require.True(t, p.pings.doubted)
+	require.Equal(t, health.Overdue, p.pings.liveness)
+	p.heardBack(time.Hour, 12)
+	require.Equal(t, pings{liveness: health.Answering, echo: 12, unheard: 1, answeredAt: time.Hour}, p.pings)
 }
 
 func TestIdlePairNoticesSilence(t *testing.T) {

@@ -67,10 +67,10 @@ func (p *peer) lookAtOutage(now time.Duration) {
 	}
 }
 
-// endOutage follows any batch from the peer. That is up only once it has heard more since, as the other direction may still be cut.
-func (p *peer) endOutage(now time.Duration, h *header) {
+// endOutage follows any batch from the peer. That is up only once it has answered a new ping, as the other direction may still be cut.
+func (p *peer) endOutage(now time.Duration) {
 	p.outage.began, p.outage.endedAt, p.outage.untold = 0, now, true
-	p.pings.echo, p.pings.doubted, p.pings.silence = h.heard, false, health.Silence{}
+	p.pings.doubted, p.pings.silence = false, health.Silence{}
 	p.doubt(now)
 }
 

@@ -129,6 +129,8 @@ func (t *Transport) Health(node string) protocol.Health {
 		return protocol.Down
 	case node != t.opts.Name:
 		return t.monitor.Health(t.now(), node)
+	case t.monitor.CutOff():
+		return protocol.Overdue
 	case t.report().Repairing:
 		return protocol.Recovering
 	default:

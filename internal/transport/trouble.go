@@ -48,7 +48,7 @@ func (p *peer) noteLiveness(now time.Duration) {
 	if p.liveness != health.Overdue {
 		return
 	}
-	for _, name := range t.monitor.RollCall(now, now-p.pings.silence.Length) {
+	for _, name := range t.monitor.RollCall(now) {
 		loop.Go(func() { t.Ping(name) })
 	}
 }

@@ -91,6 +91,8 @@ func (c *Coordinator) lead(req request) {
 			c.abdicate(config, req.Epoch, true)
 		}
 		c.refuse(req, pb.Why_NO_QUORUM, "")
+	case c.Env.Health(c.Self) == protocol.Overdue: // It is cut off. A yes would keep the gateway here while the members elect another.
+		c.refuse(req, pb.Why_NO_QUORUM, "")
 	case t == nil:
 		t = c.begin(config)
 		t.askers = []request{req}

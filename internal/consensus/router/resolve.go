@@ -3,6 +3,7 @@ package router
 import (
 	"errors"
 
+	"quorate/internal/consensus/call"
 	"quorate/internal/protocol/pb"
 )
 
@@ -53,12 +54,22 @@ func (s *submission) resolve() {
 			case answer.GetRefusal().GetWhy() == pb.Why_BUSY:
 				s.giveUpAt, s.running = s.client.now().Add(resolveTimeout), answer.GetRefusal().Running
 				s.push.overran = s.push.overran || s.client.now().After(s.push.deadline)
-				s.client.env.After(suspectAfter/2, s.resolve)
+				s.resolveAgain(r.epoch.Node)
 			default:
 				s.push.later(s.resolve)
 			}
 		})
 	})
+}
+
+// resolveAgain waits while a coordinator is at work on the submission, but no longer than that stays well.
+func (s *submission) resolveAgain(coordinator string) {
+	wait := &call.Call{Among: []string{coordinator}}
+	wait.Late = func() {
+		s.client.calls.Close(wait)
+		s.resolve()
+	}
+	s.client.calls.Open(wait, suspectAfter/2)
 }
 
 // find looks for the submission, which has applied by position if it ever will.

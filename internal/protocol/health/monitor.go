@@ -144,10 +144,10 @@ type Monitor struct {
 	// medians is over the nodes' yardsticks at mediansAt.
 	medians   [measures]time.Duration
 	mediansAt time.Duration
-	// answering and silent count such nodes. A round trip to any last ended at answeredAt.
-	answering, silent        int
-	answeredAt, nextRollCall time.Duration
-	cutOff                   atomic.Bool
+	// answering and silent count such nodes.
+	answering, silent int
+	nextRollCall      time.Duration
+	cutOff            atomic.Bool
 }
 
 // New returns a monitor to which every node is down.
@@ -208,7 +208,6 @@ func (m *Monitor) Observe(now time.Duration, name string, took time.Duration, re
 	isNew := len(n.backlog.windows) == 0
 	n.sampledAt, n.report = now, report
 	if took > 0 {
-		m.answeredAt = now
 		n.series[roundTrip].add(now, took)
 		n.meanRoundTrip += (min(took, 2*n.meanRoundTrip+SlowTick) - n.meanRoundTrip) / 8
 	}

@@ -41,12 +41,12 @@ func (m *Monitor) count(n *node, by int) {
 	}
 }
 
-// RollCall returns the nodes to ping once one that was pinged at pingedAt is overdue. If that is not the first, and nothing has
-// been answered since, this process may be cut off. The nodes that it happens not to have asked would hide that.
-func (m *Monitor) RollCall(now, pingedAt time.Duration) (names []string) {
+// RollCall returns the nodes to ping once one is overdue. If that is not the only one, this process
+// may be cut off, and the nodes that it happens not to have asked would hide that.
+func (m *Monitor) RollCall(now time.Duration) (names []string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.silent < 2 || m.answeredAt > pingedAt || now < m.nextRollCall {
+	if m.silent < 2 || now < m.nextRollCall {
 		return nil
 	}
 	for name, n := range m.nodes {

@@ -174,7 +174,7 @@ func (p *process) ping(node *machine) {
 		if !ended && p.upFor(node.name) > 0 {
 			p.setLiveness(node, health.Overdue)
 			if p.disk != nil {
-				for _, other := range p.measuring.monitor.RollCall(p.now, sentAt) {
+				for _, other := range p.measuring.monitor.RollCall(p.now) {
 					p.ping(p.named[other])
 				}
 			}
@@ -226,6 +226,8 @@ func (l *loop) Health(node string) protocol.Health {
 		return protocol.Down
 	case node != l.name:
 		return l.measuring.monitor.Health(l.now, node)
+	case l.report().CutOff:
+		return protocol.Overdue
 	case l.report().Repairing:
 		return protocol.Recovering
 	default:

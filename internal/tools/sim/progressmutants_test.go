@@ -19,6 +19,7 @@ var progressMutants = []mutant{
 	{"rule 23 offers nothing while a replica catches up", "consensus/coordinator/poll.go", "now; !catchingUp {", "now; true {"},
 	{"rule 23 trusts a run that has fallen silent", "consensus/coordinator/poll.go", "p.resendAt.Add(stuckAfter)", "now.Add(runningLasts)"},
 	{"a node does not say that it is cut off", "protocol/health/monitor.go", "n.report.CutOff || ", ""},
+	{"a node that is cut off keeps the gateways", "consensus/coordinator/term.go", "case c.Env.Health(c.Self) == protocol.Overdue:", "case false:"},
 	{"a node asks no other whether it is cut off", "protocol/health/trouble.go", "m.silent < 2 ||", "true ||"},
 	{"a node is cut off though another answers", "protocol/health/monitor.go", "m.answering == 0 && ", ""},
 	{"a node does not report that its disk has hung", "protocol/health/monitor.go", " || v.Hung && !was.Hung", ""},
