@@ -12,12 +12,12 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 
 - [A flood over many repositories had quiet commands refused, and an admin's](bugs/overload-wide-flood-hides-quiet-commands.md)
 - [A landing that merges a very old commit holds up its branch](bugs/far-merge-holds-its-branch.md)
-- [A returning zone stayed away from groups that needed it](bugs/overload-returning-zone-waits-beside-silent-node.md)
 - [After a plain `git pull` from far behind, other pushers sent the branch's history again](bugs/clients10-pull-merge-makes-pushers-resend.md)
 - [An overload changes coordinators with no fault](bugs/overload-changes-coordinators.md)
 
 ### Fixed
 
+- [A returning zone stayed away from groups that needed it](bugs/overload-returning-zone-waits-beside-silent-node.md)
 - [--follow printed the failures of its daily run once, and then called itself up to date](bugs/tools2-follow-hides-failures-of-its-sweep.md)
 - [--shallow-exclude sent excluded commits when dates were equal](bugs/clients-shallow-exclude-equal-dates.md)
 - [257 repositories with failing calls stopped the cluster's webhook for all](bugs/failing-calls-stop-cluster-webhook.md)
@@ -689,6 +689,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [A change of the map costs its own size](fleet-cost.md)
 - [A cursor names an entry](cursors-name-an-entry.md)
 - [A failover takes a few round trips](quick-failover.md)
+- [Silence closes nothing, and a node reports its own trouble](silence-and-trouble.md)
 - [A fair queue on the loop, in place of admission](fair-queue.md)
 - [A fleet that is short of processors must not make more work](fleet-start.md)
 - [A follower copies states, and a promotion changes one row](followers.md)

@@ -8,7 +8,7 @@ A promise that still holds goes back into the manual. One that does not is a bug
 
 | The earlier promise | Verdict, and what the programs do | Test | The manual now |
 |---|---|---|---|
-| A zone's return fails no request | A bug, [fixed](bugs/overload-returning-zone-waits-beside-silent-node.md). None failed at 60 and 120 nodes under a light load. It was not run again at the fleet's size | `TestANodeIsNeededOnce…` | Keeps the fleet's figures as they were measured |
+| A zone's return fails no request | A bug, [fixed](bugs/overload-returning-zone-waits-beside-silent-node.md). None failed at 60 and 120 nodes under a light load. It was not run again at the fleet's size | None, as nodes no longer wait for a turn | Keeps the fleet's figures as they were measured |
 | An overload fails no quiet repository's request | A bug. An overload now [ends by itself](bugs/overload-outlasts-its-load.md). **[One case is open](bugs/overload-wide-flood-hides-quiet-commands.md)** | `TestAnOverloadEndsUnderAnyLoad…`, `TestQuietCommandsPass…` | A known issue |
 | The headline figures, at 3,500 pushes a second and for any size | [Measured again](cost-of-level-11.md#against-the-headline-figures-of-29f95cc). A failover's slowest push of any size holds. The p99 at 3,500 a second holds on a calm host, and neither build keeps it on a busy one | The rows `peak`, `kill` and `silent` | Has both again, with the worst run |
 | A queue never causes a failover, and is never called `no quorum` | The second half stands. The first cannot hold, as a node that gets no core looks paused | By reading | Promises it of a backlog that a majority shares |

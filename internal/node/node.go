@@ -155,9 +155,6 @@ func (p *process) keepRunning(ctx context.Context) (err error) {
 	if p.volume, err = volume.Find(&cfg.Process, cfg.Data, p.log, p.reportedVolume); err == nil {
 		err = p.join(ctx)
 	}
-	if err == nil {
-		p.awaitTurn(ctx)
-	}
 	for err == nil && ctx.Err() == nil {
 		err = p.run(ctx)
 		switch {

@@ -1,6 +1,6 @@
 # A returning zone stayed away from groups that needed it
 
-State: open for a peer that falls silent during the wait. Fixed for one that is silent when the zone returns, as far as one machine can show.
+State: fixed. Nodes no longer take turns to start, so none stays away from a group that needs it. [The decision](../silence-and-trouble.md#no-turns-at-a-start) has the runs. What follows is about the turns, while they existed.
 
 **Found by** [the fleet's runs](../fleet-under-change.md). A zone's return failed 881 pushes, all in groups whose second member was on a starved machine.
 
@@ -36,5 +36,3 @@ A fleet of 180 failed pushes before each of four returns, and so showed nothing.
 A second member that is slow but hangs up in time does not end the wait. A start costs processor time, so a fleet with none to spare still fails pushes then.
 
 **Cost.** Beside a silent machine, most of a returning zone may start at once, which loads the other zones for some seconds.
-
-**Test.** `TestANodeIsNeededOnceAnyOfItsGroupsLacksAMajorityThatListens`. `TestANodeEndsItsWaitInTimeWhenAPeerFallsSilentMeanwhile` is expected to fail.

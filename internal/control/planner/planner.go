@@ -10,8 +10,6 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -144,7 +142,7 @@ func (p *planner) reigning() etcd.Cmp {
 // beat ends the term if another has begun, or etcd has gone back in time.
 func (p *planner) beat(ctx context.Context, revision int64) error {
 	for wake.After(ctx, beatEvery) == nil {
-		reply, err := p.Link().Txn(ctx, clustermap.Unchanged(clustermap.PlanKey, revision), p.heartbeat().put(), clustermap.PutAwaited(p.awaited()))
+		reply, err := p.Link().Txn(ctx, clustermap.Unchanged(clustermap.PlanKey, revision), p.heartbeat().put())
 		if err != nil {
 			return err
 		}
@@ -164,19 +162,6 @@ func (p *planner) heartbeat() heartbeat {
 		}
 	}
 	return h
-}
-
-// awaited returns the nodes of the groups in which some member waits for another after a restart.
-func (p *planner) awaited() []string {
-	view, nodes := p.View(), map[string]bool{}
-	for _, c := range p.conditions(view) {
-		for _, group := range c.usage.GetHeldGroups() {
-			for _, node := range protocol.NodesOf(view.Config(group)) {
-				nodes[node] = true
-			}
-		}
-	}
-	return slices.Collect(maps.Keys(nodes))
 }
 
 func (p *planner) resign(ctx context.Context) {

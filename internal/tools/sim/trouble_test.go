@@ -36,7 +36,7 @@ func (s *scene) cutUnnoticed(nodes ...*machine) {
 func (s *scene) cutFromItsPeers() {
 	s.cutUnnoticed(s.b, s.c, s.d)
 	answer := s.pushX(s.g1, nil)
-	s.wait(250*time.Millisecond - moment)
+	s.wait(120*time.Millisecond - moment)
 	s.accepted(answer)
 	s.wait(11 * time.Second)
 	s.a.process.ping(s.b)
