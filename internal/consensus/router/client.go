@@ -27,7 +27,6 @@ type Client struct {
 	// InZone, unless nil, reports whether a node is in this process's zone. It must not block.
 	InZone func(node string) bool
 
-	alerts   alerts
 	doubling doubling
 	env      protocol.Env
 	cluster  *protocol.Map
@@ -54,7 +53,7 @@ type Client struct {
 // New returns a client that knows no coordinator yet.
 func New(env protocol.Env, cluster *protocol.Map) *Client {
 	return &Client{
-		env: env, cluster: cluster, calls: call.NewTable(env), alerts: alerts{lastAt: map[string]time.Time{}},
+		env: env, cluster: cluster, calls: call.NewTable(env),
 		clock: runningClock{env: env}, groups: map[uint32]*group{}, detours: map[string]detour{}, locating: map[string][]locator{},
 		unwritable: map[string]bool{}, doubling: doubling{count: cluster.Doublings()},
 	}
@@ -84,9 +83,6 @@ func (c *Client) Changed(node string, up bool) {
 	c.noteDoubling()
 	delete(c.detours, node)
 	c.calls.Changed(node, up)
-	if !up {
-		c.alertLater(node)
-	}
 }
 
 // Slowed tells the client that a node turned slow or overdue. What waits for it seeks another way, as if it were down.

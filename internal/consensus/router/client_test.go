@@ -337,25 +337,6 @@ func TestAGatewayThatWakesFromAPauseAsksBeforeItGivesUp(t *testing.T) {
 	require.Equal(t, []uint64{7}, *served)
 }
 
-func TestTheMembersAreAlertedOnceToACoordinatorThatStaysUnwell(t *testing.T) {
-	s := newStage(8)
-	for group := range uint32(8) {
-		s.group(group).note(&pb.Epoch{Version: 1, Round: 1, Node: "a"})
-	}
-	s.Slowed("a")
-	s.pass(time.Second)
-	require.Empty(t, s.sent, "it has answered since")
-
-	s.unwell = map[string]protocol.Health{"a": protocol.Overdue}
-	for range 3 {
-		s.Slowed("a")
-		s.pass(time.Second)
-	}
-	require.Len(t, s.sent, 1, "all the groups have the same members")
-	require.Equal(t, "b", s.sent[0].to)
-	require.False(t, s.sent[0].GetCampaign().Handover, "the members must judge for themselves")
-}
-
 func TestASlowMemberIsBetterThanASilentCoordinator(t *testing.T) {
 	s := newStage(1)
 	s.unwell = map[string]protocol.Health{"a": protocol.Overdue, "b": protocol.SlowNetwork}
