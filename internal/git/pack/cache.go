@@ -15,6 +15,8 @@ const (
 	// A larger blob is kept only if it is a delta: it is costly to make again,
 	// and the next push is likely to bring a delta to it.
 	maxWholeBlobBytes = 32 << 10
+	// The kinds have one part in kindShare, which is taken from the blobs.
+	kindShare = 16
 )
 
 // Cache keeps inflated objects, for all repositories of a process. It never
@@ -22,6 +24,9 @@ const (
 // Cache keeps nothing.
 type Cache struct {
 	blobs, others *cache.Ring
+	// kinds has the kind of each id that was found in a file. That takes three system calls or more to learn, and a fetch
+	// asks it of each want at every step: may the reader have it, is it stored, how is it sent. No content is read by way of it.
+	kinds *cache.Ring
 }
 
 // cacheKey is an object's id, or its offset in the file with that serial.
@@ -48,14 +53,17 @@ type cached struct {
 
 // NewCache returns a cache of that many bytes.
 func NewCache(bytes int64) *Cache {
-	blobs := bytes / blobShare
-	return &Cache{blobs: cache.NewRing(blobs, cacheShards), others: cache.NewRing(bytes-blobs, cacheShards)}
+	blobs, kinds := bytes/blobShare, bytes/kindShare
+	return &Cache{
+		blobs: cache.NewRing(blobs-kinds, cacheShards), others: cache.NewRing(bytes-blobs, cacheShards), kinds: cache.NewRing(kinds, cacheShards),
+	}
 }
 
 // Age forgets the objects that were not used since the last call.
 func (c *Cache) Age() {
 	c.blobs.Age()
 	c.others.Age()
+	c.kinds.Age()
 }
 
 // Add keeps a copy of an object whose id has been verified. Depth is as in git.Packed.
@@ -91,4 +99,23 @@ func (c *Cache) get(key cacheKey, kind git.Kind) (object cached, found bool) {
 	}
 	object.Kind, object.depth, object.verified = git.Kind(label&0xff), uint32(label>>8), uint32(label>>40)
 	return object, found
+}
+
+func appendKindKey(b []byte, f *File, id git.ID) []byte {
+	return id.Append(binary.LittleEndian.AppendUint64(b, f.serial))
+}
+
+// kindIn returns None unless addKind has been told that the file has the object.
+func (c *Cache) kindIn(f *File, id git.ID) git.Kind {
+	if filter := f.filter.Load(); c == nil || filter != nil && !filter.MayHave(id.Bytes()) {
+		return git.None
+	}
+	kind, _, _ := c.kinds.Get(appendKindKey(make([]byte, 0, 40), f, id))
+	return git.Kind(kind)
+}
+
+func (c *Cache) addKind(f *File, id git.ID, kind git.Kind) {
+	if c != nil {
+		c.kinds.Add(appendKindKey(make([]byte, 0, 40), f, id), uint64(kind), nil)
+	}
 }

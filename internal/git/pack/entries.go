@@ -95,7 +95,7 @@ func (f *numberedFile) loadEntries() error {
 // baseOf returns the object to which an entry of a file is a delta.
 func (f *numberedFile) baseOf(id git.ID, offset int) (Number, error) {
 	if offset == 0 {
-		at, found, err := f.find(id)
+		at, found, err := f.findBase(id)
 		if !found {
 			return 0, cmp.Or(err, f.damaged(fmt.Errorf("delta base %s is missing", id)))
 		}
@@ -106,6 +106,21 @@ func (f *numberedFile) baseOf(id git.ID, offset int) (Number, error) {
 		return 0, err
 	}
 	return f.numbers.At(f.entries.place(i)), nil
+}
+
+// findBase is find. A pack whose deltas name their bases by id needs a search for each, so after a few it reads the index whole.
+func (f *numberedFile) findBase(id git.ID) (_ indexed, found bool, err error) {
+	const objectsPerSearch, maxKeptBytes = 256, 16 << 20
+	if f.searches++; f.searches == f.table.count/objectsPerSearch {
+		table, err := readIndex(f.indexData, f.format, maxKeptBytes)
+		if err != nil {
+			return indexed{}, false, f.inIndex(err)
+		}
+		if table.count == f.table.count { // It is, unless the file has been damaged meanwhile.
+			f.table = table
+		}
+	}
+	return f.table.find(id)
 }
 
 // entryAt returns how many of the pack's entries come before the one at an offset.

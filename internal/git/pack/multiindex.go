@@ -33,6 +33,8 @@ type numberedFile struct {
 	numbers Numbers
 	// entries is read on first need.
 	entries *entries
+	// searches counts the calls of findBase.
+	searches int
 }
 
 // NewMultiIndex numbers a source's objects. The larger files come first, as they are mostly the older ones and have the

@@ -116,7 +116,7 @@ func (s *Source) Explain(err error) error {
 
 // Has reports whether the source holds an object. It reads only indexes.
 func (s *Source) Has(id git.ID) (bool, error) {
-	l, err := s.locate(id)
+	l, err := s.recall(id, s.Cache)
 	return l.found(), s.Explain(err)
 }
 
@@ -127,15 +127,20 @@ func (s *Source) signal() {
 }
 
 // locate is find without the header of an entry in a file.
-func (s *Source) locate(id git.ID) (link, error) {
+func (s *Source) locate(id git.ID) (link, error) { return s.recall(id, nil) }
+
+// recall is locate, but returns only the kind of an object if a cache knows that.
+func (s *Source) recall(id git.ID, kinds *Cache) (link, error) {
 	s.signal()
 	if s.Masks != nil && s.Masks(id) {
 		return link{}, nil
 	}
-	return s.locateStored(id)
+	return s.recallStored(id, kinds)
 }
 
-func (s *Source) locateStored(id git.ID) (link, error) {
+func (s *Source) locateStored(id git.ID) (link, error) { return s.recallStored(id, nil) }
+
+func (s *Source) recallStored(id git.ID, kinds *Cache) (link, error) {
 	if s.Recent != nil {
 		if packed, found := s.Recent(id); found {
 			return link{Packed: packed, key: cacheKey{id: id}}, nil
@@ -147,6 +152,9 @@ func (s *Source) locateStored(id git.ID) (link, error) {
 		}
 	}
 	for _, file := range s.Files {
+		if kind := kinds.kindIn(file, id); kind != git.None {
+			return link{Packed: git.Packed{Kind: kind}}, nil
+		}
 		if at, found, err := file.find(id); err != nil {
 			return link{}, err
 		} else if found {
@@ -217,9 +225,11 @@ func (s *Source) base(l *link, depth int) (link, error) {
 
 // Kind implements git.Source.
 func (s *Source) Kind(id git.ID) (git.Kind, error) {
-	l, err := s.locate(id)
-	if err == nil {
-		l.Kind, err = s.kind(l)
+	l, err := s.recall(id, s.Cache)
+	if err == nil && l.file != nil {
+		if l.Kind, err = s.kind(l); err == nil {
+			s.Cache.addKind(l.file, id, l.Kind)
+		}
 	}
 	return l.Kind, s.Explain(err)
 }
