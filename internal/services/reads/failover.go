@@ -15,7 +15,6 @@ import (
 	"quorate/internal/services/reads/spool"
 	"quorate/internal/services/reads/views"
 	"quorate/internal/services/streams"
-	"quorate/internal/services/streams/streamspb"
 )
 
 const (
@@ -56,16 +55,13 @@ func (a *attempt) awaitTakeUp(stream grpc.ClientStream) {
 }
 
 // handOver copies a stream to w. The attempt may then outlive its caller, for others who read the same answer.
-func (a *attempt) handOver(recv func() (*streamspb.Chunk, error), w *spool.Writer) {
+func (a *attempt) handOver(stream grpc.ClientStream, w *spool.Writer) {
 	a.detach()
 	a.handedOver = true
 	go func() {
 		defer a.end()
 		defer context.AfterFunc(w.Context(), a.end)()
-		w.End(a.explain(streams.Each(recv, func(chunk *streamspb.Chunk) error {
-			_, err := w.Write(chunk.Data)
-			return err
-		})))
+		w.End(a.explain(streams.CopyChunks(w, stream)))
 	}()
 }
 

@@ -104,6 +104,6 @@ func openPack(a *attempt, f Fetch, packs *spool.Spool, shares bool) (*spool.Read
 		return r, nil
 	}
 	_ = stream.Send(&readspb.FetchRequest{})
-	a.handOver(stream.Recv, w)
+	a.handOver(stream, w)
 	return r, nil
 }

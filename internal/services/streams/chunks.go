@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io"
 	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 const (
@@ -26,6 +28,35 @@ func Each[T any](next func() (*T, error), fn func(*T) error) error {
 			return err
 		}
 	}
+}
+
+// CopyChunks writes the data of a stream of streamspb.Chunk. It uses one buffer for them all.
+func CopyChunks(w io.Writer, stream interface{ RecvMsg(any) error }) error {
+	var data chunkData
+	return Each(func() (*chunkData, error) { return &data, stream.RecvMsg(&data) }, func(*chunkData) error {
+		_, err := w.Write(data)
+		return err
+	})
+}
+
+// chunkData decodes only the data of a streamspb.Chunk, over that of the last.
+type chunkData []byte
+
+func (d *chunkData) UnmarshalVT(encoded []byte) error {
+	const dataField = 1
+	for *d = (*d)[:0]; len(encoded) > 0; {
+		field, kind, size := protowire.ConsumeField(encoded)
+		if size < 0 {
+			return protowire.ParseError(size)
+		}
+		if field == dataField && kind == protowire.BytesType {
+			_, _, tagBytes := protowire.ConsumeTag(encoded)
+			data, _ := protowire.ConsumeBytes(encoded[tagBytes:])
+			*d = append((*d)[:0], data...)
+		}
+		encoded = encoded[size:]
+	}
+	return nil
 }
 
 // ChunkWriter sends what is written to it, one chunk a call.

@@ -14,7 +14,6 @@ type codec struct{}
 type message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
-	UnmarshalVT([]byte) error
 }
 
 func (codec) Name() string { return "proto" }
@@ -33,7 +32,7 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 
 // Unmarshal relies on UnmarshalVT, which copies all that it keeps.
 func (codec) Unmarshal(data mem.BufferSlice, v any) error {
-	m, ok := v.(message)
+	m, ok := v.(interface{ UnmarshalVT([]byte) error })
 	if !ok {
 		return fmt.Errorf("cannot receive a %T", v)
 	}
