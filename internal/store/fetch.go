@@ -71,6 +71,11 @@ func (v *View) WriteRest(ctx context.Context, out io.Writer, rest *pb.Fetch, bud
 	return fetch.Write(out, v.sourceFor(ctx), rest, v, budget)
 }
 
+// Checkout is fetch.CheckoutOf on the view.
+func (v *View) Checkout(ctx context.Context, rest *pb.Fetch, budget fetch.Budget) (*fetch.Checkout, error) {
+	return fetch.CheckoutOf(v.sourceFor(ctx), rest, v.AllTags, budget)
+}
+
 // A commit adds about objectsPerCommit objects. Reading its trees takes as long as passing indexedPerCommit in a reachability index.
 const objectsPerCommit, indexedPerCommit = 10, 500
 

@@ -20,7 +20,7 @@ const (
 // Share is a part of the budget, in thousandths.
 type Share int64
 
-// The shares of a node. Those of a role add up to no more than 650, which leaves the rest for garbage and stacks.
+// The shares of a node. Those of a role add up to no more than 700, which leaves the rest for garbage and stacks.
 const (
 	// Database is Pebble's cache of blocks, and Memtables its writes that are not yet in tables.
 	Database  Share = 100
@@ -33,6 +33,8 @@ const (
 	Ancestry Share = 20
 	// Browsing is the commit graphs of the repositories that the API reads.
 	Browsing Share = 40
+	// Checkouts is the tables of the pools from which checkouts are made. Their entries are in files.
+	Checkouts Share = 50
 	// Coordinating is the pushes that wait at a coordinator, and Voting those that wait at a replica.
 	Coordinating Share = 75
 	Voting       Share = 75

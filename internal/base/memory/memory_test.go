@@ -11,6 +11,7 @@ const mib, gib = 1 << 20, 1 << 30
 func TestTheSharesOfARoleLeaveRoomForGarbage(t *testing.T) {
 	both := SendQueues + 4*Table
 	assert.LessOrEqual(t, both+Database+Memtables+Repositories+Objects+Ancestry+Coordinating+Voting+LogQueue, Share(650))
+	assert.LessOrEqual(t, both+Database+Memtables+Repositories+Objects+Ancestry+Browsing+Checkouts+Coordinating+Voting+LogQueue, Share(700))
 	assert.LessOrEqual(t, both+Requests+References+Racers, Share(650))
 }
 

@@ -34,6 +34,8 @@ type Selection struct {
 	Former map[git.ID]git.ID
 	// Offsets has deltas name the bases that are in the pack by offset.
 	Offsets bool
+	// Bases, unless nil, is given the base of each object that is written as a delta.
+	Bases map[git.ID]git.ID
 	// forGit has the deltas written whole that would take Git over its limit of memory.
 	forGit bool
 }
@@ -45,6 +47,7 @@ func Assemble(out io.Writer, source *Source, selection Selection) (_ *Writer, er
 		Selection: selection, source: source, depths: make(map[git.ID]int, len(selection.IDs)), bases: map[git.ID]git.ID{},
 		out: NewWriter(out, source.ObjectFormat, len(selection.IDs)),
 	}
+	a.out.bases = a.Bases
 	if len(a.IDs) >= tightFromObjects {
 		a.out.deflaters = tightDeflaters
 	}

@@ -53,6 +53,14 @@ func ParseEntry(data []byte, offset int, format git.Format) (Entry, error) {
 	return parseEntry(data[offset:], offset, format)
 }
 
+// ParseEntryAlone is ParseEntry for an entry outside any pack, with which data begins. It cannot name a base by offset.
+func ParseEntryAlone(data []byte, format git.Format) (Entry, error) {
+	if len(data) == 0 {
+		return Entry{}, errEntry
+	}
+	return parseEntry(data, 0, format)
+}
+
 // parseEntry is ParseEntry given only bytes from offset on, at least one.
 func parseEntry(data []byte, offset int, format git.Format) (Entry, error) {
 	first, rest := data[0], data[1:]
@@ -102,8 +110,8 @@ func AppendEntry(b []byte, kind git.Kind, base git.ID, size uint64) []byte {
 	return base.Append(appendKindAndSize(b, kind, size))
 }
 
-// appendOffsetEntry appends the header of a delta whose base begins distance bytes before it.
-func appendOffsetEntry(b []byte, distance, size uint64) []byte {
+// AppendOffsetEntry appends the header of a delta whose base begins distance bytes before it.
+func AppendOffsetEntry(b []byte, distance, size uint64) []byte {
 	b = appendKindAndSize(b, typeOfsDelta, size)
 	start := len(b)
 	b = append(b, byte(distance&0x7f))

@@ -245,7 +245,7 @@ func (j *joiner) usable(base Number) bool {
 func (j *joiner) write(n Number, e Entry, base Number, stream func(io.Writer) error) (err error) {
 	header := j.out.buffer.AvailableBuffer()
 	if e.Kind == git.None && j.Offsets && j.at[base] != 0 {
-		header = appendOffsetEntry(header, j.out.offset-j.at[base], e.Size)
+		header = AppendOffsetEntry(header, j.out.offset-j.at[base], e.Size)
 	} else {
 		if e.Kind == git.None && e.BaseID.IsZero() {
 			if e.BaseID, err = j.ID(base); err != nil {

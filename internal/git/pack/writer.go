@@ -19,7 +19,9 @@ type Writer struct {
 	left   int
 	places []Place
 	// offsets, unless nil, has where each object begins, for the deltas that follow it.
-	offsets  map[git.ID]uint64
+	offsets map[git.ID]uint64
+	// bases is Selection.Bases.
+	bases    map[git.ID]git.ID
 	checksum []byte
 	header   [64]byte
 }
@@ -93,12 +95,15 @@ func (w *Writer) add(id git.ID, p stored, data []byte) {
 	offset := w.out.offset
 	w.out.crc = 0
 	if base, earlier := w.offsets[p.Base]; earlier {
-		_, _ = w.out.Write(appendOffsetEntry(w.header[:0], offset-base, p.Size))
+		_, _ = w.out.Write(AppendOffsetEntry(w.header[:0], offset-base, p.Size))
 	} else {
 		_, _ = w.out.Write(AppendEntry(w.header[:0], p.Kind, p.Base, p.Size))
 	}
 	if w.offsets != nil {
 		w.offsets[id] = offset
+	}
+	if w.bases != nil && !p.Base.IsZero() {
+		w.bases[id] = p.Base
 	}
 	if p.Deflated != nil {
 		_, _ = w.out.Write(p.Deflated)

@@ -2,10 +2,13 @@ package reads
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"slices"
 
+	"quorate/internal/git/fetch"
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/reads/readspb"
 	"quorate/internal/services/reads/spool"
@@ -27,8 +30,12 @@ func (f Fetch) request() *readspb.FetchRequest {
 }
 
 // order sends equal requests to one replica, through any gateway of a zone, and spreads different ones.
+// A family's shallow clones all go to one, whose pool then has most of each.
 func (f Fetch) order() []string {
 	digest, nodes := digestOf(f.Request), slices.Sorted(slices.Values(f.From.Nodes))
+	if fetch.IsShallowClone(f.Request) {
+		digest = sha256.Sum256([]byte(protocol.FamilyOf(f.From.Repo)))
+	}
 	first := binary.BigEndian.Uint64(digest[:]) % uint64(max(len(nodes), 1))
 	isAvoided := func(node string) bool { return slices.Contains(f.From.Avoid, node) }
 	well := slices.DeleteFunc(slices.Concat(nodes[first:], nodes[:first]), isAvoided)

@@ -137,13 +137,22 @@ func digestOf(request *pb.Fetch) [sha256.Size]byte {
 	return sha256.Sum256(data)
 }
 
-func (s *Service) makePack(ctx context.Context, request *readspb.FetchRequest, w io.Writer) error {
+func (s *Service) makePack(ctx context.Context, request *readspb.FetchRequest, w *spool.Writer) error {
 	rest := request.Fetch.CloneVT()
 	packings.Inc()
 	var dir *gitdir.Dir
+	pool := s.pools.open(request.At.Repo)
+	defer s.pools.release(pool, request.At.Repo)
 	err := s.Views.With(request.At, func(view *store.View) (err error) { // A view of its own, as the wait may have been long.
 		if err := suits(request, view); err != nil {
 			return err
+		}
+		if checkout, err := view.Checkout(ctx, rest, moderate); err != nil {
+			return err
+		} else if checkout != nil {
+			if err := s.pools.write(ctx, w, pool, request.At.Repo, checkout); !errors.Is(err, errUnpooled) {
+				return err
+			}
 		}
 		if err := writeInProcess(ctx, w, view, rest); !errors.Is(err, git.ErrLarge) {
 			return err

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"quorate/internal/base/jobs"
+	"quorate/internal/base/memory"
 	"quorate/internal/protocol"
 	"quorate/internal/services/reads/readspb"
 	"quorate/internal/services/reads/spool"
@@ -41,6 +42,7 @@ type Service struct {
 	Answer func(ctx context.Context, view *store.View, question []byte, w io.Writer) error
 
 	packs   *spool.Spool
+	pools   *pools
 	touches singleflight.Group
 	// touched is when the last touch ended. Only the one in progress uses it.
 	touched time.Time
@@ -52,20 +54,23 @@ type Service struct {
 func NewService(v *views.Opener, scheduler *jobs.Scheduler, cacheBytes int64) *Service {
 	packs := spool.InDir(v.Store.TempDir(), keepPacksFor, cacheBytes)
 	packs.Take = v.Store.TakeSpare
-	return &Service{Views: v, Jobs: scheduler, packs: packs}
+	pools := &pools{dir: v.Store.TempDir(), take: v.Store.TakeSpare, maxMemoryBytes: memory.Checkouts.Bytes(), ofFamily: map[string]*pool{}}
+	return &Service{Views: v, Jobs: scheduler, packs: packs, pools: pools}
 }
 
 // Register implements streams.Service.
 func (s *Service) Register(r grpc.ServiceRegistrar) { readspb.RegisterReadsServer(r, s) }
 
-// Forget drops the cached packs of a repository.
+// Forget drops the cached packs of a repository, and what its checkouts have added to a pool.
 func (s *Service) Forget(repo string) {
+	s.pools.forget(repo)
 	s.packs.Forget(func(cached string) bool { return cached == repo })
 }
 
 // Close returns once the store is no longer in use. The streams must have ended.
 func (s *Service) Close() {
 	s.background.Wait()
+	s.pools.close()
 	s.packs.Forget(func(string) bool { return true })
 }
 

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"time"
@@ -11,6 +12,8 @@ type Writer struct {
 	answer *answer
 	// OnOverflow, if set, is called before the writer first has to wait for its readers.
 	OnOverflow func()
+	// KeepFor, unless zero, replaces the spool's time for this answer. Set it before End.
+	KeepFor time.Duration
 }
 
 // Context ends when the last reader leaves.
@@ -45,7 +48,7 @@ func (w *Writer) End(err error) {
 		a.unshare()
 		return
 	}
-	a.expiry = a.unshareAfter(s.keepFor)
+	a.expiry = a.unshareAfter(cmp.Or(w.KeepFor, s.keepFor))
 	s.evictWhile(func(idle int) bool { return idle > maxIdle })
 }
 
