@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -52,15 +53,16 @@ func parseSnapshot(data []byte) (*View, error) {
 func parseFile(data []byte) (_ *View, room int, _ error) {
 	var rows []*Row
 	for snapshot, n := parseFrame(data); snapshot != nil; snapshot, n = parseFrame(data) {
-		if room -= n; rows == nil {
-			room = n
-		}
+		first := rows == nil
 		err := checkFormat(snapshot.Format)
 		if err == nil {
 			rows, err = snapshot.appendRows(rows)
 		}
 		if err != nil {
 			return nil, 0, err
+		}
+		if room -= n; first {
+			room = roomAfter(n, len(rows))
 		}
 		data = data[n:]
 	}
@@ -115,6 +117,16 @@ type savedFile struct {
 	room int
 }
 
+// appendedRowBytes is about what a group's row takes in a later frame. In the first it takes a tenth of that.
+const appendedRowBytes = 48
+
+// roomAfter returns the room after a first frame. Writing afresh walks every row, so it waits until about as many have been appended,
+// and a change then costs the same in any size of fleet. The room varies, or the same change would have every node write afresh.
+func roomAfter(bytes, rows int) int {
+	room := max(bytes, rows*appendedRowBytes)
+	return room - rand.IntN(room/2+1)
+}
+
 // save makes view durable, given the rows in which it differs from the last one saved.
 func (s *savedFile) save(view *View, changed []*Row) (err error) {
 	room := s.room
@@ -138,7 +150,7 @@ func (s *savedFile) save(view *View, changed []*Row) (err error) {
 	}
 	err = errors.Join(dir.Sync(), dir.Close())
 	if err == nil {
-		s.room = len(data)
+		s.room = roomAfter(len(data), view.len())
 	}
 	return err
 }

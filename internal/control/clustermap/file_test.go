@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,11 +23,11 @@ func (p *paper) saveChange(t testing.TB, file *savedFile) {
 
 func TestTheSavedFileSurvivesATornEndAndStaysSmall(t *testing.T) {
 	p, file := &paper{placed(3, 100)}, &savedFile{path: filepath.Join(t.TempDir(), "map")}
-	for range 30 {
+	for range 200 {
 		p.saveChange(t, file)
 		data, err := os.ReadFile(file.path)
 		require.NoError(t, err)
-		require.Less(t, len(data), 3*len(p.view.Snapshot()))
+		require.Less(t, len(data), 2*len(p.view.Snapshot())+appendedRowBytes*p.view.len())
 		next := frame([]*Row{GroupRow(p.view.Successor(p.view.Config(0), nil, nil))})
 		for _, tail := range [][]byte{nil, next[:len(next)-1], make([]byte, 10)} {
 			saved, err := parseSnapshot(append(data, tail...))
@@ -36,6 +37,27 @@ func TestTheSavedFileSurvivesATornEndAndStaysSmall(t *testing.T) {
 			require.Equal(t, p.view.Config(0).Version, saved.Config(0).Version)
 		}
 	}
+}
+
+func TestTheMovesOfATenthOfTheGroupsAreOnlyAppended(t *testing.T) {
+	view, file := placed(1100, 16384), &savedFile{path: filepath.Join(t.TempDir(), "map")}
+	require.NoError(t, file.save(view, nil))
+	first := view.Snapshot()
+	for configs := range slices.Chunk(view.Configs()[:1638], 40) {
+		var rows []*Row
+		for _, c := range configs {
+			moving := view.Successor(c, c.Members, view.Config(c.Group+7).Members)
+			rows = append(rows, GroupRow(moving), GroupRow(view.Successor(moving, moving.Next, nil)))
+		}
+		view, _ = view.With(rows)
+		require.NoError(t, file.save(view, rows))
+	}
+	data, err := os.ReadFile(file.path)
+	require.NoError(t, err)
+	require.True(t, bytes.HasPrefix(data, first), "the file was written afresh")
+	_, room, err := parseFile(data)
+	require.NoError(t, err)
+	require.Positive(t, room, "it would be after a restart")
 }
 
 func TestAFlippedBitInASavedFileChangesNoRowAndHidesNoLaterOne(t *testing.T) {

@@ -17,8 +17,10 @@ import (
 // A node keeps the rows of other nodes' groups only as control's backup, so it takes them in few and large batches.
 
 const (
-	// publishGap lets a burst of rows share one write of the saved file. Rows that do not concern a node wait for gatherFor.
-	publishGap, gatherFor = 25 * time.Millisecond, 2 * time.Second
+	// publishGap lets a burst of rows share one write of the saved file. Rows that do not concern a node wait for gatherFor,
+	// and in a large fleet for gatherRushes of View.Rush, as each write of theirs is repeated by every node. That is longestGather at most.
+	publishGap, gatherFor       = 25 * time.Millisecond, 2 * time.Second
+	gatherRushes, longestGather = 10, 15 * time.Second
 	// A node that is in less than one of bystanderParts groups ends its watch for watchPause after such rows.
 	// Control then sends it one message for all the moves of that time, and not one for each.
 	bystanderParts, watchPause = 16, time.Second
@@ -112,7 +114,7 @@ func (c *Client) publishIncoming(ctx context.Context) {
 		}
 		select {
 		case <-c.concerned:
-		case <-time.After(wake.OnBeat(gatherFor)):
+		case <-time.After(wake.OnBeat(min(max(gatherFor, gatherRushes*c.View().Rush()), longestGather))):
 		case <-ctx.Done():
 		}
 		rows := c.incoming.drain()

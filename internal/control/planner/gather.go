@@ -36,6 +36,8 @@ func goalsIn(view *clustermap.View) (found goals) {
 	return found
 }
 
+func isGathering(view *clustermap.View) bool { return len(view.Row(gatheringRow).GetValue()) > 0 }
+
 // row returns what begins a round, or ends it if there are no goals.
 func (g goals) row(view *clustermap.View) *clustermap.Row {
 	row := clustermap.Revise(gatheringRow, view.Row(gatheringRow))
@@ -49,7 +51,7 @@ func (g goals) row(view *clustermap.View) *clustermap.Row {
 // comes first: a goal counts only while all the nodes that it involves are well, and nothing else is asked of its group.
 func (f *fleet) pursueGoals(places []placement.Node, groups []placement.Group) (steps []step) {
 	f.gathering = map[uint32]bool{}
-	wanted := goalsIn(f.view)
+	wanted, targets := goalsIn(f.view), map[uint32][]int{}
 	for _, g := range slices.Sorted(maps.Keys(wanted)) {
 		if int(g) >= len(groups) {
 			continue
@@ -71,7 +73,12 @@ func (f *fleet) pursueGoals(places []placement.Node, groups []placement.Group) (
 		} else if slices.ContainsFunc(target, func(n int) bool { return !slices.Contains(group.Members, n) }) {
 			f.gathering[g], steps = true, append(steps, step{f.toward(c, target).to, gather})
 		}
-		group.Members, group.Fixed = target, true
+		targets[g] = target
+	}
+	if len(f.gathering) > 0 {
+		for g, target := range targets {
+			groups[g].Members, groups[g].Fixed = target, true
+		}
 	}
 	return steps
 }
@@ -102,8 +109,9 @@ type rounds struct {
 // next returns the row that ends or begins a round, if it is time for that.
 func (r *rounds) next(s *schedule, now time.Time) *clustermap.Row {
 	view := s.fleet.view
-	switch underWay := len(view.Row(gatheringRow).GetValue()) > 0; {
+	switch underWay := isGathering(view); {
 	case s == r.last:
+	case s.isDone() && len(s.steps) > 0: // The homes are spread as part of the round.
 	case underWay && len(s.fleet.gathering) == 0:
 		r.last, r.restsUntil = s, now.Add(max(now.Sub(r.began), leastRest))
 		return goals{}.row(view)

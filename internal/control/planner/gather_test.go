@@ -93,7 +93,25 @@ func TestGatheringIsNoProblemInStatus(t *testing.T) {
 	want := types.Groups{Total: 600, Gathering: len(goalsIn(p.view))}
 	require.Equal(t, want, p.counts())
 	require.Len(t, p.plan(), want.Gathering)
-	require.Equal(t, want, p.counts())
+	for ; len(goalsIn(p.view)) > 0; p.turnRound() {
+		counts := p.counts()
+		require.Zero(t, counts.Moving+counts.Waiting)
+		if !p.finishMoves() {
+			p.plan()
+		}
+	}
+	require.Equal(t, types.Groups{Total: 600}, p.counts())
+}
+
+// finishMoves reports whether there were any.
+func (p *paper) finishMoves() (found bool) {
+	for _, c := range p.view.Configs() {
+		if protocol.IsMoving(c) {
+			p.write(clustermap.GroupRow(p.view.Successor(c, protocol.Target(c), nil)))
+			found = true
+		}
+	}
+	return found
 }
 
 func TestGatheringWaitsForTheUpgradeToBeFinalizedAndForOtherMoves(t *testing.T) {

@@ -12,12 +12,18 @@ import (
 	"quorate/internal/protocol"
 )
 
-// planGap is the least time between two writes of steps.
-const planGap = 50 * time.Millisecond
+const (
+	// planGap is the least time between two writes of steps.
+	planGap = 50 * time.Millisecond
+	// While groups move or grow, planning afresh takes one part in planningParts of the time, unless that would keep a plan beyond longestPlan.
+	planningParts, longestPlan = 50, 30 * time.Second
+)
 
 // situation is all that a plan depends on, so that an idle cluster is not planned again.
 type situation struct {
-	at      time.Time
+	at time.Time
+	// lasts is how long moves and growth do not outdate the plan.
+	lasts   time.Duration
 	view    *clustermap.View
 	nodes   map[string]standing
 	anyDown bool
@@ -57,7 +63,7 @@ func onlyMoved(before, after *clustermap.View) bool {
 // possible, so they lead to one the less often the more it costs.
 func (s situation) outdates(planned situation) bool {
 	drifted := s.view != planned.view || s.resized != planned.resized
-	return !onlyMoved(planned.view, s.view) || !maps.Equal(s.nodes, planned.nodes) || drifted && s.at.Sub(planned.at) >= 3*s.view.Rush()
+	return !onlyMoved(planned.view, s.view) || !maps.Equal(s.nodes, planned.nodes) || drifted && s.at.Sub(planned.at) >= planned.lasts
 }
 
 // stillListening reports whether the term is so young that the nodes which seem down may only not have reported yet.
@@ -88,6 +94,7 @@ func (p *planner) plan(ctx context.Context) error {
 		default:
 			if s == nil || now.outdates(planned) || s.isDone() && now.view != planned.view {
 				planned, s = now, newFleet(now.view, p.condition).schedule()
+				planned.lasts = min(max(3*now.view.Rush(), planningParts*time.Since(now.at)), longestPlan)
 				p.history.Store(new(p.history.Load().with(s.fleet, now.at)))
 			}
 			if err := p.gather(ctx, gathering, s); err != nil {

@@ -105,7 +105,7 @@ func (a *Admin) status(ctx context.Context) *types.Status {
 
 // countSteps adds the groups that wait to move, and sets apart those that are only being gathered.
 func (f *fleet) countSteps(groups *types.Groups) {
-	groups.Waiting = len(slices.DeleteFunc(f.steps(), func(s step) bool { return s.urgency == gather }))
+	groups.Waiting = len(slices.DeleteFunc(f.steps(), func(s step) bool { return s.urgency >= gather && isGathering(f.view) }))
 	groups.Gathering = len(f.gathering)
 	for group := range f.gathering {
 		if protocol.IsMoving(f.view.Config(group)) {
