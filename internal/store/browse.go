@@ -63,6 +63,8 @@ func (v *View) browsable(seeHidden bool) *browse.Repo {
 		Cache: v.s.browsing, Name: fmt.Sprint(v.r.name, " ", v.state.storageID(), " ", graphFile),
 		CommitGraph:  func() []byte { return v.readCommitGraph(graphFile) },
 		Origin:       v.lendOrigin,
+		Walk:         v.walkOf,
+		WalkBytes:    v.CopyBytes(false),
 		SharedGitDir: v.sharedGitDir,
 		VerifyPacks:  v.VerifyPacks,
 		GitDir: func() (string, browse.Dir, error) {

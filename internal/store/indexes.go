@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"quorate/internal/git/pack"
 	"quorate/internal/git/reach"
 	"quorate/internal/protocol"
 	"quorate/internal/store/db"
@@ -31,6 +32,12 @@ func (v *View) walk(ctx context.Context) (_ *reach.Walk, err error) {
 		return nil, err
 	}
 	return reach.NewWalk(source, v.state.objects.ReachIndex)
+}
+
+// walkOf is walk for a source that may have a push's objects too. It is browse.Repo's Walk.
+func (v *View) walkOf(ctx context.Context, source *pack.Source) (*reach.Walk, error) {
+	v.requestPacking()
+	return reach.NewWalk(readingAll(ctx, new(*source), v.state.published().Size()), v.state.objects.ReachIndex)
 }
 
 // requestPacking has the repository packed and indexed for long reads. Nothing waits for that, and they are only slower if it fails.

@@ -20,6 +20,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/mailmap"
 	"quorate/internal/git/pack"
+	"quorate/internal/git/reach"
 	"quorate/internal/git/stock"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -58,6 +59,8 @@ type Repo struct {
 	StoresUnreadable bool
 	// Pushed are more objects that the caller may see, with all that they reach.
 	Pushed []git.ID
+	// Shallows are commits that the caller claims to have. A partial clone mostly asks for their files.
+	Shallows []git.ID
 	// Push, unless nil, is the push that the caller inspects.
 	Push *Push
 
@@ -68,6 +71,9 @@ type Repo struct {
 	CommitGraph func() []byte
 	// Origin, unless nil, may give use the repository whose packs this one shares. Its history then stands in for the commit-graph.
 	Origin func(use func(*Repo))
+	// Walk returns a new walk of a source that has Source's packs, and WalkBytes is about the memory that it takes.
+	Walk      func(context.Context, *pack.Source) (*reach.Walk, error)
+	WalkBytes int64
 	// GitDir makes a bare repository with Source's objects and no references, which may be written to.
 	GitDir func() (path string, dir Dir, err error)
 	// SharedGitDir is GitDir for reading only. The folder may be older than Source, but has all that needs reach.

@@ -95,7 +95,7 @@ type index struct {
 	octopusParents atomic.Int64
 	// adding lets one request read a long history while the others wait for it.
 	adding jobs.Mutex
-	// contents is nil until a tree or a blob is asked for by id. Listing lets one request have Git list them.
+	// contents is nil until a tree or a blob is asked for by id. Listing lets one request list them.
 	contents atomic.Pointer[contents]
 	listing  jobs.Mutex
 

@@ -17,7 +17,7 @@ const (
 	// maxHolders and maxListed bound the memory of one repository's contents, at about 25 and 64 MiB.
 	maxHolders = 1 << 20
 	maxListed  = 8 << 20
-	// maxTrunkCommits is how many of the default branch's commits are read one by one, after which a listing by Git is quicker.
+	// maxTrunkCommits is how many of the default branch's commits are read one by one, after which a listing is quicker.
 	maxTrunkCommits = 1000
 	holderBytes     = 24
 	keyBytes        = 8
@@ -39,7 +39,7 @@ type contents struct {
 	// base was once the tip of the default branch, and history is all the commits that it reaches.
 	base    graph.Commit
 	history graph.Set
-	// listed has, in order, the objects that base reaches. It is nil unless Git has listed them.
+	// listed has, in order, the objects that base reaches. It is nil until they have been listed.
 	listed []key
 
 	mu sync.Mutex

@@ -16,6 +16,8 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/git/pack"
+	"quorate/internal/git/reach"
 	"quorate/internal/git/stock"
 	"quorate/internal/protocol/pb"
 )
@@ -30,8 +32,8 @@ type fixture struct {
 	*gittest.Repo
 	t    *testing.T
 	repo *Repo
-	// processes counts the questions that ran stock Git.
-	processes int
+	// processes counts the questions that ran stock Git, and walks those that listed all the objects.
+	processes, walks int
 	// wrongDates says that Git's own walk of a range is not exact here.
 	wrongDates bool
 	commits    []string
@@ -132,6 +134,10 @@ func (f *fixture) open() {
 			require.NoError(f.t, os.Symlink(filepath.Join(dir, "objects", name), filepath.Join(path, "objects", name)))
 		}
 		return path, soundDir{}, nil
+	}
+	f.repo.Walk = func(_ context.Context, source *pack.Source) (*reach.Walk, error) {
+		f.walks++
+		return reach.NewWalk(source, reach.NoIndexes)
 	}
 	f.repo.VerifyPacks = func() error { return nil }
 }

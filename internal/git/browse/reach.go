@@ -32,12 +32,12 @@ func (repo *Repo) With(effort Effort) *Repo {
 }
 
 // Unreached returns those of ids that no visible reference reaches, whether they are stored or not.
-// The answer is exact. With the least effort, it takes a run of Git only for a tree, a blob or a tag that is hard to find, or is not reached.
+// The answer is exact. With the least effort, it lists all the objects only for a tree, a blob or a tag that is hard to find, or is not reached.
 func (repo *Repo) Unreached(ctx context.Context, ids []git.ID) ([]git.ID, error) {
 	return repo.newReader(ctx).unreachedIDs(ids)
 }
 
-// SmallUnreached is Unreached if that takes little work and no process. Otherwise it returns git.ErrLarge.
+// SmallUnreached is Unreached if that takes little work. Otherwise it returns git.ErrLarge.
 func (repo *Repo) SmallUnreached(ids []git.ID) ([]git.ID, error) {
 	return repo.newSmallReader().unreachedIDs(ids)
 }
@@ -138,15 +138,11 @@ func (r *reader) unreached(objects []object, tips []*pb.Ref, effort Effort) (_ o
 	if due(AllCommits, git.Commit) {
 		err = r.strikeAncestors(left, tips, effort)
 	}
-	settled := err == nil && !left.has(git.Tree, git.Blob, git.Tag)
 	if due(AllObjects, git.Tree, git.Blob) {
 		err = r.searchFiles(left, func(s *searcher) error { return s.searchFrom(tips) })
 	}
 	if due(AllObjects, git.Tree, git.Blob, git.Tag) {
 		err = r.strikeListed(left, tips)
-	}
-	if settled && !r.small { // The answer stands though Git cannot run, as on a full disk.
-		return left, nil
 	}
 	return left, err
 }
@@ -287,7 +283,7 @@ func (r *reader) strikeAncestors(left objectSet, tips []*pb.Ref, effort Effort) 
 	return nil
 }
 
-// strikeListed removes from left whatever Git lists as reached by tips.
+// strikeListed removes from left whatever tips reach.
 func (r *reader) strikeListed(left objectSet, tips []*pb.Ref) error {
 	ids := make([]git.ID, len(tips))
 	for i, ref := range tips {

@@ -1,7 +1,6 @@
 package browse
 
 import (
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,14 +38,12 @@ func TestAnUnknownIdIsSoughtAsFarAsADeletedOne(t *testing.T) {
 		require.NoError(t, err)
 		return left
 	}
-	for effort, processes := range map[Effort]int{AllCommits: 0, AllObjects: 1} {
+	for effort, walks := range map[Effort]int{AllCommits: 0, AllObjects: 1} {
 		for _, id := range refused {
-			f.processes, refs.listings = 0, 0
+			f.walks, refs.listings = 0, 0
 			require.Equal(t, []git.ID{id}, unreached(effort, id, f.ID("side~")))
-			require.Equal(t, []int{processes, 1}, []int{f.processes, refs.listings})
+			require.Equal(t, []int{walks, 1}, []int{f.walks, refs.listings})
 		}
 	}
-
-	f.repo.SharedGitDir = func([]git.ID) (string, Dir, error) { return "", nil, syscall.ENOSPC }
-	require.Equal(t, []git.ID{unknown}, unreached(AllObjects, unknown), "that answer needs no Git")
+	require.Zero(t, f.processes, "no answer needs Git, which cannot run on a full disk")
 }

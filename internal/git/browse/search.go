@@ -1,18 +1,17 @@
 package browse
 
 import (
-	"bufio"
 	"errors"
 	"slices"
 
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
-	"quorate/internal/git/stock"
 	"quorate/internal/protocol/pb"
 )
 
-// maxSearchReads bounds the trees that one question reads to find files, after which it is left to Git.
-const maxSearchReads = 200_000
+// maxSearchReads bounds the trees that one question reads to find files, after which it lists all the objects.
+// Of those, maxBranchReads may be for other branches than the default one: a listing of a million objects takes about as long.
+const maxSearchReads, maxBranchReads = 200_000, 10_000
 
 var errSearchedEnough = errors.New("the search for files has used up its share of work")
 
@@ -21,9 +20,10 @@ type searcher struct {
 	*reader
 	left objectSet
 	// tip is the default branch's commit, and reached is all the commits that it reaches.
-	tip     graph.Commit
-	reached graph.Set
-	known   *contents
+	tip      graph.Commit
+	reached  graph.Set
+	known    *contents
+	maxReads int
 }
 
 // searchFiles runs a search for the trees and blobs in left. It does nothing if there is no default branch.
@@ -32,7 +32,7 @@ func (r *reader) searchFiles(left objectSet, search func(*searcher) error) error
 	if !found {
 		return err
 	}
-	s := &searcher{reader: r, left: left, tip: tip, reached: r.history().Ancestors(tip), known: r.history().contents.Load()}
+	s := &searcher{reader: r, left: left, tip: tip, reached: r.history().Ancestors(tip), known: r.history().contents.Load(), maxReads: maxSearchReads}
 	if s.known == nil || !s.reached.Has(s.known.base) {
 		err = s.readTip()
 	}
@@ -62,7 +62,35 @@ func (s *searcher) searchNear() error {
 			delete(s.left, id)
 		}
 	}
+	if err := s.readShallows(); err != nil {
+		return err
+	}
 	return s.readCommits([]graph.Commit{s.tip}, s.known.history)
+}
+
+// readShallows looks at the files of the caller's first few shallow commits, however old they are. One that is not reached costs what an absent one does.
+func (s *searcher) readShallows() error {
+	const most = 4
+	for _, id := range s.repo.Shallows[:min(len(s.repo.Shallows), most)] {
+		if len(s.left) == 0 {
+			break
+		}
+		o, err := s.stored(id)
+		if o.kind != git.Commit {
+			o = object{id: id}
+		}
+		var unreached objectSet
+		if err == nil {
+			unreached, err = s.unreached([]object{o}, nil, AllCommits)
+		}
+		if c, found := s.history().Find(id); found && err == nil && len(unreached) == 0 {
+			err = s.readTree(s.history().Tree(c), git.ID{}, c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // searchFrom looks at all the commits that tips reach.
@@ -82,6 +110,7 @@ func (s *searcher) searchFrom(tips []*pb.Ref) error {
 	if len(s.left) == 0 {
 		return nil
 	}
+	s.maxReads = min(s.maxReads, s.reads+maxBranchReads)
 	var starts []graph.Commit
 	for _, ref := range tips {
 		c, found, err := s.commitOf(target(ref))
@@ -170,7 +199,7 @@ func (s *searcher) readTree(tree, former git.ID, c graph.Commit) error {
 	if tree == former || s.isHeld(tree, c) {
 		return nil
 	}
-	if s.reads > maxSearchReads {
+	if s.reads > s.maxReads {
 		return errSearchedEnough
 	}
 	now, before, err := s.keepTrees(tree, former)
@@ -199,11 +228,13 @@ func (s *searcher) isHeld(id git.ID, c graph.Commit) bool {
 	return found && (holder == c || s.reached.Has(holder))
 }
 
-// listTrunk starts the repository's contents afresh with all that the default branch reaches. Git reads that from its bitmaps.
+// listTrunk starts the repository's contents afresh with all that the default branch reaches.
 func (s *searcher) listTrunk() error {
-	if s.small {
-		return git.ErrLarge
+	release, err := s.holdForWalk() // Before the lock, for which the holder of the last permit may be waiting.
+	if err != nil {
+		return err
 	}
+	defer release()
 	x := s.history()
 	x.listing.Lock(s.ctx)
 	defer x.listing.Unlock()
@@ -212,7 +243,7 @@ func (s *searcher) listTrunk() error {
 		return nil
 	}
 	listed := []key{}
-	err := s.listObjects([]git.ID{x.ID(s.tip)}, func(id git.ID) bool {
+	err = s.listObjects([]git.ID{x.ID(s.tip)}, func(id git.ID) bool {
 		listed = append(listed, keyOf(id))
 		return len(listed) < maxListed
 	})
@@ -225,26 +256,34 @@ func (s *searcher) listTrunk() error {
 	return nil
 }
 
-// listObjects calls each, until it returns false, for the objects that Git lists as reached by tips.
+// holdForWalk has the walks of a large repository take turns, as each takes memory for every stored object.
+func (r *reader) holdForWalk() (release func(), _ error) {
+	if r.small {
+		return nil, git.ErrLarge
+	}
+	bytes := int(min(r.repo.WalkBytes, ordinaryBytes+1))
+	return func() { r.drop(bytes) }, r.hold(bytes)
+}
+
+// listObjects calls each, until it returns false, for the objects that tips reach. It takes them from the reachability indexes.
 func (r *reader) listObjects(tips []git.ID, each func(git.ID) (more bool)) error {
 	if len(tips) == 0 {
 		return nil
 	}
-	// The folder is that of this run alone, as a shared one may lack what a later run needs.
-	lister := r.repo.newReader(r.ctx)
-	defer lister.Close()
-	lister.small, lister.needs = r.small, tips
-	wants := make([][]byte, len(tips))
-	for i, id := range tips {
-		wants[i] = id.Append(nil)
+	release, err := r.holdForWalk()
+	if err != nil {
+		return err
 	}
-	err := lister.readGit(stock.Revisions(wants, nil), func(out *bufio.Reader) error {
-		lines := bufio.NewScanner(out)
-		for more := true; more && lines.Scan(); {
-			id, _ := r.Format().ParseID(lines.Bytes())
-			more = each(id)
-		}
-		return lines.Err()
-	}, "rev-list", "--objects", "--no-object-names", "--use-bitmap-index", "--stdin")
-	return lister.unlessMisled(r.ctx, err)
+	defer release()
+	walk, err := r.repo.Walk(r.ctx, r.repo.Source)
+	if err == nil {
+		err = walk.AddAll(tips)
+	}
+	if err == nil {
+		err = walk.Objects.Verify()
+	}
+	if err != nil {
+		return err
+	}
+	return walk.Objects.EachID(walk.Marks, each)
 }

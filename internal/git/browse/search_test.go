@@ -38,7 +38,7 @@ func (f *fixture) requireSmall(revs ...string) {
 	}
 }
 
-func TestEveryFileOfAHistoryIsFoundWithoutGit(t *testing.T) {
+func TestEveryFileOfAHistoryIsFoundWithoutAListing(t *testing.T) {
 	eachHistory(t, func(t *testing.T, f *fixture) {
 		all := f.lines("rev-list", "--objects", "--no-object-names", "--branches")
 		for range 8 * *samples {
@@ -46,7 +46,7 @@ func TestEveryFileOfAHistoryIsFoundWithoutGit(t *testing.T) {
 			require.True(t, f.isReached(id))
 		}
 		if *realRepo == "" {
-			require.Zero(t, f.processes)
+			require.Zero(t, f.walks)
 		}
 	})
 }
@@ -57,21 +57,35 @@ func TestALongHistoryIsListedOnceAndThenFollowed(t *testing.T) {
 	f.line("main", "", maxTrunkCommits+100)
 	f.refresh()
 	require.True(t, f.isReached(f.ID("main:dir/file")))
-	require.Zero(t, f.processes)
+	require.Zero(t, f.walks)
 	require.True(t, f.isReached(f.ID(fmt.Sprintf("main~%d:dir/file", maxTrunkCommits+90))))
-	require.Equal(t, 1, f.processes)
+	require.Equal(t, 1, f.walks)
 
 	f.line("main", "main", 3)
 	f.line("side", "main~500", 3)
 	f.refresh()
 	f.requireSmall("main~700:dir/file", "main~1050:dir", "main:dir/file", "main~1:", "side:dir/file", "side~2:dir", "side~2:dir/file")
-	require.Equal(t, 1, f.processes)
+	require.Equal(t, 1, f.walks)
 
 	forced, deleted, kept := f.ID("main~10:dir/file"), f.ID("side~1:dir/file"), f.ID("main~30:dir/file")
 	f.Git("update-ref", "refs/heads/main", "main~20")
 	f.Git("branch", "-D", "side")
 	f.refresh()
 	require.Equal(t, []bool{false, false, true}, []bool{f.isReached(forced), f.isReached(deleted), f.isReached(kept)})
+}
+
+func TestTheFilesOfAnOldShallowCommitAreFoundWithoutAListing(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, git.SHA1)
+	f.line("main", "", maxTrunkCommits+100)
+	f.line("gone", "main~1090", 1)
+	gone, secret := f.ID("gone"), f.ID("gone:dir/file")
+	f.Git("branch", "-D", "gone")
+	f.refresh()
+	f.repo.Shallows = []git.ID{gone, secret, f.ID("main~1090")}
+	require.True(t, f.isReached(f.ID("main~1090:dir/file")))
+	require.Zero(t, f.walks)
+	require.False(t, f.isReached(secret), "a claim to have a commit proves nothing")
 }
 
 func TestAFileOfTwoBranchesOutlivesEither(t *testing.T) {

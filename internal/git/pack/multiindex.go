@@ -177,6 +177,16 @@ func (m *MultiIndex) EachNumber(ids []git.ID, each func(Number)) error {
 	return nil
 }
 
+// EachID visits the ids of marked objects, until visit returns false. It reads each index once, in order.
+func (m *MultiIndex) EachID(marks Marks, visit func(git.ID) bool) error {
+	for i, id := range m.singles {
+		if marks.Has(Number(len(m.firstCopy)+i)) && !visit(id) {
+			return nil
+		}
+	}
+	return m.Source.Explain(m.eachCopy(func(id git.ID, n Number) bool { return !marks.Has(n) || visit(id) }))
+}
+
 // Numbers has the number of the object at each place in a file's index.
 type Numbers struct {
 	at []Number

@@ -56,6 +56,21 @@ func (w *Walk) Add(root git.ID) error {
 	return source.Explain(err)
 }
 
+// AddAll is Add for many roots, which it looks up together. It reorders them.
+func (w *Walk) AddAll(roots []git.ID) error {
+	var numbers []pack.Number
+	err := w.Objects.EachNumber(roots, func(n pack.Number) { numbers = append(numbers, n) })
+	for i := 0; i < len(numbers) && err == nil; i++ {
+		var id git.ID
+		if _, found := w.records.find(numbers[i]); found {
+			err = w.Objects.Source.Explain(w.addCommit(numbers[i]))
+		} else if id, err = w.Objects.ID(numbers[i]); err == nil {
+			err = w.Add(id)
+		}
+	}
+	return err
+}
+
 func (w *Walk) addPeeled(root git.ID, kind git.Kind) error {
 	n, err := w.Objects.Number(root)
 	switch {

@@ -20,6 +20,7 @@ func Round(v Replica, request *pb.Fetch, budget fetch.Budget, unreached ReachTes
 		return fetch.Round(v.Source(), request, v, budget)
 	}
 	repo := v.Browsable(!hides)
+	repo.Shallows = git.IDsOf(request.Shallows)
 	refused, err := withheld(v, repo.With(browse.AllObjects), request.Wants, hides, request.Confined, budget, unreached)
 	if err != nil {
 		return nil, err
