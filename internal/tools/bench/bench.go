@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
 	"os"
 	"slices"
 	"strconv"
@@ -40,6 +41,7 @@ type Options struct {
 	Seed      uint64        `default:"1" help:"Fixes the arrivals, repositories, kinds and sizes."`
 	Prefix    string        `default:"bench/" help:"What repository names begin with. Generators that run at once each need their own, or their own --part."`
 	Connect   string        `enum:"none,pushes,all" default:"none" help:"Which commands open a connection of their own and get a 401 first, as Git does without a proxy: ${enum}."`
+	From      netip.Addr    `placeholder:"ADDRESS" help:"Connect from this address of the machine. A gateway that ends TLS shares its handshakes among addresses."`
 	Every     time.Duration `placeholder:"1m" help:"Report each period of this length apart."`
 	Window    report.Window `placeholder:"10s-12s" help:"Report this period, and the calm before it, apart."`
 	Nodes     []string      `placeholder:"NAME" help:"Report the repositories that have a replica on these nodes apart."`
@@ -138,6 +140,9 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 		return nil, err
 	}
 	defer client.Close()
+	if options.From.IsValid() {
+		client.ConnectFrom(options.From)
+	}
 	if options.Balance {
 		balancing, stop := context.WithCancel(ctx)
 		defer stop()

@@ -17,6 +17,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"net/netip"
 	"net/url"
 	"slices"
 	"strconv"
@@ -51,6 +52,8 @@ type gateway struct {
 	url     *url.URL
 	address string
 	roots   *x509.CertPool
+	// from is nil if the kernel chooses the client's address.
+	from net.Addr
 	// verified is the certificate that last proved to be the gateway's.
 	verified atomic.Pointer[x509.Certificate]
 	// headers go with every request, and credentials with all but the first on a new connection.
@@ -103,6 +106,13 @@ func New(urls []string, token string, roots *x509.CertPool) (*Client, error) {
 	return c, nil
 }
 
+// ConnectFrom has all connections come from that address. Call it before the first session.
+func (c *Client) ConnectFrom(address netip.Addr) {
+	for _, g := range c.gateways {
+		g.from = net.TCPAddrFromAddrPort(netip.AddrPortFrom(address, 0))
+	}
+}
+
 // Authorization returns the header that presents a token.
 func Authorization(token string) string {
 	return "Authorization: Basic " + base64.StdEncoding.EncodeToString([]byte("bench:"+token))
@@ -136,7 +146,7 @@ func (g *gateway) connect(deadline time.Time, anew bool) (*connection, error) {
 		return kept, nil
 	}
 	g.mu.Unlock()
-	dialer := &net.Dialer{Timeout: dialTimeout, Deadline: deadline, KeepAlive: -1, Control: resetOnClose}
+	dialer := &net.Dialer{Timeout: dialTimeout, Deadline: deadline, LocalAddr: g.from, KeepAlive: -1, Control: resetOnClose}
 	dial := dialer.Dial
 	if g.url.Scheme == "https" {
 		// X25519 is what Debian's Git offers first.
