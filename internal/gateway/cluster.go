@@ -10,7 +10,7 @@ import (
 	"quorate/internal/protocol/pb"
 )
 
-// Cluster is a router.Cluster as the gateway's requests use it. Each call passes the gate, and its time counts toward its request's phases.
+// Cluster is a router.Cluster as the gateway's requests use it. Each call needs a place at the gate, and its time counts toward its request's phases.
 type Cluster struct {
 	router.Cluster
 	Gate *admission.Gate
@@ -73,8 +73,16 @@ func (c Cluster) Submit(ctx context.Context, repo string, push *pb.Push, pack []
 	return c.Push(repo, push, pack)
 }
 
+// enter returns no permit for a request that still has the place that it got at the door.
 func (c Cluster) enter(ctx context.Context, r *request.Request, repo string, begun bool) (*admission.Permit, error) {
-	call := admission.Call{Repo: repo, Subject: r.Subject, Push: r.Operation.Writes(), Admin: r.Admin, Begun: begun || r.Spent(request.Locate) > 0}
+	if r.TurnedAway {
+		return nil, admission.ErrOverloaded
+	}
+	if r.Ticket != nil && c.Gate.Holds(r.Ticket, repo) {
+		return nil, nil //nolint:nilnil // A nil permit can be released.
+	}
+	begun = begun || r.Ticket != nil || r.Spent(request.Locate) > 0
+	call := admission.Call{Repo: repo, Subject: r.Subject, Push: r.Operation.Writes(), Admin: r.Admin, Begun: begun}
 	if r.Operation != request.API { // It may follow a feed for days.
 		call.Waited = r.Spent(request.Queue)
 	}

@@ -1,6 +1,6 @@
 # A flood over many repositories had quiet commands refused, and an admin's
 
-State: open for a flood that shares its subject with the quiet commands and leaves no time for its own first commands. Otherwise fixed.
+State: fixed in the model of the gate, by [the one line](../one-line.md). A real flood of ten times the capacity has not been run since.
 
 **Found by** the row `past-capacity`, in which 537 quiet commands failed at ten times the capacity. On three cores, with such a flood over 2,000 repositories,
 453 quiet commands failed, which was most of those sent during it. So did all twelve tries to protect a branch of the busiest repository.
@@ -23,9 +23,13 @@ Allowing more calls while quiet commands wait made the last test pass. It was no
 **A third attempt** let a quiet command wait for twice `queue_time`, since all that the last test refuses have run out of that. The test then passed, and it was not kept.
 Over 30 s of the model and three seeds, it spared 2 to 4 of 400 quiet commands, but raised their median wait from 4 s to 7. In a cluster half as fast, half were refused with it and without.
 
-**What is left.** At ten times the capacity, refusals leave about a tenth of it. If the flood's first commands are more than that, and have the quiet ones' subject, nothing at the gateway tells the two apart, so some of each are refused.
+**What was left then.** At ten times the capacity, refusals leave about a tenth of it. If the flood's first commands are more than that, and have the quiet ones' subject, nothing at the gateway tells the two apart, so some of each are refused.
 Only [cheaper refusals](../serving-an-overload.md) would help. Give bots subjects of their own.
 
 **Cost.** At the start of a wide flood, its first commands wait for seconds and hold their connections before they are refused. They may take half of the room for waiting.
 
-**Tests.** `internal/base/admission/flood_test.go`, whose `TestQuietCommandsPassAWideFloodOfTheirOwnSubjectInASmallCluster` is expected to fail.
+**The last fix.** The quiet commands ran out of `queue_time` because the gate was at its tightest, and its small batches left nothing beside the refusals.
+Behind a long line nobody is quick anyway, so the places now grow with the line. The test then passes with its workload and its cost of a refusal unchanged.
+The limit above still holds for a flood that is wider or heavier yet: a first command says nothing about those that will follow it.
+
+**Tests.** `internal/base/admission/flood_test.go`.

@@ -1,9 +1,11 @@
 // Package admission keeps a gateway from taking on more than can be served.
 //
-//	gate.go      how many calls to the cluster may be in progress, and who is refused
-//	line.go      the order in which waiting calls start
-//	usage.go     what each repository and subject has had lately
+//	gate.go      the places for work in hand, and who is refused
+//	ticket.go    what a request holds while it waits or works
+//	line.go      the order in which waiting requests start
+//	usage.go     what each tenant and repository has had lately, which gives a request its rank
 //	overload.go  telling an overload from a burst or a stall
+//	starved.go   noticing that the process lacks processors
 //	budget.go    sharing out bytes
 //
 // docs/scheduling.md shows how they fit with the loop's queue and with long work.

@@ -54,10 +54,17 @@ type Reservation struct {
 	budget       *Budget
 	repo, holder string
 	bytes        int64
+	refusal      error
 }
+
+// Refuse has each later Take fail with err.
+func (r *Reservation) Refuse(err error) { r.refusal = err }
 
 // Take adds to the reservation, or returns ErrBusy or the budget's TooLarge.
 func (r *Reservation) Take(bytes int64) error {
+	if r.refusal != nil {
+		return r.refusal
+	}
 	if r.takeWithin(bytes, r.budget.limit) {
 		return nil
 	}

@@ -1,14 +1,11 @@
 package admission
 
 import (
-	"fmt"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"quorate/internal/tools/knownissue"
 )
 
 // newCostlyModel is slower times as slow as the plain model, and pays for refusals and small batches about as a real cluster does.
@@ -16,7 +13,7 @@ import (
 func newCostlyModel(slower float64, crowds ...*crowd) (_ *model, perSecond float64) {
 	m := newModel(crowds...)
 	m.perStep, m.refusalCost, m.roundCost = m.perStep/slower, 2.0/14, 64
-	return m, capacity / slower * calmCalls / (calmCalls + m.roundCost)
+	return m, capacity / slower * calmPlaces / (calmPlaces + m.roundCost)
 }
 
 func TestAnOverloadEndsUnderAnyLoadThatWasServedBeforeIt(t *testing.T) {
@@ -29,7 +26,7 @@ func TestAnOverloadEndsUnderAnyLoadThatWasServedBeforeIt(t *testing.T) {
 			require.Zero(t, load.failed())
 			load.rate = 3 * perSecond
 			m.run(5 * time.Second)
-			require.True(t, m.Overloaded())
+			require.True(t, m.Refusing())
 			load.rate = share * perSecond
 			m.run(2 * time.Second)
 			m.run(5 * time.Second)
@@ -40,7 +37,7 @@ func TestAnOverloadEndsUnderAnyLoadThatWasServedBeforeIt(t *testing.T) {
 
 // floodBeside runs ten times the capacity over 2,000 repositories, beside a thirtieth of it by others.
 func floodBeside(others *crowd, slower float64) {
-	flood := &crowd{Call: Call{Repo: "r", Subject: "bots"}, repos: 2000, uneven: true, connections: 16_000}
+	flood := &crowd{Call: Call{Repo: "t/r", Subject: "bots"}, repos: 2000, uneven: true, connections: 16_000}
 	m, perSecond := newCostlyModel(slower, flood, others)
 	flood.rate, others.rate = 10*perSecond, perSecond/30
 	m.run(10 * time.Second)
@@ -51,9 +48,9 @@ func TestQuietCommandsPassAFloodFromItsStart(t *testing.T) {
 		quiet  crowd
 		slower float64
 	}{
-		"of the flood's subject": {crowd{Call: Call{Repo: "quiet", Subject: "bots"}, repos: 5000}, 2},
-		"of other subjects":      {crowd{Call: Call{Repo: "quiet"}, repos: 5000, subjects: 300}, 10},
-		"of an admin":            {crowd{Call: Call{Repo: "r1", Subject: "bots", Admin: true}}, 10},
+		"of the flood's subject": {crowd{Call: Call{Repo: "t/quiet", Subject: "bots"}, repos: 5000}, 2},
+		"of other subjects":      {crowd{Call: Call{Repo: "t/quiet"}, repos: 5000, subjects: 300}, 10},
+		"of an admin":            {crowd{Call: Call{Repo: "t/r1", Subject: "bots", Admin: true}}, 10},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -66,10 +63,10 @@ func TestQuietCommandsPassAFloodFromItsStart(t *testing.T) {
 
 // This is one gateway's part of the row past-capacity. The flood's first read and first push in each repository seem quiet, and make a line for some seconds.
 func TestQuietCommandsDoNotWaitBehindAWideFloodOfTheirOwnSubject(t *testing.T) {
-	reads := &crowd{Call: Call{Repo: "r"}, repos: 5000, uneven: true, connections: 6700}
-	pushes := &crowd{Call: Call{Repo: "r", Push: true}, repos: 5000, uneven: true, connections: 4000}
-	quietReads := &crowd{Call: Call{Repo: "quiet"}, repos: 5000, rate: 250}
-	quietPushes := &crowd{Call: Call{Repo: "quiet", Push: true}, repos: 5000, rate: 50}
+	reads := &crowd{Call: Call{Repo: "t/r"}, repos: 5000, uneven: true, connections: 6700}
+	pushes := &crowd{Call: Call{Repo: "t/r", Push: true}, repos: 5000, uneven: true, connections: 4000}
+	quietReads := &crowd{Call: Call{Repo: "t/quiet"}, repos: 5000, rate: 250}
+	quietPushes := &crowd{Call: Call{Repo: "t/quiet", Push: true}, repos: 5000, rate: 50}
 	m, perSecond := newCostlyModel(0.5, reads, pushes, quietReads, quietPushes)
 	reads.rate, pushes.rate = 10*perSecond*5/6, 10*perSecond/6
 	m.run(3 * time.Second)
@@ -83,11 +80,11 @@ func TestQuietCommandsDoNotWaitBehindAWideFloodOfTheirOwnSubject(t *testing.T) {
 
 // crowdedModel has a line of over a thousand of a flood's first commands.
 func crowdedModel(t *testing.T) *model {
-	flood := &crowd{repos: 5000, uneven: true, connections: 16_000}
+	flood := &crowd{Call: Call{Repo: "t/r"}, repos: 5000, uneven: true, connections: 16_000}
 	m, perSecond := newCostlyModel(2, flood)
 	flood.rate = 10 * perSecond
 	m.run(2 * time.Second)
-	require.Greater(t, m.line.len(), maxCalls)
+	require.Greater(t, m.line.len(), 1024)
 	return m
 }
 
@@ -95,40 +92,39 @@ func TestAnIdleMomentDoesNotStartAFloodThatWaits(t *testing.T) {
 	m := crowdedModel(t)
 	m.Backlog = func(string) time.Duration { return 0 }
 	m.at += 2 * backlogLasts
+	before := m.held
 	m.tick()
-	require.Less(t, m.inProgress, calmCalls)
+	require.LessOrEqual(t, m.held, before+floodPlaces)
 }
 
 func TestNoCommandOfAFloodPassesAQuietOneForItsAge(t *testing.T) {
 	m := crowdedModel(t)
+	m.heldReserved = mostPlaces
 	for i := range 10 {
-		quiet := m.arrive(Call{Repo: "quiet" + strconv.Itoa(i), Subject: "ada"}, time.Second)
-		next := m.line.takeFirst()
-		for next.call.Begun {
-			next = m.line.takeFirst()
+		quiet := &Ticket{Wake: func() {}}
+		require.Equal(t, Waiting, m.Join(quiet, Call{Repo: "t/quiet" + strconv.Itoa(i), Subject: "ada"}))
+		for next := (*Ticket)(nil); next != quiet; m.line.oldestIsNext = !m.line.oldestIsNext {
+			next = m.line.first(true)
+			require.True(t, next == quiet || next.call.Begun)
+			m.line.remove(next)
 		}
-		require.Equal(t, quiet.call, next.call)
 	}
 }
 
 func TestAFloodOfAnAdminsCallsIsRefusedLikeAnyOther(t *testing.T) {
 	flood := &crowd{Call: Call{Subject: "forge", Admin: true}, repos: 100_000, rate: 3 * capacity, connections: 4096}
-	quiet := &crowd{Call: Call{Repo: "quiet", Subject: "forge"}, repos: 5000, rate: capacity / 30}
+	quiet := &crowd{Call: Call{Repo: "t/quiet", Subject: "forge"}, repos: 5000, rate: capacity / 30}
 	m := newModel(flood, quiet)
 	m.run(3 * time.Second)
 	require.Positive(t, flood.refused)
 	require.Zero(t, quiet.failed())
-	require.Less(t, m.waiting.Len(), 2*shortLine)
+	require.Less(t, m.line.len(), 2*shortLine)
 }
 
-// The flood's first commands in its many repositories are more than the refusals leave time for. They ask for less than a quiet repository's second, and so go before it.
+// The flood's first commands in its many repositories are nearly more than the refusals leave time for.
 func TestQuietCommandsPassAWideFloodOfTheirOwnSubjectInASmallCluster(t *testing.T) {
-	quiet := &crowd{Call: Call{Repo: "quiet", Subject: "bots"}, repos: 5000}
+	quiet := &crowd{Call: Call{Repo: "t/quiet", Subject: "bots"}, repos: 5000}
 	floodBeside(quiet, 10)
 	require.Positive(t, quiet.served)
-	var broken error
-	if quiet.failed() > 0 {
-		broken = fmt.Errorf("%d quiet commands were refused", quiet.failed())
-	}
-	knownissue.Expect(t, "overload-wide-flood-hides-quiet-commands", "quiet commands were refused", broken)
+	require.Zero(t, quiet.failed())
 }

@@ -1,9 +1,8 @@
 package admission
 
 import (
-	"context"
 	"fmt"
-	"hash/maphash"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,23 +16,25 @@ import (
 )
 
 const (
-	// A gateway may have calmCalls in progress, which is enough for the largest batches. In a heavy overload a command begins
-	// only below overloadCalls, which shortens the waits, and goes on below twice that (journal/serving-an-overload.md).
-	// Below a backlog of fullBacklog, all grow as that shrinks. But the backlog is known late, so they stop at maxCalls.
-	calmCalls, overloadCalls, maxCalls = 512, 128, 1024
-	fullBacklog                        = 10 * time.Millisecond
-	// The first in line asks for its backlog again after backlogLasts.
-	backlogLasts = time.Millisecond
-	// In that time, a short backlog lets a crowded line add only crowdedGrowth calls. One idle moment would otherwise start maxCalls of a flood.
-	crowdedGrowth = 8
-	// A repository may have minRepoCalls in progress, or as many as make repoBacklog when multiplied by the backlog.
-	minRepoCalls, repoBacklog = 8, 12 * time.Second
-	// A call that has taken callTime and callBacklogs times the backlog waits for something other than a processor.
-	callTime, callBacklogs = 20 * time.Millisecond, 4
-	// In an overload, a new command of the usual usage is refused if shortLine calls would go before it.
-	// A line that quiet commands keep longer than crowdedLine is crowded.
-	shortLine, crowdedLine = 64, 128
-	// The gate ticks each busyTick while calls wait, and otherwise each idleTick, until nobody has come for restAfter.
+	// There are calmPlaces, which is enough for the largest batches. In a heavy overload there are only floodPlaces,
+	// which costs a sixth of the capacity and makes quiet commands four times as quick (journal/one-line.md).
+	calmPlaces, floodPlaces = 512, 96
+	// Behind a long line nobody is quick, so there is then a place for each waitersPerPlace, up to calmPlaces.
+	waitersPerPlace = 8
+	// Below shortBacklog, the places grow as the backlog shrinks. But that is known late, so they stop at mostPlaces.
+	shortBacklog, mostPlaces = 4 * time.Millisecond, 1024
+	// Costly work gets only as many as make placesTimesBacklog, or all the gateways together would keep its nodes behind for minutes.
+	placesTimesBacklog, fewestPlaces = 50 * time.Second, 8
+	// One more place for each reservedPer is kept for requests whose rank is lower by reservedLead than that of one that waits.
+	// Otherwise a quiet request would wait for a flood's to end, which takes long if those are costly.
+	reservedPer, reservedLead = 4, 2 * perDoubling
+	// In an overload, a new command of the usual rank is refused if shortLine requests would go before it.
+	shortLine = 64
+	// Work that has taken workTime and workBacklogs times the backlog waits for something other than a processor.
+	workTime, workBacklogs = 20 * time.Millisecond, 4
+	// A waiting request asks for its backlog again after backlogLasts.
+	backlogLasts = 2 * time.Millisecond
+	// The gate ticks each busyTick while requests wait, and otherwise each idleTick, until nobody has come for restAfter.
 	busyTick, idleTick, restAfter = 10 * time.Millisecond, 100 * time.Millisecond, 15 * time.Second
 )
 
@@ -41,224 +42,239 @@ const (
 var ErrOverloaded = fmt.Errorf("%w: there are more requests than can be served now; try again shortly", ErrBusy)
 
 var (
-	callsWaiting = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "quorate_gateway_waiting", Help: "Calls that wait at the gateway because their repository's nodes, or the gateway, have a backlog.",
+	requestsWaiting = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "quorate_gateway_waiting", Help: "Requests and handshakes that wait in the gateway's line.",
 	})
 	secondsWaited = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "quorate_gateway_waited_seconds_total", Help: "Time that calls have waited at the gateway.",
+		Name: "quorate_gateway_waited_seconds_total", Help: "Time that requests and handshakes have waited in the gateway's line.",
 	})
-
-	sparePermits = sync.Pool{New: func() any { return new(Permit) }}
-	spareRepos   = sync.Pool{New: func() any { return new(repoCalls) }}
 )
 
-// Gate bounds a gateway's calls to the cluster, so that the rest wait where they cost nothing.
-// A call passes its repository's line, and then the gateway's.
+// Gate bounds the work that a gateway has in hand, so that the rest waits in one line, where it costs nothing.
 //
 // Invariants:
-//   - Only calls that wait for a processor count. Those that wait for a stalled disk, a long route or a quorum soon stop counting.
-//   - Nothing is refused outside an overload.
-//   - A command is refused before it has begun, unless an overload keeps it waiting for twice MaxWait.
+//   - Only work that waits for a processor holds a place. Work that waits for a stalled disk, a long route or a quorum soon loses it.
+//   - Nothing is refused outside an overload, unless the line is full.
+//   - A command is refused before it has begun, unless the line is full or an overload keeps it waiting for twice MaxWait.
 type Gate struct {
 	GateOptions
 	clock func() time.Duration
 	timer interface{ Reset(time.Duration) }
-	// These need no lock. Overloaded follows the detector's, and full says that calmCalls count.
-	overloaded, full atomic.Bool
+	// These follow the fields below, and need no lock. Contended says that a newcomer's place depends on who it is.
+	contended, refusing atomic.Bool
 
-	mu sync.Mutex
-	// repos is by the hash of the name.
-	repos map[uint64]*repoCalls
-	line  line
-	// held has the repositories whose own lines have calls.
-	held map[*repoCalls]struct{}
-	// waiting has the calls of all lines, and working those in progress that still count. Both are by the time that they came there.
-	waiting, working minheap.Heap[*Permit]
-	inProgress       int
-	arrivals         int64
-	usage            usage
-	detector         detector
-	// decided has the calls that unlock is to wake.
-	decided []*Permit
+	mu   sync.Mutex
+	line line
+	// working has the tickets that hold places. Held and heldReserved count those places.
+	working            minheap.Heap[*Ticket]
+	held, heldReserved int
+	// unplaced counts the work that has lost its place, and has yet to end.
+	unplaced int
+	// slowest is the longest backlog of the slow work in hand. It fades over a few ticks.
+	slowest time.Duration
+	// firstBacklog is that of the first in line.
+	firstBacklog time.Duration
+	usage        usage
+	detector     detector
+	lateness     lateness
+	// decided has the tickets that unlock is to wake.
+	decided []*Ticket
 	// tickGap is what the timer was set to, or zero while the gate rests. TickAt is when it is due, by clock.
 	tickGap, tickAt time.Duration
-	// usedAt is when somebody last came, and briskAt when no call had waited for half of MaxWait.
+	// usedAt is when somebody last came, and briskAt when no request had waited for half of MaxWait.
 	usedAt, briskAt time.Duration
-	// crowded is as of the last look. Ceiling is how many calls a short backlog then allows those that wait, as of ceilingAt.
-	crowded   bool
-	ceiling   int
-	ceilingAt time.Duration
 }
 
 // GateOptions is what a Gate is made from.
 type GateOptions struct {
-	// Backlog returns how long a repository's work waits for a thread, here or on its nodes. It must not block.
+	// Backlog returns how long a repository's work waits for a thread, here or on its nodes. With no name it is the wait here. It must not block.
 	Backlog func(repo string) time.Duration
-	// MaxWaiting is how many calls the gateway has the connections and the memory to keep waiting.
+	// MaxWaiting is how many requests the gateway has the connections and the memory to keep waiting.
 	MaxWaiting int
 	// MaxWait is how long a new command may wait in an overload.
 	MaxWait  time.Duration
 	Refusals prometheus.Counter
 }
 
-// Call says whom a call is for.
-type Call struct {
-	Repo, Subject string
-	// Push says that it is a step of a write.
-	Push bool
-	// Admin says that it administers the repository, which may be what ends a flood there.
-	Admin bool
-	// Begun says that its command has already cost something, which a refusal would waste.
-	Begun bool
-	// Waited is how long the earlier calls of its request have waited, which counts toward its own limit.
-	Waited time.Duration
-}
-
-// repoCalls exists while a repository has calls that wait or count.
-type repoCalls struct {
-	key uint64
-	// passed counts those that are past its line.
-	passed int
-	line   line
-}
-
-// Permit is a call in progress, or one that waits to be.
-type Permit struct {
-	call Call
-	gate *Gate
-	// repo is nil once the call no longer counts.
-	repo *repoCalls
-	// backlog is its repository's, as of when that last mattered. BacklogAt is that time, by the gate's clock, while it waits.
-	backlog, backlogAt time.Duration
-	// since and place are its key and place in the gate's waiting or working.
-	since time.Duration
-	place minheap.Place
-
-	// line is nil unless it waits. Number is its place among all arrivals, and used its usage as it came.
-	line                      *line
-	number                    int64
-	used                      float64
-	rank                      int
-	quiet                     bool
-	byAge, byRank, amongBegun minheap.Place
-	refusal                   error
-	decided                   loop.Signal
-}
-
 // NewGate returns a gate that is safe for concurrent use.
 func NewGate(o GateOptions) *Gate {
 	began := time.Now()
-	g := &Gate{GateOptions: o, repos: map[uint64]*repoCalls{}, held: map[*repoCalls]struct{}{}, usage: usage{counts: map[uint64]float64{}}}
+	g := &Gate{GateOptions: o, usage: newUsage(0)}
 	g.clock, g.timer = func() time.Duration { return time.Since(began) }, loop.NewTimer(g.tick)
 	return g
 }
 
-// Overloaded reports whether the gate may refuse anything now.
-func (g *Gate) Overloaded() bool { return g.overloaded.Load() }
-
-// Refuses reports whether Enter would refuse a call now, which the caller must then do. It spares a request all its other costs.
-func (g *Gate) Refuses(c Call) bool {
-	backlog := g.Backlog(c.Repo)
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.refuses(c, backlog)
+// placesAt returns how much work may be in hand when a request of a repository with that backlog starts.
+// It goes by the repository's own, so that requests for idle nodes pass those that wait for busy ones.
+func (g *Gate) placesAt(backlog time.Duration) int {
+	places := time.Duration(max(g.detector.places(), min(g.line.len()/waitersPerPlace, calmPlaces)))
+	if backlog < shortBacklog {
+		return int(min(places*shortBacklog/max(backlog, 1), mostPlaces))
+	}
+	return int(min(places, max(placesTimesBacklog/backlog, fewestPlaces)))
 }
 
-// Enter waits until a call may start. It fails with ErrOverloaded, or as ctx ends.
-func (g *Gate) Enter(ctx context.Context, c Call) (*Permit, error) {
-	var backlog time.Duration
-	if g.overloaded.Load() || g.full.Load() { // Otherwise there is room whatever it is.
-		backlog = g.Backlog(c.Repo)
+// Take gives an idle ticket a place if there is one for anybody, which spares the caller finding out whom it is for.
+func (g *Gate) Take(t *Ticket) bool { return g.take(t, &Call{}) }
+
+func (g *Gate) take(t *Ticket, c *Call) bool {
+	if g.contended.Load() {
+		return false
 	}
 	g.mu.Lock()
 	defer g.unlock()
-	if g.refuses(c, backlog) {
-		return nil, ErrOverloaded
-	}
-	p := g.arrive(c, backlog)
-	for p.line != nil && ctx.Err() == nil {
-		g.unlock()
-		p.decided.WaitContext(ctx)
-		g.mu.Lock()
-	}
-	if p.line != nil {
-		g.dismiss(p, context.Cause(ctx))
-	}
-	if p.refusal != nil {
-		return nil, p.refusal
-	}
-	return p, nil
-}
-
-// Release ends the call. The permit must not be used again.
-func (p *Permit) Release() {
-	g := p.gate
-	g.mu.Lock()
-	defer g.unlock()
-	g.inProgress--
-	g.detector.ended++
-	if g.working.Remove(&p.place) {
-		g.leaveRepo(p)
-		g.startWaiters()
-	}
-	p.call, p.gate = Call{}, nil
-	sparePermits.Put(p)
-}
-
-// isLate reports whether a call in progress has taken longer than its backlog explains.
-func (p *Permit) isLate(now time.Duration) bool { return now-p.since > callTime+callBacklogs*p.backlog }
-
-// Starved reports whether the process has kept losing its processors for the last few seconds.
-func (g *Gate) Starved() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	g.usedAt = g.now()
-	return g.detector.starving >= starvedLooks
+	t.call, t.backlog, t.waited, t.quiet = *c, 0, 0, false
+	g.start(t, g.usedAt, false)
+	return true
+}
+
+// Join gives an idle ticket a place, puts it in line, or refuses it. It returns the ticket's new state.
+func (g *Gate) Join(t *Ticket, c Call) State {
+	if g.take(t, &c) {
+		return Working
+	}
+	backlog, a := g.Backlog(c.Repo), accountOf(&c)
+	g.mu.Lock()
+	defer g.unlock()
+	now := g.now()
+	g.usedAt = now
+	t.call, t.backlog, t.backlogAt, t.since, t.waited, t.quiet = c, backlog, now, now, 0, false
+	passes := g.passes(backlog)
+	if !passes || g.line.len() > 0 { // With room to spare, nobody's usage matters.
+		t.standing = g.usage.standing(&a, 1, c.Begun)
+		if !passes && g.refuses(&c, &a, t.standing) {
+			t.set(Refused)
+			return Refused
+		}
+		g.usage.charge(&a, t.standing, c.Begun)
+	}
+	if !c.Begun {
+		g.detector.admitted++
+	}
+	if passes {
+		g.start(t, now, false)
+		return Working
+	}
+	t.set(Waiting)
+	g.line.add(t)
+	g.startWaiters(now, 1)
+	if i := slices.Index(g.decided, t); i >= 0 { // Its caller needs no waking.
+		g.decided = slices.Delete(g.decided, i, i+1)
+	}
+	if g.tickGap != busyTick && g.tickAt > g.detector.awakeAt+busyTick {
+		g.tickAfter(busyTick)
+	}
+	return t.State()
+}
+
+// Load returns how many places are held, and how many tickets wait.
+func (g *Gate) Load() (inHand, waiting int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.held + g.heldReserved, g.line.len()
+}
+
+// Refusing reports whether the gate may refuse anything now.
+func (g *Gate) Refusing() bool { return g.refusing.Load() }
+
+// Refuses reports whether Join would refuse a call now, which the caller must then do. It spares a request all its other costs.
+func (g *Gate) Refuses(c Call) bool {
+	if !g.Refusing() {
+		return false
+	}
+	backlog, a := g.Backlog(c.Repo), accountOf(&c)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return !g.passes(backlog) && g.refuses(&c, &a, g.usage.standing(&a, 1, c.Begun))
+}
+
+// Holds reports whether a ticket still has its place, as its request makes a call about a repository.
+func (g *Gate) Holds(t *Ticket, repo string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if t.State() != Working {
+		return false
+	}
+	t.call.Repo, t.since = repo, g.now()
+	return true
+}
+
+// Leave gives up a ticket's place, if it has one, and makes it idle. It must not be waiting.
+func (g *Gate) Leave(t *Ticket) {
+	g.mu.Lock()
+	defer g.unlock()
+	if t.State() != Refused {
+		g.detector.ended++
+	}
+	if t.unplaced {
+		t.unplaced = false
+		g.unplaced--
+	}
+	if t.State() == Working {
+		g.unplace(t)
+		if g.line.len() > 0 {
+			// The backlog is known late, so one idle moment would start mostPlaces of a flood. Instead each end allows one more.
+			g.startWaiters(g.now(), 2*t.call.places())
+		}
+	}
+	t.call = Call{}
+	t.set(Idle)
+}
+
+// Withdraw refuses a ticket whose client has left, if it is waiting.
+func (g *Gate) Withdraw(t *Ticket) {
+	if t.State() != Waiting {
+		return
+	}
+	g.mu.Lock()
+	defer g.unlock()
+	if t.State() == Waiting {
+		g.detector.abandoned++
+		g.endWait(t, g.now())
+		t.set(Refused)
+	}
 }
 
 func (g *Gate) tick() {
 	g.mu.Lock()
 	defer g.unlock()
 	now := g.now()
-	g.detector.late = g.detector.late || g.clock()-g.tickAt > lookGap
+	g.lateness.add(g.detector.awakeAt - g.tickAt)
 	if now-g.detector.lookedAt >= lookGap {
 		g.look(now)
 	}
-	for _, p := range slices.Collect(g.working.All) {
-		if !p.isLate(now) {
-			continue
-		}
-		if p.backlog = g.Backlog(p.call.Repo); p.isLate(now) {
-			g.working.Remove(&p.place)
-			g.leaveRepo(p)
-		}
-	}
-	for r := range g.held {
-		g.advance(r)
-	}
-	g.startWaiters()
-	callsWaiting.Set(float64(g.waiting.Len()))
+	g.unplaceSlowWork(now)
+	g.startWaiters(now, floodPlaces)
+	requestsWaiting.Set(float64(g.line.len()))
 	switch {
-	case g.waiting.Len() > 0:
+	case g.line.len() > 0:
 		g.tickAfter(busyTick)
 	case now-g.usedAt < restAfter:
 		g.tickAfter(idleTick)
 	default:
-		g.tickGap, g.detector.starving = 0, 0
-		g.usage = usage{counts: map[uint64]float64{}}
+		g.tickGap, g.slowest, g.lateness, g.usage = 0, 0, lateness{}, newUsage(now)
 	}
 }
 
 // The methods below need mu.
 
-// unlock releases mu, and then wakes the calls that were decided. Waking one takes the loop's lock, and may make a system call.
+// unlock releases mu, and then wakes the tickets that were decided. Waking one takes the loop's lock, and may make a system call.
 func (g *Gate) unlock() {
-	decided := append(make([]*Permit, 0, 8), g.decided...)
+	decided := append(make([]*Ticket, 0, 8), g.decided...)
 	g.decided = g.decided[:0]
-	g.full.Store(g.working.Len() >= calmCalls)
+	follow(&g.contended, g.line.len() > 0 || g.detector.overloaded || g.held >= g.placesAt(max(g.slowest, shortBacklog)))
+	follow(&g.refusing, g.detector.overloaded || g.line.len() >= g.MaxWaiting)
 	g.mu.Unlock()
-	for _, p := range decided {
-		p.decided.Set() // If its permit has been reused by now, that waiter only looks again.
+	for _, t := range decided {
+		t.Wake()
+	}
+}
+
+// follow writes only a change, so that other processors keep the flag in their caches.
+func follow(flag *atomic.Bool, value bool) {
+	if flag.Load() != value {
+		flag.Store(value)
 	}
 }
 
@@ -277,69 +293,33 @@ func (g *Gate) tickAfter(gap time.Duration) {
 	g.timer.Reset(gap)
 }
 
-func (g *Gate) look(now time.Duration) {
-	s := sight{waiting: g.waiting.Len(), full: g.inProgress >= calmCalls}
-	var longestWait time.Duration
-	if s.waiting > 0 {
-		_, since := g.waiting.Min()
-		longestWait = now - since
-	}
-	if longestWait < g.MaxWait/2 {
-		g.briskAt = now
-	}
-	s.long = s.waiting >= min(largestCrowd, g.MaxWaiting/2+1) || now-g.briskAt > g.MaxWait/2
-	fed := g.detector.isFed()
-	g.detector.look(now, s)
-	g.overloaded.Store(g.detector.overloaded)
-	g.usage.fade(now)
-	g.crowded = g.detector.overloaded && fed && g.line.len() > crowdedLine
-	if g.detector.overloaded {
-		g.shed(now, s.long && fed || g.crowded)
-	}
+// passes reports whether a newcomer with that backlog has a place that nobody in line could take.
+func (g *Gate) passes(backlog time.Duration) bool {
+	return g.held < g.placesAt(backlog) && (g.line.len() == 0 || backlog < g.firstBacklog/2)
 }
 
-// shed refuses the calls that have waited for too long. It may also cut a long line, which is left from before the overload was known,
-// or has commands that only seemed quiet. Serving that would keep everybody waiting for seconds more.
-func (g *Gate) shed(now time.Duration, cut bool) {
-	waiting := slices.Collect(g.waiting.All)
-	for _, p := range waiting { // A flood's first command in a repository seems quiet, until its next ones come.
-		p.used = g.usage.besides(p.call, 1+callsToCome(p.call))
-		p.quiet = g.usage.isQuiet(p.call, p.used)
-		p.line.rerank(p, rankOf(p.call, p.used))
-	}
-	for _, p := range waiting {
-		waited := now - p.since + p.call.Waited
-		if waited >= 2*g.MaxWait || !p.call.Begun && (waited >= g.MaxWait || cut && g.isInExcess(p.call, p.used, p.backlog)) {
-			g.countRefusal()
-			g.dismiss(p, ErrOverloaded)
-		}
-	}
-}
-
-func (g *Gate) refuses(c Call, backlog time.Duration) bool {
-	if !g.detector.overloaded {
-		return false
-	}
-	used := g.usage.of(c)
-	refused := g.isInExcess(c, used, backlog)
+func (g *Gate) refuses(c *Call, a *account, s standing) bool {
+	refused := g.isInExcess(c, s)
 	if refused {
-		g.usage.chargeRefused(c, used)
+		g.usage.chargeRefused(a, s)
 		g.countRefusal()
 	}
 	return refused
 }
 
-// isInExcess reports whether more calls would go before c than an overload allows it.
-func (g *Gate) isInExcess(c Call, used float64, backlog time.Duration) bool {
-	rank, ahead := rankOf(c, used), 0
-	if r := g.repos[maphash.String(seed, c.Repo)]; r != nil {
-		ahead = r.line.ahead(rank)
+// isInExcess reports whether more requests would go before c than it may wait for.
+//
+// In an overload that is shortLine at the usual rank, and four times as many for each halving below it. A quiet command may always wait.
+// So the flood keeps the line short by itself, and a modest command is let in even while a hiccup has made it long.
+func (g *Gate) isInExcess(c *Call, s standing) bool {
+	ahead, room := g.line.ahead(s.rank), g.MaxWaiting
+	switch {
+	case c.Begun:
+		return ahead >= room
+	case g.line.len() >= room && ahead > room/2:
+		return true
 	}
-	if !g.hasRoom(c, backlog) {
-		ahead += g.line.ahead(rank)
-	}
-	spared := c.Begun || ahead < g.MaxWaiting/2 && g.usage.isQuiet(c, used)
-	return ahead > g.MaxWaiting+maxCalls || !spared && float64(ahead) >= g.usage.longestLine(used)
+	return g.detector.overloaded && !s.quiet && float64(ahead) >= shortLine*max(math.Exp2(2*g.usage.lead(s)), 0.25)
 }
 
 func (g *Gate) countRefusal() {
@@ -347,144 +327,109 @@ func (g *Gate) countRefusal() {
 	g.Refusals.Inc()
 }
 
-// hasRoom goes by the repository's own backlog, so that calls to idle nodes pass those that wait for busy ones.
-func (g *Gate) hasRoom(c Call, backlog time.Duration) bool {
-	calls, most := time.Duration(g.working.Len()), time.Duration(calmCalls)
-	if g.detector.overloaded {
-		most -= time.Duration(g.detector.severity * (calmCalls - overloadCalls))
-	}
-	if c.Begun {
-		most = min(2*most, calmCalls)
-	}
-	return calls < most || calls < maxCalls && calls*backlog < most*fullBacklog
+func (g *Gate) start(t *Ticket, now time.Duration, reserved bool) {
+	t.since, t.reserved = now, reserved
+	*g.placesOf(t) += t.call.places()
+	g.working.Set(&t.inHand, t, 0)
+	t.set(Working)
 }
 
-// hasRoomNow is hasRoom for a call that has waited. By the backlog that it came with, it could hold up the line for good while newcomers passed.
-func (g *Gate) hasRoomNow(p *Permit) bool {
-	now := g.detector.awakeAt
-	if now-p.backlogAt >= backlogLasts {
-		p.backlog, p.backlogAt = g.Backlog(p.call.Repo), now
-	}
-	if now-g.ceilingAt >= backlogLasts {
-		g.ceiling, g.ceilingAt = g.working.Len()+crowdedGrowth, now
-	}
-	if g.crowded && g.working.Len() >= g.ceiling {
-		return g.hasRoom(p.call, fullBacklog)
-	}
-	return g.hasRoom(p.call, p.backlog)
+func (g *Gate) unplace(t *Ticket) {
+	*g.placesOf(t) -= t.call.places()
+	g.working.Remove(&t.inHand)
 }
 
-func (g *Gate) repoHasRoom(p *Permit) bool {
-	calls := time.Duration(p.repo.passed)
-	return calls < minRepoCalls || calls < maxCalls && calls*g.Backlog(p.call.Repo) < repoBacklog
+func (g *Gate) placesOf(t *Ticket) *int {
+	if t.reserved {
+		return &g.heldReserved
+	}
+	return &g.held
 }
 
-// arrive starts a call, or puts it in a line.
-func (g *Gate) arrive(c Call, backlog time.Duration) *Permit {
-	g.usedAt = g.now()
-	g.startWaiters() // Any room is theirs first.
-	if !c.Begun {
-		g.detector.admitted++
-	}
-	p := sparePermits.Get().(*Permit)
-	p.call, p.gate, p.repo, p.backlog, p.backlogAt = c, g, g.repo(c.Repo), backlog, g.detector.awakeAt
-	switch {
-	case p.repo.line.len() > 0 || !g.repoHasRoom(p):
-		g.held[p.repo] = struct{}{}
-		g.wait(p, &p.repo.line)
-	case g.hasRoom(c, backlog):
-		p.repo.passed++
-		g.start(p, g.usedAt)
-	default:
-		p.repo.passed++
-		g.wait(p, &g.line)
-	}
-	if g.waiting.Len() > 0 || g.detector.overloaded { // With time to spare, nobody's usage matters.
-		g.usage.charge(c)
-	}
-	if p.line != nil {
-		g.usage.chargeWait(c)
-	}
-	return p
+func (g *Gate) endWait(t *Ticket, now time.Duration) {
+	g.line.remove(t)
+	t.waited = now - t.since
+	secondsWaited.Add(t.waited.Seconds())
+	g.decided = append(g.decided, t)
 }
 
-func (g *Gate) repo(name string) *repoCalls {
-	key := maphash.String(seed, name)
-	r := g.repos[key]
-	if r == nil {
-		r = spareRepos.Get().(*repoCalls)
-		r.key, g.repos[key] = key, r
-		r.line.oldestIsNext = false // Or the order of its calls would depend on which spare the pool gave.
-	}
-	return r
-}
-
-func (g *Gate) wait(p *Permit, in *line) {
-	g.arrivals++
-	p.used = g.usage.of(p.call)
-	p.number, p.rank, p.since = g.arrivals, rankOf(p.call, p.used), g.usedAt
-	p.quiet = g.detector.overloaded && g.usage.isQuiet(p.call, p.used)
-	in.add(p)
-	g.waiting.Set(&p.place, p, p.since)
-	if g.waiting.Len() >= g.MaxWaiting {
-		g.detector.overloaded = true
-		g.overloaded.Store(true)
-	}
-	if g.tickGap != busyTick && g.tickAt > g.clock()+busyTick {
-		g.tickAfter(busyTick)
-	}
-}
-
-func (g *Gate) endWait(p *Permit, now time.Duration) {
-	g.waiting.Remove(&p.place)
-	secondsWaited.Add((now - p.since).Seconds())
-	g.decided = append(g.decided, p)
-}
-
-func (g *Gate) start(p *Permit, now time.Duration) {
-	p.since = now
-	g.working.Set(&p.place, p, now)
-	g.inProgress++
-}
-
-func (g *Gate) startWaiters() {
-	for g.line.len() > 0 && g.hasRoomNow(g.line.first()) {
-		p, now := g.line.takeFirst(), g.now()
-		g.endWait(p, now)
-		g.usage.refundWait(p.call)
-		g.start(p, now)
-	}
-}
-
-// dismiss ends a call that waits.
-func (g *Gate) dismiss(p *Permit, why error) {
-	if p.line != &g.line {
-		p.repo.passed++ // It leaves as if it had.
-	}
-	p.line.remove(p)
-	p.refusal = why
-	g.endWait(p, g.now())
-	g.leaveRepo(p)
-}
-
-func (g *Gate) leaveRepo(p *Permit) {
-	p.repo.passed--
-	g.advance(p.repo)
-	p.repo = nil
-}
-
-// advance moves calls from a repository's line to the gateway's, and drops a repository that has none left.
-func (g *Gate) advance(r *repoCalls) {
-	for r.line.len() > 0 {
-		if !g.repoHasRoom(r.line.first()) {
-			return
+// startWaiters gives out the free places, up to most, and the free reserved ones.
+func (g *Gate) startWaiters(now time.Duration, most int) {
+	for g.line.len() > 0 {
+		t := g.line.first(g.detector.overloaded)
+		if now-t.backlogAt >= backlogLasts {
+			t.backlog, t.backlogAt = g.Backlog(t.call.Repo), now
 		}
-		r.passed++
-		g.line.add(r.line.takeFirst())
+		if g.firstBacklog = t.backlog; most <= 0 || g.held >= g.placesAt(t.backlog) {
+			break
+		}
+		g.line.oldestIsNext, most = !g.line.oldestIsNext, most-t.call.places()
+		g.endWait(t, now)
+		g.start(t, now, false)
 	}
-	delete(g.held, r)
-	if r.passed == 0 {
-		delete(g.repos, r.key)
-		spareRepos.Put(r)
+	for g.line.len() > 0 && g.heldReserved < g.detector.places()/reservedPer && g.line.ahead(g.line.lowest().rank+reservedLead-1) < g.line.len() {
+		t := g.line.lowest()
+		g.endWait(t, now)
+		g.start(t, now, true)
+	}
+}
+
+// unplaceSlowWork takes the places of work that has taken longer than its backlog explains.
+func (g *Gate) unplaceSlowWork(now time.Duration) {
+	var slow []*Ticket
+	g.slowest /= 2
+	for t := range g.working.All {
+		if now-t.since <= workTime {
+			continue
+		}
+		// A backlog that has just ended still explains the wait.
+		backlog := g.Backlog(t.call.Repo)
+		g.slowest, t.backlog = max(g.slowest, backlog), max(t.backlog, backlog)
+		if now-t.since > workTime+workBacklogs*t.backlog {
+			slow = append(slow, t)
+		}
+	}
+	for _, t := range slow {
+		g.unplace(t)
+		t.unplaced = true
+		t.set(Idle)
+	}
+	g.unplaced += len(slow)
+}
+
+func (g *Gate) look(now time.Duration) {
+	oldest := now
+	for t := range g.line.byAge.All {
+		oldest = min(oldest, t.since)
+	}
+	if now-oldest < g.MaxWait/2 {
+		g.briskAt = now
+	}
+	long := g.line.len() >= min(largestCrowd, g.MaxWaiting/2+1) || now-g.briskAt > g.MaxWait/2
+	g.detector.look(now, g.line.len(), long, g.held+g.unplaced)
+	g.lateness.look()
+	g.usage.fade(now)
+	if g.detector.overloaded {
+		g.shed(now, long || g.line.len() > 4*shortLine)
+	}
+}
+
+// shed refuses the requests that have waited for too long. It may also cut a long line, which is left from before the overload was known,
+// or has commands that only seemed quiet: a flood's first command in a repository does, until its next ones come.
+func (g *Gate) shed(now time.Duration, cut bool) {
+	waiting := slices.Collect(g.line.byAge.All)
+	for _, t := range waiting {
+		a := accountOf(&t.call)
+		g.line.rerank(t, g.usage.standing(&a, 0, t.call.Begun))
+	}
+	// From the back, so that the line keeps what it has room for.
+	slices.SortFunc(waiting, func(a, b *Ticket) int { return b.rank - a.rank })
+	for _, t := range waiting {
+		waited := now - t.since + t.call.Waited
+		if waited >= 2*g.MaxWait || !t.call.Begun && (waited >= g.MaxWait || cut && g.isInExcess(&t.call, t.standing)) {
+			g.countRefusal()
+			g.endWait(t, now)
+			t.set(Refused)
+		}
 	}
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"quorate/internal/base/tenant"
 )
 
 const quick = 100 * time.Millisecond
@@ -37,7 +39,7 @@ func TestAnOverloadIsServedAtCapacityAndTheRestIsRefusedAtOnce(t *testing.T) {
 
 			load.rate = 0
 			m.run(2 * restAfter)
-			require.Zero(t, len(m.repos)+len(m.held)+len(m.usage.counts)+m.inProgress+int(m.timerAt), "nothing is left, and nothing ticks")
+			require.Zero(t, len(m.usage.repos)+len(m.usage.tenants)+m.working.Len()+m.held+m.heldReserved+m.unplaced+int(m.timerAt), "nothing is left, and nothing ticks")
 		})
 	}
 }
@@ -55,13 +57,14 @@ func TestAnOverloadOfCostlyCallsIsFoundByItsWait(t *testing.T) {
 
 func TestWhoeverAsksForLittlePassesAnOverload(t *testing.T) {
 	for name, call := range map[string]Call{
-		"another repository": {Repo: "quiet", Subject: "bots"},
-		"another subject":    {Repo: "r0", Subject: "ada"},
-		"a push among reads": {Repo: "r0", Subject: "bots", Push: true},
+		"another repository": {Repo: "t/quiet", Subject: "bots"},
+		"another tenant":     {Repo: "u/r0", Subject: "bots"},
+		"another subject":    {Repo: "t/r0", Subject: "ada"},
+		"a push among reads": {Repo: "t/r0", Subject: "bots", Push: true},
 	} {
 		for _, repos := range []int{1, 50} {
 			quiet := &crowd{Call: call, rate: 5}
-			m := newModel(&crowd{Call: Call{Repo: "r", Subject: "bots"}, repos: repos, rate: 3 * capacity, connections: 4096}, quiet)
+			m := newModel(&crowd{Call: Call{Repo: "t/r", Subject: "bots"}, repos: repos, rate: 3 * capacity, connections: 4096}, quiet)
 			m.run(3 * time.Second)
 			require.Zero(t, quiet.failed(), name)
 			m.run(2 * time.Second)
@@ -73,8 +76,8 @@ func TestWhoeverAsksForLittlePassesAnOverload(t *testing.T) {
 }
 
 func TestQuietRepositoriesPassAnOverloadOfThousands(t *testing.T) {
-	quiet := &crowd{Call: Call{Repo: "quiet"}, repos: 5000, rate: capacity / 20}
-	m := newModel(&crowd{repos: 5000, uneven: true, rate: 10 * capacity, connections: 8000}, quiet)
+	quiet := &crowd{Call: Call{Repo: "t/quiet"}, repos: 5000, rate: capacity / 20}
+	m := newModel(&crowd{Call: Call{Repo: "t/r"}, repos: 5000, uneven: true, rate: 10 * capacity, connections: 8000}, quiet)
 	m.run(2 * time.Second)
 	m.run(2 * halfLife)
 	require.Zero(t, quiet.failed())
@@ -87,7 +90,7 @@ func TestAHiccupInAnOverloadRefusesNobodyWhoIsQuiet(t *testing.T) {
 	m.run(3 * time.Second)
 	m.perStep /= 100
 	m.run(150 * time.Millisecond)
-	require.True(t, m.Overloaded())
+	require.True(t, m.Refusing())
 	require.Zero(t, quiet.failed())
 }
 
@@ -102,15 +105,16 @@ func TestAClientWithFewConnectionsIsToldBusyBeforeItsRequestsTimeOut(t *testing.
 }
 
 func TestTheCallsOfARequestShareItsWait(t *testing.T) {
-	for waited, want := range map[time.Duration]error{0: nil, 10*time.Second - step: ErrOverloaded} {
+	for waited, refused := range map[time.Duration]bool{0: false, 10*time.Second - step: true} {
 		call := Call{Repo: "r", Begun: true}
 		m := newModel(&crowd{Call: call, due: 3000, closed: true})
 		m.perStep /= 10
 		m.run(2 * time.Second)
 		call.Waited = waited
-		p := m.arrive(call, m.backlog(call.Repo))
+		ticket := &Ticket{Wake: func() {}}
+		require.Equal(t, Waiting, m.Join(ticket, call))
 		m.run(2 * lookGap)
-		require.Equal(t, want, p.refusal)
+		require.Equal(t, refused, ticket.State() == Refused)
 	}
 }
 
@@ -118,10 +122,10 @@ func TestAnOverloadEndsUnderALoadJustBelowTheCapacity(t *testing.T) {
 	load, hot := &crowd{repos: 1000, rate: 2 * capacity}, &crowd{Call: Call{Repo: "hot"}, rate: capacity}
 	m := newModel(load, hot)
 	m.run(5 * time.Second)
-	require.Less(t, m.waiting.Len(), 2*shortLine, "no call is left in line while newcomers pass")
+	require.Less(t, m.line.len(), 2*shortLine, "no call is left in line while newcomers pass")
 	load.rate, hot.rate = 0.66*capacity, 0.33*capacity
 	m.run(time.Second)
-	require.False(t, m.Overloaded())
+	require.False(t, m.Refusing())
 }
 
 func TestAnOverloadOfSomeNodesHoldsBackNoCallToOthers(t *testing.T) {
@@ -170,8 +174,8 @@ func TestAFloodIsNotExcusedByTheStallsThatItCauses(t *testing.T) {
 	m.run(time.Second)
 	m.paused = false
 	m.run(time.Second)
-	require.True(t, m.Overloaded())
-	require.Less(t, m.waiting.Len(), largestCrowd)
+	require.True(t, m.Refusing())
+	require.Less(t, m.line.len(), largestCrowd)
 }
 
 func TestCallsThatWaitForNoProcessorTakeNobodysPlace(t *testing.T) {
@@ -203,11 +207,14 @@ func TestOnlyAProcessThatKeepsBeingStoppedIsStarved(t *testing.T) {
 func TestCallsWaitForTheirTurnOrUntilTheirClientsLeave(t *testing.T) {
 	g := NewGate(GateOptions{Backlog: func(string) time.Duration { return time.Hour }, MaxWaiting: 1000, MaxWait: time.Hour})
 	var first []*Permit
-	for range minRepoCalls {
+	g.slowest, g.tickGap, g.timer = time.Hour, idleTick, &model{} // It has seen that backlog, and takes no place away.
+	g.contended.Store(true)
+	for range fewestPlaces {
 		p, err := g.Enter(t.Context(), Call{Repo: "r"})
 		require.NoError(t, err)
 		first = append(first, p)
 	}
+	g.heldReserved = mostPlaces
 	var waiters sync.WaitGroup
 	for range 100 {
 		waiters.Go(func() {
@@ -226,14 +233,69 @@ func TestCallsWaitForTheirTurnOrUntilTheirClientsLeave(t *testing.T) {
 	waiters.Wait()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	require.Empty(t, g.repos)
+	require.Zero(t, g.line.len()+g.working.Len()+g.held)
 }
 
-// The model's results would otherwise depend on the collector, and on the tests that ran before.
-func TestARepositorysLineInheritsNoTurn(t *testing.T) {
-	m := newModel()
-	for i := range 100 {
-		spareRepos.Put(&repoCalls{line: line{oldestIsNext: true}})
-		require.False(t, m.repo(fmt.Sprint(i)).line.oldestIsNext)
+func TestTenantsShareAnOverloadByWeightHoweverManyRepositoriesTheyUse(t *testing.T) {
+	tenant.Name(map[string]tenant.Named{"gold/": {Tenant: tenant.Tenant{Name: "gold/", Weight: 3}}})
+	defer tenant.Name(nil)
+	one, forks, gold := &crowd{Call: Call{Repo: "one/r"}}, &crowd{Call: Call{Repo: "forks/r~"}, repos: 50}, &crowd{Call: Call{Repo: "gold/r"}}
+	one.rate, forks.rate, gold.rate = capacity, capacity, capacity
+	m := newModel(one, forks, gold)
+	m.run(2 * halfLife)
+	m.run(2 * halfLife)
+	require.InEpsilon(t, one.served, forks.served, 0.25)
+	require.InEpsilon(t, 3*one.served, gold.served, 0.25)
+}
+
+func TestTheRepositoriesOfATenantShareAnOverloadEqually(t *testing.T) {
+	busy, busier := &crowd{Call: Call{Repo: "t/a"}, rate: capacity}, &crowd{Call: Call{Repo: "t/b"}, rate: 4 * capacity}
+	m := newModel(busy, busier)
+	m.run(2 * halfLife)
+	m.run(2 * halfLife)
+	require.InEpsilon(t, busy.served, busier.served, 0.5)
+}
+
+func TestAFloodOfConnectionsIsRefusedBeforeItsHandshakes(t *testing.T) {
+	for _, addresses := range []int{1, 200} {
+		flood := &crowd{Call: Call{Address: "ci", Repo: "t/r"}, repos: addresses, rate: 3 * capacity}
+		quiet := &crowd{Call: Call{Address: "desk", Repo: "t/quiet"}, repos: 1000, rate: 20}
+		m := newModel(flood, quiet)
+		m.run(3 * time.Second)
+		require.Zero(t, quiet.failed()+flood.wasted)
+		m.run(2 * time.Second)
+		require.InEpsilon(t, 2*capacity, flood.served, 0.02)
+		require.Zero(t, quiet.failed()+flood.refusedLate)
+		require.Less(t, quiet.slowest, 30*time.Millisecond)
 	}
+}
+
+// The line is never long or old, since its clients leave. But whoever is served has waited for nearly as long as they do.
+func TestAnOverloadIsFoundByClientsThatGiveUp(t *testing.T) {
+	load := &crowd{repos: 10, rate: 3 * capacity / 25, patience: 2 * time.Second}
+	m := newModel(load)
+	m.perStep /= 25
+	m.run(5 * time.Second)
+	require.True(t, m.Refusing())
+}
+
+func TestCheapRequestsDoNotWaitForTheCostlyOnesOfAFlood(t *testing.T) {
+	m := newModel(&crowd{Call: Call{Repo: "hot"}, due: 1000, closed: true})
+	m.run(time.Second)
+	m.perStep = 0
+	m.run(busyTick)
+	for i := range 10 {
+		require.Equal(t, Working, m.Join(&Ticket{Wake: func() {}}, Call{Repo: fmt.Sprint("quiet", i)}))
+	}
+}
+
+func TestAGatewayWhoseEveryStepIsLateIsStarved(t *testing.T) {
+	m := newModel(&crowd{repos: 4, rate: capacity / 10})
+	for range 30 { // As under a quota of a twentieth of a core.
+		m.paused = true
+		m.run(190 * time.Millisecond)
+		m.paused = false
+		m.run(10 * time.Millisecond)
+	}
+	require.True(t, m.Starved())
 }

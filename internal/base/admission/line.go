@@ -6,71 +6,65 @@ import (
 	"quorate/internal/base/minheap"
 )
 
-// line holds waiting calls. Turns alternate between the lowest rank and the oldest call, where a begun command's counts as older.
-// So a quiet repository passes any crowd, commands end before more begin, and a busy repository's calls still move.
-// But while a quiet call waits in an overload, no new command gets a turn for its age: those that only seemed quiet would have half of them.
+// line holds the waiting tickets. Turns alternate between the lowest rank and the oldest, where a begun command counts as older.
+// So a quiet repository passes any crowd, commands end before more begin, and the busiest repository still moves.
 type line struct {
-	byAge, byRank, begun minheap.Heap[*Permit]
-	ofRank               [ranks]int32
-	oldestIsNext         bool
+	byAge, byRank minheap.Heap[*Ticket]
+	ofRank        [ranks]int32
+	arrivals      int64
+	oldestIsNext  bool
 }
 
 func (l *line) len() int { return l.byAge.Len() }
 
-func (l *line) add(p *Permit) {
-	p.line = l
-	age := p.number
-	if p.call.Begun {
-		age -= 2 * int64(l.len()) // A lead without a bound would leave new commands none of these turns.
-		l.begun.Set(&p.amongBegun, p, time.Duration(p.number))
+func (l *line) add(t *Ticket) {
+	l.arrivals++
+	t.number = l.arrivals
+	age := t.number
+	if t.call.Begun {
+		age -= 2 * int64(l.len()) // With a lead that had no bound, a flood of POSTs would leave new commands none of these turns.
 	}
-	l.byAge.Set(&p.byAge, p, time.Duration(age))
-	l.addByRank(p)
+	l.byAge.Set(&t.byAge, t, time.Duration(age))
+	l.addByRank(t)
 }
 
-func (l *line) addByRank(p *Permit) {
+func (l *line) addByRank(t *Ticket) {
 	const numberBits = 56
-	l.byRank.Set(&p.byRank, p, time.Duration(int64(p.rank)<<numberBits|p.number))
-	l.ofRank[p.rank]++
+	l.byRank.Set(&t.byRank, t, time.Duration(int64(t.rank)<<numberBits|t.number))
+	l.ofRank[t.rank]++
 }
 
-func (l *line) rerank(p *Permit, rank int) {
-	l.ofRank[p.rank]--
-	p.rank = rank
-	l.addByRank(p)
+func (l *line) rerank(t *Ticket, s standing) {
+	l.ofRank[t.rank]--
+	t.standing = s
+	l.addByRank(t)
 }
 
-func (l *line) remove(p *Permit) {
-	p.line = nil
-	l.byAge.Remove(&p.byAge)
-	l.byRank.Remove(&p.byRank)
-	l.begun.Remove(&p.amongBegun)
-	l.ofRank[p.rank]--
+func (l *line) remove(t *Ticket) {
+	l.byAge.Remove(&t.byAge)
+	l.byRank.Remove(&t.byRank)
+	l.ofRank[t.rank]--
 }
 
-// first returns the call whose turn it is. There must be one.
-func (l *line) first() (p *Permit) {
-	p, _ = l.byRank.Min()
-	switch {
-	case l.oldestIsNext && !p.quiet:
-		p, _ = l.byAge.Min()
-	case l.oldestIsNext && l.begun.Len() > 0:
-		p, _ = l.begun.Min()
+// first returns the ticket whose turn it is. As for lowest, there must be one.
+// While a quiet one waits in an overload, no new command gets a turn for its age. Those that only seemed quiet would have half of the turns.
+func (l *line) first(overloaded bool) *Ticket {
+	lowest := l.lowest()
+	if oldest, _ := l.byAge.Min(); l.oldestIsNext && (oldest.call.Begun || !overloaded || !lowest.quiet) {
+		return oldest
 	}
-	return p
+	return lowest
 }
 
-func (l *line) takeFirst() *Permit {
-	p := l.first()
-	l.remove(p)
-	l.oldestIsNext = !l.oldestIsNext
-	return p
+func (l *line) lowest() *Ticket {
+	t, _ := l.byRank.Min()
+	return t
 }
 
-// ahead counts the calls that a newcomer of that rank would not pass.
+// ahead counts the tickets that a newcomer of that rank would not pass.
 func (l *line) ahead(rank int) (count int) {
-	for _, calls := range l.ofRank[:rank+1] {
-		count += int(calls)
+	for _, tickets := range l.ofRank[:min(rank+1, ranks)] {
+		count += int(tickets)
 	}
 	return count
 }

@@ -36,13 +36,15 @@ type model struct {
 // crowd is some clients, and what became of their commands.
 type crowd struct {
 	Call
-	// repos, unless zero, spreads the commands over that many repositories. Subjects does likewise.
+	// repos, unless zero, spreads the commands over that many repositories, or addresses if there is an Address. Subjects does likewise.
 	repos, subjects int
 	// uneven has their shares follow Zipf's law.
 	uneven bool
 	// rate is in commands a second. A closed crowd instead begins one whenever one ends.
 	rate   float64
 	closed bool
+	// patience, unless zero, is how long a client waits for its command to begin.
+	patience time.Duration
 	// connections, unless zero, bounds the commands in progress.
 	connections int
 
@@ -61,7 +63,7 @@ type command struct {
 	crowd  *crowd
 	call   Call
 	dueAt  time.Duration
-	permit *Permit
+	ticket Ticket
 }
 
 func newModel(crowds ...*crowd) *model {
@@ -105,9 +107,12 @@ func (m *model) work() {
 	for _, c := range m.crowds {
 		for ; len(c.unsent) > 0 && (c.connections == 0 || c.open < c.connections); c.unsent = c.unsent[1:] {
 			call := c.Call
-			if c.uneven {
+			switch {
+			case c.Address != "":
+				call.Address += strconv.Itoa(m.rng.IntN(max(c.repos, 1)))
+			case c.uneven:
 				call.Repo += strconv.Itoa(int(math.Pow(float64(c.repos), m.rng.Float64())))
-			} else if c.repos > 0 {
+			case c.repos > 0:
 				call.Repo += strconv.Itoa(m.rng.IntN(c.repos))
 			}
 			if c.subjects > 0 {
@@ -119,10 +124,13 @@ func (m *model) work() {
 	}
 	var answered []*command
 	m.inLine = slices.DeleteFunc(m.inLine, func(c *command) bool {
+		if c.crowd.patience > 0 && !c.call.Begun && m.at-c.dueAt > c.crowd.patience {
+			m.Withdraw(&c.ticket)
+		}
 		switch {
-		case c.permit.line != nil:
+		case c.ticket.State() == Waiting:
 			return false
-		case c.permit.refusal != nil:
+		case c.ticket.State() == Refused:
 			m.refuseLate(c)
 		case c.call.Repo == m.stalled:
 			m.stuck = append(m.stuck, c)
@@ -141,20 +149,21 @@ func (m *model) work() {
 		answered, m.sent = append(answered, m.sent[0]), m.sent[1:]
 	}
 	for _, c := range answered {
-		if c.permit.Release(); c.call.Begun {
+		if m.Leave(&c.ticket); c.call.Begun {
 			c.crowd.waits = append(c.crowd.waits, m.at-c.dueAt)
 			m.end(c, &c.crowd.served)
 		} else {
-			c.call.Begun = true
+			c.call.Begun, c.call.Address = true, ""
 			m.enter(c)
 		}
 	}
 }
 
 func (m *model) enter(c *command) {
+	c.ticket.Wake = func() {}
 	switch {
-	case !m.Refuses(c.call):
-		c.permit, m.inLine = m.arrive(c.call, m.backlog(c.call.Repo)), append(m.inLine, c)
+	case m.Join(&c.ticket, c.call) != Refused:
+		m.inLine = append(m.inLine, c)
 	case c.call.Begun:
 		m.refuseLate(c)
 	default:

@@ -11,10 +11,8 @@ const (
 	standingLooks = 3
 	// largestCrowd is how many clients can keep waiting at one gateway without being taken for an overload.
 	largestCrowd = 1500
-	// A line shrinks if it loses one waiter for each shrinkPer calls that end.
+	// A line shrinks if it loses one waiter for each shrinkPer requests that end.
 	shrinkPer = 32
-	// A command makes up to mostCalls.
-	mostCalls = 4
 	// An overload is over once easingLooks in a row find that fewer than one new command in refusedOf was refused.
 	easingLooks, refusedOf = 2, 10
 	// An overload is heavy once heavyShare of the new commands are refused.
@@ -22,22 +20,17 @@ const (
 	// What piles up in a stall may wait in the clients, so that the line does not shrink at first.
 	// At four fifths of the capacity, working it off takes gracePerStall times as long as the stall.
 	gracePerStall, maxGrace = 4, 30 * time.Second
-	// No stall excuses a line of largestPile calls. The start of a flood stalls a gateway too.
+	// No stall excuses a line of largestPile. The start of a flood may stall a gateway too.
 	largestPile = 4 * largestCrowd
-	// A process is starved if a tick was over lookGap late before each of the last starvedLooks.
-	starvedLooks = 8
 )
 
 // detector decides whether a gateway is overloaded. It reads no clock.
 type detector struct {
 	overloaded bool
-	// severity follows the share of refusals, and is 1 in a heavy overload. The gate tightens no further than that:
-	// fewer calls make smaller batches, and so would keep up an overload under a load that a calm gateway serves.
+	// severity follows the share of refusals, and is 1 in a heavy overload.
 	severity float64
-	// These count the new commands and the ended calls since the last look.
-	admitted, refused, ended int
-	// late says that a tick since then was over lookGap late.
-	late bool
+	// Since the last look, these count the new commands that were let in, refused, and given up by their clients, and the requests that ended.
+	admitted, refused, abandoned, ended int
 
 	// awakeAt is when the process was last seen running, and stopped is for how long it has not been, in all.
 	awakeAt, stopped time.Duration
@@ -45,17 +38,8 @@ type detector struct {
 	graceUntil, lookedAt time.Duration
 	// waiting is as of the last look.
 	waiting int
-	// These count the latest looks in a row that found a standing line, that found few refusals, and that were late.
-	standing, easing, starving int
-}
-
-// sight is what a look at a gate finds.
-type sight struct {
-	waiting int
-	// long says that the line has too many calls, or has kept having too old a one.
-	long bool
-	// full says that the cluster has as many calls as it needs to be busy.
-	full bool
+	// These count the latest looks in a row that found a standing line, and that found few refusals.
+	standing, easing int
 }
 
 // runningTime leaves out of at the time in which the process was stopped. It must be called more often than each lookGap.
@@ -72,22 +56,24 @@ func (d *detector) noteStall(now, length time.Duration) {
 	d.graceUntil = min(max(d.graceUntil, now)+gracePerStall*length, now+maxGrace)
 }
 
-// isFed reports whether new commands have kept coming since the last look. If not, a long line is a burst's, and will end.
-func (d *detector) isFed() bool { return d.admitted+d.refused > d.ended/mostCalls }
-
-func (d *detector) look(now time.Duration, s sight) {
-	if s.full && d.ended == 0 {
+// look takes the length of the line. Long says that it has too many requests or too old a one, and inHand how many have yet to end.
+func (d *detector) look(now time.Duration, waiting int, long bool, inHand int) {
+	if inHand >= calmPlaces && d.ended == 0 {
 		d.noteStall(now, now-d.lookedAt)
 	}
-	excused := now < d.graceUntil && s.waiting < largestPile
-	d.standing = streak(d.standing, s.long && s.waiting >= d.waiting-d.ended/shrinkPer && !excused)
-	d.starving = streak(d.starving, d.late)
+	excused := now < d.graceUntil && waiting < largestPile
+	// Clients that give up keep a line from growing, while those who are served have waited nearly as long.
+	long = long || waiting > shortLine && d.abandoned*refusedOf > d.admitted
+	d.standing = streak(d.standing, long && waiting >= d.waiting-d.ended/shrinkPer-d.abandoned && !excused)
 	d.easing = streak(d.easing, d.overloaded && d.refused*refusedOf <= d.admitted+d.refused)
 	d.overloaded = d.standing >= standingLooks || d.overloaded && d.easing < easingLooks
 	d.severity = min(float64(d.refused)/float64(max(d.admitted+d.refused, 1))/heavyShare, 1)
-	d.admitted, d.refused, d.ended, d.late = 0, 0, 0, false
-	d.lookedAt, d.waiting = now, s.waiting
+	d.admitted, d.refused, d.abandoned, d.ended = 0, 0, 0, 0
+	d.lookedAt, d.waiting = now, waiting
 }
+
+// places shrinks only as far as the overload is heavy. Fewer places make smaller batches, and so would keep up an overload under a load that a calm gateway serves.
+func (d *detector) places() int { return calmPlaces - int(d.severity*(calmPlaces-floodPlaces)) }
 
 func streak(length int, goesOn bool) int {
 	if goesOn {

@@ -4,164 +4,176 @@ import (
 	"hash/maphash"
 	"math"
 	"time"
+
+	"quorate/internal/base/tenant"
 )
+
+// A request's rank is what its tenant has lately had for repositories that are no busier than the request's own.
+// For a tenant's busiest repository that is all that the tenant has had, so serving the lowest ranks gives tenants equal shares,
+// however many repositories they spread their load over. And a quiet repository has a low rank even in the busiest tenant.
 
 const (
-	// A call's rank rises by four each time that its usage doubles. A begun command's is lower by begunLead,
-	// or its own earlier calls would put a quiet one far behind those that have yet to begin.
-	ranks, begunLead = 84, 8
-	// pushCost is what a push's call counts for, beside a read's 1. It takes five times as long,
-	// so where both are in excess, pushes get most of the time.
-	pushCost = 3
-	// All usage is halved each halfLife. With a shorter memory, chance would hide who is quiet.
+	// A rank rises by perDoubling each time that what it counts doubles.
+	ranks, perDoubling = 84, 3
+	// levels is how many doublings of a repository's usage are told apart.
+	levels = 20
+	// Usage halves in halfLife. Among thousands of repositories a fair share is a few commands, so with a shorter memory chance would hide who is quiet.
 	halfLife = 4 * time.Second
-	// A new command that waits counts as leastCalls. So does a refused one while its counts are below mostRefused, and there are under maxRefusedKeys.
-	leastCalls, mostRefused, maxRefusedKeys = 2, 40, 1 << 18
-	// A subject's count over all repositories weighs only up to busySubject, where it makes the usage four times as high.
-	// A forge has one subject for many quiet repositories.
-	busySubject = 256
-	// Up to otherCalls of a subject's reads of a repository count toward its pushes there, and the reverse.
-	otherCalls = 8
-	// A command is quiet up to quietUsage times its cost, if the usual asker has quietFactor times as much.
-	// That allows a busy subject two earlier reads, or one push.
-	quietUsage, quietFactor = 20, 4
-	// A subject's usage as an admin rises by one for each adminCalls. So an operator is quiet, and a script that floods is not.
-	adminCalls = 64
+	// For the same reason a refused command counts too, as refusedRequests, but only while its repository's usage is below mostRefused.
+	// Beyond that, a busy repository would lose its share by asking for more.
+	refusedRequests, mostRefused = 2, 40
+	// A repository that has had under quietRequests, which is a command or two, counts for quietLead times less than a busy one.
+	// So does a subject. That is also the most that a tenant gains by spreading its load thinly over either.
+	quietRequests, quietLead = 4.5, 4
+	// maxKeys bounds each table. A repository or tenant that finds no room there seems quiet.
+	maxKeys = 1 << 18
 )
 
-var seed, subjectSeed = maphash.MakeSeed(), maphash.MakeSeed()
+var seed = maphash.MakeSeed()
 
-// usage counts the calls that were lately let in: for each repository, for each subject within it, and for each subject in all.
-// Pushes and reads count apart, so no flood of reads takes a push's turn. An admin's calls count only for their subject.
+// usage counts requests, but only while the places are contended. Its tables are by hashes, so the collector has nothing to scan.
 type usage struct {
-	// counts is by hashes, so the collector has nothing to scan.
-	counts map[uint64]float64
-	// admitted is the usual usage of the new commands that were let in, and asked that of all new commands.
+	// repos has a count for each repository, and one for each subject within it. A subject's pushes and reads count apart, so no flood of reads takes a push's turn.
+	repos map[uint64]float32
+	// tenants has what each was let in for, by the level of the repository's usage at that time.
+	tenants map[uint64][levels]float32
+	// admitted is the usual rank of the new commands that were let in. Asked is the usual logarithm of the usage of all,
+	// since in a heavy overload only the quiet are let in.
 	admitted, asked usual
-	halvedAt        time.Duration
+	// unit is what a request counts for now. It grows, so that all earlier counts fade without being touched.
+	unit    float64
+	fadedAt time.Duration
 }
 
-// usual is a geometric mean over the last two looks or so. It must not follow a hiccup, in which only the quiet are let in.
-type usual struct{ doublings, commands float64 }
+// usual is a mean over the last two looks or so. It must not follow a hiccup, in which only the quiet are let in.
+type usual struct{ sum, commands float64 }
 
-func (m *usual) add(used float64) {
-	m.doublings, m.commands = m.doublings+math.Log2(used), m.commands+1
+func (m *usual) add(x float64) { m.sum, m.commands = m.sum+x, m.commands+1 }
+func (m *usual) mean() float64 { return m.sum / max(m.commands, 1) }
+func (m *usual) halve()        { m.sum, m.commands = m.sum/2, m.commands/2 }
+
+func newUsage(now time.Duration) usage {
+	return usage{repos: map[uint64]float32{}, tenants: map[uint64][levels]float32{}, unit: 1, fadedAt: now}
 }
-func (m *usual) mean() float64 { return math.Exp2(m.doublings / (1 + m.commands)) }
 
-// usageKeys gives a push the complements of a read's first two.
-func usageKeys(c Call) (repo, within, subject uint64) {
-	repo, subject = maphash.String(seed, c.Repo), maphash.String(subjectSeed, c.Subject)
-	if c.Admin {
-		repo, subject = ^subject, ^subject
+// account is where a call counts.
+type account struct {
+	tenant, repo, within, subject uint64
+	// size is how many requests it counts as. Cost is what its tenant is charged for it, over that tenant's weight.
+	size, cost float64
+}
+
+func accountOf(c *Call) account {
+	hash := func(kind uint64, text string) uint64 { return maphash.String(seed, text) ^ kind }
+	const read, push, admin, handshake = 0, 1, 2, 3
+	switch {
+	case c.Address != "":
+		// All handshakes are one tenant's, which has had more than any real one. So a flood of new connections
+		// is refused before its handshakes, and not after them, from however many addresses it comes.
+		address := hash(handshake, c.Address)
+		return account{tenant: handshake, repo: address, within: ^address, subject: handshake, size: 1, cost: 16}
+	case c.Admin:
+		// An admin is a tenant apart, whom the flood in a repository does not touch. But a script that floods is refused like anybody.
+		subject := hash(admin, c.Subject)
+		return account{tenant: subject, repo: subject, within: ^subject, subject: subject + 1, size: 1.0 / 16, cost: 1.0 / 16}
 	}
-	if within = maphash.Comparable(seed, [2]uint64{repo, subject}); c.Push && !c.Admin {
-		return ^repo, ^within, subject
+	owner := tenant.Of(c.Repo)
+	a := account{tenant: hash(read, owner.Name), repo: hash(read, c.Repo), size: 1, cost: 1 / owner.Weight}
+	subject := hash(read, c.Subject)
+	a.within, a.subject = maphash.Comparable(seed, [2]uint64{a.repo, subject}), maphash.Comparable(seed, [2]uint64{a.tenant, subject})
+	if c.Push { // It takes six times as long, and counts for half of that, as reads give way to pushes.
+		a.within, a.cost = a.within^push, 3*a.cost
 	}
-	return repo, within, subject
+	return a
 }
 
-func costOf(c Call) float64 {
-	if c.Push {
-		return pushCost
+// levelOf tells a repository's second request from its first, though that has faded a little.
+func levelOf(used float64) int { return min(math.Ilogb(max(1.5*used, 1)), levels-1) }
+
+// standing is how a request compares with others.
+type standing struct {
+	// used is its repository's usage, where its subject's part of that weighs as much as the whole. So an engineer goes before the bots in the same repository.
+	used float64
+	// rank is lower for a request that should go sooner.
+	rank int
+	// quiet says that it is no part of an overload: its repository has had only a few requests, and under half of the usual number.
+	quiet bool
+}
+
+// standing counts so many more requests than have been charged.
+func (u *usage) standing(a *account, more float64, begun bool) (s standing) {
+	count := func(key uint64) float64 { return float64(u.repos[key])/u.unit + more*a.size }
+	s.used = math.Sqrt(count(a.repo) * count(a.within))
+	var had float32
+	byLevel := u.tenants[a.tenant]
+	for _, count := range byLevel[:levelOf(s.used)+1] {
+		had += count
 	}
-	return 1
-}
-
-// of returns a call's usage, which is at least 1.
-func (u *usage) of(c Call) float64 { return u.besides(c, 0) }
-
-// besides leaves out so many calls like c. Its repository's count weighs as much as its subject's there.
-// What else the subject asks, there and elsewhere, weighs little, but tells a flood's first read or push in each repository from a quiet one.
-func (u *usage) besides(c Call, calls float64) float64 {
-	count := func(key uint64) float64 { return 1 + max(u.counts[key]-calls*costOf(c), 0) }
-	repo, within, subject := usageKeys(c)
-	if c.Admin {
-		return 1 + count(within)/adminCalls
+	weighed := max(float64(had)/u.unit, a.cost, 1) * busyness(s.used) * busyness(count(a.subject))
+	if !begun { // Or a command's own first request would put its second behind those that have yet to begin.
+		weighed *= 2
 	}
-	other := min(u.counts[^within]/costOf(Call{Push: !c.Push}), otherCalls)
-	return (math.Sqrt(count(repo)*count(within)) + other) * math.Sqrt(math.Sqrt(min(count(subject), busySubject)))
+	s.rank = min(int(perDoubling*math.Log2(weighed)), ranks-1)
+	s.quiet = s.used < quietRequests && math.Log2(2*s.used) < u.asked.mean()
+	return s
 }
 
-// rankOf is lower for a call that should go sooner.
-func rankOf(c Call, used float64) int {
-	rank := min(math.Ilogb(used*used*used*used), ranks-1-begunLead)
-	if !c.Begun {
-		rank += begunLead
+func busyness(requests float64) float64 { return min(max(requests/quietRequests, 1), quietLead) }
+
+// lead returns by how many doublings a request ranks below the usual one that is let in.
+func (u *usage) lead(s standing) float64 { return (u.admitted.mean() - float64(s.rank)) / perDoubling }
+
+// charge counts a request that was let in.
+func (u *usage) charge(a *account, s standing, begun bool) {
+	if !begun {
+		u.admitted.add(float64(s.rank))
+		u.asked.add(math.Log2(s.used))
 	}
-	return rank
-}
-
-// isQuiet reports whether a command with that usage is no part of an overload.
-// It goes by all who ask, since in a heavy one only the quiet are let in, and would seem usual.
-func (u *usage) isQuiet(c Call, used float64) bool {
-	return used <= min(quietUsage*costOf(c), u.asked.mean()/quietFactor)
-}
-
-// longestLine returns how many calls may go before a new command with that usage in an overload.
-// So the busiest askers keep the line short by themselves, and a quiet one is let in even while a hiccup has made it long.
-func (u *usage) longestLine(used float64) float64 {
-	quietness := u.admitted.mean() / used
-	return shortLine * max(quietness*quietness, 0.25)
-}
-
-func (u *usage) charge(c Call) {
-	if !c.Begun {
-		used := u.of(c)
-		u.admitted.add(used)
-		u.asked.add(used)
-	}
-	u.add(c, 1, math.Inf(1))
-}
-
-// callsToCome is what a call counts for beyond itself while it waits. Otherwise a flood in line would seem quieter than one that is served or refused.
-func callsToCome(c Call) float64 {
-	if c.Begun {
-		return 0
-	}
-	return leastCalls - 1
-}
-
-func (u *usage) chargeWait(c Call) { u.add(c, callsToCome(c), math.Inf(1)) }
-func (u *usage) refundWait(c Call) { u.add(c, -callsToCome(c), math.Inf(1)) }
-
-// chargeRefused counts a refused command, up to a small count. Among thousands of repositories a fair share is a few commands,
-// so what was let in cannot tell a quiet one from one that asks for far more.
-func (u *usage) chargeRefused(c Call, used float64) {
-	u.asked.add(used)
-	if len(u.counts) < maxRefusedKeys {
-		u.add(c, leastCalls, mostRefused)
+	u.add(a, 1)
+	if byLevel, known := u.tenants[a.tenant]; known || len(u.tenants) < maxKeys {
+		byLevel[levelOf(s.used)] += float32(a.cost * u.unit)
+		u.tenants[a.tenant] = byLevel
 	}
 }
 
-// add counts calls, but for a repository's count that has reached most.
-func (u *usage) add(c Call, calls, most float64) {
-	raise := func(key uint64) { u.counts[key] = max(u.counts[key]+calls*costOf(c), 0) } // A refund may come after a halving.
-	repo, within, subject := usageKeys(c)
-	if u.counts[repo]*u.counts[within] < most*most {
-		raise(repo)
-		raise(within)
+func (u *usage) chargeRefused(a *account, s standing) {
+	u.asked.add(math.Log2(s.used))
+	if s.used < mostRefused {
+		u.add(a, refusedRequests)
 	}
-	raise(subject)
 }
 
-// fade is called at each look.
-func (u *usage) fade(now time.Duration) {
-	due := now-u.halvedAt >= halfLife
-	for _, m := range []*usual{&u.admitted, &u.asked} {
-		if m.doublings, m.commands = m.doublings/2, m.commands/2; due {
-			m.doublings = max(m.doublings-m.commands, 0)
+func (u *usage) add(a *account, requests float64) {
+	for _, key := range [...]uint64{a.repo, a.within, a.subject} {
+		if len(u.repos) < maxKeys || u.repos[key] > 0 {
+			u.repos[key] += float32(requests * a.size * u.unit)
 		}
 	}
-	if !due {
+}
+
+// fade is called at each look. Once in each halfLife it drops the counts that have nothing left to tell.
+func (u *usage) fade(now time.Duration) {
+	u.admitted.halve()
+	u.asked.halve()
+	if u.unit = math.Exp2(float64(now-u.fadedAt) / float64(halfLife)); u.unit < 2 {
 		return
 	}
-	u.halvedAt = now
-	for key, count := range u.counts {
-		if count < 1 {
-			delete(u.counts, key)
-		} else {
-			u.counts[key] = count / 2
+	const least = 0.25
+	unit := float32(u.unit)
+	u.unit, u.fadedAt = 1, now
+	for key, count := range u.repos {
+		if u.repos[key] = count / unit; count/unit < least {
+			delete(u.repos, key)
+		}
+	}
+	for key, byLevel := range u.tenants {
+		var had float32
+		for level := range byLevel {
+			byLevel[level] /= unit
+			had += byLevel[level]
+		}
+		if u.tenants[key] = byLevel; had < least {
+			delete(u.tenants, key)
 		}
 	}
 }

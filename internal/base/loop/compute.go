@@ -41,7 +41,7 @@ func Compute() {
 		return
 	}
 	t.detach()
-	if name := t.nextAccount; name != "" && !isHandshake(name) {
+	if name := t.nextAccount; name != "" {
 		t.turn = shared.awaitTurn(name)
 	}
 	t.workingSince = now()

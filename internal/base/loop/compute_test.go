@@ -11,28 +11,27 @@ import (
 )
 
 func TestTasksThatWaitKeepNoneOfTheirAccountFromStartingOrComputing(t *testing.T) {
-	for _, account := range []string{"waits", Handshake("address")} {
-		for name, before := range map[string]func(){"detached": Detach, "computing": Compute, "unannounced": func() {}} {
-			t.Run(account+" "+name, func(t *testing.T) {
-				count, release := 3*turnsOn(runtime.GOMAXPROCS(0)), make(chan struct{})
-				defer close(release)
-				var waiting atomic.Int64
-				for range count {
-					GoFor(account, func() {
-						before()
-						waiting.Add(1)
-						<-release
-					})
-				}
-				require.Eventually(t, func() bool { return waiting.Load() == int64(count) }, 20*time.Second, time.Millisecond)
-				var ran atomic.Bool
+	const account = "waits"
+	for name, before := range map[string]func(){"detached": Detach, "computing": Compute, "unannounced": func() {}} {
+		t.Run(name, func(t *testing.T) {
+			count, release := 3*turnsOn(runtime.GOMAXPROCS(0)), make(chan struct{})
+			defer close(release)
+			var waiting atomic.Int64
+			for range count {
 				GoFor(account, func() {
-					Compute()
-					ran.Store(true)
+					before()
+					waiting.Add(1)
+					<-release
 				})
-				require.Eventually(t, ran.Load, 20*time.Second, time.Millisecond)
+			}
+			require.Eventually(t, func() bool { return waiting.Load() == int64(count) }, 20*time.Second, time.Millisecond)
+			var ran atomic.Bool
+			GoFor(account, func() {
+				Compute()
+				ran.Store(true)
 			})
-		}
+			require.Eventually(t, ran.Load, 20*time.Second, time.Millisecond)
+		})
 	}
 }
 

@@ -13,10 +13,29 @@ import (
 
 // Listener is a net.Listener whose connections are of type *Conn.
 type Listener struct {
+	// Screen, unless nil, may refuse sockets before they have become Conns. Set it before the first Accept.
+	Screen Screen
+
+	// screening is what Screen.Active last said, and refused has the sockets that are yet to be closed. Both belong to the caller of Accept.
+	screening bool
+	refused   []int
 	// socket lends its descriptor, its readiness and its Close.
 	socket *Conn
 	local  *net.TCPAddr
 }
+
+// Screen refuses connections in an overload, at the cost of their system calls alone. No method may block.
+type Screen interface {
+	// Active reports whether anything may be refused now.
+	Active() bool
+	// Refuses is called for one socket at a time.
+	Refuses(fd int, peer *net.TCPAddr) bool
+	// TurnAway is the last use of a refused socket. It is called for several at a time.
+	TurnAway(fd int)
+}
+
+// Other tasks close refused sockets, refusedBatch at a time. That takes twice as long as accepting them, and one task accepts for all clients.
+const refusedBatch = 16
 
 // inheritedOptions are those that package net gives each connection. Linux copies them from the listener, at no cost.
 var inheritedOptions = []struct{ level, name, value int }{
@@ -44,11 +63,12 @@ func AdoptListener(l *net.TCPListener) (*Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Listener{socket, l.Addr().(*net.TCPAddr)}, nil
+	return &Listener{socket: socket, local: l.Addr().(*net.TCPAddr)}, nil
 }
 
 // Accept implements net.Listener. Only one caller may wait at a time.
 func (l *Listener) Accept() (net.Conn, error) {
+	defer l.closeRefused()
 	for {
 		_ = l.socket.in.await() // It has no deadline.
 		var fd uintptr
@@ -60,6 +80,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 				unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
 		})
 		if errno == unix.EAGAIN {
+			l.closeRefused()
 			continue
 		}
 		l.socket.in.ready.Store(true)
@@ -71,12 +92,47 @@ func (l *Listener) Accept() (net.Conn, error) {
 		case errno != 0:
 			return nil, l.socket.failure("accept", syscallError("accept4", errno))
 		}
-		c, err := newConn(int(fd), l.localAddr(fd), tcpAddr(&peer))
+		remote := tcpAddr(&peer)
+		if l.screens() && l.Screen.Refuses(int(fd), remote) {
+			if l.refused = append(l.refused, int(fd)); len(l.refused) == refusedBatch {
+				l.closeRefused()
+				Detach() // In a flood, Accept may never find a reason to wait.
+			}
+			continue
+		}
+		c, err := newConn(int(fd), l.localAddr(fd), remote)
 		if err != nil {
 			return nil, err
 		}
 		return c, nil
 	}
+}
+
+// screens reports whether Screen is active. While it is, the kernel holds each connection back until its client has sent something, or for a second.
+func (l *Listener) screens() bool {
+	if active := l.Screen != nil && l.Screen.Active(); active != l.screening {
+		l.screening = active
+		seconds := 0
+		if active {
+			seconds = 1
+		}
+		_ = l.socket.Control(func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, seconds) }) // It only saves time.
+	}
+	return l.screening
+}
+
+func (l *Listener) closeRefused() {
+	if len(l.refused) == 0 {
+		return
+	}
+	refused := slices.Clone(l.refused)
+	l.refused = l.refused[:0]
+	Go(func() {
+		for _, fd := range refused {
+			l.Screen.TurnAway(fd)
+			_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(fd), 0, 0) // Nothing could be done about a failure.
+		}
+	})
 }
 
 // localAddr asks the kernel only if the listener has several addresses.

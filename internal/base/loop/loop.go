@@ -101,7 +101,7 @@ func now() time.Duration { return time.Since(started) + 1 }
 // Go runs fn as a task that has no account. Any goroutine may call it.
 func Go(fn func()) { GoFor("", fn) }
 
-// GoFor runs fn as a task, in an account's share of the time. An account is a repository's name, or a Handshake.
+// GoFor runs fn as a task, in an account's share of the time. An account is a repository's name, or one that no repository can have.
 func GoFor(account string, fn func()) { launch(account, fn, false) }
 
 // Work is GoFor for one piece of work, as opposed to serving a connection. Once such a task has detached, it stays

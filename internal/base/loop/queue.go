@@ -1,26 +1,14 @@
 package loop
 
-import (
-	"strings"
-	"time"
-)
+import "time"
 
 // The queue shares the threads between tenants and their repositories, by the time that their tasks take.
 //
 //   - Tasks without an account carry messages, write the log, and finish what has begun. They wait at most maxUrgentWait.
 //     So a process with a long queue still answers its peers at once, and is not taken for dead.
-//   - Handshakes get up to a third of the time, which is about their part of a Git command. Clients' addresses take turns.
 //   - Then come the tasks of repositories, in the order of account.go.
 //
 // An account is charged only for time in which others waited, so a process with time to spare keeps no accounts.
-
-// Handshake returns the account of a client's address, for the work that comes before it is known whose a request is.
-// The wait of that work is no part of the backlog, as holding calls back would not shorten it.
-func Handshake(address string) string { return handshakeMark + address }
-
-const handshakeMark = " " // No repository has a space in its name.
-
-func isHandshake(account string) bool { return strings.HasPrefix(account, handshakeMark) }
 
 const (
 	// maxUrgentWait lets other tasks run between two rounds of messages, which then make larger batches.
@@ -30,12 +18,8 @@ const (
 )
 
 type queue struct {
-	urgent ring
-	// handshakes has the first task of each address, and addresses the rest. HandshakeDebt is their use beyond their share.
-	handshakes    ring
-	addresses     map[string]*ring
-	handshakeDebt time.Duration
-	accounts      account
+	urgent   ring
+	accounts account
 	// lightShare is the light repositories' part of the recent tasks that had an account. The last of theirs ran at lightAt.
 	lightShare float64
 	lightAt    time.Duration
@@ -46,36 +30,11 @@ func (q *queue) len() int { return q.size }
 
 func (q *queue) push(t *task) {
 	q.size++
-	switch {
-	case t.account == "":
+	if t.account == "" {
 		q.urgent.push(t)
-	case isHandshake(t.account):
-		q.pushHandshake(t)
-	default:
+	} else {
 		q.accounts.push(t)
 	}
-}
-
-func (q *queue) pushHandshake(t *task) {
-	if rest := q.addresses[t.account]; rest != nil {
-		rest.push(t)
-		return
-	}
-	if q.addresses == nil {
-		q.addresses = map[string]*ring{}
-	}
-	q.addresses[t.account] = &ring{}
-	q.handshakes.push(t)
-}
-
-func (q *queue) popHandshake() *task {
-	t := q.handshakes.pop()
-	if rest := q.addresses[t.account]; rest.size > 0 {
-		q.handshakes.push(rest.pop())
-	} else {
-		delete(q.addresses, t.account)
-	}
-	return t
 }
 
 // pop returns the task that is to run next. There must be one.
@@ -83,9 +42,6 @@ func (q *queue) pop(at time.Duration) *task {
 	q.size--
 	a := q.accounts.next()
 	from := &a.light
-	if q.handshakes.size > 0 && (q.handshakeDebt <= 0 || q.urgent.size+from.size == 0) {
-		return q.popHandshake()
-	}
 	if q.urgent.size > 0 && (from.size == 0 || q.urgent.peek().readyAt <= max(from.peek().readyAt, at-q.urgentWait(at))) {
 		return q.urgent.pop()
 	}
@@ -107,11 +63,7 @@ func (q *queue) urgentWait(at time.Duration) time.Duration {
 }
 
 func (q *queue) charge(name string, took time.Duration) {
-	if isHandshake(name) {
-		q.handshakeDebt = min(q.handshakeDebt+2*took, heavyUse)
-		return
-	}
-	if q.handshakeDebt = max(q.handshakeDebt-took, 0); name != "" {
+	if name != "" {
 		q.accounts.charge(name, took)
 	}
 }

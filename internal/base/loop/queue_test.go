@@ -112,21 +112,6 @@ func TestAHeavyAccountIsNotStarvedByLightOnes(t *testing.T) {
 	require.Empty(t, q.accounts.children)
 }
 
-func TestHandshakesGetAThirdOfTheTimeByAddressAndMakeNoBacklog(t *testing.T) {
-	q, crowd, quiet := newTestQueue(), Handshake("crowd"), Handshake("quiet")
-	q.add(crowd, 5000)
-	q.add(quiet, 10)
-	q.at = time.Minute
-	q.accounts.forget(60)
-	require.Equal(t, q.at, q.oldest(q.at))
-	q.add("", 300)
-	q.add("r", 300)
-	costs := map[string]time.Duration{crowd: time.Millisecond, quiet: time.Millisecond, "": time.Millisecond, "r": time.Millisecond}
-	require.Equal(t, 10, q.run(60, costs)[quiet])
-	require.Equal(t, 280, q.run(840, costs)[crowd])
-	require.Equal(t, map[string]int{crowd: 100}, q.run(100, costs), "spare time is not left unused")
-}
-
 func TestAQueueThatHasRunDryHasNoStandingBacklog(t *testing.T) {
 	var s scheduler
 	s.enqueue(&task{}, time.Second)

@@ -19,6 +19,7 @@ import (
 	"quorate/internal/base/loop"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/connlimit"
+	"quorate/internal/gateway/httploop"
 	"quorate/internal/gateway/lfs"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
@@ -49,17 +50,19 @@ type Handler struct {
 	BehindProxy bool
 	Requests    *request.Log
 	Drain       *gateway.Drain
-	Gate        Gate
+	Gate        *admission.Gate
 	// Exists is gateway.Repos.Exists.
 	Exists func(s *gateway.Session, repo string) (bool, error)
 }
 
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if h.turnsAway(w, r) {
+	ticket := httploop.TicketOf(w)
+	if ticket == nil && h.turnsAway(w, r) {
 		return
 	}
 	ctx, record := Begin(h.Requests, w, r, request.Other)
+	record.CameWith(ticket)
 	route, repo, err := findRoute(r)
 	if err == nil {
 		record.Operation, record.Repo = route.operation, repo
@@ -169,6 +172,9 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 		SizeHint: max(c.r.ContentLength, 0), Memory: h.Memory.ForHolder(repo, token.Holder()), Conn: c,
 	}
 	defer s.Memory.Release()
+	if c.record.TurnedAway { // Each service knows how to tell its client that there is no room, before it has read much.
+		s.Memory.Refuse(admission.ErrOverloaded)
+	}
 	if err := s.Grant(grant, service, repo); err != nil {
 		return err
 	}
@@ -177,7 +183,7 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 	if err := record.Admit(c.route.method == http.MethodGet, token.InspectsPush); err != nil {
 		return err
 	}
-	loop.Charge(repo) // Only now, or anyone could use up another's share.
+	loop.Charge(c.record.Ticket.Account(repo)) // Only now, or anyone could use up another's share.
 	c.began = s.Authorized
 	s.Transfer = header[types.TransferHeader] != nil
 	s.Imports = s.Transfer && header.Get(types.TransferHeader) != types.TransferAsSelf

@@ -46,7 +46,9 @@ type Options struct {
 	GreetingTime time.Duration
 	Requests     *request.Log
 	Drain        *gateway.Drain
-	Log          *slog.Logger
+	// Gate gives handshakes their turns.
+	Gate *admission.Gate
+	Log  *slog.Logger
 }
 
 // Server serves Git's two commands, and nothing else of SSH.
@@ -107,7 +109,7 @@ func (s *Server) serve(socket net.Conn) {
 	ctx, cancel := context.WithCancel(s.closed)
 	defer cancel()
 	context.AfterFunc(ctx, func() { socket.Close() })
-	conn, channels, requests, err := s.logIn(socket)
+	conn, channels, requests, err := s.logIn(ctx, socket)
 	if err != nil {
 		return
 	}

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/base/admission"
 	"quorate/internal/base/loop"
 )
 
@@ -34,9 +35,11 @@ type conn struct {
 	// task is serve, bound once.
 	task func()
 	// base has the values that the server gives the connection. It is nil until HTTP/1 has begun.
-	base   context.Context
-	source source
-	in     *bufio.Reader
+	base  context.Context
+	visit visit
+	// in reads from a source. Ended is set once the client has closed the connection.
+	in    *bufio.Reader
+	ended bool
 	// handedOver says that net/http has the connection, for HTTP/2.
 	handedOver bool
 	// used is set once a request has begun.
@@ -58,34 +61,44 @@ type conn struct {
 }
 
 // source is what a connection's requests are read from.
-type source struct {
-	from io.Reader
-	// ended is set once the client has closed the connection.
-	ended bool
-}
+type source conn
 
-func (s *source) Read(p []byte) (int, error) {
-	n, err := s.from.Read(p)
-	s.ended = s.ended || errors.Is(err, io.EOF)
+func (s *source) Read(p []byte) (n int, err error) {
+	c := (*conn)(s)
+	placed := c.visit.ticket.State() == admission.Working
+	if placed {
+		c.socket.SetImpatient(true)
+		n, err = c.stream.Read(p)
+		c.socket.SetImpatient(false)
+	}
+	if !placed || errors.Is(err, loop.ErrNotReady) {
+		c.leavePlace()
+		n, err = c.stream.Read(p)
+	}
+	c.ended = c.ended || errors.Is(err, io.EOF)
 	return n, err
 }
 
 func newConn(s *Server, socket Socket) *conn {
 	c := &conn{server: s, socket: socket, stream: socket, remote: socket.RemoteAddr().String()}
-	c.task = c.serve
+	c.task, c.visit.ticket.Wake = c.serve, c.resume
 	return c
 }
 
-// serve answers the requests that have come. It then either ends the connection, or has itself run again for the next.
+// serve answers the requests that have come. It then either ends the connection, or has itself run again for the next or at its turn.
 func (c *conn) serve() {
 	idle := false
 	defer func() {
 		if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // It is never wrapped.
 			slog.Warn("a request ended in a panic", "remote", c.remote, "panic", cause, "stack", string(debug.Stack()))
 		}
-		if idle {
+		switch {
+		case c.visit.waits:
+			c.visit.waits = false
+			c.resume()
+		case idle:
 			c.socket.WhenReadable(c.task)
-		} else {
+		default:
 			c.end()
 		}
 	}()
@@ -94,10 +107,13 @@ func (c *conn) serve() {
 
 // open reports whether the connection is to speak HTTP/1.
 func (c *conn) open() bool {
+	c.socket.OnHangUp(c.hangUp)
 	if c.server.tls != nil {
 		secure := tls.Server(c.socket, c.server.tls)
 		c.stream = secure
-		if err := c.handshake(secure); err != nil {
+		if err := c.handshake(secure); errors.Is(err, admission.ErrOverloaded) {
+			return false
+		} else if err != nil {
 			slog.Warn("a TLS handshake failed", "remote", c.remote, "error", err)
 			return false
 		}
@@ -106,14 +122,13 @@ func (c *conn) open() bool {
 			return false
 		}
 	}
-	loop.Charge("")
-	c.base, c.source.from = c.server.settings.ConnContext(context.Background(), c.stream), c.stream
-	c.socket.OnHangUp(c.hangUp)
+	c.base = c.server.settings.ConnContext(context.Background(), c.stream)
 	c.readWithin(c.server.settings.ReadHeaderTimeout)
 	return true
 }
 
 func (c *conn) end() {
+	c.endVisit()
 	if c.base != nil {
 		c.close()
 		c.server.settings.ConnState(c.stream, http.StateClosed)
@@ -123,10 +138,14 @@ func (c *conn) end() {
 	c.server.remove(c)
 }
 
-func (c *conn) handshake(secure *tls.Conn) error {
+func (c *conn) handshakeWithinLimit() {
 	settings := c.server.settings
 	_ = c.socket.SetDeadline(time.Now().Add(min(settings.ReadHeaderTimeout, settings.ReadTimeout)))
-	err := secure.Handshake()
+}
+
+func (c *conn) handshake(secure *tls.Conn) error {
+	c.handshakeWithinLimit()
+	err := secure.HandshakeContext(context.WithValue(context.Background(), connKey{}, c))
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil && looksLikeHTTP(plain.RecordHeader) {
 		_, _ = io.WriteString(c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
 	}
@@ -144,9 +163,17 @@ func looksLikeHTTP(start [5]byte) bool {
 
 // answerAll reports whether it has stopped only because no further request has begun.
 func (c *conn) answerAll() (idle bool) {
-	c.in = readers.Get().(*bufio.Reader)
-	c.in.Reset(&c.source)
-	for idle = c.isIdle(); !idle && c.awaitRequest() && c.exchange(); idle = c.isIdle() {
+	if c.in == nil { // Otherwise it has a request that has waited at the door.
+		c.in = readers.Get().(*bufio.Reader)
+		c.in.Reset((*source)(c))
+	}
+	for idle = c.isIdle(); !idle && c.awaitRequest(); idle = c.isIdle() {
+		if c.waitsAtDoor() {
+			return false
+		}
+		if !c.exchange() {
+			break
+		}
 		if c.in.Buffered() > 0 {
 			loop.Detach() // A client that sends requests ahead of their answers would never let the task wait.
 		}
@@ -184,6 +211,10 @@ func (c *conn) awaitRequest() bool {
 
 // exchange reads a request and answers it. It reports whether another may follow.
 func (c *conn) exchange() (reusable bool) {
+	if answered, reusable := c.turnsAway(); answered {
+		return reusable
+	}
+	defer c.endVisit()
 	w := responses.Get().(*response)
 	began := time.Now()
 	if c.used { // The first head's time runs from the connection's start.
@@ -192,9 +223,9 @@ func (c *conn) exchange() (reusable bool) {
 	c.used = true
 	r, err := c.readRequest(w)
 	// In this order, so that Shutdown either waits for the answer or prevents it.
-	c.answering.Store(true)
+	awaited := c.answering.Swap(true)
 	defer c.answering.Store(false)
-	if c.server.stopping.Load() {
+	if !awaited && c.server.stopping.Load() {
 		return false
 	}
 	if err != nil {
@@ -211,9 +242,14 @@ func (c *conn) exchange() (reusable bool) {
 	if unread {
 		c.linger()
 	}
+	c.rest()
+	return reusable && !c.server.stopping.Load()
+}
+
+// rest sets the deadlines for the time between two requests.
+func (c *conn) rest() {
 	_ = c.socket.SetWriteDeadline(time.Time{})
 	c.readWithin(c.server.settings.IdleTimeout)
-	return reusable && !c.server.stopping.Load()
 }
 
 // readRequest reads a head into the memory of w.
@@ -266,10 +302,17 @@ func (c *conn) watch(watching bool) {
 
 func (c *conn) hangUp() {
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	if c.hungUp = true; c.watching {
 		c.cancel()
 	}
+	c.mu.Unlock()
+	c.withdraw()
+}
+
+func (c *conn) hasHungUp() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.hungUp
 }
 
 // abandon cancels the request, whose connection has failed.
@@ -293,7 +336,7 @@ func (c *conn) linger() {
 // close spares a client that has ended the connection the alert with which TLS would end it.
 // A proxy that has ended it gets a reset, or its port would stay in TIME_WAIT for a minute.
 func (c *conn) close() {
-	if c.source.ended {
+	if c.ended {
 		if c.proxied {
 			c.socket.ResetOnClose()
 		}

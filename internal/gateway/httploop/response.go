@@ -144,6 +144,7 @@ func (w *response) commit(next []byte) {
 		return
 	}
 	w.committed = true
+	w.conn.leavePlace()
 	// Many clients read no answer until they have sent all of their request.
 	if !w.closing && !w.fullDuplex && !w.body.discard() || w.body.expects && !w.body.ended() || w.conn.server.turnsAway.Load() {
 		w.closing = true
@@ -245,7 +246,7 @@ func (w *response) finish() (reusable, unread bool) {
 	}
 	whole := w.FlushError() == nil && (bodiless || w.length < 0 || w.written == w.length)
 	reusable = whole && !w.closing && w.body.discard()
-	unread = w.err == nil && !w.body.ended() && !w.conn.source.ended
+	unread = w.err == nil && !w.body.ended() && !w.conn.ended
 	w.conn.watch(false)
 	w.body.closed = true
 	if cap(w.head) <= maxKeptHeadBytes && len(w.fields) <= maxKeptFields {

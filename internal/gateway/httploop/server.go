@@ -5,6 +5,8 @@
 //
 //	server.go    accepting, stopping, and passing HTTP/2 on to net/http
 //	conn.go      a connection, from its handshake to its close
+//	door.go      waiting for a turn, and refusing in an overload
+//	screen.go    refusing a connection as it is accepted
 //	head.go      parsing a request's head
 //	body.go      reading its body
 //	response.go  writing an answer
@@ -54,6 +56,7 @@ type Server struct {
 	http2    *handover
 	tls      *tls.Config
 	listener net.Listener
+	door     *Door
 	stopping atomic.Bool
 	// turnsAway says that the listener is closed, and that each answer is its connection's last.
 	turnsAway atomic.Bool
@@ -66,8 +69,8 @@ type Server struct {
 //
 // Of the settings it uses Handler, TLSConfig, ConnContext and ConnState, which hears only of closed connections.
 // It also uses MaxHeaderBytes, ReadHeaderTimeout, ReadTimeout and IdleTimeout. None of these may be zero, but for TLSConfig.
-func Serve(listener net.Listener, settings *http.Server) *Server {
-	s := &Server{settings: settings, tls: settings.TLSConfig.Clone(), listener: listener, open: map[*conn]struct{}{}}
+func Serve(listener net.Listener, settings *http.Server, door *Door) *Server {
+	s := &Server{settings: settings, tls: door.gated(settings.TLSConfig), door: door, listener: listener, open: map[*conn]struct{}{}}
 	s.http2 = &handover{addr: listener.Addr(), conns: make(chan net.Conn), closed: make(chan struct{})}
 	go func() { _ = settings.Serve(s.http2) }() // It fails only once it is closed.
 	loop.Go(s.accept)
@@ -98,12 +101,7 @@ func (s *Server) add(c *conn) {
 		return
 	}
 	s.open[c] = struct{}{}
-	if s.tls == nil {
-		loop.Go(c.task)
-		return
-	}
-	address, _, _ := net.SplitHostPort(c.remote) // A socket's address always has a port.
-	loop.GoFor(loop.Handshake(address), c.task)
+	loop.Go(c.task)
 }
 
 func (s *Server) remove(c *conn) {

@@ -37,7 +37,7 @@ func listen(t testing.TB) *net.TCPListener {
 func start(t testing.TB, settings *http.Server) (_ *Server, address string) {
 	listener, err := loop.AdoptListener(listen(t))
 	require.NoError(t, err)
-	server := Serve(listener, settings)
+	server := Serve(listener, settings, new(Door))
 	t.Cleanup(func() { server.Close() })
 	return server, listener.Addr().String()
 }

@@ -111,8 +111,8 @@ func (r *Request) Finish() time.Duration {
 	if r.watched {
 		r.unwatch()
 	}
-	r.took = time.Since(r.began)
-	r.count(r.began.Add(r.took), r.took)
+	r.took = time.Since(r.began) + r.early
+	r.count(r.began.Add(r.took-r.early), r.took)
 	if r.billed {
 		tenant.Moved(r.Repo, r.bytesIn.Load(), r.bytesOut.Load())
 	}
@@ -125,7 +125,7 @@ func (r *Request) Finish() time.Duration {
 
 // Log implements telemetry.Line. It does all of a finished request's recording that can wait.
 func (r *Request) Log() {
-	now := r.began.Add(r.took)
+	now := r.began.Add(r.took - r.early)
 	if r.Operation <= API && r.outcome != Rejected && r.outcome != Unauthenticated && protocol.ValidRepoName(r.Repo) == nil {
 		r.log.Activity.AddRequest(now, r.Repo)
 	}

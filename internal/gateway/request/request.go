@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
+
+	"quorate/internal/base/admission"
 )
 
 // Operation is what a request asks for.
@@ -112,6 +114,9 @@ type Request struct {
 	Admin bool
 	// Unlimited says that an admin of the whole cluster is importing, restoring or backing up, which no tenant's limit stops.
 	Unlimited bool
+	// Ticket is nil unless it has asked the gate before it was parsed. TurnedAway says that the gate refused it then.
+	Ticket     *admission.Ticket
+	TurnedAway bool
 	// Large says that a push's pack is too large for a message.
 	Large bool
 	// SendsPack says that the answer ends a fetch.
@@ -124,6 +129,8 @@ type Request struct {
 	// shownID holds ID.
 	shownID [1]string
 	began   time.Time
+	// early is how long it had waited by then.
+	early time.Duration
 	// took is set by Finish. After that only Log uses the request.
 	took  time.Duration
 	spent [phases]atomic.Int64

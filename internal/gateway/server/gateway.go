@@ -83,6 +83,9 @@ func (o *options) reachable(group uint32) bool {
 }
 
 func (o *options) backlog(repo string) time.Duration {
+	if repo == "" {
+		return loop.StandingBacklog()
+	}
 	_, nodes := o.Map.ConfigAndNodes(o.Map.Group(repo))
 	return max(loop.StandingBacklog(), o.Backlog(nodes))
 }

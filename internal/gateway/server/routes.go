@@ -14,6 +14,7 @@ import (
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/githttp"
 	"quorate/internal/gateway/handlers"
+	"quorate/internal/gateway/httploop"
 	"quorate/internal/gateway/offloop"
 	"quorate/internal/gateway/region"
 	"quorate/internal/gateway/region/link"
@@ -28,6 +29,7 @@ type routes struct {
 	// ready is closed once endpoints is set.
 	ready       chan struct{}
 	connections githttp.Connections
+	door        httploop.Door
 	// earlierLevel says that the gateway has found its cluster at a level at which it cannot serve.
 	earlierLevel atomic.Bool
 	// probedAt is when a load balancer last asked /readyz.
@@ -49,6 +51,7 @@ func newRoutes() *routes {
 
 func (rs *routes) open(h *endpoints) {
 	rs.endpoints.Store(h)
+	rs.door.Keep(h.parts.cluster.Gate, githttp.Doorman{Access: h.parts.Access})
 	close(rs.ready)
 }
 

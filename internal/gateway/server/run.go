@@ -227,13 +227,14 @@ func (rs *routes) serve(listener *net.TCPListener, https *tls.Config, limits *co
 	if err != nil {
 		return nil, err
 	}
+	onLoop.Screen = rs.door.Screen(https != nil)
 	settings := &http.Server{
 		Handler: connlimit.Streams(rs), TLSConfig: https, MaxHeaderBytes: 64 << 10,
 		ReadHeaderTimeout: limits.GreetingTime.Duration, ReadTimeout: limits.IdleTime.Duration, IdleTimeout: limits.KeepAliveTime.Duration,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
 	rs.connections.Attach(settings)
-	return httploop.Serve(connlimit.Listen(onLoop, limits.MaxConnections), settings), nil
+	return httploop.Serve(connlimit.Listen(onLoop, limits.MaxConnections), settings, &rs.door), nil
 }
 
 func (g *parts) listenSSH() (stop func(), err error) {
@@ -251,6 +252,6 @@ func (g *parts) listenSSH() (stop func(), err error) {
 	return gitssh.Serve(connlimit.Listen(gitssh.AcknowledgePromptly(listener), g.Config.Limits.MaxConnections), gitssh.Options{
 		Services: g.services, Access: g.Access, HostKeys: hostKeys, HTTPURL: g.Config.SSH.HTTPURL,
 		Memory: g.memory, IdleTime: g.Config.Limits.IdleTime.Duration, GreetingTime: g.Config.Limits.GreetingTime.Duration,
-		Requests: g.requests, Drain: &g.drain, Log: g.Log,
+		Requests: g.requests, Drain: &g.drain, Gate: g.cluster.Gate, Log: g.Log,
 	}).Close, nil
 }
