@@ -6,7 +6,6 @@ import (
 	"io"
 	"time"
 
-	"quorate/internal/base/jobs"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
@@ -79,10 +78,9 @@ func (s *Store) CopyWhole(ctx context.Context, repo string, meta *pb.Meta, forSn
 	}
 	into := &transfer.Receiver{
 		Files: s.objects, Space: &s.space, Dir: dir, StorageID: meta.StorageId, Format: git.Format(meta.Format), Held: v.state.objectsOn(meta.StorageId),
-		InJob: func(size objects.Size, read func(*pack.Source) error) error {
-			return s.options.Jobs.Run(ctx, jobs.Spec{Class: jobs.Repair, Repo: repo, MemoryBytes: 2 * copyBytes(size)}, func(ctx context.Context) error {
-				return read(readingAll(ctx, &pack.Source{Scratch: v.state.objects.Scratch()}, size))
-			})
+		Verify: func(file *pack.File, size objects.Size) error {
+			source := &pack.Source{ObjectFormat: git.Format(meta.Format), Files: []*pack.File{file}, Scratch: v.state.objects.Scratch()}
+			return verifyCopied(ctx, s.options.Jobs, repo, source, size)
 		},
 	}
 	defer into.Close()

@@ -2,6 +2,7 @@ package pack
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -331,24 +332,32 @@ func (f *File) mismatch(offset int) error {
 
 // IDs returns the objects' ids in the order of the pack.
 func (f *File) IDs() ([]git.ID, error) {
+	ids, _, err := f.inOrder()
+	return ids, err
+}
+
+// inOrder is IDs, with the offset of each.
+func (f *File) inOrder() (_ []git.ID, ordered []uint64, _ error) {
 	x, err := f.tables()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	offsets, err := x.offsets()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	numbers := make([]uint32, x.count)
-	for i := range numbers {
-		numbers[i] = uint32(i)
+	type numbered struct{ offset, number uint64 }
+	sorted := make([]numbered, x.count) // To sort only the numbers would miss the processor's cache at each comparison.
+	for number, offset := range offsets {
+		sorted[number] = numbered{offset, uint64(number)}
 	}
-	slices.SortFunc(numbers, func(a, b uint32) int { return int(offsets[a]) - int(offsets[b]) })
+	slices.SortFunc(sorted, func(a, b numbered) int { return cmp.Compare(a.offset, b.offset) })
+	ordered = make([]uint64, x.count)
 	places := offsets // Of each id, in the result.
-	for place, number := range numbers {
-		places[number] = uint64(place)
+	for place, entry := range sorted {
+		ordered[place], places[entry.number] = entry.offset, uint64(place)
 	}
 	ids := make([]git.ID, x.count)
 	err = x.scan(func(id []byte) { ids[places[0]], places = git.IDOf(id), places[1:] })
-	return ids, f.inIndex(err)
+	return ids, ordered, f.inIndex(err)
 }

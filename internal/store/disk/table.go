@@ -108,6 +108,24 @@ func (f *File) ReadAt(p []byte, offset int64) (int, error) {
 	return h.file.ReadAt(p, offset)
 }
 
+// Held is a File that stays open until it is released, so that its reads take no lock.
+type Held struct {
+	*File
+	handle *handle
+}
+
+// Hold opens the file.
+func (f *File) Hold() (Held, error) {
+	h, err := f.disk.acquire(f.path)
+	return Held{f, h}, err
+}
+
+// ReadAt implements io.ReaderAt.
+func (h Held) ReadAt(p []byte, offset int64) (int, error) { return h.handle.file.ReadAt(p, offset) }
+
+// Release ends its use.
+func (h Held) Release() { h.handle.release() }
+
 // Size returns the file's length.
 func (f *File) Size() (int64, error) {
 	h, err := f.disk.acquire(f.path)

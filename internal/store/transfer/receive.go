@@ -31,8 +31,8 @@ type Receiver struct {
 	Format    git.Format
 	// Held is what the repository has already.
 	Held objects.Set
-	// InJob runs read as a job, with an empty source that is prepared for a pack of that size.
-	InJob func(size objects.Size, read func(*pack.Source) error) error
+	// Verify hashes every object of a pack of that size.
+	Verify func(*pack.File, objects.Size) error
 
 	next  func() (*Part, error)
 	packs []*Pack
@@ -157,16 +157,14 @@ func (r *Receiver) verifyObjects(p *Pack) error {
 		paths[f.Ext] = r.path(f)
 		defer r.Files.Disk.Forget(r.path(f))
 	}
-	data, index := r.Files.Disk.File(paths[objects.PackExt]), r.Files.Disk.File(paths[objects.IndexExt])
+	data, err := r.Files.Disk.File(paths[objects.PackExt]).Hold() // Many cores read it, and would queue for the table of open files.
+	if err != nil {
+		return err
+	}
+	defer data.Release()
+	index := r.Files.Disk.File(paths[objects.IndexExt])
 	file := pack.NewFile(paths[objects.PackExt], r.Format, data, index)
-	return r.InJob(objects.Size{Objects: p.Stored.GetObjects(), Bytes: p.Stored.GetBytes()}, func(source *pack.Source) error {
-		source.ObjectFormat, source.Files = r.Format, []*pack.File{file}
-		ids, err := file.IDs()
-		if err != nil {
-			return err
-		}
-		return source.VerifyAll(ids)
-	})
+	return r.Verify(file, objects.Size{Objects: p.Stored.GetObjects(), Bytes: p.Stored.GetBytes()})
 }
 
 // asMismatch puts any damage down to the sender.
