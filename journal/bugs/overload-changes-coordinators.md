@@ -1,6 +1,6 @@
 # An overload changes coordinators with no fault
 
-State: open for the first moments of an overload. Otherwise fixed, as far as its known causes go. A node that gets no processor does still lose groups, [by design](../quick-failover.md).
+State: fixed, as far as its known causes go. A node that gets no processor does still lose groups, [by design](../quick-failover.md).
 
 **Found by** [the fault runs](../fault-runs.md), in three of eight overloads. It shows with two clusters on the same two cores of a busy machine, and
 `bench fleet --repos 200 --clients 1000 --reads 0` against each for 10 s: 7 of 12 runs had from 5 to 10 claims among 16 groups. Eight runs at a fixed rate with reads had none.
@@ -38,8 +38,9 @@ That [slows the failover](stress-k40-pause-in-overload.md) from a real pause onl
 **Tried again** at level 10, on a busy machine: 42 of 44 such overloads had no claim. The other two had seven, and were the first of one cluster.
 Its set-up had found a node slow and made five extra claims, so five of the seven may have been those groups' return. No log said why the rest were made.
 
-**Open.** A backlog of under 100 ms excuses no silence at once, so a node can be found overdue just as an overload begins. A brief pause makes such a backlog too,
+**A short backlog.** One of under 100 ms excused no silence at once, so a node could be found overdue just as an overload begins. A brief pause makes such a backlog too,
 and to excuse it would slow the failover from a node that keeps pausing. This is not known to be the cause of those claims.
-`TestANodeIsNotOverdueWithinTheFirstShortBacklogOfAnOverload` is expected to fail.
+But a pause makes a backlog on one node, and an overload on its peers too. So a node is now allowed the backlog that it last reported, as far as the median other node shares it.
+The test is `TestANodeIsNotOverdueWithinTheFirstShortBacklogOfAnOverload`. Real claims were too rare before to show a gain.
 
 **Cost.** A node that stalls or pauses while it or most others have a backlog is avoided later: by twice those backlogs, or at most a second if it is silent.

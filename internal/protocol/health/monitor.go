@@ -106,8 +106,8 @@ type node struct {
 	backlog   series
 	// meanRoundTrip is a running mean, which one long delay barely moves.
 	meanRoundTrip time.Duration
-	// othersOverload is the median other node's. A node that gets no core cannot report its own, and its groups would only queue elsewhere.
-	othersOverload time.Duration
+	// othersBacklog is the median other node's recent one. A node that gets no core cannot report its own, and its groups would only queue elsewhere.
+	othersBacklog time.Duration
 
 	// slow is Steady, or the cause for which the node is slow until it has been quick up to quickUntil.
 	slow       protocol.Health
@@ -121,18 +121,25 @@ type node struct {
 
 // excuse returns how much of a round trip, or of a write, may be due to the node's being busy. It goes by the
 // usual backlog, as a node that is often paused has a long one now and then, and is slow.
-func (n *node) excuse() time.Duration { return 2 * (n.backlog.usual + n.othersOverload) }
+func (n *node) excuse() time.Duration { return 2 * (n.backlog.usual + n.othersOverload()) }
 
-// overload returns the node's recent backlog if that is longer than any brief pause explains, or else zero.
-func (n *node) overload() time.Duration {
-	if lately := max(n.report.Backlog, n.backlog.estimate); lately > window {
-		return lately
+func (n *node) recentBacklog() time.Duration { return max(n.report.Backlog, n.backlog.estimate) }
+
+func (n *node) othersOverload() time.Duration { return asOverload(n.othersBacklog) }
+
+// asOverload returns a backlog that is longer than any brief pause explains, or else zero.
+func asOverload(backlog time.Duration) time.Duration {
+	if backlog > window {
+		return backlog
 	}
 	return 0
 }
 
 // patience is excuse for one silence. An overload begins faster than the usual backlog rises, so it counts at once.
-func (n *node) patience() time.Duration { return max(n.excuse(), 2*(n.overload()+n.othersOverload)) }
+// So does a short backlog that the others share, since one node's pause makes none for them.
+func (n *node) patience() time.Duration {
+	return max(n.excuse(), 2*(asOverload(n.recentBacklog())+n.othersOverload()), min(n.report.Backlog, n.othersBacklog))
+}
 
 // Monitor is one process's view of the other nodes. It is safe for concurrent
 // use. Every now is from one monotonic clock.
@@ -204,7 +211,7 @@ func (m *Monitor) Observe(now time.Duration, name string, took time.Duration, re
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	n := m.node(name)
-	wasCalm := n.overload() == 0
+	before := n.recentBacklog()
 	isNew := len(n.backlog.windows) == 0
 	n.sampledAt, n.report = now, report
 	if took > 0 {
@@ -218,8 +225,8 @@ func (m *Monitor) Observe(now time.Duration, name string, took time.Duration, re
 	if due {
 		m.findMedians(now)
 	}
-	if due || len(m.nodes) <= fewNodes && (isNew || wasCalm && n.overload() > 0) {
-		m.findOverloads(now)
+	if due || len(m.nodes) <= fewNodes && (isNew || n.recentBacklog() > before+Tick || asOverload(n.recentBacklog()) > 0 && before <= window) {
+		m.findBacklogs(now)
 	}
 
 	// A silence that ends is a round trip too. So false alarms raise the limit past themselves, and cannot keep coming.
@@ -227,7 +234,7 @@ func (m *Monitor) Observe(now time.Duration, name string, took time.Duration, re
 	v := Verdict{
 		Stalled: m.stalled(n), Hung: report.SyncDelay >= HungAfter, PingAfter: Tick + n.meanRoundTrip,
 		OverdueAfter: m.settings.OverdueAfter + max(trips.estimate, n.meanRoundTrip+min(n.patience(), maxBusySilence)),
-		DownAfter:    max(m.settings.DownAfter, 4*trips.yardstick, 4*m.medians[roundTrip], 2*n.othersOverload),
+		DownAfter:    max(m.settings.DownAfter, 4*trips.yardstick, 4*m.medians[roundTrip], 2*n.othersOverload()),
 	}
 	m.classify(now, n, &v)
 	return v
@@ -321,13 +328,13 @@ func (m *Monitor) findMedians(now time.Duration) {
 	}
 }
 
-// findOverloads sets each node's othersOverload. Of two middle values it takes the lower, so one busy node excuses no other that has a calm peer.
-func (m *Monitor) findOverloads(now time.Duration) {
+// findBacklogs sets each node's othersBacklog. Of two middle values it takes the lower, so one busy node excuses no other that has a calm peer.
+func (m *Monitor) findBacklogs(now time.Duration) {
 	present := func(n *node) time.Duration {
 		if now-n.sampledAt > maxAge {
 			return 0
 		}
-		return n.overload()
+		return n.recentBacklog()
 	}
 	all := make([]time.Duration, 0, len(m.nodes))
 	for _, n := range m.nodes {
@@ -341,8 +348,8 @@ func (m *Monitor) findOverloads(now time.Duration) {
 	slices.Sort(all)
 	middle := (len(all) - 2) / 2
 	for _, n := range m.nodes {
-		if n.othersOverload = all[middle]; present(n) <= all[middle] {
-			n.othersOverload = all[middle+1]
+		if n.othersBacklog = all[middle]; present(n) <= all[middle] {
+			n.othersBacklog = all[middle+1]
 		}
 	}
 }
@@ -357,7 +364,7 @@ func (m *Monitor) Health(now time.Duration, name string) protocol.Health {
 	case n.slow != protocol.Steady && now < n.lateUntil:
 		return n.slow
 	// Pings go by the verdict on its last sample, and the overload may have shown only since.
-	case n.liveness == Overdue && now-n.sampledAt >= min(2*n.othersOverload, maxBusySilence) || m.stalled(n):
+	case n.liveness == Overdue && now-n.sampledAt >= min(2*n.othersOverload(), maxBusySilence) || m.stalled(n):
 		return protocol.Overdue
 	case n.slow != protocol.Steady || n.report.Repairing || now < n.steadyAt:
 		return protocol.Recovering

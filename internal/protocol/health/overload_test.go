@@ -1,14 +1,12 @@
 package health
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/protocol"
-	"quorate/internal/tools/knownissue"
 )
 
 func TestANodeIsNotOverdueWithinTheLongBacklogThatItHasJustReported(t *testing.T) {
@@ -55,7 +53,7 @@ func TestAnOverloadExcusesASilenceThatBeganBeforeItShowed(t *testing.T) {
 	require.Equal(t, protocol.Overdue, m.Health(2*backlog, "a"))
 }
 
-// A backlog of under a window excuses nothing at once, since a brief pause makes one too, and failover would then be slow.
+// A backlog of under a window excuses a silence at once only if others have it too. A brief pause makes one on its own node alone.
 func TestANodeIsNotOverdueWithinTheFirstShortBacklogOfAnOverload(t *testing.T) {
 	const backlog = window * 9 / 10
 	m := New(Defaults())
@@ -70,11 +68,7 @@ func TestANodeIsNotOverdueWithinTheFirstShortBacklogOfAnOverload(t *testing.T) {
 	for end := now + backlog/2; now < end; now += Tick {
 		m.SetLiveness(now, "a", s.Count(now, &v))
 	}
-	var broken error
-	if m.Health(now, "a") == protocol.Overdue {
-		broken = errors.New("a node that waits for a core is overdue, so its groups move")
-	}
-	knownissue.Expect(t, "overload-changes-coordinators", "is overdue", broken)
+	require.NotEqual(t, protocol.Overdue, m.Health(now, "a"))
 }
 
 func TestANodeIsNotSlowBesideOthersThatQueueAsLong(t *testing.T) {
@@ -111,4 +105,15 @@ func TestNoOverloadExcusesASilenceOfAllAPushsTime(t *testing.T) {
 		m.SetLiveness(now, "a", s.Count(now, &v))
 	}
 	require.Equal(t, protocol.Overdue, m.Health(now, "a"), "its groups move, but it still counts as up")
+}
+
+func TestTheBacklogOfItsOwnBriefPauseSlowsNoFailoverFromANode(t *testing.T) {
+	m := New(Defaults())
+	var calm Verdict
+	var now time.Duration
+	for ; now < maxAge; now += window {
+		m.Observe(now, "b", time.Millisecond, Report{})
+		calm = m.Observe(now, "a", time.Millisecond, Report{})
+	}
+	require.Equal(t, calm.OverdueAfter, m.Observe(now, "a", time.Millisecond, Report{Backlog: window * 9 / 10}).OverdueAfter)
 }
