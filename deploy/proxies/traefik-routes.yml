@@ -31,6 +31,7 @@ http:
     quorate:
       # With no gateway ready, those that run still serve stale reads and the status, and say what is wrong.
       failover: {service: ready, fallback: running}
+    # It keeps to round robin. By fewest connections it would repeat each try at a gateway that refuses them all.
     ready:
       loadBalancer:
         healthCheck: {path: /readyz, interval: 2s, timeout: 1s}
