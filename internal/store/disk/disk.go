@@ -63,7 +63,7 @@ func (d *Disk) SyncLarge(path string) (size int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if _, err := d.writeBack(file, 0, info.Size()); err != nil {
+	if _, err := d.writeBack(file, 0, info.Size(), GivesWay); err != nil {
 		return 0, err
 	}
 	return info.Size(), file.Sync()
@@ -104,7 +104,7 @@ var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<1
 
 // Extend durably writes a file from an offset on, and returns where that ends. It makes the file if there is none, and fails with io.EOF
 // if it ends before the offset. After any other failure the file ends at the offset, so the attempt takes up no space.
-func (d *Disk) Extend(path string, offset int64, fill func(io.Writer) error) (end int64, err error) {
+func (d *Disk) Extend(path string, offset int64, urgency Urgency, fill func(io.Writer) error) (end int64, err error) {
 	loop.Detach()
 	file, err := d.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -129,7 +129,7 @@ func (d *Disk) Extend(path string, offset int64, fill func(io.Writer) error) (en
 		return 0, err
 	}
 	written, _ := at.Seek(0, io.SeekCurrent) // It fails only for a place before the start.
-	if _, err := d.writeBack(file, offset, offset+written); err != nil {
+	if _, err := d.writeBack(file, offset, offset+written, urgency); err != nil {
 		return 0, err
 	}
 	return offset + written, file.SyncData()

@@ -15,17 +15,30 @@ import (
 // A disk serves its queue in order, and a sync also waits for all that the disk has cached. So every push waits for
 // whatever large writes are ahead of the log's. Twenty writers with a megabyte each are as bad as one with twenty.
 //
-// Invariant: while the log is in use, all the large writes of a Disk together have at most stepBytes in its queue.
+// Invariant: while the log is in use, all the large writes of a Disk that give way together have at most stepBytes in its queue.
 
 const (
 	// stepBytes take a fast disk about as long as one write of the log.
-	stepBytes = 512 << 10
+	stepBytes = 256 << 10
+	// restRatio leaves a busy log three quarters of the time. The rests also spread out the hashing of what is written, which would otherwise
+	// fill every core in bursts. With one rest and steps of twice the size, small pushes waited three times as long (journal/streaming-pushes.md).
+	restRatio = 3
 	// syncBytes bounds what the first write of the log finds ahead of it after a quiet time.
 	syncBytes = 8 << 20
 	// The log is in use for logLinger after each write.
 	logLinger = time.Second
 	// A step that ends within cleanStep had little to write, so the next one needs no new turn.
 	cleanStep = 100 * time.Microsecond
+)
+
+// Urgency says whether a large write waits for its turn.
+type Urgency bool
+
+const (
+	// GivesWay is for all that can take longer while pushes arrive.
+	GivesWay Urgency = false
+	// KeepsPace is for folds. They write again each byte that the log does, so with a smaller share of the disk they would fall ever further behind.
+	KeepsPace Urgency = true
 )
 
 // started is the origin of sharing's clock.
@@ -51,14 +64,14 @@ func (s *sharing) logInUse() bool {
 	return ended != 0 && time.Since(started)-ended < logLinger
 }
 
-// inTurn runs step once no other is running. The next then waits for as long as the log's writes took meanwhile, though no
-// longer than the step did. So a log that is hardly used costs large writes nothing, and a busy one leaves them half of the time.
+// inTurn runs step once no other is running. The next then waits in proportion to the part of the step
+// during which the log was writing. So a log that is hardly used costs large writes next to nothing.
 func (s *sharing) inTurn(step func() error) error {
 	s.turn <- struct{}{}
 	began, logTime := time.Now(), s.logTime.Load()
 	err := step()
 	if rest := min(time.Since(began), time.Duration(s.logTime.Load()-logTime)); rest > 0 {
-		time.AfterFunc(rest, func() { <-s.turn })
+		time.AfterFunc(restRatio*rest, func() { <-s.turn })
 	} else {
 		<-s.turn
 	}
@@ -67,7 +80,7 @@ func (s *sharing) inTurn(step func() error) error {
 
 // writeBack sends a file's bytes to the disk a step at a time, so that the fsync which follows has less than a step left.
 // It returns where it stopped.
-func (d *Disk) writeBack(file vfs.File, from, to int64) (_ int64, err error) {
+func (d *Disk) writeBack(file vfs.File, from, to int64, urgency Urgency) (_ int64, err error) {
 	more := func() bool { return err == nil && from+stepBytes <= to }
 	step := func() error {
 		for began := time.Now(); more() && time.Since(began) < cleanStep; from += stepBytes {
@@ -79,7 +92,7 @@ func (d *Disk) writeBack(file vfs.File, from, to int64) (_ int64, err error) {
 		return to, nil
 	}
 	for more() {
-		if d.sharing.logInUse() {
+		if urgency == GivesWay && d.sharing.logInUse() {
 			err = d.sharing.inTurn(step)
 		} else {
 			err = step()
@@ -125,7 +138,7 @@ func (w *largeWriter) Write(p []byte) (int, error) {
 		return n, err
 	}
 	if w.disk.sharing.logInUse() {
-		w.sent, err = w.disk.writeBack(w.file, w.sent, w.end)
+		w.sent, err = w.disk.writeBack(w.file, w.sent, w.end, GivesWay)
 	} else { // The disk works while the next bytes are copied.
 		w.sent, err = w.end, syncRange(w.file, w.sent, w.end-w.sent, unix.SYNC_FILE_RANGE_WRITE)
 	}

@@ -13,7 +13,7 @@ import (
 
 func TestLargeWritesTakeTurnsAndLeaveTheLogTheTimeThatItUses(t *testing.T) {
 	const writers, steps, step = 20, 10, 2 * time.Millisecond
-	for logTime, want := range map[time.Duration]time.Duration{0: step, step / 4: step + step/4, 5 * step: 2 * step} {
+	for logTime, want := range map[time.Duration]time.Duration{0: step, step / 4: step + restRatio*step/4, 5 * step: step + restRatio*step} {
 		synctest.Test(t, func(t *testing.T) {
 			s, began := &sharing{turn: make(chan struct{}, 1)}, time.Now()
 			var writing atomic.Int32

@@ -340,7 +340,7 @@ func (s *Set) appendTo(p Pack) (Pack, error) {
 	}
 	placed := make([]Single, 0, len(recent))
 	x := &thinIndex{StoredIndex: &db.StoredIndex{Offset: p.Bytes}, file: d.File(path), format: format}
-	end, err := d.Extend(path, int64(p.Bytes), func(file io.Writer) error {
+	end, err := d.Extend(path, int64(p.Bytes), disk.KeepsPace, func(file io.Writer) error {
 		out := s.Scratch().Metered(file)
 		added := make([]byte, 0, len(recent)*recordBytes(format))
 		err := eachStream(s.folder.shared.Log, recent, func(logged *Single, stream []byte) error {

@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
+	"quorate/internal/store/disk"
 	"quorate/internal/store/objects"
 	"quorate/internal/store/space"
 )
@@ -113,7 +114,7 @@ func (r *Receiver) path(f *File) string { return filepath.Join(r.Dir, f.name()) 
 func (r *Receiver) receiveFile(f *File) (err error) {
 	var cut error
 	for at := int64(f.From); at < int64(f.Bytes) && err == nil && cut == nil; {
-		at, err = r.Files.Disk.Extend(r.path(f), at, func(file io.Writer) (err error) {
+		at, err = r.Files.Disk.Extend(r.path(f), at, disk.GivesWay, func(file io.Writer) (err error) {
 			out := r.Files.Scratch[space.Growth].Metered(file)
 			for left := min(int64(f.Bytes)-at, syncedBytes); left > 0 && err == nil && cut == nil; {
 				var part *Part
