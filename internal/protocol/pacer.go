@@ -27,6 +27,14 @@ func (p *Pacer) Do(start func()) {
 	}
 }
 
+// DoAfter is Do for work that is as heavy as several starts. It first lets so many turns pass.
+func (p *Pacer) DoAfter(turns int, start func()) {
+	for range turns {
+		p.Do(func() {})
+	}
+	p.Do(start)
+}
+
 func (p *Pacer) startDue() {
 	for p.active = true; len(p.waiting) > 0; {
 		now := p.env.Now()

@@ -15,8 +15,10 @@ import (
 const (
 	// claimAheadAfter lets the claims that pushes wait for go first, and a short silence pass.
 	claimAheadAfter = 250 * time.Millisecond
-	// maxClaims bounds the background claims in progress. A push's messages queue behind theirs, so those that no move waits for are fewer.
-	maxClaims, maxIdleClaims = 32, 8
+	// claimsPerMove groups are claimed ahead for each move that may start.
+	claimsPerMove = 2
+	// maxIdleClaims bounds the claims in progress that no move waits for. A push's messages queue behind theirs.
+	maxIdleClaims = 8
 	// Those are spread as if all of a node's groups had to be claimed in claimAllIn. When a zone fails, every node has many.
 	claimAllIn = 10 * time.Second
 )
@@ -53,7 +55,8 @@ func (c *Coordinator) claimAheadLater() {
 
 func (c *Coordinator) claimQueued() {
 	q := &c.claims
-	for ; len(q.moving) > 0 && q.running < maxClaims; q.moving = q.moving[1:] {
+	// A new disk has thousands of groups move at once. To claim one long before its turn would only put all those claims into the first second.
+	for ; len(q.moving) > 0 && q.running+len(c.moves.queued) < claimsPerMove*c.freshMoves(); q.moving = q.moving[1:] {
 		c.claimAhead(c.Map.Config(q.moving[0]))
 	}
 	for len(q.idle) > 0 && q.running < maxIdleClaims && !q.pacing {

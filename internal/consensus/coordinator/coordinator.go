@@ -40,6 +40,8 @@ type Options struct {
 	Moved func(*pb.Config)
 	// BackgroundGap returns the time between the repositories that moves begin with. It must not block.
 	BackgroundGap func() time.Duration
+	// Spare returns the part of the machine that background work may use now, from 0 to 1.
+	Spare func() float64
 	// Holds reports whether the node's replica has any repository of a group. It must not block.
 	Holds func(group uint32) bool
 	// Excluded returns the members that the node has declared absent. It must not block.

@@ -20,6 +20,10 @@ import (
 const (
 	// maxMovingGroups is small, as the moves of empty groups follow each other at once, and a push's messages queue behind theirs.
 	maxMovingGroups = 16
+	// While pushes have to wait, fewer are in their first moments, which is when a move of small repositories does all of its work.
+	// Its messages wait in the same queues, so moves then slow down by just as much as pushes do.
+	minFreshMoves = 2
+	freshFor      = time.Second
 	// maxSecuring bounds the repositories of one group that are being copied.
 	maxSecuring = 8
 	// reviewGap spaces the attempts at moves that have not ended.
@@ -39,8 +43,9 @@ type moves struct {
 	// reviewing is set while a review of them is due.
 	reviewing bool
 	queued    []*term
-	running   int
-	pacer     *protocol.Pacer
+	// fresh counts the running moves that began less than freshFor ago.
+	running, fresh int
+	pacer          *protocol.Pacer
 }
 
 type moveState int
@@ -60,6 +65,8 @@ type move struct {
 	doneAt       time.Time
 	// singly is set once a SecureAll has failed. A member may not know that message, or each may be unable to hold another repository.
 	singly bool
+	// ripen ends the attempt's time among the fresh ones, if that has not ended yet.
+	ripen func()
 }
 
 // MapChanged tells the coordinator which groups have a new configuration.
@@ -124,15 +131,36 @@ func (t *term) queueMove() {
 }
 
 func (c *Coordinator) startMoves() {
-	for m := &c.moves; len(m.queued) > 0 && m.running < maxMovingGroups; {
+	for m := &c.moves; len(m.queued) > 0 && m.running < maxMovingGroups && m.fresh < c.freshMoves(); {
 		t := m.queued[0]
 		m.queued = m.queued[1:]
 		if !t.ended {
 			m.running++
-			t.move.state = moveRunning
+			t.move.state, t.move.ripen = moveRunning, c.countAsFresh()
 			t.listRepos()
 		}
 	}
+}
+
+// freshMoves returns how many moves may be fresh now.
+func (c *Coordinator) freshMoves() int { return max(minFreshMoves, int(c.Spare()*maxMovingGroups)) }
+
+// countAsFresh counts a move until ripen is called, or freshFor has passed. Either lets the next one start.
+func (c *Coordinator) countAsFresh() (ripen func()) {
+	c.moves.fresh++
+	counted := true
+	ripen = func() {
+		if counted {
+			counted = false
+			c.moves.fresh--
+		}
+		c.startMoves()
+		if len(c.claims.moving) > 0 {
+			c.Env.After(0, c.claimQueued)
+		}
+	}
+	c.Env.After(freshFor, ripen)
+	return ripen
 }
 
 // leaveMove gives up the term's place among the running moves.
@@ -140,7 +168,7 @@ func (t *term) leaveMove() {
 	if t.move.state == moveRunning {
 		t.move.state = moveIdle
 		t.coordinator.moves.running--
-		t.coordinator.startMoves()
+		t.move.ripen()
 	}
 }
 

@@ -12,8 +12,12 @@ import (
 // So it settles each repository in which none of them has recorded past the furthest published entry. Such a repository is quiet.
 // Nearly all are, and one message secures many of them, so neither the coordinator nor a member that holds them loads any.
 
-// maxSecuredAtOnce bounds one SecureAll, which a member answers only when it has them all.
-const maxSecuredAtOnce = 1024
+const (
+	// maxSecuredAtOnce bounds one SecureAll, which a member answers only when it has them all.
+	maxSecuredAtOnce = 1024
+	// quietPerTurn repositories cost the members about as much as one that is secured by itself.
+	quietPerTurn = 8
+)
 
 // divide returns the furthest entries of the quiet repositories, and the names of the others.
 func (h holdings) divide(t *term, repos []string) (quiet []*pb.Summary, others []string) {
@@ -38,7 +42,7 @@ func (c *copying) secureQuiet() {
 	}
 	page := c.quiet[:min(len(c.quiet), maxSecuredAtOnce)]
 	c.paging, c.active = true, c.active+1
-	c.term.coordinator.moves.pacer.Do(func() {
+	c.term.coordinator.moves.pacer.DoAfter(len(page)/quietPerTurn, func() {
 		if c.term.ended {
 			return
 		}

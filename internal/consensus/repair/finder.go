@@ -231,13 +231,26 @@ func (f *Finder) compareInTurn(peer string, done func(*comparison)) {
 }
 
 func (f *Finder) begin(peer string) {
-	c := &comparison{peer: peer, groups: f.sharedGroups()[peer], waiting: f.comparing[peer]}
+	c := &comparison{peer: peer, groups: slices.DeleteFunc(slices.Clone(f.sharedGroups()[peer]), f.isLeftToAMove), waiting: f.comparing[peer]}
 	f.comparing[peer] = nil
 	if f.Env.UpFor(peer) > 0 { // If the link breaks before this has ended, it counts as broken again.
 		delete(f.broken, peer)
 	}
 	f.run(c)
 }
+
+// isLeftToAMove reports whether a move is filling this disk with a group. That goes at the pace which pushes allow, and a comparison would
+// list all of a new disk's groups at once. With a member down the move may be stuck, just when another copy is needed most.
+func (f *Finder) isLeftToAMove(group uint32) bool {
+	config, nodes := f.Map.ConfigAndNodes(group)
+	return protocol.IsMoving(config) && slices.ContainsFunc(protocol.Additions(config), f.self().Is) && !slices.ContainsFunc(nodes, f.isDown)
+}
+
+func (f *Finder) self() protocol.Peer {
+	return protocol.Peer{Node: f.Self, Disk: f.Disk.Watermark().Disk}
+}
+
+func (f *Finder) isDown(node string) bool { return node != f.Self && f.Env.UpFor(node) == 0 }
 
 func (f *Finder) run(c *comparison) {
 	c.ahead, f.running[c.peer] = map[string]uint64{}, c

@@ -71,19 +71,19 @@ func (f *Finder) pay() {
 	}
 	peers := slices.Sorted(maps.Keys(f.owed))
 	slices.SortStableFunc(peers, func(a, b string) int { return int(f.Env.Health(b)) - int(f.Env.Health(a)) })
-	isDown := func(node string) bool { return node != f.Self && f.Env.UpFor(node) == 0 }
+	self := f.self()
 	isEarly := f.Env.Now().Sub(f.eventAt).Abs() < gatherFor
 	for _, peer := range peers {
-		if isDown(peer) || f.running[peer] != nil {
+		if f.isDown(peer) || f.running[peer] != nil {
 			continue
 		}
 		var groups []uint32
 		for _, group := range slices.Sorted(maps.Keys(f.owed[peer])) {
-			switch _, nodes := f.Map.ConfigAndNodes(group); {
-			case !slices.Contains(nodes, peer) || !slices.Contains(nodes, f.Self):
+			switch config, nodes := f.Map.ConfigAndNodes(group); {
+			case !slices.Contains(nodes, peer) || !slices.ContainsFunc(config.GetMembers(), self.Is): // A move fills a new disk, a group at a time.
 				f.forgive(peer, group, f.events)
 			case taken[group]:
-			case isEarly && slices.ContainsFunc(nodes, isDown):
+			case isEarly && slices.ContainsFunc(nodes, f.isDown):
 				f.payLater()
 			default:
 				groups, taken[group] = append(groups, group), true

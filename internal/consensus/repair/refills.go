@@ -8,8 +8,8 @@ import "slices"
 
 const (
 	// batchRepos small repositories take a few milliseconds to read, and as long to store.
-	batchRepos = 48
-	// maxBatches are in progress at once. One source has half of them at most, so one that hangs holds up only its own line.
+	batchRepos = 24
+	// maxBatches are in progress at once, and two while pushes have to wait. One source has half of them at most, so one that hangs holds up only its own line.
 	maxBatches = 4
 )
 
@@ -132,10 +132,11 @@ func (r *Refills) nextSource() int {
 		s.first, s.rest = r.skipEnded(s.first), r.skipEnded(s.rest)
 		return len(s.first)+len(s.rest)+s.batches == 0
 	})
-	if r.batches >= maxBatches {
+	most := min(max(r.queue.slots(), 2), maxBatches)
+	if r.batches >= most {
 		return -1
 	}
-	return slices.IndexFunc(r.sources, func(s *source) bool { return len(s.first)+len(s.rest) > 0 && s.batches < maxBatches/2 })
+	return slices.IndexFunc(r.sources, func(s *source) bool { return len(s.first)+len(s.rest) > 0 && s.batches < most/2 })
 }
 
 func (r *Refills) skipEnded(line []*refill) []*refill {

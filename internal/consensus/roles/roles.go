@@ -53,6 +53,8 @@ type Options struct {
 	NotePush      func()
 	RepairSlots   func() int
 	BackgroundGap func() time.Duration
+	// Spare is that of coordinator.Options.
+	Spare func() float64
 	// Listening, if set, is given the set before that asks its first questions. Their answers may come before Start returns.
 	Listening func(*Set)
 	// Moved and HeardOf are those of coordinator.Options, and Damaged that of replica.Options.
@@ -80,7 +82,7 @@ func Start(o Options) *Set {
 	s.Recovery = recovery.New(o.Recovery)
 	s.Coordinator = coordinator.New(coordinator.Options{
 		Env: o.CoordinatorLoop, Self: o.Self, Disk: o.Disk.Watermark().Disk, Map: o.Map, Log: o.Log, Moved: o.Moved,
-		Excluded: s.Recovery.Excluded, HeardOf: o.HeardOf, BackgroundGap: o.BackgroundGap,
+		Excluded: s.Recovery.Excluded, HeardOf: o.HeardOf, BackgroundGap: o.BackgroundGap, Spare: o.Spare,
 		Holds: func(group uint32) bool { return o.Disk.GroupDigest(group) != 0 },
 	})
 	o.ReplicaLoop.Do(func() {

@@ -25,7 +25,8 @@ type Batch struct {
 
 // EachBatch calls each with all the objects of thin packs and of the log, oldest first. A batch ends once it exceeds full.
 func (s Set) EachBatch(full Size, each func(encoded []byte) error) error {
-	var b Batch
+	size := s.Where(Pack.Thin).Size()
+	b := Batch{make([]Single, 0, min(size.Objects, full.Objects)), make([]byte, 0, min(size.Bytes, full.Bytes))}
 	flush := func() error {
 		list := appendRecents(nil, b.objects)
 		encoded := slices.Concat(binary.AppendUvarint(nil, uint64(len(list))), list, b.streams)
