@@ -1,0 +1,35 @@
+# Answering 300 racers
+
+This decision stands, and misses its target of 0.7 of the last release's p99.
+
+## The problem
+
+The first version answered 300 racers sooner than later ones. [cost-of-the-fixes.md](cost-of-the-fixes.md) suspected the read of history that [a loser needs](bugs/applied-push-told-stale.md).
+Reading the code and a profile showed what a loser had come to cost:
+
+1. Its cached view let it go on, so the gateway began its answer, in a write of its own, and sent its pack to the coordinator.
+2. Once it had lost, the gateway asked a majority how far the repository was, even if it had just done so.
+3. It then read the newest entries, which it shared only with losers that asked at the same instant.
+
+## What changed
+
+- A gateway submits one push at a time from one old value. The others wait up to 50 ms, and if it wins they take a current view, which rejects them.
+- A push that a current view has rejected searches back from that view's place.
+- The newest run of entries is cached under the id of its last entry.
+
+They were timed only together, in alternated runs of 4 s on a quiet machine of 32 virtual processors.
+
+| | Before | After |
+|---|---|---|
+| p99, ms | 25.1, 24.6, 24.2 | 22.3, 22.3, 23.0 |
+| Median, ms | 16.4, 18.6, 18.5 | 16.4, 17.0, 16.1 |
+| Processor time for a round, ms | 101, 120, 118 | 101, 104, 107 |
+
+That is 0.91. We had expected a quarter, as the nodes had been that much of the profile.
+
+## What is left
+
+The profile is flat. On a busy machine, the push's own steps are 8% of the servers' time, and system calls a third. A racer needs two HTTP requests, a quorum read for its advertisement,
+the winner's commit, and a quorum read after that. In a crowd each of those reads took 2 to 5 ms, most of it in the gateway's own queue.
+
+The last read could go if the winner's answer stood for the losers'. It cannot: that answer may be late, and the reference may have returned to the old value before a loser's push arrived.
