@@ -29,7 +29,7 @@ That is 0.91. We had expected a quarter, as the nodes had been that much of the 
 
 ## What is left
 
-The profile is flat. On a busy machine, the push's own steps are 8% of the servers' time, and system calls a third. A racer needs two HTTP requests, a quorum read for its advertisement,
+The profile is flat. On a busy machine, the push's own steps are 8% of the servers' time, and system calls a fifth or more. A racer needs two HTTP requests, a quorum read for its advertisement,
 the winner's commit, and a quorum read after that. In a crowd each of those reads took 2 to 5 ms, most of it in the gateway's own queue.
 
 The last read could go if the winner's answer stood for the losers'. It cannot: that answer may be late, and the reference may have returned to the old value before a loser's push arrived.

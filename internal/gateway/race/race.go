@@ -4,9 +4,10 @@
 // to its commit. Every other attempt in that time is lost, and slows the winner.
 // So those who have been losing take turns, and they wait before their next
 // fetch is told where the branch is: any later wait would make them lose.
+// Pushes that are already racing from one value are the job of rivals.go.
 //
 // Invariants:
-//   - Only a fetch's listing waits, never a push, and for no longer than the limit.
+//   - Only a fetch's listing waits for a turn, never a push, and for no longer than the limit.
 //   - A subject has at most waitsPerLoss listings wait for each race that it has lost lately.
 //   - Each win gives one turn, at the winner's gateway. So the turns follow the
 //     branch's own pace through any number of gateways, which exchange nothing.
