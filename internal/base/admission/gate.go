@@ -2,7 +2,6 @@ package admission
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -309,7 +308,7 @@ func (g *Gate) refuses(c *Call, a *account, s standing) bool {
 
 // isInExcess reports whether more requests would go before c than it may wait for.
 //
-// In an overload that is shortLine at the usual rank, and four times as many for each halving below it. A quiet command may always wait.
+// In an overload that is shortLine for the usual command, and four times as many for one that is twice as modest. A quiet command may always wait.
 // So the flood keeps the line short by itself, and a modest command is let in even while a hiccup has made it long.
 func (g *Gate) isInExcess(c *Call, s standing) bool {
 	ahead, room := g.line.ahead(s.rank), g.MaxWaiting
@@ -319,7 +318,8 @@ func (g *Gate) isInExcess(c *Call, s standing) bool {
 	case g.line.len() >= room && ahead > room/2:
 		return true
 	}
-	return g.detector.overloaded && !s.quiet && float64(ahead) >= shortLine*max(math.Exp2(2*g.usage.lead(s)), 0.25)
+	modesty := g.usage.modesty(s)
+	return g.detector.overloaded && !s.quiet && float64(ahead) >= shortLine*max(modesty*modesty, 0.25)
 }
 
 func (g *Gate) countRefusal() {

@@ -25,6 +25,8 @@ const (
 	// A repository that has had under quietRequests, which is a command or two, counts for quietLead times less than a busy one.
 	// So does a subject. That is also the most that a tenant gains by spreading its load thinly over either.
 	quietRequests, quietLead = 4.5, 4
+	// Up to modestRequests, a command may still wait behind more than the usual line.
+	modestRequests = 12
 	// maxKeys bounds each table. A repository or tenant that finds no room there seems quiet.
 	maxKeys = 1 << 18
 )
@@ -120,8 +122,12 @@ func (u *usage) standing(a *account, more float64, begun bool) (s standing) {
 
 func busyness(requests float64) float64 { return min(max(requests/quietRequests, 1), quietLead) }
 
-// lead returns by how many doublings a request ranks below the usual one that is let in.
-func (u *usage) lead(s standing) float64 { return (u.admitted.mean() - float64(s.rank)) / perDoubling }
+// modesty returns how many times less a request has had than the usual one that is let in.
+// In a small cluster that is a command or two, and chance gives a quiet repository four now and then. So any usage below modestRequests counts too.
+func (u *usage) modesty(s standing) float64 {
+	byRank := math.Exp2((u.admitted.mean() - float64(s.rank)) / perDoubling)
+	return max(byRank, min(modestRequests, math.Exp2(u.asked.mean())/2)/s.used)
+}
 
 // charge counts a request that was let in.
 func (u *usage) charge(a *account, s standing, begun bool) {
