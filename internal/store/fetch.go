@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 	"sort"
 
 	"quorate/internal/git"
@@ -74,6 +75,15 @@ func (v *View) WriteRest(ctx context.Context, out io.Writer, rest *pb.Fetch, bud
 // Checkout is fetch.CheckoutOf on the view.
 func (v *View) Checkout(ctx context.Context, rest *pb.Fetch, budget fetch.Budget) (*fetch.Checkout, error) {
 	return fetch.CheckoutOf(v.sourceFor(ctx), rest, v.AllTags, budget)
+}
+
+// WantsFiles reports whether an answer's Rest names only blobs that are stored.
+func (v *View) WantsFiles(rest *pb.Fetch) bool {
+	source := v.state.source()
+	return !slices.ContainsFunc(rest.GetWants(), func(id []byte) bool {
+		kind, _ := source.Kind(git.IDOf(id)) // Making the pack meets any error again.
+		return kind != git.Blob
+	})
 }
 
 // A commit adds about objectsPerCommit objects. Reading its trees takes as long as passing indexedPerCommit in a reachability index.

@@ -65,6 +65,8 @@ type class struct {
 	// cores is how many the class may use, and credit the processor time that it may still use at that rate.
 	cores  float64
 	credit time.Duration
+	// wanting says that the last plan left a job waiting.
+	wanting bool
 	// reservedBytes and reservedDisk are the sums for the started jobs, apart from extra.
 	reservedBytes int64
 	reservedDisk  float64
@@ -145,6 +147,7 @@ func (c *class) plan(now time.Time, cores float64) (busy float64) {
 		j.resume(now)
 		running++
 	}
+	c.wanting = running < len(c.jobs)
 	c.metrics.running.Set(float64(running))
 	c.metrics.waiting.Set(float64(len(c.jobs) - running))
 	return min(busy, c.cores)

@@ -73,6 +73,30 @@ func TestJobsUseWhatPushesLeaveAndNeverLessThanTheFloors(t *testing.T) {
 	require.InDeltaSlice(t, []float64{1, 2, 4}, m.run(10*time.Second, true, 0, all...), 0.05)
 }
 
+func TestBurstsOfRequestsKeepToFewCoresAndASteadyLoadGetsAll(t *testing.T) {
+	m := newModel(Options{Cores: 10, MemoryBytes: 1 << 40})
+	burst := func(lasts time.Duration, pushes bool) (cores float64) {
+		var all []*job
+		for range 20 {
+			all = append(all, m.job(Spec{Class: Request}, 1))
+		}
+		for i, used := range m.run(lasts, pushes, 0, all...) {
+			cores += used
+			m.remove(all[i])
+			delete(m.demand, all[i])
+		}
+		return cores
+	}
+	m.run(2*time.Second, true, 0)
+	for range 20 {
+		require.InDelta(t, 3, burst(5*tick, true), 0.5)
+		m.run(10*tick, true, 0)
+	}
+	require.Greater(t, burst(20*time.Second, true), 9.5)
+	m.run(2*time.Second, false, 0)
+	require.InDelta(t, 10, burst(5*tick, false), 0.5, "there is no push to give way to")
+}
+
 func TestRepositoriesAndThenSubjectsGetEqualTime(t *testing.T) {
 	m := newModel(Options{Cores: 1})
 	all := []*job{

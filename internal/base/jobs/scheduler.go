@@ -12,7 +12,7 @@
 //	mutex.go      a lock whose holder is not paused while others wait
 //
 // Invariants:
-//   - Jobs may use all the cores, unless pushes are arriving and short work has to wait for a processor.
+//   - Jobs may use all the cores, unless pushes are arriving and short work has to wait for a processor. Requests then get there gradually.
 //   - Each class has a floor of processor time, and may start one job beyond its memory and disk space. So every job ends.
 //   - A job is never paused while it holds a Mutex for which anybody waits.
 package jobs
@@ -34,6 +34,8 @@ const (
 	maxDelay = 2 * time.Millisecond
 	// A tick with a longer delay multiplies the limit by fall. Any other adds rise of all the cores.
 	fall, rise = 0.75, 0.005
+	// firstShare of the cores is what a burst of requests starts on while pushes arrive.
+	firstShare = 0.3
 	// remembered is how long a push, or a call of Spare, counts as recent.
 	remembered = time.Second
 )
@@ -59,7 +61,10 @@ type Scheduler struct {
 	mu      sync.Mutex
 	classes [classes]class
 	// limit is how many cores the jobs may use, apart from the floors.
-	limit                       float64
+	limit float64
+	// window is how many of those the class Request may use. The limit falls only once pushes have waited, and a hundred CI jobs
+	// that come together are over by then. So, as with TCP's, the window opens only while work waits for it, and else closes again.
+	window                      float64
 	ticking                     bool
 	tickedAt, pushedAt, askedAt time.Time
 }
@@ -75,7 +80,7 @@ func New(o Options) *Scheduler {
 	if o.Delay == nil {
 		o.Delay = loop.Delay
 	}
-	s := &Scheduler{options: o}
+	s := &Scheduler{options: o, window: float64(o.Cores)}
 	for kind := range classes {
 		s.classes[kind] = newClass(kind, o)
 	}
@@ -143,6 +148,9 @@ func (s *Scheduler) startTicking(now time.Time) {
 		return
 	}
 	s.ticking = true
+	if s.pushed.Load() || s.alwaysYields || now.Sub(s.pushedAt) <= remembered {
+		s.window = firstShare * float64(s.options.Cores)
+	}
 	if now.Sub(s.tickedAt) > remembered { // Nothing is known of the present load.
 		s.limit = float64(s.options.Cores) / 2
 	}
@@ -170,9 +178,15 @@ func (s *Scheduler) adjust(now time.Time, delay time.Duration) {
 	if s.pushed.Swap(false) || s.alwaysYields {
 		s.pushedAt = now
 	}
-	switch cores := float64(s.options.Cores); {
+	cores := float64(s.options.Cores)
+	if s.classes[Request].wanting {
+		s.window = min(s.window+rise*cores, cores)
+	} else {
+		s.window = max(s.window-rise*cores, firstShare*cores)
+	}
+	switch {
 	case now.Sub(s.pushedAt) > remembered:
-		s.limit = cores
+		s.limit, s.window = cores, cores
 	case delay > maxDelay:
 		s.limit *= fall
 	default:
@@ -192,7 +206,11 @@ func (s *Scheduler) charge(now time.Time) {
 func (s *Scheduler) plan(now time.Time) (jobs int) {
 	left := s.limit
 	for i := range s.classes {
-		left -= s.classes[i].plan(now, left)
+		cores := left
+		if Class(i) == Request {
+			cores = min(left, s.window)
+		}
+		left -= s.classes[i].plan(now, cores)
 		jobs += len(s.classes[i].jobs)
 	}
 	return jobs

@@ -3,6 +3,7 @@ package jobs
 import (
 	"context"
 	"math"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -43,6 +44,7 @@ func (t Transfers) Begin(repo, subject string) *Transfer {
 
 // Sent counts bytes, and waits until more may be sent or ctx ends.
 func (t *Transfer) Sent(ctx context.Context, bytes int) error {
+	runtime.Gosched() // A socket that takes all never waits, and Go would leave the loop's goroutines behind this one for 10 ms.
 	if t.sent += bytes; t.sent <= unscheduledBytes {
 		return nil
 	}

@@ -92,6 +92,9 @@ func fill(answer *pb.Fetched, source *pack.Source, request *pb.Fetch, refs Refs,
 		return err
 	}
 	s.budget.Objects = budget.Objects
+	if rest.Filter != "" && len(s.commits)+len(rest.Haves) == 0 {
+		rest.Shallows = nil // They change nothing. Without them, sparse checkouts of different commits share the pack of an unchanged folder.
+	}
 	answer.Common = s.commitsAmong(rest.Haves)[len(answer.Unshallow):]
 	if due, err := s.due(request, len(answer.Common) > 0); !due {
 		return err

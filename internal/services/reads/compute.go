@@ -38,7 +38,7 @@ func (c *Client) Compute(ctx context.Context, q Question, answers *spool.Spool) 
 		}
 		a.awaitTakeUp(stream)
 		r, w := answers.Open(q.From.Repo, spool.Key{})
-		a.handOver(stream, w)
+		a.handOver(stream, w, q.From.Repo, q.Subject)
 		return r, nil
 	})
 }

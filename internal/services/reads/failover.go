@@ -10,6 +10,7 @@ import (
 	"github.com/cenkalti/backoff/v5"
 	"google.golang.org/grpc"
 
+	"quorate/internal/base/jobs"
 	"quorate/internal/base/wake"
 	"quorate/internal/services/reads/readspb"
 	"quorate/internal/services/reads/spool"
@@ -55,13 +56,20 @@ func (a *attempt) awaitTakeUp(stream grpc.ClientStream) {
 }
 
 // handOver copies a stream to w. The attempt may then outlive its caller, for others who read the same answer.
-func (a *attempt) handOver(stream grpc.ClientStream, w *spool.Writer) {
+func (a *attempt) handOver(stream grpc.ClientStream, w *spool.Writer, repo, subject string) {
 	a.detach()
 	a.handedOver = true
 	go func() {
 		defer a.end()
 		defer context.AfterFunc(w.Context(), a.end)()
-		w.End(a.explain(streams.CopyChunks(w, stream)))
+		transfer := jobs.SharedTransfers().Begin(repo, subject) // While it is paused, the stream's window holds back the node too.
+		defer transfer.End()
+		w.End(a.explain(streams.EachChunk(stream, func(data []byte) error {
+			if _, err := w.Write(data); err != nil {
+				return err
+			}
+			return transfer.Sent(a.ctx, len(data))
+		})))
 	}()
 }
 

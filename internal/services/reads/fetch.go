@@ -111,6 +111,6 @@ func openPack(a *attempt, f Fetch, packs *spool.Spool, shares bool) (*spool.Read
 		return r, nil
 	}
 	_ = stream.Send(&readspb.FetchRequest{})
-	a.handOver(stream, w)
+	a.handOver(stream, w, f.From.Repo, f.Subject)
 	return r, nil
 }

@@ -73,7 +73,9 @@ func (s *Service) Pack(stream grpc.BidiStreamingServer[readspb.FetchRequest, str
 	var position uint64
 	spec := jobFor(request)
 	if err := s.takeUp(stream, request.At, func(view *store.View) (err error) {
-		if len(request.Fetch.GetHaves()) == 0 {
+		if view.WantsFiles(request.Fetch) { // That is the second step of a checkout, which must not wait out clones.
+			spec.Kind = fetchKind
+		} else if len(request.Fetch.GetHaves()) == 0 {
 			spec.MemoryBytes += view.CopyBytes(!fetch.KnowsFilter(request.Fetch.GetFilter()))
 		}
 		key, err = s.keyOf(request, view)

@@ -122,6 +122,8 @@ func jobFor(r request) jobs.Spec {
 	return jobs.Spec{Class: jobs.Request, Repo: r.GetAt().GetRepo(), Subject: r.GetSubject(), Kind: kindOf(r), MemoryBytes: answerBytes}
 }
 
+const fetchKind = "fetch"
+
 // kindOf keeps a subject's fetches from waiting out its clones and archives. A busy branch would leave them ever further behind.
 func kindOf(r request) string {
 	switch f, isFetch := r.(*readspb.FetchRequest); {
@@ -130,7 +132,7 @@ func kindOf(r request) string {
 	case isWholeHistory(f.Fetch):
 		return "clone"
 	}
-	return "fetch"
+	return fetchKind
 }
 
 func suits(r request, view *store.View) error {

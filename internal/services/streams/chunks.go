@@ -30,13 +30,10 @@ func Each[T any](next func() (*T, error), fn func(*T) error) error {
 	}
 }
 
-// CopyChunks writes the data of a stream of streamspb.Chunk. It uses one buffer for them all.
-func CopyChunks(w io.Writer, stream interface{ RecvMsg(any) error }) error {
+// EachChunk calls fn with the data of each streamspb.Chunk of a stream. It uses one buffer for them all.
+func EachChunk(stream interface{ RecvMsg(any) error }, fn func(data []byte) error) error {
 	var data chunkData
-	return Each(func() (*chunkData, error) { return &data, stream.RecvMsg(&data) }, func(*chunkData) error {
-		_, err := w.Write(data)
-		return err
-	})
+	return Each(func() (*chunkData, error) { return &data, stream.RecvMsg(&data) }, func(*chunkData) error { return fn(data) })
 }
 
 // chunkData decodes only the data of a streamspb.Chunk, over that of the last.
