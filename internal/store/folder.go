@@ -40,6 +40,9 @@ func (s *Store) folderOf(repo string) string { return s.path(disk.PacksDir, disk
 // TempDir returns a scratch folder on the same disk, which Open empties.
 func (s *Store) TempDir() string { return s.temp }
 
+// WatchScratch is disk.WatchScratch, for a file in TempDir.
+func (s *Store) WatchScratch(file *os.File) { s.disk.WatchScratch(file) }
+
 // InUse reports whether a store has ever been opened in dir.
 func InUse(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, disk.StampFile))

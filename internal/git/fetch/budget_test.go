@@ -59,6 +59,29 @@ func TestEveryBudgetGivesTheSameAnswerOrNone(t *testing.T) {
 	}
 }
 
+func TestAMiddlingPackIsLeftToAJobWhichOtherCommitsFilesShare(t *testing.T) {
+	repo := gittest.New(t, git.SHA1)
+	var files []string
+	var blobs []git.ID
+	for i := range 2 * fetch.Quick.Objects {
+		files = append(files, fmt.Sprintf("d%d/file", i), fmt.Sprint(i))
+		blobs = append(blobs, gittest.Hash(git.SHA1, gittest.Blob(fmt.Sprint(i))))
+	}
+	first, second := repo.Commit("wide", files...), repo.Commit("more", "other", "file")
+	source := &repo.Store("main").Source
+	round := func(request *pb.Fetch) *pb.Fetched {
+		request.Done, request.Filter = true, "blob:none"
+		fetched, err := fetch.Round(source, request, nil, fetch.Quick)
+		require.NoError(t, err)
+		return fetched
+	}
+	require.NotEmpty(t, round(&pb.Fetch{Wants: raw(second), Haves: raw(first)}).Pack)
+	require.Equal(t, raw(second), round(&pb.Fetch{Wants: raw(second), Deepen: &pb.Deepen{Depth: 1}}).Rest.GetShallows())
+	rest := round(&pb.Fetch{Wants: raw(blobs...), Shallows: raw(first)}).Rest
+	require.NotNil(t, rest)
+	require.True(t, rest.EqualVT(round(&pb.Fetch{Wants: raw(blobs...), Shallows: raw(second)}).Rest))
+}
+
 func TestALargeTreeIsKnownForLargeBeforeAnyOfItIsPacked(t *testing.T) {
 	repo := gittest.New(t, git.SHA1)
 	var files []string

@@ -92,9 +92,6 @@ func fill(answer *pb.Fetched, source *pack.Source, request *pb.Fetch, refs Refs,
 		return err
 	}
 	s.budget.Objects = budget.Objects
-	if rest.Filter != "" && len(s.commits)+len(rest.Haves) == 0 {
-		rest.Shallows = nil // They change nothing. Without them, sparse checkouts of different commits share the pack of an unchanged folder.
-	}
 	answer.Common = s.commitsAmong(rest.Haves)[len(answer.Unshallow):]
 	if due, err := s.due(request, len(answer.Common) > 0); !due {
 		return err
@@ -108,7 +105,7 @@ func fill(answer *pb.Fetched, source *pack.Source, request *pb.Fetch, refs Refs,
 		_, err = pack.Assemble(&out, source, s.Selection)
 	}
 	if errors.Is(err, git.ErrLarge) {
-		answer.Rest = rest
+		leave(answer, rest, len(s.commits) > 0)
 		return nil
 	}
 	answer.Pack = out.data
@@ -118,15 +115,27 @@ func fill(answer *pb.Fetched, source *pack.Source, request *pb.Fetch, refs Refs,
 // leaveAll answers a clone that is plainly over the budget. There is nothing to negotiate, so it reads no commit.
 func leaveAll(answer *pb.Fetched, source *pack.Source, rest *pb.Fetch) error {
 	var work pack.Work
+	mayWantCommits := false
 	for _, want := range rest.Wants {
 		work.Add(0)
-		if kind, err := kindOf(source, git.IDOf(want)); kind == git.None {
+		kind, err := kindOf(source, git.IDOf(want))
+		if kind == git.None {
 			answer.Unknown = want
 			return err
 		}
+		mayWantCommits = mayWantCommits || kind == git.Commit || kind == git.Tag
+	}
+	leave(answer, rest, mayWantCommits)
+	return nil
+}
+
+// leave leaves the pack for the answer's Rest. The shallow commits of a partial clone change nothing when it fetches only files.
+// Without them, sparse checkouts of different commits share the pack of a folder that has not changed.
+func leave(answer *pb.Fetched, rest *pb.Fetch, mayWantCommits bool) {
+	if !mayWantCommits && rest.Filter != "" && len(rest.Haves) == 0 {
+		rest.Shallows = nil
 	}
 	answer.Rest = rest
-	return nil
 }
 
 // due reports whether negotiation is over. It may always say no before the reader is done, at the price of another round.

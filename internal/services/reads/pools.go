@@ -42,9 +42,7 @@ var errUnpooled = errors.New("the checkout cannot be made from a pool")
 //
 // Invariant: once forget has returned, no pool that is kept has anything that was read from that repository before.
 type pools struct {
-	dir string
-	// take is asked before a file grows.
-	take           func(bytes uint64) error
+	disk           scratchDisk
 	maxMemoryBytes int64
 
 	// mu guards the pools' fields too.
@@ -52,6 +50,13 @@ type pools struct {
 	ofFamily map[string]*pool
 	// uses orders the pools by their last use.
 	uses uint64
+}
+
+// scratchDisk is the part of a store.Store that holds the pools' files.
+type scratchDisk interface {
+	TempDir() string
+	TakeSpare(bytes uint64) error
+	WatchScratch(*os.File)
 }
 
 type pool struct {
@@ -156,7 +161,7 @@ func (ps *pools) close() {
 // The methods below need mu.
 
 func (ps *pools) begin(family string) *pool {
-	p := &pool{family: family, file: &poolFile{dir: ps.dir, take: ps.take}, users: map[string]int{}, givers: map[string]bool{}, lastUse: ps.uses}
+	p := &pool{family: family, file: &poolFile{disk: ps.disk}, users: map[string]int{}, givers: map[string]bool{}, lastUse: ps.uses}
 	p.expiry = time.AfterFunc(keepPoolsFor, func() {
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
@@ -182,8 +187,7 @@ func (ps *pools) drop(p *pool) (wasKept bool) {
 
 // poolFile is made at its first write, and has no name, so nothing is left behind. It has one writer at a time.
 type poolFile struct {
-	dir  string
-	take func(bytes uint64) error
+	disk scratchDisk
 	file atomic.Pointer[os.File]
 	size atomic.Int64
 }
@@ -195,15 +199,16 @@ func (f *poolFile) WriteAt(p []byte, at int64) (int, error) {
 	if end > maxPooledBytes {
 		return 0, git.ErrLarge
 	}
-	if err := f.take(uint64(len(p))); err != nil {
+	if err := f.disk.TakeSpare(uint64(len(p))); err != nil {
 		return 0, err
 	}
 	if f.file.Load() == nil {
-		file, err := os.CreateTemp(f.dir, "pool-")
+		file, err := os.CreateTemp(f.disk.TempDir(), "pool-")
 		if err != nil {
 			return 0, err
 		}
 		f.file.Store(file)
+		f.disk.WatchScratch(file)
 		if err := os.Remove(file.Name()); err != nil {
 			return 0, err
 		}

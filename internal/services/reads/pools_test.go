@@ -57,11 +57,15 @@ func TestAPurgeDropsAPoolThatAnOlderViewMayYetAddTo(t *testing.T) {
 	require.Empty(t, ps.ofFamily)
 }
 
+type fullDisk struct{ scratchDisk }
+
+func (fullDisk) TakeSpare(uint64) error { return errors.New("full") }
+
 func TestACheckoutThatNoPoolCanHoldIsServedAllTheSame(t *testing.T) {
 	t.Parallel()
 	for name, limit := range map[string]func(*pools){
 		"memory": func(ps *pools) { ps.maxMemoryBytes = 100 },
-		"disk":   func(ps *pools) { ps.take = func(uint64) error { return errors.New("full") } },
+		"disk":   func(ps *pools) { ps.disk = fullDisk{ps.disk} },
 	} {
 		c := newCluster(t)
 		ps := c.services[c.A].pools

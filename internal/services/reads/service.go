@@ -53,8 +53,8 @@ type Service struct {
 // NewService returns a service, which must be closed.
 func NewService(v *views.Opener, scheduler *jobs.Scheduler, cacheBytes int64) *Service {
 	packs := spool.InDir(v.Store.TempDir(), keepPacksFor, cacheBytes)
-	packs.Take = v.Store.TakeSpare
-	pools := &pools{dir: v.Store.TempDir(), take: v.Store.TakeSpare, maxMemoryBytes: memory.Checkouts.Bytes(), ofFamily: map[string]*pool{}}
+	packs.Take, packs.Created = v.Store.TakeSpare, v.Store.WatchScratch
+	pools := &pools{disk: v.Store, maxMemoryBytes: memory.Checkouts.Bytes(), ofFamily: map[string]*pool{}}
 	return &Service{Views: v, Jobs: scheduler, packs: packs, pools: pools}
 }
 

@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +51,8 @@ type sharing struct {
 	turn chan struct{}
 	// logEnded is when the log's last write ended, or zero, and logTime the sum of its writes' times.
 	logEnded, logTime atomic.Int64
+	// scratch lets the scratch files wait for a turn one at a time, so that a large push does not queue behind hundreds.
+	scratch sync.Mutex
 }
 
 // logged notes a write of the log that has just ended.
@@ -78,9 +81,12 @@ func (s *sharing) inTurn(step func() error) error {
 	return err
 }
 
+// descriptor is an open file.
+type descriptor interface{ Fd() uintptr }
+
 // writeBack sends a file's bytes to the disk a step at a time, so that the fsync which follows has less than a step left.
 // It returns where it stopped.
-func (d *Disk) writeBack(file vfs.File, from, to int64, urgency Urgency) (_ int64, err error) {
+func (d *Disk) writeBack(file descriptor, from, to int64, urgency Urgency) (_ int64, err error) {
 	more := func() bool { return err == nil && from+stepBytes <= to }
 	step := func() error {
 		for began := time.Now(); more() && time.Since(began) < cleanStep; from += stepBytes {
@@ -102,13 +108,13 @@ func (d *Disk) writeBack(file vfs.File, from, to int64, urgency Urgency) (_ int6
 }
 
 // isClean reports whether the kernel says that none of a range waits to be written. Linux before 6.5 cannot say.
-func isClean(file vfs.File, from, to int64) bool {
+func isClean(file descriptor, from, to int64) bool {
 	var cached unix.Cachestat_t
 	err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{Off: uint64(from), Len: uint64(to - from)}, &cached, 0)
 	return err == nil && cached.Dirty == 0
 }
 
-func syncRange(file vfs.File, from, length int64, flags int) error {
+func syncRange(file descriptor, from, length int64, flags int) error {
 	if file.Fd() == vfs.InvalidFd {
 		return nil
 	}

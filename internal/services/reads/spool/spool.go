@@ -42,6 +42,8 @@ type Spool struct {
 	IdleFor time.Duration
 	// Take, unless nil, is asked before bytes go to a file, and its error counts as a lack of room. Set it before the first Open.
 	Take func(bytes uint64) error
+	// Created, unless nil, is shown each new file. Set it before the first Open.
+	Created func(*os.File)
 
 	dir     string
 	keepFor time.Duration

@@ -77,6 +77,9 @@ func (a *answer) store(p []byte) bool {
 		if err == nil {
 			err = os.Remove(file.Name())
 		}
+		if err == nil && s.Created != nil {
+			s.Created(file)
+		}
 	}
 	if err == nil {
 		_, err = file.Write(p)
