@@ -1,8 +1,10 @@
 package jobs
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -310,4 +312,22 @@ func TestOneSubjectsTransfersTakeTurnsAndLeaveNothingBehind(t *testing.T) {
 	}
 	sending.Wait()
 	require.Empty(t, transfers.scheduler.classes[Request].accounts.children)
+}
+
+func TestALongAnswersReaderIsATransferUntilItIsClosed(t *testing.T) {
+	transfers := NewTransfers()
+	open := func() int {
+		transfers.scheduler.mu.Lock()
+		defer transfers.scheduler.mu.Unlock()
+		return len(transfers.scheduler.classes[Request].jobs)
+	}
+	r := transfers.Reader(t.Context(), "repo", "bot", io.NopCloser(bytes.NewReader(make([]byte, 3*unscheduledBytes))))
+	_, err := io.CopyN(io.Discard, r, 2*unscheduledBytes)
+	require.NoError(t, err)
+	require.Equal(t, 1, open())
+	for range 2 {
+		require.NoError(t, r.Close())
+		_, _ = r.Read(make([]byte, 1))
+		require.Zero(t, open())
+	}
 }

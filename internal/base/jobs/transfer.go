@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"context"
+	"io"
 	"math"
 	"runtime"
 	"sync"
@@ -9,8 +10,8 @@ import (
 )
 
 const (
-	// unscheduledBytes of each transfer are sent at once.
-	unscheduledBytes = 1 << 20
+	// The first unscheduledBytes of each transfer are never paused, and the first shortBytes do not even yield.
+	unscheduledBytes, shortBytes = 1 << 20, 64 << 10
 	// timePerByte is about what it takes to read a byte from the page cache, encrypt it and write it to a socket.
 	timePerByte = time.Nanosecond
 )
@@ -44,8 +45,10 @@ func (t Transfers) Begin(repo, subject string) *Transfer {
 
 // Sent counts bytes, and waits until more may be sent or ctx ends.
 func (t *Transfer) Sent(ctx context.Context, bytes int) error {
-	runtime.Gosched() // A socket that takes all never waits, and Go would leave the loop's goroutines behind this one for 10 ms.
-	if t.sent += bytes; t.sent <= unscheduledBytes {
+	if t.sent += bytes; t.sent > shortBytes {
+		runtime.Gosched() // A socket that takes all never waits, and Go would leave the loop's goroutines behind this one for 10 ms.
+	}
+	if t.sent <= unscheduledBytes {
 		return nil
 	}
 	if t.job == nil {
@@ -63,4 +66,41 @@ func (t *Transfer) End() {
 	if t.job != nil {
 		t.scheduler.remove(t.job)
 	}
+}
+
+// Reader makes the reading of an answer a transfer, until it is closed. Any goroutine may close it, and more than once.
+func (t Transfers) Reader(ctx context.Context, repo, subject string, from io.ReadCloser) io.ReadCloser {
+	ctx, cancel := context.WithCancel(ctx)
+	return &transferReader{ReadCloser: from, ctx: ctx, cancel: cancel, transfer: t.Begin(repo, subject)}
+}
+
+type transferReader struct {
+	io.ReadCloser
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mu sync.Mutex
+	// transfer is nil once the reader is closed.
+	transfer *Transfer
+}
+
+func (r *transferReader) Read(p []byte) (int, error) {
+	n, err := r.ReadCloser.Read(p)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.transfer != nil && n > 0 {
+		_ = r.transfer.Sent(r.ctx, n) // The answer itself says why it has ended.
+	}
+	return n, err
+}
+
+func (r *transferReader) Close() error {
+	r.cancel()
+	r.mu.Lock()
+	if r.transfer != nil {
+		r.transfer.End()
+		r.transfer = nil
+	}
+	r.mu.Unlock()
+	return r.ReadCloser.Close()
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 
+	"quorate/internal/base/jobs"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/reads/spool"
 	"quorate/internal/store"
@@ -46,7 +47,7 @@ func (c *Client) Browse(ctx context.Context, q Question, answers *spool.Spool, t
 	if err != nil {
 		return nil, nil, err
 	}
-	body := spooled.Stream(ctx)
+	body := jobs.SharedTransfers().Reader(ctx, q.From.Repo, q.Subject, spooled.Stream(ctx))
 	reading, err := readReading(body, take)
 	if err != nil {
 		return nil, nil, errors.Join(err, body.Close())
