@@ -72,6 +72,7 @@ func TestAFleetOf1100NodesFitsAndEachNodeIsOneClickAway(t *testing.T) {
 	tab.await("#totals", "1,098 of 1,100")
 	tab.await("#zones", "<b>west</b>")
 	tab.await("#repair", "4,800")
+	tab.await("#tenants", "team0/")
 	tab.await("#repositories", "9,818 or more")
 	require.Equal(t, 1100, evaluate[int](tab, `document.querySelectorAll(".tiles a").length`))
 	require.Less(t, evaluate[int](tab, `document.body.scrollHeight`), 2*height)
@@ -95,6 +96,7 @@ func fleet() *types.Status {
 	s.Repositories = &types.Repositories{Total: 1_800_000, Short: 9818}
 	for i := range 10 {
 		s.Busiest = append(s.Busiest, types.Busy{Repo: fmt.Sprint("team/p", i), Requests: 90_000 / (i + 1)})
+		s.BusiestTenants = append(s.BusiestTenants, types.BusyTenant{Prefix: fmt.Sprint("team", i, "/"), Requests: 200_000 / (i + 1)})
 	}
 	for i := range 15 {
 		role := map[bool]string{true: "control", false: "gateway"}[i < 3]

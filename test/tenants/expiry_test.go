@@ -41,6 +41,7 @@ func TestARepositoryExpiresByADeleteThatCanBeUndone(t *testing.T) {
 	api.Call("PUT repos/app~held", `{"fork_of": "app", "blocked": true}`).Is(http.StatusCreated)
 	own := c.Quorate("token", "create", "--grant=create:app~*", "--grant=read:app")
 	as(t, c, own, "repo", "fork", "app", "app~1", "--expire-after=2s").Fails(t, "lengthen expire_after")
+	c.REST(own, 0).Call("PUT repos/app~1", `{"read_only": true}`).Is(http.StatusForbidden, "stop it from expiring")
 	as(t, c, own, "repo", "fork", "app", "app~1").OK(t)
 	awaitDeletion(t, c, "app~1")
 

@@ -43,6 +43,8 @@ func needingAdmin(before, after *pb.Settings) string {
 		return "raise quota_bytes"
 	case raises(before.ExpireAfterSeconds, after.ExpireAfterSeconds):
 		return "lengthen expire_after"
+	case before.ExpireAfterSeconds != 0 && !before.Blocked && !before.ReadOnly && (after.Blocked || after.ReadOnly):
+		return "block it or make it read-only, which would stop it from expiring"
 	case !hasAll(after.Hidden, before.Hidden), !hasAll(after.HiddenFromFetch, before.HiddenFromFetch):
 		return "show hidden references"
 	case slices.ContainsFunc(before.Protections, weakened):
