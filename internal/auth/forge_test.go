@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"encoding/base64"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/auth/webhook"
+	"quorate/internal/base/cache"
 	"quorate/internal/config"
 )
 
@@ -113,4 +115,26 @@ func TestAForgeThatListsNoReferencesAllowsNoWrite(t *testing.T) {
 		_, err = forge.Ask(fetch)
 		require.NoError(t, err, refs)
 	}
+}
+
+func TestOnlyWhatTheForgeHasLatelyAllowedIsRecalled(t *testing.T) {
+	forge, asked := forgeThatSays(t, 200, `{"subject": "ada", "repository": "r/1"}`)
+	now := time.Now()
+	forge.now = func() time.Time { return now }
+	access := &Access{Forge: forge, verified: cache.New(cache.Options[string, verifiedToken]{Bytes: 1 << 20})}
+	recalled := func(login string, action Scope) string {
+		grant, repo := access.Recall([]byte("Basic "+base64.StdEncoding.EncodeToString([]byte(login))), push.Name, action)
+		if grant == nil {
+			return ""
+		}
+		return grant.Subject + " " + repo
+	}
+	require.Empty(t, recalled("ada:pw", Write))
+	_, err := forge.Ask(push)
+	require.NoError(t, err)
+	require.Equal(t, "ada r/1", recalled("ada:pw", Write))
+	require.Empty(t, recalled("ada:guess", Write)+recalled("ada:pw", Admin))
+	now = now.Add(forge.cacheFor)
+	require.Empty(t, recalled("ada:pw", Write))
+	require.EqualValues(t, 1, asked.Load())
 }
