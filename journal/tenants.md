@@ -57,6 +57,30 @@ Refusing other subjects would leave a platform unable to name its agents, so the
 
 The simulator's scenario failed at its first run. The router copies a push field by field, and dropped the new condition, so the delete was unconditional. The process tests had not been written yet, and would not have seen it.
 
+## What it costs others
+
+A turn of the event loop pays 3 ns with no tenant set, 38 ns with ten and 93 ns with 10,000, and allocates nothing (`BenchmarkAnothersPush`). A push's other checks are the same search. Whole pushes were not timed before and after.
+
+## Nearly 100,000 forks
+
+One run on a quiet 32-core machine, with 16 cores for three nodes and two gateways. `bench agents --tenants 10 --leave --pushes 1 --rate 750` ran for 165 s under one tenant with `--max-repos 28010 --expire-after 42s`.
+The lifetime stands for an hour, and the rate is 27 times what 100,000 forks an hour would need.
+
+| | |
+|---|---|
+| Forks made; refused at the limit | 95,783; 29,467 |
+| The most at once, sampled every two seconds | 28,129, which is 0.4% over |
+| Deleted by expiry | All 95,783, the last of them 42 s after the generator had exited |
+| Expiries that came second, and were rejected | 45,544 |
+| `tenant list`; `repo list` of 27,417 with sizes, under that load | 0.09 s; 3.8 s |
+| p99 of 500 pushes a second to other tenants | 15 ms calm. 358, 318 and 199 ms beside it. None failed |
+
+**That run does not show that other tenants are unharmed.** The load was more than the machine or the generator could carry: 84,000 of the agents' 94,000 clones failed.
+The generator also exited 1, and its log was not kept. A fork that expires before the generator's last read of it counts as a broken promise, which would explain that, but it is a guess. Shorter runs on three cores, one of them overloaded too, broke none.
+
+The second expiries come from the other two replicas, which post the same repositories when the first's deletes are over five seconds behind.
+The forks' contents leave the disks by the purge that ends every deleted repository's `history`. That is at least 48 hours, so no run has shown it.
+
 ## What still stands in the way
 
 - Tombstones' rows stay for good, and each hour a node reads all those that still have contents. At 100,000 forks an hour that is 34 million in 14 days. Short-lived forks want a shorter history of their own, which the 48 hours of idempotency keys forbid today.

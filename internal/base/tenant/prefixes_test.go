@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -53,4 +54,21 @@ func TestNobodyPaysForAWaitForAProcessor(t *testing.T) {
 	Turn("other/app", 4*time.Second)
 	Settle(2 * time.Second)
 	require.EqualValues(t, 2*time.Second, acme.Nanoseconds.Load())
+}
+
+// BenchmarkAnothersPush is what a turn of the loop pays for tenants if its repository has none.
+func BenchmarkAnothersPush(b *testing.B) {
+	defer Name(nil)
+	for _, count := range []int{0, 10, 10_000} {
+		tenants := map[string]Named{}
+		for i := range count {
+			tenants[fmt.Sprint("customer", i, "/")] = Named{Meter: new(Meter)}
+		}
+		Name(tenants)
+		b.Run(fmt.Sprint(count, " tenants"), func(b *testing.B) {
+			for b.Loop() {
+				Turn("customer7x/app", time.Microsecond)
+			}
+		})
+	}
 }
