@@ -73,8 +73,8 @@ func (v *View) WriteRest(ctx context.Context, out io.Writer, rest *pb.Fetch, bud
 }
 
 // Checkout is fetch.CheckoutOf on the view.
-func (v *View) Checkout(ctx context.Context, rest *pb.Fetch, budget fetch.Budget) (*fetch.Checkout, error) {
-	return fetch.CheckoutOf(v.sourceFor(ctx), rest, v.AllTags, budget)
+func (v *View) Checkout(ctx context.Context, rest *pb.Fetch) (*fetch.Checkout, error) {
+	return fetch.CheckoutOf(v.sourceFor(ctx), rest, v.AllTags)
 }
 
 // WantsFiles reports whether an answer's Rest names only blobs that are stored.

@@ -15,7 +15,6 @@ type Checkout struct {
 	source *pack.Source
 	rest   *pb.Fetch
 	tags   Tags
-	budget Budget
 	// roots are sent whatever the filter says. What a tag names is among them.
 	roots []root
 }
@@ -30,12 +29,12 @@ func IsShallowClone(rest *pb.Fetch) bool {
 	return len(rest.Haves) == 0 && len(rest.Shallows) == 1 && slices.ContainsFunc(rest.Wants, func(id []byte) bool { return bytes.Equal(id, rest.Shallows[0]) })
 }
 
-// CheckoutOf returns nil unless an answer's Rest is a Checkout. Budget.Bytes bounds the objects that it holds in memory.
-func CheckoutOf(source *pack.Source, rest *pb.Fetch, tags Tags, budget Budget) (*Checkout, error) {
+// CheckoutOf returns nil unless an answer's Rest is a Checkout.
+func CheckoutOf(source *pack.Source, rest *pb.Fetch, tags Tags) (*Checkout, error) {
 	if len(rest.Haves) > 0 || len(rest.Shallows) > 1 || rest.Filter != "" && rest.Filter != filterNoBlobs {
 		return nil, nil
 	}
-	c := &Checkout{source: source, rest: rest, tags: tags, budget: budget}
+	c := &Checkout{source: source, rest: rest, tags: tags}
 	for _, want := range rest.Wants {
 		kind, err := kindOf(source, git.IDOf(want))
 		if kind == git.None {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"unsafe"
@@ -230,12 +231,6 @@ func (w *planner) encodeNew() error {
 	if len(w.unsent) == 0 {
 		return nil
 	}
-	isLarge := func(id git.ID) bool {
-		return w.objects[w.numbers[id]].kind == git.Blob && tooLargeToHold(w.source, id, w.budget)
-	}
-	if slices.ContainsFunc(w.unsent, isLarge) {
-		return git.ErrLarge
-	}
 	if err := w.grow(len(w.unsent) * int(unsafe.Sizeof(entry{}))); err != nil {
 		return err
 	}
@@ -259,16 +254,18 @@ func (w *planner) encodeWholes(ids []git.ID) error {
 	if err := w.grow(len(ids) * numberBytes); err != nil {
 		return err
 	}
-	return w.extend(func(out io.Writer) (*pack.Writer, error) {
+	return w.extend(func(out io.Writer) (_ *pack.Writer, err error) {
+		defer pack.Guard(debug.SetPanicOnFault(true), &err) // A large object is mapped.
 		to := pack.NewWriter(out, w.source.Format(), len(ids))
 		for _, id := range ids {
-			data, err := git.ReadAs(w.source, id, w.objects[w.numbers[id]].kind)
-			if err != nil {
-				return nil, err
+			object, err := w.source.Load(id)
+			if err != nil || object.Kind == git.None {
+				return nil, cmp.Or(err, git.Absent(id))
 			}
-			to.Object(id, w.objects[w.numbers[id]].kind, data)
+			to.Object(id, object.Kind, object.Data)
+			object.Free()
 		}
-		_, err := to.Close()
+		_, err = to.Close()
 		return to, err
 	}, func(id git.ID, at span) { w.wholes[w.numbers[id]] = at })
 }

@@ -54,7 +54,7 @@ func newPool(t *testing.T, maxMemoryBytes int64) *testPool {
 }
 
 func (p *testPool) write(out io.Writer, store *gittest.Store, rest *pb.Fetch) (*fetch.Plan, error) {
-	checkout, err := fetch.CheckoutOf(&store.Source, rest, p.tags, fetch.Small)
+	checkout, err := fetch.CheckoutOf(&store.Source, rest, p.tags)
 	if checkout == nil {
 		return nil, errors.Join(err, errors.New("it is no checkout"))
 	}
@@ -179,7 +179,7 @@ func TestAFetchOfHistoryIsNoCheckout(t *testing.T) {
 		{Wants: raw(second)}, {Wants: raw(second), Shallows: raw(first)}, {Wants: raw(first, second), Shallows: raw(second)},
 		{Wants: raw(second), Shallows: raw(second), Haves: raw(first)}, {Wants: raw(second), Shallows: raw(second), Filter: "tree:0"},
 	} {
-		checkout, err := fetch.CheckoutOf(source, rest, nil, fetch.Small)
+		checkout, err := fetch.CheckoutOf(source, rest, nil)
 		require.NoError(t, err)
 		require.Nil(t, checkout, "%v", rest)
 	}

@@ -149,7 +149,7 @@ func (s *Service) makePack(ctx context.Context, request *readspb.FetchRequest, w
 		if err := suits(request, view); err != nil {
 			return err
 		}
-		if checkout, err := view.Checkout(ctx, rest, moderate); err != nil {
+		if checkout, err := view.Checkout(ctx, rest); err != nil {
 			return err
 		} else if checkout != nil {
 			if err := s.pools.write(ctx, w, pool, request.At.Repo, checkout); !errors.Is(err, errUnpooled) {
