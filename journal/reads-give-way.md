@@ -1,0 +1,56 @@
+# Reads give way to pushes, and tenants share first
+
+## The problems
+
+Beside one repository's CI at 600 jobs a second, the p99 of all other pushes was 7 to 9 times calm ([benchmarks-of-sharing.md](benchmarks-of-sharing.md)).
+A pack of up to 6,000 objects was short work: made again for each asker, two at a time on every processor, with the loop's runners behind them in Go's queue.
+And a tenant that spread 150 blames over 150 forks got 150 shares, so a neighbour's commit took 24 times as long.
+
+## What was changed
+
+| Change | Why | What it gained by itself |
+|---|---|---|
+| The loop's queue and the jobs have tenants above repositories, with one rule at both levels | Forks multiplied a share | A neighbour's commit took 12 ms beside 150 forks and 14 beside one, in one run on a busy machine |
+| A tenant's jobs leave a fifth of the memory | Each fork started a job, and a paused job keeps its reservation. So the neighbour was first in line and still could not start | Found by reading, and shown by a test |
+| `loop.Compute` has three quarters of the processors for all, in the same order | Each repository had two turns for every processor | Not measured apart |
+| A pack of over 128 objects is a job, and equal rounds ask a node once | See above | Not measured apart. A prototype of the first half took the p99 from 95 ms to 8 |
+| The kinds of packed objects are cached | Reading indexes was 36% of the nodes' time under CI. A sparse checkout looked up each file seven times | With the pool, the nodes' time for a candidate fell by three tenths. `View.Fetch` fell from 4.2 to 1.6 s in 10 s |
+| [The pool of checkouts](pool-of-checkouts.md) | | See there |
+| Sparse checkouts of different commits share the pack of an unchanged folder | Their requests differed only in a shallow commit that changed nothing | By calculation, a quarter of the bytes from nodes to gateways |
+| Requests start on 30% of the cores, and get more while they wait | The limit falls only after pushes have waited, and a burst of a hundred jobs is over in 100 ms | p99 from 28.9 to 22.1 ms, and the median CI job from 23 to 13 ms, as a fixed cap |
+| A gateway's receiving of packs and sending of archives are transfers, and yield | Receiving costs more than sending, and had no bound | Not measured apart |
+| A pooled pack is kept for 2 s, and other scratch files are written back in steps | Kept for five minutes, CI's packs were 300 MB a second that the kernel would write ahead of the log | By calculation. Our runs were shorter than the kernel's 30 s |
+
+## The runs
+
+These had 16 of a machine's 32 virtual processors for the servers, 1,000 pushes a second with their reads, and `bench ci`. Each lasted 4 or 5 s, and all had the first six changes.
+**The host stole up to 36% of the processors in most of the 42 runs, which alone took the calm p99 to between 16 and 46 ms.** The table has the runs in which it stole at most 6%, or the generator was under 1.3 ms late. So most cells are one run.
+
+| CI jobs a second | Variant | Push p50, ms | p99 | Median job |
+|---|---|---|---|---|
+| 0 | | 3.0, 3.0, 3.5 | 7.2, 7.9, 8.6 | |
+| 600 | No cap | 5.6 | 28.9 | 23 |
+| | Jobs capped at 30% | 4.7, 4.9 | 21.9, 22.1 | 13, 17 |
+| | And one sender at a time on each gateway | 4.6 | 24.1 | 15 |
+| | And long kernel slices for jobs | 5.5 | 25.9 | 14 |
+| | The cap, one sender, and the gateways' spool in memory | 6.0 | 26.4 | 15 |
+| 1,500 | The cap and one sender. 1,386 jobs a second were served | 13 | 50.9 | 24 |
+
+At 1,500 on the robbed host, pushes timed out unless the gateways' sending was bounded. Slots and a tighter `jobs.Transfers` both prevented that.
+
+## What lost
+
+- **Slots for sending**, which a goroutine holds over each write, gained nothing at 600. They also need to know when a write waits, which SSH and HTTP/2 do not say. The code is in [experiments/slots-for-sending.patch](experiments/slots-for-sending.patch), with the other switches.
+- **Long kernel slices for jobs' threads** were meant to let the loop's threads preempt them. They gained nothing, and neither did a spool in memory.
+- **A fixed cap** would leave two thirds of a large node idle for good, since pushes always arrive. So the window opens under a steady load.
+- **Caching where an id is in a pack** was our first cure for the lookups. Three tests of damage failed, as a wrong index was no longer read. The cache now answers only what kind an object is, and contents are always found through the index.
+
+## What is still in the way
+
+With the cap, the gateways' own records showed the p99 of an advertisement at 7.4 ms against 1.5 calm, and of a commit at 15.6 against 5.2. The log's sync went from under 2 ms to under 4.
+About 1% of goroutines waited over 1 ms to run, against 0.2%. Capping only the nodes lowered that on the gateways too, so the processes meet in the kernel's queues.
+We have no trace of a quiet run. These are untested guesses:
+
+- While the queue has tasks, a message may wait 1.5 ms for a batch, and a push passes a dozen. A burst of CI's short work could so cost it 10 ms. Messages might go first unless the queue has stood for long.
+- The loop stops being eager once under 30% of the time is idle, also when it is our own jobs that use it.
+- Each process collects garbage every two or three seconds under CI, on all of its idle processors.
