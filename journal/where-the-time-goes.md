@@ -72,3 +72,7 @@ A synced write took 1.7 ms on average. So of a typical push's 29 ms, about 1 is 
 
 The machines mostly wait, and for the network. The calm wait is within 1.5 times what this network gives under load, so only fewer round trips could shorten it. The faults are where it is 60 to 1,000 times the limit,
 and there the cause is work that grows with the number of pairs of nodes. So that work comes first, and then the refill.
+
+## After it
+
+The question is whether few partners, connections that outlast silence, batched refills and the new gate bring those faults near calm at this size. The scripts on one machine say so for 90 nodes.
