@@ -48,4 +48,4 @@ Stalls of over about four seconds outlast the product's own timeouts, and fail a
 The repository grew during each clone, so the next took longer: 7, 15, 30, 75, 121, 184, 420, 655 and 1,001 MB. Then two disks of 8 GB had no room for a merge, and `status` rightly said so.
 `6adb15dc` grows alike, with 8, 18, 37, 98, 147, 188 and 299 MB in its first seven clones. The images had been enlarged once before, which only put the failure off.
 
-Each of the three stalls now has a storm of its own, with the same traffic, while the other load runs throughout. Capping the packs or the rate would have kept one storm, but taken the large pushes or the saturation out of the test.
+Each of the three stalls now has a storm of its own, with the same traffic, while the other load runs throughout. A reviewer saw that three storms would miss their coordinators in three runs of ten, so the first stall is now always the coordinator's. Capping the packs or the rate would have kept one storm, but taken the large pushes or the saturation out of the test.

@@ -4,6 +4,7 @@ package disks_test
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -58,9 +59,13 @@ func TestStalledDiskFailsNothing(t *testing.T) {
 	c := trial.New(t)
 	mountImages(c, "8G") // The storm must not fill another disk meanwhile.
 	fleet := c.StartLoad("fleet/", trial.Fleet())
-	for _, node := range trial.Nodes {
+	for left := trial.Nodes; len(left) > 0; {
 		// A storm's repository grows by half or more during each clone of it, so one storm for all nine would fill any disk.
-		storm := c.StartLoad("storm-"+node+"/", trial.Storm(true))
+		storm, node := c.StartLoad(fmt.Sprint("storm", len(left), "/"), trial.Storm(true)), left[0]
+		if coordinator := storm.Coordinator(); slices.Contains(left, coordinator) { // As it is in the first round.
+			node = coordinator
+		}
+		left = trial.Except(left, node)
 		run(c, "fsfreeze", "--freeze", c.Process(node).Data)
 		for _, l := range slices.Repeat([]*trial.Load{fleet, storm}, 3) {
 			l.AwaitProgress()
