@@ -76,3 +76,38 @@ and there the cause is work that grows with the number of pairs of nodes. So tha
 ## After it
 
 The question is whether few partners, connections that outlast silence, batched refills and the new gate bring those faults near calm at this size. The scripts on one machine say so for 90 nodes.
+
+A new fleet of the same shape ran `c1eed8c7`, on other hosts, which stole 15 to 20% of the nodes' processors. The checker found no broken promise in the 1.5 million pushes below.
+
+**The busiest repository is missing.** Its generator lost half of its processors to its host and collapsed, in three runs. In a fourth, on another machine of four cores, it collapsed before any fault and never ended.
+So these rows have about 4,200 pushes a second, and 3,700 in the run of the pause and the kill, where a second generator collapsed. The collapsed ones still sent some load, and over a thousand failed handshakes a second.
+Without the busiest repository's generator, the earlier build's calm p99 was 101, its cut 2,234, and its return failed 4,394 pushes.
+
+| | Calm, 20 s | A machine is paused: its repositories | It is killed: the same | It restarts empty, 30 s: the same | A zone is cut off, 10 s | It returns, 10 s |
+|---|---|---|---|---|---|---|
+| **Whole push** | **32; 148** | **33; 227** | **37; 141** | **41; 285** | **43; 348** | **37; 299** |
+| That run's calm p99 | | 116 | 124 | 220 | 148 | 148 |
+| Over the limit of 8.8 | 3.6; 17 | 3.8; 26 | 4.2; 16 | 4.6; 32 | 4.9; 39 | 4.2; 34 |
+| In the generator | 0.5; 16 | 0.4; 4 | 0.5; 10 | 0.5; 16 | 0.4; 8 | 0.5; 10 |
+| GET in transit | 4.8; 53 | 3.7; 13 | 5.5; 26 | 5.2; 37 | 5.2; 25 | 4.9; 31 |
+| Advertisement | 6.5; 33 | 7.1; 87 | 7.5; 51 | 8.8; 84 | 10; 86 | 8.2; 89 |
+| POST in transit | 4.8; 45 | 3.8; 13 | 5.5; 27 | 5.2; 35 | 5.1; 22 | 4.8; 30 |
+| Commit | 11.9; 50 | 14.6; 153 | 13.6; 84 | 14.9; 182 | 18; 245 | 15; 189 |
+| The longest step of most of the slowest 1% | In transit, 70% | Commit, 81% | Commit, 75% | Commit, 88% | Commit, 91% | Commit, 80% |
+| Failed pushes | 0 | 0 | 0 | 0 | 0 | 0 |
+
+**The worse run.** The zone was cut again when the hosts were noisier, and calm was 365. The cut gave 726 and the return 740. In the cut's first seconds **19 pushes were told `busy`,** which misses the target.
+In that run a machine that lost 5% of the packets that it sent had 233 on its repositories, against their calm of 276.
+
+- A cut now has 3,900 absences where it had 36,000, and next to no connection ends. Heartbeats fell from 33,000 a second to 6,800.
+- **The emptied machine:** half of its 31 nodes had no repository left to copy after 11 s, 90% after 14 s and the last after 17 s. It was 90% busy until then, and then calm. So it was computing, and has no long tail.
+- Nodes' machines were 30% busy, 19% of it in the kernel, and waited for a disk for 1.3%. The nodes used 14 ms for a push and its reads, as against 13 in the same run before, so the calm path has gained nothing here.
+- In the calm, three quarters of the slowest 1% had a robbed generator. In the cut and the return, over half had no robbed machine on their way, and 29% were to the ten busiest repositories, which had 11 to 14% of the pushes.
+- Making the repositories took longer, at 139 s for half of the generators and 169 s for the last. We do not know whether that was the hosts or the build.
+
+## What stands in the way
+
+- The tail beside a fault is now in `commit`, at three to five times its calm. The gateway's log cannot say what a coordinator waits for, so the next measurement needs that step split too.
+- A paused machine's repositories are at twice their calm, as before. Its pushes must first find that it is silent.
+- The busiest repository needs a generator of its own with eight sound cores, or several that share it.
+- Nodes still call each other slow 160 to 200 times a second in the calm. On these hosts much of that is true.
