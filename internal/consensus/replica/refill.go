@@ -41,11 +41,11 @@ func (p *repo) fitsBatch() bool {
 	return p.isEmpty() && !p.repair.inBatch && !p.repair.passedOver && !p.replica.repairs.Started(p.name)
 }
 
-// reviewRefill reports whether the repository is left to a batch. While a refill is under way, it also takes
-// the empty replicas that pushes and reads find. One that a push cannot do without is repaired by itself at once.
+// reviewRefill reports whether the repository is left to a batch. While a refill is under way or many replicas are stale, batches
+// also take the empty ones that pushes, reads and recovery find. One that a push cannot do without is repaired by itself at once.
 func (p *repo) reviewRefill(stale bool) bool {
 	r := p.replica
-	if r.refills.Len() == 0 {
+	if r.refills.Len() == 0 && !r.repairs.IsLong() {
 		return false
 	}
 	if !stale || !p.repair.inBatch && !p.fitsBatch() || !p.group.member() || p.urgency() == repair.Awaited {

@@ -160,6 +160,7 @@ func TestEmptyDiskIsRefilledUnderLoad(t *testing.T) {
 	c.ReplaceDisk("node2", t.TempDir())
 	c.Up()
 	c.AwaitHealth()
+	require.Positive(t, c.Count(`quorate_replica_repairs_total{kind="batch"}`, "node2"))
 	// From here on every push needs the refilled disk.
 	c.Kill("node1")
 	l.Finish()
