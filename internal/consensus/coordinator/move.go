@@ -26,8 +26,9 @@ const (
 	freshFor      = time.Second
 	// maxSecuring bounds the repositories of one group that are being copied.
 	maxSecuring = 8
-	// reviewGap spaces the attempts at moves that have not ended.
-	reviewGap = time.Second
+	// reviewGap spaces the attempts at moves that have not ended. A review looks at each, so it is longer by as much for each reviewedPerGap.
+	reviewGap      = time.Second
+	reviewedPerGap = 4096
 	// secureTimeout ends an attempt at a move. The replica goes on copying, and the next attempt finds it further.
 	secureTimeout = 15 * time.Second
 	// Learners are nearly up to date once a whole attempt has waited no longer than caughtUpWithin for any repository.
@@ -94,7 +95,7 @@ func (c *Coordinator) reviewMovesLater() {
 		return
 	}
 	c.moves.reviewing = true
-	c.Env.After(reviewGap, func() {
+	c.Env.After(reviewGap*time.Duration(1+len(c.moves.groups)/reviewedPerGap), func() {
 		c.moves.reviewing = false
 		if len(c.claims.moving) == 0 {
 			c.claims.moving = slices.Sorted(maps.Keys(c.moves.groups))

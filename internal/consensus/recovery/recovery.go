@@ -295,17 +295,41 @@ func (r *Recovery) others(members []*pb.Member) (others []protocol.Peer) {
 // sharedWith returns, for each other member, the groups in which it and this node both vote.
 func (r *Recovery) sharedWith() map[protocol.Peer][]uint32 {
 	if changes := r.Map.ChangesOf(r.Self); r.sharedAt != changes {
-		r.shared, r.sharedAt = map[protocol.Peer][]uint32{}, changes
-		for _, group := range r.Map.GroupsOf(r.Self) {
-			if config := r.Map.Config(group); r.isMember(config) {
-				for _, member := range r.others(protocol.Voters(config)) {
-					r.shared[member] = append(r.shared[member], group)
-				}
-			}
-		}
+		r.shared, r.sharedAt = r.findShared(), changes
 		r.members = inOrder(r.shared)
 	}
 	return r.shared
+}
+
+// findShared allocates nothing for a group. In a small cluster a node has thousands, and a refill changes some of them many times a second.
+func (r *Recovery) findShared() map[protocol.Peer][]uint32 {
+	lists := map[protocol.Peer]*[]uint32{}
+	add := func(members []*pb.Member, group uint32) {
+		for _, m := range members {
+			if m.Node == r.Self {
+				continue
+			}
+			list := lists[peerOf(m)]
+			if list == nil {
+				list = new(make([]uint32, 0, len(r.shared[peerOf(m)])))
+				lists[peerOf(m)] = list
+			}
+			if n := len(*list); n == 0 || (*list)[n-1] != group { // A member may be on both sides.
+				*list = append(*list, group)
+			}
+		}
+	}
+	for _, group := range r.Map.GroupsOf(r.Self) {
+		if config := r.Map.Config(group); r.isMember(config) {
+			add(config.Members, group)
+			add(config.Next, group)
+		}
+	}
+	shared := make(map[protocol.Peer][]uint32, len(lists))
+	for member, list := range lists {
+		shared[member] = *list
+	}
+	return shared
 }
 
 // membersInOrder returns the keys of sharedWith.
