@@ -699,6 +699,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [A plain push to the monorepo](plain-pushes.md)
 - [A purge behind an entry that cannot be run](purge-past-an-entry.md)
 - [A read passes an entry that is in flight](reads-pass-an-entry.md)
+- [A refill copies batches, and a move secures a group at once](refill-in-batches.md)
 - [A refill copies files](copying-files.md)
 - [A refusal says only what is known](words-of-refusals.md)
 - [A restore is built aside, and takes effect in one entry](replace-entry.md)
@@ -746,6 +747,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [One path for large reads](reads.md)
 - [One record for each request at the gateway](gateway-records.md)
 - [One rule for typed lists](typed-lists.md)
+- [Only the member that was away compares](who-compares.md)
 - [Placement, and what control stores](placement.md)
 - [Positions are stored, and a reset is an entry](stored-positions.md)
 - [Post-receive webhooks, import and backup](webhooks-and-backup.md)

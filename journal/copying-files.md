@@ -35,3 +35,19 @@ A node is emptied under 50 pushes a second. The time is from its start until `st
 
 A refill of two seconds sees about 100 pushes, so its p99 is nearly the slowest. The run with 408 ms was not explained.
 Copying the monorepo's files alone was not timed, so the distance to the disk's speed is unknown.
+
+## Hashing the copy
+
+A later fix has the receiver hash every object of a copied pack. That took the whole monorepo's refill to 130 s, with 92% on one core: each of 5.6 million objects was looked up, and rebuilt through a cache.
+
+The entries of a pack form trees, so the receiver now walks each from its root, and applies every delta once (`pack/forest.go`). Objects of over 16 MiB, and anything malformed, still go the old way.
+Each core is a job of its own, so the scheduler gives a refill as many as pushes leave. One job with many threads could only be paused whole.
+
+| On a busy machine | Wall | Processor |
+|---|---|---|
+| The refill before | 130 s | 147 s |
+| The hashing alone, on three cores | 29 s | 67 s |
+| A move of the monorepo to a node with two threads, until its packs were listed | 37 s | 57 s in the first 35 |
+
+**The limit** is SHA-1: the objects inflate to about 20 GB, which takes 20 to 25 s of one core. Inflating takes 14 s and reading 10 s.
+Sorting the index and finding each delta's base is not shared between cores. It took 7 s, before the sort stopped missing the processor's cache.
