@@ -19,8 +19,8 @@ func (r *Region) rivalTerms(s *standing, region string) (rivals []terms.Term, _ 
 		return nil, conflict("--over works only once this cluster's upgrade is finished: run `quorate control finalize`")
 	}
 	if _, refuser := r.obstacles(); refuser != "" {
-		return nil, conflict("nothing has changed, as %s has removed this region, or does not know it, and so would not follow it: "+
-			"see `quorate status`", refuser)
+		return nil, conflict("nothing has changed, as %s has removed this region or the primary that it follows, or does not know it, "+
+			"and so would not follow it: see `quorate status`", refuser)
 	}
 	add := func(from string, t terms.Term) {
 		isListed := slices.ContainsFunc(rivals, func(listed terms.Term) bool { return listed.Compare(t) == terms.Same })
