@@ -10,14 +10,10 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 
 [Known issues](../README.md#known-issues) says what to do meanwhile.
 
-- [A flood over many repositories had quiet commands refused, and an admin's](bugs/overload-wide-flood-hides-quiet-commands.md)
 - [A landing that merges a very old commit holds up its branch](bugs/far-merge-holds-its-branch.md)
-- [After a plain `git pull` from far behind, other pushers sent the branch's history again](bugs/clients10-pull-merge-makes-pushers-resend.md)
-- [An overload changes coordinators with no fault](bugs/overload-changes-coordinators.md)
 
 ### Fixed
 
-- [A returning zone stayed away from groups that needed it](bugs/overload-returning-zone-waits-beside-silent-node.md)
 - [--follow printed the failures of its daily run once, and then called itself up to date](bugs/tools2-follow-hides-failures-of-its-sweep.md)
 - [--shallow-exclude sent excluded commits when dates were equal](bugs/clients-shallow-exclude-equal-dates.md)
 - [257 repositories with failing calls stopped the cluster's webhook for all](bugs/failing-calls-stop-cluster-webhook.md)
@@ -114,6 +110,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A fetch with both --shallow-since and --shallow-exclude got excluded commits](bugs/shallow-since-with-exclude.md)
 - [A few characters of old encodings were converted differently from Git](bugs/encodings-differ-from-git.md)
 - [A first-parent log of a path lists a merge that Git leaves out](bugs/first-parent-log-lists-extra-merge.md)
+- [A flood over many repositories had quiet commands refused, and an admin's](bugs/overload-wide-flood-hides-quiet-commands.md)
 - [A follower confirmed the export of a stale replica](bugs/export-confirmed-by-follower.md)
 - [A follower delivered a cut archive as if it were whole](bugs/review-follower-ends-cut-archive-properly.md)
 - [A follower followed its primary back to a snapshot, and kept nothing](bugs/regions2-put-back-primary-empties-follower.md)
@@ -335,6 +332,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A returning primary refused the word of a region that it had never heard of](bugs/switch-newer-primary-is-a-stranger.md)
 - [A returning replica stayed stale for long while it replayed landings from far behind](bugs/slow-replay-keeps-replica-stale.md)
 - [A returning replica trailed a storm of landings that filled the cores](bugs/replica-trails-a-landing-storm.md)
+- [A returning zone stayed away from groups that needed it](bugs/overload-returning-zone-waits-beside-silent-node.md)
 - [A revocation did not wait for a gateway that control does not know](bugs/roll-call-misses-gateway.md)
 - [A revocation that most nodes missed was lost along with control and the gateways' state](bugs/revocation-on-too-few-nodes.md)
 - [A revoked admin token could end a recovery of control](bugs/revoked-token-ends-recovery.md)
@@ -405,6 +403,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [After a handover, a backup lets the only copy of lost pushes expire](bugs/handover-hides-loss-from-backup.md)
 - [After a joint crash, two live nodes of three refuse](bugs/joint-crash-waits.md)
 - [After a leak, the replacements were signed by a key that the leaked token had added](bugs/replacements-get-thiefs-key.md)
+- [After a plain `git pull` from far behind, other pushers sent the branch's history again](bugs/clients10-pull-merge-makes-pushers-resend.md)
 - [After a plain git pull, a landing brought back a reverted commit](bugs/clients2-pull-undoes-revert.md)
 - [After a power cut that two of five machines did not survive, no word made anything serve](bugs/record11-trusted-power-cut-two-dead-serves-nothing.md)
 - [After a power cut, drained nodes left the gateways unsure of rights](bugs/drained-nodes-leave-rights-in-doubt.md)
@@ -460,6 +459,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [An old primary that had removed its successor served on](bugs/geo10-old-primary-that-removed-successor-serves-on.md)
 - [An older key signed pre-receive webhooks' tokens](bugs/webhook-token-keeps-old-key.md)
 - [An outage of a follower's control stopped its reads](bugs/regions-control-outage-stops-reads.md)
+- [An overload changes coordinators with no fault](bugs/overload-changes-coordinators.md)
 - [An overload went on under a load that the cluster could serve](bugs/overload-outlasts-its-load.md)
 - [An undelete forgot idempotency keys](bugs/undelete-forgets-keys.md)
 - [An update with `from` that brought no objects was refused for the quota](bugs/clients7-from-without-objects-over-quota.md)
@@ -687,9 +687,9 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [A branch remembers each commit that a landing has consumed](landings-remember-exactly.md)
 - [A carried key counts only if the primary finds its state by id](carried-keys-count-by-id.md)
 - [A change of the map costs its own size](fleet-cost.md)
+- [A checkout costs its change](pool-of-checkouts.md)
 - [A cursor names an entry](cursors-name-an-entry.md)
 - [A failover takes a few round trips](quick-failover.md)
-- [Silence closes nothing, and a node reports its own trouble](silence-and-trouble.md)
 - [A fair queue on the loop, in place of admission](fair-queue.md)
 - [A fleet that is short of processors must not make more work](fleet-start.md)
 - [A follower copies states, and a promotion changes one row](followers.md)
@@ -711,6 +711,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [An audit of the store and the protocol](audit-storage.md)
 - [An idle process](idle.md)
 - [An index for each pack, in place of Git's bitmaps](reachability-indexes.md)
+- [Answering 300 racers](rivals.md)
 - [Attributes, names and memory in the contents API](gits-answers.md)
 - [Backups in buckets, shared between forks, and continuous](backups-in-buckets.md)
 - [Backups on Ceph, MinIO and disks that ignore case](stores-and-disks-for-backups.md)
@@ -752,23 +753,29 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Positions are stored, and a reset is an entry](stored-positions.md)
 - [Post-receive webhooks, import and backup](webhooks-and-backup.md)
 - [Promises that the manual had weakened, and its contradictions](weakened-promises.md)
+- [Pushes that paid for the history](pushes-and-long-histories.md)
 - [Quotas](quotas.md)
 - [Reading and writing contents without a second copy](read-api.md)
 - [Reading packs by system calls, or mapping them](read-packs.md)
 - [Reading packs: go-git or a lean reader](pack-reader.md)
 - [Reading the code against Git's](audit-git.md)
+- [Reads give way to pushes, and tenants share first](reads-give-way.md)
 - [Real Git against a cluster](real-git.md)
 - [Recovery after a restart](recovery-after-a-restart.md)
 - [References in memory, or read from Pebble](references-in-pebble.md)
 - [Refusing at the door](refusing-at-the-door.md)
 - [Rejoining a storm](rejoining-a-storm.md)
 - [Restoring forks](restoring-forks.md)
+- [Revocations that go away, and cost the same at any number](revocations.md)
 - [Rights only grow](rights-only-grow.md)
 - [Rounds on the main job](speed.md)
 - [Scheduling long work](long-work.md)
 - [Serving an overload](serving-an-overload.md)
 - [Sharing a gateway and a node](admission.md)
+- [Silence closes nothing, and a node reports its own trouble](silence-and-trouble.md)
 - [Slow nodes](slow-nodes.md)
+- [Streaming large pushes](streaming-pushes.md)
+- [Tenants: limits and usage without a stored total](tenants.md)
 - [Terms by ancestry](terms-by-ancestry.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [Tests that had been loosened, and tests that judged a time](loosened-tests.md)
@@ -795,6 +802,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Voting and recording in one round](one-round.md)
 - [Voting before the lock](pre-lock-voting.md)
 - [What a busy process lost its time to](lean-requests.md)
+- [What a reader may reach, from the indexes](what-a-reader-may-reach.md)
 - [What an idle fleet costs control](idle-control.md)
 - [What gave at fleet size](fleet.md)
 - [What the fixes cost a push](cost-of-the-fixes.md)
@@ -805,6 +813,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [What the store does for a small push, around its check](lean-store.md)
 - [Where a feature keeps its rows, and Git LFS as the first user](tables.md)
 - [Where a push waits, and what limits a saturated node](where-a-push-waits.md)
+- [Where a push's time goes, at full size](where-the-time-goes.md)
 - [Where recent objects live](recent-objects.md)
 - [Which disk is believed](which-disk-is-believed.md)
 - [Which of the operator's Git configuration an import uses](import-configuration.md)
