@@ -318,7 +318,7 @@ func (g *Gate) isInExcess(c *Call, s standing) bool {
 	case g.line.len() >= room && ahead > room/2:
 		return true
 	}
-	modesty := g.usage.modesty(s)
+	modesty := s.modesty()
 	return g.detector.overloaded && !s.quiet && float64(ahead) >= shortLine*max(modesty*modesty, 0.25)
 }
 

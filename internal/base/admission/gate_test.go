@@ -299,3 +299,15 @@ func TestAGatewayWhoseEveryStepIsLateIsStarved(t *testing.T) {
 	}
 	require.True(t, m.Starved())
 }
+
+// Requests rank far below any handshake, and must not make a modest address seem greedy.
+func TestAnAddressThatAsksForLessThanItsShareIsRefusedNoHandshake(t *testing.T) {
+	flood, modest := &crowd{Call: Call{Address: "ci", Repo: "t/r"}, rate: 3 * capacity}, &crowd{Call: Call{Address: "office", Repo: "u/r"}, rate: capacity / 10}
+	m := newModel(flood, modest, &crowd{repos: 100, rate: capacity / 2})
+	m.run(5 * time.Second)
+	require.Zero(t, modest.failed())
+	m.perStep /= 100
+	m.run(100 * time.Millisecond)
+	require.Positive(t, flood.refused)
+	require.Zero(t, modest.failed())
+}

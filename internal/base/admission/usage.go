@@ -39,13 +39,16 @@ type usage struct {
 	repos map[uint64]float32
 	// tenants has what each was let in for, by the level of the repository's usage at that time.
 	tenants map[uint64][levels]float32
-	// admitted is the usual rank of the new commands that were let in. Asked is the usual logarithm of the usage of all,
-	// since in a heavy overload only the quiet are let in.
-	admitted, asked usual
+	// Any handshake ranks far above the usual request, so each kind is compared with its own.
+	requests, handshakes norm
 	// unit is what a request counts for now. It grows, so that all earlier counts fade without being touched.
 	unit    float64
 	fadedAt time.Duration
 }
+
+// norm is what is usual among new commands. Admitted is the rank of those that were let in.
+// Asked is the logarithm of the usage of all, since in a heavy overload only the quiet are let in.
+type norm struct{ admitted, asked usual }
 
 // usual is a mean over the last two looks or so. It must not follow a hiccup, in which only the quiet are let in.
 type usual struct{ sum, commands float64 }
@@ -62,7 +65,8 @@ func newUsage(now time.Duration) usage {
 type account struct {
 	tenant, repo, within, subject uint64
 	// size is how many requests it counts as. Cost is what its tenant is charged for it, over that tenant's weight.
-	size, cost float64
+	size, cost   float64
+	ofHandshakes bool
 }
 
 func accountOf(c *Call) account {
@@ -73,7 +77,7 @@ func accountOf(c *Call) account {
 		// All handshakes are one tenant's, which has had more than any real one. So a flood of new connections
 		// is refused before its handshakes, and not after them, from however many addresses it comes.
 		address := hash(handshake, c.Address)
-		return account{tenant: handshake, repo: address, within: ^address, subject: handshake, size: 1, cost: 16}
+		return account{tenant: handshake, repo: address, within: ^address, subject: handshake, size: 1, cost: 16, ofHandshakes: true}
 	case c.Admin:
 		// An admin is a tenant apart, whom the flood in a repository does not touch. But a script that floods is refused like anybody.
 		subject := hash(admin, c.Subject)
@@ -100,6 +104,7 @@ type standing struct {
 	rank int
 	// quiet says that it is no part of an overload: its repository has had only a few requests, and under half of the usual number.
 	quiet bool
+	norm  *norm
 }
 
 // standing counts so many more requests than have been charged.
@@ -116,7 +121,10 @@ func (u *usage) standing(a *account, more float64, begun bool) (s standing) {
 		weighed *= 2
 	}
 	s.rank = min(int(perDoubling*math.Log2(weighed)), ranks-1)
-	s.quiet = s.used < quietRequests && math.Log2(2*s.used) < u.asked.mean()
+	if s.norm = &u.requests; a.ofHandshakes {
+		s.norm = &u.handshakes
+	}
+	s.quiet = s.used < quietRequests && math.Log2(2*s.used) < s.norm.asked.mean()
 	return s
 }
 
@@ -124,16 +132,16 @@ func busyness(requests float64) float64 { return min(max(requests/quietRequests,
 
 // modesty returns how many times less a request has had than the usual one that is let in.
 // In a small cluster that is a command or two, and chance gives a quiet repository four now and then. So any usage below modestRequests counts too.
-func (u *usage) modesty(s standing) float64 {
-	byRank := math.Exp2((u.admitted.mean() - float64(s.rank)) / perDoubling)
-	return max(byRank, min(modestRequests, math.Exp2(u.asked.mean())/2)/s.used)
+func (s standing) modesty() float64 {
+	byRank := math.Exp2((s.norm.admitted.mean() - float64(s.rank)) / perDoubling)
+	return max(byRank, min(modestRequests, math.Exp2(s.norm.asked.mean())/2)/s.used)
 }
 
 // charge counts a request that was let in.
 func (u *usage) charge(a *account, s standing, begun bool) {
 	if !begun {
-		u.admitted.add(float64(s.rank))
-		u.asked.add(math.Log2(s.used))
+		s.norm.admitted.add(float64(s.rank))
+		s.norm.asked.add(math.Log2(s.used))
 	}
 	u.add(a, 1)
 	if byLevel, known := u.tenants[a.tenant]; known || len(u.tenants) < maxKeys {
@@ -143,7 +151,7 @@ func (u *usage) charge(a *account, s standing, begun bool) {
 }
 
 func (u *usage) chargeRefused(a *account, s standing) {
-	u.asked.add(math.Log2(s.used))
+	s.norm.asked.add(math.Log2(s.used))
 	if s.used < mostRefused {
 		u.add(a, refusedRequests)
 	}
@@ -159,8 +167,10 @@ func (u *usage) add(a *account, requests float64) {
 
 // fade is called at each look. Once in each halfLife it drops the counts that have nothing left to tell.
 func (u *usage) fade(now time.Duration) {
-	u.admitted.halve()
-	u.asked.halve()
+	for _, n := range [...]*norm{&u.requests, &u.handshakes} {
+		n.admitted.halve()
+		n.asked.halve()
+	}
 	if u.unit = math.Exp2(float64(now-u.fadedAt) / float64(halfLife)); u.unit < 2 {
 		return
 	}
