@@ -114,7 +114,7 @@ func (c *conn) open() bool {
 		if err := c.handshake(secure); errors.Is(err, admission.ErrOverloaded) {
 			return false
 		} else if err != nil {
-			slog.Warn("a TLS handshake failed", "remote", c.remote, "error", err)
+			c.server.noteFailedHandshake(c.remote, err)
 			return false
 		}
 		if c.handedOver = secure.ConnectionState().NegotiatedProtocol == "h2"; c.handedOver {

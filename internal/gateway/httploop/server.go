@@ -27,6 +27,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"quorate/internal/base/loop"
 	"quorate/internal/base/wake"
 )
@@ -34,6 +36,8 @@ import (
 const (
 	// acceptRetry is the wait after a failure to accept, which is mostly for want of file descriptors.
 	acceptRetry = 100 * time.Millisecond
+	// Failed handshakes are logged once a second, after warningBurst. One client in trouble can fail thousands a second.
+	warningBurst = 20
 	// shutdownPoll is how often Shutdown looks whether the last answers have been sent.
 	shutdownPoll = 5 * time.Millisecond
 )
@@ -61,6 +65,10 @@ type Server struct {
 	// turnsAway says that the listener is closed, and that each answer is its connection's last.
 	turnsAway atomic.Bool
 
+	// unlogged counts the failed handshakes that warnings has had no room for.
+	warnings *rate.Limiter
+	unlogged atomic.Int64
+
 	mu   sync.Mutex
 	open map[*conn]struct{}
 }
@@ -71,6 +79,7 @@ type Server struct {
 // It also uses MaxHeaderBytes, ReadHeaderTimeout, ReadTimeout and IdleTimeout. None of these may be zero, but for TLSConfig.
 func Serve(listener net.Listener, settings *http.Server, door *Door) *Server {
 	s := &Server{settings: settings, tls: door.gated(settings.TLSConfig), door: door, listener: listener, open: map[*conn]struct{}{}}
+	s.warnings = rate.NewLimiter(1, warningBurst)
 	s.http2 = &handover{addr: listener.Addr(), conns: make(chan net.Conn), closed: make(chan struct{})}
 	go func() { _ = settings.Serve(s.http2) }() // It fails only once it is closed.
 	loop.Go(s.accept)
@@ -102,6 +111,14 @@ func (s *Server) add(c *conn) {
 	}
 	s.open[c] = struct{}{}
 	loop.Go(c.task)
+}
+
+func (s *Server) noteFailedHandshake(remote string, err error) {
+	if !s.warnings.Allow() {
+		s.unlogged.Add(1)
+		return
+	}
+	slog.Warn("a TLS handshake failed", "remote", remote, "error", err, "not_logged", s.unlogged.Swap(0))
 }
 
 func (s *Server) remove(c *conn) {
