@@ -60,7 +60,7 @@ which decrypts on one goroutine, and the hashing of blobs of 4 MB, of which only
 
 ## Small pushes beside twenty large ones
 
-These runs have 1,000 repositories and last 6 s.
+These runs have 1,000 repositories and last 6 s. The last two rows are one run each.
 
 | Large writes beside the log | Small pushes' p99 | Times calm | Reads' p99 | A large push, median |
 |---|---|---|---|---|
@@ -72,13 +72,25 @@ These runs have 1,000 repositories and last 6 s.
 The large pushes moved only 240 to 370 MB/s, so the cores were not full on average. We infer bursts. The scheduler chooses jobs every 10 ms by what they have lately used.
 A job that has been waiting seems to need no core, and then runs on seven threads. Each of five processes also takes all 16 cores for its own.
 
-The turn at the disk cures that, as it lets one chunk through at a time, and a pack's pipeline holds only 4 MiB. The rest follows the time that the log is busy, so a quiet node loses little.
+The turn at the disk eases that, as it lets one chunk through at a time, and a pack's pipeline holds only 4 MiB. The rest follows the time that the log is busy, so a quiet node loses little.
+
+The whole row, with 5,000 repositories for 10 s and other changes of the same day, then ran three times. Only the first run counts, and it is less good.
+
+| Stolen by the host | Calm p99 | Beside the large pushes | Reads' p99 beside them | A large push, median |
+|---|---|---|---|---|
+| 0.1% | 14.1 ms | **26.7 ms, or 1.9 times.** The slowest took 396 ms | 16 ms | 5.2 s |
+| 68% | 10,000 ms, and 5,353 requests failed | 748 ms | 690 ms | 13.4 s |
+| 35% | 560 ms | 28.9 ms | 19 ms | 5.9 s |
+
+That calm was poor. Against the usual 8 to 9 ms, the first run is 3.0 to 3.3 times, so the target of three is met only narrowly, if at all. The reads show that bursts remain.
+A gigabyte took 2.05 s with these steps, and a megabyte 10.9 ms, in one run with no small pushes beside it.
 
 Folds take no turn. They write again all that the log does, so with a quarter of the disk they could fall behind for good.
 
 ## What still stands in the way
 
 - **Work that writes nothing is not spread out.** Resolving the deltas of twenty packs of real history is paused with its job, but in bursts. The row in memory suggests six times calm. It was not measured.
+- **The gateway still takes in twenty uploads in bursts,** and each large push is followed by a repack. We did not measure either apart.
 - **Copies and repacks also get a quarter of the disk** beside a busy log. No long run has shown whether merges keep up at saturation.
 - **A thin pack is hashed once more at the end,** on one core, as appending its bases changes the count in its header.
 - **One huge blob is hashed by one core.**
