@@ -19,6 +19,7 @@ func TestScenariosOfRefills(t *testing.T) {
 		{"a batch whose source dies is made up for", (*scene).sourceDiesInABatch},
 		{"a late batch does not set a replica back", (*scene).lateBatch},
 		{"a late batch brings nothing to a node that has left", (*scene).batchAfterLeaving},
+		{"a snapshot comes from the one sound source, though another was tried first", (*scene).firstSourceIsDamaged},
 	})
 }
 
@@ -140,4 +141,21 @@ func (s *scene) batchAfterLeaving() {
 	release()
 	s.wait(time.Second)
 	require.Zero(s.t, s.counts["snapshots in batches"])
+}
+
+// Neither source has the entries any more. B is damaged too, and has no room for a repair.
+func (s *scene) firstSourceIsDamaged() {
+	s.jam(traffic{to: s.c})
+	s.create(s.a)
+	s.accepted(s.pushX(s.g1, nil))
+	s.wait(moment)
+	s.a.disk.alter(s.r, func(held *stored) { held.entries = nil })
+	s.b.disk.everDamaged[0] = true
+	s.b.disk.alter(s.r, func(held *stored) { held.entries, held.refs[refX], held.damaged = nil, nil, true })
+	s.during(6*time.Second, nil, &s.b.disk.full)
+	s.jams = nil
+	set := s.c.process.set
+	set.ReplicaLoop.Do(func() { set.Replica.Learn(&pb.Summary{Repo: s.r.name, Position: s.r.head().Position}, s.b.name) })
+	s.wait(5 * time.Second)
+	s.requireFull(s.c)
 }
