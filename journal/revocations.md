@@ -19,6 +19,7 @@ Reading the path of one change found five walks of the whole table. They were re
 Sending only the last few rows with the question was rejected: with two writers at once the digests differ again, and the whole table moves.
 
 On a busy machine, with three nodes on three cores, the median of eleven revocations was 24 ms at first and 18 ms after 100,000 were loaded.
+Sixteen at a time, the median of 96 was 112 ms at first, and 136 and 131 ms with 100,000. All succeeded, where one in eight used to get 504. Those 100,000 were gone 70 s after their tokens' expiry.
 
 ## Dropping them
 
