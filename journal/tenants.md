@@ -75,8 +75,18 @@ The lifetime stands for an hour, and the rate is 27 times what 100,000 forks an 
 | `tenant list`; `repo list` of 27,417 with sizes, under that load | 0.09 s; 3.8 s |
 | p99 of 500 pushes a second to other tenants | 15 ms calm. 358, 318 and 199 ms beside it. None failed |
 
-**That run does not show that other tenants are unharmed.** The load was more than the machine or the generator could carry: 84,000 of the agents' 94,000 clones failed.
-The generator also exited 1, and its log was not kept. A fork that expires before the generator's last read of it counts as a broken promise, which would explain that, but it is a guess. Shorter runs on three cores, one of them overloaded too, broke none.
+**That run does not show that other tenants are unharmed.** The load was more than the servers could carry: 84,000 of the agents' 94,000 clones failed.
+The generator also exited 1, and its log was not kept. A fork that expires before the generator's last read of it counts as a broken promise, which would explain that, but it is a guess. The shorter runs below broke none.
+
+A second session on the same kind of machine timed the other tenants' 500 pushes a second in windows of 7 s:
+
+| Beside | Their p99 in ms | |
+|---|---|---|
+| Nothing | 16.7, 13.6, 12.5 | |
+| 250 forks a second, held to 3,000 that live for 15 s | 14.0, 11.8, 13.3 | No agent failed, apart from the refusals at the limit |
+| 750 forks a second, for 55 s | 285, 266 | The generator had time to spare, and over a third of the agents' reads timed out |
+
+So a limit on repositories does not protect others from a tenant that overloads the machine by forking and cloning. That was not profiled. A fork comes through the API, which runs off the event loop and so outside its shares. `--max-rate` was not set in these runs.
 
 The second expiries come from the other two replicas, which post the same repositories when the first's deletes are over five seconds behind.
 The forks' contents leave the disks by the purge that ends every deleted repository's `history`. That is at least 48 hours, so no run has shown it.
