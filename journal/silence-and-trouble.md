@@ -26,16 +26,32 @@ One zone of 90 nodes is cut off for 20 s. The counts are for one node, in the 20
 |---|---|---|---|---|
 | `db2a2700` | 24.5 | 172 | 83 + 29 | 2,419 ms |
 | With this change alone | 0 | 186 | 84 + 12 | 1,868 ms |
-| With few partners too | 0 | 62 | 3 + 5 | 54 ms |
+| With few partners too, twice | 0 | 62; 66 | 3 + 5 | 54; 80 ms |
+| That, with TCP's own timeouts, as before Linux 6.15 | 3.8 | 75 | 3 + 5 | 12 ms |
 
 So by itself it removes the handshakes and halves the return's processor time (0.22 s to 0.11 s a node), but the notes and comparisons still fill the machine.
 With few partners the file of notes is written eight times, so we left it and `reviewAbsences` as they are. A fleet that has yet to gather its groups still pays for them.
+
+The last row has the lowest p99, perhaps because its pairs come back over some seconds and not within one. It is one run, and the calm p99 of these runs went from 13 to 86 ms.
 
 Keeping a connection brought three problems that closing had hidden.
 
 - **Old messages.** A coordinator asks every member, up or not. Nothing is now queued during an outage, and a bit in the header tells a peer that slept through it.
 - **A round trip of 20 s.** As a sample it would have made the limit on silence 80 s. It is dropped, unless a later ping takes as long.
 - **An old acknowledgement passed for an answer.** See below.
+
+## A lossy machine
+
+One machine of nine, with 72 nodes in all, loses 5% of its packets each way. The cells are for its repositories, from 5 s into the loss, in single runs.
+
+| Build | Calm p99 | p99 | Slowest |
+|---|---|---|---|
+| `db2a2700` | 118 ms | 214 ms | 347 ms |
+| With few partners, and TCP's least timeout of 200 ms | 12 ms | 22 ms | 210 ms |
+| With a least timeout of 20 ms too | 18 ms | 24 ms | 84 ms |
+
+So partners that talk often are what moves the groups, and the shorter timeout helps the few pushes that still meet a loss.
+In the last two rows the gateway and the load had three cores. With one, as in the first row, other work on the machine took the calm p99 to 68 ms or far more, and the p99 to 83, 160 and 464 ms.
 
 ## A coordinator that is cut off
 
@@ -79,3 +95,17 @@ the round trips to peers that it rarely talks to. An old sample now counts for n
 
 Nodes that started together waited up to 25 s for a turn, and [a group that lost another member meanwhile](bugs/overload-returning-zone-waits-beside-silent-node.md) failed pushes.
 The turns spread work that grew with the fleet. With few partners a zone's start costs each survivor about four handshakes at any size, so we deleted them, rather than have a waiting node look more often.
+
+## What still stands in the way
+
+Ninety nodes took 300 pushes a second through these faults, in two runs on the busy machine. No push failed. Cells are the p99 of ten seconds, in ms, and for a machine that of its repositories.
+
+| Cores | Calm | A machine is paused; resumes | It is killed; restarts | A zone is killed; restarts |
+|---|---|---|---|---|
+| All nodes share five | 30 | 45; 21 | 14; 29 | 46; **384** |
+| Two for each surviving zone, and one for the third | 184 | 41; 61 | 119; 140 | 22; **345**, and the slowest took 3,710 |
+
+A zone's restart misses its target of three times calm in both. In the first run, the thirty starts took the survivors' cores for four seconds. In the second, the waits began only after four seconds.
+We guess that the zone then got its groups back while its one core was still full. Neither was profiled, and neither was run with the turns for comparison, as those began only beyond 32 nodes.
+
+The failover's own steps are unchanged: a pre-vote, a claim and a settle for the first push to each group. Only the wait before the first ping is shorter, at 20 ms where it was up to 250.
