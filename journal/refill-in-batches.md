@@ -27,6 +27,8 @@ Control, the gateway and the load share a third core. **The machine was busy wit
 | Batches of 24, late claims, two fresh moves, and no comparison at the start | 16; 18 s | 6.7; 7.8 | 561; 1,182 | 35; 24 |
 | No comparison for `status` either, and a page is paced by its size | 13; 13; 16 s | 6.3; 7.3 | 165; 334; 266 | 33; 24; 24 |
 
+With the machine twice as busy, and a calm p99 of 63 ms, the last build took 32 s with a p99 of 677 ms. Four times the pause for each page did no better there.
+
 The second row made pushes wait longer than before. It did under a quarter of the work, but all of it at once.
 
 One run of each setting, eight side by side on a quiet 32-core machine, showed which bound matters. Calm was 39 to 239 ms there.
@@ -55,7 +57,7 @@ A rate with a floor cannot do that. The floor that finishes in time is also enou
 ## What still stands in the way
 
 - **The p99 is not within twice calm.** A survivor's heap is 370 MB, and one collection on its one thread lasts 0.8 to 1.3 s, with up to 160 ms of assists. The collector's room follows the last cycle's rate,
-  so one came 2.7 s after another when the refill began. The worst seconds fell at about those times.
+  so one came 2.7 s after another when the refill began. The worst seconds fell at about those times. The refill's own garbage is about a tenth of a survivor's.
 - **Every group changes its configuration twice,** and each change costs the group's next push a claim. With 16,384 groups on three nodes, control's members used a third of two shared cores for the first five seconds,
   and the p99 was 1.5 to 3.2 s, against 2.9 s before. Recovery also walks all of a node's groups after each change of the map. That took a fifth of a survivor's time, before the walk stopped allocating.
 - Forks, and repositories with landings, a Git pack or over 1 MiB, are still copied one by one.

@@ -16,7 +16,7 @@ var (
 		Name: "quorate_replica_wrong_total", Help: "Times that a replica was outvoted or found damaged.",
 	})
 	repairs = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "quorate_replica_repairs_total", Help: "Batches of entries and snapshots taken from a peer.",
+		Name: "quorate_replica_repairs_total", Help: "Pages of entries, snapshots, and snapshots in a batch that were taken from a peer.",
 	}, []string{"kind"})
 	failures = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "quorate_replica_failures_total", Help: "Steps that failed on this node's disk.",
