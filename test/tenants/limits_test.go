@@ -74,6 +74,7 @@ func TestATenantIsHeldToItsLimits(t *testing.T) {
 		awaitUsage(t, c, "big/", func(u types.Tenant) bool { return u.Bytes > 900_000 && u.Bytes < 950_000 })
 
 		require.ErrorContains(t, pushNoise(work, fork, 200_000), full)
+		require.ErrorContains(t, pushNoise(work, fork, 3_000_000), full, "a large pack takes another way")
 		file := noise(200_000)
 		c.LFS(c.Token, 1, "big/app").Call("PUT objects/"+harness.LFSID(file), file).Is(http.StatusInsufficientStorage, full)
 		require.NoError(t, pushNoise(work, fork, 1000))
