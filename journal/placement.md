@@ -16,8 +16,8 @@ The needs: zones, machines, weights, pins, loads within 10%, and little movement
 The plan first mends what must change, giving each place to the emptiest node in the least crowded zone.
 Then it moves groups from the fullest node to the emptiest while that lowers the sum of load² / weight
 by more than 2%. No share is ever computed, so a share that cannot be reached needs no special case.
-Ties are broken at random from a fixed seed: a node's 45 groups then have over 70 different peers to
-repair from.
+Ties are broken at random from a fixed seed. That gave a node's 45 groups over 70 different peers to
+repair from, which [proved too many](few-partners.md).
 
 In all 16 tested changes (add, double, drain and replace, at 4, 12, 50 and 1,100 nodes) the copies made
 equal the growth of the nodes that grew, which is the least for that end state. At 1,100 nodes the first
