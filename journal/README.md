@@ -771,6 +771,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Rounds on the main job](speed.md)
 - [Scheduling long work](long-work.md)
 - [Serving an overload](serving-an-overload.md)
+- [One line in front of the parser](one-line.md)
 - [Sharing a gateway and a node](admission.md)
 - [Silence closes nothing, and a node reports its own trouble](silence-and-trouble.md)
 - [Slow nodes](slow-nodes.md)

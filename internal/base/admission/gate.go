@@ -16,7 +16,7 @@ import (
 
 const (
 	// There are calmPlaces, which is enough for the largest batches. In a heavy overload there are only floodPlaces,
-	// which costs a sixth of the capacity and makes quiet commands four times as quick (journal/one-line.md).
+	// which costs about a tenth of what is served, and halves the slowest waits of quiet commands (journal/one-line.md).
 	calmPlaces, floodPlaces = 512, 96
 	// Behind a long line nobody is quick, so there is then a place for each waitersPerPlace, up to calmPlaces.
 	waitersPerPlace = 8
