@@ -51,7 +51,8 @@ One machine of nine, with 72 nodes in all, loses 5% of its packets each way. The
 | With a least timeout of 20 ms too | 18 ms | 24 ms | 84 ms |
 
 So partners that talk often are what moves the groups, and the shorter timeout helps the few pushes that still meet a loss.
-In the last two rows the gateway and the load had three cores. With one, as in the first row, other work on the machine took the calm p99 to 68 ms or far more, and the p99 to 83, 160 and 464 ms.
+In the last two rows the gateway and the load had three cores. With one, as in the first row, that core is 85% busy in either build. Other work on the machine then took the calm p99 to 68 ms or more,
+and the p99 to 83, 160 and 464 ms. Six such runs were not calm even before the fault.
 
 ## A coordinator that is cut off
 
