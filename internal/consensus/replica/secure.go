@@ -59,7 +59,7 @@ func (g *group) secureAll(req request) {
 			}
 			if own == nil && !held {
 				empty = append(empty, wanted)
-			} else if !held || own.GetPosition() == wanted.Position && !bytes.Equal(own.Id, wanted.Id) {
+			} else if !held || own.GetPosition() == wanted.Position && !bytes.Equal(own.GetId(), wanted.Id) {
 				r.Learn(wanted, req.from.Node)
 			}
 		}

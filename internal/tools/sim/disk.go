@@ -35,6 +35,8 @@ type stored struct {
 	aside []string
 	// damaged says that a fault altered the copy.
 	damaged bool
+	// enlisted says that it has a row though it is empty, as after a create that never committed.
+	enlisted bool
 }
 
 // keptPack is an inline pack of the entry at position, or a staged one.
@@ -57,7 +59,10 @@ func blankImage() *image {
 func (s *stored) position() uint64   { return s.row.State.GetPosition() }
 func (s *stored) storageID() uint64  { return s.row.State.GetMeta().GetStorageId() }
 func (s *stored) objects() objectSet { return s.storageIDs[s.storageID()] }
-func (s *stored) hasRow() bool       { return s.position() > 0 || s.row.Recorded != nil || s.row.Diverged }
+
+func (s *stored) hasRow() bool {
+	return s.position() > 0 || s.row.Recorded != nil || s.row.Diverged || s.enlisted
+}
 
 // sound reports whether the copy passes a scrub.
 func (s *stored) sound() bool {

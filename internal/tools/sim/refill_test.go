@@ -15,6 +15,7 @@ func TestScenariosOfRefills(t *testing.T) {
 		{"a new member is filled in batches, and secured by one message", (*scene).moveInBatches},
 		{"a move waits for every repository of a batch", (*scene).moveBesideAnUncopiedRepository},
 		{"a move settles a repository whose last entry is only recorded", (*scene).moveOfARecordedEntry},
+		{"a move passes a row that has no entry", (*scene).moveOfAnEmptyRow},
 		{"a move ends though a member does not know SecureAll", (*scene).moveOntoAnEarlierRelease},
 		{"a batch whose source dies is made up for", (*scene).sourceDiesInABatch},
 		{"a late batch does not set a replica back", (*scene).lateBatch},
@@ -88,6 +89,23 @@ func (s *scene) moveOfARecordedEntry() {
 	s.moveToD()
 	s.until(func() bool { return !s.isMoving() })
 	s.requireFull(s.d)
+}
+
+// The members list a name at position zero, for which D has no row.
+func (s *scene) moveOfAnEmptyRow() {
+	never := newRepo(s.world, len(s.repos), 1)
+	s.repos = append(s.repos, never)
+	s.elect(s.a)
+	s.accepted(s.push(s.g1, creation()))
+	s.wait(time.Second)
+	for _, member := range []*machine{s.a, s.b, s.c} {
+		empty := *member.disk.copyOf(never.name)
+		empty.enlisted = true
+		member.disk.current().copies[never.index] = &empty
+	}
+	s.moveToD()
+	s.wait(3 * time.Second)
+	require.False(s.t, s.isMoving())
 }
 
 func (s *scene) moveOntoAnEarlierRelease() {
