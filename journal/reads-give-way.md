@@ -14,14 +14,26 @@ And a tenant that spread 150 blames over 150 forks got 150 shares, so a neighbou
 | A tenant's jobs leave a fifth of the memory | Each fork started a job, and a paused job keeps its reservation. So the neighbour was first in line and still could not start | Found by reading, and shown by a test |
 | `loop.Compute` has three quarters of the processors for all, in the same order | Each repository had two turns for every processor | Not measured apart |
 | A pack of over 128 objects is a job, and equal rounds ask a node once | See above | Not measured apart. A prototype of the first half took the p99 from 95 ms to 8 |
-| The kinds of packed objects are cached | Reading indexes was 36% of the nodes' time under CI. A sparse checkout looked up each file seven times | With the pool, the nodes' time for a candidate fell by three tenths. `View.Fetch` fell from 4.2 to 1.6 s in 10 s |
+| The kinds of packed objects are cached | Reading indexes was 36% of the nodes' time under CI. A sparse checkout looked up each file seven times | With the pool, the nodes' time for a candidate fell by three tenths. `View.Fetch` fell from 4.2 to 1.6 s in 10 s. Both are of the cache's first form, below |
 | [The pool of checkouts](pool-of-checkouts.md) | | See there |
 | Sparse checkouts of different commits share the pack of an unchanged folder | Their requests differed only in a shallow commit that changed nothing | By calculation, a quarter of the bytes from nodes to gateways |
 | Requests start on 30% of the cores, and get more while they wait | The limit falls only after pushes have waited, and a burst of a hundred jobs is over in 100 ms | p99 from 28.9 to 22.1 ms, and the median CI job from 23 to 13 ms, as a fixed cap |
 | A gateway's receiving of packs and sending of archives are transfers, and yield | Receiving costs more than sending, and had no bound | Not measured apart |
 | A pooled pack is kept for 2 s, and other scratch files are written back in steps | Kept for five minutes, CI's packs were 300 MB a second that the kernel would write ahead of the log | By calculation. Our runs were shorter than the kernel's 30 s |
 
-## The runs
+## The result
+
+This is `REPOS=2000 DURATION=7 REST=1 scripts/targets BINARY beside-ci` on a quiet 32-core machine, of which the host stole at most 1.3%. `168a853f` has all of the above, and a new gate too.
+
+| Build | Calm p99, ms | Beside 600 jobs a second | Times calm | Jobs served a second; their median and p99, ms |
+|---|---|---|---|---|
+| `6adb15dc`, one run | 17.7 | 85.4 | 4.8 | 535, and 32 failed; 54 and 5,309 |
+| `168a853f`, two runs | 8.9, 8.8 | 16.7, 16.2 | 1.9, 1.8 | 600; 16 and 141 at worst |
+| The same with `KILL=1`, one run | 8.1 | 20.2 | 2.5 | 600; 15 and 126 |
+
+No push failed. The final build was not run at 1,500 jobs a second. The racing bots' larger fetches are now jobs, and `monorepo` still landed 34 commits a second for 15 s, with the engineers' p99 at 31 ms.
+
+## The runs that chose the design
 
 These had 16 of a machine's 32 virtual processors for the servers, 1,000 pushes a second with their reads, and `bench ci`. Each lasted 4 or 5 s, and all had the first six changes.
 **The host stole up to 36% of the processors in most of the 42 runs, which alone took the calm p99 to between 16 and 46 ms.** The table has the runs in which it stole at most 6%, or the generator was under 1.3 ms late. So most cells are one run.
