@@ -1,3 +1,7 @@
+// The model has one goroutine, and would take minutes under the race detector.
+
+//go:build !race
+
 package admission
 
 import (

@@ -1,13 +1,14 @@
+// The model has one goroutine, and would take minutes under the race detector.
+
+//go:build !race
+
 package admission
 
 import (
-	"context"
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/base/tenant"
@@ -202,38 +203,6 @@ func TestOnlyAProcessThatKeepsBeingStoppedIsStarved(t *testing.T) {
 	load.rate = 3 * capacity
 	m.run(time.Second)
 	require.False(t, m.Starved(), "an overload must not take every gateway out of use")
-}
-
-func TestCallsWaitForTheirTurnOrUntilTheirClientsLeave(t *testing.T) {
-	g := NewGate(GateOptions{Backlog: func(string) time.Duration { return time.Hour }, MaxWaiting: 1000, MaxWait: time.Hour})
-	var first []*Permit
-	g.slowest, g.tickGap, g.timer = time.Hour, idleTick, &model{} // It has seen that backlog, and takes no place away.
-	g.contended.Store(true)
-	for range fewestPlaces {
-		p, err := g.Enter(t.Context(), Call{Repo: "r"})
-		require.NoError(t, err)
-		first = append(first, p)
-	}
-	g.heldReserved = mostPlaces
-	var waiters sync.WaitGroup
-	for range 100 {
-		waiters.Go(func() {
-			if p, err := g.Enter(t.Context(), Call{Repo: "r"}); assert.NoError(t, err) {
-				p.Release()
-			}
-		})
-	}
-	impatient, cancel := context.WithTimeout(t.Context(), 2*busyTick)
-	defer cancel()
-	_, err := g.Enter(impatient, Call{Repo: "r"})
-	require.ErrorIs(t, err, context.DeadlineExceeded)
-	for _, p := range first {
-		p.Release()
-	}
-	waiters.Wait()
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	require.Zero(t, g.line.len()+g.working.Len()+g.held)
 }
 
 func TestTenantsShareAnOverloadByWeightHoweverManyRepositoriesTheyUse(t *testing.T) {

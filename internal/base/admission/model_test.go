@@ -1,3 +1,7 @@
+// The model has one goroutine, and would take minutes under the race detector.
+
+//go:build !race
+
 package admission
 
 import (
@@ -64,6 +68,8 @@ type command struct {
 	call   Call
 	dueAt  time.Duration
 	ticket Ticket
+	// waits follows the ticket, and spares each step an atomic read of every one in line.
+	waits bool
 }
 
 func newModel(crowds ...*crowd) *model {
@@ -128,7 +134,7 @@ func (m *model) work() {
 			m.Withdraw(&c.ticket)
 		}
 		switch {
-		case c.ticket.State() == Waiting:
+		case c.waits:
 			return false
 		case c.ticket.State() == Refused:
 			m.refuseLate(c)
@@ -160,10 +166,10 @@ func (m *model) work() {
 }
 
 func (m *model) enter(c *command) {
-	c.ticket.Wake = func() {}
-	switch {
-	case m.Join(&c.ticket, c.call) != Refused:
-		m.inLine = append(m.inLine, c)
+	c.ticket.Wake = func() { c.waits = false }
+	switch state := m.Join(&c.ticket, c.call); {
+	case state != Refused:
+		c.waits, m.inLine = state == Waiting, append(m.inLine, c)
 	case c.call.Begun:
 		m.refuseLate(c)
 	default:
