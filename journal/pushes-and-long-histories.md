@@ -22,6 +22,9 @@ as they share one graph, and what one had read would otherwise change another's 
 From 100,000 behind the update now takes 92 ms, beside 43 from 10 behind. **The cost:** the first such push after a restart loads the commit-graph, and reads the commits that are newer, which can be a quarter of all.
 That is more than the old walk took from between 4,096 behind and that quarter.
 
+The first version asked the index about each of a push's first 256 moves. In a rewritten history each loses every commit, so a push of 2,000 branches over 50,000 commits was refused after 16 s.
+The index is now left out for a push of more moves than that, and once it has named 131,072 commits. That push takes 10 s, as against 12 to 16 s before there was an index.
+
 ## A fork
 
 A push to a fork checks that the fork's own history reaches what the push builds on. A fork that was made just after an import had linked its parent's pack before that had a commit-graph, and read all 100,000 commits: 3.0 to 3.7 s.

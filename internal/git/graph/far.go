@@ -13,7 +13,7 @@ import (
 const (
 	// nearReads take about a tenth of a second. Replicas vote by it.
 	nearReads = 4096
-	// maxIndexedMoves is how many moves of a push ask Repo.Only. Each may visit the whole history, so for more it is quicker to read that once.
+	// maxIndexedMoves is the most moves that a push may have to ask Repo.Only. Each may visit the whole history, so for more it is quicker to read that once.
 	maxIndexedMoves = 256
 )
 
@@ -35,14 +35,15 @@ func (r Repo) Reaches(tip, ancestor git.ID) (bool, error) {
 	return len(unreached) == 0 && err == nil, err
 }
 
-// exactReader returns a readMove after which a move's loss is exact, whatever else the subgraph has.
-func (g *movesGraph) exactReader() func(Move) (forward bool, _ error) {
-	asked := 0
+// exactReader returns a readMove for so many moves, after which a move's loss is exact, whatever else the subgraph has.
+// When a history is rewritten each branch loses all of it, so the index is asked only until it has named maxSeparateReads commits.
+func (g *movesGraph) exactReader(moves int) func(Move) (forward bool, _ error) {
+	named := 0
 	g.unread, g.kept = nil, map[Move][]int32{}
 	return func(m Move) (bool, error) {
-		if asked++; g.only != nil && !m.To.IsZero() && asked <= maxIndexedMoves {
+		if g.only != nil && !m.To.IsZero() && moves <= maxIndexedMoves && named <= maxSeparateReads {
 			lost, err := g.only(m.From, m.To)
-			if err == nil {
+			if named += len(lost); err == nil {
 				return len(lost) == 0, g.readLost(m, lost)
 			} else if !errors.Is(err, git.ErrLarge) {
 				return false, err

@@ -88,3 +88,30 @@ func TestARebaseFromFarBehindDoesNotReadTheCommitsInBetween(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, losses, earlier)
 }
+
+func TestARewrittenHistoryIsNotListedOnceForEachBranch(t *testing.T) {
+	t.Parallel()
+	const commits = 10_000
+	source := watchedCommits{all: map[git.ID]git.Object{}, onRead: func(git.ID) {}}
+	old, rewritten := []git.ID{source.commit(1)}, []git.ID{source.commit(2)}
+	for i := range commits {
+		old, rewritten = append(old, source.commit(3+i, old[i])), append(rewritten, source.commit(3+i, rewritten[i]))
+	}
+	only := onlyBy(t, source, []git.ID{old[commits], rewritten[commits]})
+	for branches, mostAsked := range map[int]int{100: 15, 300: 0} {
+		var moves []graph.Move
+		for i := range branches {
+			moves = append(moves, graph.Move{From: old[commits-i], To: rewritten[commits-i], Past: 8, Future: 8})
+		}
+		want, err := graph.Repo{Source: source}.Losses(moves, present)
+		require.NoError(t, err)
+		asked := 0
+		got, err := graph.Repo{Source: source, Only: func(tip, other git.ID) ([]git.ID, error) {
+			asked++
+			return only(tip, other)
+		}}.Losses(moves, present)
+		require.NoError(t, err)
+		require.Equal(t, want, got)
+		require.LessOrEqual(t, asked, mostAsked, "%d branches", branches)
+	}
+}

@@ -115,7 +115,7 @@ type movesGraph struct {
 func (g *movesGraph) losses(moves []Move, which []int, losses []*Loss) error {
 	forced, err := readEach(moves, which, g.readMove)
 	if errors.Is(err, errFar) {
-		forced, err = readEach(moves, which, g.exactReader())
+		forced, err = readEach(moves, which, g.exactReader(len(which)))
 	}
 	if err != nil {
 		return err
