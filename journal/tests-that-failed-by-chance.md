@@ -49,3 +49,14 @@ The repository grew during each clone, so the next took longer: 7, 15, 30, 75, 1
 `6adb15dc` grows alike, with 8, 18, 37, 98, 147, 188 and 299 MB in its first seven clones. The images had been enlarged once before, which only put the failure off.
 
 Each of the three stalls now has a storm of its own, with the same traffic, while the other load runs throughout. A reviewer saw that three storms would miss their coordinators in three runs of ten, so the first stall is now always the coordinator's. Capping the packs or the rate would have kept one storm, but taken the large pushes or the saturation out of the test.
+
+## A voter that had only just started
+
+`TestAMachineThatIsPutBackRevivesNoRevokedToken` failed once in CI, and in ten or more of 32 runs side by side. It kills one node of three and restarts another, with control, just after the cluster is made.
+The third node had started 130 ms earlier, and had read no other voter's rights, as it first tried after 250 ms. So the gateway rightly found nobody to vouch for its rights.
+A node now tries at once, and the test waits until the third has compared its rights, which it had taken for granted. It then passed 24 of 24 side by side.
+
+## A scenario that split a commit
+
+With more than CI's three seeds, the scenario "nor one from before control lost its data" committed two entries at one position, before this release's changes too. The scenario was wrong.
+It ended control's loss without giving control or the node the lost row back, which a real node reads together with that end. It now does, and passes 400 seeds.

@@ -13,7 +13,7 @@ import (
 // A voter that restarts may have lost a change of the tables, of which its groups' answers (rule 20) say nothing.
 // It gets that back from a verified control, or from enough of the other voters that one of them must have it.
 
-// readVotersEvery is short, as a peer may not stay.
+// readVotersEvery is short, as a peer may not stay. The first attempts come sooner still, while the connections are being made.
 const readVotersEvery = 250 * time.Millisecond
 
 // UnreadVoters returns the voters that alone may have a change which this one has lost, or nil if they and it are too few to have taken one.
@@ -70,7 +70,7 @@ func (c *Client) CompareTables(ctx context.Context, self Voter, ask askTables) {
 	var reading sync.WaitGroup
 	reading.Go(func() {
 		var asking sync.Map // One that hangs must not hold up the others.
-		for wake.After(ctx, readVotersEvery) == nil && !c.compared.Load() {
+		for gap := time.Duration(0); wake.After(ctx, gap) == nil && !c.compared.Load(); gap = min(2*gap+time.Millisecond, readVotersEvery) {
 			for _, node := range c.UnreadVoters(self) {
 				if _, underWay := asking.LoadOrStore(node, true); !underWay {
 					reading.Go(func() {

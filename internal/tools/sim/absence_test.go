@@ -337,11 +337,15 @@ func (s *scene) voidInAnUnreadControl() {
 }
 
 func (s *scene) voidThatControlLost() {
+	var lost record
 	s.voidedNote(func(saved [maxMachines]record) {
+		lost = s.control.records[s.a.index]
 		s.a.savedRecords, s.control.records[s.a.index].voids, s.control.loss = saved, nil, 1
 		s.startWithControl(s.a)
 	})
-	s.control.loss = 0
+	// A loss ends only once control has every node's rows, and so C's. A node reads that end and those rows in one map.
+	s.control.records[s.a.index].voids, s.control.loss = lost.voids, 0
+	s.a.savedRecords = s.control.records
 }
 
 func (s *scene) restartBesideARebuiltControl() {

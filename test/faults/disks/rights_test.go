@@ -33,6 +33,12 @@ func snapshotFolders(c *trial.Trial, folders ...string) (putBack func()) {
 func TestAMachineThatIsPutBackRevivesNoRevokedToken(t *testing.T) {
 	c := trial.New(t, "--controls=1", "--gateways=1")
 	token := c.Quorate("token", "create", "--repo=*", "--scope=admin")
+	harness.Eventually(t, func() error { // Until then node2 has only just started too, and rightly cannot vouch for the machine.
+		if log, err := os.ReadFile(filepath.Join(c.Dir, "logs", "node2.log")); !strings.Contains(string(log), "has all the rights") {
+			return errors.Join(errors.New("node2 has not compared its rights"), err)
+		}
+		return nil
+	})
 	c.Kill("node3")
 	machine := []string{"gateway1", "node1", "control1"}
 	c.Stop(machine...)
