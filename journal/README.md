@@ -339,6 +339,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A revoked token worked again after one machine was put back beside drained nodes](bugs/core11-revoked-token-returns-beside-drained-nodes.md)
 - [A rewrite of many branches hung, and held up `main`](bugs/forge-history-rewrite-hangs.md)
 - [A rolling restart refused a large push](bugs/core2-large-push-two-restarts.md)
+- [A row with no entry crashed the members of a moving group](bugs/empty-row-crashes-a-move.md)
 - [A run that met one lost file of a fork deleted the fork's base](bugs/packs-expiry-takes-damaged-forks-base.md)
 - [A second `ssh-key remove` said "not found" while a gateway could still accept the key](bugs/ssh-key-remove-again.md)
 - [A second grant to an SSH key removed the first granter](bugs/rights-ssh-key-loses-issuer.md)
@@ -711,6 +712,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [An audit of the store and the protocol](audit-storage.md)
 - [An idle process](idle.md)
 - [An index for each pack, in place of Git's bitmaps](reachability-indexes.md)
+- [An outside check of the speed work](outside-check-of-the-speed-work.md)
 - [Answering 300 racers](rivals.md)
 - [Attributes, names and memory in the contents API](gits-answers.md)
 - [Backups in buckets, shared between forks, and continuous](backups-in-buckets.md)
@@ -727,6 +729,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Every request has a deadline](deadlines.md)
 - [Failed fsyncs, damaged packs and full disks](damage-and-space.md)
 - [Fault runs](fault-runs.md)
+- [Few partners](few-partners.md)
 - [Five doubts about what regions and feeds promise](promises-of-regions-and-feeds.md)
 - [Folding into thin packs, or into whole ones](thin-folds.md)
 - [Giving a hook script a repository without keeping one](hook-scripts.md)
@@ -744,6 +747,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [One entry in flight, or a pipeline](entries-in-flight.md)
 - [One feed for the whole cluster](cluster-feed.md)
 - [One level, raised by an operator](rolling-upgrades.md)
+- [One line in front of the parser](one-line.md)
 - [One loop, or elastic threads](one-loop.md)
 - [One path for large reads](reads.md)
 - [One record for each request at the gateway](gateway-records.md)
@@ -771,7 +775,6 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Rounds on the main job](speed.md)
 - [Scheduling long work](long-work.md)
 - [Serving an overload](serving-an-overload.md)
-- [One line in front of the parser](one-line.md)
 - [Sharing a gateway and a node](admission.md)
 - [Silence closes nothing, and a node reports its own trouble](silence-and-trouble.md)
 - [Slow nodes](slow-nodes.md)
@@ -781,6 +784,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [Tests that had been loosened, and tests that judged a time](loosened-tests.md)
 - [The code against Pebble, etcd and gRPC](audit-libraries.md)
+- [The cost of a change of the map](cost-of-a-map-change.md)
 - [The disk's probe and the space meter believed the filesystem](filesystems-answer-from-memory.md)
 - [The feed at a fleet's scale](feed-at-scale.md)
 - [The first version's published figures](first-figures.md)
