@@ -707,6 +707,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [A suspected replica, and a forked one](suspected-replicas.md)
 - [A volume is known by what is in the folder](volumes-by-content.md)
 - [Advertisements](advertisements.md)
+- [All the work on sharing together, against 0.7.0](sharing-against-0.7.0.md)
 - [An absence is a note that the group keeps](notes-of-absence.md)
 - [An audit of the gateway, the API and the read path](audit-gateway.md)
 - [An audit of the store and the protocol](audit-storage.md)
