@@ -60,3 +60,17 @@ A node now tries at once, and the test waits until the third has compared its ri
 
 With more than CI's three seeds, the scenario "nor one from before control lost its data" committed two entries at one position, before this release's changes too. The scenario was wrong.
 It ended control's loss without giving control or the node the lost row back, which a real node reads together with that end. It now does, and passes 400 seeds.
+
+## A start in the middle of a renewal
+
+`TestRegionsLearnEachOthersNewAuthorities` failed once in CI: a restarted control never listened. The test kept no log. It runs `renew` just after the restart, and `renew` writes a certificate and its key one after the other.
+Of 25 starts beside a `renew`, one read half of each pair and exited. An operator's copy to a machine that is restarting does the same, so the product changed: such a start is made again for ten seconds after the last change to the files.
+
+| Option | Why not |
+|---|---|
+| Keep each process's key, so that any mix fits | A renewal after a theft must replace the keys |
+| One file for both | Configurations name two, and etcd reads even one twice |
+| Try again where the pair is read | A start reads it in five places, one of them inside etcd |
+
+`TestNoCheckpointIsWrittenFromAHistoryThatControlHasLost` once found control's port in use. A control with no data answers its peers on etcd's port and then hands it over, but did not wait for its server to end.
+That cause was found by reading, and was not seen again. It now waits.

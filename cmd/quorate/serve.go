@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"os"
-	"syscall"
+	"time"
 
 	"quorate/internal/auth"
 	"quorate/internal/base/memory"
@@ -35,18 +33,7 @@ type (
 )
 
 func (c *controlCommand) Run(ctx context.Context) error {
-	err := serve(ctx, c.configFlags, auth.Control, config.DefaultControl(), control.Run)
-	if !errors.Is(err, etcd.ErrStartAgain) {
-		return err
-	}
-	slog.Warn("starting again", "reason", err)
-	// Linux keeps a binary that has been deleted, as go run's is.
-	_ = syscall.Exec("/proc/self/exe", os.Args, os.Environ())
-	self, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	return syscall.Exec(self, os.Args, os.Environ())
+	return serve(ctx, c.configFlags, auth.Control, config.DefaultControl(), control.Run)
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
@@ -70,12 +57,29 @@ func serve[C config.File](ctx context.Context, flags configFlags, role auth.Role
 	if err := config.Load(flags.Config, cfg); err != nil {
 		return err
 	}
-	if err := checkKeys(cfg); err != nil {
-		return err
-	}
 	if flags.Check {
+		if err := checkKeys(cfg); err != nil {
+			return err
+		}
 		text, err := config.Text(cfg)
 		fmt.Printf("%s", text)
+		return err
+	}
+	err := serveOnce(ctx, flags, role, cfg, run)
+	if metRenewal(err, cfg) {
+		select {
+		case <-time.After(renewalPause):
+			return startAgain(err)
+		case <-ctx.Done():
+		}
+	} else if errors.Is(err, etcd.ErrStartAgain) {
+		return startAgain(err)
+	}
+	return err
+}
+
+func serveOnce[C config.File](ctx context.Context, flags configFlags, role auth.Role, cfg C, run func(context.Context, C) error) error {
+	if err := checkKeys(cfg); err != nil {
 		return err
 	}
 	lock, err := process.Lock(cfg.Common().State)

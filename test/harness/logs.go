@@ -14,7 +14,7 @@ import (
 
 var (
 	warning = regexp.MustCompile(`(?m)^time=\S+ level=(WARN|ERROR) .{0,240}`)
-	crash   = regexp.MustCompile(`(?m)^(panic|fatal error): (.*\n){1,12}`)
+	crash   = regexp.MustCompile(`(?m)^((panic|fatal error): (.*\n){1,12}|quorate: error: .*)`)
 )
 
 // reportLogs prints the cluster's last warnings and any crash. They go to standard output, so that the test's own error comes after them.

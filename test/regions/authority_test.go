@@ -3,6 +3,7 @@ package regions_test
 import (
 	"errors"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strconv"
 	"testing"
@@ -21,7 +22,12 @@ func startWithHTTPS(t *testing.T, flags ...string) (_ *harness.Cluster, restart 
 	c.Quorate(append([]string{"init", "127.0.0.1", "--replicas=1", "--groups=16", "--root", t.TempDir(), "--port", strconv.Itoa(c.Port)}, flags...)...)
 	start := func(role string) (stop func()) {
 		process := harness.Command(t.Context(), role, "--config", filepath.Join(c.Dir, "config", "127.0.0.1", role+"1", "config.toml"))
-		require.NoError(t, process.Start())
+		logs := filepath.Join(c.Dir, "logs") // The harness reports their warnings if the test fails.
+		require.NoError(t, os.MkdirAll(logs, 0o700))
+		log, err := os.OpenFile(filepath.Join(logs, role+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		require.NoError(t, err)
+		process.Stderr = log
+		require.NoError(t, errors.Join(process.Start(), log.Close()))
 		stop = func() {
 			_ = process.Process.Kill() // It may have ended already.
 			_ = process.Wait()

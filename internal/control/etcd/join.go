@@ -14,6 +14,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -58,8 +59,10 @@ func join(ctx context.Context, cfg *config.Control, dir string) (a admission, er
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /members", j.answer)
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: askTimeout, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)}
-	go func() { _ = server.Serve(listener) }()
-	defer listener.Close()
+	// etcd listens on the same port next. Only Serve's return shows it free: if Serve begins late, it closes the listener itself.
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(listener) })
+	defer serving.Wait()
 	defer server.Close()
 
 	for wait, warnAt := 20*time.Millisecond, time.Now().Add(3*time.Second); ; wait = min(wait*5/4, time.Second) {
