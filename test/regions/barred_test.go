@@ -64,6 +64,7 @@ func TestARemovedRegionStopsNoPrimaryThroughAThird(t *testing.T) {
 	cutsAll.Store(false)
 	awaitStatus(t, west, "the region "+easts+" refuses this one")
 	gitFails(t, work, "refuses this one", "push", west.Remote(0, "app"), "main:other")
+	awaitStatus(t, north, "a region that "+easts+" had removed", "promote --over "+nameOf(t, west)+"` at "+easts)
 	advance(work, east)
 
 	north.Try("promote", "--accept-loss").Fails(t, eachWasPromoted)

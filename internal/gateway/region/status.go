@@ -130,7 +130,7 @@ func (r *Region) trouble(s *standing) (refuses string, _ *types.Problem) {
 		return &types.Problem{What: fmt.Sprintf(format, args...), Do: do}
 	}
 	const checkPrimary = "Check the link and the primary's status. If the primary is lost, see `quorate promote --help`."
-	switch said, p, refusal := r.lastWordOf(s.Primary), r.progress(s), r.refusal(s); {
+	switch said, p, refusal, bar := r.lastWordOf(s.Primary), r.progress(s), r.refusal(s), r.heardBar(s); {
 	case r.rivalOf(s) != "":
 		return types.RefusesAll, r.rivalProblem(s, r.rivalOf(s))
 	case refusal != nil:
@@ -148,6 +148,10 @@ func (r *Region) trouble(s *standing) (refuses string, _ *types.Problem) {
 	case r.roleOfPrimary(s) == terms.Stopped:
 		return types.RefusesAll, problem("See `quorate status` there.",
 			"this follower refuses clients, as its primary, %s, and another region were each made the primary without knowing of the other", s.Primary)
+	case !s.leads() && bar.By != "":
+		return types.RefusesAll, problem(fmt.Sprintf("To have this one follow %[1]s, run `quorate promote --over %[2]s` at %[1]s. "+
+			"To keep %[2]s instead, stop %[3]s and `quorate regions remove` it at %[2]s.", r.lastWordOf(bar.By).term.Primary, s.Primary, bar.By),
+			"this follower refuses clients, as the promotion of its primary, %s, comes from a region that %s had removed", s.Primary, bar.By)
 	case !r.peers.Reaches(s.Primary):
 		return types.RefusesAll, problem(checkPrimary, "this follower refuses clients, as it cannot reach its primary, %s: %q",
 			s.Primary, cmp.Or(r.peers.Failure(s.Primary), link.ErrNotAsked))
@@ -157,7 +161,10 @@ func (r *Region) trouble(s *standing) (refuses string, _ *types.Problem) {
 	case s.Fencing:
 		return types.RefusesSome, problem("That takes seconds, with control and a majority of the nodes.",
 			"this former primary refuses reads until all its gateways know that it follows %s", s.Primary)
-	case p.LagUnknown || p.LagSeconds > worryingLag.Seconds():
+	case !p.LagUnknown && p.LagSeconds <= worryingLag.Seconds():
+	case r.roleOfPrimary(s) == terms.Asking: // Say that it was removed, and the region that knows so reaches it but not this follower.
+		return "", problem("See `quorate status` there.", "this follower is %s, and its primary, %s, is not serving", p, s.Primary)
+	default:
 		return "", problem("It should catch up by itself. "+checkPrimary, "this follower of %s is %s", s.Primary, p)
 	}
 	return "", nil
