@@ -247,7 +247,7 @@ Changes since `29f95cc`.
 - A killed or paused node is [noticed](../docs/slow-nodes.md) in about 15 ms. The default of `health.overdue_after` is 6 ms, so remove the old 20 ms if your configuration sets it.
 - Later releases can be [rolled in one machine at a time](../docs/operations.md#upgrade), and rolled back until `quorate control finalize`.
 - `quorate ok-to-stop` says whether a machine or a zone may be stopped now. A stopping node finishes its clones, a control gives up its lead, and a gateway waits a minute for the fetches of libraries and proxies.
-- With `--trust-disks`, every majority [serves again by itself](../docs/operations.md#a-power-cut) after a power cut that leaves a machine dead. Without it, `nodes trust --waiting` ends every wait in one command.
+- With `--trust-disks`, every majority [serves again by itself](../docs/runbooks.md#a-power-cut) after a power cut that leaves a machine dead. Without it, `nodes trust --waiting` ends every wait in one command.
 - A branch [remembers every commit](../docs/landing.md#what-a-landing-gives) that a landing has replayed or left out, and not only the last 256. A landing that is sent again gets its first answer however old it is.
 - The server [signs the commits](../docs/signing.md) of landings and of the API, in repositories with `sign_commits` on. `quorate signing-key` prints and rotates the key.
 - `status` and its page show each process's version, mark a running node of another wire version as `incompatible` and not as down, and name the nodes that wait or are being refilled. The metric `quorate_control_overdue` counts failing repairs and late maintenance.

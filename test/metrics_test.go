@@ -25,7 +25,7 @@ func TestEveryMetricInTheAlertsAndTheManualIsServedFromTheStart(t *testing.T) {
 		require.NoError(t, answer.Body.Close())
 		served += string(text)
 	}
-	for _, file := range []string{"../deploy/prometheus/alerts.yml", "../docs/operations.md", "../docs/monitoring.md"} {
+	for _, file := range []string{"../deploy/prometheus/alerts.yml", "../docs/runbooks.md", "../docs/monitoring.md"} {
 		text, err := os.ReadFile(file)
 		require.NoError(t, err)
 		names := regexp.MustCompile(`quorate_[a-z_]+`).FindAllString(string(text), -1)
