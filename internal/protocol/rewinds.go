@@ -12,6 +12,7 @@ import (
 
 const (
 	// MaxRewound is how many commits with dates in the past a branch's Rewinds name. The oldest are then known only by their date.
+	// A landing refuses any commit that those dates cannot tell from them, so a smaller number costs needless refusals, and never safety.
 	MaxRewound = 1024
 	// maxRewoundInAll counts those from the future too. It lets a branch's Rewinds fit a page of the API.
 	maxRewoundInAll = 16 * MaxRewound
