@@ -70,7 +70,14 @@ func (c Cluster) Submit(ctx context.Context, repo string, push *pb.Push, pack []
 	commit := r.Start(request.Commit)
 	defer commit.Stop()
 	push.Trace = telemetry.EncodeSpan(commit.Span())
-	return c.Push(repo, push, pack)
+	answer := c.Push(repo, push, pack)
+	if f := answer.Failover; f != (router.Failover{}) {
+		r.Add(request.Detect, f.Detect)
+		r.Add(request.Elect, f.Elect)
+		r.Add(request.Resolve, f.Resolve)
+		r.Add(request.Commit, -f.Detect-f.Elect-f.Resolve)
+	}
+	return answer
 }
 
 // enter returns no permit for a request that still has the place that it got at the door.

@@ -58,6 +58,7 @@ type pendingPush struct {
 	last               *submission
 	// strandedBytes is its part of the client's.
 	strandedBytes int
+	failover      Failover
 }
 
 // submission is a push under one id, valid in one epoch.
@@ -67,6 +68,9 @@ type submission struct {
 	call   call.Call
 	id     []byte
 	epoch  *pb.Epoch
+	// It was sent at sentAt and first doubted at doubtedAt. Electing is how much of the time since then went to finding a coordinator.
+	sentAt, doubtedAt time.Time
+	electing          time.Duration
 	// giveUpAt is when the outcome is declared unknown, unless the coordinator says that it is at work.
 	giveUpAt time.Time
 	// pausedBefore is for how long this process had been paused, in all, when it was sent.
@@ -118,6 +122,7 @@ func (p *pendingPush) refuse(reason error) {
 
 func (p *pendingPush) finish(answer Answer) {
 	p.strand(false)
+	answer.Failover = p.failover
 	p.done(answer)
 }
 
@@ -141,8 +146,21 @@ func (p *pendingPush) reopened() bool {
 	return p.client.cluster.Config(p.group.id).GetLineage() != p.lineage
 }
 
+// lead is group.lead, and adds the time of any search to spent.
+func (p *pendingPush) lead(spent *time.Duration, done func(*route)) {
+	if r := p.group.knownRoute(); r != nil {
+		done(r)
+		return
+	}
+	began := p.client.env.Now()
+	p.group.seek(false, func(r *route) {
+		*spent += p.client.env.Now().Sub(began)
+		done(r)
+	})
+}
+
 func (p *pendingPush) attempt() {
-	p.group.lead(func(r *route) {
+	p.lead(&p.failover.Elect, func(r *route) {
 		if now := p.client.now(); p.group.awaitsFailover() && p.client.env.Now().Sub(p.began) < protocol.TimeoutOf(p.push)+failoverGrace || p.client.awaitsDoubling() {
 			p.deadline = now.Add(max(p.deadline.Sub(now), overrunGrace))
 		}
@@ -163,7 +181,7 @@ func (p *pendingPush) attempt() {
 
 func (p *pendingPush) submit(r *route, timeout time.Duration) {
 	id := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), p.client.env.Random()), p.client.env.Random())
-	s := &submission{client: p.client, push: p, id: id, epoch: r.epoch, pausedBefore: p.client.clock.paused}
+	s := &submission{client: p.client, push: p, id: id, epoch: r.epoch, sentAt: p.client.env.Now(), pausedBefore: p.client.clock.paused}
 	// A push that is submitted again takes two rounds, which find out why one did not do.
 	var seenAt *uint64
 	if p.last == nil && p.seenSound {
@@ -229,6 +247,7 @@ func (s *submission) close() {
 // past its deadline is submitted only once more, as the replicas may be unable to record it.
 func (s *submission) void() {
 	s.close()
+	s.countAsLost()
 	switch p, now := s.push, s.client.now(); {
 	case now.After(p.limit):
 	case s.running:
@@ -237,6 +256,15 @@ func (s *submission) void() {
 		p.reprieved, p.deadline = true, now.Add(overrunGrace)
 	}
 	s.push.later(s.push.attempt)
+}
+
+// countAsLost counts the submission's time toward the push's failover. One that its coordinator decides was only slow.
+func (s *submission) countAsLost() {
+	f, now := &s.push.failover, s.client.env.Now()
+	doubtedAt := cmp.Or(s.doubtedAt, now)
+	f.Detect += doubtedAt.Sub(s.sentAt)
+	f.Elect += s.electing
+	f.Resolve += now.Sub(doubtedAt) - s.electing
 }
 
 func (s *submission) decided(r *pb.Result) {

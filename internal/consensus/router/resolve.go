@@ -19,7 +19,7 @@ func (s *submission) suspect() {
 	if !s.resolving {
 		resolves.Inc()
 		s.client.noteWait(s.push.group.id, &s.call)
-		s.resolving, s.giveUpAt = true, s.client.now().Add(resolveTimeout)
+		s.resolving, s.doubtedAt, s.giveUpAt = true, s.client.env.Now(), s.client.now().Add(resolveTimeout)
 		s.resolve()
 	}
 }
@@ -40,7 +40,7 @@ func (s *submission) resolve() {
 		s.unknown(noQuorum("the replicas stopped answering while the push was in flight"))
 		return
 	}
-	s.push.group.lead(func(r *route) {
+	s.push.lead(&s.electing, func(r *route) {
 		if r == nil || s.closed {
 			s.push.later(s.resolve)
 			return
@@ -91,6 +91,7 @@ func (s *submission) find(position uint64) {
 		case err != nil:
 			s.push.later(s.resolve)
 		case reading.Found != nil:
+			s.countAsLost()
 			s.decided(reading.Found)
 		default:
 			s.void()

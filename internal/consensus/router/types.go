@@ -57,6 +57,18 @@ type Answer struct {
 	Shown protocol.Position
 	// Err says why it was not. The cluster's reasons are ErrNoQuorum and admission.ErrBusy.
 	Err error
+	// Failover is zero for a push that went to a known coordinator, and was answered by it.
+	Failover Failover
+}
+
+// Failover is the time that a change of coordinator cost a push. Its parts do not overlap.
+type Failover struct {
+	// Detect is the wait for submissions that their coordinator did not decide, until it was doubted or said so.
+	Detect time.Duration
+	// Elect is the search for a coordinator, with its claim.
+	Elect time.Duration
+	// Resolve is finding out whether those submissions applied (rule 11).
+	Resolve time.Duration
 }
 
 // Place says where a read may be served. Any state of the same lineage at

@@ -91,13 +91,17 @@ const (
 	Webhook
 	// Stage is handing a large pack to the replicas.
 	Stage
+	// Detect, Elect and Resolve are the parts of a router.Failover.
+	Detect
+	Elect
+	Resolve
 	// Commit is the coordinator's ordering and the replicas' vote.
 	Commit
 	phases
 )
 
 func (p Phase) String() string {
-	return [phases]string{"advertise", "receive", "queue", "race", "locate", "read", "webhook", "stage", "commit"}[p]
+	return [phases]string{"advertise", "receive", "queue", "race", "locate", "read", "webhook", "stage", "detect", "elect", "resolve", "commit"}[p]
 }
 
 // Request belongs to the goroutine that serves it. Others may only read Subject, time its phases, and use its deadline and its context.

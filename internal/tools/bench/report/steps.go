@@ -30,6 +30,9 @@ const (
 	stepRead
 	stepWebhook
 	stepStage
+	stepDetect
+	stepElect
+	stepResolve
 	stepCommit
 	stepGateway
 	stepWhole
@@ -37,7 +40,8 @@ const (
 
 // stepNames has the access log's own names for the steps that it lists.
 var stepNames = [...]string{
-	"generator", "GET in transit", "advertise", "POST in transit", "receive", "queue", "locate", "read", "webhook", "stage", "commit", "rest in gateway", "whole push",
+	"generator", "GET in transit", "advertise", "POST in transit", "receive", "queue", "locate", "read", "webhook", "stage",
+	"detect", "elect", "resolve", "commit", "rest in gateway", "whole push",
 }
 
 type stepTimes [len(stepNames)]time.Duration
