@@ -113,7 +113,7 @@ func (f Format) ParseTag(data []byte) (TagHeader, bool) {
 // It calls each, unless nil, for the tags on the way.
 func Peel(source Source, id ID, kind Kind, each func(tag ID) error) (ID, Kind, error) {
 	for kind == Tag {
-		tag, err := readParsed(source, id, Tag, source.Format().ParseTag)
+		tag, err := ReadTag(source, id)
 		if err == nil && each != nil {
 			err = each(id)
 		}
@@ -123,6 +123,11 @@ func Peel(source Source, id ID, kind Kind, each func(tag ID) error) (ID, Kind, e
 		id, kind = tag.Target, tag.Kind
 	}
 	return id, kind, nil
+}
+
+// ReadTag returns the header of a stored tag.
+func ReadTag(source Source, id ID) (TagHeader, error) {
+	return readParsed(source, id, Tag, source.Format().ParseTag)
 }
 
 func readParsed[T CommitHeader | TagHeader](source Source, id ID, kind Kind, parse func([]byte) (T, bool)) (T, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"quorate/internal/base/loop"
 	"quorate/internal/git"
@@ -77,6 +78,10 @@ func (v *View) browsable(seeHidden bool) *browse.Repo {
 	}
 	if settings := v.state.meta().GetSettings(); !seeHidden {
 		repo.Hidden = func(ref string) bool { return protocol.HidesFromReaders(settings, ref) }
+		repo.HiddenBy = strings.Join(settings.GetHiddenFromFetch(), " ")
+	}
+	if !v.state.row.Diverged {
+		repo.Log = refLog{v}
 	}
 	return repo
 }

@@ -129,8 +129,7 @@ func TestAnIndexThatIsDamagedWhileInUseHidesNoObject(t *testing.T) {
 	client.Commit("newer")
 	n.stageHead(demo, client).commit()
 	v := n.view(demo)
-	_, err := rawAt(strings.Repeat("1", 40), "file")(v)
-	require.ErrorIs(t, err, git.ErrLarge, "the index is sound, and the refusal is left to a stream")
+	require.Contains(t, string(must(rawAt(strings.Repeat("1", 40), "file")(v))), "no such revision", "the index is sound")
 
 	flip(t, n.glob("packs/*/*.idx")[0], at(string(older.Bytes())))
 	for _, read := range []reading{rawAt(older.String(), "file"), fetching(older)} {

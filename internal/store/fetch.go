@@ -18,14 +18,22 @@ import (
 )
 
 // Fetch implements replica.View. An unknown want mostly means that this replica is a moment behind, so it does not look for damage,
-// which would read every reference. The gateway asks Round before it refuses the fetch.
+// which may read every reference. The gateway asks Round before it refuses the fetch.
 func (v *View) Fetch(request *pb.Fetch) (*pb.Fetched, error) {
 	return visible.Round(seen{v}, request, fetch.Quick, (*browse.Repo).SmallUnreached)
 }
 
 // Round is fetch.Round on the view.
 func (v *View) Round(ctx context.Context, request *pb.Fetch, budget fetch.Budget) (*pb.Fetched, error) {
-	return v.confirmed(visible.Round(seenByJob{seen{v}, v.sourceFor(ctx)}, request, budget, visible.AnyReach(ctx)))
+	replica, unreached := seenByJob{seen{v}, v.sourceFor(ctx)}, visible.AnyReach(ctx)
+	answer, err := visible.Round(replica, request, budget, unreached)
+	if err == nil && answer.Unknown != nil {
+		err = visible.ConfirmUnknown(replica, request, git.IDOf(answer.Unknown), unreached)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return answer, nil
 }
 
 // seenByJob is seen with a source that gives way to other work, and ends with its job.

@@ -112,8 +112,7 @@ func TestARefusalTakesTheSameWorkForADeletedCommit(t *testing.T) {
 		request := &pb.Fetch{Wants: git.RawIDs([]git.ID{id}), Done: true, Confined: true}
 		_, err := n.view(demo).Fetch(request)
 		require.ErrorIs(t, err, git.ErrLarge)
-		_, err = rawAt(id.String(), "file")(n.view(demo))
-		require.ErrorIs(t, err, git.ErrLarge)
+		require.Contains(t, string(must(rawAt(id.String(), "file")(n.view(demo)))), "no such revision")
 		require.Equal(t, id.Bytes(), must(n.view(demo).Round(t.Context(), request, fetch.Budget{Commits: 100})).Unknown)
 	}
 }

@@ -33,35 +33,6 @@ func (v *View) VerifyPacks() error {
 	return cmp.Or(v.state.published().VerifyIndexes(), v.state.published().VerifyPacks())
 }
 
-// confirmed passes on the result of a round of a fetch, unless only damage has made a want unknown.
-func (v *View) confirmed(answer *pb.Fetched, err error) (*pb.Fetched, error) {
-	if err != nil || answer.Unknown == nil {
-		return answer, err
-	}
-	id := git.IDOf(answer.Unknown)
-	held, err := v.state.source().Has(id)
-	if !held && err == nil {
-		err = v.unnamed(id)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return answer, nil
-}
-
-// unnamed returns an error if a reference names an object that is absent.
-func (v *View) unnamed(absent git.ID) error {
-	named := false
-	err := v.Refs("", func(ref *pb.Ref) bool {
-		named = git.IDOf(ref.Id) == absent
-		return !named
-	})
-	if named {
-		return git.Absent(absent)
-	}
-	return err
-}
-
 // verifyReachable is verifyObjects for what a repack keeps.
 func (v *View) verifyReachable(ctx context.Context) error {
 	roots, err := v.keptRoots()

@@ -158,7 +158,7 @@ func TestArchivesSubstituteFromTheVisibleReferences(t *testing.T) {
 	require.False(t, answer.Unchanged)
 	require.Contains(t, string(body), "secret (")
 
-	f.repo.Hidden = func(ref string) bool { return strings.Contains(ref, "secret") }
+	f.hide(func(ref string) bool { return strings.Contains(ref, "secret") })
 	require.True(t, f.ask(q).Unchanged)
 	for rev := range want {
 		_, body := f.try(archiveQuestion("tar", "", rev))

@@ -55,6 +55,10 @@ type Repo struct {
 	Head func() (string, error)
 	// Hidden, unless nil, reports whether the caller may not see a reference.
 	Hidden func(ref string) bool
+	// HiddenBy tells Hidden from the other such functions of the repository.
+	HiddenBy string
+	// Log, unless nil, lets what the references reach be kept from one question to the next.
+	Log RefLog
 	// StoresUnreadable says that Source may have objects of which the caller must learn nothing, such as those of a fork's relatives.
 	StoresUnreadable bool
 	// Pushed are more objects that the caller may see, with all that they reach.

@@ -25,8 +25,6 @@ const (
 	usualParents = 64
 	// MaxOctopusParents bounds the parents of all such commits in a history. A few bytes of a pack can give a commit a million.
 	MaxOctopusParents = 250_000
-	maxHints          = 1024
-	hintBytes         = 96
 	idBytes           = 33
 )
 
@@ -95,34 +93,14 @@ type index struct {
 	octopusParents atomic.Int64
 	// adding lets one request read a long history while the others wait for it.
 	adding jobs.Mutex
-	// contents is nil until a tree or a blob is asked for by id. Listing lets one request list them.
-	contents atomic.Pointer[contents]
-	listing  jobs.Mutex
-
-	mu sync.Mutex
-	// hints names, for a commit off the default branch, a reference that once reached it.
-	hints map[graph.Commit]string
-}
-
-func (x *index) hint(c graph.Commit) string {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	return x.hints[c]
-}
-
-func (x *index) setHint(c graph.Commit, ref string) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if x.hints == nil || len(x.hints) == maxHints {
-		x.hints = map[graph.Commit]string{}
-	}
-	x.hints[c] = ref
+	// origin, unless nil, is the index from whose history this one was forked.
+	origin   *index
+	counters counters
+	contents contents
 }
 
 func (x *index) memoryBytes() int64 {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	return x.MemoryBytes() + int64(len(x.hints)*hintBytes) + x.contents.Load().memoryBytes()
+	return x.MemoryBytes() + x.counters.memoryBytes() + x.contents.memoryBytes()
 }
 
 func (c *Cache) index(name string) *index {
@@ -166,15 +144,20 @@ func (r *reader) shareHistory(origin *Repo) {
 			return
 		}
 	}
-	r.index.load.Do(func() { r.index.History = base.Fork() })
+	r.index.load.Do(func() { r.index.History, r.index.origin = base.Fork(), base })
 }
 
 // chargeIndex tells the cache if the index has grown.
 func (r *reader) chargeIndex() {
-	x, c := r.index, r.repo.Cache
-	if x == nil || x.name == "" {
-		return
+	if x := r.index; x != nil && x.name != "" {
+		r.repo.Cache.charge(x)
+		if x.origin != nil { // A fork adds to its origin's contents.
+			r.repo.Cache.charge(x.origin)
+		}
 	}
+}
+
+func (c *Cache) charge(x *index) {
 	if bytes := x.memoryBytes(); x.charged.Swap(bytes) != bytes {
 		if bytes+int64(len(x.name))+cache.OverheadBytes > c.indexBytes {
 			c.oversized.Store(x)

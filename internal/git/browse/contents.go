@@ -1,30 +1,22 @@
 package browse
 
+// A partial clone asks for trees and blobs by id. A reference reaches one exactly if it reaches a commit that adds it to its parents.
+// This file keeps the table of those commits, and search.go fills it.
+
 import (
-	"errors"
+	"cmp"
 	"hash/maphash"
+	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"unsafe"
 
+	"quorate/internal/base/jobs"
+	"quorate/internal/base/loop"
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
 )
-
-// A partial clone asks for trees and blobs by id, one or two at a time. To show that a reference reaches one, it is enough to name
-// a commit that has it, and to test that commit. This file keeps such commits, and search.go finds them.
-
-const (
-	// maxHolders and maxListed bound the memory of one repository's contents, at about 25 and 64 MiB.
-	maxHolders = 1 << 20
-	maxListed  = 8 << 20
-	// maxTrunkCommits is how many of the default branch's commits are read one by one, after which a listing is quicker.
-	maxTrunkCommits = 1000
-	holderBytes     = 24
-	keyBytes        = 8
-)
-
-// errOutgrown says that contents should be replaced by a new listing.
-var errOutgrown = errors.New("too much has been read since the last listing")
 
 // key stands for an id in less memory. The seed is secret, so nobody can make an object with the key of another.
 type key uint64
@@ -33,79 +25,129 @@ var keySeed = maphash.MakeSeed()
 
 func keyOf(id git.ID) key { return key(maphash.Bytes(keySeed, id.Bytes())) }
 
-// contents remembers which commits have which trees and blobs. That never changes, so it is never out of date.
-// It is safe for concurrent use.
+// holding says that a commit's tree has an object. The key is split so that it needs no padding.
+type holding struct {
+	high, low uint32
+	commit    graph.Commit
+}
+
+const (
+	holdingBytes = int64(unsafe.Sizeof(holding{}))
+	// runHoldings is the length from which runs are not merged, which bounds the time and the memory that one addition takes.
+	runHoldings = 1 << 19
+)
+
+func (h holding) key() key { return key(h.high)<<32 | key(h.low) }
+
+// contents remembers which commits have which trees and blobs. That follows from ids alone, so it is never out of date,
+// and serves every caller whatever is hidden from it. It is safe for concurrent use.
+//
+// Invariant: with a commit in table.covered, the table has all that the commit adds to its parents.
 type contents struct {
-	// base was once the tip of the default branch, and history is all the commits that it reaches.
-	base    graph.Commit
-	history graph.Set
-	// listed has, in order, the objects that base reaches. It is nil until they have been listed.
-	listed []key
-
-	mu sync.Mutex
-	// holders gives a commit that has an object.
-	holders map[key]graph.Commit
-	// read has the commits whose additions are in holders.
-	read         graph.Set
-	trunkCommits int
+	mu    sync.Mutex
+	table atomic.Pointer[table]
+	// opening and listing each let one request do long work while the others wait for it.
+	opening, listing jobs.Mutex
 }
 
-func newContents(base graph.Commit, history graph.Set, listed []key) *contents {
-	return &contents{base: base, history: history, listed: listed, holders: map[key]graph.Commit{}}
+// table is the contents at one moment. It does not change.
+type table struct {
+	// runs are each in the order of their keys.
+	runs     [][]holding
+	holdings int64
+	covered  graph.Set
+	// opened has the last few commits whose whole trees have been read, the latest first.
+	// Each has added only what the one before lacked, so a lookup may miss their files if that one has been forced away.
+	opened []graph.Commit
 }
 
-// holder returns a commit that reaches an object.
-func (k *contents) holder(id git.ID) (_ graph.Commit, found bool) {
-	sought := keyOf(id)
-	if _, found := slices.BinarySearch(k.listed, sought); found {
-		return k.base, true
-	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	c, found := k.holders[sought]
-	return c, found
-}
-
-// add notes that c has an object. A commit that was its holder must be read again if c is ever lost.
-func (k *contents) add(id git.ID, c graph.Commit) error {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if len(k.holders) >= maxHolders {
-		return errOutgrown
-	}
-	added := keyOf(id)
-	if former, found := k.holders[added]; found && former != c {
-		k.read.Remove(former)
-	}
-	k.holders[added] = c
-	return nil
-}
-
-func (k *contents) hasRead(c graph.Commit) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.read.Has(c)
-}
-
-func (k *contents) markRead(c graph.Commit, onTrunk bool) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.read.Add(c) && onTrunk {
-		k.trunkCommits++
-	}
-}
-
-func (k *contents) isDueForListing() bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.trunkCommits >= maxTrunkCommits
-}
+func (k *contents) load() *table { return cmp.Or(k.table.Load(), &table{}) }
 
 func (k *contents) memoryBytes() int64 {
-	if k == nil {
-		return 0
+	t := k.load()
+	return holdingBytes*t.holdings + 8*int64(cap(t.covered))
+}
+
+// has reports whether one of some commits, with a number below end, is known to have an object.
+func (t *table) has(sought key, commits graph.Set, end graph.Commit) bool {
+	for _, run := range t.runs {
+		at, _ := slices.BinarySearchFunc(run, sought, func(h holding, k key) int { return cmp.Compare(h.key(), k) })
+		for ; at < len(run) && run[at].key() == sought; at++ {
+			if c := run[at].commit; c < end && commits.Has(c) {
+				return true
+			}
+		}
 	}
-	k.mu.Lock()
+	return false
+}
+
+// batch is what has been read, and is not yet in a table.
+type batch struct {
+	holdings        []holding
+	covered, opened []graph.Commit
+}
+
+func (b *batch) add(c graph.Commit, keys []key) {
+	for _, k := range keys {
+		b.holdings = append(b.holdings, holding{uint32(k >> 32), uint32(k), c})
+	}
+}
+
+// take empties a batch into the table. If that would take it over maxBytes, it starts with an empty one.
+func (k *contents) take(b *batch, maxBytes int64) {
+	const maxOpened = 64
+	if len(b.covered)+len(b.opened) == 0 {
+		return
+	}
+	run := sortedHoldings(b.holdings)
+	loop.Lock(&k.mu)
 	defer k.mu.Unlock()
-	return int64(keyBytes*(cap(k.listed)+len(k.history)+len(k.read)) + holderBytes*len(k.holders))
+	t := *k.load()
+	if holdingBytes*(t.holdings+int64(len(run))) > maxBytes {
+		t = table{}
+	}
+	t.holdings += int64(len(run))
+	last := len(t.runs)
+	for ; last > 0 && len(t.runs[last-1]) <= 2*len(run) && len(t.runs[last-1])+len(run) <= runHoldings; last-- {
+		run = mergedHoldings(t.runs[last-1], run)
+	}
+	t.runs, t.covered = append(t.runs[:last:last], run), slices.Clone(t.covered)
+	for _, c := range b.covered {
+		t.covered.Add(c)
+	}
+	t.opened = slices.Concat(b.opened, t.opened[:min(len(t.opened), maxOpened)])
+	k.table.Store(&t)
+	*b = batch{holdings: b.holdings[:0]}
+}
+
+// sortedHoldings returns a sorted copy. Keys are spread evenly, so one pass by their first bits leaves little to sort.
+func sortedHoldings(all []holding) []holding {
+	width := max(bits.Len(uint(len(all)))-3, 0)
+	bucket := func(h holding) uint64 { return uint64(h.high) >> (32 - width) }
+	starts, sorted := make([]uint32, 1<<width+1), make([]holding, len(all))
+	for _, h := range all {
+		starts[bucket(h)]++
+	}
+	for i := 1; i < len(starts); i++ {
+		starts[i] += starts[i-1]
+	}
+	for _, h := range all {
+		starts[bucket(h)]--
+		sorted[starts[bucket(h)]] = h
+	}
+	for i := 1; i < len(starts); i++ {
+		slices.SortFunc(sorted[starts[i-1]:starts[i]], func(a, b holding) int { return cmp.Compare(a.key(), b.key()) })
+	}
+	return sorted
+}
+
+func mergedHoldings(a, b []holding) []holding {
+	both := make([]holding, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		if b[0].key() < a[0].key() {
+			a, b = b, a
+		}
+		both, a = append(both, a[0]), a[1:]
+	}
+	return append(append(both, a...), b...)
 }

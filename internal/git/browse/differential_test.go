@@ -318,7 +318,7 @@ func TestExactlyWhatVisibleReferencesReachIsReached(t *testing.T) {
 					shown[ref], args = true, append(args, ref)
 				}
 			}
-			f.repo.Hidden = func(ref string) bool { return !shown[ref] }
+			f.hide(func(ref string) bool { return !shown[ref] })
 			reached := setOf(f.lines(args...))
 			var asked, want []git.ID
 			for i := range 4 * *samples {

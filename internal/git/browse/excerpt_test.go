@@ -58,7 +58,7 @@ func TestAnExcerptWithNoDepthIsExactForAnUpdatesRanges(t *testing.T) {
 			for name, id := range map[string]string{"refs/heads/updated": value, "refs/tags/0": old, "refs/tags/1": others[1], "refs/tags/2": others[2]} {
 				refs[name] = &pb.Ref{Name: name, Id: raw(id)}
 			}
-			f.repo.Refs = refs
+			f.repo.Refs, f.repo.Log = refs, nil
 			clone := f.cloneOf(&pb.Browse_Excerpt{Updates: []*pb.Update{{Ref: "refs/heads/updated", Old: raw(old), New: raw(value)}}, MaxRefs: 3})
 			require.Equal(t, only(f.Repo, value, old), only(clone, value, old))
 			require.Equal(t, only(f.Repo, old, value), only(clone, old, value))
@@ -85,7 +85,7 @@ func TestAnExcerptHasNothingThatOnlyAHiddenReferenceReaches(t *testing.T) {
 	secret := f.Commit("secret", "key", "hunter2")
 	f.Git("checkout", "--quiet", "main")
 	f.refresh()
-	f.repo.Hidden = func(ref string) bool { return ref == "refs/heads/secret" }
+	f.hide(func(ref string) bool { return ref == "refs/heads/secret" })
 	clone := f.cloneOf(&pb.Browse_Excerpt{Updates: []*pb.Update{{Ref: "refs/heads/x", Old: secret.Bytes(), New: secret.Bytes()}}, Depth: 10, MaxRefs: 10})
 	require.Equal(t, f.ID("main").String(), clone.Git("cat-file", "--batch-all-objects", "--batch-check=%(objectname)"))
 }

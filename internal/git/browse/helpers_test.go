@@ -36,8 +36,12 @@ type fixture struct {
 	processes, walks int
 	// wrongDates says that Git's own walk of a range is not exact here.
 	wrongDates bool
-	commits    []string
-	random     *rand.Rand
+	// unindexed says that the packs have no reachability indexes.
+	unindexed bool
+	commits   []string
+	random    *rand.Rand
+	// states has the references at each open.
+	states []refMap
 }
 
 type refMap map[string]*pb.Ref
@@ -51,6 +55,33 @@ func (m refMap) RefsFrom(prefix, from string, each func(*pb.Ref) bool) error {
 		}
 	}
 	return nil
+}
+
+// stateLog implements RefLog for one of a fixture's states.
+type stateLog struct {
+	f  *fixture
+	at int
+}
+
+func (l stateLog) State() RefState { return RefState{Position: uint64(l.at)} }
+
+func (l stateLog) Moves(from RefState, each func(ref string, was, now []byte) error) (bool, error) {
+	was, now := l.f.states[from.Position], l.f.states[l.at]
+	both := maps.Clone(was)
+	maps.Copy(both, now)
+	for name := range both {
+		if before, after := was[name].GetId(), now[name].GetId(); !bytes.Equal(before, after) {
+			if err := each(name, before, after); err != nil {
+				return false, err
+			}
+		}
+	}
+	return true, nil
+}
+
+// hide replaces what is hidden from the caller.
+func (f *fixture) hide(hidden func(ref string) bool) {
+	f.repo.Hidden, f.repo.HiddenBy = hidden, f.repo.HiddenBy+"+"
 }
 
 func newFixture(t *testing.T, format git.Format) *fixture {
@@ -90,7 +121,7 @@ func eachHistory(t *testing.T, test func(*testing.T, *fixture)) {
 // forkFrom gives the repository an origin that has the commit-graph, and one branch.
 func (f *fixture) forkFrom(rev string) (origin *Repo) {
 	origin = new(*f.repo)
-	origin.Name, origin.Refs = "origin", refMap{"refs/heads/main": {Name: "refs/heads/main", Id: f.ID(rev).Bytes()}}
+	origin.Name, origin.Log, origin.Refs = "origin", nil, refMap{"refs/heads/main": {Name: "refs/heads/main", Id: f.ID(rev).Bytes()}}
 	f.repo.Origin = func(use func(*Repo)) { use(origin) }
 	return origin
 }
@@ -120,6 +151,8 @@ func (f *fixture) open() {
 	f.commits = f.lines("rev-list", "--all")
 	head := f.Git("symbolic-ref", "HEAD")
 	f.repo.Source, f.repo.Refs, f.repo.Head = &store.Source, refs, func() (string, error) { return head, nil }
+	f.states = append(f.states, refs)
+	f.repo.Log = stateLog{f, len(f.states) - 1}
 	f.repo.CommitGraph = func() []byte {
 		data, _ := os.ReadFile(filepath.Join(dir, "objects", "info", "commit-graph"))
 		return data
@@ -137,7 +170,14 @@ func (f *fixture) open() {
 	}
 	f.repo.Walk = func(_ context.Context, source *pack.Source) (*reach.Walk, error) {
 		f.walks++
-		return reach.NewWalk(source, reach.NoIndexes)
+		return reach.NewWalk(source, func(file *pack.File) ([]byte, error) {
+			if f.unindexed {
+				return nil, nil
+			}
+			var index bytes.Buffer
+			err := reach.WriteIndex(&index, file, nil, &store.Source, reach.NoIndexes)
+			return index.Bytes(), err
+		})
 	}
 	f.repo.VerifyPacks = func() error { return nil }
 }

@@ -70,7 +70,7 @@ func TestRevisionsAreNamedAsInGit(t *testing.T) {
 		require.Equal(t, want.Bytes(), f.ask(rawQuestion("a", rev)).Resolved[0], rev)
 	}
 	f.fails(rawQuestion("a", "both"), pb.Browsed_INVALID, "ambiguous")
-	f.repo.Hidden = func(ref string) bool { return strings.HasPrefix(ref, "refs/pull/") }
+	f.hide(func(ref string) bool { return strings.HasPrefix(ref, "refs/pull/") })
 	for _, rev := range []string{"main~1", "--all", "pull/1/head", strings.Repeat("0", 40), first.String()[:12], "refs/heads/"} {
 		f.fails(rawQuestion("a", rev), pb.Browsed_NOT_FOUND, "no such revision")
 	}

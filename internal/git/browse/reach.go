@@ -1,7 +1,12 @@
 package browse
 
+// This file decides whether a caller may see an object that it names by id. Counted.go knows the commits and tags that the
+// references reach, and search.go the trees and blobs of those commits. Neither looks the object up in the store.
+// So an id that is hidden, deleted or a relative's takes the same steps to refuse as one that was never there.
+
 import (
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -32,7 +37,7 @@ func (repo *Repo) With(effort Effort) *Repo {
 }
 
 // Unreached returns those of ids that no visible reference reaches, whether they are stored or not.
-// The answer is exact. With the least effort, it lists all the objects only for a tree, a blob or a tag that is hard to find, or is not reached.
+// The answer is exact.
 func (repo *Repo) Unreached(ctx context.Context, ids []git.ID) ([]git.ID, error) {
 	return repo.newReader(ctx).unreachedIDs(ids)
 }
@@ -42,131 +47,130 @@ func (repo *Repo) SmallUnreached(ids []git.ID) ([]git.ID, error) {
 	return repo.newSmallReader().unreachedIDs(ids)
 }
 
-// fewIDs is as many as the first rounds of a negotiation name. A clone's wants may be many more.
-const fewIDs = 128
-
 func (r *reader) unreachedIDs(ids []git.ID) ([]git.ID, error) {
 	defer r.Close()
 	defer r.chargeIndex()
-	if len(ids) == 0 {
-		return nil, nil
-	}
-	left := objectSet{}
+	left := make(objectSet, len(ids))
 	for _, id := range ids {
 		left[id] = git.None
 	}
-	head, err := r.ref("HEAD")
-	if err != nil {
-		return nil, r.source.Explain(err)
+	err := r.strikeValues(left)
+	var absent []git.ID
+	if err == nil && r.repo.effort == Least {
+		absent, err = r.takeAbsent(left)
 	}
-	if !head.IsZero() {
-		delete(left, head)
-	}
-	// A fetcher mostly asks either for the values of references, which need nothing read, or only for files and folders.
-	// Its haves are mostly neither. Once the graph has some of them, that is quicker than a look at every reference.
-	numbered := func(id git.ID) bool { _, found := r.history().Find(id); return found }
-	skipTips := len(left) == 0 || len(ids) <= fewIDs && slices.ContainsFunc(ids, numbered)
-	first, err := r.stored(ids[0])
-	var tips []*pb.Ref
-	if err == nil && !skipTips && first.kind != git.Tree && first.kind != git.Blob {
-		tips, err = r.strikeTips(left)
+	if err == nil {
+		err = r.strikeReached(left, r.repo.effort)
 	}
 	if err != nil {
 		return nil, r.source.Explain(err)
 	}
-	var sought []object
+	unreached := slices.AppendSeq(absent, maps.Keys(left))
+	slices.SortFunc(unreached, git.ID.Compare)
+	return unreached, nil
+}
+
+// takeAbsent takes from left the objects that are not stored, and notes the kinds of the others.
+func (r *reader) takeAbsent(left objectSet) (absent []git.ID, _ error) {
 	for id := range left {
 		o, err := r.stored(id)
 		if err != nil {
 			return nil, err
 		}
-		if o.kind != git.Commit && r.repo.effort == AllCommits {
-			o.kind = git.None
-		}
-		if o.kind != git.None {
+		if left[id] = o.kind; o.kind == git.None {
 			delete(left, id)
-		}
-		if o.kind != git.None || r.repo.effort != Least {
-			sought = append(sought, object{id, o.kind})
+			absent = append(absent, id)
 		}
 	}
-	unreached, err := r.unreached(sought, tips, r.repo.effort)
-	maps.Copy(left, unreached)
-	return slices.SortedFunc(maps.Keys(left), git.ID.Compare), r.source.Explain(err)
+	return absent, nil
 }
 
-// objectSet holds the objects that are not yet known to be reached.
+// objectSet holds the objects that are not yet known to be reached, with their kinds if those have been looked up.
 type objectSet map[git.ID]git.Kind
 
-func (s objectSet) has(kinds ...git.Kind) bool {
+func (s objectSet) hasFiles() bool {
 	for _, kind := range s {
-		if slices.Contains(kinds, kind) {
+		if kind == git.Tree || kind == git.Blob {
 			return true
 		}
 	}
 	return false
 }
 
-// unreached returns the objects that no visible reference reaches. It tries the cheapest proofs first.
-// Tips, unless nil, are all the references, none of which has one of the objects as its value.
-func (r *reader) unreached(objects []object, tips []*pb.Ref, effort Effort) (_ objectSet, err error) {
-	left := objectSet{}
-	for _, o := range objects {
-		near, err := r.inPack(o.id)
-		if err == nil && !near {
-			near, err = r.isNear(o)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if !near {
-			left[o.id] = o.kind
-		}
+// strikeValues strikes the values of HEAD and of the first references. Most fetches ask for nothing else, and those need no history.
+func (r *reader) strikeValues(left objectSet) error {
+	const firstRefs = 1024
+	if len(left) == 0 {
+		return nil
 	}
-	if left.has(git.Tree, git.Blob) {
-		err = r.searchFiles(left, (*searcher).searchNear)
+	head, err := r.ref("HEAD")
+	if !head.IsZero() {
+		delete(left, head)
 	}
-	if err != nil || len(left) == 0 {
-		return nil, err
+	for _, id := range r.repo.Pushed {
+		delete(left, id)
 	}
-	if tips == nil {
-		tips, err = r.strikeTips(left)
+	if err != nil || len(left) == 0 || r.isCounted() {
+		return err
 	}
-	due := func(from Effort, kinds ...git.Kind) bool {
-		return err == nil && len(left) > 0 && (effort >= from || left.has(kinds...))
-	}
-	if due(AllCommits, git.Commit) {
-		err = r.strikeAncestors(left, tips, effort)
-	}
-	if due(AllObjects, git.Tree, git.Blob) {
-		err = r.searchFiles(left, func(s *searcher) error { return s.searchFrom(tips) })
-	}
-	if due(AllObjects, git.Tree, git.Blob, git.Tag) {
-		err = r.strikeListed(left, tips)
-	}
-	return left, err
+	return r.strikeTips(left, firstRefs)
 }
 
-// isNear is reachesNear for an object of any kind.
-func (r *reader) isNear(o object) (bool, error) {
-	if o.kind != git.Commit {
-		return false, nil
+// strikeTips strikes the values of up to so many references.
+func (r *reader) strikeTips(left objectSet, most int) error {
+	return r.eachRef("", "", func(ref *pb.Ref) (more bool, _ error) {
+		delete(left, git.IDOf(ref.Id))
+		delete(left, target(ref))
+		most--
+		return len(left) > 0 && most > 0, nil
+	})
+}
+
+// strikeReached leaves in left only the objects that no visible reference reaches.
+func (r *reader) strikeReached(left objectSet, effort Effort) error {
+	for id := range left {
+		if inPack, err := r.inPack(id); err != nil {
+			return err
+		} else if inPack {
+			delete(left, id)
+		}
 	}
-	c, err := r.number(o.id)
+	if len(left) == 0 {
+		return nil
+	}
+	err := r.search(left, effort)
+	if errors.As(err, new(*failure)) { // One branch's history is over a limit. That must not cost a reader the other branches.
+		if listing := r.strikeTips(left, math.MaxInt); listing != nil || len(left) == 0 {
+			return listing
+		}
+	}
+	return err
+}
+
+func (r *reader) search(left objectSet, effort Effort) error {
+	if !r.isCounted() { // Most commits are on the default branch, and then no other reference need be read.
+		trunk, err := r.trunk()
+		if r.strike(left, &reached{commits: trunk}); err != nil || len(left) == 0 {
+			return err
+		}
+	}
+	all, err := r.allReached()
 	if err != nil {
-		return false, err
+		return err
 	}
-	return r.reachesNear(c)
+	if r.strike(left, all); len(left) == 0 || effort != AllObjects && !left.hasFiles() {
+		return nil
+	}
+	return r.strikeFiles(left, all)
 }
 
-// reachesNear reports whether the default branch reaches a commit, or the reference that did so the last time.
-func (r *reader) reachesNear(c graph.Commit) (bool, error) {
-	trunk, err := r.trunk()
-	if err != nil || trunk.Has(c) {
-		return err == nil, err
+// strike strikes the commits, the tags and the values of references.
+func (r *reader) strike(left objectSet, by *reached) {
+	for id := range left {
+		if c, found := r.history().Find(id); found && by.commits.Has(c) || by.others[id].count > 0 {
+			delete(left, id)
+		}
 	}
-	tip, found, err := r.commitOfRef(r.history().hint(c))
-	return found && r.history().Reaches(tip, c), err
 }
 
 // trunk returns the commits that the default branch reaches.
@@ -224,73 +228,4 @@ func target(ref *pb.Ref) git.ID {
 		return git.IDOf(ref.Peeled)
 	}
 	return git.IDOf(ref.Id)
-}
-
-// strikeTips removes the values of references from left. Unless that leaves nothing, it returns all the references.
-func (r *reader) strikeTips(left objectSet) (tips []*pb.Ref, err error) {
-	strike := func(ref *pb.Ref) (more bool, _ error) {
-		if left[target(ref)] == git.Commit { // It has been numbered by isNear.
-			c, _ := r.history().Find(target(ref))
-			r.history().setHint(c, ref.Name)
-		}
-		delete(left, git.IDOf(ref.Id))
-		delete(left, target(ref))
-		tips = append(tips, ref)
-		return len(left) > 0, nil
-	}
-	for _, id := range r.repo.Pushed {
-		_, _ = strike(&pb.Ref{Id: id.Append(nil)}) // It cannot fail.
-	}
-	err = r.eachRef("", "", strike)
-	return tips, err
-}
-
-// strikeAncestors removes the commits that tips reach from left.
-func (r *reader) strikeAncestors(left objectSet, tips []*pb.Ref, effort Effort) error {
-	h, floor := r.history(), graph.Generation(math.MaxUint32)
-	var sought []graph.Commit
-	for id, kind := range left {
-		if c, found := h.Find(id); found && kind == git.Commit {
-			sought, floor = append(sought, c), min(floor, h.Generation(c))
-		}
-	}
-	trunk, err := r.trunk()
-	if err != nil {
-		return err
-	}
-	reached := slices.Clone(trunk)
-	goal := len(sought)
-	if effort != Least {
-		goal, floor = len(left), 0
-	}
-	for next := 0; next < goal && len(tips) > 0; tips = tips[1:] {
-		tip, found, err := r.commitOf(target(tips[0]))
-		if err != nil {
-			return err
-		}
-		if found {
-			h.Spread(&reached, tip, floor)
-		}
-		for ; next < len(sought) && reached.Has(sought[next]); next++ {
-			h.setHint(sought[next], tips[0].Name)
-		}
-	}
-	for _, c := range sought {
-		if reached.Has(c) {
-			delete(left, h.ID(c))
-		}
-	}
-	return nil
-}
-
-// strikeListed removes from left whatever tips reach.
-func (r *reader) strikeListed(left objectSet, tips []*pb.Ref) error {
-	ids := make([]git.ID, len(tips))
-	for i, ref := range tips {
-		ids[i] = git.IDOf(ref.Id)
-	}
-	return r.listObjects(ids, func(id git.ID) bool {
-		delete(left, id)
-		return len(left) > 0
-	})
 }

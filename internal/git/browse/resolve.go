@@ -56,7 +56,7 @@ func orHead(rev []byte) string {
 // lookUp returns what each revision names. An object that is stored but not reached is none, like any other.
 func (r *reader) lookUp(revs [][]byte, effort Effort) ([]object, error) {
 	objects, known := make([]object, len(revs)), map[string]object{}
-	var unproven []object
+	unproven := objectSet{}
 	for i, rev := range revs {
 		o, found := known[string(rev)]
 		if !found {
@@ -72,15 +72,15 @@ func (r *reader) lookUp(revs [][]byte, effort Effort) ([]object, error) {
 				return nil, err
 			}
 			if isID && !id.IsZero() {
-				unproven = append(unproven, object{id, o.kind})
+				unproven[id] = o.kind
 			}
 			known[string(rev)] = o
 		}
 		objects[i] = o
 	}
-	unreached, err := r.unreached(unproven, nil, effort)
+	err := r.strikeReached(unproven, effort)
 	for i, o := range objects {
-		if _, found := unreached[o.id]; found {
+		if _, found := unproven[o.id]; found {
 			objects[i] = object{}
 		}
 	}

@@ -1,260 +1,280 @@
 package browse
 
+// This file finds trees and blobs among the commits that references reach. What it reads goes into the repository's contents,
+// so each commit is read once, and a question that comes later is a lookup, whether or not it finds anything.
+
 import (
+	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
+	"quorate/internal/git/reach"
 	"quorate/internal/protocol/pb"
 )
 
-// maxSearchReads bounds the trees that one question reads to find files, after which it lists all the objects.
-// Of those, maxBranchReads may be for other branches than the default one: a listing of a million objects takes about as long.
-const maxSearchReads, maxBranchReads = 200_000, 10_000
+const (
+	// contentsPerCache bounds one repository's contents, as a multiple of the cache. At the default budget that is 17 million objects.
+	contentsPerCache = 3
+	// maxNewCommits are read one by one. For more, a pass over the reachability indexes is quicker.
+	maxNewCommits = 2000
+	// fewCommits take no longer to read than the whole tree of one.
+	fewCommits = 100
+	// maxShallows bounds the caller's shallow commits whose trees are read.
+	maxShallows = 4
+)
 
-var errSearchedEnough = errors.New("the search for files has used up its share of work")
+// errOutgrown says that the contents cannot hold all that the references reach.
+var errOutgrown = errors.New("the repository has more objects than are kept in memory")
 
-// searcher strikes from left the trees and blobs that it finds in visible commits. It may miss some, but is never wrong.
+// searcher strikes from left the trees and blobs that are reached.
 type searcher struct {
 	*reader
-	left objectSet
-	// tip is the default branch's commit, and reached is all the commits that it reaches.
-	tip      graph.Commit
-	reached  graph.Set
-	known    *contents
-	maxReads int
+	left    objectSet
+	reached *reached
+	// trees is where they are read.
+	trees git.Source
+	// shelves are a fork's own contents and its origin's, which has the commits that the two share.
+	shelves []*shelf
+	// room is how many more holdings the question may read. It ends one that a table could never hold.
+	room  int64
+	added []key
 }
 
-// searchFiles runs a search for the trees and blobs in left. It does nothing if there is no default branch.
-func (r *reader) searchFiles(left objectSet, search func(*searcher) error) error {
-	tip, found, err := r.commitOfRef("HEAD")
-	if !found {
-		return err
+type shelf struct {
+	*contents
+	batch
+	// end is the first number of a commit that is not the shelf's.
+	end graph.Commit
+}
+
+func (r *reader) strikeFiles(left objectSet, all *reached) error {
+	x := r.history()
+	s := &searcher{reader: r, left: left, reached: all, trees: heldTrees{r}, room: r.maxContentsBytes() / holdingBytes}
+	if s.shelves = []*shelf{{contents: &x.contents, end: math.MaxUint32}}; x.origin != nil {
+		s.shelves = append(s.shelves, &shelf{contents: &x.origin.contents, end: x.Shared()})
 	}
-	s := &searcher{reader: r, left: left, tip: tip, reached: r.history().Ancestors(tip), known: r.history().contents.Load(), maxReads: maxSearchReads}
-	if s.known == nil || !s.reached.Has(s.known.base) {
-		err = s.readTip()
-	}
-	if err == nil {
-		err = search(s)
-	}
-	if errors.Is(err, errOutgrown) {
-		if err := s.listTrunk(); err != nil {
-			return err
-		}
-		err = search(s)
-	}
-	if errors.Is(err, errOutgrown) || errors.Is(err, errSearchedEnough) || errors.As(err, new(*failure)) {
-		return nil
+	held := r.held
+	defer func() { r.drop(r.held - held) }()
+	err := s.search()
+	s.shelve()
+	if errors.Is(err, errOutgrown) || errors.As(err, new(*failure)) {
+		return s.strikeListed()
 	}
 	return err
 }
 
-// searchNear looks at what is known, and at the default branch's new commits. It reads no reference but those of hints.
-func (s *searcher) searchNear() error {
-	for id, holder := range s.holders() {
-		near, err := s.reachesNear(holder)
-		if err != nil {
-			return err
-		}
-		if near {
-			delete(s.left, id)
-		}
-	}
-	if err := s.readShallows(); err != nil {
-		return err
-	}
-	return s.readCommits([]graph.Commit{s.tip}, s.known.history)
-}
+func (r *reader) maxContentsBytes() int64 { return contentsPerCache * r.repo.Cache.indexBytes }
 
-// readShallows looks at the files of the caller's first few shallow commits, however old they are. One that is not reached costs what an absent one does.
-func (s *searcher) readShallows() error {
-	const most = 4
-	for _, id := range s.repo.Shallows[:min(len(s.repo.Shallows), most)] {
-		if len(s.left) == 0 {
-			break
-		}
-		o, err := s.stored(id)
-		if o.kind != git.Commit {
-			o = object{id: id}
-		}
-		var unreached objectSet
-		if err == nil {
-			unreached, err = s.unreached([]object{o}, nil, AllCommits)
-		}
-		if c, found := s.history().Find(id); found && err == nil && len(unreached) == 0 {
-			err = s.readTree(s.history().Tree(c), git.ID{}, c)
-		}
-		if err != nil {
+// search tries the cheapest proofs first.
+func (s *searcher) search() error {
+	unread := s.lookUp()
+	if count := unread.Len(); count > max(fewCommits, s.reached.commits.Len()-count) {
+		if err := s.openTrees(); err != nil {
 			return err
+		}
+	}
+	if len(s.left) > 0 && unread.Len() <= maxNewCommits {
+		if err := s.readCommits(unread); err != nil {
+			return err
+		}
+	} else if len(s.left) > 0 {
+		if err := s.readAll(); err != nil {
+			return err
+		}
+	}
+	for id, o := range s.reached.others {
+		if o.kind == git.Tree && len(s.left) > 0 {
+			if err := reach.EachAdded(s.trees, id, nil, func(id git.ID) error { delete(s.left, id); return nil }); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// searchFrom looks at all the commits that tips reach.
-func (s *searcher) searchFrom(tips []*pb.Ref) error {
-	h, holders, lost := s.history(), s.holders(), objectSet{}
-	for _, holder := range holders {
-		lost[h.ID(holder)] = git.Commit
-	}
-	if err := s.strikeAncestors(lost, tips, Least); err != nil {
-		return err
-	}
-	for id, holder := range holders {
-		if _, isLost := lost[h.ID(holder)]; !isLost {
-			delete(s.left, id)
+// lookUp strikes what the tables know to be reached. It returns the reached commits of which they may not know everything.
+func (s *searcher) lookUp() (unread graph.Set) {
+	unread = slices.Clone(s.reached.commits)
+	for _, shelf := range s.shelves {
+		t := shelf.load()
+		unread.RemoveAll(t.covered, shelf.end)
+		for id := range s.left {
+			if t.has(keyOf(id), s.reached.commits, shelf.end) {
+				delete(s.left, id)
+			}
 		}
 	}
-	if len(s.left) == 0 {
-		return nil
-	}
-	s.maxReads = min(s.maxReads, s.reads+maxBranchReads)
-	var starts []graph.Commit
-	for _, ref := range tips {
-		c, found, err := s.commitOf(target(ref))
-		if err != nil {
-			return err
-		}
-		if found {
-			starts = append(starts, c)
-		}
-	}
-	if s.known.listed == nil {
-		return s.readCommits(starts, nil)
-	}
-	return s.readCommits(starts, s.known.history)
+	return unread
 }
 
-// holders returns the commits that are known to have what is left.
-func (s *searcher) holders() map[git.ID]graph.Commit {
-	holders := map[git.ID]graph.Commit{}
-	for id := range s.left {
-		if holder, found := s.known.holder(id); found {
-			holders[id] = holder
-		}
+func (s *searcher) shelfOf(c graph.Commit) *shelf {
+	if len(s.shelves) > 1 && s.history().Shares(c) {
+		return s.shelves[1]
 	}
-	return holders
+	return s.shelves[0]
 }
 
-// readTip starts the repository's contents afresh with the files at the tip of the default branch, which most checkouts ask for.
-func (s *searcher) readTip() error {
-	replaced := s.known
-	s.known = newContents(s.tip, s.reached, nil)
-	err := s.readTree(s.history().Tree(s.tip), git.ID{}, s.tip)
-	if err == nil {
-		s.history().contents.CompareAndSwap(replaced, s.known)
+func (s *searcher) shelve() {
+	for _, shelf := range s.shelves {
+		shelf.take(&shelf.batch, s.maxContentsBytes())
+	}
+}
+
+// openTrees reads the files of the caller's shallow commits and of the default branch, which are what checkouts ask for.
+// That spares them a pass over a long history.
+func (s *searcher) openTrees() error {
+	head, err := s.ref("HEAD")
+	for _, id := range append(slices.Clip(s.repo.Shallows[:min(len(s.repo.Shallows), maxShallows)]), head) {
+		if c, found := s.history().Find(id); found && s.reached.commits.Has(c) && err == nil && len(s.left) > 0 {
+			err = s.open(c)
+		}
 	}
 	return err
 }
 
-// readCommits reads what the commits that starts reach add to their first parents, the newest first, until nothing is left.
-// It passes over those in done, which has the ancestors of all its commits.
-func (s *searcher) readCommits(starts []graph.Commit, done graph.Set) error {
+func (s *searcher) open(c graph.Commit) error {
+	shelf := s.shelfOf(c)
+	if !s.small && !s.hasPermit() { // The lock's holder may be waiting for a permit.
+		shelf.opening.Lock(s.ctx)
+		defer shelf.opening.Unlock()
+		s.lookUp()
+	}
+	opened := shelf.load().opened
+	if len(s.left) == 0 || slices.Contains(opened, c) {
+		return nil
+	}
+	var like []graph.Commit
+	if i := slices.IndexFunc(opened, func(o graph.Commit) bool { return o < shelf.end && s.reached.commits.Has(o) }); i >= 0 {
+		like = opened[i : i+1]
+	}
+	if err := s.read(c, like); err != nil {
+		return err
+	}
+	shelf.add(c, s.added)
+	shelf.opened = append(shelf.opened, c)
+	s.shelve()
+	return nil
+}
+
+// read strikes what a reached commit adds to some others, and leaves that in s.added.
+func (s *searcher) read(c graph.Commit, others []graph.Commit) error {
+	h, former := s.history(), make([]git.ID, len(others))
+	for i, other := range others {
+		former[i] = h.Tree(other)
+	}
+	s.added = s.added[:0]
+	return reach.EachAdded(s.trees, h.Tree(c), former, func(id git.ID) error {
+		delete(s.left, id)
+		s.added = append(s.added, keyOf(id))
+		if s.room--; s.room < 0 {
+			return errOutgrown
+		}
+		return nil
+	})
+}
+
+// cover notes all that a commit adds to its parents.
+func (s *searcher) cover(c graph.Commit, added []key) {
+	shelf := s.shelfOf(c)
+	shelf.add(c, added)
+	if shelf.covered = append(shelf.covered, c); len(shelf.holdings) >= runHoldings {
+		s.shelve()
+	}
+}
+
+// readCommits reads the trees of reached commits, the newest first, until nothing is left.
+func (s *searcher) readCommits(commits graph.Set) error {
 	h := s.history()
 	queue := h.ByDate()
-	for _, c := range starts {
+	for c := range commits.All() {
 		queue.Push(c)
 	}
 	var parents []graph.Commit
 	for queue.Len() > 0 && len(s.left) > 0 {
 		c := queue.Pop()
-		if done.Has(c) {
-			continue
-		}
 		parents = h.AppendParents(parents[:0], c)
-		for _, parent := range parents {
-			queue.Push(parent)
-		}
-		if err := s.readCommit(c, parents); err != nil {
+		if err := cmp.Or(s.step(), s.read(c, parents)); err != nil {
 			return err
 		}
+		s.cover(c, s.added)
 	}
 	return nil
 }
 
-func (s *searcher) readCommit(c graph.Commit, parents []graph.Commit) error {
-	if err := s.step(); err != nil || s.known.hasRead(c) {
+// readAll takes what the reachability indexes say of every commit, and reads the reached ones that they lack.
+func (s *searcher) readAll() error {
+	if err := s.takePermit(); err != nil { // Before the lock, for which the holder of the last permit may be waiting.
 		return err
 	}
-	onTrunk := s.reached.Has(c)
-	if onTrunk && s.known.isDueForListing() {
+	listing := &s.shelves[len(s.shelves)-1].listing
+	listing.Lock(s.ctx)
+	defer listing.Unlock()
+	defer s.shelve()
+	unread := s.lookUp() // Another question may have read them meanwhile.
+	if len(s.left) == 0 || unread.Len() <= maxNewCommits {
+		return s.readCommits(unread)
+	}
+	walk, err := s.repo.Walk(s.ctx, s.repo.Source)
+	if err != nil {
+		return err
+	}
+	if int64(walk.Objects.Packed()) > s.room {
 		return errOutgrown
 	}
-	var former git.ID
-	if len(parents) > 0 {
-		former = s.history().Tree(parents[0])
-	}
-	if err := s.readTree(s.history().Tree(c), former, c); err != nil {
+	if err := s.readRecords(walk); err != nil {
 		return err
 	}
-	s.known.markRead(c, onTrunk)
-	return nil
+	s.shelve()
+	s.trees = walk.Objects.Source // It has a cache of its own, and this may be the whole history.
+	return s.readCommits(s.lookUp())
 }
 
-// readTree notes that c has a tree, and whatever is in that and not in the same place in former.
-// The tree is noted last, so one that has a holder has been read to its end.
-func (s *searcher) readTree(tree, former git.ID, c graph.Commit) error {
-	if tree == former || s.isHeld(tree, c) {
-		return nil
+func (s *searcher) readRecords(walk *reach.Walk) error {
+	isNew := func(id git.ID) (graph.Commit, bool) {
+		c, found := s.history().Find(id)
+		return c, found && !s.shelfOf(c).load().covered.Has(c)
 	}
-	if s.reads > s.maxReads {
-		return errSearchedEnough
-	}
-	now, before, err := s.keepTrees(tree, former)
-	defer s.drop(len(now) + len(before))
-	if err != nil {
-		return err
-	}
-	for was, is := range s.Format().Changes(before, now) {
-		switch {
-		case is.Kind() == git.Tree:
-			err = s.readTree(is.ID(), was.ID(), c)
-		case is.Kind() == git.Blob && !s.isHeld(is.ID(), c): // A submodule names a commit without reaching it.
-			err = s.known.add(is.ID(), c)
+	return reach.EachRecorded(walk, isNew, keyOf, func(c graph.Commit, added []key) error {
+		if s.room -= int64(len(added)); s.room < 0 {
+			return errOutgrown
 		}
-		if err != nil {
-			return err
-		}
-	}
-	return s.known.add(tree, c)
-}
-
-// isHeld strikes an object that c has. It reports whether the object's holder is c already, or is on the default branch, which lasts.
-func (s *searcher) isHeld(id git.ID, c graph.Commit) bool {
-	delete(s.left, id)
-	holder, found := s.known.holder(id)
-	return found && (holder == c || s.reached.Has(holder))
-}
-
-// listTrunk starts the repository's contents afresh with all that the default branch reaches.
-func (s *searcher) listTrunk() error {
-	release, err := s.holdForWalk() // Before the lock, for which the holder of the last permit may be waiting.
-	if err != nil {
-		return err
-	}
-	defer release()
-	x := s.history()
-	x.listing.Lock(s.ctx)
-	defer x.listing.Unlock()
-	if latest := x.contents.Load(); latest != s.known && latest != nil && latest.listed != nil && s.reached.Has(latest.base) {
-		s.known = latest // Another question has listed it meanwhile.
-		return nil
-	}
-	listed := []key{}
-	err = s.listObjects([]git.ID{x.ID(s.tip)}, func(id git.ID) bool {
-		listed = append(listed, keyOf(id))
-		return len(listed) < maxListed
+		s.cover(c, added)
+		return s.step()
 	})
-	if err != nil {
+}
+
+// strikeListed is the search that keeps nothing, for a repository that is too large for that. It lists all that is reached.
+func (s *searcher) strikeListed() error {
+	tips := slices.Clone(s.repo.Pushed)
+	err := s.eachRef("", "", func(ref *pb.Ref) (bool, error) {
+		tips = append(tips, git.IDOf(ref.Id))
+		return true, nil
+	})
+	if err != nil || len(s.left) == 0 {
 		return err
 	}
-	slices.Sort(listed)
-	s.known = newContents(s.tip, s.reached, listed)
-	x.contents.Store(s.known)
-	return nil
+	return s.listObjects(tips, func(id git.ID) bool {
+		delete(s.left, id)
+		return len(s.left) > 0
+	})
 }
+
+// heldTrees takes a permit, for the rest of the search, when it meets a large tree. A comparison keeps several.
+type heldTrees struct{ *reader }
+
+func (t heldTrees) Read(id git.ID) (git.Object, error) {
+	object, err := t.reader.Read(id)
+	if err == nil && len(object.Data) > ordinaryObjectBytes {
+		err = t.takePermit()
+	}
+	return object, err
+}
+
+// takePermit holds enough memory to have one.
+func (r *reader) takePermit() error { return r.hold(max(ordinaryBytes+1-r.held, 0)) }
 
 // holdForWalk has the walks of a large repository take turns, as each takes memory for every stored object.
 func (r *reader) holdForWalk() (release func(), _ error) {

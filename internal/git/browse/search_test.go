@@ -54,11 +54,11 @@ func TestEveryFileOfAHistoryIsFoundWithoutAListing(t *testing.T) {
 func TestALongHistoryIsListedOnceAndThenFollowed(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, git.SHA1)
-	f.line("main", "", maxTrunkCommits+100)
+	f.line("main", "", maxNewCommits+100)
 	f.refresh()
 	require.True(t, f.isReached(f.ID("main:dir/file")))
 	require.Zero(t, f.walks)
-	require.True(t, f.isReached(f.ID(fmt.Sprintf("main~%d:dir/file", maxTrunkCommits+90))))
+	require.True(t, f.isReached(f.ID(fmt.Sprintf("main~%d:dir/file", maxNewCommits+90))))
 	require.Equal(t, 1, f.walks)
 
 	f.line("main", "main", 3)
@@ -77,15 +77,59 @@ func TestALongHistoryIsListedOnceAndThenFollowed(t *testing.T) {
 func TestTheFilesOfAnOldShallowCommitAreFoundWithoutAListing(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, git.SHA1)
-	f.line("main", "", maxTrunkCommits+100)
-	f.line("gone", "main~1090", 1)
+	f.line("main", "", maxNewCommits+100)
+	f.line("gone", "main~2090", 1)
 	gone, secret := f.ID("gone"), f.ID("gone:dir/file")
 	f.Git("branch", "-D", "gone")
 	f.refresh()
-	f.repo.Shallows = []git.ID{gone, secret, f.ID("main~1090")}
-	require.True(t, f.isReached(f.ID("main~1090:dir/file")))
+	f.repo.Shallows = []git.ID{gone, secret, f.ID("main~2090")}
+	require.True(t, f.isReached(f.ID("main~2090:dir/file")))
 	require.Zero(t, f.walks)
 	require.False(t, f.isReached(secret), "a claim to have a commit proves nothing")
+}
+
+func TestAHistoryIsSearchedWithoutIndexesAndBeyondTheMemoryForIt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, git.SHA1)
+	f.line("main", "", maxNewCommits+100)
+	f.line("gone", "main~2090", 1)
+	old, secret := f.ID("main~2090:dir/file"), f.ID("gone:dir/file")
+	f.Git("branch", "-D", "gone")
+	f.refresh()
+	for _, cacheBytes := range []int64{8 << 10, 256 << 20} {
+		for _, f.unindexed = range []bool{false, true} {
+			f.repo.Cache = NewCache(cacheBytes)
+			require.Equal(t, []bool{true, false, true}, []bool{f.isReached(old), f.isReached(secret), f.isReached(old)})
+			require.LessOrEqual(t, f.repo.Cache.index("").contents.memoryBytes(), contentsPerCache*cacheBytes)
+		}
+	}
+}
+
+func TestForksShareTheFilesOfTheirOriginsCommitsAndNoOthers(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, git.SHA1)
+	f.line("main", "", maxNewCommits+100)
+	f.line("ahead", "main", 2)
+	f.line("first", "main", 2)
+	f.line("second", "main", 2)
+	f.refresh()
+	origin := f.forkFrom("main")
+	owners := []string{"first", "second", "ahead"}
+	for _, name := range owners {
+		refs := refMap{"refs/heads/main": {Name: "refs/heads/main", Id: f.ID(name).Bytes()}}
+		if f.repo.Name, f.repo.Refs = name, refs; name == "ahead" { // The origin's new commits get the numbers that the forks' own have.
+			f.repo, origin.Refs = origin, refs
+		}
+		for _, owner := range owners {
+			require.Equal(t, owner == name, f.isReached(f.ID(owner+":dir/file")))
+		}
+		require.True(t, f.isReached(f.ID("main~2090:dir/file")))
+	}
+	require.Equal(t, 1, f.walks)
+	f.repo = new(*origin)
+	f.repo.Name, f.repo.Origin = "first", func(use func(*Repo)) { use(origin) }
+	f.repo.Refs = refMap{"refs/heads/main": {Name: "refs/heads/main", Id: f.ID("first").Bytes()}}
+	require.False(t, f.isReached(f.ID("ahead:dir/file")))
 }
 
 func TestAFileOfTwoBranchesOutlivesEither(t *testing.T) {
@@ -96,9 +140,9 @@ func TestAFileOfTwoBranchesOutlivesEither(t *testing.T) {
 	f.Git("branch", "second", f.Git("commit-tree", "-p", "main", "-m", "the same files", "first^{tree}"))
 	f.refresh()
 	for _, hidden := range []string{"refs/heads/first", "refs/heads/second", "refs/heads/first"} {
-		f.repo.Hidden = func(ref string) bool { return ref == hidden }
+		f.hide(func(ref string) bool { return ref == hidden })
 		f.requireSmall("first:dir/file", "first:dir")
 	}
-	f.repo.Hidden = func(ref string) bool { return ref != "refs/heads/main" }
+	f.hide(func(ref string) bool { return ref != "refs/heads/main" })
 	require.False(t, f.isReached(f.ID("first:dir/file")))
 }

@@ -51,6 +51,17 @@ func (h *History) Fork() *History {
 	return fork
 }
 
+// Shares reports whether a commit is one of those that a fork started with. It has the same number in the history that was forked.
+func (h *History) Shares(c Commit) bool { return c < h.Shared() }
+
+// Shared counts those commits.
+func (h *History) Shared() Commit {
+	if h.base == nil {
+		return 0
+	}
+	return h.firstAdded
+}
+
 // Len counts the commits.
 func (h *History) Len() int { return int(h.firstAdded) + int(h.added.count.Load()) }
 

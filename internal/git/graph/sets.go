@@ -48,6 +48,25 @@ func (s Set) Remove(c Commit) {
 	}
 }
 
+// RemoveAll takes out of the set those of another's commits whose numbers are below end.
+func (s Set) RemoveAll(other Set, end Commit) {
+	for i := range min(len(s), len(other), int(end/64)+1) {
+		if word := other[i]; i < int(end/64) {
+			s[i] &^= word
+		} else {
+			s[i] &^= word & (1<<(end%64) - 1)
+		}
+	}
+}
+
+// Len counts the commits.
+func (s Set) Len() (count int) {
+	for _, word := range s {
+		count += bits.OnesCount64(word)
+	}
+	return count
+}
+
 // ancestors is a commit and all that it reaches.
 type ancestors struct {
 	tip Commit

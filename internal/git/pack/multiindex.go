@@ -187,6 +187,19 @@ func (m *MultiIndex) EachID(marks Marks, visit func(git.ID) bool) error {
 	return m.Source.Explain(m.eachCopy(func(id git.ID, n Number) bool { return !marks.Has(n) || visit(id) }))
 }
 
+// Packed counts the numbers that objects in files may have.
+func (m *MultiIndex) Packed() int { return len(m.firstCopy) }
+
+// EachPacked visits each object that is in a file, with its number. It reads each index once, in order.
+func (m *MultiIndex) EachPacked(visit func(git.ID, Number)) error {
+	return m.Source.Explain(m.eachCopy(func(id git.ID, n Number) bool {
+		if m.firstCopy[n] == n {
+			visit(id, n)
+		}
+		return true
+	}))
+}
+
 // Numbers has the number of the object at each place in a file's index.
 type Numbers struct {
 	at []Number

@@ -50,28 +50,46 @@ func (f Fetch) order() []string {
 // One replica's history may have a gap, so a want is unknown only if no other that answers knows it.
 func (c *Client) Round(ctx context.Context, f Fetch) (fetched *pb.Fetched, err error) {
 	var answered string
-	round := func(a *attempt) error {
-		stream, err := a.stub.Round(a.ctx, f.request())
-		if err != nil {
-			return err
-		}
-		a.awaitTakeUp(stream)
-		answer, err := stream.Recv()
-		if err == nil {
-			fetched, answered = answer, a.node
-		}
+	if err := c.fromAny(ctx, f.From.Nodes, func(a *attempt) (err error) {
+		answered = a.node
+		fetched, err = f.round(a)
 		return err
-	}
-	if err := c.fromAny(ctx, f.From.Nodes, round); err != nil {
+	}); err != nil {
 		return nil, err
 	}
-	for _, node := range slices.DeleteFunc(slices.Clone(f.From.Nodes), func(node string) bool { return node == answered }) {
-		if len(fetched.Unknown) == 0 {
-			break
+	if len(fetched.Unknown) == 0 {
+		return fetched, ctx.Err()
+	}
+	others := slices.DeleteFunc(slices.Clone(f.From.Nodes), func(node string) bool { return node == answered })
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	answers := make(chan *pb.Fetched, len(others))
+	for _, node := range others {
+		go func() {
+			var answer *pb.Fetched
+			_, _ = c.try(asking, node, false, func(a *attempt) (err error) { // If it fails, the refusal stands. So it is not hurried.
+				answer, err = f.round(a)
+				return err
+			})
+			answers <- answer
+		}()
+	}
+	for range others {
+		if answer := <-answers; answer != nil && len(answer.Unknown) == 0 {
+			fetched = answer
+			stop() // The others are still awaited, as the caller may change the request once this returns.
 		}
-		_, _ = c.try(ctx, node, false, round) // If it fails, the refusal stands. So it is not hurried.
 	}
 	return fetched, ctx.Err()
+}
+
+func (f Fetch) round(a *attempt) (*pb.Fetched, error) {
+	stream, err := a.stub.Round(a.ctx, f.request())
+	if err != nil {
+		return nil, err
+	}
+	a.awaitTakeUp(stream)
+	return stream.Recv()
 }
 
 // Pack brings into packs the pack that an answer's Rest asks for, and returns a reader of it.

@@ -2,12 +2,14 @@ package visible
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
 	"quorate/internal/git"
 	"quorate/internal/git/browse"
 	"quorate/internal/git/fetch"
+	"quorate/internal/git/stock"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -15,7 +17,7 @@ import (
 // Round is fetch.Round. It answers as if what the reader may not have were not stored.
 func Round(v Replica, request *pb.Fetch, budget fetch.Budget, unreached ReachTest) (*pb.Fetched, error) {
 	meta := v.Meta()
-	hides := !request.SeeHidden && len(meta.GetSettings().GetHiddenFromFetch()) > 0
+	hides := hidesFrom(meta, request)
 	if !hides && !protocol.IsFork(meta) && !request.Confined {
 		return fetch.Round(v.Source(), request, v, budget)
 	}
@@ -45,6 +47,27 @@ func Round(v Replica, request *pb.Fetch, budget fetch.Budget, unreached ReachTes
 	return fetch.Round(v.Source(), request, visibleRefs{v, repo.Hidden}, budget)
 }
 
+func hidesFrom(meta *pb.Meta, request *pb.Fetch) bool {
+	return !request.SeeHidden && len(meta.GetSettings().GetHiddenFromFetch()) > 0
+}
+
+// ConfirmUnknown returns an error if only damage has made a want unknown: a reference that the reader sees leads to it, and it is not stored.
+// It asks in that order, so that an object which is withheld is refused as quickly as one that is absent.
+func ConfirmUnknown(v Replica, request *pb.Fetch, want git.ID, unreached ReachTest) error {
+	repo := v.Browsable(!hidesFrom(v.Meta(), request)).With(browse.AllCommits)
+	left, err := unreached(repo, []git.ID{want})
+	switch {
+	case errors.Is(err, stock.ErrOverLimit): // The references' values have been looked at all the same.
+		return nil
+	case err != nil || len(left) > 0:
+		return err
+	}
+	if held, err := v.Source().Has(want); held || err != nil {
+		return err
+	}
+	return git.Absent(want)
+}
+
 // withheld returns those of ids that the reader may not have, whether they are stored or not.
 func withheld(v Replica, repo *browse.Repo, ids [][]byte, hides, confined bool, budget fetch.Budget, unreached ReachTest) (git.IDSet, error) {
 	var foreign, gone []git.ID
@@ -71,24 +94,23 @@ func AnyReach(ctx context.Context) ReachTest {
 
 // reachedCommits returns those of raw that are commits which a visible reference reaches.
 func reachedCommits(repo *browse.Repo, raw [][]byte, unreached ReachTest) ([][]byte, error) {
-	var ids, commits []git.ID
-	for _, one := range raw {
-		if len(one) != repo.Source.Format().Size() {
-			continue
+	ids := slices.DeleteFunc(git.IDsOf(raw), func(id git.ID) bool { return len(id.Bytes()) != repo.Source.Format().Size() })
+	others, err := unreached(repo.With(browse.AllCommits), ids)
+	if err != nil {
+		return nil, err
+	}
+	var commits []git.ID
+	for _, id := range ids {
+		if _, found := slices.BinarySearchFunc(others, id, git.ID.Compare); found {
+			continue // It is not looked up, as that is slower if it is absent.
 		}
-		kind, err := repo.Source.Kind(git.IDOf(one))
-		if err != nil {
+		if kind, err := repo.Source.Kind(id); err != nil {
 			return nil, err
-		}
-		if ids = append(ids, git.IDOf(one)); kind == git.Commit {
-			commits = append(commits, git.IDOf(one))
+		} else if kind == git.Commit {
+			commits = append(commits, id)
 		}
 	}
-	others, err := unreached(repo.With(browse.AllCommits), ids)
-	return git.RawIDs(slices.DeleteFunc(commits, func(id git.ID) bool {
-		_, found := slices.BinarySearchFunc(others, id, git.ID.Compare)
-		return found
-	})), err
+	return git.RawIDs(commits), nil
 }
 
 // visibleRefs is the references without those for which hidden, unless it is nil, holds.
