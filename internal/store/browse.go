@@ -63,6 +63,7 @@ func (v *View) browsable(seeHidden bool) *browse.Repo {
 		Source: v.source(), Refs: v, Head: v.state.headBranch, StoresUnreadable: protocol.StoresUnreadable(v.state.meta()),
 		Cache: v.s.browsing, Name: fmt.Sprint(v.r.name, " ", v.state.storageID(), " ", graphFile),
 		CommitGraph:  func() []byte { return v.readCommitGraph(graphFile) },
+		AwaitsGraph:  graphFile == "" && v.state.wantsGraph(),
 		Origin:       v.lendOrigin,
 		Walk:         v.walkOf,
 		WalkBytes:    v.CopyBytes(false),

@@ -49,14 +49,22 @@ func (v *View) GitDirOfTags(request *pb.Fetch) (*gitdir.Dir, error) {
 	return v.gitDirToRead(func(file io.Writer) error { return v.writeTags(request, file) })
 }
 
-// GitDirOfObjects is GitDir with no references. It alone suits a view from OnStorage, whose storage id may have none yet.
+// GitDirOfObjects is GitDir with no references, and no check of the indexes. Its user makes that, once Git has read them.
+// It alone suits a view from OnStorage, whose storage id may have none yet.
 func (v *View) GitDirOfObjects() (*gitdir.Dir, error) {
-	return v.gitDirToRead(func(io.Writer) error { return nil })
+	return v.forStockGit().gitDirAnywhere(func(io.Writer) error { return nil })
 }
 
-// gitDirToRead puts the packs that it has to write in memory if the disk has no room for them.
 func (v *View) gitDirToRead(refs func(io.Writer) error) (*gitdir.Dir, error) {
 	v = v.forStockGit()
+	if err := v.state.published().VerifyIndexes(); err != nil {
+		return nil, err
+	}
+	return v.gitDirAnywhere(refs)
+}
+
+// gitDirAnywhere puts the packs that it has to write in memory if the disk has no room for them.
+func (v *View) gitDirAnywhere(refs func(io.Writer) error) (*gitdir.Dir, error) {
 	dir, full := v.gitDirWith(refs, nil)
 	if !errors.Is(full, ErrFull) || v.state.copiedBytes() > uint64(memory.FullDisk.Bytes()) {
 		return dir, full
@@ -95,15 +103,17 @@ func (v *View) checkedGitDir() (*gitdir.Dir, error) {
 	return v.uncheckedGitDir()
 }
 
-func (v *View) uncheckedGitDir() (*gitdir.Dir, error) { return v.gitDirWith(v.writeRefs, nil) }
+func (v *View) uncheckedGitDir() (*gitdir.Dir, error) {
+	if err := v.state.published().VerifyIndexes(); err != nil {
+		return nil, err
+	}
+	return v.gitDirWith(v.writeRefs, nil)
+}
 
 // gitDirWith takes over the loan, which is nil unless the packs that it writes belong in memory.
 func (v *View) gitDirWith(refs func(io.Writer) error, loan *memory.Loan) (*gitdir.Dir, error) {
 	var largest uint64
 	published := v.state.published()
-	if err := published.VerifyIndexes(); err != nil {
-		return nil, err
-	}
 	for _, p := range published.Packs {
 		largest = max(largest, p.Bytes)
 	}

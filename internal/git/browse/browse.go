@@ -73,6 +73,8 @@ type Repo struct {
 	Name string
 	// CommitGraph returns the contents of Git's commit-graph file, or nothing.
 	CommitGraph func() []byte
+	// AwaitsGraph says that the repository is large and has no such file yet, as just after an import. Its history then takes long to read.
+	AwaitsGraph bool
 	// Origin, unless nil, may give use the repository whose packs this one shares. Its history then stands in for the commit-graph.
 	Origin func(use func(*Repo))
 	// Walk returns a new walk of a source that has Source's packs, and WalkBytes is about the memory that it takes.
@@ -95,6 +97,8 @@ type Dir interface {
 	VerifyFiles(context.Context) error
 	// VerifyUnpacked checks all its indexes, and at least those entries and every copy of those objects.
 	VerifyUnpacked(context.Context, *stock.Unpacked, git.IDSet) error
+	// VerifyAmong is VerifyUnpacked for a Git that has had no use for any object but the known ones. It mostly checks no index.
+	VerifyAmong(ctx context.Context, unpacked *stock.Unpacked, sized, known git.IDSet) error
 }
 
 // Answer is the answer to a question. It must be closed.
@@ -162,7 +166,11 @@ type reader struct {
 	verified bool
 	// unpacked is what Git has read of packs since the last check, or nil if it has not run since.
 	unpacked *stock.Unpacked
-	sized    sized
+	// sized has the files that Git may judge by their sizes, without reading them. Its trace leaves those out.
+	sized noted
+	// compared has the objects in which the trees that Git is given differ. Roams says that it has been run for other work too.
+	compared noted
+	roams    bool
 	workTree workTree
 	mailmap  mailmap.Map
 	// listed has the places of the commits in Browsed.Commits, and listedBytes their size.

@@ -90,11 +90,16 @@ func (r *reader) keepTrees(a, b git.ID) (first, second []byte, err error) {
 type changeWalk struct {
 	r    *reader
 	each func(name []byte, was, now version) error
+	// trees, unless nil, is given the two versions of each folder that differs.
+	trees func(...git.ID)
 	// count and pathBytes include folders.
 	count, pathBytes int
 }
 
 func (c *changeWalk) visit(before, after git.ID, prefix []byte) error {
+	if c.trees != nil {
+		c.trees(before, after)
+	}
 	old, current, err := c.r.keepTrees(before, after)
 	defer c.r.drop(len(old) + len(current))
 	if err != nil {

@@ -120,11 +120,11 @@ func (r *reader) tree(rev object, p path, page page, q *pb.Browse_Tree) error {
 	if err != nil || !q.LastCommits {
 		return err
 	}
-	last, err := r.lastCommits(rev, p, id)
+	last, err := r.lastCommits(rev, p, id, min(page.skip, end), end)
 	if err != nil {
 		return err
 	}
-	for _, id := range last[min(page.skip, end):end] {
+	for _, id := range last {
 		place, err := r.list(id)
 		if err != nil {
 			return err

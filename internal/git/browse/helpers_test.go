@@ -187,6 +187,8 @@ type soundDir struct{}
 
 func (soundDir) VerifyUnpacked(context.Context, *stock.Unpacked, git.IDSet) error { return nil }
 
+func (soundDir) VerifyAmong(context.Context, *stock.Unpacked, git.IDSet, git.IDSet) error { return nil }
+
 func (soundDir) Close() error                      { return nil }
 func (soundDir) VerifyFiles(context.Context) error { return nil }
 

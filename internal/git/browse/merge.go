@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"strings"
 
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
@@ -65,12 +66,12 @@ func (m *merger) run(ours, theirs git.ID) (git.ID, error) {
 	}
 	tree := h.Tree(m.theirs)
 	if d.Behind > 0 {
-		if len(d.Bases) > 1 { // Git merges the bases first, and looks for renames in trees that only it knows.
-			m.r.sized.all = true
-		}
 		err := m.checkSize(d.Bases[0])
-		if err == nil {
-			tree, err = m.mergeTrees(step{ours, h.Tree(m.ours)}, step{theirs, h.Tree(m.theirs)}, false)
+		if err == nil && len(d.Bases) == 1 {
+			tree, err = m.mergeTrees(h.Tree(d.Bases[0]), step{ours, h.Tree(m.ours)}, step{theirs, tree})
+		} else if err == nil {
+			m.r.sized.all = true // Git merges the bases first, and looks for renames in trees that only it knows.
+			tree, err = m.mergeCommits(m.r.readGit, step{ours, h.Tree(m.ours)}, step{theirs, tree})
 		}
 		if err != nil {
 			return git.ID{}, err
@@ -103,25 +104,51 @@ func (m *merger) checkSize(base graph.Commit) error {
 // step is a commit with its tree.
 type step struct{ commit, tree git.ID }
 
-// mergeTrees merges two commits as in a checkout of ours, adds the new objects, and returns the tree.
-// The repository has the trees of the sides, or they have been added.
-// Roots says that both are root commits. Git may not take any others for unrelated, as it would if damage hid their base.
-func (m *merger) mergeTrees(ours, theirs step, roots bool) (git.ID, error) {
+// mergeTrees merges two trees as in a checkout of ours, adds the new objects, and returns the tree. Base may be zero.
+// The repository has the three, or they have been added.
+//
+// Before version 2.40 Git cannot be told the merge base. So it is given a history of three commits, and has none to search.
+func (m *merger) mergeTrees(base git.ID, ours, theirs step) (git.ID, error) {
+	if _, err := m.r.git(); err != nil { // It makes the folder for those.
+		return git.ID{}, err
+	}
+	if base.IsZero() {
+		base, _ = m.r.Format().Hash(git.Tree, nil) // Git knows the empty tree without storing it.
+	}
+	var commits []git.ID
+	for i, tree := range []git.ID{base, ours.tree, theirs.tree} {
+		const nobody = "Quorate <quorate@localhost> 1 +0000"
+		text := commitText(tree, fmt.Appendf(nil, "author %s\ncommitter %s\n\n%d\n", nobody, nobody, i), commits[:min(i, 1)]...)
+		id, err := m.writeLoose(git.Commit, text)
+		if err != nil {
+			return git.ID{}, err
+		}
+		commits = append(commits, id)
+	}
+	tree, err := m.mergeCommits(m.r.readGitOnTrees, step{commits[1], ours.tree}, step{commits[2], theirs.tree})
+	if f, ok := errors.AsType[*failure](err); ok && len(f.conflicts) > 0 { // A file that a folder is in the way of gets the name of its commit.
+		names := strings.NewReplacer(commits[1].String(), ours.commit.String(), commits[2].String(), theirs.commit.String())
+		f.reason = names.Replace(f.reason)
+		for i, path := range f.conflicts {
+			f.conflicts[i] = []byte(names.Replace(string(path)))
+		}
+	}
+	return tree, err
+}
+
+// mergeCommits is mergeTrees for commits whose bases Git finds.
+func (m *merger) mergeCommits(run func(io.Reader, func(*bufio.Reader) error, ...string) error, ours, theirs step) (git.ID, error) {
 	if err := m.r.useAttributes(ours.tree, theirs.tree); err != nil {
 		return git.ID{}, err
 	}
-	args := []string{"merge-tree", "--write-tree", "-z", "--name-only", "--no-messages"}
-	if roots {
-		args = append(args, "--allow-unrelated-histories")
-	}
 	var output []byte
-	err := m.r.readGit(nil, func(out *bufio.Reader) (err error) {
+	err := run(nil, func(out *bufio.Reader) (err error) {
 		output, err = io.ReadAll(io.LimitReader(out, MaxConflicts*(2*MaxPathBytes)))
 		if err == nil {
 			_, err = io.Copy(io.Discard, out)
 		}
 		return err
-	}, append(args, ours.commit.String(), theirs.commit.String())...)
+	}, "merge-tree", "--write-tree", "-z", "--name-only", "--no-messages", ours.commit.String(), theirs.commit.String())
 	fields := bytes.SplitN(bytes.TrimSuffix(output, []byte{0}), []byte{0}, 2*MaxChanges)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 && len(output) > 0 {
 		return git.ID{}, conflictIn(fields[1:])

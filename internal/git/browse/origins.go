@@ -105,7 +105,7 @@ func (w *originWalk) visit(c graph.Commit, f *follower) error {
 		err := (&changeWalk{r: w.r, each: func(_ []byte, was, left version) error {
 			if !left.exists() {
 				mayBeRenamed = true
-				w.r.sized.add(was, now)
+				w.r.sized.addFiles(was, now)
 			}
 			return nil
 		}}).visit(h.Tree(parent), h.Tree(c), nil)

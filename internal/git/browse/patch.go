@@ -29,7 +29,7 @@ func (r *reader) diff(before, after git.ID, page page, patches bool) error {
 	if patches {
 		args = append(args, "--patch")
 	}
-	err := r.readGit(nil, func(out *bufio.Reader) error {
+	err := r.readGitOnTrees(nil, func(out *bufio.Reader) error {
 		files, err := r.readRaw(out)
 		if err != nil {
 			return err
@@ -53,7 +53,7 @@ func (r *reader) diff(before, after git.ID, page page, patches bool) error {
 	}
 	for _, f := range r.Comparison.Files {
 		if f.Binary { // Perhaps for its size alone.
-			r.sized.add(version{object{id: git.IDOf(f.OldId)}, f.OldMode}, version{object{id: git.IDOf(f.Id)}, f.Mode})
+			r.sized.addFiles(version{object{id: git.IDOf(f.OldId)}, f.OldMode}, version{object{id: git.IDOf(f.Id)}, f.Mode})
 		}
 	}
 	return nil

@@ -148,7 +148,12 @@ func (r *reader) strikeReached(left objectSet, effort Effort) error {
 }
 
 func (r *reader) search(left objectSet, effort Effort) error {
-	if !r.isCounted() { // Most commits are on the default branch, and then no other reference need be read.
+	if !r.isCounted() { // Most objects are in the caller's checkout or on the default branch, and then no other reference need be read.
+		if r.repo.AwaitsGraph && effort == AllObjects {
+			if err := r.strikeCheckedOut(left); err != nil || len(left) == 0 {
+				return err
+			}
+		}
 		trunk, err := r.trunk()
 		if r.strike(left, &reached{commits: trunk}); err != nil || len(left) == 0 {
 			return err

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"quorate/internal/base/jobs"
 	"quorate/internal/git"
@@ -79,12 +78,7 @@ func (m *merger) pick(onto step, id git.ID, twin bool) (step, error) {
 		if err := m.r.checkChanges(before, c.Tree); err != nil {
 			return step{}, err
 		}
-		// Before version 2.40 Git cannot be told the merge base. A sibling of the commit has the right one.
-		sibling, err := m.writeLoose(git.Commit, commitText(onto.tree, authored(m.q.Authorship), slices.Collect(c.Parents())...))
-		if err != nil {
-			return step{}, err
-		}
-		tree, err = m.mergeTrees(step{sibling, onto.tree}, step{id, c.Tree}, c.FirstParent().IsZero())
+		tree, err = m.mergeTrees(before, onto, step{id, c.Tree})
 		if err != nil || tree == onto.tree {
 			return onto, err
 		}

@@ -87,7 +87,7 @@ func (s *searcher) search() error {
 	}
 	for id, o := range s.reached.others {
 		if o.kind == git.Tree && len(s.left) > 0 {
-			if err := reach.EachAdded(s.trees, id, nil, func(id git.ID) error { delete(s.left, id); return nil }); err != nil {
+			if err := s.strikeTree(s.left, id); err != nil {
 				return err
 			}
 		}
@@ -127,10 +127,63 @@ func (s *searcher) shelve() {
 // That spares them a pass over a long history.
 func (s *searcher) openTrees() error {
 	head, err := s.ref("HEAD")
-	for _, id := range append(slices.Clip(s.repo.Shallows[:min(len(s.repo.Shallows), maxShallows)]), head) {
+	for _, id := range append(s.shallows(), head) {
 		if c, found := s.history().Find(id); found && s.reached.commits.Has(c) && err == nil && len(s.left) > 0 {
 			err = s.open(c)
 		}
+	}
+	return err
+}
+
+// strikeCheckedOut strikes the files of those of the caller's shallow commits that references hold. It keeps nothing, and so needs no history.
+func (r *reader) strikeCheckedOut(left objectSet) error {
+	held := r.held
+	defer func() { r.drop(r.held - held) }()
+	unheld := objectSet{}
+	for _, id := range r.shallows() {
+		unheld[id] = git.None
+	}
+	if len(unheld) == 0 {
+		return nil
+	}
+	if err := r.strikeTips(unheld, math.MaxInt); err != nil {
+		return err
+	}
+	for _, id := range r.shallows() {
+		if _, found := unheld[id]; found {
+			continue
+		}
+		root, err := r.confirmed(id, true)
+		var tree version
+		if err == nil {
+			tree, err = r.at(root, nil)
+		}
+		if err == nil && !tree.tree().IsZero() {
+			err = r.strikeTree(left, tree.tree())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reader) shallows() []git.ID {
+	return slices.Clip(r.repo.Shallows[:min(len(r.repo.Shallows), maxShallows)])
+}
+
+var errNoneLeft = errors.New("all the objects have been found")
+
+// strikeTree strikes what a reached tree holds.
+func (r *reader) strikeTree(left objectSet, tree git.ID) error {
+	err := reach.EachAdded(heldTrees{r}, tree, nil, func(id git.ID) error {
+		if delete(left, id); len(left) == 0 {
+			return errNoneLeft
+		}
+		return nil
+	})
+	if errors.Is(err, errNoneLeft) {
+		return nil
 	}
 	return err
 }

@@ -88,6 +88,20 @@ func TestTheFilesOfAnOldShallowCommitAreFoundWithoutAListing(t *testing.T) {
 	require.False(t, f.isReached(secret), "a claim to have a commit proves nothing")
 }
 
+func TestACheckoutDoesNotWaitForAHistoryWithNoGraph(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, git.SHA1)
+	f.line("main", "", 2*smallReads)
+	f.line("hidden", "main~1000", 1)
+	f.Git("branch", "release", "main~1000")
+	f.refresh()
+	f.hide(func(ref string) bool { return ref == "refs/heads/hidden" })
+	f.repo = f.repo.With(AllObjects)
+	f.repo.AwaitsGraph, f.repo.Shallows = true, []git.ID{f.ID("hidden"), f.ID("release")}
+	f.requireSmall("release:dir/file")
+	require.False(t, f.isReached(f.ID("hidden:dir/file")))
+}
+
 func TestAHistoryIsSearchedWithoutIndexesAndBeyondTheMemoryForIt(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, git.SHA1)

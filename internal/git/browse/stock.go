@@ -81,6 +81,15 @@ func (r *reader) newGitDir() (string, error) {
 
 // readGit runs Git, and gives read what it prints. If read leaves some of that unread, Git is stopped.
 func (r *reader) readGit(input io.Reader, read func(*bufio.Reader) error, args ...string) error {
+	return r.runGit(r.traced, input, read, args)
+}
+
+// readGitOnTrees is readGit for a command that suits tracedOnTrees.
+func (r *reader) readGitOnTrees(input io.Reader, read func(*bufio.Reader) error, args ...string) error {
+	return r.runGit(r.tracedOnTrees, input, read, args, "core.commitGraph=false")
+}
+
+func (r *reader) runGit(traced func(*stock.Cmd) *stock.Cmd, input io.Reader, read func(*bufio.Reader) error, args []string, config ...string) error {
 	g, err := r.git()
 	if err != nil {
 		return err
@@ -88,7 +97,8 @@ func (r *reader) readGit(input io.Reader, read func(*bufio.Reader) error, args .
 	ctx, cancel := jobs.WithTimeout(r.ctx, GitTimeout)
 	defer cancel()
 	output, printed := io.Pipe()
-	cmd := r.traced(g.Command(ctx, args...))
+	g.Config = append(g.Config, config...)
+	cmd := traced(g.Command(ctx, args...))
 	cmd.Stdin, cmd.Stdout = input, printed
 	if r.gitBytes > 0 {
 		cmd.Limits.MemoryBytes = r.gitBytes + itemBytes*stock.SizeOf(r.dir).Objects

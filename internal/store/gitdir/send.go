@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"quorate/internal/base/jobs"
 	"quorate/internal/git"
@@ -94,6 +95,62 @@ func (d *Dir) VerifyUnpacked(ctx context.Context, unpacked *stock.Unpacked, size
 		}
 		return len(offsets)+len(sized) == 0 || d.verifySome(ctx, path, offsets, sized, uint64(info.Size())/inflationCost) == nil
 	})
+}
+
+// VerifyAmong is VerifyUnpacked for a Git that has looked up no objects but the known ones, which include the sized, and has missed none in silence.
+// It hashes those that Git has unpacked or sized, as the same indexes find them. If anything is amiss, or that is much, VerifyUnpacked decides.
+func (d *Dir) VerifyAmong(ctx context.Context, unpacked *stock.Unpacked, sized, known git.IDSet) error {
+	folder := filepath.Join(d.Path, "objects", "pack")
+	names, err := fs.Glob(os.DirFS(folder), "*"+objects.PackExt)
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = d.verifyKnown(ctx, filepath.Join(folder, names[i]), unpacked, sized, known)
+	}
+	if err != nil {
+		return d.VerifyUnpacked(ctx, unpacked, sized)
+	}
+	return nil
+}
+
+var errUnexplained = errors.New("git has unpacked an entry that is none of the known objects")
+
+func (d *Dir) verifyKnown(ctx context.Context, path string, unpacked *stock.Unpacked, sized, known git.IDSet) error {
+	file, err := pack.Open(path, d.Format)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	budget := uint64(max(info.Size(), smallPackBytes)) / inflationCost
+	source := pack.Source{ObjectFormat: d.Format, Files: []*pack.File{file}, Cache: pack.NewCache(baseCacheBytes), Scratch: d.Scratch, MaxBytes: baseCacheBytes}
+	source.Meter = func(bytes uint64) error {
+		if bytes > budget {
+			return git.ErrLarge
+		}
+		budget -= bytes
+		return jobs.Yield(ctx)
+	}
+	offsets, complete := unpacked.In(filepath.Base(path))
+	explained := map[int]bool{}
+	for id := range known {
+		offset, found, err := file.Offset(id)
+		_, isUnpacked := slices.BinarySearch(offsets, offset)
+		if _, isSized := sized[id]; found && (isUnpacked || isSized) {
+			err = source.Verify(id)
+		}
+		if err != nil {
+			return err
+		}
+		if found && isUnpacked {
+			explained[offset] = true
+		}
+	}
+	if !complete || len(explained) < len(offsets) {
+		return errUnexplained
+	}
+	return nil
 }
 
 func (d *Dir) verifySome(ctx context.Context, path string, offsets []int, ids git.IDSet, budget uint64) error {
