@@ -8,9 +8,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 
 ### Open
 
-[Known issues](../README.md#known-issues) says what to do meanwhile.
-
-- [A landing that merges a very old commit holds up its branch](bugs/far-merge-holds-its-branch.md)
+None.
 
 ### Fixed
 
@@ -174,6 +172,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A landing dropped a change to a file with `-diff`](bugs/forge-landing-drops-change-to-no-diff-file.md)
 - [A landing from before the upgrade was refused for the quota when it was sent again](bugs/earlier-landing-over-quota.md)
 - [A landing from far behind held up its branch](bugs/far-landing-holds-its-branch.md)
+- [A landing that merged a very old commit held up its branch](bugs/far-merge-holds-its-branch.md)
 - [A landing on a pulled base undid a revert, or split the replicas' votes](bugs/pulled-base-undoes-revert.md)
 - [A landing over the quota was told that the webhook did not answer](bugs/over-quota-landing-asks-webhook-blind.md)
 - [A landing that had been skipped, and was sent again, undid a revert](bugs/clients-skipped-landing-returns.md)

@@ -34,7 +34,20 @@ So a fork's history now starts from its parent's, in memory. One history for the
 
 The nodes' time for such a push is now 3 ms in an early fork, and was 63 ms in the forks that came first and loaded the parent's history. Stock Git, as for a blame, still has no commit-graph in an early fork.
 
-## Left
+## A merge of an old commit
 
-[A landing that merges a very old commit](bugs/far-merge-holds-its-branch.md) still reads all the commits since. The history in memory would spare half of those reads. The other half look at each commit's `landed-from`,
-and would need a stored index of that for the whole history, at one more row for each landing.
+[A landing with a merge](bugs/far-merge-holds-its-branch.md) read all the commits since its oldest base, twice or more. Half of those reads asked what reaches what, and now go to the history in memory beyond 4,096 commits, as above.
+The other half looked at each commit's `landed-from`, to find a replay that a plain push had brought from another repository.
+
+| Option | Why not |
+|---|---|
+| Keep the index of summaries for the whole history | A summary takes a comparison of trees, and the landing would still pass 150,000 of them |
+| A column of origins in the history in memory | The commit-graph lacks it, so the first landing after each restart would read every commit in its turn |
+| **A key for each commit with the header, under the commit that it names** | Chosen. A lookup for each commit of the push replaces the walk |
+
+The index must tell when it is whole. So each merge, and one in 64 other commits, is a *landmark* with a key that vouches for all its ancestors. A landing reads from the tip to the nearest landmarks.
+The other parts of the landings' index may have gaps, but a gap under a landmark would change a vote. That took two rules: a landing reads landmarks and keys from one snapshot,
+and after a prune the indexer waits until the database has applied the deletion, or it would stop at a landmark that is about to go.
+
+Replicas with and without the index must vote alike. So whatever either way turns up is tested exactly: the tip reaches it, and one of the bases does not. Level 12 keeps its walks by date.
+A replica whose index lags defers the landing if it may, and otherwise walks as before.

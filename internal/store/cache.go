@@ -48,6 +48,8 @@ type repo struct {
 	// pruneLost says that the last prune was dropped, as a push relied on what it left out. Repacking guards it.
 	pruneLost bool
 	landed    landedBranches
+	// syncedDrops is how many deletions of the landings' index the database is known to have applied.
+	syncedDrops atomic.Uint32
 	// prunedAheadMs is the Meta.PurgedMs of the last snapshot for which pruneAhead has made room.
 	prunedAheadMs atomic.Int64
 

@@ -160,7 +160,10 @@ func (v *View) indexBranch(ctx context.Context, branch string) (grew bool, _ err
 	if grew, err = v.indexSegments(source, branch, git.IDOf(tip)); err != nil {
 		return false, err
 	}
-	return grew, v.indexCeilings(source, git.IDOf(tip))
+	if err := v.indexCeilings(source, git.IDOf(tip)); err != nil {
+		return false, err
+	}
+	return grew, v.indexOrigins(source, git.IDOf(tip))
 }
 
 // indexSegments stores each segment as soon as it is made, so nearer landings gain first, and a restart loses little.

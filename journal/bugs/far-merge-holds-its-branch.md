@@ -1,6 +1,6 @@
-# A landing that merges a very old commit holds up its branch
+# A landing that merged a very old commit held up its branch
 
-State: open. It is fixed for a landing whose own base is beyond the limit.
+State: fixed, in two steps. The second needs level 13.
 
 **Found by** a check of what was left of [an earlier bug](far-landing-holds-its-branch.md), on a branch of 400,000 commits and a very busy machine.
 
@@ -12,7 +12,7 @@ State: open. It is fixed for a landing whose own base is beyond the limit.
 
 **Cost.** A commit that the branch has had for over 50,000 commits, and that no landing brought, is refused rather than said to have landed. So is a fast-forward of over 50,000 commits with old dates.
 
-**What is open.** A landing with merges that can succeed reads, a few times and in its turn, all that the branch has gained since the oldest base of any of its commits. It must, to find earlier replays of those commits.
+**What was left.** A landing with merges that could succeed read, a few times and in its turn, all that the branch has gained since the oldest base of any of its commits. It must, to find earlier replays of those commits.
 A limit would refuse fast-forwards that land today. To give up the turn meanwhile was tried for the earlier bug, and undone.
 The index could spare the walks within its 50,000 commits, which has not been tried. Beyond them, it would need each commit's place and `landed-from` header for the whole history.
 
@@ -20,4 +20,7 @@ The index could spare the walks within its 50,000 commits, which has not been tr
 With that search limited to 50,000 commits it read 205,016 and was refused, though the docs give a fast-forward no such limit. Neither was kept.
 No shorter search can be right: a plain push can put a replay from another repository anywhere in those commits, with no row, and only its own header tells.
 
-**Test.** `TestALandingFromBeyondTheLimitDoesNotWalkToItsBase`, whose last step is expected to fail.
+**The second fix.** Each replica stores every commit that has a `landed-from` header under the commit that it names, for the whole history of a branch that takes landings.
+The other walks ask the history in memory once they have read 4,096 commits. [The decision](../pushes-and-long-histories.md#a-merge-of-an-old-commit) has the rest.
+
+**Tests.** `TestALandingFromBeyondTheLimitDoesNotWalkToItsBase`, `TestAFarMergeIsDecidedAlikeWithAndWithoutTheIndexes` and `TestTheIndexOfOriginsIsWholeAgainAfterAPrune`.

@@ -17,7 +17,8 @@ const (
 	maxIndexedMoves = 256
 )
 
-var errFar = errors.New("the commits are too far apart for a walk by date")
+// ErrFar ends a walk that has read as many commits as it may.
+var ErrFar = errors.New("the commits are too far apart for a walk by date")
 
 // Reaches is the function of that name, but beyond nearReads it asks r.Only.
 func (r Repo) Reaches(tip, ancestor git.ID) (bool, error) {
@@ -25,7 +26,7 @@ func (r Repo) Reaches(tip, ancestor git.ID) (bool, error) {
 		return Reaches(r.Source, tip, ancestor)
 	}
 	reached, err := (&search{source: r.Source, maxReads: nearReads}).reaches(tip, ancestor)
-	if !errors.Is(err, errFar) {
+	if !errors.Is(err, ErrFar) {
 		return reached, err
 	}
 	unreached, err := r.Only(ancestor, tip)

@@ -57,7 +57,7 @@ type Repo struct {
 	// Only, unless nil, returns exactly the commits that tip reaches and other does not, without reading those
 	// between the two. It may fail with git.ErrLarge. It changes what is read, and never what is learned.
 	Only func(tip, other git.ID) ([]git.ID, error)
-	// WalksFar asks for the losses of level 12, which walks by date however far apart a move's values are.
+	// WalksFar asks for the answers of level 12, which walks by date however far apart two commits are.
 	WalksFar bool
 }
 
@@ -114,7 +114,7 @@ type movesGraph struct {
 // losses sets the losses of some of the moves.
 func (g *movesGraph) losses(moves []Move, which []int, losses []*Loss) error {
 	forced, err := readEach(moves, which, g.readMove)
-	if errors.Is(err, errFar) {
+	if errors.Is(err, ErrFar) {
 		forced, err = readEach(moves, which, g.exactReader(len(which)))
 	}
 	if err != nil {

@@ -67,7 +67,7 @@ type search struct {
 	shown, reads int
 	// It reports false once it has passed more commits of a kind than these, unless they are zero. With maxShown it hides none.
 	maxShown, maxHidden int
-	// It fails with errFar once it has read more commits than maxReads, unless that is zero.
+	// It fails with ErrFar once it has read more commits than maxReads, unless that is zero.
 	maxReads int
 }
 
@@ -134,7 +134,7 @@ func (s *search) add(id git.ID, hidden bool, run int) error {
 		loop.Compute()
 	}
 	if s.maxReads > 0 && s.reads > s.maxReads {
-		return errFar
+		return ErrFar
 	}
 	if !hidden {
 		s.shown++

@@ -178,7 +178,7 @@ type tableWalk struct {
 	// future counts the commits that are not hidden, and are dated after now.
 	now    int64
 	future int
-	// It fails with errFar once it has met more commits than maxMet, unless that is zero.
+	// It fails with ErrFar once it has met more commits than maxMet, unless that is zero.
 	maxMet int
 }
 
@@ -218,7 +218,7 @@ func (w *tableWalk) add(place int32, hidden bool) error {
 	case v.search != w.searches:
 		v.search, v.order, v.hidden, v.queued = w.searches, int32(w.met), hidden, false
 		if w.met++; w.maxMet > 0 && w.met > w.maxMet {
-			return errFar
+			return ErrFar
 		}
 		w.shown += int(oneIf(!hidden))
 		w.future += int(oneIf(!hidden && v.time > w.now))

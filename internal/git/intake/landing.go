@@ -22,6 +22,8 @@ type Index interface {
 	Segment(top git.ID) (*graph.Segment, error)
 	// Ceiling is graph.Repo's.
 	Ceiling(commit git.ID) (*graph.Ceiling, error)
+	// Origins is land.Landing's.
+	Origins() land.Origins
 	// Follow has the index keep up with a branch. Lagging says that a push has found much of it missing.
 	Follow(branch string, lagging bool)
 }
@@ -39,7 +41,7 @@ func (c *Checked) landing(tip []byte, settings *pb.Settings) (_ *land.Landing, h
 	landing := &land.Landing{
 		Objects: c.lander(), HeadPaths: c.headPaths, Graph: c.repo.Graph, Branch: graph.Branch(c.repo.Name, update.Ref),
 		Pusher: c.push.Pusher, TimeMs: c.push.TimeMs, MaxTreeDepth: int(c.limits.treeDepth), Settings: settings,
-		MayDefer: c.repo.MayDefer,
+		MayDefer: c.repo.MayDefer, Only: c.commits().Only, Scratch: c.all.Scratch, WalksFar: c.push.Rules.GetVersion() < protocol.Level13,
 	}
 	if id := c.push.SigningKey; len(id) > 0 {
 		landing.Signer = func() (*signing.Signer, error) { return c.repo.Signing.Signer(id) }
@@ -71,7 +73,7 @@ func (c *Checked) Land(tip []byte, settings *pb.Settings, rewinds *pb.Rewinds, c
 		landing.Rewinds = protocol.JoinRewinds(landing.Rewinds, doubt)
 	}
 	if index := c.repo.Index; index != nil {
-		landing.Index = index.Segment
+		landing.Index, landing.Origins = index.Segment, index.Origins
 		defer func() { index.Follow(update.Ref, landing.IndexLags) }()
 	}
 	result, err := landing.Land(head, onto)

@@ -1,15 +1,16 @@
 package land_test
 
 import (
-	"fmt"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/git/graph"
 	"quorate/internal/git/land"
-	"quorate/internal/tools/knownissue"
+	"quorate/internal/protocol/pb"
 )
 
 // counted is the objects of a landing that makes none.
@@ -26,9 +27,10 @@ func TestALandingFromBeyondTheLimitDoesNotWalkToItsBase(t *testing.T) {
 	b, _ := diverged(t)
 	base := b.bury(b.tip, 2*land.MaxCommits, onTime)
 	b.tip = b.bury(base, 3*land.MaxBehind, onTime)
+	only := b.only()
 	try := func(head git.ID) (reads int, _ error) {
 		objects := counted{&readCounter{Source: b.store}}
-		_, err := (&land.Landing{Objects: objects, Graph: b.graph}).Land(head, b.tip)
+		_, err := (&land.Landing{Objects: objects, Graph: b.graph, Only: only, Origins: b.index.Origins}).Land(head, b.tip)
 		return objects.reads, err
 	}
 	mine := b.bury(base, 1, onTime)
@@ -39,11 +41,59 @@ func TestALandingFromBeyondTheLimitDoesNotWalkToItsBase(t *testing.T) {
 	_, err = try(b.bury(b.tip, 2*land.MaxCommits, onTime))
 	require.NoError(t, err)
 
+	b.updateOrigins(b.tip)
 	reads, err = try(b.add(gittest.Commit(b.header(mine).Tree, 1, "a merge by a slow clock", mine, b.tip)))
 	require.NoError(t, err, "it is a fast-forward")
-	var broken error
-	if reads > 3*land.MaxBehind {
-		broken = fmt.Errorf("the landing read %d commits in its turn", reads)
+	require.Less(t, reads, land.MaxBehind/2)
+}
+
+// only is a graph.Repo's Only by a history in memory, as a node has.
+func (b *branch) only() func(tip, other git.ID) ([]git.ID, error) {
+	history := graph.NewHistory(git.SHA1, nil)
+	return func(tip, other git.ID) (ids []git.ID, _ error) {
+		from, err := history.Add(b.store, tip)
+		require.NoError(b.t, err)
+		hidden, err := history.Add(b.store, other)
+		require.NoError(b.t, err)
+		only, err := history.Only(from, []graph.Commit{hidden}, math.MaxInt)
+		for c := range only.All() {
+			ids = append(ids, history.ID(c))
+		}
+		return ids, err
 	}
-	knownissue.Expect(t, "far-merge-holds-its-branch", "commits in its turn", broken)
+}
+
+// The replays come by plain pushes, as from another repository, so the branch has no row of them.
+func TestAFarMergeIsDecidedAlikeWithAndWithoutTheIndexes(t *testing.T) {
+	t.Parallel()
+	const far = 5000
+	b, base := diverged(t)
+	replayed, elsewhere, claimed := b.commit(base, files{"a": "1\n"}), b.commit(base, files{"b": "1\n"}), b.commit(base, files{"c": "1\n"})
+	forcedOff := b.naming(elsewhere, b.commit(b.tip, files{"b": "1\n"}))
+	replay := b.naming(replayed, b.commit(b.tip, files{"a": "1\n"}))
+	b.tip = b.bury(b.naming(claimed, b.commit(replay, files{"c": "another change\n"})), far, onTime)
+	only := b.only()
+	try := func(mine git.ID, l land.Landing) error {
+		l.Objects, l.Graph, l.MaxTreeDepth, l.Rewinds = stored{b.store}, b.graph, 10, b.rewinds
+		_, err := l.Land(b.commitTree(b.header(b.tip).Tree, b.tip, mine), b.tip)
+		return err
+	}
+	require.ErrorIs(t, try(replayed, land.Landing{Origins: b.index.Origins, Only: only, MayDefer: true}), git.ErrUnindexed)
+	b.updateOrigins(b.bury(forcedOff, 500, onTime))
+	b.updateOrigins(b.tip)
+	lately := b.commit(base, files{"d": "1\n"})
+	b.tip = b.naming(lately, b.commit(b.tip, files{"d": "1\n"}))
+	for _, l := range []land.Landing{
+		{}, {Only: only}, {Origins: index{}.Origins}, {Origins: b.index.Origins, Only: only, MayDefer: true}, {WalksFar: true},
+	} {
+		b.rewinds = nil
+		require.ErrorContains(t, try(replayed, l), "is on the branch already as "+replay.String())
+		require.ErrorContains(t, try(lately, l), "is on the branch already as "+b.tip.String())
+		require.NoError(t, try(elsewhere, l))
+		require.NoError(t, try(claimed, l))
+		b.rewinds = &pb.Rewinds{SkipsWholeFrom: base.Bytes()}
+		require.NoError(t, try(elsewhere, l))
+		b.rewinds.SkipsWholeFrom = replay.Bytes()
+		require.Error(t, try(elsewhere, l), "the branch has forgotten what it left out since that base")
+	}
 }

@@ -45,7 +45,7 @@ type branch struct {
 }
 
 func newBranch(t *testing.T, format git.Format, first files) *branch {
-	b := &branch{t: t, store: gittest.NewStore(t, format), graph: graph.NewCache(), index: index{map[git.ID][]byte{}, map[git.ID][]byte{}}}
+	b := &branch{t: t, store: gittest.NewStore(t, format), graph: graph.NewCache(), index: newIndex()}
 	b.tip = b.commitTree(b.tree(first))
 	return b
 }

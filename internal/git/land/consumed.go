@@ -49,7 +49,7 @@ func (l *Landing) stands(line *graph.Line, tip git.ID, row *pb.Consumed) (bool, 
 	if found, _ := line.Find(git.IDOf(row.New)); found {
 		return true, nil
 	}
-	return graph.Reaches(l.Objects, tip, git.IDOf(row.New))
+	return l.history().Reaches(tip, git.IDOf(row.New))
 }
 
 // repeat answers a push whose head an earlier landing has consumed.

@@ -124,7 +124,7 @@ func (l *Landing) refuseRewound(line *graph.Line, firsts []commit, tip git.ID) e
 	}
 	commits := firsts
 	if !isLinear(firsts) {
-		nodes, _, err := graph.Difference(l.Objects, []git.ID{firsts[0].id}, []git.ID{tip}, math.MaxInt)
+		nodes, _, err := l.history().Difference(firsts[0].id, tip, math.MaxInt)
 		if err != nil {
 			return err
 		}

@@ -15,7 +15,32 @@ import (
 )
 
 // index is an intake.Index in memory.
-type index struct{ segments, ceilings map[git.ID][]byte }
+type index struct {
+	segments, ceilings map[git.ID][]byte
+	landmarks          map[git.ID]bool
+	naming             map[git.ID][]git.ID
+}
+
+func newIndex() index {
+	return index{map[git.ID][]byte{}, map[git.ID][]byte{}, map[git.ID]bool{}, map[git.ID][]git.ID{}}
+}
+
+func (x index) Origins() land.Origins                  { return x }
+func (x index) Knows(landmark git.ID) (bool, error)    { return x.landmarks[landmark], nil }
+func (x index) Naming(origin git.ID) ([]git.ID, error) { return x.naming[origin], nil }
+func (index) Close() error                             { return nil }
+
+// updateOrigins gives the index the replays of a history.
+func (b *branch) updateOrigins(tip git.ID) {
+	landmarks, err := land.IndexOrigins(graph.Repo{Source: b.store}, tip, b.index.Knows, func(origin, commit git.ID) error {
+		b.index.naming[origin] = append(b.index.naming[origin], commit)
+		return nil
+	})
+	require.NoError(b.t, err)
+	for _, landmark := range landmarks {
+		b.index.landmarks[landmark] = true
+	}
+}
 
 func (x index) Segment(top git.ID) (*graph.Segment, error) {
 	if x.segments[top] == nil {

@@ -93,7 +93,7 @@ func (l *Landing) refuseKnown(branch *upstream, commits []commit, onto git.ID) e
 
 // newCommits returns exactly the commits that head reaches and tip does not, and their parents that tip does reach.
 func (l *Landing) newCommits(head, tip git.ID) (commits []commit, bases []git.ID, err error) {
-	nodes, whole, err := graph.Difference(l.Objects, []git.ID{head}, []git.ID{tip}, maxMergedCommits)
+	nodes, whole, err := l.history().Difference(head, tip, maxMergedCommits)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -145,7 +145,7 @@ func (l *Landing) mergeBase(head git.ID, bases []git.ID) (commit, error) {
 	}
 	best := bases[0]
 	for _, base := range bases[1:] {
-		later, err := graph.Reaches(l.Objects, base, best)
+		later, err := l.history().Reaches(base, best)
 		if err != nil {
 			return commit{}, err
 		}
@@ -154,7 +154,7 @@ func (l *Landing) mergeBase(head git.ID, bases []git.ID) (commit, error) {
 		}
 	}
 	for _, base := range bases {
-		reached, err := graph.Reaches(l.Objects, best, base)
+		reached, err := l.history().Reaches(best, base)
 		if err != nil {
 			return commit{}, err
 		}

@@ -16,6 +16,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/graph"
+	"quorate/internal/git/pack"
 	"quorate/internal/git/signing"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -65,7 +66,13 @@ type Landing struct {
 	// Branch names the repository and the branch in Graph.
 	Branch string
 	Index  graph.Index
-	// MayDefer makes a landing fail with git.ErrUnindexed, rather than read a long history that Index lacks.
+	// Origins, unless nil, opens the other stored index.
+	Origins func() Origins
+	// Only, Scratch and WalksFar are as in a graph.Repo.
+	Only     func(tip, other git.ID) ([]git.ID, error)
+	Scratch  pack.Scratch
+	WalksFar bool
+	// MayDefer makes a landing fail with git.ErrUnindexed, rather than read a long history that an index lacks.
 	MayDefer     bool
 	Pusher       string
 	TimeMs       int64
@@ -80,7 +87,7 @@ type Landing struct {
 	// Consumed is nil if the branch has no rows.
 	Consumed protocol.FindConsumed
 
-	// IndexLags is set by Land, if Index lacks many of the commits since the base.
+	// IndexLags is set by Land, if an index lacks many of the commits since the base.
 	IndexLags bool
 
 	// known has what the branch remembers of the push's commits.
@@ -123,6 +130,10 @@ func (c commit) signed() bool {
 	sha1, _ := c.Field("gpgsig ")
 	sha256, _ := c.Field("gpgsig-sha256 ")
 	return sha1 != nil || sha256 != nil
+}
+
+func (l *Landing) history() graph.Repo {
+	return graph.Repo{Source: l.Objects, Scratch: l.Scratch, Only: l.Only, WalksFar: l.WalksFar}
 }
 
 func (l *Landing) newReader() reader { return reader{objects: l.Objects, maxDepth: l.MaxTreeDepth} }
@@ -311,7 +322,7 @@ func (l *Landing) reaches(tip, id git.ID) (bool, error) {
 	if l.Objects.Fresh(id) {
 		return false, nil
 	}
-	return graph.Reaches(l.Objects, tip, id)
+	return l.history().Reaches(tip, id)
 }
 
 // isForward reports whether the unreached commits lead on from tip.
@@ -324,7 +335,7 @@ func (l *Landing) isForward(commits []commit, tip git.ID) (bool, error) {
 	case isLinear(commits):
 		return false, nil
 	default:
-		return graph.Reaches(l.Objects, commits[0].id, tip)
+		return l.history().Reaches(commits[0].id, tip)
 	}
 }
 

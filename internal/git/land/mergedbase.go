@@ -25,8 +25,8 @@ func (u *upstream) findMergedBase(firsts []commit) ([]commit, error) {
 	if merge.IsZero() {
 		return nil, err
 	}
-	nodes, whole, err := graph.Difference(&limitedReads{objects, MaxBehind}, []git.ID{merge}, []git.ID{base}, maxMergedCommits)
-	if errors.Is(err, errTooFar) {
+	nodes, whole, err := graph.Difference(graph.Within(objects, MaxBehind), []git.ID{merge}, []git.ID{base}, maxMergedCommits)
+	if errors.Is(err, graph.ErrFar) {
 		return nil, nil
 	} else if !whole {
 		return nil, err
@@ -46,19 +46,4 @@ func (u *upstream) findMergedBase(firsts []commit) ([]commit, error) {
 		}
 	}
 	return slices.Clip(firsts[:unreached]), nil
-}
-
-var errTooFar = errors.New("the walk is too long")
-
-// limitedReads fails with errTooFar once no read is left.
-type limitedReads struct {
-	git.Source
-	left int
-}
-
-func (r *limitedReads) Read(id git.ID) (git.Object, error) {
-	if r.left--; r.left < 0 {
-		return git.Object{}, errTooFar
-	}
-	return r.Source.Read(id)
 }

@@ -1,7 +1,6 @@
 package land
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -18,8 +17,9 @@ const dropIt = "a merge cannot leave it out: drop it with git rebase -i, and lan
 // A landing in another repository, or under earlier rules, has left no row here, and only a commit of the branch names its origin.
 // The push may have merged that commit too, so what counts is all that the branch has gained since each commit's own base.
 func (l *Landing) refuseRepeated(line *graph.Line, head, tip git.ID) error {
-	headers := &graph.Headers{Source: l.Objects}
-	nodes, _, err := graph.Difference(headers, []git.ID{head}, []git.ID{tip}, math.MaxInt)
+	headers, history := &graph.Headers{Source: l.Objects}, l.history()
+	history.Source = headers
+	nodes, _, err := history.Difference(head, tip, math.MaxInt)
 	if err != nil {
 		return err
 	}
@@ -42,35 +42,23 @@ func (l *Landing) refuseRepeated(line *graph.Line, head, tip git.ID) error {
 	if err != nil {
 		return err
 	}
-	seen, walked := map[git.ID]bool{}, 0
-	for _, base := range bases {
-		if seen[base.id] { // What has come since is seen too.
-			continue
+	found, err := suspects{l, tip, bases, why}.find(headers)
+	if err != nil {
+		return err
+	}
+	for _, id := range found {
+		if l.isSkipsWholeFrom(id) {
+			return forgotten(head)
 		}
-		hidden := []git.ID{base.id}
-		// Wrong dates can make each base start a longer walk than the last. One walk of everything ends that.
-		if walked-len(seen) > MaxBehind {
-			hidden = nil
-		}
-		gained, _, err := graph.Difference(headers, []git.ID{tip}, hidden, math.MaxInt)
+		c, err := l.readCommit(id)
 		if err != nil {
 			return err
 		}
-		walked += len(gained)
-		for _, node := range gained {
-			if bytes.Equal(node.ID.Bytes(), l.Rewinds.GetSkipsWholeFrom()) {
-				return forgotten(head)
-			}
-			seen[node.ID] = true
-			origin := originOf(l.Objects.Format(), node.CommitHeader)
-			if _, pushed := why[origin]; !pushed {
-				continue
-			}
-			if replayed, err := l.isReplay(commit{node.ID, node.CommitHeader}, origin); err != nil {
-				return err
-			} else if replayed {
-				why[origin] = "is on the branch already as " + node.ID.String()
-			}
+		origin := originOf(l.Objects.Format(), c.CommitHeader)
+		if replayed, err := l.isReplay(c, origin); err != nil {
+			return err
+		} else if replayed {
+			why[origin] = "is on the branch already as " + id.String()
 		}
 	}
 	for _, node := range slices.Backward(nodes) {

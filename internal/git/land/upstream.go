@@ -198,7 +198,7 @@ func (u *upstream) reaches(chain []commit, id git.ID) (bool, error) {
 			return u.gained(id)
 		}
 	}
-	return graph.Reaches(u.landing.Objects, u.tip, id)
+	return u.landing.history().Reaches(u.tip, id)
 }
 
 // samePatch returns a commit that the branch has gained and that makes p's change, or the zero ID.
@@ -236,7 +236,7 @@ func (u *upstream) buildsOn(id git.ID) (bool, error) {
 	if onLine, _ := u.line.Find(id); onLine && u.direct && len(u.line.After(id)) < len(u.since()) {
 		return false, nil
 	}
-	return graph.Reaches(u.landing.Objects, u.head, id)
+	return u.landing.history().Reaches(u.head, id)
 }
 
 // reachedBefore answers a push whose head the branch reaches: by fast-forward, or under a merge.

@@ -40,7 +40,7 @@ const (
 	RewindsPart = 9
 	// ConsumedPart has a storage id, and then what ConsumedKeys lists.
 	ConsumedPart = 10
-	// LandingsPart has the keys of Segment, Covered and Ceiling.
+	// LandingsPart has the keys of Segment, Covered, Ceiling, Landmark and Naming.
 	LandingsPart = 11
 	KeysFromPart = 12 // → StoredKeysFrom
 	RedatedPart  = 20 // → StoredRedated
@@ -137,6 +137,16 @@ func (c Contents) Covered(top []byte) []byte {
 // Ceiling returns the key of a commit's graph.Ceiling.
 func (c Contents) Ceiling(commit []byte) []byte {
 	return append(append(c.Part(LandingsPart), 'd'), commit...)
+}
+
+// Landmark returns the key which says that the Naming keys of a commit and of all its ancestors are stored.
+func (c Contents) Landmark(commit []byte) []byte {
+	return append(append(c.Part(LandingsPart), 'l'), commit...)
+}
+
+// Naming returns the prefix of the keys that end with a commit whose landed-from header names origin.
+func (c Contents) Naming(origin []byte) []byte {
+	return append(append(c.Part(LandingsPart), 'o'), origin...)
 }
 
 // NumberOfKey returns the number that ends a key.

@@ -36,6 +36,21 @@ func (s *Seeker) Value(key []byte) (value []byte) {
 	return value
 }
 
+// Scan calls each for every key with a prefix, without it. Prefixes may come in any order, and all are read from one snapshot.
+func (s *Seeker) Scan(prefix []byte, each func(rest []byte)) error {
+	if s.it == nil && s.err == nil {
+		s.open()
+	}
+	if s.err != nil {
+		return s.err
+	}
+	for valid := s.it.SeekGE(prefix); valid && bytes.HasPrefix(s.it.Key(), prefix); valid = s.it.Next() {
+		each(s.it.Key()[len(prefix):])
+	}
+	s.err = s.it.Error()
+	return s.err
+}
+
 // moveTo is SeekGE. One step is far cheaper, and often enough.
 func (s *Seeker) moveTo(key []byte) bool {
 	reached := func() bool { return bytes.Compare(s.it.Key(), key) >= 0 }
