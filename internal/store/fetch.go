@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"sort"
@@ -77,7 +78,18 @@ func (v seen) EntriesSince(timeMs int64, each func(*pb.Entry)) error {
 // WriteRest is fetch.Write on the view. It walks more commits than the budget has, if WriteHuge would cost as much.
 func (v *View) WriteRest(ctx context.Context, out io.Writer, rest *pb.Fetch, budget fetch.Budget) error {
 	budget.Commits = min(budget.Commits+v.state.hugeFetchCost(), budget.Objects/objectsPerCommit)
-	return fetch.Write(out, v.sourceFor(ctx), rest, v, budget)
+	err := fetch.Write(out, v.sourceFor(ctx), rest, v, budget)
+	if !errors.Is(err, fetch.ErrLongWalk) || len(rest.Haves) == 0 || len(rest.Shallows) > 0 || v.state.published().GraphFile() == "" {
+		return err
+	}
+	// A reader that is up to date with main asks for a branch of last year. Its pack is small, though all of main since lies between.
+	boundary, err := v.browsable(true).Boundary(ctx, git.IDsOf(rest.Wants), git.IDsOf(rest.Haves), budget.Commits)
+	if err != nil {
+		return err
+	}
+	near := rest.CloneVT()
+	near.Haves = git.RawIDs(boundary)
+	return fetch.Write(out, v.sourceFor(ctx), near, v, budget)
 }
 
 // Checkout is fetch.CheckoutOf on the view.
@@ -95,7 +107,7 @@ func (v *View) WantsFiles(rest *pb.Fetch) bool {
 }
 
 // A commit adds about objectsPerCommit objects. Reading its trees takes as long as passing indexedPerCommit in a reachability index.
-const objectsPerCommit, indexedPerCommit = 10, 500
+const objectsPerCommit, indexedPerCommit = 10, 5000
 
 // hugeFetchCost is what WriteHuge costs at least, in commits read. In a storm many packs have no reachability index yet.
 func (st *repoState) hugeFetchCost() int {

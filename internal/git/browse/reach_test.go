@@ -108,3 +108,24 @@ func TestWhatIsReachedFollowsTheMovesOfReferences(t *testing.T) {
 		}
 	})
 }
+
+func TestABoundaryLeavesOutWhatTheHavesDo(t *testing.T) {
+	eachHistory(t, func(t *testing.T, f *fixture) {
+		for range *samples {
+			want, haves := pick(f, f.commits), []string{pick(f, f.commits), pick(f, f.commits)}
+			sent := only(f.Repo, want, haves...)
+			wants, had := []git.ID{f.ID(want), f.ID(want + "^{tree}")}, []git.ID{f.ID(haves[0]), f.ID(haves[1]), gittest.Hash(f.Format, gittest.Blob("absent"))}
+			boundary, err := f.repo.Boundary(t.Context(), wants, had, len(sent))
+			require.NoError(t, err)
+			var others []string
+			for _, id := range boundary {
+				others = append(others, id.String())
+			}
+			require.Equal(t, sent, only(f.Repo, want, others...))
+			if len(sent) > 0 {
+				_, err = f.repo.Boundary(t.Context(), wants, had, len(sent)-1)
+				require.ErrorIs(t, err, git.ErrLarge)
+			}
+		}
+	})
+}

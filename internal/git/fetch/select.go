@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
@@ -9,6 +10,9 @@ import (
 	"quorate/internal/git/pack"
 	"quorate/internal/protocol/pb"
 )
+
+// ErrLongWalk is the git.ErrLarge of a pack whose wants and haves are far apart. It may still have few commits.
+var ErrLongWalk = fmt.Errorf("%w: the walk passes too many commits", git.ErrLarge)
 
 // maxLikeTrees bounds the reader's trees with which a commit without parents is compared.
 const maxLikeTrees = 4
@@ -205,7 +209,7 @@ func kindOf(source git.Source, id git.ID) (git.Kind, error) {
 func (s *selector) walkUpTo(commits int) error {
 	for ; !s.walk.Done(); s.steps++ {
 		if s.steps > commits {
-			return git.ErrLarge
+			return ErrLongWalk
 		}
 		if err := s.walk.Step(); err != nil {
 			return err

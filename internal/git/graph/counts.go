@@ -50,4 +50,6 @@ func (n *Counts) spread(c Commit, visit func(Commit) bool) {
 func (n *Counts) Reached() Set { return slices.Clone(n.reached) }
 
 // MemoryBytes estimates the memory held.
-func (n *Counts) MemoryBytes() int64 { return int64(4*(cap(n.counts)+cap(n.pending)) + 8*cap(n.reached)) }
+func (n *Counts) MemoryBytes() int64 {
+	return int64(4*(cap(n.counts)+cap(n.pending)) + 8*cap(n.reached))
+}

@@ -19,40 +19,82 @@ const (
 	stretchReadBytes = 256 << 10
 	// A bucket has the entries that begin within one stretch of the pack, which is long enough for about entriesPerBucket.
 	entriesPerBucket = 8
+	// The buckets of a group are sorted together, within the processor's cache, and only once an entry of theirs is needed.
+	groupBits = 9
 	// gatheredCRCs are looked up in one loop, in which their cache misses overlap.
 	gatheredCRCs = 256
 )
 
 // entries is the order of a file's entries.
 type entries struct {
-	// order has each entry's offset above the placeBits of its place in the index, sorted.
+	// order has each entry's offset above the placeBits of its place in the index. It is sorted by group, and within the groups in sorted.
+	// The others have only their first entry in its place, which is where the one before it ends.
 	order     []uint64
 	placeBits int
 	end       int
 	// buckets has where in order each bucket begins, and where the last ends. An offset without its low bucketBits names its bucket.
 	buckets    []uint32
 	bucketBits int
+	sorted     Marks
+	spare      []uint64
 }
 
 func (x *entries) bucket(number int) []uint64 { return x.order[x.buckets[number]:x.buckets[number+1]] }
 
-// sort fills in the order from each place's offset. It deals the entries to their buckets, and then sorts each of those.
-func (x *entries) sort(offsets []uint64) {
+func (x *entries) groups() int { return len(x.buckets) >> groupBits }
+
+// group returns where in order a group begins and ends.
+func (x *entries) group(number int) (from, to int) {
+	return int(x.buckets[number<<groupBits]), int(x.buckets[(number+1)<<groupBits])
+}
+
+// deal puts each place in its group, given their offsets.
+func (x *entries) deal(offsets []uint64) {
 	x.bucketBits = bits.Len(uint(x.end / (1 + len(offsets)/entriesPerBucket)))
-	x.order, x.buckets = make([]uint64, len(offsets)), make([]uint32, x.end>>x.bucketBits+2)
+	shift := x.bucketBits + groupBits
+	free := make([]uint32, x.end>>shift+2)
 	for _, offset := range offsets {
-		x.buckets[offset>>x.bucketBits]++
+		free[offset>>shift]++
 	}
-	for i := 1; i < len(x.buckets); i++ {
+	for i := 1; i < len(free); i++ {
+		free[i] += free[i-1]
+	}
+	x.order, x.buckets = make([]uint64, len(offsets)), make([]uint32, (len(free)-1)<<groupBits+1)
+	for place, offset := range offsets {
+		free[offset>>shift]--
+		x.order[free[offset>>shift]] = offset<<x.placeBits | uint64(place)
+	}
+	for number, from := range free {
+		x.buckets[number<<groupBits] = from
+	}
+	for number := range x.groups() {
+		if from, to := x.group(number); from < to {
+			first := from + slices.Index(x.order[from:to], slices.Min(x.order[from:to]))
+			x.order[from], x.order[first] = x.order[first], x.order[from]
+		}
+	}
+}
+
+// sort deals a group's entries to their buckets, and then sorts each of those.
+func (x *entries) sort(group int) {
+	if !x.sorted.Add(Number(group)) {
+		return
+	}
+	from, to := x.group(group)
+	first, shift := group<<groupBits, x.placeBits+x.bucketBits
+	x.spare = append(x.spare[:0], x.order[from:to]...)
+	for _, entry := range x.spare {
+		x.buckets[entry>>shift]++
+	}
+	for i := first + 1; i < first+1<<groupBits; i++ {
 		x.buckets[i] += x.buckets[i-1]
 	}
-	for place, offset := range offsets {
-		free := &x.buckets[offset>>x.bucketBits]
-		*free--
-		x.order[*free] = offset<<x.placeBits | uint64(place)
+	for _, entry := range x.spare {
+		x.buckets[entry>>shift]--
+		x.order[x.buckets[entry>>shift]] = entry
 	}
-	for i := range len(x.buckets) - 1 {
-		slices.Sort(x.bucket(i))
+	for i := range 1 << groupBits {
+		slices.Sort(x.bucket(first + i))
 	}
 }
 
@@ -87,7 +129,7 @@ func (f *numberedFile) loadEntries() error {
 			return f.mismatch(int(offset))
 		}
 	}
-	x.sort(offsets)
+	x.deal(offsets)
 	f.entries = x
 	return nil
 }
@@ -130,6 +172,7 @@ func (f *numberedFile) entryAt(offset int) (int, error) {
 	}
 	x := f.entries
 	bucket := min(max(offset, 0), x.end) >> x.bucketBits
+	x.sort(bucket >> groupBits)
 	i, _ := slices.BinarySearch(x.bucket(bucket), uint64(offset)<<x.placeBits)
 	if i += int(x.buckets[bucket]); i == len(x.order) || x.offset(i) != offset {
 		return 0, f.mismatch(offset)
@@ -185,21 +228,37 @@ func (m *MultiIndex) eachEntry(f *numberedFile, wanted Marks, visit func(*rawEnt
 	}
 	x := f.entries
 	e := &rawEntry{file: f, source: m.Source, data: make([]byte, 0, min(x.end, stretchReadBytes))}
+	isWanted := func(i int) bool { return wanted == nil || wanted.Has(f.first+x.place(i)) }
 	var gathered [gatheredCRCs]uint32
-	for i := range x.order {
-		for k := 0; i%gatheredCRCs == 0 && k < min(gatheredCRCs, len(x.order)-i); k++ {
-			gathered[k] = binary.BigEndian.Uint32(crcs[4*int(x.place(i+k)):])
+	var chosen []int
+	for group := range x.groups() {
+		from, to := x.group(group)
+		i := from
+		for i < to && !isWanted(i) {
+			i++
 		}
-		if e.number = f.first + x.place(i); wanted != nil && !wanted.Has(e.number) {
+		if i == to {
 			continue
 		}
-		e.offset, e.end, e.crc = x.offset(i), x.offset(i+1), gathered[i%gatheredCRCs]
-		err := e.readHeader()
-		if err == nil {
-			err = visit(e)
+		x.sort(group)
+		for chosen, i = chosen[:0], from; i < to; i++ {
+			if isWanted(i) {
+				chosen = append(chosen, i)
+			}
 		}
-		if err != nil {
-			return err
+		for batch := range slices.Chunk(chosen, gatheredCRCs) {
+			for k, i := range batch {
+				gathered[k] = binary.BigEndian.Uint32(crcs[4*int(x.place(i)):])
+			}
+			for k, i := range batch {
+				e.number, e.offset, e.end, e.crc = f.first+x.place(i), x.offset(i), x.offset(i+1), gathered[k]
+				if err := e.readHeader(); err != nil {
+					return err
+				}
+				if err := visit(e); err != nil {
+					return err
+				}
+			}
 		}
 	}
 	return nil

@@ -1,10 +1,9 @@
 package pack
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
-	"io"
+	"encoding/binary"
 	"math"
 	"slices"
 	"sort"
@@ -82,46 +81,60 @@ func NewMultiIndex(source *Source, lead *File) (*MultiIndex, error) {
 	return m, source.Explain(err)
 }
 
-// idCursor reads the ids of one index. Number is that of id.
+// idCursor reads the ids of one index. Number is that of the first in ids, and prefix its first bytes.
 type idCursor struct {
-	in          *bufio.Reader
-	id          []byte
+	file        *numberedFile
+	buffer, ids []byte
+	prefix      uint64
 	number, end Number
 }
 
+func (c *idCursor) id() []byte { return c.ids[:c.file.table.idSize] }
+
 func (c *idCursor) compare(other *idCursor) int {
-	return cmp.Or(bytes.Compare(c.id, other.id), cmp.Compare(c.number, other.number))
+	if c.prefix != other.prefix {
+		return cmp.Compare(c.prefix, other.prefix)
+	}
+	return cmp.Or(bytes.Compare(c.id(), other.id()), cmp.Compare(c.number, other.number))
+}
+
+// fill reads more ids, from number on.
+func (c *idCursor) fill(source *Source) error {
+	size := c.file.table.idSize
+	c.ids = c.buffer[:min(len(c.buffer), int(c.end-c.number)*size)]
+	if n, err := c.file.indexData.ReadAt(c.ids, int64(tablesAt+int(c.number-c.file.first)*size)); n < len(c.ids) {
+		return c.file.inIndex(AsDamage(err))
+	}
+	c.prefix = binary.BigEndian.Uint64(c.ids)
+	return source.spend(uint64(len(c.ids)))
 }
 
 // eachCopy visits the entries of all files in the order of their ids, and then of their numbers.
 func (m *MultiIndex) eachCopy(visit func(git.ID, Number) bool) error {
-	const maxReadBytes, idsPerStep = 64 << 10, 1 << 12
+	const idsPerRead = 1 << 12
 	var cursors []*idCursor
 	for _, f := range m.files {
-		if size := f.table.count * f.table.idSize; size > 0 {
-			in := bufio.NewReaderSize(io.NewSectionReader(f.indexData, int64(tablesAt), int64(size)), min(size, maxReadBytes))
-			c := &idCursor{in, make([]byte, f.table.idSize), f.first, f.first + Number(f.table.count)}
-			if _, err := io.ReadFull(in, c.id); err != nil {
-				return f.inIndex(AsDamage(err))
+		if count := f.table.count; count > 0 {
+			c := &idCursor{file: f, buffer: make([]byte, min(count, idsPerRead)*f.table.idSize), number: f.first, end: f.first + Number(count)}
+			if err := c.fill(m.Source); err != nil {
+				return err
 			}
 			cursors = append(cursors, c)
 		}
 	}
 	slices.SortFunc(cursors, (*idCursor).compare)
-	for len(cursors) > 0 && visit(git.IDOf(cursors[0].id), cursors[0].number) {
+	for len(cursors) > 0 && visit(git.IDOf(cursors[0].id()), cursors[0].number) {
 		c := cursors[0]
 		if c.number++; c.number == c.end {
 			cursors = cursors[1:]
 			continue
 		}
-		_, err := io.ReadFull(c.in, c.id)
-		if err == nil && c.number%idsPerStep == 0 {
-			err = m.Source.spend(maxReadBytes)
+		if c.ids = c.ids[c.file.table.idSize:]; len(c.ids) > 0 {
+			c.prefix = binary.BigEndian.Uint64(c.ids)
+		} else if err := c.fill(m.Source); err != nil {
+			return err
 		}
-		if err != nil {
-			return AsDamage(err)
-		}
-		for i := 1; i < len(cursors) && c.compare(cursors[i]) > 0; i++ {
+		for i := 1; i < len(cursors) && c.prefix >= cursors[i].prefix && c.compare(cursors[i]) > 0; i++ {
 			cursors[i-1], cursors[i] = cursors[i], c
 		}
 	}

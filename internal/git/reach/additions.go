@@ -24,24 +24,20 @@ func EachAdded(source git.Source, tree git.ID, former []git.ID, visit func(git.I
 // so the caller gives them short names. Pick is asked about each commit that has a record. Once the indexes have been checked,
 // visit is given each that was picked, with the names of its trees and blobs, which it must not keep.
 func EachRecorded[Commit, Name any](w *Walk, pick func(git.ID) (Commit, bool), name func(git.ID) Name, visit func(Commit, []Name) error) error {
-	if len(w.records.byCommit) == 0 {
+	if len(w.records.byRank) == 0 {
 		return nil
-	}
-	var recorded pack.Marks
-	for n := range w.records.byCommit {
-		recorded.Add(n)
 	}
 	type picked struct {
 		commit Commit
-		number pack.Number
+		record record
 	}
 	var commits []picked
 	names := make([]Name, w.Objects.Packed())
 	err := w.Objects.EachPacked(func(id git.ID, n pack.Number) {
-		if !recorded.Has(n) {
+		if record, found := w.records.find(n); !found {
 			names[n] = name(id)
 		} else if c, wanted := pick(id); wanted {
-			commits = append(commits, picked{c, n})
+			commits = append(commits, picked{c, record})
 		}
 	})
 	if err == nil {
@@ -50,7 +46,7 @@ func EachRecorded[Commit, Name any](w *Walk, pick func(git.ID) (Commit, bool), n
 	var added []Name
 	for i := 0; i < len(commits) && err == nil; i++ {
 		added = added[:0]
-		err = w.records.each(w.records.byCommit[commits[i].number], git.Tree, git.Blob, func(m member) error {
+		err = w.records.each(commits[i].record, git.Tree, git.Blob, func(m member) error {
 			if m.id.IsZero() {
 				added = append(added, names[m.number])
 			} else {

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
@@ -41,19 +42,24 @@ type index struct {
 
 // records finds a commit's record in any of the indexes.
 type records struct {
-	objects  *pack.MultiIndex
-	indexes  []index
-	byCommit map[pack.Number]record
+	objects *pack.MultiIndex
+	indexes []index
+	// commits has those with a record, and byRank their records in that order. A map would take most of the time of a walk.
+	commits pack.Marks
+	byRank  []record
+	// ranks counts, for each word of commits, those before it.
+	ranks []uint32
 }
 
 type record struct {
-	index uint32
+	commit pack.Number
+	index  uint32
 	// at is where the length of its members is.
 	at int
 }
 
 func loadRecords(objects *pack.MultiIndex, indexes Indexes) (*records, error) {
-	r := &records{objects: objects, byCommit: map[pack.Number]record{}}
+	r := &records{objects: objects}
 	for _, file := range objects.Source.Files {
 		data, err := indexes(file)
 		if data != nil {
@@ -63,7 +69,20 @@ func loadRecords(objects *pack.MultiIndex, indexes Indexes) (*records, error) {
 			return nil, objects.Source.Explain(err)
 		}
 	}
+	count := 0
+	for _, word := range r.commits {
+		r.ranks, count = append(r.ranks, uint32(count)), count+bits.OnesCount64(word)
+	}
+	unordered := r.byRank
+	r.byRank = make([]record, count)
+	for _, one := range unordered {
+		r.byRank[r.rank(one.commit)] = one
+	}
 	return r, nil
+}
+
+func (r *records) rank(commit pack.Number) int {
+	return int(r.ranks[commit/64]) + bits.OnesCount64(r.commits[commit/64]&(1<<(commit%64)-1))
 }
 
 func (r *records) add(file *pack.File, data []byte) error {
@@ -83,7 +102,9 @@ func (r *records) add(file *pack.File, data []byte) error {
 		if min(placeBytes, lengthBytes) <= 0 || place >= uint64(x.numbers.Len()) || length > uint64(len(x.data)-at-lengthBytes) {
 			return errMalformed
 		}
-		r.byCommit[x.numbers.At(pack.Number(place))] = record{uint32(len(r.indexes)), at}
+		commit := x.numbers.At(pack.Number(place))
+		r.commits.Add(commit)
+		r.byRank = append(r.byRank, record{commit, uint32(len(r.indexes)), at})
 		at += lengthBytes + int(length)
 	}
 	r.indexes = append(r.indexes, x)
@@ -91,8 +112,10 @@ func (r *records) add(file *pack.File, data []byte) error {
 }
 
 func (r *records) find(commit pack.Number) (record, bool) {
-	one, found := r.byCommit[commit]
-	return one, found
+	if !r.commits.Has(commit) {
+		return record{}, false
+	}
+	return r.byRank[r.rank(commit)], true
 }
 
 // member is an object that a record names: by its id or, if that is zero, by its number.
@@ -112,6 +135,8 @@ func (r *records) each(of record, first, last git.Kind, visit func(member) error
 		switch {
 		case width <= 0 || place > uint64(x.numbers.Len()) || place == 0 && len(rest) < width+idSize:
 			return errMalformed
+		case last == git.Commit && m.kind != git.Commit: // The parents come first.
+			return nil
 		case place == 0:
 			m.id, rest = git.IDOf(rest[width:width+idSize]), rest[width+idSize:]
 		default:

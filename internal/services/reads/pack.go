@@ -33,8 +33,8 @@ const maxSearchedBytes = 16 << 20
 var (
 	// These find the shallow commits, and make no pack. The first fits the memory of any job, and the second goes however far it must.
 	usualNegotiation, anyNegotiation = fetch.Budget{Commits: 100_000}, fetch.Budget{Commits: 1 << 24}
-	// moderate is the largest pack that is made without a look at the whole repository: the tip of a large tree, or some thousands of commits.
-	moderate = fetch.Budget{Objects: 250_000, Commits: 5000, Bytes: 16 << 20}
+	// moderate is the largest pack that is made without a look at the whole repository: the tip of a large tree, or a thousand commits.
+	moderate = fetch.Budget{Objects: 250_000, Commits: 1000, Bytes: 16 << 20}
 )
 
 // Round answers a round whose request, or whose way to the shallow commits, is too long for a message.
