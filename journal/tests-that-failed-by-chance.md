@@ -24,7 +24,8 @@ Other runs stopped a fifth for about 0.1 s, once to three times a second, which 
 ## Sharing the machine
 
 The stages of `.ci/run` go one after another. The mutants ran beside them under `nice`, which does not help where the host caps the whole machine.
-A package with clusters waits until the `go` command runs no compiler and no other kind of test. Then two packages run at a time, with one test for each core between them, and one load for every four cores.
+A package with clusters waits until the `go` command runs no compiler and no other kind of test. Then one package runs for every eight cores, with one test for each core, and one load for every four cores.
+Two packages of 16 tests left most places empty: on average a package has three to eight tests to run.
 
 | Option | Why not |
 |---|---|

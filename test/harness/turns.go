@@ -19,11 +19,12 @@ import (
 // and start no cluster while the compiler or another kind of test is running.
 var (
 	builds   = &places{kind: "build", count: 1} // The others then find all that it compiled in Go's cache.
-	packages = &places{kind: "package", count: min(2, loads.count)}
+	packages = &places{kind: "package", count: max(1, runtime.GOMAXPROCS(0)/coresForAPackage)}
 	loads    = &places{kind: "load", count: max(1, runtime.GOMAXPROCS(0)/coresForALoad)}
 )
 
-const coresForALoad = 4
+// A package seldom has more than eight tests to run at once, so more cores would stay idle through its last, long tests.
+const coresForAPackage, coresForALoad = 8, 4
 
 // loaded has the tests that hold a place among the loads.
 var loaded sync.Map
