@@ -29,6 +29,7 @@ require (
 	github.com/twmb/murmur3 v1.2.2
 	github.com/willabides/kongplete v0.4.0
 	github.com/xhit/go-str2duration/v2 v2.2.0
+	github.com/yuin/goldmark v1.8.8
 	github.com/zeebo/assert v1.3.0
 	go.etcd.io/bbolt v1.5.1
 	go.etcd.io/etcd/client/v3 v3.7.5

@@ -806,6 +806,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Undoing and auditing](undoing-and-auditing.md)
 - [Voting and recording in one round](one-round.md)
 - [Voting before the lock](pre-lock-voting.md)
+- [What an operator on call is shown](on-call.md)
 - [What each earlier release changed](releases.md)
 - [What a busy process lost its time to](lean-requests.md)
 - [What a reader may reach, from the indexes](what-a-reader-may-reach.md)

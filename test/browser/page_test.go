@@ -50,9 +50,22 @@ func TestAnOpenPageFollowsPushesADeadNodeAndItsOwnGatewaysEnd(t *testing.T) {
 	_, err := work.Try(nil, "ls-remote", c.Remote(1, "team/app"))
 	require.ErrorContains(t, err, "no quorum")
 	require.NotContains(t, c.Try("status").Stdout, "gateway gateway2")
+	tab.await("#health h2", "All repositories are unavailable")
+	tab.await("#failing", "team/app")
+	tab.await("#traffic div:has(.bad)", "Failed fetches")
+	tab.await("#silences", "node2 has been silent since")
+	tab.await("#header", strings.TrimPrefix(c.URLs[0], "http://"))
 	tab.photograph("quorum-lost")
+	runbook := evaluate[string](tab, `document.querySelector("#health .runbook").getAttribute("href")`)
+
 	c.Kill("gateway1")
 	tab.await("#trouble:not([hidden])", "out of date")
+	tab.await("#health", "that refuse pushes and reads: 1 of 1")
+	tab.photograph("gateway-gone")
+
+	tab.visit(c.URLs[1]+"/"+runbook, c.Token)
+	tab.await("h2:target", "The quorum is lost")
+	tab.photograph("runbook")
 }
 
 func TestAPageWhoseGatewayHangsStopsSayingHealthy(t *testing.T) {
@@ -68,10 +81,11 @@ func TestAPageWhoseGatewayHangsStopsSayingHealthy(t *testing.T) {
 }
 
 func TestAFleetOf1100NodesFitsAndEachNodeIsOneClickAway(t *testing.T) {
-	tab := servePage(t, tenBusyMinutes(), func(context.Context) *types.Status { return fleet() })
+	tab := servePage(t, 0, tenBusyMinutes(), func(context.Context) *types.Status { return fleet() })
 	tab.await("#totals", "1,098 of 1,100")
 	tab.await("#zones", "<b>west</b>")
 	tab.await("#repair", "4,800")
+	tab.await("#forecast", "41 days")
 	tab.await("#tenants", "team0/")
 	tab.await("#repositories", "9,818 or more")
 	require.Equal(t, 1100, evaluate[int](tab, `document.querySelectorAll(".tiles a").length`))
@@ -94,6 +108,7 @@ func fleet() *types.Status {
 		{What: "stale replicas: 4800", Do: "Wait for repair."},
 	}}
 	s.Repositories = &types.Repositories{Total: 1_800_000, Short: 9818}
+	s.Storage = &types.Storage{Fullest: "node88", FullestPercent: 71, FullInDays: new(41.2)}
 	for i := range 10 {
 		s.Busiest = append(s.Busiest, types.Busy{Repo: fmt.Sprint("team/p", i), Requests: 90_000 / (i + 1)})
 		s.BusiestTenants = append(s.BusiestTenants, types.BusyTenant{Prefix: fmt.Sprint("team", i, "/"), Requests: 200_000 / (i + 1)})

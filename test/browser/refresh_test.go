@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,13 +20,16 @@ import (
 	"quorate/internal/gateway/statuspage"
 )
 
-// servePage opens the page of a cluster that is as status says.
-func servePage(t *testing.T, pushes *activity.Tally, status func(context.Context) *types.Status) *tab {
+// servePage opens the page of a cluster that is as status says, over a link with a round trip.
+func servePage(t *testing.T, roundTrip time.Duration, pushes *activity.Tally, status func(context.Context) *types.Status) *tab {
 	access, admin := authtest.NewAccess(t)
 	mux := http.NewServeMux()
 	mux.HandleFunc("/healthz", func(http.ResponseWriter, *http.Request) {})
 	mux.Handle("/", statuspage.New(statuspage.Options{Gateway: "gateway7", Access: access, Activity: pushes, Status: status}))
-	server := httptest.NewServer(mux)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(roundTrip)
+		mux.ServeHTTP(w, r)
+	}))
 	t.Cleanup(server.Close)
 	return open(t, server.URL, admin.Secret)
 }
@@ -33,7 +37,7 @@ func servePage(t *testing.T, pushes *activity.Tally, status func(context.Context
 func TestOnAPhoneARefreshShowsEveryChangeAndDisturbsNothing(t *testing.T) {
 	long := strings.Repeat("storage-east-", 4)
 	var failed atomic.Bool
-	tab := servePage(t, &activity.Tally{}, func(context.Context) *types.Status {
+	tab := servePage(t, 0, &activity.Tally{}, func(context.Context) *types.Status {
 		s := &types.Status{ControlUp: true, Repositories: &types.Repositories{Total: 200}}
 		for i := range 3 {
 			name := fmt.Sprint(long, i)
@@ -60,4 +64,18 @@ func TestOnAPhoneARefreshShowsEveryChangeAndDisturbsNothing(t *testing.T) {
 	tab.photograph("phone")
 	require.Equal(t, 390, evaluate[int](tab, `document.documentElement.scrollWidth`))
 	require.Empty(t, tab.complaints())
+}
+
+func TestOverASlowLinkThePageShowsWhatArrives(t *testing.T) {
+	t.Parallel()
+	var failed atomic.Bool
+	tab := servePage(t, 2*time.Second, &activity.Tally{}, func(context.Context) *types.Status {
+		if failed.Load() {
+			return &types.Status{ControlUp: true, Problems: []types.Problem{{What: "nodes down: node2"}}}
+		}
+		return &types.Status{ControlUp: true, Healthy: true}
+	})
+	tab.await("#health.good", "Healthy")
+	failed.Store(true)
+	tab.await("#health h2", "Serving, but not healthy")
 }

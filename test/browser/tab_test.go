@@ -49,8 +49,12 @@ func open(t *testing.T, url, token string) *tab {
 			b.mu.Unlock()
 		}
 	}()
-	require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(strings.Replace(url, "://", "://anyone:"+token+"@", 1))))
+	b.visit(url, token)
 	return b
+}
+
+func (b *tab) visit(url, token string) {
+	require.NoError(b.t, chromedp.Do(b.ctx, chromedp.Navigate(strings.Replace(url, "://", "://anyone:"+token+"@", 1))))
 }
 
 // complaints returns the console's messages: exceptions, and whatever the content security policy blocked.

@@ -1609,6 +1609,18 @@ components:
       properties:
         what: {type: string}
         do: {type: string}
+        runbook: {type: string, description: "The anchor of its section in the manual's runbooks.md."}
+    Traffic:
+      type: object
+      description: What a gateway has been asked in this minute and the last. Only the cluster's own failures count as failed.
+      required: [pushes, failed_pushes, fetches, failed_fetches]
+      properties:
+        pushes: {type: integer}
+        failed_pushes: {type: integer}
+        fetches: {type: integer}
+        failed_fetches: {type: integer}
+        failing: {type: array, items: {$ref: "#/components/schemas/Busy"}, description: "The repositories with the most failed requests, of Git and the API."}
+        failing_seconds: {type: integer, description: "How long requests have been failing, without a pause of a minute."}
     Process:
       type: object
       required: [name, role]
@@ -1627,6 +1639,7 @@ components:
             up: {type: boolean, description: It answered just now.}
             busiest: {type: array, items: {$ref: "#/components/schemas/Busy"}, description: A gateway's part of the cluster's busiest.}
             busiest_tenants: {type: array, items: {$ref: "#/components/schemas/BusyTenant"}}
+            traffic: {$ref: "#/components/schemas/Traffic", x-omitzero: true}
             fault: {type: string, description: "Why a gateway does not serve as it should, in words that follow its name."}
             hosts: {type: array, items: {type: string}, description: "The name and the IP addresses of a gateway's machine, if it listens on every address."}
             unready: {type: string, description: "Why clients should go to another gateway, such as that it is starting, stopping or cut off."}
@@ -1644,6 +1657,7 @@ components:
         version: {type: string, description: "The version that it last reported."}
         level: {type: integer, format: uint32, description: "The newest level of formats and rules that this version has."}
         incompatible: {type: boolean, description: "It runs, but as a version that cannot talk to the gateway that was asked. Its state is then unknown."}
+        lost_groups: {type: integer, description: "The closed groups that need a disk which it no longer has."}
         refilling_groups: {type: integer, description: "The groups that have yet to take its present disk in place of an earlier one."}
         repaired: {type: integer, description: "How many repairs it has finished since its start."}
         silent_seconds: {type: integer, description: "How long the planner has missed its reports."}

@@ -25,6 +25,17 @@ func (p *CopyProgress) String() string {
 	return text
 }
 
+// worryingLag makes a follower's status unhealthy.
+const worryingLag = 10 * time.Second
+
+// IsBehind reports whether the lag is more than a healthy follower has.
+func (p *CopyProgress) IsBehind() bool { return p.LagUnknown || p.LagSeconds > worryingLag.Seconds() }
+
+// InTrouble reports whether the region refuses clients, or would lose more than a moment's pushes if it were promoted.
+func (r RegionStatus) InTrouble() bool {
+	return r.Refuses != "" || r.Rival || r.Progress != nil && (r.Progress.IsBehind() || r.Progress.Error != "")
+}
+
 // Role says what a region is, and how far a follower has come.
 func (r RegionStatus) Role() string {
 	text := "a follower"

@@ -660,7 +660,10 @@ type NodeStatus struct {
 	LeftoverNames []string `json:"leftover_names,omitempty"`
 
 	// Level The newest level of formats and rules that this version has.
-	Level      uint32 `json:"level,omitempty"`
+	Level uint32 `json:"level,omitempty"`
+
+	// LostGroups The closed groups that need a disk which it no longer has.
+	LostGroups int    `json:"lost_groups,omitempty"`
 	Machine    string `json:"machine"`
 	Name       string `json:"name"`
 	NearlyFull bool   `json:"nearly_full,omitempty"`
@@ -795,6 +798,9 @@ type Presence struct {
 	// Hosts The name and the IP addresses of a gateway's machine, if it listens on every address.
 	Hosts []string `json:"hosts,omitempty"`
 
+	// Traffic What a gateway has been asked in this minute and the last. Only the cluster's own failures count as failed.
+	Traffic Traffic `json:"traffic,omitempty,omitzero"`
+
 	// Unready Why clients should go to another gateway, such as that it is starting, stopping or cut off.
 	Unready string `json:"unready,omitempty"`
 
@@ -804,8 +810,11 @@ type Presence struct {
 
 // Problem defines model for Problem.
 type Problem struct {
-	Do   string `json:"do"`
-	What string `json:"what"`
+	Do string `json:"do"`
+
+	// Runbook The anchor of its section in the manual's runbooks.md.
+	Runbook string `json:"runbook,omitempty"`
+	What    string `json:"what"`
 }
 
 // Process defines model for Process.
@@ -1333,6 +1342,20 @@ type TokenRequest struct {
 	Grant `yaml:",inline"`
 	// Embedded fields due to inline allOf schema
 	TTL string `json:"ttl,omitempty"`
+}
+
+// Traffic What a gateway has been asked in this minute and the last. Only the cluster's own failures count as failed.
+type Traffic struct {
+	FailedFetches int `json:"failed_fetches"`
+	FailedPushes  int `json:"failed_pushes"`
+
+	// Failing The repositories with the most failed requests, of Git and the API.
+	Failing []Busy `json:"failing,omitempty"`
+
+	// FailingSeconds How long requests have been failing, without a pause of a minute.
+	FailingSeconds int `json:"failing_seconds,omitempty"`
+	Fetches        int `json:"fetches"`
+	Pushes         int `json:"pushes"`
 }
 
 // TreeEntry defines model for TreeEntry.

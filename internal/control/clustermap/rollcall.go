@@ -94,6 +94,7 @@ func (c *Client) answerCalls(ctx context.Context, answer *rollCallAnswer, calls 
 	if describe := c.describe.Load(); describe != nil && byStatus {
 		now := (*describe)()
 		answer.Busiest, answer.Fault, answer.Unready, answer.Hosts = now.Busiest, now.Fault, now.Unready, now.Hosts
+		answer.Traffic = now.Traffic
 		answer.BusiestTenants = now.BusiestTenants
 	}
 	if err == nil {
@@ -105,10 +106,11 @@ func (c *Client) answerCalls(ctx context.Context, answer *rollCallAnswer, calls 
 // rollCallAnswer is the value of a process's key.
 type rollCallAnswer struct {
 	types.Process
-	Busiest []types.Busy `json:"busiest,omitempty"`
-	Fault   string       `json:"fault,omitempty"`
-	Unready string       `json:"unready,omitempty"`
-	Hosts   []string     `json:"hosts,omitempty"`
+	Busiest []types.Busy  `json:"busiest,omitempty"`
+	Traffic types.Traffic `json:"traffic,omitzero"`
+	Fault   string        `json:"fault,omitempty"`
+	Unready string        `json:"unready,omitempty"`
+	Hosts   []string      `json:"hosts,omitempty"`
 	// BusiestTenants is absent from an earlier release's answer.
 	BusiestTenants []types.BusyTenant `json:"busiest_tenants,omitempty"`
 	// Run tells apart the processes that have had this name.
@@ -165,6 +167,7 @@ func (c *Client) call(
 			up := counts(answer, kv.ModRevision, reply.Header.Revision)
 			roll[answer.Name] = &types.Presence{
 				Process: answer.Process, Up: up, Busiest: answer.Busiest, Fault: answer.Fault, Unready: answer.Unready, Hosts: answer.Hosts,
+				Traffic:        answer.Traffic,
 				BusiestTenants: answer.BusiestTenants,
 			}
 		}

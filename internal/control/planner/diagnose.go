@@ -13,10 +13,14 @@ import (
 )
 
 // diagnosis adds problems to a status.
-type diagnosis struct{ *types.Status }
+type diagnosis struct {
+	*types.Status
+	// runbook is that of the problems which are added next. Each method has its own copy, so setting it there changes no caller's.
+	runbook string
+}
 
 func (s diagnosis) problem(what, do string) {
-	s.Problems = append(s.Problems, types.Problem{What: what, Do: do})
+	s.Problems = append(s.Problems, types.Problem{What: what, Do: do, Runbook: s.runbook})
 }
 
 // nodesProblem adds a problem that names the nodes which have it, if any do.
@@ -42,6 +46,7 @@ func (s diagnosis) ifServing(text string) string {
 
 // diagnose lists the problems, the worst first.
 func (s diagnosis) diagnose(f *fleet, known knowledge, served availability) {
+	s.runbook = types.RunbookQuorumLost
 	if r := s.Repositories; r != nil && (r.Unavailable > 0 || served.refusesUncounted) {
 		what := fmt.Sprintf("repositories that refuse pushes and reads: %d of %d", r.Unavailable, r.Total)
 		if r.UncountedGroups > 0 {
@@ -49,9 +54,11 @@ func (s diagnosis) diagnose(f *fleet, known knowledge, served availability) {
 		}
 		s.problem(what, "Their groups have no majority, as follows.")
 	}
+	s.runbook = types.RunbookVersions
 	incompatible := func(n types.NodeStatus) bool { return n.Incompatible }
 	s.nodesProblem(incompatible, "nodes that run a version which cannot talk to the gateway that was asked",
 		"Finish the upgrade, so that every process runs the same version. Until then, gateways of their own version may still use them.")
+	s.runbook = types.RunbookCopiesGone
 	if names, displaced := f.returnable(f.closedGroups()); len(displaced) > 0 {
 		s.problem("nodes that went back to an earlier data folder, while closed groups are in the one that it replaced: "+report.Few(displaced),
 			"Stop them, put that folder back or unmount what covers it, and start them again. Nothing is lost then.")
@@ -70,6 +77,7 @@ func (s diagnosis) diagnose(f *fleet, known knowledge, served availability) {
 		s.diagnoseRestarts()
 		s.diagnoseMajorities(served)
 	}
+	s.runbook = types.RunbookDisk
 	if s.Groups.Unwritable > 0 && s.Repositories != nil {
 		s.problem(fmt.Sprintf("repositories that refuse pushes, as too few of their copies can write: %d, in %d groups", s.Repositories.Unwritable, s.Groups.Unwritable),
 			"Bring back their nodes that are down, or free space on those that cannot write.")
@@ -77,6 +85,7 @@ func (s diagnosis) diagnose(f *fleet, known knowledge, served availability) {
 	s.diagnoseProcesses(known)
 	s.diagnoseNodes(f)
 	s.diagnoseMaintenance(f)
+	s.runbook = types.RunbookCopiesBehind
 	draining := func(n types.NodeStatus) bool { return n.Drain != nil && n.Groups > 0 }
 	switch busy := s.Groups.Moving + s.Groups.Waiting; {
 	case busy > 0:
@@ -97,6 +106,7 @@ func (s diagnosis) diagnose(f *fleet, known knowledge, served availability) {
 }
 
 func (s diagnosis) diagnoseMajorities(served availability) {
+	s.runbook = types.RunbookQuorumLost
 	if count := len(slices.DeleteFunc(slices.Clone(served.ofGroup), func(s service) bool { return s != down })); count > 0 {
 		s.problem(fmt.Sprintf("groups without a majority up, which refuse pushes and reads: %d", count),
 			"Bring their nodes back. If they are running, the gateway that was asked is cut off from them. "+
@@ -105,6 +115,7 @@ func (s diagnosis) diagnoseMajorities(served availability) {
 }
 
 func (s diagnosis) diagnoseForgotten(f *fleet) {
+	s.runbook = types.RunbookControl
 	forgotten, holders := f.forgotten(), map[string]bool{}
 	for _, promisers := range forgotten {
 		for _, p := range promisers {
@@ -127,6 +138,7 @@ func (s diagnosis) diagnoseForgotten(f *fleet) {
 
 // diagnoseLeftovers names the repositories that a disk holds and the cluster may not serve (rule 15).
 func (s diagnosis) diagnoseLeftovers() {
+	s.runbook = types.RunbookCopiesBehind
 	cutOff := func(n types.NodeStatus) bool { return n.LeftoverGroups > 0 && (!n.Up || len(n.Unchecked) > 0) }
 	s.nodesProblem(cutOff, "nodes that keep groups which have left them, and seem cut off from the cluster",
 		"Mend their network. They then check that the members hold as much, and a drain ends. "+
@@ -148,6 +160,7 @@ func (s diagnosis) diagnoseLeftovers() {
 
 // diagnoseRestarts explains why a node that is up does not count yet (rule 20).
 func (s diagnosis) diagnoseRestarts() {
+	s.runbook = types.RunbookNodeWaits
 	var awaited []string
 	for _, n := range s.Nodes {
 		awaited = append(awaited, n.Awaited...)
@@ -183,6 +196,7 @@ func (s diagnosis) diagnoseProcesses(known knowledge) {
 			down[p.Role] = append(down[p.Role], p.Name)
 		}
 	}
+	s.runbook = types.RunbookControl
 	if !s.ControlUp {
 		do := "See that they reach each other and have the gateway's version, and read their logs."
 		switch s.ControlFault {
@@ -197,6 +211,7 @@ func (s diagnosis) diagnoseProcesses(known knowledge) {
 	if names := down["control"]; len(names) > 0 {
 		s.problem("controls down: "+report.Few(names), "Start them. One that lost its data rejoins by itself from an empty folder.")
 	}
+	s.runbook = types.RunbookGateway
 	if names := down["gateway"]; len(names) > 0 {
 		s.problem("gateways down: "+report.Few(names), "Start them, or run `quorate control forget NAME` for one that is retired.")
 	}
@@ -206,6 +221,7 @@ func (s diagnosis) diagnoseProcesses(known knowledge) {
 				"Read its log. If the cause is on its own machine, send its clients to other gateways meanwhile.")
 		}
 	}
+	s.runbook = types.RunbookControl
 	if s.ControlUp && known.view.Recovery().GetWaiting() {
 		what := "control lost data and is taking it back from the nodes, so nothing moves"
 		if names := unheard(known.view, func(node string) bool { return known.reports[node].GetTerm() == known.term }); len(names) > 0 {
@@ -216,6 +232,7 @@ func (s diagnosis) diagnoseProcesses(known knowledge) {
 }
 
 func (s diagnosis) diagnoseNodes(f *fleet) {
+	s.runbook = types.RunbookNodeDown
 	do := fmt.Sprintf("Start them. The groups of a node that is silent for %v move elsewhere if they can; `quorate nodes drain NAME` moves them now.",
 		time.Duration(s.Settings.GraceSeconds)*time.Second)
 	if f.tooManyMissing() {
@@ -228,8 +245,10 @@ func (s diagnosis) diagnoseNodes(f *fleet) {
 		"They follow no change of the map. Check their network to control and the disks of their state folders, and read their logs.")
 	s.nodesProblem(func(n types.NodeStatus) bool { return n.WrongDisk }, "nodes whose disk is not the one in the map",
 		"Wait. If it lasts, see in their logs why they cannot report to control.")
+	s.runbook = types.RunbookDisk
 	s.nodesProblem(func(n types.NodeStatus) bool { return n.Up && n.ReadOnly }, "nodes that cannot write",
 		"Free space on their disks or repair them, or run `quorate nodes drain NAME`.")
+	s.runbook = types.RunbookCopiesBehind
 	// A long backlog holds comparisons back, and is reported as such below.
 	s.nodesProblem(func(n types.NodeStatus) bool { return len(n.Unchecked) > 0 && n.Stale == 0 }, "nodes that could not compare themselves with a peer that is up",
 		"Ask again. If it lasts, check the network between them; --json names the peers.")
@@ -263,6 +282,7 @@ func (f *fleet) overdue() (count uint32, names []string) {
 }
 
 func (s diagnosis) diagnoseMaintenance(f *fleet) {
+	s.runbook = types.RunbookCopiesBehind
 	if count, names := f.overdue(); count > 0 {
 		s.problem(fmt.Sprintf("overdue maintenance: %d, such as %s", count, strings.Join(names[:min(len(names), report.ShownNames)], ", ")),
 			`Look for "maintenance failed" and "repair keeps failing" in those nodes' logs. Erased objects stay on a node until its purge has ended.`)

@@ -168,6 +168,8 @@ func TestTwoNewDisksCloseAGroup(t *testing.T) {
 	p.edit(t, "node2", func(n *clustermap.Node) { n.Disk++ })
 	require.Empty(t, p.plan())
 	require.Equal(t, types.Groups{Total: 60, Short: 60, Closed: 60}, p.fleet().availability().groups)
+	nodes := p.fleet().describe(nil)
+	require.Equal(t, []int{60, 60, 0}, []int{nodes[0].LostGroups, nodes[1].LostGroups, nodes[2].LostGroups})
 }
 
 func TestAReopenedGroupTakesOnlyNodesThatHaveLeftIt(t *testing.T) {
@@ -252,6 +254,6 @@ func TestGroupsThatLostEveryCopyAreSaidToBeUncounted(t *testing.T) {
 	served := f.availability()
 	require.Equal(t, types.Repositories{UncountedGroups: 4}, served.repositories)
 	s := &types.Status{ControlUp: true, Repositories: &served.repositories, Groups: served.groups}
-	diagnosis{s}.diagnose(f, knowledge{view: f.view}, served)
+	diagnosis{Status: s}.diagnose(f, knowledge{view: f.view}, served)
 	require.Contains(t, s.Problems[0].What, "leave out the repositories of 4 groups")
 }

@@ -18,6 +18,7 @@ func asideCopies(copies []*pb.AsideCopy) (shown []types.AsideCopy) {
 
 // diagnoseOverruled keeps the cluster from being healthy until an operator has dealt with pushes that it may have lost.
 func (s diagnosis) diagnoseOverruled() {
+	s.runbook = types.RunbookPushSetAside
 	var count int
 	var places []string
 	for _, n := range s.Nodes {

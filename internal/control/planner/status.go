@@ -97,7 +97,7 @@ func (a *Admin) status(ctx context.Context) *types.Status {
 		s.Storage = f.storage(known.plan.History, time.Now())
 	}
 	served.acquitGateways(s.Processes)
-	diagnosis{s}.diagnose(f, known, served)
+	diagnosis{Status: s}.diagnose(f, known, served)
 	s.Closed = s.Closed[:min(len(s.Closed), shownGroups)]
 	s.Healthy = len(s.Problems) == 0
 	return s
@@ -155,11 +155,13 @@ func (k *knowledge) readReports(ctx context.Context, c *clustermap.Client) error
 }
 
 func (f *fleet) describe(surveys map[string]router.Survey) (nodes []types.NodeStatus) {
-	homes, refilling := map[string]int{}, map[string]int{}
+	homes, refilling, lost := map[string]int{}, map[string]int{}, map[string]int{}
 	for _, c := range f.view.Configs() {
 		homes[c.Members[0].Node]++
 		for _, m := range c.Members {
-			if f.renewed(m) && !f.view.Closed(c) {
+			if f.renewed(m) && f.view.Closed(c) {
+				lost[m.Node]++
+			} else if f.renewed(m) {
 				refilling[m.Node]++
 			}
 		}
@@ -182,7 +184,7 @@ func (f *fleet) describe(surveys map[string]router.Survey) (nodes []types.NodeSt
 			Name: info.Name, Address: info.Address, Zone: info.Zone, Machine: info.Machine, Weight: cmp.Or(info.Weight, 1),
 			Up: up, SilentSeconds: int(c.silence.Seconds()), WrongDisk: up && !survey.Incompatible && survey.Disk != n.Disk,
 			Version: info.Version, Level: info.Level, Incompatible: survey.Incompatible, RefillingGroups: refilling[info.Name], Repaired: survey.Repaired,
-			Drain: f.drain(i, survey), Groups: f.held[i], Homes: homes[info.Name],
+			Drain: f.drain(i, survey), Groups: f.held[i], Homes: homes[info.Name], LostGroups: lost[info.Name],
 			Repositories: c.usage.GetRepositories(), FreeBytes: c.usage.GetFreeBytes(), TotalBytes: c.usage.GetTotalBytes(),
 			NearlyFull: c.full(), ReadOnly: c.usage.GetReadOnly(),
 			Stale: survey.Stale, StaleNames: survey.Names[:min(len(survey.Names), report.ShownNames)], Unchecked: unchecked[:min(len(unchecked), report.ShownNames)],

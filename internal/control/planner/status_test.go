@@ -69,7 +69,7 @@ func TestNoAdviceSaysThatPushesGoOnWhileSomeAreRefused(t *testing.T) {
 	f := newPaper(t, 3, 4).fleet()
 	advice := func(groups types.Groups) (all string) {
 		s := &types.Status{Groups: groups}
-		diagnosis{s}.diagnose(f, knowledge{view: f.view}, availability{})
+		diagnosis{Status: s}.diagnose(f, knowledge{view: f.view}, availability{})
 		for _, p := range s.Problems {
 			all += p.Do
 		}

@@ -33,6 +33,8 @@ type Tally struct {
 	steps [steps]step
 	// minutes holds the present minute and the one before.
 	minutes [2]minute
+	// Requests have failed from firstFailed to lastFailed, without a pause of failureLife.
+	firstFailed, lastFailed time.Time
 }
 
 type step struct {
@@ -45,6 +47,9 @@ type minute struct {
 	number int64
 	// refs counts pushes. The others count requests of every kind.
 	refs, repos, tenants counts
+	// failing counts the requests that the cluster failed, by repository.
+	failing                                      counts
+	pushes, failedPushes, fetches, failedFetches int
 }
 
 type reference struct{ repo, ref string }
@@ -86,16 +91,19 @@ func (t *Tally) AddPush(now time.Time, repo, ref string, result Result, took tim
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	s := t.step(now.UnixNano() / int64(Step))
+	m := t.minute(now.Unix() / 60)
 	s.pushes++
+	m.pushes++
 	s.latencies[band]++
 	switch result {
 	case Accepted:
 		s.accepted++
 	case Failed:
 		s.failed++
+		m.failedPushes++
 	}
 	if ref != "" {
-		t.minute(now.Unix() / 60).refs.add(reference{repo, ref})
+		m.refs.add(reference{repo, ref})
 	}
 }
 
@@ -119,7 +127,7 @@ func (t *Tally) step(number int64) *step {
 func (t *Tally) minute(number int64) *minute {
 	m := &t.minutes[number%2]
 	if m.number != number {
-		*m = minute{number, counts{}, counts{}, counts{}}
+		*m = minute{number: number, refs: counts{}, repos: counts{}, tenants: counts{}, failing: counts{}}
 	}
 	return m
 }

@@ -18,9 +18,6 @@ import (
 	"quorate/internal/gateway/region/terms"
 )
 
-// worryingLag makes a follower's status unhealthy.
-const worryingLag = 10 * time.Second
-
 var (
 	_ = promauto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "quorate_follower_lag_seconds", Help: "How far this follower is behind or, at the primary, the furthest of its followers. +Inf if that is unknown.",
@@ -161,7 +158,7 @@ func (r *Region) trouble(s *standing) (refuses string, _ *types.Problem) {
 	case s.Fencing:
 		return types.RefusesSome, problem("That takes seconds, with control and a majority of the nodes.",
 			"this former primary refuses reads until all its gateways know that it follows %s", s.Primary)
-	case !p.LagUnknown && p.LagSeconds <= worryingLag.Seconds():
+	case !p.IsBehind():
 	case r.roleOfPrimary(s) == terms.Asking: // Say that it was removed, and the region that knows so reaches it but not this follower.
 		return "", problem("See `quorate status` there.", "this follower is %s, and its primary, %s, is not serving", p, s.Primary)
 	default:
@@ -179,6 +176,7 @@ func (r *Region) AddStatus(ctx context.Context, status *types.Status) {
 	status.Regions = r.regions(s)
 	refuses, problem := r.trouble(s)
 	if problem != nil {
+		problem.Runbook = types.RunbookRegion
 		status.Healthy, status.Problems = false, append(status.Problems, *problem)
 	}
 	if refuses == types.RefusesAll && status.Repositories != nil {

@@ -128,6 +128,13 @@ func (r *Request) Log() {
 	now := r.began.Add(r.took - r.early)
 	if r.Operation <= API && r.outcome != Rejected && r.outcome != Unauthenticated && protocol.ValidRepoName(r.Repo) == nil {
 		r.log.Activity.AddRequest(now, r.Repo)
+		failed := r.outcome.ClusterFailed()
+		if failed {
+			r.log.Activity.AddFailure(now, r.Repo)
+		}
+		if r.Operation == Fetch || failed && (r.Operation == AdvertiseFetch || r.Operation == List) {
+			r.log.Activity.AddFetch(now, failed)
+		}
 	}
 	r.writeLine(now, r.took)
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -142,7 +143,10 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	ctl.Describe(func() types.Presence {
 		unready := routes.unready(routes.endpoints.Load(), false, g.cutOff)
 		repos, tenants := g.busiest()
-		return types.Presence{Busiest: repos, BusiestTenants: tenants, Fault: g.fault(), Unready: unready, Hosts: ownHosts(cfg.Listen)}
+		return types.Presence{
+			Busiest: repos, BusiestTenants: tenants, Traffic: g.requests.Activity.Traffic(time.Now()),
+			Fault: g.fault(), Unready: unready, Hosts: ownHosts(cfg.Listen),
+		}
 	})
 	rest := handlers.New(handlers.Options{
 		Access: access, Cluster: g.cluster, Repos: g, Memory: g.memory, Region: own, Tenants: registry, Limits: limits,

@@ -35,6 +35,7 @@ var (
 		"style":  func() template.CSS { return template.CSS(style) },
 		"script": func() template.JS { return template.JS(script) },
 		"count":  count, "size": size, "clock": clock, "spans": spans, "visible": visible, "few": report.Few,
+		"moment": moment, "forecast": forecast,
 	}).Parse(markup))
 
 	policy = fmt.Sprintf("default-src 'none'; style-src %s; script-src %s; connect-src 'self'; img-src data:; "+
@@ -89,9 +90,17 @@ func (p *Page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "method not allowed", http.StatusMethodNotAllowed)
 	default:
 		header.Set("Content-Type", "text/html; charset=utf-8")
-		survey := p.surveys.latest()
-		if err := layout.Execute(w, newView(p.Gateway, survey, p.Activity, time.Now())); err != nil && r.Context().Err() == nil {
+		if err := p.draw(w, r); err != nil && r.Context().Err() == nil {
 			slog.Warn("the status page was cut short", "error", err)
 		}
 	}
+}
+
+func (p *Page) draw(w http.ResponseWriter, r *http.Request) error {
+	if name := r.URL.Query().Get(manualParameter); name != "" {
+		return serveManual(w, name)
+	}
+	v := newView(p.Gateway, p.surveys.latest(), p.Activity, time.Now())
+	v.Host = r.Host
+	return layout.Execute(w, v)
 }

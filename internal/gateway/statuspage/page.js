@@ -6,12 +6,16 @@ const pauseMs = 5000;
 const timeoutMs = 15000;
 // A new page can take seconds if nodes are silent, so a cheaper question shows sooner that the gateway is gone.
 const probeGapMs = 1000;
-const probeTimeoutMs = 1500;
+// A slow link is no silence, so each limit allows for the slowest of the recent round trips. The page's own load gives the first.
+const [loaded] = performance.getEntriesByType("navigation");
+let roundTripMs = Math.min(loaded ? loaded.responseStart - loaded.requestStart : 0, timeoutMs);
+const probeLateMs = () => 1500 + 2 * roundTripMs;
 // A page that is this old is overdue, whatever the cause. Bad news may stand for longer, as a sick cluster is slow to answer.
-const overdueMs = () => pauseMs + (document.querySelector("#health.good") ? 3000 : timeoutMs);
+const overdueMs = () => pauseMs + (document.querySelector("#health.good") ? 3000 : timeoutMs) + 2 * roundTripMs;
 const trouble = document.getElementById("trouble");
 let shownAt = Date.now();
 let refreshing = false;
+let probing = false;
 // An answer is not believed if the gateway has been silent since it was asked.
 let silentAt = 0;
 let next;
@@ -38,12 +42,12 @@ function show(fresh) {
 }
 
 function doubt(why) {
-  const heading = document.createElement("h2");
-  heading.textContent = "Unknown";
   const health = document.getElementById("health");
   health.className = "card warn";
-  health.replaceChildren(heading);
-  document.title = "Unknown · Quorate";
+  health.querySelector(".all-well")?.remove();
+  // The last problems stay, as they may be why the gateway is gone.
+  health.querySelector("h2").textContent = health.querySelector("li") ? "Unknown. These were the last problems" : "Unknown";
+  document.title = `Unknown · Quorate at ${location.host}`;
   trouble.textContent = `This is out of date: ${why.trim().slice(0, 200)}.`;
   trouble.hidden = false;
 }
@@ -74,10 +78,19 @@ async function refresh() {
 async function probe() {
   if (document.hidden) return;
   if (trouble.hidden && Date.now() - shownAt > overdueMs()) doubt("a new page is overdue");
-  await get(location.pathname + "healthz", probeTimeoutMs).catch(() => {
-    silentAt = Date.now();
-    doubt("the gateway is not answering");
-  });
+  if (probing) return;
+  probing = true;
+  const askedAt = Date.now();
+  // A late probe is still awaited, as only its answer shows that the link has become slow.
+  const late = setTimeout(silent, probeLateMs());
+  await get(location.pathname + "healthz", timeoutMs).then(() => (roundTripMs = Math.max(Date.now() - askedAt, roundTripMs / 2)), silent);
+  clearTimeout(late);
+  probing = false;
+}
+
+function silent() {
+  silentAt = Date.now();
+  doubt("the gateway is not answering");
 }
 
 document.addEventListener("visibilitychange", () => (document.hidden ? doubt("the page was out of view") : refresh()));

@@ -117,6 +117,7 @@ func TestNothingIsChartedFromBeforeTheGatewayStarted(t *testing.T) {
 func TestANodeThatDoesNotCountIsNotGreen(t *testing.T) {
 	for state, n := range map[string]types.NodeStatus{
 		"waiting": {WaitingGroups: 1}, "other version": {Incompatible: true}, "refilling": {RefillingGroups: 1, Stale: 9},
+		"lost its data": {LostGroups: 1},
 	} {
 		n.Up = true
 		require.Equal(t, state, describe(n).State)

@@ -37,6 +37,8 @@ type survey struct {
 	Time time.Time
 	// began has, for each node with stale replicas, where it stood when the page first saw them.
 	began map[string]milestone
+	// onsets has one for each of the Problems.
+	onsets []onset
 }
 
 type milestone struct {
@@ -54,7 +56,7 @@ func (s *surveys) latest() *survey {
 	arrived := s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var before map[string]milestone
+	before := &survey{}
 	if s.last != nil {
 		if arrived.Sub(s.last.Time) < s.last.Interval()-almostDue {
 			return s.last
@@ -62,19 +64,20 @@ func (s *surveys) latest() *survey {
 		age := s.now().Sub(s.last.Time)
 		s.sleep(s.last.Interval() - age)
 		if age < staleAfter*s.last.Interval() {
-			before = s.last.began
+			before = s.last
 		}
 	}
 	// Not the request's context: if its browser left, every node would seem down to the others.
 	next := &survey{Time: s.now(), began: map[string]milestone{}}
 	next.Status = s.ask(context.Background())
 	for _, n := range next.Nodes {
-		if first, seen := before[n.Name]; n.Stale > 0 && seen && first.repaired <= n.Repaired {
+		if first, seen := before.began[n.Name]; n.Stale > 0 && seen && first.repaired <= n.Repaired {
 			next.began[n.Name] = first
 		} else if n.Stale > 0 {
 			next.began[n.Name] = milestone{n.Repaired, next.Time}
 		}
 	}
+	next.onsets = next.onsetsAfter(before)
 	s.last = next
 	return next
 }

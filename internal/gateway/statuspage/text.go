@@ -14,6 +14,23 @@ func size(bytes uint64) string { return humanize.IBytes(bytes) }
 
 func clock(t time.Time) string { return t.UTC().Format(time.TimeOnly) }
 
+// moment writes a time that is no later than now, and how long ago that was.
+func moment(t, now time.Time) string {
+	format := time.TimeOnly
+	if now.Sub(t) > 12*time.Hour {
+		format = time.DateTime
+	}
+	return t.UTC().Format(format) + " UTC (" + humanize.RelTime(t, now, "ago", "ago") + ")"
+}
+
+// forecast says how long the disks' room lasts.
+func forecast(days float64) string {
+	if days > 365 {
+		return "over a year"
+	}
+	return amount(days) + " days"
+}
+
 // visible escapes what would not be drawn. Such a character can reorder or hide the rest of a name.
 func visible(name string) string {
 	quoted := strconv.Quote(name)

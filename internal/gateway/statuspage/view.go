@@ -20,9 +20,15 @@ const (
 // view is what page.html draws.
 type view struct {
 	*survey
-	Gateway string
-	// Level is "good", "warn", or "bad" if some repositories refuse pushes.
-	Level                      string
+	// Host is the name by which the browser reached the Gateway.
+	Host, Gateway string
+	// Level is the Verdict's colour: "good", "warn", or "bad" if some repositories refuse pushes.
+	Verdict, Level string
+	Problems       []problem
+	Silences       []silence
+	Traffic        traffic
+	// Controls has their addresses, which tell one cluster from another.
+	Controls                   []string
 	NodesUp, Gateways, Members tally
 	Replicas, Stale            int
 	Zones                      []*zone
@@ -69,17 +75,15 @@ type repair struct {
 func newView(gateway string, s *survey, pushes *activity.Tally, now time.Time) *view {
 	samples := pushes.Samples(now)
 	v := &view{
-		survey: s, Gateway: gateway, Level: "warn", Few: len(s.Nodes) <= fewNodes,
+		survey: s, Gateway: gateway, Few: len(s.Nodes) <= fewNodes,
 		Rate: rateChart(samples), Latency: latencyChart(samples), Hot: pushes.Hottest(now, shownHot),
+		Problems: s.problems(), Silences: s.silences(), Traffic: s.traffic(pushes, now),
 	}
-	if s.Healthy {
-		v.Level = "good"
-	} else if s.Groups.Closed+s.Groups.Unavailable+s.Groups.Unwritable > 0 || s.RegionRefuses() != "" {
-		v.Level = "bad"
-	}
+	v.Verdict, v.Level = s.verdict()
 	for _, p := range s.Processes {
 		if p.Role == "control" {
 			v.Members.add(p.Up)
+			v.Controls = append(v.Controls, cmp.Or(p.Address, p.Name))
 		} else {
 			v.Gateways.add(p.Up)
 		}
@@ -113,6 +117,8 @@ func describe(n types.NodeStatus) node {
 		return node{n, "other version", "bad"}
 	case n.Waiting():
 		return node{n, "waiting", "bad"}
+	case n.LostGroups > 0:
+		return node{n, "lost its data", "bad"}
 	case n.ReadOnly:
 		return node{n, "cannot write", "bad"}
 	case n.WrongDisk:

@@ -63,8 +63,9 @@ func expectNodes(s *types.Status, nodes []string) {
 	if len(missing) > 0 {
 		s.Healthy = false
 		s.Problems = append(s.Problems, types.Problem{
-			What: "nodes that have never joined: " + report.Few(missing),
-			Do:   "Start them. If they run, their logs say why they cannot reach control.",
+			What:    "nodes that have never joined: " + report.Few(missing),
+			Do:      "Start them. If they run, their logs say why they cannot reach control.",
+			Runbook: types.RunbookNodeDown,
 		})
 	}
 }
