@@ -4,3 +4,45 @@
 
 One machine shares its processors and its loopback among all nodes, so it cannot say what gives out first when each node has a machine, nor whether four times the machines take four times the pushes.
 The target is 25,000 pushes a second over 300,000 repositories, with none failed and a p99 under 250 ms, at 0.8 of linear growth. The aim is 50,000. The smallest clusters that can say are one of 9 nodes and one of 36.
+
+## The method
+
+Each node and each gateway had a virtual machine of four processors and 16 GiB. The build was `9e169958`. There were 300,000 small repositories, no reads, and an open loop of 20 s after 5 s of warm-up, with HTTPS, fsync and all checks on.
+These are single runs. The hosts stole 6 to 11% of the nodes' processors on average, and half on the worst. The network was tunnels in user space, which cost each machine about half a processor. No run that we read broke a promise.
+
+## Nine nodes and five gateways
+
+| Offered, a second | p50, ms | p99, ms | Failed | The nodes' machines, busy; the busiest |
+|---|---|---|---|---|
+| 5,000 | 22 | 77 | 0 | 53%; 64% |
+| 6,000 | 26 | 134 | 0 | 54%; 69% |
+| 6,000, from four generators that lost up to half of their processors | 34 | 1,038 | 0 | 57%; 69% |
+| 7,000 | 48 | 1,943 | 0 | 63%; 78% |
+| 10,000 | 274 | The timeout | 17% | 69%; 81% |
+
+**The nodes' processors give out first,** at about 2,100 replicas' runs a second on each. The gateways were half idle. A run cost 0.7 ms:
+
+| Of a node's time at 10,000 | |
+|---|---|
+| Checking objects | 17% |
+| The collector. The default budget stops at 2 GiB, and the heap was 1.5 | 16% |
+| System calls | 15% |
+| Loading a cold repository's state, for a quarter of the runs | 6% |
+| Writing the log | 4% |
+
+At 7,000 the two busiest repositories had a median of 180 and 216 ms, where the rest had 43. At 10,000 the gateways told pushes to any repository `busy`, also where its nodes had time.
+
+## 54 nodes and 22 gateways
+
+Six times the nodes would take 36,000 if growth were linear, and 0.8 of that is 28,800. Each generator has its own repositories, so each has its own p99.
+
+| Offered | Zipf | Failed | The generators' p99s, ms |
+|---|---|---|---|
+| 25,000, from 14 generators | 1 | 0 | Nine had 105 to 266. Three that lost half of their processors had 613 to 1,691. Those of the two busiest repositories had 533 and 2,325 |
+| 25,000, from the 11 soundest | 1 | 0 | Seven had 86 to 103. Two that were robbed had 229 and 255. Those of the two busiest repositories had 441 and 607 |
+| 32,000, from the same | 0.8 | All at one generator, which lost 36% of its processors and collapsed | The other ten sent 29,300 a second, and had 98 to 166 |
+
+In the second run, the gateways' own logs give 18 ms at the median and 269 at p99, over all 626,000 pushes. The nodes' machines were 45% busy, and those of the busiest repositories up to 79%.
+
+So the fleet grows at 0.8 of linear or better while no repository stands out, and took 25,000 with no failure. **The p99 is missed because of the busiest repositories.**
+Under Zipf's law the first takes 7.6% of any load, which is 1,900 pushes a second here, and nearly all that one of these machines can do. More machines do not help it. 50,000 was not tried, as that repository alone would need 3,800.
