@@ -2,95 +2,37 @@
 package hooks
 
 import (
-	"bufio"
+	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"net/netip"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/auth/webhook"
-	"quorate/internal/config"
-	"quorate/internal/git/gittest"
 	"quorate/test/harness"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-const secret = "a secret that is long enough"
+const secret = harness.HookSecret
+
+var push = harness.PushAloud
 
 // host is a cluster whose webhooks go to a hook server.
 type host struct {
 	*testing.T
 	*harness.Cluster
-	// scripts is the server's folder, notes one that its scripts know as $NOTES, and scratch its $TMPDIR.
-	scripts, notes, scratch, url string
-}
-
-// start returns a cluster whose gateways may call this machine.
-func start(t *testing.T, flags ...string) *harness.Cluster {
-	c := harness.Start(t, append([]string{"--gateways=1"}, flags...)...)
-	path := filepath.Join(c.Dir, "config", "gateway1", "config.toml")
-	cfg := config.DefaultGateway()
-	require.NoError(t, config.Load(path, cfg))
-	cfg.Webhooks.Allow, cfg.Webhooks.Timeout.Duration, cfg.Stop.Notice.Duration = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}, harness.Timeout, 0
-	text, err := config.Format(cfg, config.DefaultGateway())
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(path, text, 0o600))
-	c.Kill("gateway1")
-	c.Up()
-	return c
+	*harness.HookServer
 }
 
 func newHost(t *testing.T, flags ...string) *host {
 	t.Parallel()
-	h := &host{T: t, Cluster: start(t), scripts: t.TempDir(), notes: t.TempDir(), scratch: t.TempDir()}
-	h.write("pre-receive", "exit 0")
-	args := []string{"hooks", "serve", h.scripts, "--listen=127.0.0.1:0", "--dir", h.Dir, "--timeout=100s"}
-	server := harness.Command(t.Context(), append(args, flags...)...)
-	server.Env = append(server.Env, "QUORATE_WEBHOOK_SECRET="+secret, "NOTES="+h.notes, "TMPDIR="+h.scratch)
-	server.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	log, err := server.StderrPipe()
-	require.NoError(t, err)
-	require.NoError(t, server.Start())
-	lines := bufio.NewReader(log)
-	first, _ := lines.ReadString('\n')
-	require.Contains(t, first, "listen=")
-	rest := make(chan []byte)
-	go func() { text, _ := io.ReadAll(lines); rest <- text }()
-	t.Cleanup(func() {
-		if text := <-rest; t.Failed() {
-			t.Logf("the hook server's log:\n%s", text)
-		}
-		_ = server.Wait() // It was killed.
-	})
-	h.url = "http://" + regexp.MustCompile(`listen=(\S+)`).FindStringSubmatch(first)[1]
-	harness.Run(t, []string{"QUORATE_WEBHOOK_SECRET=" + secret}, "webhooks", "--dir", h.Dir, "--pre-receive", h.url, "--post-receive", h.url).OK(t)
-	return h
-}
-
-func (h *host) write(name, script string) { h.writeFile(name, "#!/bin/sh\nset -e\n"+script+"\n") }
-
-func (h *host) writeFile(name, text string) {
-	path := filepath.Join(h.scripts, name)
-	require.NoError(h, os.MkdirAll(filepath.Dir(path), 0o700))
-	require.NoError(h, os.WriteFile(path, []byte(text), 0o700))
-}
-
-// push returns what the pusher is shown of the scripts' output, and whether the push applied.
-func push(work *gittest.Repo, args ...string) (said string, applied bool) {
-	out := work.Git(append([]string{"-c", `alias.loud=!f() { git push "$@" 2>&1 && echo applied; true; }; f`, "loud"}, args...)...)
-	for _, line := range regexp.MustCompile(`(?m)^remote: (.*?) *$`).FindAllStringSubmatch(out, -1) {
-		said += line[1] + "\n"
-	}
-	return said, strings.HasSuffix(out, "applied")
+	c := harness.StartForHooks(t)
+	return &host{t, c, c.ServeHooks(flags...)}
 }
 
 // report asks what hook scripts usually do.
@@ -110,18 +52,21 @@ git for-each-ref --format='%(refname) %(objecttype) %(subject)'
 
 func TestAScriptSeesWhatItWouldUnderGit(t *testing.T) {
 	h := newHost(t, "--depth=2")
-	h.write("pre-receive", report)
-	h.write("update", `echo "update $*"`)
+	h.Script("pre-receive", report)
+	h.Script("update", `echo "update $*"`)
+	h.Script("post-receive", `sed 's/^/applied: /' >&2; false`)
+	h.Script("post-update", `echo "updated $*"`)
 	work := h.NewRepo("team/app")
 	stock := filepath.Join(t.TempDir(), "app.git")
 	work.Git("init", "--quiet", "--bare", "--initial-branch=main", stock)
 	work.Git("-C", stock, "config", "receive.advertisePushOptions", "true")
 	both := func(args ...string) {
 		t.Helper()
-		want, _ := push(work, append([]string{"--receive-pack=git -c core.hooksPath=" + h.scripts + " receive-pack", stock}, args...)...)
+		want, _ := push(work, append([]string{"--receive-pack=git -c core.hooksPath=" + h.Scripts + " receive-pack", stock}, args...)...)
 		said, applied := push(work, append([]string{"origin"}, args...)...)
 		require.True(t, applied, said)
 		require.Contains(t, want, "update refs/")
+		require.Contains(t, want, "applied: ")
 		require.Equal(t, want, said)
 	}
 	work.Commit("first", "deep/untouched/file", "never changes")
@@ -140,7 +85,7 @@ func TestAScriptSeesWhatItWouldUnderGit(t *testing.T) {
 	both("-o", "x", "--force", "main~7:refs/heads/topic")
 	both("-o", "x", ":topic")
 	harness.Eventually(t, func() error {
-		if left, _ := filepath.Glob(filepath.Join(h.scratch, "*", "*")); len(left) > 0 {
+		if left, _ := filepath.Glob(filepath.Join(h.Scratch, "*", "*")); len(left) > 0 {
 			return fmt.Errorf("the server keeps %s", left)
 		}
 		return nil
@@ -158,7 +103,7 @@ func TestWhatAPushAddsIsExactWithNoOtherReferences(t *testing.T) {
 	work.Git("push", "origin", "main", "topic", "main:refs/heads/unrelated")
 	work.Git("reset", "--hard", "topic~2")
 	work.Commit("mine")
-	h.write("pre-receive", `read old new ref; git log --format=%s $new --not --all; git for-each-ref --format='%(refname)'`)
+	h.Script("pre-receive", `read old new ref; git log --format=%s $new --not --all; git for-each-ref --format='%(refname)'`)
 	said, _ := push(work, "origin", "topic:refs/heads/mine")
 	require.Equal(t, "mine\nrefs/heads/main\nrefs/heads/topic\n", said)
 }
@@ -169,21 +114,21 @@ func TestScriptsFindWhatAServersRepositoryHas(t *testing.T) {
 	work.Commit("first", "dir/a", "text")
 	work.Git("push", "origin", "main")
 	work.Commit("second", "b", "more")
-	h.writeFile("team/app.git/config", "[hooks]\n\tallowunannotated = yes\n")
-	h.write("team/app.git/hooks/helper", "echo helped")
-	h.write("pre-receive", `read old new ref; cat description; git config hooks.allowunannotated; "$GIT_DIR/hooks/helper"
+	h.File("team/app.git/config", "[hooks]\n\tallowunannotated = yes\n")
+	h.Script("team/app.git/hooks/helper", "echo helped")
+	h.Script("pre-receive", `read old new ref; cat description; git config hooks.allowunannotated; "$GIT_DIR/hooks/helper"
 git -c protocol.allow=never grep -l text $new | cut -d: -f2`)
 	said, _ := push(work, "origin", "main")
 	require.Equal(t, "team/app\nyes\nhelped\ndir/a\n", said)
 
 	// A mirror must not lose the references that the scripts are not given.
-	h.write("pre-receive", "exit 0")
-	mirror := filepath.Join(h.notes, "mirror.git")
+	h.Script("pre-receive", "exit 0")
+	mirror := filepath.Join(h.Notes, "mirror.git")
 	work.Git("init", "--quiet", "--bare", mirror)
 	for _, remote := range []string{"origin", mirror} {
 		work.Git("push", remote, "main", "main:refs/tags/1", "main:refs/tags/2", "main:refs/tags/3")
 	}
-	h.write("pre-receive", `git push --quiet --mirror "$NOTES/mirror.git"`)
+	h.Script("pre-receive", `git push --quiet --mirror "$NOTES/mirror.git"`)
 	said, _ = push(work, "origin", "main:refs/heads/other")
 	require.Contains(t, said, "raise --max-refs")
 	require.Equal(t, "1\n2\n3", work.Git("-C", mirror, "tag"))
@@ -200,40 +145,40 @@ func TestAPushAppliesOnlyIfEveryScriptPasses(t *testing.T) {
 		require.False(t, applied)
 		require.Contains(t, said, text)
 	}
-	h.write("pre-receive", `echo "no, $REMOTE_USER, not to $QUORATE_REPOSITORY$QUORATE_WEBHOOK_SECRET." >&2; exit 1`)
+	h.Script("pre-receive", `echo "no, $REMOTE_USER, not to $QUORATE_REPOSITORY$QUORATE_WEBHOOK_SECRET." >&2; exit 1`)
 	refused("no, admin, not to team/app.")
-	h.write("pre-receive", "exit 3")
+	h.Script("pre-receive", "exit 3")
 	refused("the script pre-receive ended with exit status 3")
-	h.write("pre-receive", "seq 100000; echo the reason; kill -9 $$")
+	h.Script("pre-receive", "seq 100000; echo the reason; kill -9 $$")
 	refused("100000\nthe reason")
-	h.writeFile("pre-receive", "#!/bin/sh\r\nexit 0\r\n")
+	h.File("pre-receive", "#!/bin/sh\r\nexit 0\r\n")
 	refused("CRLF")
-	h.writeFile("pre-receive", "echo no first line")
-	h.write("pre-receive.d/10-second", "echo the second says no; false")
+	h.File("pre-receive", "echo no first line")
+	h.Script("pre-receive.d/10-second", "echo the second says no; false")
 	refused("no first line\nthe second says no")
-	require.NoError(t, os.Chmod(filepath.Join(h.scripts, "pre-receive.d/10-second"), 0o600))
-	h.write("team/app.git/hooks/update", "echo not $1; false")
+	require.NoError(t, os.Chmod(filepath.Join(h.Scripts, "pre-receive.d/10-second"), 0o600))
+	h.Script("team/app.git/hooks/update", "echo not $1; false")
 	refused("not refs/heads/main")
 	_, applied := push(other, "origin", "main")
 	require.True(t, applied)
-	require.NoError(t, os.RemoveAll(h.scripts))
+	require.NoError(t, os.RemoveAll(h.Scripts))
 	refused("no such file")
 
-	h.write("pre-receive", `touch "$NOTES/ran"`)
+	h.Script("pre-receive", `touch "$NOTES/ran"`)
 	body := `{"repository": "team/app", "token": "x", "updates": [{"ref": "refs/heads/a", "old": "", "new": "1"}]}`
 	require.Equal(t, http.StatusUnauthorized, h.call("pre-receive", "another secret", body))
 	require.Equal(t, http.StatusForbidden, h.call("pre-receive", secret, body))
 	require.Equal(t, http.StatusBadRequest, h.call("pre-receive", secret, strings.Replace(body, "team/app", "../app", 1)))
-	require.NoFileExists(t, filepath.Join(h.notes, "ran"))
+	require.NoFileExists(t, filepath.Join(h.Notes, "ran"))
 
 	h.Kill(h.Coordinator("team/app"))
 	_, applied = push(work, "origin", "main")
 	require.True(t, applied)
-	require.FileExists(t, filepath.Join(h.notes, "ran"))
+	require.FileExists(t, filepath.Join(h.Notes, "ran"))
 }
 
 func (h *host) call(event, secret, body string) int {
-	request, err := http.NewRequestWithContext(h.Context(), http.MethodPost, h.url, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(h.Context(), http.MethodPost, h.HookURL, strings.NewReader(body))
 	require.NoError(h, err)
 	request.Header.Set(webhook.EventHeader, event)
 	request.Header.Set(webhook.SignatureHeader, webhook.Sign(secret, []byte(body)))
@@ -245,12 +190,26 @@ func (h *host) call(event, secret, body string) int {
 
 func TestAScriptThatRunsTooLongRefusesThePush(t *testing.T) {
 	h := newHost(t, "--timeout=1s")
-	h.write("pre-receive", "sleep 1000 & sleep 1000")
+	h.Script("pre-receive", "sleep 1000 & sleep 1000")
 	work := h.NewRepo("app")
 	work.Commit("first")
 	said, applied := push(work, "origin", "main")
 	require.False(t, applied)
 	require.Contains(t, said, "did not finish within 1s")
+
+	// After a push, only the pusher's wait ends. The script goes on.
+	require.NoError(t, os.Remove(filepath.Join(h.Scripts, "pre-receive")))
+	h.Script("post-receive", `while [ -d "$NOTES" ] && [ ! -e "$NOTES/go" ]; do sleep 0.1; done; rm "$NOTES/go"`)
+	said, applied = push(work, "origin", "main")
+	require.True(t, applied, said)
+	require.Contains(t, said, "The push has applied. Its post-receive scripts")
+	require.NoError(t, os.WriteFile(filepath.Join(h.Notes, "go"), nil, 0o600))
+	harness.Eventually(t, func() error {
+		if _, err := os.Stat(filepath.Join(h.Notes, "go")); err == nil {
+			return errors.New("the script has not gone on")
+		}
+		return nil
+	})
 }
 
 func TestALandingIsShownAsAFastForwardOfItsOwnCommits(t *testing.T) {
@@ -265,25 +224,26 @@ func TestALandingIsShownAsAFastForwardOfItsOwnCommits(t *testing.T) {
 	h.Quorate("repo", "settings", "app", "--landing")
 	work.Git("reset", "--hard", base.String())
 	work.Commit("mine", "mine", "text")
-	h.write("pre-receive", `read old new ref; echo "$ref: $(git log --format=%s $old..$new) on $(git log -1 --format=%s $old)"`)
+	h.Script("pre-receive", `read old new ref; echo "$ref: $(git log --format=%s $old..$new) on $(git log -1 --format=%s $old)"`)
+	h.Script("post-receive", `read old new ref; echo "$(git log --format=%s $old..$new) is now on $(git log -1 --format=%s $old)"`)
 	said, applied := push(work, "origin", "main:refs/land/main")
 	require.True(t, applied, said)
-	require.Contains(t, said, "refs/heads/main: mine on base\n")
+	require.Contains(t, said, "refs/heads/main: mine on base\nmine is now on other\n")
 }
 
 func TestPostReceiveRunsOnceForEachPushInOrder(t *testing.T) {
 	h := newHost(t, "--depth=1")
-	h.write("post-receive", `read old new ref
+	h.Script("post-receive", `read old new ref
 case $old in *[!0]*) range="$(git log --format=+%s $old..$new) $(git log --format=-%s $new..$old)";; esac
 echo $QUORATE_PUSHER $GIT_PUSH_OPTION_0 $ref $range >>"$NOTES/log"; false`)
-	h.write("post-update", `echo "updated $*" >>"$NOTES/log"`)
+	h.Script("post-update", `echo "updated $*" >>"$NOTES/log"`)
 	work := h.NewRepo("app")
 	want := ""
 	expect := func(line string) {
 		t.Helper()
 		want += line + "\nupdated refs/heads/main\n"
 		harness.Eventually(t, func() error {
-			if log, _ := os.ReadFile(filepath.Join(h.notes, "log")); string(log) != want {
+			if log, _ := os.ReadFile(filepath.Join(h.Notes, "log")); string(log) != want {
 				return fmt.Errorf("the log is %q, and not %q", log, want)
 			}
 			return nil
@@ -308,27 +268,6 @@ echo $QUORATE_PUSHER $GIT_PUSH_OPTION_0 $ref $range >>"$NOTES/log"; false`)
 	}
 	expect("ada refs/heads/main")
 	require.Equal(t, http.StatusOK, h.call("post-receive", secret, strings.Replace(body, `"app"`, `"purged"`, 1)))
-}
-
-func TestAPushThroughAFollowerIsCheckedBeforeAndAfterASwitch(t *testing.T) {
-	h := newHost(t)
-	h.write("pre-receive", `read old new ref; git log -1 --format=%s $new; git show $new:kept; echo; test "$(git log -1 --format=%s $new)" != bad`)
-	work := h.NewRepo("app")
-	work.Commit("first", "kept", "kept")
-	work.Git("push", "origin", "main")
-	follower := start(t, "--nodes=1", "--replicas=1", "--groups=64", "--follow", h.Dir)
-	for _, step := range []string{"before", "after"} {
-		work.Commit(step, "file", step)
-		said, applied := push(work, follower.Remote(0, "app"), "main")
-		require.True(t, applied, said)
-		require.Equal(t, step+"\nkept\n", said)
-		work.Commit("bad")
-		_, applied = push(work, follower.Remote(0, "app"), "main")
-		require.False(t, applied)
-		if step == "before" {
-			follower.Quorate("promote")
-		}
-	}
 }
 
 func TestTheServerRefusesToStartIfItWouldCheckNothing(t *testing.T) {

@@ -28,6 +28,13 @@ const (
 	SignatureHeader = "Quorate-Signature"
 )
 
+// A pre-receive webhook whose reply has AfterHeader is called again once that push has applied, with AppliedEvent.
+// The pusher waits for that reply, and is shown it.
+const (
+	AfterHeader  = "Quorate-Call-After"
+	AppliedEvent = "push-applied"
+)
+
 const maxReplyBytes = 16 << 10
 
 var errInternal = errors.New("the address is not public, and webhooks.allow does not list it")
@@ -84,6 +91,8 @@ type Reply struct {
 	Status int
 	// Text is the start of the body.
 	Text string
+	// CallAfter says that it has AfterHeader.
+	CallAfter bool
 }
 
 // OK reports whether the status is a success.
@@ -114,5 +123,5 @@ func (c *Client) Post(ctx context.Context, hook *pb.Webhook, event string, body 
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(io.LimitReader(response.Body, c.ReplyBytes))
-	return Reply{Status: response.StatusCode, Text: string(text)}, err
+	return Reply{Status: response.StatusCode, Text: string(text), CallAfter: response.Header.Get(AfterHeader) != ""}, err
 }

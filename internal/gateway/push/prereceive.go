@@ -110,6 +110,9 @@ func (w *write) ask(hook *pb.Webhook) error {
 	switch {
 	case err == nil && reply.OK():
 		w.approved, w.message = append(w.approved, hook), w.message+reply.Text
+		if reply.CallAfter {
+			w.callAfter = hook
+		}
 		return nil
 	case err == nil && reply.Status/100 == 4:
 		w.declined, w.message = true, w.message+reply.Text

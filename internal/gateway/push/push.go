@@ -33,8 +33,9 @@ type Stager interface {
 
 // Options is what a Service is built on.
 type Options struct {
-	// PreReceive returns the cluster's webhook, if it has one. It may be nil.
-	PreReceive func() *pb.Webhook
+	// PreReceive and PostReceive return the cluster's webhooks, if it has those. They may be nil.
+	PreReceive, PostReceive func() *pb.Webhook
+
 	Config     *config.Gateway
 	Repos      *gateway.Repos
 	Advertiser *advertise.Service

@@ -94,6 +94,9 @@ func (svc *Service) apply(s *gateway.Session, p *wire.Push, w *write) error {
 	if inDoubt {
 		return reportUnknown(s, p, w.message, refusedCopy(reasonOf(answer)))
 	}
+	if w.callAfter != nil && p.SideBand {
+		w.message = joinLines(w.message, w.awaitOutput())
+	}
 	if w.view != nil && w.view.State.GetMeta().GetSettings().GetLanding() {
 		w.message = joinLines(w.message, landingHint(p.Updates, answer.Outcome))
 	}

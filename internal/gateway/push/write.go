@@ -81,6 +81,8 @@ type write struct {
 	// approved has the pre-receive webhooks that have said yes, and approvedIn is the generation that they were asked about.
 	approved   []*pb.Webhook
 	approvedIn uint64
+	// callAfter, unless nil, is one of those, which has more to tell the pusher once the push has applied.
+	callAfter *pb.Webhook
 	// declined says that one has said no, and message is their word to the pusher.
 	declined bool
 	message  string

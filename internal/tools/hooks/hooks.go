@@ -64,6 +64,7 @@ type Server struct {
 	ctx     context.Context
 	running sync.WaitGroup
 	events  *cache.Cache[eventKey, *run]
+	recent  recentRuns
 }
 
 // New returns a server whose scripts end with ctx, or says why the folder will not do.
@@ -82,14 +83,14 @@ func New(ctx context.Context, o Options) (*Server, error) {
 func (s *Server) Wait() { s.running.Wait() }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	status, text := s.serve(r)
+	status, text := s.serve(w.Header(), r)
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.WriteHeader(status)
 	_, _ = io.WriteString(w, text) // The caller takes no answer for a refusal.
 }
 
-func (s *Server) serve(r *http.Request) (status int, text string) {
+func (s *Server) serve(header http.Header, r *http.Request) (status int, text string) {
 	switch {
 	case r.URL.Path == "/healthz" && r.Method == http.MethodGet:
 		return http.StatusOK, "ok\n"
@@ -105,7 +106,14 @@ func (s *Server) serve(r *http.Request) (status int, text string) {
 	}
 	switch event := r.Header.Get(webhook.EventHeader); event {
 	case preReceive:
-		return withCall(r.Context(), body, s.beforePush)
+		return withCall(r.Context(), body, func(ctx context.Context, q question) (int, string) {
+			if scripts, _ := s.find(q.Repository, postReceive, postUpdate); len(scripts) > 0 { // Only their output depends on this.
+				header.Set(webhook.AfterHeader, "1")
+			}
+			return s.beforePush(ctx, q)
+		})
+	case webhook.AppliedEvent:
+		return withCall(r.Context(), body, s.showOutput)
 	case postReceive:
 		return withCall(r.Context(), body, s.afterPushes)
 	default:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 
 	"quorate/internal/api/types"
@@ -73,16 +74,17 @@ func (s *Server) start(d delivery, event types.Event) *run {
 			return r
 		}
 		r = &run{done: make(chan struct{})}
+		shown := s.recent.add(place{d.Repository, d.Generation, event.Position}, key.firstRef, r)
 		s.running.Go(func() {
 			defer close(r.done)
-			r.err = s.notify(push{d.Repository, event.Pusher, event.OnBehalfOf, event.Updates, event.Options})
+			r.err = s.notify(push{d.Repository, event.Pusher, event.OnBehalfOf, event.Updates, event.Options}, shown)
 		})
 		return r
 	})
 }
 
 // notify runs the post-receive and post-update scripts. As in Git, one that fails is not run again.
-func (s *Server) notify(p push) error {
+func (s *Server) notify(p push, shown io.Writer) error {
 	scripts, err := s.find(p.Repository, postReceive, postUpdate)
 	if err != nil || len(scripts) == 0 {
 		return err
@@ -110,7 +112,7 @@ func (s *Server) notify(p push) error {
 		for i := 0; script.hook == postUpdate && i < len(p.Updates); i++ {
 			refs = append(refs, types.UnescapeRef(p.Updates[i].Ref))
 		}
-		err := script.run(ctx, repo, p, &said, refs...)
+		err := script.run(ctx, repo, p, io.MultiWriter(&said, shown), refs...)
 		s.Log.Info("ran a script", "repo", p.Repository, "script", script.path, "output", said.String(), "error", err)
 	}
 	return s.ctx.Err()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -88,7 +89,7 @@ type declined struct{ error }
 const outputGrace = time.Second
 
 // run gives a script what Git would. Those that take no arguments read the updates.
-func (sc script) run(ctx context.Context, repo *excerpt, p push, said *output, args ...string) error {
+func (sc script) run(ctx context.Context, repo *excerpt, p push, said io.Writer, args ...string) error {
 	var input strings.Builder
 	for i := 0; len(args) == 0 && i < len(p.Updates); i++ {
 		fmt.Fprintln(&input, p.Updates[i].Old, *p.Updates[i].New, types.UnescapeRef(p.Updates[i].Ref))
