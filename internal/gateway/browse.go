@@ -68,6 +68,7 @@ func (b Browser) Browse(ctx context.Context, repo string, q *pb.Browse, held *ad
 	record := request.From(ctx)
 	defer record.Start(request.Read).Stop()
 	question := reads.Question{From: refs.Source(place), Generation: reading.State.Meta.Generation, Subject: record.Subject, Body: encoded}
+	question.Deleted = q.Deleted
 	if makesCommit(q) {
 		reading, err = b.compute(ctx, question, held)
 		return reading, nil, err

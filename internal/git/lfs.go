@@ -2,6 +2,7 @@ package git
 
 import (
 	"bytes"
+	"fmt"
 	"regexp"
 	"strconv"
 )
@@ -14,6 +15,11 @@ type LFSPointer struct {
 	// ID is the SHA-256 of the file, in hexadecimal.
 	ID   string `json:"oid"`
 	Size int64  `json:"size"`
+}
+
+// Blob returns the pointer as Git LFS writes it.
+func (p LFSPointer) Blob() []byte {
+	return fmt.Appendf(nil, "version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", p.ID, p.Size)
 }
 
 // IsLFSID reports whether text is a file's id.

@@ -18,6 +18,11 @@ func Exists(s *pb.State) bool {
 	return s.GetMeta().GetGeneration() != 0 && s.Meta.DeletedMs == 0
 }
 
+// IsBrowsable reports whether a question has contents to look at. Only one that asks for them gets those of a deleted repository.
+func IsBrowsable(s *pb.State, deleted bool) bool {
+	return Exists(s) || deleted && s.GetMeta().GetStorageId() != 0
+}
+
 // IsSealed reports whether the id vouches for everything else in s.
 func IsSealed(s *pb.State) bool {
 	return s.GetPosition() == 0 || bytes.Equal(s.Id, new(seal(s))[:])

@@ -18,6 +18,12 @@ type LFSUsage struct {
 // LFSUsageKey returns the key of that row. It is no file's id, as it is not hexadecimal.
 func LFSUsageKey(repo string) string { return fmt.Sprintf("used%x", sha256.Sum256([]byte(repo))) }
 
+// FamilyOfLFSFolder undoes LFSFolder.
+func FamilyOfLFSFolder(folder string) (family string, ok bool) {
+	family = strings.ReplaceAll(folder[:max(strings.LastIndexByte(folder, '+'), 0)], "~", "/")
+	return family, ValidRepoName(family) == nil && LFSFolder(family) == folder
+}
+
 // LFSFolder returns the folder that has the files of a repository's family, in the store or in a backup.
 // It is one name of under 255 bytes. Its hash keeps Acme/app and acme/app apart on a disk that ignores case.
 func LFSFolder(repo string) string {

@@ -24,10 +24,12 @@ func token(c *harness.Cluster, subject, scope, repo string) string {
 	return c.Quorate("token", "create", "--subject", subject, "--scope", scope, "--repo", repo)
 }
 
-// storedFiles returns the paths of all files in a local cluster's store.
+// storedFiles returns the paths of the uploaded files in a local cluster's store.
 func storedFiles(t testing.TB, c *harness.Cluster) (paths []string) {
 	require.NoError(t, filepath.WalkDir(filepath.Join(c.Dir, "lfs"), func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
+		if err == nil && entry.Name() == "@sweeps" {
+			return fs.SkipDir
+		} else if err == nil && !entry.IsDir() {
 			paths = append(paths, path)
 		}
 		return err

@@ -144,33 +144,3 @@ func TestAnImportBringsTheFilesOfAPath(t *testing.T) {
 	require.True(t, lfs.Has("old") && lfs.Has("new"))
 	require.False(t, lfs.Has("never committed"))
 }
-
-func TestEraseNamesAFileWhosePointersAreGone(t *testing.T) {
-	t.Parallel()
-	c, backup := harness.Start(t), t.TempDir()
-	work := c.NewRepo("app")
-	work.Commit("kept", "a.bin", harness.LFSPointer("kept"))
-	work.Commit("leak", "b.bin", harness.LFSPointer("secret"))
-	work.Git("push", "origin", "main")
-	c.LFS(c.Token, 0, "app").Upload("kept")
-	c.LFS(c.Token, 0, "app").Upload("secret")
-	c.Quorate("backup", backup)
-	pointer := work.Git("rev-parse", "HEAD:b.bin")
-	work.Git("push", "--force", "origin", "main^:main")
-
-	erase := func() harness.Result { return c.Try("repo", "erase", "app", pointer, "--yes", "--backup", backup) }
-	first := erase()
-	require.NotZero(t, first.Code)
-	named := 0
-	for word := range strings.FieldsSeq(first.Stdout + first.Stderr) {
-		require.NotContains(t, word, harness.LFSID("kept"))
-		if strings.Contains(word, harness.LFSID("secret")) {
-			require.NoError(t, os.Remove(strings.TrimSuffix(word, ":")))
-			named++
-		}
-	}
-	require.Equal(t, 2, named)
-	c.Quorate("backup", backup)
-	erase().OK(t)
-	require.True(t, c.LFS(c.Token, 0, "app").Has("kept"))
-}

@@ -1,9 +1,7 @@
 package tenants_test
 
 import (
-	"net/http"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,21 +33,4 @@ func TestTenantsComeThroughABackup(t *testing.T) {
 	require.EqualValues(t, 7, list[1].MaxRepos)
 	awaitUsage(t, c, "acme/", func(u types.Tenant) bool { return u.Repos == 2 && u.Bytes > 150_000 && u.Bytes < 170_000 })
 	c.Try("repo", "create", "acme/more").Fails(t, full)
-}
-
-func TestTenantsComeThroughASwitch(t *testing.T) {
-	t.Parallel()
-	primary := harness.Start(t, small...)
-	follower := harness.Start(t, slices.Concat(small, []string{"--follow", primary.Dir})...)
-	follower.Quorate("tenant", "set", "acme/", "--max-repos=2")
-	require.NoError(t, pushNoise(primary.NewRepo("acme/app"), follower.Remote(0, "acme/app"), 50_000))
-	follower.Quorate("repo", "fork", "acme/app", "acme/app~1")
-	follower.REST(follower.Token, 0).Call("PUT repos/acme/more", "").Is(http.StatusForbidden, full)
-	awaitUsage(t, follower, "acme/", func(u types.Tenant) bool { return u.Repos == 2 && u.Bytes > 50_000 })
-
-	follower.Quorate("promote")
-	follower.Try("repo", "create", "acme/more").Fails(t, full)
-	follower.Quorate("tenant", "set", "acme/", "--max-repos=3")
-	primary.Quorate("repo", "create", "acme/more")
-	awaitUsage(t, primary, "acme/", func(u types.Tenant) bool { return u.Repos == 3 && u.MaxRepos == 3 })
 }

@@ -192,7 +192,7 @@ func serveFrom(v View, read *pb.Read) (*pb.Reading, error) {
 	case *pb.Read_Size:
 		r.SizeBytes = v.SizeBytes()
 	case *pb.Read_Browse:
-		if protocol.Exists(r.State) {
+		if protocol.IsBrowsable(r.State, what.Browse.GetDeleted()) {
 			r.Browsed, err = v.Browse(what.Browse)
 		}
 	}

@@ -76,6 +76,8 @@ type Options struct {
 	Region  *region.Region
 	Tenants *tenants.Registry
 	Limits  *tenancy.Limits
+	// PruneFiles is lfs.Service.Prune.
+	PruneFiles func(ctx context.Context, repo string) error
 	// Survey has a node compare itself with its peers now.
 	Survey func(ctx context.Context, node string, survey *pb.Survey) (router.Survey, error)
 }

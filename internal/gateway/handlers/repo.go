@@ -202,10 +202,13 @@ func (s *Server) destroy(c *call, op pb.Op) error {
 	if err == nil && meant == state.GetMeta().GetGeneration() { // Otherwise the write is refused, or gets its key's first answer.
 		err = s.destroyStage(c, 0)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = s.write(c, &pb.Push{Op: op})
 	}
-	return s.perform(c, op)
+	if err == nil && op == pb.Op_OP_PRUNE && s.PruneFiles != nil {
+		err = s.PruneFiles(c.Context(), c.repo)
+	}
+	return c.done(err)
 }
 
 // perform carries out an operation that takes no arguments.

@@ -3,7 +3,7 @@ package lfs
 // This file has the calls of an admin's backup and erase, which are no part of Git LFS's API.
 
 import (
-	"encoding/hex"
+	"errors"
 	"net/http"
 	"path"
 	"strings"
@@ -14,7 +14,6 @@ import (
 	"quorate/internal/gateway/tables"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
-	"quorate/internal/protocol/pb"
 )
 
 func (s *Service) serveAdmin(c *Call) error {
@@ -42,7 +41,12 @@ func (s *Service) listFiles(c *Call) error {
 			continue
 		}
 		f, _, err := fileIn(found.Rows, key)
-		if err != nil {
+		if err == nil && f.Dropped && query.Get("stored") == "true" {
+			err = s.checkStored(c.Ctx, c.Repo, f)
+		}
+		if errors.Is(err, ErrLost) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		page.Files = append(page.Files, git.LFSPointer{ID: key, Size: f.Size})
@@ -51,13 +55,13 @@ func (s *Service) listFiles(c *Call) error {
 }
 
 func (s *Service) listNamed(c *Call) error {
-	ids, err := s.named(c.Ctx, c.Repo, &pb.Browse{SeeHidden: true, What: &pb.Browse_Pointers_{Pointers: &pb.Browse_Pointers{}}})
+	named, err := s.namedByRefs(c.Ctx, c.table(protocol.LFSFilesRef))
 	if err != nil {
 		return err
 	}
 	page := types.LFSPage{Files: []git.LFSPointer{}}
-	for _, id := range ids {
-		page.Files = append(page.Files, git.LFSPointer{ID: hex.EncodeToString(id)})
+	for id, size := range named {
+		page.Files = append(page.Files, git.LFSPointer{ID: id, Size: size})
 	}
 	return c.reply(http.StatusOK, page)
 }
@@ -78,13 +82,19 @@ func (s *Service) listStored(c *Call) error {
 	if err != nil {
 		return err
 	}
-	family := protocol.FamilyOf(c.Repo)
-	if len(contents) > 0 && (!token.Allows(family, auth.Admin) || !token.Allows(family+"~*", auth.Admin)) {
-		return refuse(http.StatusForbidden, "this needs admin scope over %s and all its forks, as they share their files of Git LFS", family)
+	if err := requireFamily(token, c.Repo); err != nil && len(contents) > 0 {
+		return err
 	}
 	for _, stored := range contents {
 		id, _, _ := strings.Cut(path.Base(stored.Key), ".")
 		all = append(all, types.LFSStored{ID: id, Location: stored.Location})
 	}
 	return c.reply(http.StatusOK, all)
+}
+
+func requireFamily(token *auth.Token, repo string) error {
+	if family := protocol.FamilyOf(repo); !token.Allows(family, auth.Admin) || !token.Allows(family+"~*", auth.Admin) {
+		return refuse(http.StatusForbidden, "this needs admin scope over %s and all its forks, as they share their files of Git LFS", family)
+	}
+	return nil
 }

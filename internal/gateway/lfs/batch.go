@@ -85,7 +85,10 @@ func (s *Service) batch(c *Call, r batchRequest) error {
 	}
 	var room int64
 	if r.uploads() {
-		if room, err = s.room(c, rows); err != nil {
+		if room, err = s.room(c, rows); err == nil {
+			err = s.Store.enrol(c.Ctx)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -111,7 +114,11 @@ func (s *Service) answerItem(c *Call, r batchRequest, p git.LFSPointer, rows tab
 	if !isID(p.ID) || p.Size < 0 {
 		return refused(invalid("oid must be a SHA-256 in lower-case hexadecimal, and size may not be negative"))
 	}
-	switch f, found, err := fileIn(rows, p.ID); {
+	find := fileIn
+	if r.uploads() {
+		find = keptIn
+	}
+	switch f, found, err := find(rows, p.ID); {
 	case err != nil:
 		return batchItem{}, err
 	case found && f.Size != p.Size:

@@ -4,9 +4,11 @@ package lfs
 // So the files that those commits name go with them. The fork's other files do not.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/hex"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -28,37 +30,48 @@ func (s *Service) Bring(ctx context.Context, t gateway.Transfer, known [][]byte,
 	for _, want := range t.Wants {
 		q.Revs = append(q.Revs, hex.AppendEncode(nil, want))
 	}
-	ids, err := s.named(ctx, t.From, q)
-	if err != nil || len(ids) == 0 {
+	named, err := s.named(ctx, t.From, q)
+	if err != nil || len(named) == 0 {
 		return err
 	}
 	target := &Call{Ctx: ctx, Repo: t.To, Memory: memory}
 	if err := s.open(target); err != nil {
 		return err
 	}
-	for some := range slices.Chunk(ids, maxBatch) {
-		keys := make([]string, len(some))
-		for i, id := range some {
-			keys[i] = hex.EncodeToString(id)
-		}
-		if err := s.bringFiles(source, target, keys); err != nil {
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(named)), maxBatch) {
+		if err := s.bringFiles(source, target, ids); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// named returns the ids that a question about pointers finds, each once.
-func (s *Service) named(ctx context.Context, repo string, q *pb.Browse) ([][]byte, error) {
+// pointers has the sizes that pointers give, by the ids of their files.
+type pointers map[string]int64
+
+func (p pointers) has(id string) bool {
+	_, found := p[id]
+	return found
+}
+
+// named returns what a question about pointers finds.
+func (s *Service) named(ctx context.Context, repo string, q *pb.Browse) (pointers, error) {
 	reading, err := s.Tables.Repos.BrowseBriefly(ctx, repo, q)
 	if err != nil {
 		return nil, err
 	} else if reading.Browsed.Failure != pb.Browsed_NONE {
 		return nil, refuse(http.StatusUnprocessableEntity, "%s", reading.Browsed.Reason)
 	}
-	ids := reading.Browsed.LfsIds
-	slices.SortFunc(ids, slices.Compare)
-	return slices.CompactFunc(ids, slices.Equal), nil
+	named := pointers{}
+	for i, id := range reading.Browsed.LfsIds {
+		named[hex.EncodeToString(id)] = reading.Browsed.LfsSizes[i]
+	}
+	return named, nil
+}
+
+// namedByRefs returns the pointers that any of a repository's references leads to.
+func (s *Service) namedByRefs(ctx context.Context, t tables.Table) (pointers, error) {
+	return s.named(ctx, t.Repo, &pb.Browse{SeeHidden: true, Deleted: t.Deleted, What: &pb.Browse_Pointers_{Pointers: &pb.Browse_Pointers{}}})
 }
 
 func (s *Service) bringFiles(source tables.Table, target *Call, ids []string) error {
@@ -77,7 +90,8 @@ func (s *Service) bringFiles(source tables.Table, target *Call, ids []string) er
 	var lacked []file
 	for _, id := range ids {
 		f, found, err := fileIn(theirs, id)
-		if err == nil && found && ours[id] == nil {
+		_, has, bad := keptIn(ours, id)
+		if err = cmp.Or(err, bad); err == nil && found && !has {
 			if protocol.FamilyOf(source.Repo) != protocol.FamilyOf(target.Repo) {
 				f, err = s.copyFile(source.Repo, target, f, room)
 			}

@@ -2,6 +2,7 @@ package lfs
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -29,7 +30,9 @@ func (s *Service) download(c *Call, id string) error {
 	} else if !found {
 		return errNoFile
 	}
-	if err := s.checkStored(c.Ctx, c.Repo, f); err != nil {
+	if err := s.checkStored(c.Ctx, c.Repo, f); errors.Is(err, ErrLost) && f.Dropped && !c.Transfer {
+		return errNoFile
+	} else if err != nil {
 		return err
 	}
 	store, err := s.Store.Open()

@@ -2,6 +2,7 @@ package lfs
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,6 +25,10 @@ type file struct {
 	Size int64  `json:"size"`
 	// Suffix is the random part of its key in the store.
 	Suffix string `json:"suffix"`
+	// Payer stands for the repository against whose quota it counts. A fork's rows start with its parent's.
+	Payer string `json:"payer,omitempty"`
+	// Dropped says that no pointer named it at a prune. It counts against no quota, and is kept only while a pointer names it.
+	Dropped bool `json:"dropped,omitempty"`
 	// isNew says that this request has drawn the suffix, so no other row can name it.
 	isNew bool
 	// hasRow says that the repository had the file before this request, so it takes no more room.
@@ -41,6 +46,14 @@ func fileIn(rows tables.Rows, id string) (_ file, found bool, _ error) {
 	}
 	return f, err == nil, err
 }
+
+// keptIn is fileIn for one who is about to rely on the file. A sweep may delete that of a dropped row at any moment.
+func keptIn(rows tables.Rows, id string) (_ file, found bool, _ error) {
+	f, found, err := fileIn(rows, id)
+	return f, found && !f.Dropped, err
+}
+
+func payer(repo string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(repo))) }
 
 // key returns where a repository's file is in the store.
 func (f file) key(repo string) string {

@@ -6,7 +6,7 @@
 //   - A row is written only once its file is durable, and has been found to match its id.
 //   - A file is served only through a row, and a row can name only a file of its own family.
 //   - A file's key has a random part, and is used again only for a row that names it. So deleting a file that no row
-//     names cannot race with a new upload of the same bytes.
+//     names cannot race with a new upload of the same bytes. Nor is the key of a dropped row used again.
 package lfs
 
 import (
@@ -20,6 +20,7 @@ import (
 	"net/url"
 	"strings"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/base/admission"
 	"quorate/internal/config"
@@ -46,6 +47,8 @@ type Service struct {
 	Store   *Store
 	Limits  *config.Limits
 	Tenancy *tenancy.Limits
+	// EachFork is handlers.Server.EachFork.
+	EachFork func(ctx context.Context, family string, each func(name string, state *pb.State)) error
 	// PassOn has the primary region answer a call, unless this region can, and reports whether it did.
 	PassOn func(c *Call, writes bool) (answered bool, _ error)
 }
@@ -111,6 +114,8 @@ func (s *Service) Serve(c *Call) error {
 		return nil
 	case call == "GET admin" && c.Transfer:
 		return s.serveAdmin(c)
+	case c.Request.Method == http.MethodPost && c.Path == types.LFSEraseCall && c.Transfer:
+		return s.erase(c)
 	case call == "POST objects" && rest == "batch":
 		return withRequest(s, c, s.batch)
 	case call == "GET objects", call == "HEAD objects":
@@ -136,6 +141,14 @@ type scoped interface{ scope() auth.Scope }
 
 // withRequest reads a call's JSON, and has handle answer it.
 func withRequest[R scoped](s *Service, c *Call, handle func(*Call, R) error) error {
+	var request R
+	if err := c.decode(&request); err != nil {
+		return err
+	}
+	return s.here(c, request.scope(), func() error { return handle(c, request) })
+}
+
+func (c *Call) decode(request any) error {
 	var text bytes.Buffer
 	if size, err := io.Copy(gateway.Charged{To: &text, Memory: c.Memory}, io.LimitReader(c.Body, maxRequestBytes+1)); err != nil {
 		return err
@@ -143,11 +156,10 @@ func withRequest[R scoped](s *Service, c *Call, handle func(*Call, R) error) err
 		return refuse(http.StatusRequestEntityTooLarge, "a request may have at most %d bytes", maxRequestBytes)
 	}
 	c.Content = text.Bytes()
-	var request R
-	if err := json.Unmarshal(c.Content, &request); err != nil {
+	if err := json.Unmarshal(c.Content, request); err != nil {
 		return invalid("the body is not the JSON that this call takes: %v", err)
 	}
-	return s.here(c, request.scope(), func() error { return handle(c, request) })
+	return nil
 }
 
 // here calls answer if the client has a scope, the repository is served, and this is the region to answer.

@@ -3,6 +3,7 @@ package lfs
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"quorate/internal/base/bucket"
 	"quorate/internal/gateway"
@@ -13,6 +14,10 @@ import (
 type Store struct {
 	// Location is a folder or an S3 URL, or empty if the gateway has no store.
 	Location string
+	// Cluster tells this cluster from any other that uses the store.
+	Cluster string
+
+	enrolled atomic.Bool
 
 	mu     sync.Mutex
 	opened bucket.Bucket

@@ -32,7 +32,7 @@ func (s *Service) upload(c *Call, id string) error {
 		return err
 	}
 	// A file that has a row is written over itself. That mends a lost or damaged one for every fork that shares it.
-	f, found, err := fileIn(rows, id)
+	f, found, err := keptIn(rows, id)
 	f.hasRow = found
 	room := int64(math.MaxInt64)
 	if err == nil && !found {
@@ -68,6 +68,9 @@ func (s *Service) store(c *Call, f file, contents io.Reader, length, room int64)
 		return 0, why
 	}
 	store, err := s.Store.Open()
+	if err == nil {
+		err = s.Store.enrol(c.Ctx)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -139,10 +142,11 @@ func (s *Service) add(c *Call, files ...file) error {
 		changed, added := tables.Rows{}, int64(0)
 		unnamed = nil
 		for _, f := range files {
-			switch named, found, err := fileIn(rows, f.ID); {
+			switch named, found, err := keptIn(rows, f.ID); {
 			case err != nil:
 				return nil, err
 			case !found:
+				f.Payer, f.Dropped = payer(c.Repo), false
 				changed[f.ID], added = encodeRow(f), added+f.Size
 			case named.Suffix != f.Suffix: // Another upload of the same file has come first.
 				unnamed = append(unnamed, f)

@@ -67,8 +67,8 @@ type options struct {
 	Rules   func() uint32
 	// WatchedFrom is clustermap.Client.WatchedFrom.
 	WatchedFrom func(*pb.Meta) int64
-	// PreReceive returns the cluster's webhook, if it has one. It may be nil.
-	PreReceive func() *pb.Webhook
+	// PreReceive and PostReceive return the cluster's webhooks, if it has those. They may be nil.
+	PreReceive, PostReceive func() *pb.Webhook
 	// Suspect is gateway.Browser.Suspect.
 	Suspect func(repo, node string)
 	// Log gets a line for each request, by way of LogLater. Neither should block.
@@ -139,7 +139,7 @@ func assemble(o options) *parts {
 	g.pushes = push.New(push.Options{
 		Config: o.Config, Repos: repos, Advertiser: g.advertiser, Stager: o.Stager, Map: o.Map, Access: o.Access, Browse: g.BrowseBriefly,
 		Spool: g.spool, Rules: o.Rules, WatchedFrom: o.WatchedFrom, PreReceive: o.PreReceive, Requests: g.requests, Log: o.Log,
-		Signing: o.Signing, Tenancy: o.Tenancy,
+		PostReceive: o.PostReceive, Signing: o.Signing, Tenancy: o.Tenancy,
 	})
 	packs := spool.InDir(cmp.Or(o.Config.Spool, o.Config.State), keepPacksFor, int64(limits.SpoolBytes))
 	packs.IdleFor = types.GatewayPackIdle
@@ -165,7 +165,7 @@ func (g *parts) BrowseBriefly(ctx context.Context, repo string, q *pb.Browse) (*
 	held := g.memory.For(repo)
 	defer held.Release()
 	reading, body, err := g.Browse(ctx, repo, q, &held, func(state *pb.State) error {
-		if !protocol.Exists(state) {
+		if !protocol.IsBrowsable(state, q.Deleted) {
 			return gateway.ErrNoRepository
 		}
 		return nil

@@ -2,12 +2,14 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"maps"
 	"net/http"
 	"sync"
 
+	"quorate/internal/api/types"
 	"quorate/internal/config"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/githttp"
@@ -41,6 +43,17 @@ func (g *parts) lfsServer(s *gateway.Session) (string, error) {
 		return "", gateway.ErrLFSNotFinalized
 	}
 	return "", nil
+}
+
+// pruneFiles is handlers.Options.PruneFiles. Its failure is no refusal, as the prune has applied.
+func (g *parts) pruneFiles(ctx context.Context, repo string) error {
+	if g.Rules() < protocol.Level13 {
+		return nil
+	}
+	if err := g.lfs.Prune(ctx, repo); err != nil {
+		return types.Errorf(http.StatusServiceUnavailable, "its objects are pruned, but not its files of Git LFS, so try again: %v", err)
+	}
+	return nil
 }
 
 // passOnLFS is lfs.Service.PassOn. A follower answers a read itself if it has the repository and a store, which all regions share.

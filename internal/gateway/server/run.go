@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -137,7 +138,8 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 		Config: cfg, Cluster: own.Fenced(cluster), Reads: reads.NewClient(nodes), Stager: staging.NewClient(nodes, slog.Default()), Map: ctl.Map(), Access: access, Rules: ctl.Level,
 		WatchedFrom: ctl.WatchedFrom, Log: slog.Default(), LogLater: telemetry.Later, Tracer: tracer, Signing: commitKeys,
 		Up: up, Condition: inspector.Condition, Backlog: cluster.Backlog, PreReceive: func() *pb.Webhook { return hooks.Get().PreReceive },
-		Suspect: (&gateway.Suspects{Nodes: inspector, Log: slog.Default()}).Add, Tenancy: limits,
+		PostReceive: func() *pb.Webhook { return hooks.Get().PostReceive },
+		Suspect:     (&gateway.Suspects{Nodes: inspector, Log: slog.Default()}).Add, Tenancy: limits,
 	})
 	g.requests.Admit = limits.Admit
 	ctl.Describe(func() types.Presence {
@@ -151,11 +153,14 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	rest := handlers.New(handlers.Options{
 		Access: access, Cluster: g.cluster, Repos: g, Memory: g.memory, Region: own, Tenants: registry, Limits: limits,
 		Inspect: inspector, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey, Feed: hooks.Feed, Hooks: hooks, Signing: commitKeys,
+		PruneFiles: g.pruneFiles,
 	})
+	g.lfs.EachFork, g.lfs.Store.Cluster = rest.EachFork, fmt.Sprintf("%016x", ctl.View().Cluster().GetId())
 	g.join(own, cluster, hooks, rest)
 	go own.Run()
 	go ctl.KeepDiscarding(ctx)
 	go g.keepExpiring(ctx, ctl, own)
+	go g.lfs.KeepSweeping(ctx, own.Leads)
 	go keepDroppingRevocations(ctx, access, own)
 	closeSSH, err := g.listenSSH()
 	if err != nil {

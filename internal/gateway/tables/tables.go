@@ -53,6 +53,8 @@ type Table struct {
 	Generation uint64
 	// Ref starts with protocol.TableRefs.
 	Ref string
+	// Deleted lets the table be read even if the repository is deleted, until it is purged.
+	Deleted bool
 }
 
 // Rows maps keys to their values. A row that is absent has no value, and no value is empty.
@@ -113,7 +115,7 @@ func (ts *Tables) read(ctx context.Context, t Table, rev string, paths []string,
 }
 
 func (ts *Tables) ask(ctx context.Context, t Table, q *pb.Browse) (*pb.Browsed, error) {
-	q.SeeHidden = true
+	q.SeeHidden, q.Deleted = true, t.Deleted
 	switch reading, err := ts.Repos.BrowseBriefly(ctx, t.Repo, q); {
 	case err != nil:
 		return nil, err

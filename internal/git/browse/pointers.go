@@ -55,7 +55,7 @@ func (a *additions) takePointer(o object, _ path) error {
 	}
 	if pointer, ok := git.ParseLFSPointer(blob.Data); ok {
 		id, _ := hex.DecodeString(pointer.ID) // The pointer has been matched.
-		a.LfsIds = append(a.LfsIds, id)
+		a.LfsIds, a.LfsSizes = append(a.LfsIds, id), append(a.LfsSizes, pointer.Size)
 	}
 	if len(a.LfsIds) > maxPointers {
 		return overLimit("those commits name over %d files of Git LFS", maxPointers)

@@ -195,6 +195,8 @@ type Browse struct {
 	Cached [][]byte `protobuf:"bytes,6,rep,name=cached,proto3" json:"cached,omitempty"`
 	// If set, the id of a push that is held for its pre-receive webhook, and whose objects the caller may see.
 	Push string `protobuf:"bytes,50,opt,name=push,proto3" json:"push,omitempty"`
+	// The question is also for a deleted repository that still has its contents. From level 13.
+	Deleted bool `protobuf:"varint,70,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// Types that are valid to be assigned to What:
 	//
 	//	*Browse_Raw_
@@ -292,6 +294,13 @@ func (x *Browse) GetPush() string {
 		return x.Push
 	}
 	return ""
+}
+
+func (x *Browse) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
 }
 
 func (x *Browse) GetWhat() isBrowse_What {
@@ -530,8 +539,9 @@ type Browsed struct {
 	Added     []*Browsed_Added `protobuf:"bytes,50,rep,name=added,proto3" json:"added,omitempty"`
 	// A hash of the ids in added and in all pages before it, unless this is the last.
 	Listed []byte `protobuf:"bytes,51,opt,name=listed,proto3" json:"listed,omitempty"`
-	// The ids of the files that Pointers has found. One may come several times.
+	// The ids of the files that Pointers has found, and their sizes. One may come several times.
 	LfsIds        [][]byte `protobuf:"bytes,60,rep,name=lfs_ids,json=lfsIds,proto3" json:"lfs_ids,omitempty"`
+	LfsSizes      []int64  `protobuf:"varint,70,rep,packed,name=lfs_sizes,json=lfsSizes,proto3" json:"lfs_sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +698,13 @@ func (x *Browsed) GetListed() []byte {
 func (x *Browsed) GetLfsIds() [][]byte {
 	if x != nil {
 		return x.LfsIds
+	}
+	return nil
+}
+
+func (x *Browsed) GetLfsSizes() []int64 {
+	if x != nil {
+		return x.LfsSizes
 	}
 	return nil
 }
@@ -2110,7 +2127,7 @@ var File_internal_protocol_pb_browse_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_browse_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/pb/browse.proto\x12\x10quorate.protocol\x1a internal/protocol/pb/state.proto\"\xf9\x11\n" +
+	"!internal/protocol/pb/browse.proto\x12\x10quorate.protocol\x1a internal/protocol/pb/state.proto\"\x93\x12\n" +
 	"\x06Browse\x12\x12\n" +
 	"\x04revs\x18\x01 \x03(\fR\x04revs\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x12\n" +
@@ -2119,7 +2136,8 @@ const file_internal_protocol_pb_browse_proto_rawDesc = "" +
 	"\n" +
 	"see_hidden\x18\x05 \x01(\bR\tseeHidden\x12\x16\n" +
 	"\x06cached\x18\x06 \x03(\fR\x06cached\x12\x12\n" +
-	"\x04push\x182 \x01(\tR\x04push\x120\n" +
+	"\x04push\x182 \x01(\tR\x04push\x12\x18\n" +
+	"\adeleted\x18F \x01(\bR\adeleted\x120\n" +
 	"\x03raw\x18\n" +
 	" \x01(\v2\x1c.quorate.protocol.Browse.RawH\x00R\x03raw\x123\n" +
 	"\x04tree\x18\v \x01(\v2\x1d.quorate.protocol.Browse.TreeH\x00R\x04tree\x120\n" +
@@ -2201,7 +2219,7 @@ const file_internal_protocol_pb_browse_proto_rawDesc = "" +
 	"\tcommitter\x18\x02 \x01(\fR\tcommitter\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\fR\amessage\x12!\n" +
 	"\fsigning_seed\x18\x04 \x01(\fR\vsigningSeedB\x06\n" +
-	"\x04what\"\x89\x0f\n" +
+	"\x04what\"\xa6\x0f\n" +
 	"\aBrowsed\x12;\n" +
 	"\afailure\x18\x01 \x01(\x0e2!.quorate.protocol.Browsed.FailureR\afailure\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +
@@ -2225,7 +2243,8 @@ const file_internal_protocol_pb_browse_proto_rawDesc = "" +
 	"\tconflicts\x18\x12 \x03(\fR\tconflicts\x125\n" +
 	"\x05added\x182 \x03(\v2\x1f.quorate.protocol.Browsed.AddedR\x05added\x12\x16\n" +
 	"\x06listed\x183 \x01(\fR\x06listed\x12\x17\n" +
-	"\alfs_ids\x18< \x03(\fR\x06lfsIds\x1aS\n" +
+	"\alfs_ids\x18< \x03(\fR\x06lfsIds\x12\x1b\n" +
+	"\tlfs_sizes\x18F \x03(\x03R\blfsSizes\x1aS\n" +
 	"\x05Added\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +

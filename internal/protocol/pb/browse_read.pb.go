@@ -29,6 +29,8 @@ func (m *Browse) ReadFields(r *protoread.Reader) {
 			m.Cached = append(protoread.Room(r, m.Cached), r.Bytes())
 		case 50:
 			m.Push = r.Text()
+		case 70:
+			m.Deleted = r.Varint() != 0
 		case 10:
 			choice, _ := m.What.(*Browse_Raw_)
 			if choice == nil || choice.Raw == nil {
@@ -592,6 +594,12 @@ func (m *Browsed) ReadFields(r *protoread.Reader) {
 			m.Listed = r.Bytes()
 		case 60:
 			m.LfsIds = append(protoread.Room(r, m.LfsIds), r.Bytes())
+		case 70:
+			outer := r.EnterList(0)
+			for r.More() {
+				m.LfsSizes = append(m.LfsSizes, int64(r.Varint()))
+			}
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -375,6 +375,7 @@ func (m *Browse) CloneVT() *Browse {
 	r.Limit = m.Limit
 	r.SeeHidden = m.SeeHidden
 	r.Push = m.Push
+	r.Deleted = m.Deleted
 	if rhs := m.Revs; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -855,6 +856,11 @@ func (m *Browsed) CloneVT() *Browsed {
 		}
 		r.LfsIds = tmpContainer
 	}
+	if rhs := m.LfsSizes; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LfsSizes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1292,6 +1298,9 @@ func (this *Browse) EqualVT(that *Browse) bool {
 		}
 	}
 	if this.Push != that.Push {
+		return false
+	}
+	if this.Deleted != that.Deleted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2026,6 +2035,15 @@ func (this *Browsed) EqualVT(that *Browsed) bool {
 	for i, vx := range this.LfsIds {
 		vy := that.LfsIds[i]
 		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if len(this.LfsSizes) != len(that.LfsSizes) {
+		return false
+	}
+	for i, vx := range this.LfsSizes {
+		vy := that.LfsSizes[i]
+		if vx != vy {
 			return false
 		}
 	}
@@ -2832,6 +2850,18 @@ func (m *Browse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Deleted {
+		i--
+		if m.Deleted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.Push) > 0 {
 		i -= len(m.Push)
@@ -3679,6 +3709,29 @@ func (m *Browsed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LfsSizes) > 0 {
+		var pksize2 int
+		for _, num := range m.LfsSizes {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.LfsSizes {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
 	if len(m.LfsIds) > 0 {
 		for iNdEx := len(m.LfsIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.LfsIds[iNdEx])
@@ -3777,22 +3830,22 @@ func (m *Browsed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if len(m.LastCommits) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.LastCommits {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.LastCommits {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x62
 	}
@@ -4180,6 +4233,9 @@ func (m *Browse) SizeVT() (n int) {
 	l = len(m.Push)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Deleted {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4649,6 +4705,13 @@ func (m *Browsed) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.LfsSizes) > 0 {
+		l = 0
+		for _, e := range m.LfsSizes {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n

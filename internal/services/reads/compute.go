@@ -25,12 +25,14 @@ type Question struct {
 	Subject string
 	// Body is for Service.Answer.
 	Body []byte
+	// Deleted is pb.Browse.Deleted.
+	Deleted bool
 }
 
 // Compute brings the answer to a question into answers, and returns a reader of it. An error of
 // Service.Answer counts as the replica's failure, so a refusal belongs in the answer.
 func (c *Client) Compute(ctx context.Context, q Question, answers *spool.Spool) (*spool.Reader, error) {
-	request := &readspb.ComputeRequest{At: q.From.request(), Generation: q.Generation, Subject: q.Subject, Question: q.Body}
+	request := &readspb.ComputeRequest{At: q.From.request(), Generation: q.Generation, Subject: q.Subject, Question: q.Body, Deleted: q.Deleted}
 	return c.spoolFromAny(ctx, q.From.Nodes, func(a *attempt) (*spool.Reader, error) {
 		stream, err := a.stub.Compute(a.ctx, request)
 		if err != nil {

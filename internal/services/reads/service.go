@@ -138,8 +138,9 @@ func kindOf(r request) string {
 func suits(r request, view *store.View) error {
 	state := view.Row().GetState()
 	f, isFetch := r.(*readspb.FetchRequest)
-	copiesTombstone := isFetch && f.Fetch.GetSeeHidden() && state.GetMeta().GetStorageId() != 0 // A follower must be able to undelete it.
-	if !protocol.Exists(state) && !copiesTombstone || state.Meta.Generation != r.GetGeneration() {
+	c, _ := r.(*readspb.ComputeRequest)
+	copiesTombstone := isFetch && f.Fetch.GetSeeHidden() // A follower must be able to undelete it.
+	if !protocol.IsBrowsable(state, copiesTombstone || c.GetDeleted()) || state.Meta.Generation != r.GetGeneration() {
 		return ErrGeneration
 	}
 	return nil

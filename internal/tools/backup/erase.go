@@ -79,6 +79,7 @@ func (t *Transfer) Erase(ctx context.Context, e Erasure) ([]Copy, error) {
 		found, failure := t.inBackup(ctx, dir, e)
 		copies, err = append(copies, found...), errors.Join(err, failure)
 	}
+	err = errors.Join(err, t.eraseLFS(ctx, e))
 	files, failure := t.lfsCopies(ctx, e)
 	return append(copies, files...), errors.Join(err, failure)
 }

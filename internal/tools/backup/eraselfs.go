@@ -6,12 +6,22 @@ import (
 	"fmt"
 	"net/http"
 	"path"
+	"slices"
 
 	"quorate/internal/api/types"
 	"quorate/internal/base/bucket"
 	"quorate/internal/protocol"
 	"quorate/internal/tools/client"
 )
+
+// eraseLFS has the cluster delete the files that the erased objects point to. What it may not delete, lfsCopies names.
+func (t *Transfer) eraseLFS(ctx context.Context, e Erasure) error {
+	err := remote{Transfer: t, name: e.Repo}.callLFS(ctx, types.LFSEraseCall, types.LFSErasure{Pointers: e.Objects}, &struct{}{})
+	if slices.Contains([]int{http.StatusForbidden, http.StatusNotImplemented, http.StatusTemporaryRedirect}, client.Status(err)) {
+		return nil
+	}
+	return err
+}
 
 // lfsCopies returns the family's files, in the store and in some backups, that no reference of the family leads to. A leaked file
 // is one of those once its pointers are erased. So is any other whose commits are gone, and only the operator can tell them apart.

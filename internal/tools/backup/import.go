@@ -51,6 +51,10 @@ type importer struct {
 	// clones says that a source which is a URL is to be cloned whole.
 	clones  bool
 	changed bool
+	// usesLFS says that the attributes among the objects that were sent give some files to Git LFS.
+	usesLFS bool
+	// hasLFS says that the cluster's repository has some such files already.
+	hasLFS bool
 }
 
 // errNeedsClone says that an import of only what is new has failed, where one with the whole history may not.
@@ -62,7 +66,12 @@ func (i *importer) run(ctx context.Context, source string) error {
 	}
 	dir := gitDir(source)
 	if dir == "" {
-		return i.withOrigin(ctx, source, func(o origin) error { return i.fetch(ctx, o) })
+		return i.withOrigin(ctx, source, func(o origin) error {
+			if err := i.fetch(ctx, o); err != nil {
+				return err
+			}
+			return i.fetchLFS(ctx, o)
+		})
 	}
 	from := openLocal(dir)
 	goal, err := from.contents(ctx)
@@ -139,7 +148,7 @@ func (i *importer) look(ctx context.Context) (err error) {
 	i.head = branches + types.UnescapeRef(*i.there.Settings.DefaultBranch)
 	if i.format, err = parseFormat(i.there.ObjectFormat); err == nil {
 		i.present, err = i.refs(ctx)
-		i.present = i.present.withoutTables()
+		i.hasLFS, i.present = i.present[protocol.LFSFilesRef] != "", i.present.withoutTables()
 	}
 	return err
 }

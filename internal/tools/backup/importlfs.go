@@ -17,10 +17,19 @@ import (
 	"quorate/internal/tools/client"
 )
 
+const noLFSStore = "its files of Git LFS were not imported, as it has an lfs_url or the cluster has no lfs_store: upload them with `git lfs push --all`"
+
+// lfsPath returns where Git LFS keeps a file, within its folder of objects.
+func lfsPath(id string) string { return path.Join(id[:2], id[2:4], id) }
+
 // importLFS uploads the files that a path's references lead to, from the folder in which Git LFS keeps them.
 // It looks at the whole history each time, as an earlier run may have ended between the references and the files.
 func (i *importer) importLFS(ctx context.Context, from local, goal refs) error {
 	if from.lfsFiles() == "" {
+		if i.usesLFS {
+			i.note(i.name, "it keeps files in Git LFS, and only their pointers were imported: "+
+				"import it from its server's URL, or name that server in the setting lfs_url")
+		}
 		return nil
 	}
 	files, err := bucket.Open(from.lfsFiles())
@@ -32,11 +41,11 @@ func (i *importer) importLFS(ctx context.Context, from local, goal refs) error {
 	if err != nil {
 		return err
 	}
-	sent, lost, err := i.uploadLFS(ctx, pointers, files, func(id string) string { return path.Join(id[:2], id[2:4], id) })
+	sent, lost, err := i.uploadLFS(ctx, pointers, files, lfsPath)
 	i.changed = i.changed || sent > 0
 	switch {
 	case client.Status(err) == http.StatusNotImplemented:
-		i.note(i.name, "its files of Git LFS were not imported, as it has an lfs_url or the cluster has no lfs_store: upload them with `git lfs push --all`")
+		i.note(i.name, noLFSStore)
 		return nil
 	case err == nil && len(lost) > 0:
 		return fmt.Errorf("its references are imported, but the source lacks %d of its LFS files: run `git lfs fetch --all` there, "+

@@ -56,9 +56,9 @@ func orBusy(err error) error {
 	return err
 }
 
-// eachLFSPage lists the repository's files. It may leave out those that an earlier commit of their table had, unless since is empty.
-func (r remote) eachLFSPage(ctx context.Context, since string, each func([]git.LFSPointer) error) error {
-	for query := (url.Values{"since": {since}}); ; {
+// eachLFSPage lists the repository's files. The query is that of types.LFSFilesCall.
+func (r remote) eachLFSPage(ctx context.Context, query url.Values, each func([]git.LFSPointer) error) error {
+	for {
 		var page types.LFSPage
 		if err := r.callLFS(ctx, types.LFSFilesCall+"?"+query.Encode(), nil, &page); err != nil {
 			return err
@@ -80,7 +80,7 @@ func (s *saver) saveLFS(ctx context.Context, m manifest, since string, mode Mode
 	}
 	var lost []lostFile
 	r := remote{Transfer: s.Transfer, name: m.Name}
-	err := r.eachLFSPage(ctx, since, func(files []git.LFSPointer) error {
+	err := r.eachLFSPage(ctx, url.Values{"since": {since}, "stored": {"true"}}, func(files []git.LFSPointer) error {
 		losses, err := eachButLost(files, func(file git.LFSPointer) error {
 			if err := s.folder.checkLFS(r.name, file, mode); !isLoss(err) {
 				return err

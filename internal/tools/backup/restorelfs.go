@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -28,7 +29,7 @@ func (r restorer) restoreLFS(ctx context.Context) (changed bool, _ error) {
 	}
 	present, err := r.to.refs(ctx)
 	if err == nil && present[protocol.LFSFilesRef] == r.saved.LFS {
-		err = r.to.eachLFSPage(ctx, "", upload)
+		err = r.to.eachLFSPage(ctx, url.Values{}, upload)
 	} else if err == nil { // The repository has kept its own table, so the saved rows are added to that.
 		err = r.withSavedLFS(ctx, func(_ local, files []git.LFSPointer) error { return upload(files) })
 	}

@@ -31,13 +31,15 @@ func (i *importer) beginSurvey(ctx context.Context, from local, wants, haves []s
 	ctx, cancel := context.WithCancel(ctx)
 	var running errgroup.Group
 	var notes []string
+	var lfs bool
 	format := i.format
 	running.Go(func() (err error) {
-		notes, err = from.survey(ctx, format, wants, haves)
+		notes, lfs, err = from.survey(ctx, format, wants, haves)
 		return err
 	})
 	tell = func() error {
 		err := running.Wait()
+		i.usesLFS = i.usesLFS || lfs
 		for _, note := range notes {
 			i.note(i.name, "%s", note)
 		}
@@ -47,13 +49,13 @@ func (i *importer) beginSurvey(ctx context.Context, from local, wants, haves []s
 }
 
 // survey says what is odd about those objects, and whether they use LFS.
-func (l local) survey(ctx context.Context, format git.Format, wants, haves []string) (notes []string, _ error) {
+func (l local) survey(ctx context.Context, format git.Format, wants, haves []string) (notes []string, lfs bool, _ error) {
 	if len(wants) == 0 {
-		return nil, nil
+		return nil, false, nil
 	}
 	haves, err := l.holds(ctx, haves)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	listing, endListing := l.stream(ctx, bytes.NewReader(revisions(wants, haves)),
 		"rev-list", "--stdin", "--objects", "--no-object-names", "--filter=blob:none", "--missing=allow-any")
@@ -74,7 +76,6 @@ func (l local) survey(ctx context.Context, format git.Format, wants, haves []str
 			}
 		}))
 	})
-	lfs := false
 	if err = errors.Join(err, endListing()); err == nil && len(roles) > 0 {
 		err = l.read(ctx, bytes.NewReader(revisions(slices.Sorted(maps.Keys(roles)), nil)), func(id string, blob git.Object) {
 			report(git.Blob, id, fsck.Blob(roles[id], blob.Data))
@@ -84,11 +85,7 @@ func (l local) survey(ctx context.Context, format git.Format, wants, haves []str
 	if odd > maxOddities {
 		notes = append(notes, fmt.Sprintf("there are %d more such objects; git fsck lists them", odd-maxOddities))
 	}
-	if lfs && l.lfsFiles() == "" {
-		notes = append(notes, "it keeps files in Git LFS, and only their pointers were imported: "+
-			"run `git lfs fetch --all` in a mirror clone and import that, or name their server in the setting lfs_url")
-	}
-	return notes, err
+	return notes, lfs, err
 }
 
 // read calls each for the objects whose ids are the lines of a text. An object's data lasts until each returns.

@@ -99,7 +99,9 @@ type ComputeRequest struct {
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Subject    string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
 	// What Service.Answer is to answer.
-	Question      []byte `protobuf:"bytes,4,opt,name=question,proto3" json:"question,omitempty"`
+	Question []byte `protobuf:"bytes,4,opt,name=question,proto3" json:"question,omitempty"`
+	// It is pb.Browse.deleted.
+	Deleted       bool `protobuf:"varint,70,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,13 @@ func (x *ComputeRequest) GetQuestion() []byte {
 	return nil
 }
 
+func (x *ComputeRequest) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
 var File_internal_services_reads_readspb_reads_proto protoreflect.FileDescriptor
 
 const file_internal_services_reads_readspb_reads_proto_rawDesc = "" +
@@ -173,14 +182,15 @@ const file_internal_services_reads_readspb_reads_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
 	"\asubject\x18\x03 \x01(\tR\asubject\x12-\n" +
-	"\x05fetch\x18\x04 \x01(\v2\x17.quorate.protocol.FetchR\x05fetch\"\x8b\x01\n" +
+	"\x05fetch\x18\x04 \x01(\v2\x17.quorate.protocol.FetchR\x05fetch\"\xa5\x01\n" +
 	"\x0eComputeRequest\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.quorate.streams.AtR\x02at\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
 	"\asubject\x18\x03 \x01(\tR\asubject\x12\x1a\n" +
-	"\bquestion\x18\x04 \x01(\fR\bquestion2\xc6\x02\n" +
+	"\bquestion\x18\x04 \x01(\fR\bquestion\x12\x18\n" +
+	"\adeleted\x18F \x01(\bR\adeleted2\xc6\x02\n" +
 	"\x05Reads\x12:\n" +
 	"\bPingDisk\x12\x16.quorate.streams.Empty\x1a\x16.quorate.streams.Empty\x12A\n" +
 	"\x05Round\x12\x1b.quorate.reads.FetchRequest\x1a\x19.quorate.protocol.Fetched0\x01\x12?\n" +

@@ -63,6 +63,8 @@ func (m *ComputeRequest) ReadFields(r *protoread.Reader) {
 			m.Subject = r.Text()
 		case 4:
 			m.Question = r.Bytes()
+		case 70:
+			m.Deleted = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

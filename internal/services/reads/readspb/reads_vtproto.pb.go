@@ -58,6 +58,7 @@ func (m *ComputeRequest) CloneVT() *ComputeRequest {
 	r := new(ComputeRequest)
 	r.Generation = m.Generation
 	r.Subject = m.Subject
+	r.Deleted = m.Deleted
 	if rhs := m.At; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *streamspb.At }); ok {
 			r.At = vtpb.CloneVT()
@@ -137,6 +138,9 @@ func (this *ComputeRequest) EqualVT(that *ComputeRequest) bool {
 		return false
 	}
 	if string(this.Question) != string(that.Question) {
+		return false
+	}
+	if this.Deleted != that.Deleted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -268,6 +272,18 @@ func (m *ComputeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Deleted {
+		i--
+		if m.Deleted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.Question) > 0 {
 		i -= len(m.Question)
 		copy(dAtA[i:], m.Question)
@@ -375,6 +391,9 @@ func (m *ComputeRequest) SizeVT() (n int) {
 	l = len(m.Question)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Deleted {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
