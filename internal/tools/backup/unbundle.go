@@ -37,7 +37,7 @@ func (f folder) unbundle(ctx context.Context, repo string, into local, bundles .
 	for i := 0; i < len(bundles) && err == nil; i++ {
 		key := fileOf(repo, bundles[i].File)
 		err = f.readPack(repo, bundles[i], func(pack *io.SectionReader) error {
-			refused, err := into.takeInAnyOrder(ctx, pack)
+			refused, err := usersIndexes().takeIn(ctx, into, pack)
 			if refused {
 				f.misordered.Store(key, true)
 			}
