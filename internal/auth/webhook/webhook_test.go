@@ -29,7 +29,7 @@ func TestARequestIsSigned(t *testing.T) {
 	reply, err := New(loopback, time.Minute).Post(t.Context(), hook, "pre-receive", []byte("Hello, World!"))
 	require.NoError(t, err)
 	// From: printf 'Hello, World!' | openssl dgst -sha256 -hmac "It's a Secret to Everybody"
-	require.Equal(t, Reply{200, "pre-receive sha256=757107ea0eb2509fc211221cce984b8a37570b6d7586c22c46f4379c8b043e17"}, reply)
+	require.Equal(t, Reply{Status: 200, Text: "pre-receive sha256=757107ea0eb2509fc211221cce984b8a37570b6d7586c22c46f4379c8b043e17"}, reply)
 }
 
 func TestLoopbackIsNotCalledByDefault(t *testing.T) {

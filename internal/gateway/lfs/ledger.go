@@ -26,8 +26,10 @@ type tally struct {
 
 func readTally(ctx context.Context, store bucket.Bucket, cluster, name string) (t tally, _ error) {
 	text, err := bucket.ReadFile(ctx, store, path.Join(ledgers, cluster, name))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && json.Unmarshal(text, &t) != nil {
+	if errors.Is(err, fs.ErrNotExist) {
 		return tally{}, nil
+	} else if json.Unmarshal(text, &t) != nil {
+		t = tally{}
 	}
 	return t, err
 }
