@@ -1,6 +1,7 @@
 // Package admission keeps a gateway from taking on more than can be served.
 //
-//	gate.go      the places for work in hand, and who is refused
+//	gate.go      who starts, who waits and who is refused
+//	places.go    how much work may be in hand, at the gateway and at each node
 //	ticket.go    what a request holds while it waits or works
 //	line.go      the order in which waiting requests start
 //	usage.go     what each tenant and repository has had lately, which gives a request its rank

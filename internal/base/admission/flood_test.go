@@ -96,14 +96,14 @@ func TestAnIdleMomentDoesNotStartAFloodThatWaits(t *testing.T) {
 	m := crowdedModel(t)
 	m.Backlog = func(string) time.Duration { return 0 }
 	m.at += 2 * backlogLasts
-	before := m.held
+	before := m.held.working.Len()
 	m.tick()
-	require.LessOrEqual(t, m.held, before+floodPlaces)
+	require.LessOrEqual(t, m.held.working.Len(), before+floodPlaces)
 }
 
 func TestNoCommandOfAFloodPassesAQuietOneForItsAge(t *testing.T) {
 	m := crowdedModel(t)
-	m.heldReserved = mostPlaces
+	m.held.reserved = mostPlaces
 	for i := range 10 {
 		quiet := &Ticket{Wake: func() {}}
 		require.Equal(t, Waiting, m.Join(quiet, Call{Repo: "t/quiet" + strconv.Itoa(i), Subject: "ada"}))

@@ -11,27 +11,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"quorate/internal/base/loop"
-	"quorate/internal/base/minheap"
 )
 
 const (
-	// There are calmPlaces, which is enough for the largest batches. In a heavy overload there are only floodPlaces,
-	// which costs about a tenth of what is served, and halves the slowest waits of quiet commands (journal/one-line.md).
-	calmPlaces, floodPlaces = 512, 96
-	// Behind a long line nobody is quick, so there is then a place for each waitersPerPlace, up to calmPlaces.
-	waitersPerPlace = 8
-	// Below shortBacklog, the places grow as the backlog shrinks. But that is known late, so they stop at mostPlaces.
-	shortBacklog, mostPlaces = 4 * time.Millisecond, 1024
-	// Costly work gets only as many as make placesTimesBacklog, or all the gateways together would keep its nodes behind for minutes.
-	placesTimesBacklog, fewestPlaces = 50 * time.Second, 8
-	// One more place for each reservedPer is kept for requests whose rank is lower by reservedLead than that of one that waits.
-	// Otherwise a quiet request would wait for a flood's to end, which takes long if those are costly.
-	reservedPer, reservedLead = 4, 2 * perDoubling
 	// In an overload, a new command of the usual rank is refused if shortLine requests would go before it.
 	shortLine = 64
-	// Work that has taken workTime and workBacklogs times the backlog waits for something other than a processor.
-	workTime, workBacklogs = 20 * time.Millisecond, 4
-	// A waiting request asks for its backlog again after backlogLasts.
+	// A waiting request asks for its backlog again after backlogLasts, and so does the gateway.
 	backlogLasts = 2 * time.Millisecond
 	// The gate ticks each busyTick while requests wait, and otherwise each idleTick, until nobody has come for restAfter.
 	busyTick, idleTick, restAfter = 10 * time.Millisecond, 100 * time.Millisecond, 15 * time.Second
@@ -64,18 +49,18 @@ type Gate struct {
 
 	mu   sync.Mutex
 	line line
-	// working has the tickets that hold places. Held and heldReserved count those places.
-	working            minheap.Heap[*Ticket]
-	held, heldReserved int
+	held places
 	// unplaced counts the work that has lost its place, and has yet to end.
 	unplaced int
 	// slowest is the longest backlog of the slow work in hand. It fades over a few ticks.
 	slowest time.Duration
-	// firstBacklog is that of the first in line.
-	firstBacklog time.Duration
-	usage        usage
-	detector     detector
-	lateness     lateness
+	// ownBacklog is the gateway's, as of ownBacklogAt.
+	ownBacklog, ownBacklogAt time.Duration
+	// first is the route of the first in line.
+	first    route
+	usage    usage
+	detector detector
+	lateness lateness
 	// decided has the tickets that unlock is to wake.
 	decided []*Ticket
 	// tickGap is what the timer was set to, or zero while the gate rests. TickAt is when it is due, by clock.
@@ -88,6 +73,8 @@ type Gate struct {
 type GateOptions struct {
 	// Backlog returns how long a repository's work waits for a thread, here or on its nodes. With no name it is the wait here. It must not block.
 	Backlog func(repo string) time.Duration
+	// Nodes returns the nodes that hold a repository. It must not block.
+	Nodes func(repo string) []string
 	// MaxWaiting is how many requests the gateway has the connections and the memory to keep waiting.
 	MaxWaiting int
 	// MaxWait is how long a new command may wait in an overload.
@@ -98,19 +85,16 @@ type GateOptions struct {
 // NewGate returns a gate that is safe for concurrent use.
 func NewGate(o GateOptions) *Gate {
 	began := time.Now()
-	g := &Gate{GateOptions: o, usage: newUsage(0)}
+	g := &Gate{GateOptions: o, usage: newUsage(0), ownBacklogAt: -backlogLasts}
 	g.clock, g.timer = func() time.Duration { return time.Since(began) }, loop.NewTimer(g.tick)
 	return g
 }
 
-// placesAt returns how much work may be in hand when a request of a repository with that backlog starts.
-// It goes by the repository's own, so that requests for idle nodes pass those that wait for busy ones.
-func (g *Gate) placesAt(backlog time.Duration) int {
-	places := time.Duration(max(g.detector.places(), min(g.line.len()/waitersPerPlace, calmPlaces)))
-	if backlog < shortBacklog {
-		return int(min(places*shortBacklog/max(backlog, 1), mostPlaces))
+func (g *Gate) routeOf(c *Call) route {
+	if c.Repo == "" {
+		return route{backlog: g.Backlog("")}
 	}
-	return int(min(places, max(placesTimesBacklog/backlog, fewestPlaces)))
+	return route{nodeSetOf(g.Nodes(c.Repo)), g.Backlog(c.Repo)}
 }
 
 // Take gives an idle ticket a place if there is one for anybody, which spares the caller finding out whom it is for.
@@ -123,7 +107,7 @@ func (g *Gate) take(t *Ticket, c *Call) bool {
 	g.mu.Lock()
 	defer g.unlock()
 	g.usedAt = g.now()
-	t.call, t.backlog, t.waited, t.quiet = *c, 0, 0, false
+	t.call, t.route, t.waited, t.quiet = *c, route{}, 0, false
 	g.start(t, g.usedAt, false)
 	return true
 }
@@ -133,13 +117,13 @@ func (g *Gate) Join(t *Ticket, c Call) State {
 	if g.take(t, &c) {
 		return Working
 	}
-	backlog, a := g.Backlog(c.Repo), accountOf(&c)
+	r, a := g.routeOf(&c), accountOf(&c)
 	g.mu.Lock()
 	defer g.unlock()
 	now := g.now()
 	g.usedAt = now
-	t.call, t.backlog, t.backlogAt, t.since, t.waited, t.quiet = c, backlog, now, now, 0, false
-	passes := g.passes(backlog)
+	t.call, t.route, t.routedAt, t.since, t.waited, t.quiet = c, r, now, now, 0, false
+	passes := g.passes(r)
 	if !passes || g.line.len() > 0 { // With room to spare, nobody's usage matters.
 		t.standing = g.usage.standing(&a, 1, c.Begun)
 		if !passes && g.refuses(&c, &a, t.standing) {
@@ -167,11 +151,11 @@ func (g *Gate) Join(t *Ticket, c Call) State {
 	return t.State()
 }
 
-// Load returns how many places are held, and how many tickets wait.
+// Load returns how many tickets hold places, and how many wait.
 func (g *Gate) Load() (inHand, waiting int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.held + g.heldReserved, g.line.len()
+	return g.held.working.Len(), g.line.len()
 }
 
 // Refusing reports whether the gate may refuse anything now.
@@ -182,10 +166,10 @@ func (g *Gate) Refuses(c Call) bool {
 	if !g.Refusing() {
 		return false
 	}
-	backlog, a := g.Backlog(c.Repo), accountOf(&c)
+	r, a := g.routeOf(&c), accountOf(&c)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return !g.passes(backlog) && g.refuses(&c, &a, g.usage.standing(&a, 1, c.Begun))
+	return !g.passes(r) && g.refuses(&c, &a, g.usage.standing(&a, 1, c.Begun))
 }
 
 // Holds reports whether a ticket still has its place, as its request makes a call about a repository.
@@ -211,7 +195,7 @@ func (g *Gate) Leave(t *Ticket) {
 		g.unplaced--
 	}
 	if t.State() == Working {
-		g.unplace(t)
+		g.held.giveUp(t)
 		if g.line.len() > 0 {
 			// The backlog is known late, so one idle moment would start mostPlaces of a flood. Instead each end allows one more.
 			g.startWaiters(g.now(), 2*t.call.places())
@@ -245,6 +229,9 @@ func (g *Gate) tick() {
 	}
 	g.unplaceSlowWork(now)
 	g.startWaiters(now, floodPlaces)
+	if g.hasRoom(route{}) {
+		g.startPassers(now)
+	}
 	requestsWaiting.Set(float64(g.line.len()))
 	switch {
 	case g.line.len() > 0:
@@ -262,7 +249,8 @@ func (g *Gate) tick() {
 func (g *Gate) unlock() {
 	decided := append(make([]*Ticket, 0, 8), g.decided...)
 	g.decided = g.decided[:0]
-	follow(&g.contended, g.line.len() > 0 || g.detector.overloaded || g.held >= g.placesAt(max(g.slowest, shortBacklog)))
+	follow(&g.contended, g.line.len() > 0 || g.detector.overloaded ||
+		max(g.held.working.Len(), g.held.atGateway) >= g.placesAt(max(g.slowest, shortBacklog)))
 	follow(&g.refusing, g.detector.overloaded || g.line.len() >= g.MaxWaiting)
 	g.mu.Unlock()
 	for _, t := range decided {
@@ -284,17 +272,15 @@ func (g *Gate) now() time.Duration {
 		g.detector.awakeAt = at
 		g.tickAfter(idleTick)
 	}
+	if at-g.ownBacklogAt >= backlogLasts {
+		g.ownBacklog, g.ownBacklogAt = g.Backlog(""), at
+	}
 	return g.detector.runningTime(at)
 }
 
 func (g *Gate) tickAfter(gap time.Duration) {
 	g.tickGap, g.tickAt = gap, g.clock()+gap
 	g.timer.Reset(gap)
-}
-
-// passes reports whether a newcomer with that backlog has a place that nobody in line could take.
-func (g *Gate) passes(backlog time.Duration) bool {
-	return g.held < g.placesAt(backlog) && (g.line.len() == 0 || backlog < g.firstBacklog/2)
 }
 
 func (g *Gate) refuses(c *Call, a *account, s standing) bool {
@@ -328,22 +314,9 @@ func (g *Gate) countRefusal() {
 }
 
 func (g *Gate) start(t *Ticket, now time.Duration, reserved bool) {
-	t.since, t.reserved = now, reserved
-	*g.placesOf(t) += t.call.places()
-	g.working.Set(&t.inHand, t, 0)
+	t.since, t.ownBacklog = now, g.ownBacklog
+	g.held.take(t, reserved)
 	t.set(Working)
-}
-
-func (g *Gate) unplace(t *Ticket) {
-	*g.placesOf(t) -= t.call.places()
-	g.working.Remove(&t.inHand)
-}
-
-func (g *Gate) placesOf(t *Ticket) *int {
-	if t.reserved {
-		return &g.heldReserved
-	}
-	return &g.held
 }
 
 func (g *Gate) endWait(t *Ticket, now time.Duration) {
@@ -357,44 +330,37 @@ func (g *Gate) endWait(t *Ticket, now time.Duration) {
 func (g *Gate) startWaiters(now time.Duration, most int) {
 	for g.line.len() > 0 {
 		t := g.line.first(g.detector.overloaded)
-		if now-t.backlogAt >= backlogLasts {
-			t.backlog, t.backlogAt = g.Backlog(t.call.Repo), now
+		if now-t.routedAt >= backlogLasts {
+			t.route, t.routedAt = g.routeOf(&t.call), now
 		}
-		if g.firstBacklog = t.backlog; most <= 0 || g.held >= g.placesAt(t.backlog) {
+		if g.first = t.route; most <= 0 || !g.hasRoom(t.route) {
 			break
 		}
 		g.line.oldestIsNext, most = !g.line.oldestIsNext, most-t.call.places()
 		g.endWait(t, now)
 		g.start(t, now, false)
 	}
-	for g.line.len() > 0 && g.heldReserved < g.detector.places()/reservedPer && g.line.ahead(g.line.lowest().rank+reservedLead-1) < g.line.len() {
+	for g.line.len() > 0 && g.held.reserved < g.detector.places()/reservedPer && g.line.ahead(g.line.lowest().rank+reservedLead-1) < g.line.len() {
 		t := g.line.lowest()
 		g.endWait(t, now)
 		g.start(t, now, true)
 	}
 }
 
-// unplaceSlowWork takes the places of work that has taken longer than its backlog explains.
-func (g *Gate) unplaceSlowWork(now time.Duration) {
-	var slow []*Ticket
-	g.slowest /= 2
-	for t := range g.working.All {
-		if now-t.since <= workTime {
-			continue
-		}
-		// A backlog that has just ended still explains the wait.
-		backlog := g.Backlog(t.call.Repo)
-		g.slowest, t.backlog = max(g.slowest, backlog), max(t.backlog, backlog)
-		if now-t.since > workTime+workBacklogs*t.backlog {
-			slow = append(slow, t)
+// startPassers starts those who joined the line while the gateway was full, and now wait only because the first does for its nodes.
+func (g *Gate) startPassers(now time.Duration) {
+	var passers []*Ticket
+	for t := range g.line.byAge.All {
+		if len(passers) < floodPlaces && g.passes(t.route) {
+			passers = append(passers, t)
 		}
 	}
-	for _, t := range slow {
-		g.unplace(t)
-		t.unplaced = true
-		t.set(Idle)
+	for _, t := range passers {
+		if g.passes(t.route) {
+			g.endWait(t, now)
+			g.start(t, now, false)
+		}
 	}
-	g.unplaced += len(slow)
 }
 
 func (g *Gate) look(now time.Duration) {
@@ -406,7 +372,7 @@ func (g *Gate) look(now time.Duration) {
 		g.briskAt = now
 	}
 	long := g.line.len() >= min(largestCrowd, g.MaxWaiting/2+1) || now-g.briskAt > g.MaxWait/2
-	g.detector.look(now, g.line.len(), long, g.held+g.unplaced)
+	g.detector.look(now, g.line.len(), long, g.held.working.Len()+g.unplaced)
 	g.lateness.look()
 	g.usage.fade(now)
 	if g.detector.overloaded {

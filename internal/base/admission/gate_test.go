@@ -40,7 +40,7 @@ func TestAnOverloadIsServedAtCapacityAndTheRestIsRefusedAtOnce(t *testing.T) {
 
 			load.rate = 0
 			m.run(2 * restAfter)
-			require.Zero(t, len(m.usage.repos)+len(m.usage.tenants)+m.working.Len()+m.held+m.heldReserved+m.unplaced+int(m.timerAt), "nothing is left, and nothing ticks")
+			require.Zero(t, len(m.usage.repos)+len(m.usage.tenants)+m.held.total()+m.unplaced+int(m.timerAt), "nothing is left, and nothing ticks")
 		})
 	}
 }

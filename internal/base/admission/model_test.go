@@ -74,15 +74,22 @@ type command struct {
 
 func newModel(crowds ...*crowd) *model {
 	m := &model{crowds: crowds, rng: rand.New(rand.NewPCG(1, 2)), perStep: 2 * capacity * step.Seconds()}
-	m.Gate = NewGate(GateOptions{Backlog: m.backlog, MaxWaiting: 12_288, MaxWait: 5 * time.Second, Refusals: prometheus.NewCounter(prometheus.CounterOpts{})})
+	m.Gate = NewGate(GateOptions{Backlog: m.backlog, Nodes: m.nodesOf, MaxWaiting: 12_288, MaxWait: 5 * time.Second, Refusals: prometheus.NewCounter(prometheus.CounterOpts{})})
 	m.clock, m.timer = func() time.Duration { return m.at }, m
 	return m
 }
 
 func (m *model) Reset(gap time.Duration) { m.timerAt = m.at + gap }
 
-func (m *model) backlog(repo string) time.Duration {
+func (m *model) nodesOf(repo string) []string {
 	if repo == m.remote {
+		return []string{"far"}
+	}
+	return []string{"near"}
+}
+
+func (m *model) backlog(repo string) time.Duration {
+	if repo == "" || repo == m.remote {
 		return 0
 	}
 	return time.Duration(float64(len(m.sent)) / m.perStep * float64(step))

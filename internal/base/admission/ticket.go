@@ -65,16 +65,16 @@ type Ticket struct {
 	call Call
 	// since is when it began to wait, or last showed that it works.
 	since, waited time.Duration
-	// backlog is its repository's, as of backlogAt.
-	backlog, backlogAt time.Duration
+	// route is as of routedAt. Work that began while there was room for anybody has none until it is slow.
+	route
+	routedAt time.Duration
 	// number is its place among all arrivals.
 	number int64
 	standing
-	// reserved says that its places are of those that are kept for low ranks.
-	reserved bool
+	holding
 	// unplaced says that the gate has taken its places.
-	unplaced              bool
-	byAge, byRank, inHand minheap.Place
+	unplaced      bool
+	byAge, byRank minheap.Place
 }
 
 // State may be called from anywhere.

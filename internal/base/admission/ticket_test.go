@@ -14,8 +14,18 @@ type stoppedTimer struct{}
 
 func (stoppedTimer) Reset(time.Duration) {}
 
+func oneNode(string) []string { return []string{"node"} }
+
+func (p *places) total() int {
+	sum := p.working.Len() + p.atGateway + p.anywhere + p.reserved
+	for _, count := range p.atNode {
+		sum += int(max(count, -count))
+	}
+	return sum
+}
+
 func TestCallsWaitForTheirTurnOrUntilTheirClientsLeave(t *testing.T) {
-	g := NewGate(GateOptions{Backlog: func(string) time.Duration { return time.Hour }, MaxWaiting: 1000, MaxWait: time.Hour})
+	g := NewGate(GateOptions{Backlog: func(string) time.Duration { return time.Hour }, Nodes: oneNode, MaxWaiting: 1000, MaxWait: time.Hour})
 	var first []*Permit
 	g.slowest, g.tickGap, g.timer = time.Hour, idleTick, stoppedTimer{} // It has seen that backlog, and takes no place away.
 	g.contended.Store(true)
@@ -24,7 +34,7 @@ func TestCallsWaitForTheirTurnOrUntilTheirClientsLeave(t *testing.T) {
 		require.NoError(t, err)
 		first = append(first, p)
 	}
-	g.heldReserved = mostPlaces
+	g.held.reserved = mostPlaces
 	var waiters sync.WaitGroup
 	for range 100 {
 		waiters.Go(func() {
@@ -43,5 +53,5 @@ func TestCallsWaitForTheirTurnOrUntilTheirClientsLeave(t *testing.T) {
 	waiters.Wait()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	require.Zero(t, g.line.len()+g.working.Len()+g.held)
+	require.Zero(t, g.line.len()+g.held.total()-mostPlaces)
 }

@@ -86,8 +86,12 @@ func (o *options) backlog(repo string) time.Duration {
 	if repo == "" {
 		return loop.StandingBacklog()
 	}
+	return max(loop.StandingBacklog(), o.Backlog(o.nodesOf(repo)))
+}
+
+func (o *options) nodesOf(repo string) []string {
 	_, nodes := o.Map.ConfigAndNodes(o.Map.Group(repo))
-	return max(loop.StandingBacklog(), o.Backlog(nodes))
+	return nodes
 }
 
 // parts is a gateway that listens nowhere yet.
@@ -114,7 +118,7 @@ func assemble(o options) *parts {
 	requestBytes := cmp.Or(int64(limits.RequestMemoryBytes), memory.Requests.Bytes())
 	// Waiters must not use up the connections or the memory.
 	maxWaiting := max(min(limits.MaxConnections, int(requestBytes/gateway.SessionBytes))*3/4, 1)
-	gate := gateway.NewGate(admission.GateOptions{Backlog: o.backlog, MaxWait: limits.QueueTime.Duration, MaxWaiting: maxWaiting})
+	gate := gateway.NewGate(admission.GateOptions{Backlog: o.backlog, Nodes: o.nodesOf, MaxWait: limits.QueueTime.Duration, MaxWaiting: maxWaiting})
 	cluster := gateway.Cluster{Cluster: o.Cluster, Gate: gate, Reachable: func(repo string) bool {
 		return o.reachable(o.Map.Group(repo))
 	}}

@@ -1,0 +1,95 @@
+// The model has one goroutine, and would take minutes under the race detector.
+
+//go:build !race
+
+package admission
+
+import (
+	"hash/crc32"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A gateway with idle processors has a thousand nodes in three zones. One zone falls silent, so calls that meet it wait for a failover.
+// The other nodes have a backlog, of declaring absences, which this gateway's few calls to each do not lengthen.
+func TestCallsThatWaitForSilentNodesMakeTheGateRefuseNobody(t *testing.T) {
+	const perStep, failover, backlog = 5, 2 * time.Second, 200 * time.Millisecond
+	m, rng := newModel(), rand.New(rand.NewPCG(1, 2))
+	groupOf := func(repo string) int { return int(crc32.ChecksumIEEE([]byte(repo)) % 4096) }
+	m.Nodes = func(repo string) []string {
+		group := groupOf(repo)
+		return []string{"a" + strconv.Itoa(group%372), "b" + strconv.Itoa(group%371), "c" + strconv.Itoa(group%373)}
+	}
+	m.Backlog = func(repo string) time.Duration {
+		if repo == "" {
+			return 0
+		}
+		return backlog
+	}
+	endsAt := map[time.Duration][]*Ticket{}
+	var longest time.Duration
+	var refused int
+	for ; m.at < 10*time.Second; m.at += step {
+		if m.timerAt != 0 && m.at >= m.timerAt {
+			m.tick()
+		}
+		for _, ticket := range endsAt[m.at] {
+			m.Leave(ticket)
+		}
+		for range perStep {
+			repo, ticket := "t/r"+strconv.Itoa(rng.IntN(100_000)), new(Ticket)
+			ticket.Wake = func() {
+				if ticket.State() == Refused {
+					refused++
+					return
+				}
+				end := m.at + backlog
+				if groupOf(repo)%3 == 0 {
+					end += failover
+				}
+				endsAt[end], longest = append(endsAt[end], ticket), max(longest, ticket.Waited())
+			}
+			if m.Join(ticket, Call{Repo: repo}) != Waiting {
+				ticket.Wake()
+			}
+		}
+	}
+	require.Zero(t, refused)
+	require.LessOrEqual(t, longest, workTime+busyTick)
+}
+
+func TestACallDoesNotStayBehindOneThatWaitsForOtherNodes(t *testing.T) {
+	m := newModel()
+	m.remote, m.Backlog = "elsewhere", func(string) time.Duration { return time.Second }
+	join := func(repo string) *Ticket {
+		ticket := &Ticket{Wake: func() {}}
+		m.Join(ticket, Call{Repo: repo, Subject: repo, Begun: true})
+		return ticket
+	}
+	m.slowest, m.held.reserved = time.Second, mostPlaces
+	m.contended.Store(true)
+	for join("hot").State() == Working {
+		m.contended.Store(true)
+	}
+	var elsewhere []*Ticket
+	for range 10 {
+		elsewhere = append(elsewhere, join(m.remote))
+		require.Equal(t, Waiting, elsewhere[0].State(), "the gateway is full")
+	}
+	m.Backlog = func(repo string) time.Duration {
+		if repo == "hot" {
+			return time.Second
+		}
+		return 0
+	}
+	m.at += busyTick
+	m.tick()
+	for _, ticket := range elsewhere {
+		require.Equal(t, Working, ticket.State())
+	}
+	require.Equal(t, 1, m.line.len())
+}
