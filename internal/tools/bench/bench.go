@@ -33,23 +33,24 @@ import (
 
 // Options are the settings that all workloads share.
 type Options struct {
-	Duration  time.Duration `default:"10s" help:"How long to measure."`
-	Warmup    time.Duration `default:"2s" help:"Load before that, which is checked but not measured."`
-	Timeout   time.Duration `default:"10s" help:"When a client gives up, and what a failure is charged."`
-	Reads     int           `default:"5" help:"Listings and incremental fetches for each push. The workloads ci, agents and large have none."`
-	Retries   int           `help:"In fleet and ci, run a command that failed again, up to this many times, after about 1, 2, 4 ... seconds. Each try is counted."`
-	Seed      uint64        `default:"1" help:"Fixes the arrivals, repositories, kinds and sizes."`
-	Prefix    string        `default:"bench/" help:"What repository names begin with. Generators that run at once each need their own, or their own --part."`
-	Connect   string        `enum:"none,pushes,all" default:"none" help:"Which commands open a connection of their own and get a 401 first, as Git does without a proxy: ${enum}."`
-	From      netip.Addr    `placeholder:"ADDRESS" help:"Connect from this address of the machine. A gateway that ends TLS shares its handshakes among addresses."`
-	Every     time.Duration `placeholder:"1m" help:"Report each period of this length apart."`
-	Window    report.Window `placeholder:"10s-12s" help:"Report this period, and the calm before it, apart."`
-	Nodes     []string      `placeholder:"NAME" help:"Report the repositories that have a replica on these nodes apart."`
-	StartAt   int64         `placeholder:"UNIX-TIME" help:"Begin the warm-up at this second, to keep in step with other generators."`
-	Balance   bool          `help:"Choose the ready gateway with the fewest commands in flight, as a load balancer would."`
-	SetUpOnly bool          `help:"Make the repositories, and stop."`
-	Record    string        `type:"path" placeholder:"FILE" help:"Save the history, for 'bench check'."`
-	Waits     string        `type:"path" placeholder:"FILE" help:"Save every wait, for 'bench split'."`
+	Duration   time.Duration `default:"10s" help:"How long to measure."`
+	Warmup     time.Duration `default:"2s" help:"Load before that, which is checked but not measured."`
+	Timeout    time.Duration `default:"10s" help:"When a client gives up, and what a failure is charged."`
+	Reads      int           `default:"5" help:"Listings and incremental fetches for each push. The workloads ci, agents and large have none."`
+	Retries    int           `help:"In fleet and ci, run a command that failed again, up to this many times, after about 1, 2, 4 ... seconds. Each try is counted."`
+	Seed       uint64        `default:"1" help:"Fixes the arrivals, repositories, kinds and sizes."`
+	Prefix     string        `default:"bench/" help:"What repository names begin with. Generators that run at once each need their own, or their own --part."`
+	Connect    string        `enum:"none,pushes,all" default:"none" help:"Which commands open a connection of their own and get a 401 first, as Git does without a proxy: ${enum}."`
+	NoFailover bool          `help:"Fail a command whose connection is reset or times out, as Git does. By default it moves on to another gateway, as behind a load balancer."`
+	From       netip.Addr    `placeholder:"ADDRESS" help:"Connect from this address of the machine. A gateway that ends TLS shares its handshakes among addresses."`
+	Every      time.Duration `placeholder:"1m" help:"Report each period of this length apart."`
+	Window     report.Window `placeholder:"10s-12s" help:"Report this period, and the calm before it, apart."`
+	Nodes      []string      `placeholder:"NAME" help:"Report the repositories that have a replica on these nodes apart."`
+	StartAt    int64         `placeholder:"UNIX-TIME" help:"Begin the warm-up at this second, to keep in step with other generators."`
+	Balance    bool          `help:"Choose the ready gateway with the fewest commands in flight, as a load balancer would."`
+	SetUpOnly  bool          `help:"Make the repositories, and stop."`
+	Record     string        `type:"path" placeholder:"FILE" help:"Save the history, for 'bench check'."`
+	Waits      string        `type:"path" placeholder:"FILE" help:"Save every wait, for 'bench split'."`
 }
 
 const maxRetries = 10
@@ -140,6 +141,7 @@ func Run(ctx context.Context, target Target, options Options, workload Workload)
 		return nil, err
 	}
 	defer client.Close()
+	client.NoFailover = options.NoFailover
 	if options.From.IsValid() {
 		client.ConnectFrom(options.From)
 	}

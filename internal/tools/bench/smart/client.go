@@ -41,6 +41,9 @@ const (
 
 // Client spreads sessions over gateways. It is safe for concurrent use.
 type Client struct {
+	// NoFailover has a request fail with its connection, which is then no reason to pass over its gateway. Set it before the first session.
+	NoFailover bool
+
 	gateways []*gateway
 	turn     atomic.Uint32
 	// balanced says that Balance has begun.
@@ -155,7 +158,6 @@ func (g *gateway) connect(deadline time.Time, anew bool) (*connection, error) {
 	}
 	conn, err := dial("tcp", g.address)
 	if err != nil {
-		g.failed()
 		return nil, err
 	}
 	reader := readers.Get().(*bufio.Reader)
@@ -306,7 +308,7 @@ func (s *Session) repeatable(r request, into *bytes.Buffer) (err error) {
 	for range len(s.client.gateways) + 1 {
 		var answered *StatusError
 		err = s.once(r, into)
-		if err == nil || errors.As(err, &answered) {
+		if err == nil || errors.As(err, &answered) || s.client.NoFailover {
 			break
 		}
 	}
@@ -321,6 +323,7 @@ func (s *Session) once(r request, into *bytes.Buffer) (err error) {
 		s.choose(s.client.next())
 		s.conn, err = s.chosen.connect(s.deadline, s.anew)
 		if err != nil {
+			s.failed()
 			return fmt.Errorf("%w: %w", errUnsent, err)
 		}
 	}
@@ -329,7 +332,7 @@ func (s *Session) once(r request, into *bytes.Buffer) (err error) {
 		err = fmt.Errorf("%w: the gateway is stopping", errUnsent) // A load balancer would have chosen another.
 	}
 	if err != nil {
-		s.conn.gateway.failed()
+		s.failed()
 	}
 	if err != nil || response.Close || isRefusal(response.StatusCode) {
 		s.hangUp()
@@ -344,6 +347,12 @@ func (s *Session) once(r request, into *bytes.Buffer) (err error) {
 // try needs a new connection. A client that kept its connection would make refusals look cheaper than they are.
 func isRefusal(code int) bool {
 	return code >= http.StatusInternalServerError || code == http.StatusTooManyRequests
+}
+
+func (s *Session) failed() {
+	if !s.client.NoFailover {
+		s.chosen.failed()
+	}
 }
 
 func (s *Session) hangUp() {
