@@ -132,3 +132,34 @@ func TestQuietCommandsPassAWideFloodOfTheirOwnSubjectInASmallCluster(t *testing.
 	require.Positive(t, quiet.served)
 	require.Zero(t, quiet.failed())
 }
+
+// Behind a proxy or a NAT, the flood and everybody else have one address.
+func TestClientsAtTheAddressOfAFloodGetTheirHandshakes(t *testing.T) {
+	for name, c := range map[string]struct {
+		floodAddress string
+		idle         bool
+	}{
+		"if the flood keeps its connections": {"", false},
+		"if the gateway has idle processors": {"proxy", true},
+	} {
+		flood := &crowd{Call: Call{Address: c.floodAddress, Repo: "t/r"}, rate: 3 * capacity}
+		quiet := &crowd{Call: Call{Address: "proxy", Repo: "u/quiet"}, rate: 100}
+		m := newModel(flood, quiet)
+		m.idle, m.handshakesApart = c.idle, true
+		m.run(5 * time.Second)
+		require.Positive(t, flood.failed(), name)
+		require.Positive(t, quiet.served, name)
+		require.Zero(t, quiet.failed(), name)
+	}
+}
+
+func TestABusyMachineMakesNoHandshakeForACommandThatItThenRefuses(t *testing.T) {
+	flood := &crowd{Call: Call{Address: "ci", Repo: "t/r"}, repos: 2000, uneven: true, rate: 3 * capacity}
+	m := newModel(flood)
+	m.handshakesApart = true
+	m.run(3 * time.Second)
+	before := flood.shaken
+	m.run(2 * time.Second)
+	require.InEpsilon(t, 2*capacity, flood.served, 0.02)
+	require.InEpsilon(t, flood.served, flood.shaken-before, 0.02)
+}

@@ -75,6 +75,8 @@ type GateOptions struct {
 	Backlog func(repo string) time.Duration
 	// Nodes returns the nodes that hold a repository. It must not block.
 	Nodes func(repo string) []string
+	// HasIdleProcessors reports whether the gateway's machine has time to spare. It must not block.
+	HasIdleProcessors func() bool
 	// MaxWaiting is how many requests the gateway has the connections and the memory to keep waiting.
 	MaxWaiting int
 	// MaxWait is how long a new command may wait in an overload.
@@ -92,9 +94,9 @@ func NewGate(o GateOptions) *Gate {
 
 func (g *Gate) routeOf(c *Call) route {
 	if c.Repo == "" {
-		return route{backlog: g.Backlog("")}
+		return route{backlog: g.Backlog(""), yields: c.Address != "" && !g.HasIdleProcessors()}
 	}
-	return route{nodeSetOf(g.Nodes(c.Repo)), g.Backlog(c.Repo)}
+	return route{nodes: nodeSetOf(g.Nodes(c.Repo)), backlog: g.Backlog(c.Repo)}
 }
 
 // Take gives an idle ticket a place if there is one for anybody, which spares the caller finding out whom it is for.
@@ -304,8 +306,12 @@ func (g *Gate) isInExcess(c *Call, s standing) bool {
 	case g.line.len() >= room && ahead > room/2:
 		return true
 	}
-	modesty := s.modesty()
-	return g.detector.overloaded && !s.quiet && float64(ahead) >= shortLine*max(modesty*modesty, 0.25)
+	modesty, least := s.modesty(), 0.25
+	if c.Address == "" && g.usage.handshakes.isRefused() {
+		// That keeps the line short already. Refusing a command after its handshake would waste half of what it costs.
+		least = 2
+	}
+	return g.detector.overloaded && !s.quiet && float64(ahead) >= shortLine*max(modesty*modesty, least)
 }
 
 func (g *Gate) countRefusal() {
@@ -351,12 +357,12 @@ func (g *Gate) startWaiters(now time.Duration, most int) {
 func (g *Gate) startPassers(now time.Duration) {
 	var passers []*Ticket
 	for t := range g.line.byAge.All {
-		if len(passers) < floodPlaces && g.passes(t.route) {
+		if len(passers) < floodPlaces && !t.yields && g.held.isEmptier(t.nodes, g.first.nodes) {
 			passers = append(passers, t)
 		}
 	}
 	for _, t := range passers {
-		if g.passes(t.route) {
+		if t.route, t.routedAt = g.routeOf(&t.call), now; g.hasRoom(t.route) {
 			g.endWait(t, now)
 			g.start(t, now, false)
 		}

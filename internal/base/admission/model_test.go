@@ -30,6 +30,10 @@ type model struct {
 	perStep, credit float64
 	// A refusal costs as much as refusalCost calls. The calls in progress share one round, which costs roundCost more.
 	refusalCost, roundCost float64
+	// idle says that the gateway has processors to spare.
+	idle bool
+	// handshakesApart has the gateway make a handshake in one step, before both calls. Otherwise it takes the place of the first.
+	handshakesApart bool
 	// paused stops the gateway and the cluster, but not the clients.
 	paused bool
 	// Calls to the stalled repository get no answer, and those to the remote one are answered by other nodes.
@@ -56,17 +60,19 @@ type crowd struct {
 	unsent                       []time.Duration
 	open                         int
 	served, refused, refusedLate int
-	// wasted counts those of refusedLate that had begun.
-	wasted  int
-	slowest time.Duration
+	// wasted counts those of refusedLate that had begun, and shaken the handshakes that were made apart.
+	wasted, shaken int
+	slowest        time.Duration
 	// waits has those of the served.
 	waits []time.Duration
 }
 
 type command struct {
-	crowd  *crowd
-	call   Call
-	dueAt  time.Duration
+	crowd *crowd
+	call  Call
+	dueAt time.Duration
+	// next, unless nil, is the call that follows a handshake.
+	next   *Call
 	ticket Ticket
 	// waits follows the ticket, and spares each step an atomic read of every one in line.
 	waits bool
@@ -74,7 +80,7 @@ type command struct {
 
 func newModel(crowds ...*crowd) *model {
 	m := &model{crowds: crowds, rng: rand.New(rand.NewPCG(1, 2)), perStep: 2 * capacity * step.Seconds()}
-	m.Gate = NewGate(GateOptions{Backlog: m.backlog, Nodes: m.nodesOf, MaxWaiting: 12_288, MaxWait: 5 * time.Second, Refusals: prometheus.NewCounter(prometheus.CounterOpts{})})
+	m.Gate = NewGate(GateOptions{Backlog: m.backlog, Nodes: m.nodesOf, HasIdleProcessors: func() bool { return m.idle }, MaxWaiting: 12_288, MaxWait: 5 * time.Second, Refusals: prometheus.NewCounter(prometheus.CounterOpts{})})
 	m.clock, m.timer = func() time.Duration { return m.at }, m
 	return m
 }
@@ -121,7 +127,7 @@ func (m *model) work() {
 		for ; len(c.unsent) > 0 && (c.connections == 0 || c.open < c.connections); c.unsent = c.unsent[1:] {
 			call := c.Call
 			switch {
-			case c.Address != "":
+			case c.Address != "" && !m.handshakesApart:
 				call.Address += strconv.Itoa(m.rng.IntN(max(c.repos, 1)))
 			case c.uneven:
 				call.Repo += strconv.Itoa(int(math.Pow(float64(c.repos), m.rng.Float64())))
@@ -132,7 +138,11 @@ func (m *model) work() {
 				call.Subject += strconv.Itoa(m.rng.IntN(c.subjects))
 			}
 			c.open++
-			m.enter(&command{crowd: c, call: call, dueAt: c.unsent[0]})
+			first := &command{crowd: c, call: call, dueAt: c.unsent[0]}
+			if c.Address != "" && m.handshakesApart {
+				call.Address, first.call, first.next = "", Call{Address: c.Address}, &call
+			}
+			m.enter(first)
 		}
 	}
 	var answered []*command
@@ -145,6 +155,8 @@ func (m *model) work() {
 			return false
 		case c.ticket.State() == Refused:
 			m.refuseLate(c)
+		case c.next != nil:
+			answered = append(answered, c)
 		case c.call.Repo == m.stalled:
 			m.stuck = append(m.stuck, c)
 		case c.call.Repo == m.remote:
@@ -165,6 +177,10 @@ func (m *model) work() {
 		if m.Leave(&c.ticket); c.call.Begun {
 			c.crowd.waits = append(c.crowd.waits, m.at-c.dueAt)
 			m.end(c, &c.crowd.served)
+		} else if c.next != nil {
+			c.call, c.next = *c.next, nil
+			c.crowd.shaken++
+			m.enter(c)
 		} else {
 			c.call.Begun, c.call.Address = true, ""
 			m.enter(c)

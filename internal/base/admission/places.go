@@ -45,6 +45,9 @@ type route struct {
 	nodes nodeSet
 	// backlog is the longest on the way, which may be the gateway's own.
 	backlog time.Duration
+	// yields says that it passes nobody. A handshake needs no node, but takes its time from the requests in line unless processors are idle.
+	// If they are, even a flood gets its handshakes, so that its clients are told why, and a quiet one at the same address is served.
+	yields bool
 }
 
 // holding is what a working ticket holds: either a reserved place, or a place at its nodes and perhaps one at the gateway.
@@ -108,6 +111,8 @@ func (p *places) at(nodes nodeSet) int {
 	return p.anywhere + int(max(p.atNode[nodes[0]], p.atNode[nodes[1]], p.atNode[nodes[2]]))
 }
 
+func (p *places) isEmptier(nodes, others nodeSet) bool { return p.at(nodes) < p.at(others)/2 }
+
 // The methods below need the gate's lock.
 
 // placesAt returns how many places a gateway or a node with that backlog has.
@@ -125,7 +130,8 @@ func (g *Gate) hasRoom(r route) bool {
 
 // passes reports whether a call has a place that the first in line could not take, as that waits for other nodes.
 func (g *Gate) passes(r route) bool {
-	return g.hasRoom(r) && (g.line.len() == 0 || r.backlog < g.first.backlog/2 || g.held.at(r.nodes) < g.held.at(g.first.nodes)/2)
+	elsewhere := r.backlog < g.first.backlog/2 || g.held.isEmptier(r.nodes, g.first.nodes)
+	return g.hasRoom(r) && (g.line.len() == 0 || elsewhere && !r.yields)
 }
 
 // unplaceSlowWork takes the places of work that has taken longer than the backlog there explains.

@@ -27,6 +27,9 @@ const (
 	quietRequests, quietLead = 4.5, 4
 	// Up to modestRequests, a command may still wait behind more than the usual line.
 	modestRequests = 12
+	// With under one handshake for each rareHandshakes commands, the flood is on connections that stay open, as a proxy's do.
+	// Handshakes then cost little, and all count as quiet: health checks and other clients may share the proxy's address.
+	rareHandshakes = 32
 	// maxKeys bounds each table. A repository or tenant that finds no room there seems quiet.
 	maxKeys = 1 << 18
 )
@@ -49,6 +52,10 @@ type usage struct {
 // norm is what is usual among new commands. Admitted is the rank of those that were let in.
 // Asked is the logarithm of the usage of all, since in a heavy overload only the quiet are let in.
 type norm struct{ admitted, asked usual }
+
+func (n *norm) isRefused() bool {
+	return (n.asked.commands-n.admitted.commands)*refusedOf > n.asked.commands
+}
 
 // usual is a mean over the last two looks or so. It must not follow a hiccup, in which only the quiet are let in.
 type usual struct{ sum, commands float64 }
@@ -123,8 +130,10 @@ func (u *usage) standing(a *account, more float64, begun bool) (s standing) {
 	s.rank = min(int(perDoubling*math.Log2(weighed)), ranks-1)
 	if s.norm = &u.requests; a.ofHandshakes {
 		s.norm = &u.handshakes
+		// An address may be a whole office, so it is judged only against the others.
+		s.quiet = math.Log2(quietLead*s.used) < s.norm.asked.mean() || s.norm.asked.commands*rareHandshakes < u.requests.asked.commands
 	}
-	s.quiet = s.used < quietRequests && math.Log2(2*s.used) < s.norm.asked.mean()
+	s.quiet = s.quiet || s.used < quietRequests && math.Log2(2*s.used) < s.norm.asked.mean()
 	return s
 }
 

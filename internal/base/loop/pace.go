@@ -39,6 +39,10 @@ func choosePace(usedCores float64, processors int, idleShare func() float64) pac
 	return thrifty
 }
 
+// HasIdleProcessors reports whether the processors that the process may run on have lately had time to spare.
+// It never waits, and says no until it has been asked for a tenth of a second.
+func HasIdleProcessors() bool { return shared.load.idle.share() > minIdleShare }
+
 // idleMeter measures how much of their time the processors that the process may run on are idle. It works only while it is asked.
 type idleMeter struct {
 	measuring atomic.Bool

@@ -17,7 +17,8 @@ import (
 func TestAClientThatIsRefusedAHandshakeIsToldBusy(t *testing.T) {
 	gate := admission.NewGate(admission.GateOptions{
 		Backlog: func(string) time.Duration { return time.Hour }, Nodes: func(string) []string { return []string{"node"} },
-		MaxWaiting: 1, MaxWait: time.Hour, Refusals: prometheus.NewCounter(prometheus.CounterOpts{}),
+		HasIdleProcessors: func() bool { return false },
+		MaxWaiting:        1, MaxWait: time.Hour, Refusals: prometheus.NewCounter(prometheus.CounterOpts{}),
 	})
 	for !gate.Refusing() {
 		gate.Join(&admission.Ticket{Wake: func() {}}, admission.Call{Repo: "r", Begun: true})

@@ -196,17 +196,18 @@ func (d *Door) awaitHandshake(ctx context.Context) error {
 	t.Wake = turn.Set
 	defer func() { t.Wake = c.resume }()
 	defer k.gate.Leave(t)
-	state := k.gate.Join(t, admission.HandshakeFrom(c.socket.RemoteAddr()))
-	if state == admission.Refused {
+	if k.gate.Join(t, admission.HandshakeFrom(c.socket.RemoteAddr())) == admission.Waiting {
+		turn.Wait()
+	}
+	if t.State() == admission.Refused {
 		return admission.ErrOverloaded
 	}
-	if state == admission.Working { // If it ran at once, the excess would wait in the loop's queue, where the gate cannot see it.
-		loop.Go(turn.Set)
-	}
-	loop.Charge(handshakeAccount)
+	// It goes through the loop's queue while it holds its places. If it ran at once, the excess would wait where the gate cannot see it.
+	loop.Charge(t.Account(handshakeAccount))
+	loop.Go(turn.Set)
 	turn.Wait()
 	loop.Charge("")
-	if t.State() == admission.Refused || c.hasHungUp() {
+	if c.hasHungUp() {
 		return admission.ErrOverloaded
 	}
 	c.handshakeWithinLimit() // The wait was not the client's fault.

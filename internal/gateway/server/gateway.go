@@ -118,7 +118,10 @@ func assemble(o options) *parts {
 	requestBytes := cmp.Or(int64(limits.RequestMemoryBytes), memory.Requests.Bytes())
 	// Waiters must not use up the connections or the memory.
 	maxWaiting := max(min(limits.MaxConnections, int(requestBytes/gateway.SessionBytes))*3/4, 1)
-	gate := gateway.NewGate(admission.GateOptions{Backlog: o.backlog, Nodes: o.nodesOf, MaxWait: limits.QueueTime.Duration, MaxWaiting: maxWaiting})
+	gate := gateway.NewGate(admission.GateOptions{
+		Backlog: o.backlog, Nodes: o.nodesOf, HasIdleProcessors: loop.HasIdleProcessors,
+		MaxWait: limits.QueueTime.Duration, MaxWaiting: maxWaiting,
+	})
 	cluster := gateway.Cluster{Cluster: o.Cluster, Gate: gate, Reachable: func(repo string) bool {
 		return o.reachable(o.Map.Group(repo))
 	}}
