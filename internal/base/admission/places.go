@@ -103,12 +103,16 @@ func (p *places) count(t *Ticket, change int) {
 	}
 }
 
-// at returns how many places are held at the fullest of some nodes.
+// at returns how many places are held at the middle one of some nodes. A majority can do without the fullest.
 func (p *places) at(nodes nodeSet) int {
 	if nodes == (nodeSet{}) {
 		return 0
 	}
-	return p.anywhere + int(max(p.atNode[nodes[0]], p.atNode[nodes[1]], p.atNode[nodes[2]]))
+	a, b, c := p.atNode[nodes[0]], p.atNode[nodes[1]], p.atNode[nodes[2]]
+	if nodes[2] == 0 {
+		return p.anywhere + int(max(a, b))
+	}
+	return p.anywhere + int(max(min(a, b), min(max(a, b), c)))
 }
 
 func (p *places) isEmptier(nodes, others nodeSet) bool { return p.at(nodes) < p.at(others)/2 }

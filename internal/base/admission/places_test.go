@@ -93,3 +93,56 @@ func TestACallDoesNotStayBehindOneThatWaitsForOtherNodes(t *testing.T) {
 	}
 	require.Equal(t, 1, m.line.len())
 }
+
+// Three of nine nodes are saturated. A repository with one replica there has a majority that is merely busy.
+func TestSaturatedNodesCostOnlyTheRepositoriesThatNeedThem(t *testing.T) {
+	const perStep, servedPerStep, busy = 12, 1, 5 * time.Millisecond
+	m, rng := newModel(), rand.New(rand.NewPCG(1, 2))
+	nodes, needsThem := map[string][]string{}, map[string]bool{}
+	for i := range 2000 {
+		repo, saturated := "t/r"+strconv.Itoa(i), 0
+		for _, node := range rng.Perm(9)[:3] {
+			nodes[repo], saturated = append(nodes[repo], strconv.Itoa(node)), saturated+1-min(node/3, 1)
+		}
+		needsThem[repo] = saturated >= 2
+	}
+	var queued []*Ticket
+	m.Nodes = func(repo string) []string { return nodes[repo] }
+	m.Backlog = func(repo string) time.Duration {
+		if needsThem[repo] {
+			return time.Duration(len(queued)) * step / servedPerStep
+		}
+		return busy * time.Duration(len(nodes[repo])/3)
+	}
+	endsAt, refused := map[time.Duration][]*Ticket{}, map[bool]int{}
+	var longest time.Duration
+	for ; m.at < 10*time.Second; m.at += step {
+		if m.timerAt != 0 && m.at >= m.timerAt {
+			m.tick()
+		}
+		served := min(servedPerStep, len(queued))
+		endsAt[m.at], queued = append(endsAt[m.at], queued[:served]...), queued[served:]
+		for _, ticket := range endsAt[m.at] {
+			m.Leave(ticket)
+		}
+		for range perStep {
+			repo, ticket := "t/r"+strconv.Itoa(rng.IntN(len(nodes))), new(Ticket)
+			ticket.Wake = func() {
+				switch {
+				case ticket.State() == Refused:
+					refused[needsThem[repo]]++
+				case needsThem[repo]:
+					queued = append(queued, ticket)
+				default:
+					endsAt[m.at+2*busy], longest = append(endsAt[m.at+2*busy], ticket), max(longest, ticket.Waited())
+				}
+			}
+			if m.Join(ticket, Call{Repo: repo}) != Waiting {
+				ticket.Wake()
+			}
+		}
+	}
+	require.Positive(t, refused[true])
+	require.Zero(t, refused[false])
+	require.LessOrEqual(t, longest, workTime+busyTick)
+}

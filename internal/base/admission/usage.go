@@ -53,8 +53,9 @@ type usage struct {
 // Asked is the logarithm of the usage of all, since in a heavy overload only the quiet are let in.
 type norm struct{ admitted, asked usual }
 
+// isRefused reports whether more than a few have lately been refused.
 func (n *norm) isRefused() bool {
-	return (n.asked.commands-n.admitted.commands)*refusedOf > n.asked.commands
+	return n.asked.commands-n.admitted.commands > max(n.asked.commands/refusedOf, 1)
 }
 
 // usual is a mean over the last two looks or so. It must not follow a hiccup, in which only the quiet are let in.
