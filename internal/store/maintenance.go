@@ -58,6 +58,8 @@ type keeper struct {
 	retention maintenance.Retention
 	// lastVisit is how long the scrub's last visit took, without its pauses.
 	lastVisit time.Duration
+	// roundBegan is when the scrub last started from the first name, or else the node. A round reads each shared file once.
+	roundBegan time.Time
 	// short has the names that ShortHistories returns.
 	short sync.Map
 

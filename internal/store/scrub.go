@@ -21,6 +21,7 @@ func (s *Store) scrubLoop() {
 	if _, err := s.db.Get([]byte{db.ScrubKey}, &place); err != nil {
 		return
 	}
+	s.keeper.roundBegan = time.Now()
 	for {
 		// A pause is short enough to notice that the node has filled up.
 		began := time.Now()
@@ -47,6 +48,7 @@ func (s *Store) scrubNext(place *db.StoredScrub) error {
 	}
 	place.After = next
 	if next == "" {
+		s.keeper.roundBegan = time.Now()
 		return errors.Join(s.quarantine.ExpireRepos(s.cutoff()), s.paced(jobs.Maintenance, "scrub", s.db.Verify))
 	}
 	_ = s.run("visit", next, func() error { return s.scrub(next) }) // One repository must not hold up the rest.
@@ -73,7 +75,7 @@ func (s *Store) scrubIn(ctx context.Context, name string) error {
 	if v.state.row.Diverged {
 		return nil
 	}
-	if err := v.Verify(ctx); errors.Is(err, ErrGap) { // The rest of the visit must not wait for what may be lost.
+	if err := v.VerifySince(ctx, s.keeper.roundBegan); errors.Is(err, ErrGap) { // The rest of the visit must not wait for what may be lost.
 		s.options.Log.Warn("the scrub found a gap in a history", "repo", name, "error", err)
 	} else if err != nil {
 		return err

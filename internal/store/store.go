@@ -98,6 +98,7 @@ type Store struct {
 	graph      *graph.Cache
 	sharedDirs sharedDirs
 	browsing   *browse.Cache
+	findings   objects.Findings
 	// held maps a heldKey to a *heldPush.
 	held sync.Map
 

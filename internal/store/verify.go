@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
@@ -17,11 +18,14 @@ import (
 
 // Verify recomputes the digest from the references, and checks every object's hash, and that all
 // is here that the references and the history reach. What it finds wraps git.ErrDamaged or ErrGap.
-func (v *View) Verify(ctx context.Context) error {
+func (v *View) Verify(ctx context.Context) error { return v.VerifySince(ctx, time.Time{}) }
+
+// VerifySince is Verify for one of many repositories. It leaves out the files that a relative's check has read since then, unless that is zero.
+func (v *View) VerifySince(ctx context.Context, since time.Time) error {
 	if err := cmp.Or(v.verifyRewinds(), v.verifyConsumed()); err != nil {
 		return err
 	}
-	if err := v.verifyReachable(ctx); err != nil {
+	if err := v.verifyReachable(ctx, since); err != nil {
 		return err
 	}
 	return v.verifyNoGaps()
@@ -34,12 +38,12 @@ func (v *View) VerifyPacks() error {
 }
 
 // verifyReachable is verifyObjects for what a repack keeps.
-func (v *View) verifyReachable(ctx context.Context) error {
+func (v *View) verifyReachable(ctx context.Context, since time.Time) error {
 	roots, err := v.keptRoots()
 	if err != nil {
 		return err
 	}
-	return v.verifyObjects(ctx, git.RawIDs(roots))
+	return v.verifyObjectsSince(ctx, git.RawIDs(roots), since)
 }
 
 func (v *View) verifyRefs() error {
@@ -60,15 +64,25 @@ func (v *View) verifyRefs() error {
 
 // verifyObjects checks the files of every storage id, the hashes of the published objects, and that all that tips reach is here.
 func (v *View) verifyObjects(ctx context.Context, tips [][]byte) error {
+	return v.verifyObjectsSince(ctx, tips, time.Time{})
+}
+
+func (v *View) verifyObjectsSince(ctx context.Context, tips [][]byte, since time.Time) (err error) {
 	published := v.state.published()
-	if err := v.state.objects.VerifyFiles(); err != nil {
+	check, err := v.s.findings.BeginCheck(ctx, v.state.objects, since)
+	if err != nil {
+		return err
+	}
+	defer func() { check.End(published, err) }()
+	if err := check.VerifyFiles(); err != nil {
 		return err
 	}
 	small := !published.Size().Exceeds(objects.Size{Objects: uint64(inProcess.Objects), Bytes: uint64(inProcess.Bytes)})
 	verifyItself := func() error {
-		return published.VerifyContents(ctx, v.state.format(), tips, pack.NewCache(cacheBytesFor(published.Size())))
+		return check.VerifyContents(ctx, published, v.state.format(), tips, pack.NewCache(cacheBytesFor(published.Size())))
 	}
-	if small && !slices.ContainsFunc(published.Packs, func(p objects.Pack) bool { return !p.Thin() }) || !v.state.fitsGit() {
+	shares := published.HasLinks() || slices.ContainsFunc(published.Packs, check.Spares) // Git would go through all of it again.
+	if small && !slices.ContainsFunc(published.Packs, func(p objects.Pack) bool { return !p.Thin() }) || !v.state.fitsGit() || shares {
 		return verifyItself()
 	}
 	dir, err := v.uncheckedGitDir()

@@ -52,7 +52,7 @@ func (s *Service) Register(r grpc.ServiceRegistrar) { inspectpb.RegisterInspectS
 
 // Verify is a stream so that it counts against the limit on streams.
 func (s *Service) Verify(request *inspectpb.VerifyRequest, stream grpc.ServerStreamingServer[inspectpb.Repos]) error {
-	ctx, page := stream.Context(), &inspectpb.Repos{}
+	ctx, page, began := stream.Context(), &inspectpb.Repos{}, time.Now()
 	var group errgroup.Group
 	workers := semaphore.NewWeighted(verifyWorkers)
 	for _, at := range request.Repos {
@@ -69,7 +69,7 @@ func (s *Service) Verify(request *inspectpb.VerifyRequest, stream grpc.ServerStr
 			}
 			defer workers.Release(1)
 			return s.Jobs.Run(ctx, s.Views.Store.WalkJob(jobs.Maintenance, repo), func(ctx context.Context) error {
-				state, err := s.Views.Verify(ctx, repo)
+				state, err := s.Views.VerifySince(ctx, repo, began)
 				r.State = state
 				if err != nil {
 					r.Fault, r.Unchecked, r.Gap = err.Error(), !views.IsFinding(err), errors.Is(err, store.ErrGap)

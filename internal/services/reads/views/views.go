@@ -88,14 +88,19 @@ func (o *Opener) With(at *streamspb.At, use func(*store.View) error) error {
 }
 
 // Verify checks all of one repository.
-func (o *Opener) Verify(ctx context.Context, repo string) (state *pb.State, err error) {
+func (o *Opener) Verify(ctx context.Context, repo string) (*pb.State, error) {
+	return o.VerifySince(ctx, repo, time.Time{})
+}
+
+// VerifySince is store.View.VerifySince for one repository.
+func (o *Opener) VerifySince(ctx context.Context, repo string, since time.Time) (state *pb.State, err error) {
 	err = store.UnlessOvertaken(func() error {
 		return o.open(repo, func(view *store.View) error {
 			state = view.Row().GetState()
 			if err := trusted(view.Row()); err != nil {
 				return err
 			}
-			return view.Verify(ctx)
+			return view.VerifySince(ctx, since)
 		})
 	})
 	return state, err
