@@ -40,7 +40,7 @@ func TestACopiedPackIsVerifiedWhetherOrNotItsHelpersCanStart(t *testing.T) {
 		store.Open(path)
 		return &store.Source
 	}
-	claimed := objects.Size{Objects: 4 * sizePerCore.Objects}
+	claimed := objects.Size{Objects: 200_000} // That is worth four more cores.
 	for _, memoryBytes := range []int64{1, 1 << 40} {
 		scheduler := jobs.New(jobs.Options{MemoryBytes: memoryBytes})
 		require.NoError(t, verifyCopied(t.Context(), scheduler, "r", write(-1), claimed))

@@ -66,7 +66,7 @@ func (v *View) newIndexedPack(ctx context.Context, madeOf objects.Set, write fun
 		if count < indexedObjects || !slices.ContainsFunc(madeOf.Packs, func(p objects.Pack) bool { return p.Reach }) {
 			return err
 		}
-		if path := base + objects.ReachExt; madeOf.WriteReachIndex(path, base, v.sourceForAll(ctx)) != nil {
+		if path := base + objects.ReachExt; madeOf.WriteReachIndex(ctx, path, base, v.sourceForAll(ctx)) != nil {
 			return cmp.Or(context.Cause(ctx), v.s.disk.Remove(path)) // A purge may have no room for it. A task tries again, and reports.
 		}
 		return nil
@@ -98,7 +98,7 @@ func (v *View) indexPack(ctx context.Context, p objects.Pack) (err error) {
 	if source.Recent, err = v.state.published().ReadRecents(); err != nil {
 		return err
 	}
-	if err := v.state.objects.Only().WriteReachIndex(path, v.r.folder.Base(p), source); err != nil {
+	if err := v.state.objects.Only().WriteReachIndex(ctx, path, v.r.folder.Base(p), source); err != nil {
 		return err
 	}
 	if _, err := v.s.disk.SyncLarge(path); err != nil {

@@ -15,6 +15,16 @@ func walkBytes(size objects.Size) int64 { return int64(256*size.Objects + min(si
 // searchBytes is walkBytes for a search for deltas too.
 func searchBytes(size objects.Size) int64 { return 2 * walkBytes(size) }
 
+// repackBytes is searchBytes, unless that is so much that the node does without Git. What is left of the budget is then for further cores.
+func repackBytes(size objects.Size) int64 {
+	if !gitFits(size) {
+		return 2 * copyBytes(size)
+	}
+	return searchBytes(size)
+}
+
+func gitFits(size objects.Size) bool { return searchBytes(size) <= memory.Budget()/2 }
+
 // copyBytes is walkBytes for the node itself: its tables of numbers and offsets, the reachability indexes, and a cache.
 func copyBytes(size objects.Size) int64 { return int64(40*size.Objects) + cacheBytesFor(size)/2 }
 

@@ -62,9 +62,9 @@ func (v *View) repacked(ctx context.Context, from *forks.Donor, purge bool) (pac
 // repackedByGit returns a pack of what the references and the history reach, with deltas found anew, or none if that is nothing.
 func (v *View) repackedByGit(ctx context.Context, purge bool) ([]objects.Pack, error) {
 	timed := ctx
-	if size := v.state.published().Size(); purge { // It must end whatever Git does.
+	if purge {
 		var cancel func()
-		timed, cancel = jobs.WithTimeout(ctx, purgeGitTime+time.Duration(size.Bytes>>20)*time.Second+time.Duration(size.Objects)*time.Millisecond/2)
+		timed, cancel = v.withGitTime(ctx)
 		defer cancel()
 	}
 	p, err := v.newIndexedPack(ctx, v.state.published(), func(base string) error { return v.writeReachable(timed, base) })
@@ -79,6 +79,30 @@ func (v *View) repackedByGit(ctx context.Context, purge bool) ([]objects.Pack, e
 		p.GraphedObjects = p.Objects
 	}
 	return []objects.Pack{p}, nil
+}
+
+// withGitTime bounds Git's part in a purge, which must end whatever Git does.
+func (v *View) withGitTime(ctx context.Context) (_ context.Context, cancel func()) {
+	size := v.state.published().Size()
+	return jobs.WithTimeout(ctx, purgeGitTime+time.Duration(size.Bytes>>20)*time.Second+time.Duration(size.Objects)*time.Millisecond/2)
+}
+
+// renewGraph writes to path a commit-graph of what the references reach, for a repository that is too large for Git to repack.
+// The present graph must go, as it may name destroyed commits. But while it is here Git copies its filters, which take minutes to compute.
+func (v *View) renewGraph(ctx context.Context, path string) {
+	if v.state.fitsGit() || v.state.rootsAhead != nil || v.state.published().GraphFile() == "" {
+		return
+	}
+	ctx, cancel := v.withGitTime(ctx)
+	defer cancel()
+	dir, err := v.checkedGitDir()
+	if err == nil {
+		defer dir.Close()
+		err = cmp.Or(dir.WriteCommitGraph(ctx, path), dir.VerifyIndexes(ctx))
+	}
+	if err != nil { // A task writes one later.
+		v.s.options.Log.Warn("some reads are slower, as Git wrote no commit-graph", "repo", v.r.name, "error", errors.Join(err, v.s.disk.Remove(path)))
+	}
 }
 
 // discard deletes packs that were never listed.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/pack"
+	"quorate/internal/store/db"
 	"quorate/internal/store/objects"
 )
 
@@ -114,5 +116,29 @@ func TestARepackWithoutGitKeepsWhatIsReachedAndNoBaseThatIsNot(t *testing.T) {
 	n.endPrune(v.r)
 	require.NoError(t, n.purge())
 	require.Empty(t, n.filesWith(secret))
+	n.requireSound(demo)
+}
+
+func TestAPruneThatIsTooLargeForGitEndsWithACommitGraphOfWhatIsLeft(t *testing.T) {
+	n, client := started(t, Options{})
+	commitMany(client, "large", largeObjects)
+	clean, leak := client.ID("HEAD"), client.Commit("leak", "secret", "swordfish")
+	n.stageHead(demo, client).commit()
+	require.NoError(t, n.improve(demo))
+	graph := func() []byte { return must(os.ReadFile(n.view(demo).state.published().GraphFile())) }
+	require.True(t, bytes.Contains(graph(), leak.Bytes()))
+	n.run(demo, main, clean, nil).commit()
+	n.orderPrune()
+
+	require.NoError(t, n.update(demo, lazily, func(c *change) error {
+		c.objectChange.Describe(objects.Pack.HasGraph, func(p *db.StoredPack) { p.Objects = 5_000_000 })
+		return nil
+	}))
+	require.False(t, n.view(demo).state.fitsGit())
+	require.NoError(t, n.repack(demo, n.purges.Of(demo)))
+	require.False(t, n.has(leak))
+	require.True(t, bytes.Contains(graph(), clean.Bytes()))
+	require.False(t, bytes.Contains(graph(), leak.Bytes()))
+	require.False(t, n.view(demo).state.wantsGraph())
 	n.requireSound(demo)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // This file packs reachable objects without stock Git. It reads each commit and tree at most
-// once, and searches for no deltas. So it ends for any history, and starts no process.
+// once, and searches for no deltas. So it ends for any history.
 
 // anyCount is a limit on objects that no repository reaches.
 const anyCount = math.MaxInt
@@ -49,7 +49,11 @@ func (v *View) markKept(walk *reach.Walk) error {
 func (v *View) extendByWalk(ctx context.Context, linked []objects.Pack) ([]objects.Pack, error) {
 	both := *v.state
 	both.objects = v.state.objects.Only(slices.Concat(v.state.objects.Packs, linked)...)
-	walk, err := reach.NewWalk(v.of(&both).sourceForAll(ctx), reach.NoIndexes) // Only the objects themselves say what may be deleted.
+	source, indexes := v.of(&both).sourceForAll(ctx), reach.NoIndexes // Only the objects themselves say what may be deleted.
+	if len(linked) == 0 {
+		indexes = both.objects.FreshIndexes(ctx, source)
+	}
+	walk, err := reach.NewWalk(source, indexes)
 	if err != nil {
 		return linked, err
 	}
@@ -62,11 +66,19 @@ func (v *View) extendByWalk(ctx context.Context, linked []objects.Pack) ([]objec
 	if walk.Marks.Len() == 0 {
 		return linked, nil
 	}
-	p, err := v.newIndexedPack(ctx, v.state.published(), func(base string) error { return both.objects.WriteMarked(base, walk.Objects, walk.Marks) })
+	p, err := v.newIndexedPack(ctx, v.state.published(), func(base string) error {
+		err := both.objects.WriteMarked(base, walk.Objects, walk.Marks)
+		if err == nil && len(linked) == 0 {
+			v.renewGraph(ctx, base+objects.GraphExt)
+		}
+		return err
+	})
 	if err != nil {
 		return linked, err
 	}
-	p.Remainder = len(linked) > 0
+	if p.Remainder = len(linked) > 0; p.HasGraph() {
+		p.GraphedObjects = p.Objects
+	}
 	return append(linked, p), nil
 }
 

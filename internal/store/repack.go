@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"quorate/internal/base/jobs"
-	"quorate/internal/base/memory"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
 	"quorate/internal/protocol"
@@ -40,7 +39,7 @@ func (st *repoState) wantsSearch() bool {
 }
 
 // fitsGit reports whether the node's budget has room for stock Git to repack or check the repository.
-func (st *repoState) fitsGit() bool { return searchBytes(st.published().Size()) <= memory.Budget()/2 }
+func (st *repoState) fitsGit() bool { return gitFits(st.published().Size()) }
 
 // improve writes a repository's commit-graph, or repacks it, if that is due.
 func (s *Store) improve(name string) error {
@@ -131,7 +130,7 @@ func (s *Store) repack(name string, purge *db.StoredPurge) error {
 	if purge != nil {
 		class = jobs.Request
 	}
-	spec := s.rewriteJob(class, name, repackTask.String(), searchBytes, (*repoState).unlinked)
+	spec := s.rewriteJob(class, name, repackTask.String(), repackBytes, (*repoState).unlinked)
 	return s.inJob(spec, func(ctx context.Context) error { return s.repackIn(ctx, name, purge) })
 }
 

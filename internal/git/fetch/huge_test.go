@@ -22,7 +22,7 @@ import (
 func hugeObjects(t *testing.T, store *gittest.Store, rest *pb.Fetch, tags fetch.Tags) []string {
 	made := func(file *pack.File) ([]byte, error) {
 		var index bytes.Buffer
-		err := reach.WriteIndex(&index, file, nil, &store.Source, reach.NoIndexes)
+		err := reach.WriteIndex(&index, file, nil, &store.Source, reach.NoIndexes, reach.Alone(&store.Source))
 		return index.Bytes(), err
 	}
 	var out, unindexed bytes.Buffer

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"runtime/debug"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"quorate/internal/git"
@@ -35,14 +34,11 @@ type Verification struct {
 
 	next   atomic.Int64
 	failed atomic.Bool
-	// taken is closed once no entry is left for another goroutine.
-	taken     chan struct{}
-	takenOnce sync.Once
 }
 
 // NewVerification reads the index of the source's one file, and the header of each entry.
 func (s *Source) NewVerification() (_ *Verification, err error) {
-	v := &Verification{file: s.Files[0], taken: make(chan struct{})}
+	v := &Verification{file: s.Files[0]}
 	if v.ids, v.offsets, err = v.file.inOrder(); err != nil {
 		return nil, err
 	}
@@ -97,16 +93,12 @@ func (v *Verification) eachEntry(s *Source, each func(int, Entry) error) error {
 	return nil
 }
 
-// Taken is closed once a further call of Work would find nothing to do.
-func (v *Verification) Taken() <-chan struct{} { return v.taken }
-
 // Work walks trees until none is left. The source gives it only a Meter.
 func (v *Verification) Work(s *Source) (err error) {
 	defer func() {
 		if err != nil {
 			v.failed.Store(true)
 		}
-		v.takenOnce.Do(func() { close(v.taken) })
 	}()
 	defer Guard(debug.SetPanicOnFault(true), &err)
 	w := &walk{Verification: v, source: &Source{ObjectFormat: v.file.format, Meter: s.Meter, MaxBytes: MaxHeapBytes}}

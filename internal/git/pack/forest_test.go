@@ -25,7 +25,6 @@ func verifyByWalks(t *testing.T, store *gittest.Store) (spent uint64, _ error) {
 	if err := all.Wait(); err != nil {
 		return 0, err
 	}
-	<-verification.Taken()
 	return each[0] + each[1] + each[2], verification.Finish(&store.Source)
 }
 

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
@@ -49,7 +50,7 @@ func (p *packs) push(revisions ...string) *pack.File {
 
 func (p *packs) index(file *pack.File, madeOf []*pack.File, source *pack.Source) {
 	var index bytes.Buffer
-	require.NoError(p.t, reach.WriteIndex(&index, file, madeOf, source, p.indexOf))
+	require.NoError(p.t, reach.WriteIndex(&index, file, madeOf, source, p.indexOf, reach.Alone(source)))
 	p.indexes[file] = index.Bytes()
 }
 
@@ -156,4 +157,46 @@ func TestAnIndexStaysSmallThoughEachCommitMovesALargeFolder(t *testing.T) {
 	p.index(file, nil, &p.Source)
 	require.Less(t, len(p.indexes[file]), 30*(files+moves))
 	p.requireExact(p.repo.ID("main~7"))
+}
+
+func TestAnIndexThatSeveralReadersWriteIsThatOfOne(t *testing.T) {
+	p := newPacks(t, gittest.New(t, git.SHA1))
+	var script bytes.Buffer
+	for i := range 9000 {
+		fmt.Fprintf(&script, "commit refs/heads/main\ncommitter A <a@b> %d +0000\ndata 0\nM 100644 inline d%d/f\ndata 5\n%05[1]d\n", i+1, i%7)
+	}
+	p.repo.Pipe(script.Bytes(), "fast-import", "--quiet")
+	file := p.push("main")
+	p.index(file, nil, &p.Source)
+	var shared bytes.Buffer
+	require.NoError(t, reach.WriteIndex(&shared, file, nil, &p.Source, reach.NoIndexes, func(most int, work func(*pack.Source) error) error {
+		require.Equal(t, 3, most)
+		var all errgroup.Group
+		for range most {
+			all.Go(func() error { return work(new(p.Source)) })
+		}
+		return all.Wait()
+	}))
+	require.Equal(t, p.indexes[file], shared.Bytes())
+}
+
+func TestACheckBeyondCompletePacksMissesNoObject(t *testing.T) {
+	p := newPacks(t, gittest.New(t, git.SHA1))
+	commits := history(p.repo, rand.New(rand.NewPCG(3, 3)))
+	tip, complete := commits[len(commits)-1], []*pack.File{p.push(commits[90].String())}
+	require.NoError(t, reach.CheckCommits(&p.Source, complete, reach.NoIndexes))
+	later := p.push("main", "^"+commits[90].String())
+	require.NoError(t, reach.CheckCommits(&p.Source, p.Files, reach.NoIndexes))
+	alone := &pack.Source{ObjectFormat: git.SHA1, Files: []*pack.File{later}}
+	require.ErrorIs(t, reach.CheckCommits(alone, alone.Files, reach.NoIndexes), git.ErrDamaged)
+
+	require.NoError(t, reach.CheckBeyond(&p.Source, complete, []git.ID{tip}))
+	ids, err := later.IDs()
+	require.NoError(t, err)
+	for _, lost := range ids {
+		if shared, _ := complete[0].Has(lost); !shared {
+			p.Masks = func(id git.ID) bool { return id == lost }
+			require.ErrorIs(t, reach.CheckBeyond(&p.Source, complete, []git.ID{tip}), git.ErrDamaged, lost)
+		}
+	}
 }

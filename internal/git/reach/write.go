@@ -1,11 +1,11 @@
 package reach
 
 import (
-	"bufio"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
+	"sync/atomic"
 
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
@@ -21,9 +21,20 @@ const (
 
 var errNoCredit = errors.New("the commit adds too much that is not its own")
 
-// WriteIndex writes the reachability index of a file. Source has all that the file refers to.
+// commitsPerPart follow each other in a pack, so one reader finds most of their trees' bases in its cache.
+const commitsPerPart = 4096
+
+// Crew calls work at once on up to so many goroutines, each with its own source, and returns when all have.
+type Crew func(most int, work func(*pack.Source) error) error
+
+// Alone is the crew of one, which reads source.
+func Alone(source *pack.Source) Crew {
+	return func(_ int, work func(*pack.Source) error) error { return work(source) }
+}
+
+// WriteIndex writes the reachability index of a file. Source has all that the file refers to, as do the crew's.
 // Records are copied from the indexes of the files that it was made of, so only its other commits are read.
-func WriteIndex(out io.Writer, file *pack.File, madeOf []*pack.File, source *pack.Source, indexes Indexes) error {
+func WriteIndex(out io.Writer, file *pack.File, madeOf []*pack.File, source *pack.Source, indexes Indexes, crew Crew) error {
 	files := pack.Source{ObjectFormat: source.ObjectFormat, Files: append([]*pack.File{file}, madeOf...), Meter: source.Meter}
 	objects, err := pack.NewMultiIndex(&files, file)
 	if err != nil {
@@ -33,19 +44,51 @@ func WriteIndex(out io.Writer, file *pack.File, madeOf []*pack.File, source *pac
 	if err != nil {
 		return source.Explain(err)
 	}
+	var commits []pack.Number
+	if err := objects.EachCommit(func(commit pack.Number) error { commits = append(commits, commit); return nil }); err != nil {
+		return source.Explain(err)
+	}
+	parts, err := writeRecords(commits, crew, indexWriter{file: file, earlier: earlier, count: objects.NumbersIn(file).Len(), credit: creditAtFirst})
+	if err != nil {
+		return source.Explain(err)
+	}
+	if err := objects.Verify(); err != nil {
+		return source.Explain(err)
+	}
 	checksum, _ := file.Checksum() // Its index has been read.
 	sum := source.Format().Checksum()
-	w := indexWriter{out: bufio.NewWriter(io.MultiWriter(out, sum)), source: source, file: file, earlier: earlier, count: objects.NumbersIn(file).Len(), credit: creditAtFirst}
-	_, _ = w.out.Write(append([]byte(signature), checksum...)) // Flush returns the first error.
-	if err := cmp.Or(objects.EachCommit(w.add), objects.Verify(), w.out.Flush()); err != nil {
-		return source.Explain(err)
+	for _, part := range slices.Insert(parts, 0, append([]byte(signature), checksum...)) {
+		if _, err := io.MultiWriter(out, sum).Write(part); err != nil {
+			return err
+		}
 	}
 	_, err = out.Write(sum.Sum(nil))
 	return err
 }
 
+// writeRecords returns the records of commits, in parts. Each of the crew starts from a copy of fresh, and so has its own credit.
+func writeRecords(commits []pack.Number, crew Crew, fresh indexWriter) ([][]byte, error) {
+	shares := slices.Collect(slices.Chunk(commits, commitsPerPart))
+	parts := make([][]byte, len(shares))
+	var taken atomic.Int64
+	return parts, crew(len(shares), func(source *pack.Source) error {
+		w := fresh
+		w.source = source
+		for i := int(taken.Add(1)) - 1; i < len(shares); i = int(taken.Add(1)) - 1 {
+			for _, commit := range shares[i] {
+				if err := w.add(commit); err != nil {
+					taken.Store(int64(len(shares)))
+					return err
+				}
+			}
+			parts[i], w.out = w.out, nil
+		}
+		return nil
+	})
+}
+
 type indexWriter struct {
-	out     *bufio.Writer
+	out     []byte
 	source  *pack.Source
 	file    *pack.File
 	earlier *records
@@ -70,9 +113,8 @@ func (w *indexWriter) add(commit pack.Number) (err error) {
 	} else if err != nil {
 		return err
 	}
-	_, _ = w.out.Write(binary.AppendUvarint(binary.AppendUvarint(w.out.AvailableBuffer(), uint64(commit)), uint64(len(w.members))))
-	_, err = w.out.Write(w.members)
-	return err
+	w.out = append(binary.AppendUvarint(binary.AppendUvarint(w.out, uint64(commit)), uint64(len(w.members))), w.members...)
+	return nil
 }
 
 func (w *indexWriter) read(commit pack.Number) error {

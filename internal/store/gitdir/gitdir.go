@@ -84,6 +84,7 @@ func (d *Dir) writeCommitGraph(ctx context.Context, path string) error {
 	// Version 2 counts in dates, and never ends after a commit dated 2^64-1.
 	graph := stock.Git{Dir: d.Path, Config: []string{"commitGraph.generationVersion=1"}}
 	written := filepath.Join(d.Path, "objects", "info", "commit-graph")
+	former, _ := os.Stat(written) // There may be none.
 	write := func(flag string) *stock.Cmd {
 		return graph.Command(ctx, "commit-graph", "write", "--reachable", "--no-progress", flag)
 	}
@@ -98,6 +99,8 @@ func (d *Dir) writeCommitGraph(ctx context.Context, path string) error {
 	if err != nil && !errors.Is(err, stock.ErrOverLimit) {
 		return err
 	}
-	_ = os.Rename(written, path) // Git does without.
+	if now, err := os.Stat(written); err == nil && !os.SameFile(former, now) { // The former one may name commits that a prune destroys.
+		_ = os.Rename(written, path) // Git does without.
+	}
 	return nil
 }

@@ -20,6 +20,9 @@ const (
 	maxBeyondComplete = 200_000
 )
 
+// hashedPerCore of a pack takes about half a second.
+var hashedPerCore = Size{Objects: 50_000, Bytes: 32 << 20}
+
 // StopsGit reports whether the pack has an entry that stock Git cannot read, as older releases stored.
 func (p Pack) StopsGit() bool {
 	if p.Thin() {
@@ -39,7 +42,7 @@ func (c *Check) VerifyContents(ctx context.Context, s Set, format git.Format, ti
 	}
 	for _, p := range s.Packs {
 		if !p.Thin() && !c.Spares(p) { // An object may be in several packs, and Git may read any of its copies.
-			if err := verifyPack(sourceOf(s.Only(p))); err != nil {
+			if err := HashPack(ctx, sourceOf(s.Only(p)), p.Size()); err != nil {
 				return s.explain(err)
 			}
 		}
@@ -52,16 +55,21 @@ func (c *Check) VerifyContents(ctx context.Context, s Set, format git.Format, ti
 		return err
 	}
 	if len(complete.Packs) == 0 || s.Size().Objects-complete.Size().Objects > maxBeyondComplete {
-		return verifyReached(sourceOf(s), tips)
+		return verifyReached(sourceOf(s), s.FreshIndexes(ctx, sourceOf(s)), tips)
 	}
 	return reach.CheckBeyond(sourceOf(s), complete.Source(format).Files, git.IDsOf(tips))
 }
 
-func verifyPack(source *pack.Source) error {
+// HashPack hashes every object of the source's one pack, on as many cores as the job of ctx is given.
+func HashPack(ctx context.Context, source *pack.Source, size Size) error {
 	verification, err := source.NewVerification()
-	if err == nil {
-		err = verification.Work(source)
+	if err != nil {
+		return err
 	}
+	helpers := int(max(size.Objects/hashedPerCore.Objects, size.Bytes/hashedPerCore.Bytes))
+	err = jobs.Share(ctx, helpers, 2*pack.MaxWalkBytes, func(job context.Context, _ bool) error {
+		return verification.Work(&pack.Source{Meter: jobs.Meter(job)})
+	})
 	if err != nil {
 		return err
 	}
@@ -122,8 +130,8 @@ func (s Set) verifyHashes(source *pack.Source) error {
 	return nil
 }
 
-func verifyReached(source *pack.Source, tips [][]byte) error {
-	walk, err := reach.NewWalk(source, reach.NoIndexes)
+func verifyReached(source *pack.Source, indexes reach.Indexes, tips [][]byte) error {
+	walk, err := reach.NewWalk(source, indexes)
 	for i := 0; err == nil && i < len(tips); i++ {
 		err = walk.Add(git.IDOf(tips[i]))
 	}

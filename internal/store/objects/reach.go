@@ -1,18 +1,24 @@
 package objects
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"io/fs"
 	"slices"
 
+	"quorate/internal/base/jobs"
 	"quorate/internal/base/memory"
 	"quorate/internal/git"
 	"quorate/internal/git/pack"
 	"quorate/internal/git/reach"
 	"quorate/internal/store/db"
 )
+
+// helperCacheBytes is the cache of each further core that reads a pack's trees.
+const helperCacheBytes = 32 << 20
 
 // ReachIndex implements reach.Indexes for the set's packs.
 func (s Set) ReachIndex(file *pack.File) ([]byte, error) {
@@ -25,18 +31,50 @@ func (s Set) ReachIndex(file *pack.File) ([]byte, error) {
 
 // WriteReachIndex writes to path the reachability index of the pack whose files are named base, and which was made of the set's.
 // Source has all that the pack refers to, and is for this call alone. It does not sync.
-func (s Set) WriteReachIndex(path, base string, source *pack.Source) error {
-	shared := s.folder.shared
-	file, madeOf := shared.File(base, source.Format()), s.Source(source.Format()).Files
-	if len(madeOf) == 0 { // Every commit and tree will be read.
-		if err := file.KeepIndex(memory.Budget() / 8); err != nil {
-			return s.explain(err)
-		}
-		source.Files = slices.Insert(source.Files, 0, file)
+func (s Set) WriteReachIndex(ctx context.Context, path, base string, source *pack.Source) error {
+	return s.folder.shared.Disk.Create(path, func(out io.Writer) error { return s.writeReachIndex(ctx, source.Scratch.Metered(out), base, source) })
+}
+
+func (s Set) writeReachIndex(ctx context.Context, out io.Writer, base string, source *pack.Source) error {
+	d, madeOf := s.folder.shared.Disk, s.Source(source.Format()).Files
+	data, err := d.File(base + PackExt).Hold() // Many cores read it, and would queue for the table of open files.
+	if err != nil {
+		return s.explain(pack.AsDamage(err))
 	}
-	return shared.Disk.Create(path, func(out io.Writer) error {
-		return reach.WriteIndex(source.Scratch.Metered(out), file, madeOf, source, s.ReachIndex)
+	defer data.Release()
+	file := pack.NewFile(base+PackExt, source.Format(), data, d.File(base+IndexExt))
+	if len(madeOf) > 0 {
+		return reach.WriteIndex(out, file, madeOf, source, s.ReachIndex, reach.Alone(source))
+	}
+	if err := file.KeepIndex(memory.Budget() / 8); err != nil { // Every commit and tree will be read.
+		return s.explain(err)
+	}
+	source.Files = slices.Insert(source.Files, 0, file)
+	return reach.WriteIndex(out, file, nil, source, reach.NoIndexes, func(most int, work func(*pack.Source) error) error {
+		return jobs.Share(ctx, most-1, 2*helperCacheBytes, func(job context.Context, helps bool) error {
+			own := *source
+			if helps {
+				own.Cache, own.Meter = pack.NewCache(helperCacheBytes), jobs.Meter(job)
+			}
+			return work(&own)
+		})
 	})
+}
+
+// FreshIndexes returns reachability indexes of the set's large packs that are made from their objects when they are asked for.
+// A walk that must believe no stored index can so read the trees on many cores. Source has all that the packs refer to.
+func (s Set) FreshIndexes(ctx context.Context, source *pack.Source) reach.Indexes {
+	return func(file *pack.File) ([]byte, error) {
+		i := slices.IndexFunc(s.Packs, func(p Pack) bool { return p.file == file && p.Objects >= hashedPerCore.Objects })
+		if i < 0 {
+			return nil, nil
+		}
+		var index bytes.Buffer
+		own := *source
+		own.Files = slices.Clone(own.Files)
+		err := s.Only().writeReachIndex(ctx, &index, s.folder.Base(s.Packs[i]), &own)
+		return index.Bytes(), err
+	}
 }
 
 // WriteMarked writes some objects as a pack of Git's, with its index. It syncs neither.
