@@ -40,6 +40,11 @@ func (st *repoState) unlinked() objects.Set {
 	return st.published().Where(func(p objects.Pack) bool { return !p.Linked() })
 }
 
+// linkedOn returns the linked packs of a storage id.
+func (st *repoState) linkedOn(storageID uint64) objects.Set {
+	return st.objects.Only(st.objectsOn(storageID).Where(objects.Pack.Linked).Packs...)
+}
+
 // forksCore implements forks.Core.
 type forksCore struct{ *Store }
 

@@ -1,11 +1,15 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
 	"quorate/internal/base/loop"
+	"quorate/internal/consensus/replica"
 	"quorate/internal/git"
+	"quorate/internal/git/fsck"
+	"quorate/internal/git/pack"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/store/objects"
@@ -14,15 +18,15 @@ import (
 
 // A small repository is copied as one snapshot that has its history and its objects too, and many such are stored in one write.
 
-// maxSmallTableBytes bounds a small repository's entries, references and rewinds together.
+// maxSmallTableBytes bounds a small repository's entries, references, rewinds and rows of landings together.
 const maxSmallTableBytes = 1 << 20
 
 var errNotSmall = errors.New("the repository is not small")
 
-// Small returns all of the repository, or nil if it must be copied by itself. A fork must, so that it shares its relatives' packs.
+// Small returns all of the repository, or nil if it must be copied by itself. Of a fork's objects it has only those that are in no linked pack.
 func (v *View) Small() (*pb.Snapshot, error) {
 	state := v.Row().State
-	if state.Position == 0 || protocol.IsFork(state.Meta) || state.GetConsumed().GetCount() > 0 {
+	if state.Position == 0 {
 		return nil, nil
 	}
 	snapshot := &pb.Snapshot{State: state}
@@ -41,15 +45,16 @@ func (v *View) addSmallObjects(to *pb.Snapshot) error {
 	if meta.GetStorageId() == 0 {
 		return nil
 	}
-	offer := v.Offer(meta.StorageId, meta.PurgedMs)
+	offer := v.offerWithLinks(meta.StorageId, meta.PurgedMs)
 	if offer == nil {
 		return errNotSmall
 	}
 	defer offer.Close()
-	if offer.Size().Exceeds(maxLoggedCopy) || len(offer.set.Where(objects.Pack.Thin).Packs) < len(offer.set.Packs) {
+	own := offer.set.Where(func(p objects.Pack) bool { return !p.Linked() })
+	if own.Size().Exceeds(maxLoggedCopy) || len(own.Where(objects.Pack.Thin).Packs) < len(own.Packs) {
 		return errNotSmall
 	}
-	return offer.set.EachBatch(maxLoggedCopy, func(batch []byte) error {
+	return own.EachBatch(maxLoggedCopy, func(batch []byte) error {
 		if to.Objects != nil {
 			return errNotSmall
 		}
@@ -90,6 +95,14 @@ func (v *View) addSmallTables(to *pb.Snapshot) (err error) {
 			to.Rewinds = append(to.Rewinds, rewinds)
 			return take(rewinds.SizeVT())
 		})
+	}
+	if err == nil && to.State.GetConsumed().GetCount() > 0 {
+		to.Consumed = map[uint64]*pb.Consumed{}
+		err = v.ConsumedFrom(0, func(row *pb.Consumed) bool {
+			to.Consumed[uint64(len(to.Consumed))] = row
+			return take(row.SizeVT()) == nil
+		})
+		err = errors.Join(err, take(0))
 	}
 	if err == nil && (len(to.Entries) == 0 || to.Entries[0].Position > 1) { // Read last, so that it covers a trim meanwhile.
 		to.KeysFrom, err = v.KeysFrom()
@@ -145,16 +158,66 @@ func (s *Store) InstallAll(repos []string, snapshots []*pb.Snapshot) error {
 	return err
 }
 
-// bringsAllHistory reports whether a snapshot has every entry from the first on, and brings each value that they replaced.
+// InstallFork implements replica.Store.
+func (s *Store) InstallFork(repo string, snapshot *pb.Snapshot) error {
+	loop.Detach()
+	meta := snapshot.State.Meta
+	if err := s.space.Allows(space.Growth, storedBytes(snapshot.Entries)); err != nil {
+		return err
+	}
+	if _, _, err := s.Link(repo, meta, false); err != nil {
+		return err
+	}
+	return s.update(repo, durably, func(c *change) error {
+		if c.row.State.Position > 0 || c.row.Recorded != nil {
+			return fmt.Errorf("%s is not empty", repo)
+		}
+		if err := checkRestsOn(c.objectsOn(meta.StorageId), snapshot); err != nil {
+			return fmt.Errorf("%w: %s", replica.ErrRecheck, err.Error()) // It is no damage of the fork's.
+		}
+		return c.install(snapshot)
+	})
+}
+
+// checkRestsOn returns an error unless held has all that a fork's own objects refer to or are deltas on. The peer's links may be
+// to other packs than this node's, as when their parent has been pruned since. What is held has all that it refers to.
+func checkRestsOn(held objects.Set, snapshot *pb.Snapshot) error {
+	batch, err := held.ParseBatch(snapshot.Objects)
+	if err != nil {
+		return err
+	}
+	source, found := held.Source(git.Format(snapshot.State.Meta.Format)), batch.IDs()
+	source.Recent, source.Cache = batch.Finder(), pack.NewCache(privateCacheBytes)
+	var lacking error
+	for id := range batch.IDs() {
+		err := eachLink(source, fsck.Link{ID: id}, func(link fsck.Link) {
+			if _, seen := found[link.ID]; !seen && lacking == nil {
+				found[link.ID] = struct{}{}
+				if has, err := source.Has(link.ID); !has {
+					lacking = cmp.Or(err, git.Absent(link.ID))
+				}
+			}
+		})
+		if err := cmp.Or(err, lacking); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// bringsAllHistory reports whether a snapshot has every entry from the first on, and each value that they replaced is brought or held.
 // No peer then has anything to add.
-func bringsAllHistory(snapshot *pb.Snapshot, batch *objects.Batch) bool {
+func bringsAllHistory(snapshot *pb.Snapshot, batch *objects.Batch, held objects.Set) bool {
 	if len(snapshot.Entries) == 0 || snapshot.Entries[0].Position != 1 {
 		return false
 	}
 	brought := batch.IDs()
 	for _, entry := range snapshot.Entries {
 		for old := range protocol.RefsChangedBy(entry) {
-			if len(old) > 0 && !brought.Has(old) {
+			if len(old) == 0 || brought.Has(old) {
+				continue
+			}
+			if has, _ := held.Has(git.IDOf(old)); !has { // The task that fills gaps meets any error again.
 				return false
 			}
 		}

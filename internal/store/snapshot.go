@@ -137,7 +137,7 @@ func (c *change) install(snapshot *pb.Snapshot) error {
 	if protocol.IsFork(state.Meta) {
 		c.plan(relinkTask)
 	}
-	if state.Position != 0 && !bringsAllHistory(snapshot, batch) { // A purged repository has events too.
+	if state.Position != 0 && !bringsAllHistory(snapshot, batch, c.linkedOn(state.Meta.GetStorageId())) { // A purged repository has events too.
 		c.plan(historyTask)
 	}
 	if err := c.tableChange.Replace(snapshot.Refs); err != nil {
@@ -238,9 +238,12 @@ func (c *change) checkObjects(snapshot *pb.Snapshot) (*objects.Batch, error) {
 	}
 	source, brought := held.Source(git.Format(meta.GetFormat())), batch.IDs()
 	for _, ref := range snapshot.Refs {
+		if len(ref.Id) == 0 || brought.Has(ref.Id) { // A lookup in vain would have the indexes checked.
+			continue
+		}
 		if has, err := source.Has(git.IDOf(ref.Id)); err != nil {
 			return nil, err
-		} else if !has && len(ref.Id) > 0 && !brought.Has(ref.Id) {
+		} else if !has {
 			return nil, fmt.Errorf("%w: %s names %x, which is not here", replica.ErrRecheck, ref.Name, ref.Id)
 		}
 	}

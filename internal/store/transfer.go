@@ -29,13 +29,23 @@ type Offer struct {
 // Offer returns nil if the files on a storage id may hold what the peer must not keep: objects that a prune up to purgedMs has
 // destroyed, or those of a relative. The peer would not know to remove them. The offer outlasts the view.
 func (v *View) Offer(storageID uint64, purgedMs int64) *Offer {
+	offer := v.offerWithLinks(storageID, purgedMs)
+	if offer != nil && offer.set.HasLinks() {
+		offer.Close()
+		return nil
+	}
+	return offer
+}
+
+// offerWithLinks is Offer for a caller that leaves out the linked packs.
+func (v *View) offerWithLinks(storageID uint64, purgedMs int64) *Offer {
 	r := v.r
 	r.writing.Lock() // A write changes the packs and the purge together.
 	now, pruning := r.view(), v.s.purges.Of(r.name).GetPrune()
 	r.writing.Unlock()
 	defer now.Close()
 	on, found := now.OnStorage(storageID)
-	if !found || pruning || now.Row().Diverged || on.state.meta().PurgedMs < purgedMs || on.state.published().HasLinks() {
+	if !found || pruning || now.Row().Diverged || on.state.meta().PurgedMs < purgedMs {
 		return nil
 	}
 	set := on.state.published()

@@ -1,6 +1,12 @@
 package repair
 
-import "slices"
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"quorate/internal/protocol"
+)
 
 // A new disk, or a new member of a group, lacks thousands of repositories, and nearly all are small. To repair each by itself
 // would cost far more than its bytes do. So each waits as a name, in the line of a peer that has it, and one request copies a batch.
@@ -11,6 +17,8 @@ const (
 	batchRepos = 24
 	// maxBatches are in progress at once, and two while pushes have to wait. One source has half of them at most, so one that hangs holds up only its own line.
 	maxBatches = 4
+	// familyGap spaces the looks at the families whose forks wait. A head that is copied by itself ends no batch.
+	familyGap = 100 * time.Millisecond
 )
 
 // Ahead is a position that is known to be committed.
@@ -23,8 +31,7 @@ type Ahead struct {
 
 type refill struct {
 	Ahead
-	repo string
-	from *source
+	repo, from string
 	// first says which of the source's lines it is in.
 	first bool
 }
@@ -38,8 +45,10 @@ type source struct {
 
 // Refills holds the empty replicas that wait to be copied in a batch. It is not safe for concurrent use.
 type Refills struct {
-	queue *Queue
-	start func(source string, repos []string, done func())
+	env      protocol.Env
+	queue    *Queue
+	start    func(source string, repos []string, done func())
+	isComing func(head string) bool
 
 	waiting map[string]*refill
 	// sources take turns, from the first on.
@@ -47,11 +56,15 @@ type Refills struct {
 	// batches counts those in progress, and copying their repositories.
 	batches, copying int
 	pacing           bool
+	// forks has, by family, those whose turn has come before their head has. They are in no line. Looking is set while a look at them is due.
+	forks   map[string][]*refill
+	looking bool
 }
 
 // NewRefills returns refills that keep q's pace and count toward its length. Start is called for each batch, and calls done when that has ended.
-func NewRefills(q *Queue, start func(source string, repos []string, done func())) *Refills {
-	return &Refills{queue: q, start: start, waiting: map[string]*refill{}}
+// A fork is in no batch while isComing holds for the head of its family.
+func NewRefills(env protocol.Env, q *Queue, start func(source string, repos []string, done func()), isComing func(head string) bool) *Refills {
+	return &Refills{env: env, queue: q, start: start, isComing: isComing, waiting: map[string]*refill{}, forks: map[string][]*refill{}}
 }
 
 // Add queues a repository, or moves it up. Those that something waits for go first. It starts nothing: Proceed does.
@@ -62,15 +75,20 @@ func (r *Refills) Add(repo string, ahead Ahead, node string, first bool) {
 		}
 		return
 	}
-	i := slices.IndexFunc(r.sources, func(s *source) bool { return s.node == node })
+	r.waiting[repo] = &refill{Ahead: ahead, repo: repo, from: node, first: first}
+	r.line(r.waiting[repo])
+}
+
+// line puts a refill at the end of its line.
+func (r *Refills) line(added *refill) {
+	i := slices.IndexFunc(r.sources, func(s *source) bool { return s.node == added.from })
 	if i < 0 {
-		i, r.sources = len(r.sources), append(r.sources, &source{node: node})
+		i, r.sources = len(r.sources), append(r.sources, &source{node: added.from})
 	}
-	added := &refill{Ahead: ahead, repo: repo, from: r.sources[i], first: first}
-	if r.waiting[repo] = added; first {
-		added.from.first = append(added.from.first, added)
+	if s := r.sources[i]; added.first {
+		s.first = append(s.first, added)
 	} else {
-		added.from.rest = append(added.from.rest, added)
+		s.rest = append(s.rest, added)
 	}
 }
 
@@ -86,7 +104,7 @@ func (r *Refills) Has(repo string) bool { return r.waiting[repo] != nil }
 // Find returns what is known of a repository that waits and who has said so, or nil.
 func (r *Refills) Find(repo string) (_ *Ahead, source string) {
 	if found := r.waiting[repo]; found != nil {
-		return &found.Ahead, found.from.node
+		return &found.Ahead, found.from
 	}
 	return nil, ""
 }
@@ -151,12 +169,37 @@ func (r *Refills) startBatch(s *source) {
 	var repos []string
 	for _, line := range []*[]*refill{&s.first, &s.rest} {
 		for *line = r.skipEnded(*line); len(*line) > 0 && len(repos) < batchRepos; *line = r.skipEnded((*line)[1:]) {
-			repos = append(repos, (*line)[0].repo)
+			next := (*line)[0]
+			if head := protocol.FamilyOf(next.repo); head != next.repo && r.isComing(head) {
+				r.forks[head] = append(r.forks[head], next)
+			} else {
+				repos = append(repos, next.repo)
+			}
 		}
 	}
 	s.batches, r.batches, r.copying = s.batches+1, r.batches+1, r.copying+len(repos)
 	r.start(s.node, repos, func() {
 		s.batches, r.batches, r.copying = s.batches-1, r.batches-1, r.copying-len(repos)
-		r.Proceed()
+		r.lineForks()
 	})
+}
+
+// lineForks puts back the forks that need wait no longer, and goes on.
+func (r *Refills) lineForks() {
+	for _, head := range slices.Sorted(maps.Keys(r.forks)) {
+		if !r.isComing(head) {
+			for _, fork := range r.forks[head] {
+				r.line(fork)
+			}
+			delete(r.forks, head)
+		}
+	}
+	if len(r.forks) > 0 && !r.looking {
+		r.looking = true
+		r.env.After(familyGap, func() {
+			r.looking = false
+			r.lineForks()
+		})
+	}
+	r.Proceed()
 }

@@ -113,9 +113,21 @@ func (r *Replica) startBatch(source string, names []string, done func()) {
 }
 
 // installBatch takes the snapshots of the batch's first repositories. The rest wait for another.
+// Each fork has a write of its own, as it links to packs first. Those share their syncs.
 func (r *Replica) installBatch(b *batch, snapshots []*pb.Snapshot) {
 	var filling []*repo
 	var taken []*pb.Snapshot
+	writes := 1
+	written := func() {
+		if writes--; writes > 0 {
+			return
+		}
+		for _, p := range b.repos {
+			p.repair.inBatch = false
+			p.advance()
+		}
+		b.done()
+	}
 	for i, s := range snapshots {
 		p := b.repos[i]
 		p.repair.passedOver = true
@@ -124,30 +136,48 @@ func (r *Replica) installBatch(b *batch, snapshots []*pb.Snapshot) {
 		}
 		if p.followLineage(); s.State.GetPosition() > 0 && p.isEmpty() && p.lineage == b.lineages[i] {
 			p.occupy()
-			filling, taken = append(filling, p), append(taken, s)
+			if !protocol.IsFork(s.State.Meta) {
+				filling, taken = append(filling, p), append(taken, s)
+				continue
+			}
+			writes++
+			r.write(func() error { return r.Store.InstallFork(p.name, s) }, func(err error) {
+				p.filled(s, err)
+				written()
+			})
 		}
 	}
 	names := namesOf(filling)
 	r.write(func() error { return r.Store.InstallAll(names, taken) }, func(err error) {
-		if err != nil {
-			r.Log.Debug("a batch of snapshots was not stored", "error", err)
-		}
 		for i, p := range filling {
-			p.vacate(func(err error) {
-				if err == nil {
-					repairs.WithLabelValues("batch").Inc()
-					p.setRow(&pb.Row{State: taken[i].State})
-					p.expireOffers(p.changedAt)
-					p.heard(p.known)
-				}
-			}, err)
+			p.filled(taken[i], err)
 		}
-		for _, p := range b.repos {
-			p.repair.inBatch = false
-			p.advance()
-		}
-		b.done()
+		written()
 	})
+}
+
+// filled ends the write of a batch's snapshot.
+func (p *repo) filled(s *pb.Snapshot, err error) {
+	p.vacate(func(err error) {
+		if err != nil {
+			p.replica.Log.Debug("a snapshot from a batch was not stored", "repo", p.name, "error", err)
+			return
+		}
+		repairs.WithLabelValues("batch").Inc()
+		p.setRow(&pb.Row{State: s.State})
+		p.expireOffers(p.changedAt)
+		p.heard(p.known)
+	}, err)
+}
+
+// isComing reports whether the head of a family is on its way to this empty replica. Its forks wait, as they link to its packs.
+// After a failed attempt they wait no longer: a reopening may have lost it for good.
+func (r *Replica) isComing(head string) bool {
+	p := r.repos[head]
+	if p == nil || p.row == nil {
+		return r.refills.Has(head) || p != nil && p.repair.inBatch
+	}
+	return p.published() == 0 && p.stale() && p.group.member() && p.repair.attempts == 0
 }
 
 func namesOf(repos []*repo) []string {

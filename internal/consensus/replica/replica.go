@@ -115,7 +115,7 @@ func New(o Options) *Replica {
 	maxStarted := min(int(memory.Voting.Bytes()/4/firstPageBytes), maxStartedRepairs)
 	r.repairs = repair.NewQueue(o.RepairSlots, maxStarted, func(name string) { r.repos[name].startRepair() })
 	r.repairs.Pace = protocol.NewPacer(o.Env, o.BackgroundGap).Do
-	r.refills = repair.NewRefills(r.repairs, r.startBatch)
+	r.refills = repair.NewRefills(r.Env, r.repairs, r.startBatch, r.isComing)
 	for id, epoch := range o.Promises {
 		r.groups[id] = &group{replica: r, env: r.Env, id: id, promised: epoch, durable: epoch}
 	}

@@ -37,6 +37,8 @@ type Store interface {
 	Install(repo string, snapshot *pb.Snapshot) error
 	// InstallAll is Install for what Peers.Small has given, in one write. It fails if the store has a row for any of the repositories.
 	InstallAll(repos []string, snapshots []*pb.Snapshot) error
+	// InstallFork is InstallAll for one fork, which first takes a relative's objects. It fails unless those are all that the snapshot lacks.
+	InstallFork(repo string, snapshot *pb.Snapshot) error
 	// MarkDiverged durably sets the diverged flag.
 	MarkDiverged(repo string) error
 	// Verify checks the published state against its digest, and every object that it reaches, diverged or not.
@@ -170,7 +172,7 @@ type Peers interface {
 	// durably. If mine is diverged, objects already here are checked, not trusted.
 	Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error)
 	// Small returns node's snapshots of the first repos, and of at least one, with all their entries and objects. It stores nothing.
-	// A snapshot has no state if its repository is large or a fork, or if node has no sound copy.
+	// A fork's has only its own objects. A snapshot has no state if its repository is large, or if node has no sound copy.
 	Small(node string, repos []string) ([]*pb.Snapshot, error)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/base/jobs"
 	"quorate/internal/base/loop"
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/copier/copierpb"
 	"quorate/internal/services/streams"
@@ -63,7 +64,7 @@ func (p *peers) Small(node string, repos []string) ([]*pb.Snapshot, error) {
 		return nil, errors.New("its batch does not fit the request")
 	}
 	for i, snapshot := range answer.Snapshots {
-		if !leadsToState(snapshot) {
+		if !leadsToState(snapshot) || !hasItsLandings(snapshot) {
 			answer.Snapshots[i] = &pb.Snapshot{}
 		}
 	}
@@ -80,4 +81,15 @@ func leadsToState(s *pb.Snapshot) bool {
 		id = s.Entries[i].Parent
 	}
 	return true
+}
+
+// hasItsLandings reports whether a snapshot's rows of landings are all those that its state counts.
+func hasItsLandings(s *pb.Snapshot) bool {
+	rows := make([]*pb.Consumed, len(s.Consumed))
+	for i := range rows {
+		if rows[i] = s.Consumed[uint64(i)]; rows[i] == nil {
+			return false
+		}
+	}
+	return len(rows) == 0 && s.State.GetConsumed().GetCount() == 0 || protocol.AddToTally(nil, rows).EqualVT(s.State.GetConsumed())
 }

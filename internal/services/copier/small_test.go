@@ -74,6 +74,7 @@ func TestABatchLeavesOutWhatMustBeCopiedByItself(t *testing.T) {
 				c.Push(nodetest.Main, c.A)
 			}
 		},
+		"too many landings":    func(c *cluster) { c.consume(30_000, c.A) },
 		"a diverged source":    func(c *cluster) { require.NoError(c.T, c.A.Store.MarkDiverged(nodetest.Repo)) },
 		"an altered reference": func(c *cluster) { c.AlterRef(c.A) },
 	} {
@@ -113,4 +114,21 @@ func TestABatchThatCannotBeStoredWholeStoresNothing(t *testing.T) {
 	objects[len(objects)-1] ^= 1
 	require.NoError(t, c.B.Store.InstallAll(names, snapshots))
 	c.RequireSound(c.B)
+}
+
+func TestABatchBringsWhatARepositoryRemembersOfLandings(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, git.SHA1)
+	commit, names := c.consume(10, c.A), []string{nodetest.Repo}
+	require.NoError(t, c.B.Store.Drop(c.groupOf(c.B, nodetest.Repo)))
+	snapshots, err := c.peers[c.B].Small("a", names)
+	require.NoError(t, err)
+	require.NoError(t, c.B.Store.InstallAll(names, snapshots))
+	c.RequireSound(c.B)
+	require.True(t, c.remembers(c.B, commit))
+
+	snapshots[0].Consumed[3].Ref += "-altered"
+	require.False(t, hasItsLandings(snapshots[0]))
+	snapshots[0].Consumed = nil
+	require.False(t, hasItsLandings(snapshots[0]))
 }

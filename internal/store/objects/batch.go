@@ -76,6 +76,20 @@ func (b *Batch) IDs() git.IDSet {
 	return ids
 }
 
+// Finder returns the batch as a pack.Source's Recent.
+func (b *Batch) Finder() func(git.ID) (git.Packed, bool) {
+	all := make(map[git.ID]git.Packed, len(b.objects))
+	for _, o := range b.objects {
+		packed := o.header()
+		packed.Deflated = b.streams[o.Address:o.end()]
+		all[o.id] = packed
+	}
+	return func(id git.ID) (git.Packed, bool) {
+		packed, found := all[id]
+		return packed, found
+	}
+}
+
 // ParseBatch checks a batch, and returns those of its objects that the set lacks. A second form of one could make a cycle of deltas.
 func (s Set) ParseBatch(encoded []byte) (*Batch, error) {
 	if len(encoded) == 0 {

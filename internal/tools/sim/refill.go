@@ -75,3 +75,8 @@ func (d *disk) InstallAll(names []string, snapshots []*pb.Snapshot) error {
 	}
 	return err
 }
+
+// InstallFork needs no relative, as a simulated snapshot brings all that it reaches.
+func (d *disk) InstallFork(name string, snapshot *pb.Snapshot) error {
+	return d.InstallAll([]string{name}, []*pb.Snapshot{snapshot})
+}
