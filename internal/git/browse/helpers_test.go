@@ -175,7 +175,7 @@ func (f *fixture) open() {
 				return nil, nil
 			}
 			var index bytes.Buffer
-			err := reach.WriteIndex(&index, file, nil, &store.Source, reach.NoIndexes)
+			err := reach.WriteIndex(&index, file, nil, &store.Source, reach.NoIndexes, reach.Alone(&store.Source))
 			return index.Bytes(), err
 		})
 	}
