@@ -85,7 +85,7 @@ func (w *write) submit() progress {
 	if start, contested := w.start(); contested {
 		switch w.rivals.Enter(start) {
 		case race.First:
-			defer func() { w.rivals.Finish(start, answer.Outcome.GetVerdict() == pb.Verdict_ACCEPTED) }()
+			defer func() { w.rivals.Finish(start, answer.Outcome.GetVerdict()) }()
 		case race.Beaten:
 			return nextAttempt
 		case race.Open:

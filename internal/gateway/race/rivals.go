@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/base/loop"
 	"quorate/internal/git"
+	"quorate/internal/protocol/pb"
 )
 
 // maxRivalWait is several times what a push takes. One that takes longer may be in trouble, which its rivals need not share. Tests raise it.
@@ -33,8 +34,8 @@ type Rivals struct {
 type heat struct {
 	waiters []*loop.Signal
 	timeout *loop.Timer
-	// over says that nobody waits any more, and won that this is because the first was accepted.
-	over, won bool
+	// over says that nobody waits any more, and decided that this is because the race has a winner.
+	over, decided bool
 }
 
 // Standing is what a push has learned of its rivals.
@@ -43,9 +44,9 @@ type Standing int
 const (
 	// First has none in flight, and must call Finish.
 	First Standing = iota
-	// Beaten has waited for one that was accepted.
+	// Beaten has waited for one that has won, or has lost to a push through another gateway.
 	Beaten
-	// Open has one that has failed, or is slow.
+	// Open has one that has failed for another reason, or is slow.
 	Open
 )
 
@@ -72,7 +73,7 @@ func (r *Rivals) Enter(start Start) Standing {
 	r.mu.Unlock()
 	woken.Wait()
 	r.mu.Lock()
-	if h.won {
+	if h.decided {
 		return Beaten
 	}
 	return Open
@@ -88,20 +89,20 @@ func (r *Rivals) newHeat() *heat {
 	return h
 }
 
-// Finish says whether the first push from start was accepted.
-func (r *Rivals) Finish(start Start, won bool) {
+// Finish takes the verdict on the first push from start, or zero if there is none.
+func (r *Rivals) Finish(start Start, verdict pb.Verdict) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if h := r.heats[start]; h != nil {
 		h.timeout.Stop()
-		h.end(won)
+		h.end(verdict == pb.Verdict_ACCEPTED || verdict == pb.Verdict_STALE)
 	}
 	delete(r.heats, start)
 }
 
-func (h *heat) end(won bool) {
+func (h *heat) end(decided bool) {
 	for _, woken := range h.waiters {
 		woken.Set()
 	}
-	h.waiters, h.over, h.won = nil, true, won
+	h.waiters, h.over, h.decided = nil, true, decided
 }

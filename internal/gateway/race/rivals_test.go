@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
+	"quorate/internal/protocol/pb"
 )
 
 // enterCrowd returns once that many wait behind the first push from start.
@@ -28,13 +29,13 @@ func TestRivalsWaitForTheFirstAndLearnHowItFared(t *testing.T) {
 	maxRivalWait = time.Hour
 	var r Rivals
 	start, later := Start{Repo: "app", Ref: "main"}, Start{Repo: "app", Ref: "main", Old: git.IDOf(make([]byte, 20))}
-	for won, want := range map[bool]Standing{true: Beaten, false: Open} {
+	for verdict, want := range map[pb.Verdict]Standing{pb.Verdict_ACCEPTED: Beaten, pb.Verdict_STALE: Beaten, pb.Verdict_INVALID: Open, 0: Open} {
 		require.Equal(t, First, r.Enter(start))
 		standings := enterCrowd(t, &r, start, 10)
 		require.Equal(t, First, r.Enter(later), "a push from another value is no rival")
-		r.Finish(later, true)
+		r.Finish(later, pb.Verdict_ACCEPTED)
 		require.Empty(t, standings)
-		r.Finish(start, won)
+		r.Finish(start, verdict)
 		for range 10 {
 			require.Equal(t, want, <-standings)
 		}
