@@ -16,7 +16,7 @@ const (
 	backlogGap, useGap = 5 * time.Millisecond, 20 * time.Millisecond
 	// delaySamples is about how many tasks' waits make up Delay.
 	delaySamples = 32
-	// There are at most roomFactor runners for each core that it has used, and roomPlus more.
+	// While its tasks wait for processors, it has at most roomFactor runners for each core that it has used, and roomPlus more.
 	roomFactor, roomPlus = 1.25, 2
 )
 
@@ -40,8 +40,8 @@ type load struct {
 	// measuredAt is when the queue was last looked at.
 	measuredAt time.Duration
 
-	// used is the process's processor time at usedAt.
-	used, usedAt time.Duration
+	// used is the process's processor time at usedAt. Worked is how long its tasks have taken since, by the clock.
+	used, usedAt, worked time.Duration
 	// maxRunners and the pace follow from that.
 	maxRunners int
 	pace
@@ -110,14 +110,22 @@ func (s *scheduler) countProcessors(at time.Duration) {
 	l.processors, l.processorsAt = runtime.GOMAXPROCS(0), at
 }
 
-// countRunners lets the runners follow the processors that the process really gets. Where it shares them with
-// others, more runners would only queue in the kernel, which knows nothing of accounts, and hold locks meanwhile.
 func (l *load) countRunners(at time.Duration) {
 	var spec unix.Timespec
 	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&spec)), 0) // The arguments are valid.
 	used := time.Duration(spec.Nano())
 	cores := float64(used-l.used) / float64(at-l.usedAt)
-	l.used, l.usedAt = used, at
-	l.maxRunners = min(int(cores*roomFactor+roomPlus), l.processors)
+	l.maxRunners = runnersFor(cores, float64(l.worked)/float64(at-l.usedAt), l.processors)
 	l.pace = choosePace(cores, l.processors, l.idle.share)
+	l.used, l.usedAt, l.worked = used, at, 0
+}
+
+// runnersFor lets the runners follow the processors that the process really gets. If it got fewer cores than its tasks
+// wanted, more runners would only queue in the kernel, which knows nothing of accounts, and hold locks meanwhile.
+// Otherwise low use means only that there was little to do, and a crowd that comes next may have them all.
+func runnersFor(usedCores, wantedCores float64, processors int) int {
+	if usedCores >= wantedCores {
+		return processors
+	}
+	return min(int(usedCores*roomFactor+roomPlus), processors)
 }

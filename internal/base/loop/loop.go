@@ -268,6 +268,7 @@ func (s *scheduler) runNext(r *runner, at time.Duration) {
 
 // endTurn charges for the turn of a task that has now ended or waits.
 func (s *scheduler) endTurn(t *task) {
+	s.load.worked += t.worked
 	if t.detached || s.queue.len() > 0 {
 		s.queue.charge(cmp.Or(t.account, t.nextAccount), t.worked)
 	}

@@ -21,3 +21,9 @@ func TestAProcessIsEagerOnlyWithWorkThatQueuesAndProcessorsToSpare(t *testing.T)
 		require.Equal(t, c.expected, choosePace(c.cores, c.processors, func() float64 { return c.idle }), name)
 	}
 }
+
+func TestOnlyAProcessThatIsShortOfProcessorsHasFewRunners(t *testing.T) {
+	require.Equal(t, 8, runnersFor(0.1, 0.05, 8), "a crowd may come after a quiet time")
+	require.Equal(t, 4, runnersFor(2, 4, 8))
+	require.Equal(t, 8, runnersFor(7, 8, 8))
+}
