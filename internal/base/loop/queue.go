@@ -15,6 +15,9 @@ const (
 	maxUrgentWait = 1500 * time.Microsecond
 	// shareSamples is about how many tasks make up the light accounts' share.
 	shareSamples = 256
+	// Time is charged in ticks, as a profiler counts it: the task during which one passes pays for all of it.
+	// That is fair on average, and spares most short tasks two searches under the scheduler's lock.
+	chargeTick = heavyUse / 20
 )
 
 type queue struct {
@@ -24,6 +27,8 @@ type queue struct {
 	lightShare float64
 	lightAt    time.Duration
 	size       int
+	// uncharged is the time since the last tick.
+	uncharged time.Duration
 }
 
 func (q *queue) len() int { return q.size }
@@ -63,8 +68,12 @@ func (q *queue) urgentWait(at time.Duration) time.Duration {
 }
 
 func (q *queue) charge(name string, took time.Duration) {
-	if name != "" {
-		q.accounts.charge(name, took)
+	if name == "" {
+		return
+	}
+	if q.uncharged += took; q.uncharged >= chargeTick {
+		q.accounts.charge(name, q.uncharged.Truncate(chargeTick))
+		q.uncharged %= chargeTick
 	}
 }
 

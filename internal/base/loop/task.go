@@ -53,14 +53,32 @@ type task struct {
 	yield func(struct{}) bool
 }
 
-// tasks finds a task by the id of its coroutine.
-var tasks sync.Map
+// tasks finds a task by the id of its coroutine. Recent has those found last, at one read of memory where the map takes several.
+var (
+	tasks  sync.Map
+	recent [4096]atomic.Pointer[task]
+)
+
+func recentAt(id int64) *atomic.Pointer[task] { return &recent[uint64(id)%uint64(len(recent))] }
 
 // current returns the task that is calling, or nil. A goroutine that a task starts is not that task.
 func current() *task {
-	found, _ := tasks.Load(goid.Get())
+	id := goid.Get()
+	if t := recentAt(id).Load(); t != nil && t.goroutine.Load() == id {
+		return t
+	}
+	found, _ := tasks.Load(id)
 	t, _ := found.(*task)
+	if t != nil {
+		recentAt(id).Store(t)
+	}
 	return t
+}
+
+// disown is called by a task, which is then taken for a goroutine.
+func (t *task) disown() {
+	tasks.Delete(t.goroutine.Load())
+	recentAt(t.goroutine.Load()).CompareAndSwap(t, nil)
 }
 
 // InTask reports whether the caller is a task.
@@ -70,11 +88,14 @@ func InTask() bool { return current() != nil }
 // switches while its thread is locked. So until unlock is called, a task is detached and waits as a goroutine does.
 func LockOSThread() (unlock func()) {
 	Detach()
-	t, wasTask := tasks.LoadAndDelete(goid.Get())
+	t := current()
+	if t != nil {
+		t.disown()
+	}
 	runtime.LockOSThread()
 	return func() {
 		runtime.UnlockOSThread()
-		if wasTask {
+		if t != nil {
 			tasks.Store(goid.Get(), t)
 		}
 	}
@@ -130,7 +151,7 @@ func (t *task) serve(yield func(struct{}) bool) {
 	t.yield = yield
 	t.goroutine.Store(goid.Get())
 	tasks.Store(goid.Get(), t)
-	defer tasks.Delete(goid.Get())
+	defer t.disown()
 	defer rethrow()
 	for more := true; more; more = yield(struct{}{}) {
 		t.fn()
