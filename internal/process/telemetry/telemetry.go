@@ -81,11 +81,10 @@ func Start(p *config.Process, role string) (stop func(), _ error) {
 
 func newLogger(p *config.Process, to io.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: p.Log.Level}
-	var handler slog.Handler = slog.NewTextHandler(to, options)
 	if p.Log.Format == "json" {
-		handler = slog.NewJSONHandler(to, options)
+		return slog.New(slog.NewJSONHandler(to, options)).With("process", p.Name)
 	}
-	return slog.New(handler).With("process", p.Name)
+	return slog.New(newTextHandler(to, options, p.Name))
 }
 
 func routes() http.Handler {
