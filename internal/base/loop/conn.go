@@ -82,21 +82,22 @@ func newConn(fd int, local, remote net.Addr) (*Conn, error) {
 	return c, nil
 }
 
-func (c *Conn) notify(events uint32) {
+func (c *Conn) notify(events uint32, woken []waiter) []waiter {
 	const broken = unix.EPOLLHUP | unix.EPOLLERR
 	if events&(unix.EPOLLRDHUP|broken) != 0 && c.peerHasStopped() && !c.hungUp.Swap(true) {
 		if fn := c.onHangUp.Swap(nil); fn != nil {
-			Go(*fn)
+			woken = append(woken, waiter{next: *fn})
 		}
 	}
 	if events&(unix.EPOLLIN|unix.EPOLLRDHUP|broken) != 0 {
 		c.in.ready.Store(true)
-		c.in.changed.Set()
+		woken = c.in.changed.setFor(woken)
 	}
 	if events&(unix.EPOLLOUT|broken) != 0 {
 		c.out.ready.Store(true)
-		c.out.changed.Set()
+		woken = c.out.changed.setFor(woken)
 	}
+	return woken
 }
 
 // peerHasStopped asks the kernel, as an event may be about an earlier connection with the same descriptor.

@@ -296,14 +296,13 @@ func (s *scheduler) poll(at time.Duration) {
 	processors := s.load.processors
 	s.unlock()
 	events := s.poller.wait(at, wakeAt, processors)
-	if wakeAt != 0 {
-		s.mu.Lock()
-		s.wakeAt = 0
-		s.unlock()
-	}
-	s.poller.dispatch(events)
+	woken := s.poller.dispatch(events)
 	s.mu.Lock()
-	s.polling, s.polledAt = false, now()
+	s.polling, s.wakeAt, s.polledAt = false, 0, now()
+	for _, w := range woken {
+		s.wake(w, s.polledAt)
+	}
+	clear(woken)
 	s.measure(s.polledAt)
 	s.fireTimers(s.polledAt)
 }

@@ -43,14 +43,18 @@ type poller struct {
 	tryPoll func(uintptr) bool
 	events  [maxEvents]unix.EpollEvent
 	found   int
+	woken   []waiter
 
 	windowBegan time.Duration
 	wakes       int
 
 	mu sync.Mutex
 	// watchers is by file descriptor.
-	watchers []func(events uint32)
+	watchers []watcher
 }
+
+// watcher takes a file's events, and adds to woken whom they concern. It must not block.
+type watcher func(events uint32, woken []waiter) []waiter
 
 // must is for calls that fail only if the process has no file descriptors or memory at its start.
 func must(fd int, err error) int {
@@ -71,8 +75,11 @@ func newPoller() *poller {
 	}
 	must(0, unix.SetNonblock(p.epoll, true)) // Go polls only such a file.
 	// The set is edge-triggered, so neither is ever read.
-	must(0, p.watch(p.bell, unix.EPOLLIN, func(uint32) {}))
-	must(0, p.watch(p.alarm, unix.EPOLLIN, func(uint32) { p.alarmAt = never }))
+	must(0, p.watch(p.bell, unix.EPOLLIN, func(_ uint32, woken []waiter) []waiter { return woken }))
+	must(0, p.watch(p.alarm, unix.EPOLLIN, func(_ uint32, woken []waiter) []waiter {
+		p.alarmAt = never
+		return woken
+	}))
 	p.tryPoll = func(uintptr) bool {
 		p.poll(0)
 		return p.found > 0
@@ -81,12 +88,12 @@ func newPoller() *poller {
 	return p
 }
 
-// watch has ready called, by the runner that polls, for each edge of some events. It must not block.
+// watch has ready called, by the runner that polls, for each edge of some events.
 // It may be called once more after unwatch, and once for an earlier file with the same descriptor.
-func (p *poller) watch(fd int, events uint32, ready func(events uint32)) error {
+func (p *poller) watch(fd int, events uint32, ready watcher) error {
 	p.mu.Lock()
 	if fd >= len(p.watchers) {
-		p.watchers = append(p.watchers, make([]func(uint32), fd+1-len(p.watchers))...)
+		p.watchers = append(p.watchers, make([]watcher, fd+1-len(p.watchers))...)
 	}
 	p.watchers[fd] = ready
 	p.mu.Unlock()
@@ -188,15 +195,18 @@ func (p *poller) nest() {
 	}
 }
 
-func (p *poller) dispatch(events []unix.EpollEvent) {
+// dispatch returns whom the events concern, for the caller to wake under one hold of the scheduler's lock. That is valid until the next poll.
+func (p *poller) dispatch(events []unix.EpollEvent) []waiter {
+	p.woken = p.woken[:0]
 	for _, event := range events {
 		p.mu.Lock()
 		ready := p.watchers[event.Fd]
 		p.mu.Unlock()
 		if ready != nil {
-			ready(event.Events)
+			p.woken = ready(event.Events, p.woken)
 		}
 	}
+	return p.woken
 }
 
 // setTimerFD has a timerfd expire at a time, or never.

@@ -166,17 +166,22 @@ func rethrow() {
 	}
 }
 
-// wake makes a task ready that has waited, or is about to.
-func (t *task) wake() {
-	s := &shared
-	s.mu.Lock()
-	if t.state == waiting {
-		s.enqueue(t, now())
-		s.ensureRunner()
-	} else {
-		t.state = woken
+// waiter is what a Signal has to wake: a task that has waited or is about to, or else the function of a new one.
+type waiter struct {
+	task *task
+	next func()
+}
+
+// wake makes a waiter ready. It needs mu.
+func (s *scheduler) wake(w waiter, at time.Duration) {
+	switch {
+	case w.task == nil:
+		s.enqueue(s.newTask("", w.next), at)
+	case w.task.state == waiting:
+		s.enqueue(w.task, at)
+	default:
+		w.task.state = woken
 	}
-	s.unlock()
 }
 
 // Signal wakes one task or goroutine, which waits for it. A Set that comes first is kept for the next Wait.
@@ -193,18 +198,26 @@ type Signal struct {
 
 // Set ends the Wait in progress, or else the next one. It does not block.
 func (s *Signal) Set() {
-	s.mu.Lock()
-	t, next := s.task, s.next
-	s.set, s.task, s.next = next == nil, nil, nil
-	s.mu.Unlock()
-	switch {
-	case t != nil:
-		t.wake()
-	case next != nil:
-		Go(next)
-	default:
-		s.parked.Signal()
+	for _, w := range s.setFor(make([]waiter, 0, 1)) {
+		at := now()
+		shared.mu.Lock()
+		shared.wake(w, at)
+		shared.ensureRunner()
+		shared.unlock()
 	}
+}
+
+// setFor is Set, but leaves a waiter on the loop to the caller, by adding it to woken.
+func (s *Signal) setFor(woken []waiter) []waiter {
+	s.mu.Lock()
+	w := waiter{s.task, s.next}
+	s.set, s.task, s.next = w.next == nil, nil, nil
+	s.mu.Unlock()
+	if w.task == nil && w.next == nil {
+		s.parked.Signal()
+		return woken
+	}
+	return append(woken, w)
 }
 
 // then runs next as a task when Wait would return.
