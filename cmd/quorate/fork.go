@@ -14,7 +14,7 @@ type repoFork struct {
 }
 
 func (*repoFork) Help() string {
-	return "The fork's name is the parent's, a ~ and a name of your choice. For example: quorate repo fork team/app team/app~alice"
+	return "The fork may have any name, and rights go by that name alone. For example: quorate repo fork acme/app newco/app"
 }
 
 func (c *repoFork) Run(s *session) error {

@@ -28,6 +28,7 @@ type repoCommand struct {
 	Show      repoShow           `cmd:"" help:"Describe a repository and its replicas."`
 	List      repoList           `cmd:"" help:"List repositories."`
 	Delete    repoDelete         `cmd:"" help:"Delete a repository. It can be brought back within the nodes' history, which is 14 days by default."`
+	Rename    repoRename         `cmd:"" help:"Give a repository another name, or transfer it to another owner."`
 	Undelete  repoUndelete       `cmd:"" help:"Bring a deleted repository back."`
 	Purge     repoPurge          `cmd:"" help:"Delete a repository and destroy its contents, for good."`
 	Prune     repoPrune          `cmd:"" help:"Destroy a repository's unreachable objects, for good."`

@@ -54,6 +54,8 @@ func OutcomeOf(err error) request.Outcome {
 	switch {
 	case err == nil:
 		return request.OK
+	case errors.As(err, new(MovedError)):
+		return request.Rejected
 	case is(ErrUnknown):
 		return request.Unknown
 	case is(ErrClientGone, context.Canceled):

@@ -7,6 +7,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -64,8 +65,13 @@ func (v Services) Serve(s *Session, service string) error {
 
 // Session is one HTTP request or SSH command, of a client who is allowed to make it. Nothing may use it once its service has returned.
 type Session struct {
-	Ctx  context.Context
-	Repo string
+	Ctx context.Context
+	// Repo is the stored name. It changes with Route, if a read or a write finds that out of date.
+	Repo  string
+	Route Route
+	// Names is nil unless the session is a client's.
+	Names    *Names
+	reroutes int
 	// Subject is whom the client's token or key names.
 	Subject string
 	// Issuers made that token or key.
@@ -156,18 +162,30 @@ func Authorize(grant *auth.Grant, service, repo string) error {
 	return nil
 }
 
-// Grant gives the session what grant allows, which must be the service of the repository that it already has, if any.
-func (s *Session) Grant(grant *auth.Grant, service, repo string) error {
-	if s.Repo != "" && s.Repo != repo {
+// Grant gives the session what grant allows at an address, which must be the one that it already has, if any.
+func (s *Session) Grant(grant *auth.Grant, service, address string) error {
+	if had := cmp.Or(s.Route.Address, s.Repo); had != "" && had != address {
 		return fmt.Errorf("%w: its name has just passed to another repository, so try again", ErrNoRepository)
+	} else if s.Route.Address == "" {
+		s.Route = s.Names.Guess(address)
 	}
-	s.Repo, s.Subject, s.Issuers, s.Authorized = repo, grant.Subject, grant.Issuers, time.Now()
-	s.MayWrite = grant.Allows(repo, auth.Write)
+	if s.Route.AsStored && !grant.Allows(auth.Everything, auth.Admin) {
+		return fmt.Errorf("%w: stored names need admin scope over %s", auth.ErrForbidden, auth.Everything)
+	}
+	route, hidden, err := s.Names.Follow(Asker{s.Ctx, grant, s.Stale != nil}, s.Route, ScopeOf(service))
+	s.Route, s.Repo, s.Subject, s.Issuers, s.Authorized = route, route.Stored, grant.Subject, grant.Issuers, time.Now()
+	s.MayWrite = grant.Allows(route.Name, auth.Write)
 	if service == ReceivePack {
-		s.Writable = grant.Writable(repo)
+		s.Writable = grant.Writable(route.Name)
 	}
-	return Authorize(grant, service, repo)
+	if err = cmp.Or(err, Authorize(grant, service, route.Name)); err == nil && hidden {
+		return ErrNoRepository
+	}
+	return err
 }
+
+// Name returns the repository's present name.
+func (s *Session) Name() string { return cmp.Or(s.Route.Name, s.Repo) }
 
 // ScopeOf returns what a service needs.
 func ScopeOf(service string) auth.Scope {
@@ -182,6 +200,8 @@ func (s *Session) CheckServed(state *pb.State) error {
 	switch {
 	case s.inDoubt && !state.GetMeta().GetSettings().GetStaleReads():
 		return ErrRightsInDoubt
+	case s.Route.Check(state) != nil:
+		return ErrRenamed
 	case !protocol.Exists(state):
 		return ErrNoRepository
 	case protocol.IsPartlyCopied(state):

@@ -7,6 +7,7 @@ import (
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/git/wire"
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
@@ -24,6 +25,8 @@ func EndsLease(push *pb.Push) bool {
 	switch push.Op {
 	case pb.Op_OP_DELETE, pb.Op_OP_PURGE, pb.Op_OP_PRUNE:
 		return true
+	case pb.Op_OP_NAME:
+		return protocol.Renames(push)
 	case pb.Op_OP_CONFIGURE:
 		settings := push.Meta.GetSettings()
 		return push.Replace.GetUnfinished() || settings.GetBlocked() || len(settings.GetHiddenFromFetch()) > 0

@@ -27,10 +27,12 @@ func (r *Repos) LFSServer(s *Session, usual string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if err := s.CheckServed(state); err != nil {
+	if err = s.CheckServed(state); r.mayRepeat(s, &err) {
+		return r.LFSServer(s, usual)
+	} else if err != nil {
 		return "", err
 	}
 	server := cmp.Or(state.Meta.Settings.GetLfsUrl(), usual)
-	// A valid name needs no escaping.
+	// A valid name needs no escaping. It is the stored one, as the other server knows nothing of renames.
 	return strings.TrimSuffix(strings.ReplaceAll(server, "{repo}", s.Repo), "/"), nil
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/refs"
@@ -40,7 +41,7 @@ func (r *Repos) Exists(s *Session, repo string) (bool, error) {
 		_, view, failed := r.StaleRefs.Current(s.Ctx, repo, refs.Everything) // It also fails for a name that was never used.
 		return failed == nil && protocol.Exists(view.State), nil
 	}
-	return protocol.Exists(state), err
+	return protocol.Exists(state) || protocol.IsAlias(state.GetMeta()), err
 }
 
 // Admit reserves the memory of a session that starts by reading.
@@ -70,10 +71,19 @@ func (r *Repos) Open(s *Session, want refs.Selection) (*refs.View, error) {
 	if err == nil {
 		err = s.CheckServed(view.State)
 	}
-	if r.AwaitCopy.Ends(s.Ctx, s.Repo, err) {
+	if r.mayRepeat(s, &err) {
 		return r.Open(s, want)
 	}
 	return view, err
+}
+
+// mayRepeat reports whether a read that has failed is worth making again. Otherwise it may give a better error.
+func (r *Repos) mayRepeat(s *Session, err *error) bool {
+	if errors.Is(*err, ErrRenamed) {
+		*err = s.Reroute(*err)
+		return *err == nil
+	}
+	return r.AwaitCopy.Ends(s.Ctx, s.Repo, *err)
 }
 
 // Format returns the object format of a repository for a Git client, to whom a missing or blocked one is an error.
@@ -107,7 +117,7 @@ func (r *Repos) Read(s *Session, read *pb.Read) (router.Place, *pb.Reading, erro
 	if err == nil {
 		err = s.CheckServed(reading.GetState())
 	}
-	if r.AwaitCopy.Ends(s.Ctx, s.Repo, err) {
+	if r.mayRepeat(s, &err) {
 		return r.Read(s, read)
 	}
 	return place, reading, err

@@ -66,6 +66,8 @@ func (s *Session) mayReadStale(err error) bool {
 func (s *Session) acceptStale(config *pb.Config, place router.Place, state *pb.State, known *refs.View, noQuorum error) error {
 	at := protocol.ShownIn(config, state)
 	switch {
+	case s.Route.Check(state) != nil:
+		return ErrRenamed
 	case !allowsStale(state):
 		return fmt.Errorf("%w; the repository does not allow stale reads", noQuorum)
 	case known != nil && known.IsAfter(place.At(state.Position)) && withdraws(known.State, state):
@@ -86,6 +88,7 @@ func allowsStale(state *pb.State) bool {
 // withdraws reports whether a later state may deny a stale reader something that an earlier one allows.
 func withdraws(later, earlier *pb.State) bool {
 	return !allowsStale(later) || later.Meta.StorageId != earlier.Meta.StorageId || later.Meta.PurgedMs != earlier.Meta.PurgedMs ||
+		protocol.NameIn(later.Meta) != protocol.NameIn(earlier.Meta) ||
 		!slices.Equal(later.Meta.Settings.HiddenFromFetch, earlier.Meta.Settings.HiddenFromFetch)
 }
 

@@ -35,6 +35,8 @@ type PackStreams interface {
 // Transfer asks for the pack that takes commits from one repository to another.
 type Transfer struct {
 	From, To string
+	// ToRoute is the one by which the caller may write To.
+	ToRoute Route
 	// Generation is that of From, and SeeHidden says that the caller may read its hidden references.
 	Generation uint64
 	SeeHidden  bool

@@ -238,7 +238,7 @@ func (n *node) openStore() (err error) {
 		OnSpaceRecovered: func() { n.stop(errRoomy) },
 		Damaged:          n.diskDamaged, Unsound: n.Damaged, Jobs: n.jobs, MemberDown: n.memberDown, Turn: n.turn,
 		LastWordMs: n.lastWordMs, Reopened: n.reopened, Superseded: n.superseded, Purged: n.forgetPacks, Undelivered: n.deliverer.Note,
-		Changed: n.tenants.Changed, Expiring: n.tenants.Idle.Published,
+		Changed: n.tenants.Changed, Named: n.tenants.Named, Expiring: n.tenants.Idle.Published,
 	})
 	if err == nil {
 		if err = n.store.Quarantine().FindOverruled(); err != nil {

@@ -155,7 +155,7 @@ func JoinsEntry(v *pb.Voted) bool {
 	case pb.Verdict_ACCEPTED:
 		return true
 	case pb.Verdict_REPEATED, pb.Verdict_NO_REPOSITORY, pb.Verdict_WRONG_GENERATION, pb.Verdict_INVALID, pb.Verdict_MISSING_OBJECT,
-		pb.Verdict_OVER_QUOTA, pb.Verdict_FOLLOWS:
+		pb.Verdict_OVER_QUOTA, pb.Verdict_FOLLOWS, pb.Verdict_RENAMED:
 		return false
 	case pb.Verdict_STALE:
 		return v.Push.Key != "" && len(v.Outcome.Seen) > 0
@@ -232,6 +232,6 @@ func WithID(p *pb.Push, id []byte, at time.Time) *pb.Push {
 		ReceivedMs: p.ReceivedMs, Rejected: p.Rejected, ExpiryQuorum: p.ExpiryQuorum, ComputedFrom: p.ComputedFrom, Trace: p.Trace,
 		Options: p.Options, Allowance: p.Allowance, OnBehalfOf: p.OnBehalfOf, SigningKey: p.SigningKey, Rewinds: p.Rewinds, Lineage: p.Lineage,
 		NewTimeline: p.NewTimeline, Staging: p.Staging, Replace: p.Replace, Consumed: p.Consumed, Term: p.Term, ResumesLandings: p.ResumesLandings,
-		IfLastEntry: p.IfLastEntry, Restores: p.Restores,
+		IfLastEntry: p.IfLastEntry, Restores: p.Restores, Name: p.Name,
 	}
 }

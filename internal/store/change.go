@@ -136,6 +136,7 @@ func (c *change) show(end uint64) {
 	if c.row.State != c.was.row.State {
 		s.account(r.name, c.was.row.State, c.row.State)
 	}
+	s.tellNames(r.name, c.was.row, c.row)
 	if s.options.Changed != nil {
 		s.options.Changed(r.name)
 	}

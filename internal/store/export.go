@@ -43,7 +43,11 @@ func Export(dir, repo, out string) (Exported, error) {
 		return Exported{}, err
 	}
 	defer s.Close()
-	v, err := s.Read(repo)
+	stored, err := s.storedAs(repo)
+	if err != nil {
+		return Exported{}, err
+	}
+	v, err := s.Read(stored)
 	if err != nil {
 		return Exported{}, err
 	}

@@ -36,6 +36,9 @@ type Options struct {
 	// Undelivered is told of each state that has events for a webhook, at Open
 	// too, and of the state that follows one. It must not block.
 	Undelivered func(repo string, state *pb.State)
+	// Named, unless nil, is given the Meta of a repository whose names change, even by an entry that is only recorded. It is
+	// also given that of each renamed one as the store opens. It must not block.
+	Named func(repo string, meta *pb.Meta)
 	// Expiring, unless nil, is given each new state of a repository that has or had expire_after, also as the store opens. It must not block.
 	Expiring func(repo string, state *pb.State)
 	// Changed, unless nil, is called after each write to a repository, and after maintenance has changed its packs. It must not block.

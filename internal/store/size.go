@@ -13,6 +13,7 @@ type Size struct {
 	Position uint64
 	Exists   bool
 	ForkOf   string
+	Naming   *pb.Naming
 	// Bytes is View.SizeBytes, and the packs of that entry.
 	Bytes uint64
 	// Files is the published value of protocol.LFSFilesRef.
@@ -43,7 +44,7 @@ func (s *Store) SizeOf(name string) (size Size, err error) {
 			}
 		}
 	}
-	size.Exists, size.ForkOf = protocol.Exists(&pb.State{Meta: meta}), meta.GetForkOf()
+	size.Exists, size.ForkOf, size.Naming = protocol.Exists(&pb.State{Meta: meta}), meta.GetForkOf(), meta.GetNaming()
 	size.Files, err = st.tables.Refs.ID(protocol.LFSFilesRef)
 	return size, err
 }

@@ -228,6 +228,7 @@ func (s *Store) loadRows() error {
 	s.digests, s.byGroup = make([]atomic.Uint64, s.groups()), make([]atomic.Int32, s.groups())
 	return s.scanRows([]byte{db.RowKeys}, func(name string, row *pb.Row) {
 		s.account(name, nil, row.State)
+		s.tellNames(name, nil, row)
 		if row.Recorded != nil || row.Diverged {
 			s.unfinished = append(s.unfinished, name)
 		}

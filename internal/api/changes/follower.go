@@ -130,8 +130,8 @@ func (f *Follower) readPage(ctx context.Context, cursor string) (next string, _ 
 		f.changed.Fire()
 	}
 	for _, e := range page.Events {
-		if f.Wants(e.Repository) {
-			f.owe(e.Repository, e.Time)
+		if f.Wants(e.Stored()) || e.StoredName != "" && f.Wants(e.Repository) {
+			f.owe(e.Stored(), e.Time)
 		}
 	}
 	switch f.cursor = page.Cursor; {

@@ -19,6 +19,8 @@ const (
 	Copy = "copy"
 	// Table is the op of a write to one of the server's own tables, such as that of Git LFS's files. Its event has no updates.
 	Table = "table"
+	// Rename is the op of an event that gave the repository another name.
+	Rename = "rename"
 	// RegionPusher is whom history names for such a write, and for the reset of a promotion.
 	RegionPusher = "region"
 )
@@ -26,9 +28,37 @@ const (
 // IsReset reports whether e begins a timeline.
 func (e Event) IsReset() bool { return e.Op == Reset }
 
+// Stored returns the name that the event's repository is stored under.
+func (e FeedEvent) Stored() string { return cmp.Or(e.StoredName, e.Repository) }
+
+// Named returns the event of a stored name under a name that clients know, unless that is empty.
+func (e FeedEvent) Named(name string) FeedEvent {
+	if stored := e.Stored(); name != "" && name != stored {
+		e.Repository, e.StoredName = name, stored
+	}
+	return e
+}
+
+// nameAfter returns the name that a write left its repository with, or "" for the stored one.
+func nameAfter(v *pb.Voted) string {
+	if meta := v.Outcome.Meta; meta != nil || v.Push.Name == protocol.AnyName {
+		return meta.GetNaming().GetName()
+	}
+	return v.Push.Name
+}
+
+// isBookkeeping reports whether a write is one that no client could notice, such as that of an alias.
+func isBookkeeping(v *pb.Voted) bool {
+	return v.Push.Op == pb.Op_OP_DELIVERED || v.Push.Op == pb.Op_OP_NAME && nameAfter(v) == v.Push.Name || protocol.IsBare(v.Outcome.Meta) ||
+		protocol.IsAlias(v.Outcome.Meta)
+}
+
 // EventsOf returns the events of an entry: its reset and those that changed references or, with all, every one.
-func EventsOf(entry *pb.Entry, all bool) (events []Event) {
-	for _, e := range FeedEventsOf("", entry) {
+func EventsOf(entry *pb.Entry, all bool) []Event { return EventsIn("", entry, all) }
+
+// EventsIn is EventsOf for a repository whose stored name is known, which its first rename needs.
+func EventsIn(repo string, entry *pb.Entry, all bool) (events []Event) {
+	for _, e := range FeedEventsOf(repo, entry) {
 		if all || len(e.Updates) > 0 || e.IsReset() {
 			events = append(events, e.Event)
 		}
@@ -44,7 +74,7 @@ func resetOf(repo string, entry *pb.Entry) (events []FeedEvent) {
 		e.Generation, e.Time, e.Reopened = reset.Generation, time.UnixMilli(cmp.Or(reset.TimeMs, entry.TimeMs)).UTC(), true
 	}
 	for _, v := range entry.Pushes {
-		if protocol.Resets(v) && v.Push.Op != pb.Op_OP_CREATE {
+		if protocol.Resets(v) && v.Push.Op != pb.Op_OP_CREATE && !protocol.IsBare(v.Outcome.Meta) {
 			reset, e.Generation, e.Time = v.Push.NewTimeline, generationOf(v), time.UnixMilli(v.Push.TimeMs).UTC()
 			e.Pusher, e.IssuedBy = v.Push.Pusher, v.Push.Issuers
 		}
@@ -65,7 +95,7 @@ func FeedEventsOf(repo string, entry *pb.Entry) []FeedEvent {
 	events := resetOf(repo, entry)
 	id, parent := FormatCursor(protocol.MarkAfter(entry)), FormatCursor(protocol.MarkBefore(entry))
 	for _, v := range entry.Pushes {
-		if v.Outcome.Verdict != pb.Verdict_ACCEPTED || v.Push.Op == pb.Op_OP_DELIVERED {
+		if v.Outcome.Verdict != pb.Verdict_ACCEPTED || isBookkeeping(v) {
 			continue
 		}
 		event := Event{
@@ -74,6 +104,8 @@ func FeedEventsOf(repo string, entry *pb.Entry) []FeedEvent {
 			OnBehalfOf: v.Push.OnBehalfOf, ID: id, Parent: parent,
 		}
 		switch {
+		case v.Push.Op == pb.Op_OP_NAME:
+			event.Op, event.RenamedFrom = Rename, cmp.Or(v.Push.Name, repo)
 		case v.Push.Op == pb.Op_OP_UPDATE && len(v.Push.Updates) == 1 && protocol.IsTable(v.Push.Updates[0].Ref):
 			event.Op = Table
 		case protocol.IsVerbatim(v.Push) && v.Push.NewTimeline.GetPromotion(): // The history before it is this cluster's own.
@@ -96,7 +128,7 @@ func FeedEventsOf(repo string, entry *pb.Entry) []FeedEvent {
 			}
 			event.Updates = append(event.Updates, update)
 		}
-		events = append(events, FeedEvent{Event: event, Repository: repo, Generation: generationOf(v)})
+		events = append(events, FeedEvent{Event: event, Repository: repo, Generation: generationOf(v)}.Named(nameAfter(v)))
 	}
 	return events
 }

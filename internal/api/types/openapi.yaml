@@ -67,6 +67,26 @@ paths:
       summary: Bring a deleted repository back, in a new generation.
       x-scope: create
       responses: *done
+  /repos/{name}/-/rename:
+    parameters: *write
+    post:
+      operationId: renameRepo
+      x-go-name: Rename
+      summary: Give a repository another name, over which the caller needs create scope too. The old one redirects those who may read the new one.
+      x-scope: create
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RenameRequest"}}}}
+      responses:
+        "200": {description: "It has the name now, or had it already.", content: {application/json: {schema: {$ref: "#/components/schemas/Summary"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{name}/-/relatives:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: listRelatives
+      summary: Name the repositories that may share objects with this one, though their names differ before the ~. It is for an erasure.
+      x-scope: admin
+      responses:
+        "200": {description: The relatives., content: {application/json: {schema: {$ref: "#/components/schemas/Relatives"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /repos/{name}/-/purge:
     parameters: *write
     post:
@@ -804,7 +824,7 @@ components:
         lfs_url: {type: string, description: "A fork's default is its parent's.", x-go-type-skip-optional-pointer: false}
         pre_receive: {allOf: [{$ref: "#/components/schemas/Webhook"}], x-go-type: Webhook, x-go-type-skip-optional-pointer: false}
         post_receive: {allOf: [{$ref: "#/components/schemas/Webhook"}], x-go-type: Webhook, x-go-type-skip-optional-pointer: false}
-        fork_of: {type: string, description: "Makes a fork of this repository, which the caller must be able to read. The new name is that of the parent up to any ~, then ~ and more. The default branch and the object format are the parent's."}
+        fork_of: {type: string, description: "Makes a fork of this repository, which the caller must be able to read. The fork may have any name. The default branch and the object format are the parent's."}
         fork_refs: {type: string, enum: [all, default, none], x-go-type: string, description: "What a fork starts with: all the parent's branches and tags that are not hidden (the default), its default branch alone, or nothing."}
     StageRequest:
       type: object
@@ -815,6 +835,19 @@ components:
         source: {type: string, description: Stands for what it will be filled from. A stage of another source is destroyed.}
         fork_of: {type: string, description: "A relative whose objects a new stage shares. It needs admin scope over * and level 13, and the repository must be a fork or become one."}
         updates: {type: array, items: {$ref: "#/components/schemas/Update"}, description: "With fork_of, the references that a new stage starts with, as far as one push can hold them. The relative must have their objects."}
+    Relatives:
+      type: object
+      required: [stored_name, names]
+      properties:
+        stored_name: {type: string, description: The repository's own.}
+        names: {type: array, items: {type: string}, description: Those of which the caller is an admin.}
+        others: {type: boolean, description: There are more.}
+    RenameRequest:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: {type: string, description: The new name.}
     ReplaceRequest:
       type: object
       additionalProperties: false
@@ -827,6 +860,7 @@ components:
         settings: {$ref: "#/components/schemas/Settings"}
         object_format: {$ref: "#/components/schemas/Format"}
         fork_of: {type: string, description: The parent of a fork that this creates. It need not exist.}
+        names: {type: array, items: {type: string}, description: "Only with Quorate-Stored-Names. The names, as in a Summary, of a repository that this creates."}
         after_position: {type: integer, format: int64, minimum: 0, x-go-type: uint64, description: "Makes the write a reset, after which every position is greater than this."}
     Replaced:
       type: object
@@ -843,7 +877,9 @@ components:
         head: {type: string, description: "The full name of the branch that HEAD points to: the default branch or, until that exists, another. It is empty if that is hidden from the caller."}
         position: {$ref: "#/components/schemas/Count"}
         object_format: {$ref: "#/components/schemas/Format"}
-        fork_of: {type: string, description: "The repository that this one was forked from, which may no longer exist."}
+        fork_of: {type: string, description: "The repository that this one was forked from, which may no longer exist. If that has been renamed, only those who may read it are told."}
+        stored_name: {type: string, description: "The name under which nodes and backups keep it, if that is another. Only its admins are told."}
+        names: {type: array, items: {type: string}, description: "Only with Quorate-Stored-Names, if it was ever renamed. Its former names, oldest first, and then its present one."}
         deleted: {$ref: "#/components/schemas/Time"}
         purged: {type: boolean, description: "It is deleted, its contents are destroyed, and its name is free."}
     LandingsPage:
@@ -1329,7 +1365,8 @@ components:
         position: {$ref: "#/components/schemas/Count"}
         id: {type: string, description: "Names the state that the event led to, in every region, and is a cursor of the repository's feed. Events with one position share it. A gap has none."}
         parent: {type: string, description: "The id of the repository's event before it in the same feed or webhook. If that is not known, the cursor of a state since that event."}
-        op: {type: string, enum: [push, update, land, create, delete, undelete, purge, prune, configure, expire, gap, reset, copy, table], x-go-type: string}
+        op: {type: string, enum: [push, update, land, create, delete, undelete, purge, prune, configure, expire, gap, reset, copy, table, rename], x-go-type: string}
+        renamed_from: {type: string, description: "In a rename, the name before. A repository's own feed shows it only to an admin."}
         timeline: {type: string, description: "In a reset, the random id of the timeline that it begins."}
         reopened: {type: boolean, description: "In a reset, that a reopening or a handover caused it, rather than a restore."}
         pusher: {type: string}
@@ -1355,7 +1392,8 @@ components:
         - type: object
           required: [repository, generation]
           properties:
-            repository: {type: string}
+            repository: {type: string, description: "Its name once the event had happened."}
+            stored_name: {type: string, description: "The name that it was first stored under, if that is another. No rename changes it."}
             generation: {$ref: "#/components/schemas/Count"}
     FeedRequest:
       type: object

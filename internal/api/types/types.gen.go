@@ -254,7 +254,7 @@ type CreateRequest struct {
 	// ExpireAfter The default is its tenant's, and never its parent's.
 	ExpireAfter *string `json:"expire_after,omitempty"`
 
-	// ForkOf Makes a fork of this repository, which the caller must be able to read. The new name is that of the parent up to any ~, then ~ and more. The default branch and the object format are the parent's.
+	// ForkOf Makes a fork of this repository, which the caller must be able to read. The fork may have any name. The default branch and the object format are the parent's.
 	ForkOf string `json:"fork_of,omitempty"`
 
 	// ForkRefs What a fork starts with: all the parent's branches and tags that are not hidden (the default), its default branch alone, or nothing.
@@ -397,6 +397,9 @@ type Event struct {
 	Position Count  `json:"position"`
 	Pusher   string `json:"pusher"`
 
+	// RenamedFrom In a rename, the name before. A repository's own feed shows it only to an admin.
+	RenamedFrom string `json:"renamed_from,omitempty"`
+
 	// Reopened In a reset, that a reopening or a handover caused it, rather than a restore.
 	Reopened bool `json:"reopened,omitempty"`
 
@@ -453,8 +456,13 @@ type FeedEvent struct {
 	// Embedded struct due to allOf(#/components/schemas/Event)
 	Event `yaml:",inline"`
 	// Embedded fields due to inline allOf schema
-	Generation Count  `json:"generation"`
+	Generation Count `json:"generation"`
+
+	// Repository Its name once the event had happened.
 	Repository string `json:"repository"`
+
+	// StoredName The name that it was first stored under, if that is another. No rename changes it.
+	StoredName string `json:"stored_name,omitempty"`
 }
 
 // FeedPage defines model for FeedPage.
@@ -933,6 +941,18 @@ type RegionStatus struct {
 	URLs []string `json:"urls"`
 }
 
+// Relatives defines model for Relatives.
+type Relatives struct {
+	// Names Those of which the caller is an admin.
+	Names []string `json:"names"`
+
+	// Others There are more.
+	Others bool `json:"others,omitempty"`
+
+	// StoredName The repository's own.
+	StoredName string `json:"stored_name"`
+}
+
 // Remains defines model for Remains.
 type Remains struct {
 	Nodes []NodeRemains `json:"nodes"`
@@ -944,6 +964,12 @@ type RemoveRequest struct {
 
 	// Wiped Their disks have been wiped or destroyed, so an erasure need not name them. It may be said of nodes that were removed earlier.
 	Wiped bool `json:"wiped,omitempty"`
+}
+
+// RenameRequest defines model for RenameRequest.
+type RenameRequest struct {
+	// Name The new name.
+	Name string `json:"name"`
 }
 
 // ReopenRequest defines model for ReopenRequest.
@@ -997,8 +1023,11 @@ type ReplaceRequest struct {
 	Force bool `json:"force,omitempty"`
 
 	// ForkOf The parent of a fork that this creates. It need not exist.
-	ForkOf       string `json:"fork_of,omitempty"`
-	ObjectFormat Format `json:"object_format,omitempty"`
+	ForkOf string `json:"fork_of,omitempty"`
+
+	// Names Only with Quorate-Stored-Names. The names, as in a Summary, of a repository that this creates.
+	Names        []string `json:"names,omitempty"`
+	ObjectFormat Format   `json:"object_format,omitempty"`
 
 	// Settings An answer has every setting, and a request has those to change.
 	Settings Settings `json:"settings"`
@@ -1251,18 +1280,24 @@ type Storage struct {
 type Summary struct {
 	Deleted Time `json:"deleted,omitzero"`
 
-	// ForkOf The repository that this one was forked from, which may no longer exist.
+	// ForkOf The repository that this one was forked from, which may no longer exist. If that has been renamed, only those who may read it are told.
 	ForkOf     string `json:"fork_of,omitempty"`
 	Generation Count  `json:"generation"`
 
 	// Head The full name of the branch that HEAD points to: the default branch or, until that exists, another. It is empty if that is hidden from the caller.
-	Head         string `json:"head"`
-	Name         string `json:"name"`
-	ObjectFormat Format `json:"object_format"`
-	Position     Count  `json:"position"`
+	Head string `json:"head"`
+	Name string `json:"name"`
+
+	// Names Only with Quorate-Stored-Names, if it was ever renamed. Its former names, oldest first, and then its present one.
+	Names        []string `json:"names,omitempty"`
+	ObjectFormat Format   `json:"object_format"`
+	Position     Count    `json:"position"`
 
 	// Purged It is deleted, its contents are destroyed, and its name is free.
 	Purged bool `json:"purged,omitempty"`
+
+	// StoredName The name under which nodes and backups keep it, if that is another. Only its admins are told.
+	StoredName string `json:"stored_name,omitempty"`
 }
 
 // Tenant defines model for Tenant.
@@ -1785,6 +1820,15 @@ type UpdateRefsParams struct {
 type ShowRemainsParams struct {
 	// Object Ids of objects to look for.
 	Object []ID `form:"object,omitempty" json:"object,omitempty"`
+}
+
+// RenameRepoParams defines parameters for RenameRepo.
+type RenameRepoParams struct {
+	// IfMatch The generation that the write is meant for.
+	IfMatch IfMatch `json:"If-Match,omitempty"`
+
+	// QuorateOnBehalfOf The user for whom an admin writes. It is recorded, and changes no rights.
+	QuorateOnBehalfOf OnBehalfOf `json:"Quorate-On-Behalf-Of,omitempty"`
 }
 
 // ReplaceRepoParams defines parameters for ReplaceRepo.

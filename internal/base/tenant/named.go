@@ -25,7 +25,7 @@ func Name(tenants map[string]Named) { named.Store(NewPrefixes(tenants)) }
 
 // Spend counts processor time that work on a repository has taken.
 func Spend(repo string, took time.Duration) {
-	for t := range named.Load().Matching(repo) {
+	for t := range named.Load().Matching(presentName(repo)) {
 		t.Nanoseconds.Add(uint64(took))
 	}
 }
@@ -37,7 +37,7 @@ var allTurns atomic.Int64
 func Turn(repo string, took time.Duration) {
 	if tenants := named.Load(); tenants != nil {
 		allTurns.Add(int64(took))
-		for t := range tenants.Matching(repo) {
+		for t := range tenants.Matching(presentName(repo)) {
 			t.turns.Add(int64(took))
 		}
 	}

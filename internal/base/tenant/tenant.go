@@ -13,8 +13,9 @@ type Tenant struct {
 
 // Of returns a repository's tenant. That is the longest of its prefixes that an operator has set, or else
 // the first part of its name: "acme/" for acme/app and acme/app~fix, and "app" for app and app~fix.
-// Only the name counts, so a fork belongs to whoever it is named for, and not to its parent's owner. It does not allocate.
+// Only its present name counts, so a fork belongs to whoever it is named for, and not to its parent's owner. It does not allocate.
 func Of(repo string) Tenant {
+	repo = presentName(repo)
 	for t := range named.Load().Matching(repo) {
 		return t.Tenant
 	}

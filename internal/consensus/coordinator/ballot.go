@@ -250,7 +250,7 @@ func (b *ballot) rejectLosers(ran *push, outcome *pb.Outcome) {
 			if seen == nil {
 				seen = valueSeen(u, outcome)
 			}
-			if p.Op != pb.Op_OP_LAND && p.Key == "" && slices.ContainsFunc(p.Updates, func(theirs *pb.Update) bool {
+			if p.Op != pb.Op_OP_LAND && p.Key == "" && p.Name == ran.Name && slices.ContainsFunc(p.Updates, func(theirs *pb.Update) bool {
 				return theirs.Ref == seen.Name && !bytes.Equal(theirs.Old, seen.Id)
 			}) {
 				losers.Inc()

@@ -8,7 +8,7 @@ import (
 )
 
 func appliesToTombstone(meta *pb.Meta, op pb.Op) bool {
-	return op == pb.Op_OP_CREATE || op == pb.Op_OP_UNDELETE || op == pb.Op_OP_PURGE || op == pb.Op_OP_EXPIRE ||
+	return op == pb.Op_OP_CREATE || op == pb.Op_OP_UNDELETE || op == pb.Op_OP_PURGE || op == pb.Op_OP_EXPIRE || op == pb.Op_OP_NAME ||
 		op == pb.Op_OP_DELIVERED && meta.GetOwed()
 }
 
@@ -25,6 +25,9 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 		if o := checkReplacement(state, push); o != nil {
 			return o
 		}
+	}
+	if push.Op == pb.Op_OP_NAME {
+		return setNaming(state, push, nextGeneration)
 	}
 	if asked.GetOwed() && meta.GetSettings().GetPostReceive() != nil {
 		meta.Owed = true // The entry takes that back if no event is waiting.
@@ -48,7 +51,7 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 		meta = &pb.Meta{
 			Generation: nextGeneration, StorageId: nextGeneration,
 			Format: asked.GetFormat(), Head: asked.GetHead(), Settings: asked.GetSettings(),
-			ForkOf: asked.GetForkOf(), ForkPosition: asked.GetForkPosition(), Stage: asked.GetStage(),
+			ForkOf: asked.GetForkOf(), ForkPosition: asked.GetForkPosition(), Stage: asked.GetStage(), Naming: namingAtCreate(meta, push),
 			PositionOffset: meta.GetPositionOffset(), EarlierOffsets: meta.GetEarlierOffsets(), Origin: meta.GetOrigin(),
 		}
 		if meta.Origin == nil && push.Term != 0 {
@@ -66,7 +69,7 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 		meta.ExpiredBy = expiredBy(meta, push)
 	case op == pb.Op_OP_PURGE || op == pb.Op_OP_EXPIRE:
 		meta = &pb.Meta{
-			Generation: meta.Generation, DeletedMs: now,
+			Generation: meta.Generation, DeletedMs: now, Naming: namingAtPurge(meta),
 			PositionOffset: meta.PositionOffset, EarlierOffsets: meta.EarlierOffsets, Origin: meta.Origin,
 		}
 	case op == pb.Op_OP_PRUNE:

@@ -15,7 +15,8 @@ func CheckCopy(state *pb.State, push *pb.Push) *pb.Outcome {
 		return reject(pb.Verdict_FOLLOWS, "", "the repository is a copy of another cluster's")
 	}
 	meta := state.GetMeta()
-	if push.Term > meta.GetOrigin().GetTerm() && (meta.GetGeneration() != 0 || push.Op == pb.Op_OP_CREATE && push.NewTimeline == nil) {
+	makesRow := push.Op == pb.Op_OP_CREATE || push.Op == pb.Op_OP_NAME
+	if push.Term > meta.GetOrigin().GetTerm() && (meta.GetGeneration() != 0 || makesRow && push.NewTimeline == nil) {
 		return reject(pb.Verdict_FOLLOWS, "", "the name has had no reset since another cluster was the primary")
 	}
 	return nil

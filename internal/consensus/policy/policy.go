@@ -77,6 +77,9 @@ func preconditions(state *pb.State, push *pb.Push) *pb.Outcome {
 	if settings == nil {
 		settings = &pb.Settings{}
 	}
+	if o := checkName(meta, push); o != nil {
+		return o
+	}
 	switch {
 	case !protocol.Exists(state) && !appliesToTombstone(meta, push.Op) && !protocol.IsVerbatim(push):
 		return reject(pb.Verdict_NO_REPOSITORY, "", "repository not found")

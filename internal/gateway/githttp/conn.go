@@ -15,6 +15,7 @@ import (
 	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/gzip"
 
+	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/base/loop"
 	"quorate/internal/gateway"
@@ -79,7 +80,31 @@ func (c *httpConn) Reauthorize(s *gateway.Session) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(s.Grant(&token.Grant, c.route.service, repo), s.CheckDoubt(c.access))
+	return cmp.Or(c.grant(s, &token.Grant, repo), s.CheckDoubt(c.access))
+}
+
+// grant is Session.Grant, and redirects a command that begins at an old address. Git follows no later redirect,
+// so any other request is served where it is, by the rights over the present name.
+func (c *httpConn) grant(s *gateway.Session, grant *auth.Grant, address string) error {
+	if err := s.Grant(grant, c.route.service, address); err != nil {
+		return err
+	}
+	c.record.Repo = s.Name()
+	switch {
+	case s.Transfer && !grant.Allows(s.Name(), auth.Admin):
+		return errTransferNeedsAdmin(s.Name())
+	case s.Route.Moved() && c.route.method == http.MethodGet && !c.lfs && !s.Transfer && c.r.Header[relayedHeader] == nil:
+		return gateway.MovedError{Name: s.Name()}
+	}
+	return nil
+}
+
+// asStored returns no route unless the request goes by stored names.
+func (c *httpConn) asStored(name string) (route gateway.Route) {
+	if c.r.Header[types.StoredNamesHeader] != nil && c.r.Header.Get(types.StoredNamesHeader) == "true" {
+		return gateway.AsStored(name)
+	}
+	return route
 }
 
 func (c *httpConn) Read(p []byte) (int, error) {
@@ -216,6 +241,9 @@ func (c *httpConn) finish(record *request.Request, err error) {
 		c.setHeaders(0)
 	case c.begun || c.promised:
 		panic(http.ErrAbortHandler) // A cut-off answer must not look whole.
+	case errors.As(err, new(gateway.MovedError)):
+		c.w.Header().Set("Location", "/"+c.session.Name()+".git/info/refs?service="+c.route.service)
+		refuse(c.w, err.Error(), http.StatusMovedPermanently)
 	case c.route == &postFetch && (gateway.OutcomeOf(err).ClusterFailed() || isOverLimit(err)):
 		// Git does not print the body of an error to a POST, and these say what to do.
 		_ = c.Answer(wire.AppendError(nil, gateway.Explain(record, err)))

@@ -2,6 +2,7 @@
 package githttp
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,7 @@ type Handler struct {
 	Requests    *request.Log
 	Drain       *gateway.Drain
 	Gate        *admission.Gate
+	Names       *gateway.Names
 	// Exists is gateway.Repos.Exists.
 	Exists func(s *gateway.Session, repo string) (bool, error)
 }
@@ -170,29 +172,29 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 	*s = gateway.Session{
 		Ctx: ctx, V2: wire.WantsV2(strings.Join(header["Git-Protocol"], ":")),
 		SizeHint: max(c.r.ContentLength, 0), Memory: h.Memory.ForHolder(repo, token.Holder()), Conn: c,
+		Names: h.Names, Route: c.asStored(repo), Transfer: header[types.TransferHeader] != nil,
 	}
 	defer s.Memory.Release()
 	if c.record.TurnedAway { // Each service knows how to tell its client that there is no room, before it has read much.
 		s.Memory.Refuse(admission.ErrOverloaded)
 	}
-	if err := s.Grant(grant, service, repo); err != nil {
+	var badStale error
+	s.Stale, badStale = c.staleReads()
+	if err := c.grant(s, grant, repo); err != nil {
 		return err
 	}
+	repo = s.Name()
 	record := request.From(ctx)
 	record.Unlimited = header[types.TransferHeader] != nil && grant.Allows(auth.Everything, auth.Admin)
 	if err := record.Admit(c.route.method == http.MethodGet, token.InspectsPush); err != nil {
 		return err
 	}
-	loop.Charge(c.record.Ticket.Account(repo)) // Only now, or anyone could use up another's share.
+	loop.Charge(c.record.Ticket.Account(s.Repo)) // Only now, or anyone could use up another's share.
 	c.began = s.Authorized
-	s.Transfer = header[types.TransferHeader] != nil
 	s.Imports = s.Transfer && header.Get(types.TransferHeader) != types.TransferAsSelf
 	s.Restores = s.Imports && header.Get(types.TransferHeader) != types.TransferAsImport &&
 		protocol.IsStage(repo) && grant.Allows(auth.Everything, auth.Admin)
 	s.Staged = s.Transfer && header[types.StagedHeader] != nil
-	if s.Transfer && !grant.Allows(repo, auth.Admin) {
-		return errTransferNeedsAdmin(repo)
-	}
 	if s.Transfer {
 		if s.Generation, err = types.GenerationIn(header); err != nil {
 			return statusError{http.StatusBadRequest, err.Error()}
@@ -208,10 +210,7 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 			return err
 		}
 	}
-	if s.Stale, err = c.staleReads(); err != nil {
-		return err
-	}
-	if err := s.CheckDoubt(h.Access); err != nil {
+	if err := cmp.Or(badStale, s.CheckDoubt(h.Access)); err != nil {
 		return err
 	}
 	if c.route.method == http.MethodGet {

@@ -27,16 +27,15 @@ func (h *Handler) serveLFS(ctx context.Context, c *httpConn, token *auth.Token, 
 	w, r := c.w, c.r
 	c.route, c.lfs = &openFetch, true // To begin with, it needs the same rights.
 	_, call, _ := strings.Cut(r.URL.Path, lfsPath)
-	s := &gateway.Session{Ctx: ctx, Repo: repo, Conn: c}
+	s := &gateway.Session{Ctx: ctx, Conn: c, Names: h.Names, Route: c.asStored(repo), Transfer: r.Header[types.TransferHeader] != nil}
 	record := request.From(ctx)
 	c.began = time.Now()
 	record.Call = r.Method + " " + r.URL.Path
 	w.Header()["Cache-Control"] = noCache
-	server, err := "", cmp.Or(gateway.Authorize(&token.Grant, gateway.UploadPack, s.Repo), s.CheckDoubt(h.Access))
-	s.Transfer = r.Header[types.TransferHeader] != nil
-	if err == nil && s.Transfer && !token.Allows(repo, auth.Admin) {
-		err = errTransferNeedsAdmin(repo)
+	if s.Transfer && !s.Route.AsStored { // It may read no state before its call.
+		s.Route = h.Names.Guess(repo).Outdated()
 	}
+	server, err := "", cmp.Or(c.grant(s, &token.Grant, repo), s.CheckDoubt(h.Access))
 	if record.Unlimited = s.Transfer && token.Allows(auth.Everything, auth.Admin); err == nil {
 		err = record.Admit(call == "objects/batch" || !strings.HasPrefix(call, "objects/"), false) // A file's transfer follows a batch.
 	}
@@ -77,7 +76,7 @@ func (h *Handler) answerLFS(s *gateway.Session, c *httpConn, holder, call string
 	base.Path = "/" + c.name + strings.TrimSuffix(lfsPath, "/")
 	return h.LFS.Serve(&lfs.Call{
 		Ctx: s.Ctx, Request: c.r, Body: c, Answer: Paced{c.w, record, c.idle}, Repo: s.Repo, Base: base, Path: call, Memory: &memory,
-		Transfer: s.Transfer,
+		Transfer: s.Transfer, Route: s.Route,
 		Authorize: func(scope auth.Scope) (*auth.Token, error) {
 			service := gateway.UploadPack
 			if scope == auth.Write {

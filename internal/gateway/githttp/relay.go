@@ -23,6 +23,9 @@ import (
 // mayBeCopyHeader has a push treated as one that its client may be sending for the second time. Only the first gateway can tell.
 const mayBeCopyHeader = "Quorate-May-Be-Copy"
 
+// relayedHeader has a request at an old address served there. The first gateway could not pass a redirect on over SSH.
+const relayedHeader = "Quorate-Relayed"
+
 // Client implements gateway.Identified.
 func (c *httpConn) Client() gateway.Client {
 	return gateway.Client{Name: c.name, Authorization: c.r.Header.Get("Authorization")}
@@ -44,6 +47,8 @@ func HeaderFor(s *gateway.Session) http.Header {
 			header.Set(name, value)
 		}
 	}
+	header.Set(relayedHeader, "true")
+	setIf(s.Route.AsStored, types.StoredNamesHeader, "true")
 	setIf(s.V2, "Git-Protocol", "version=2")
 	setIf(s.MayBeCopy, mayBeCopyHeader, "true")
 	setIf(s.Transfer, types.TransferHeader, types.TransferAsSelf)

@@ -55,7 +55,7 @@ func (s *Server) serveChannel(ctx context.Context, client *ssh.ServerConn, c *ss
 		cancel()
 	}()
 	cmd := &command{sshConn: c, server: s, client: client}
-	cmd.session = &gateway.Session{V2: v2, Stateful: true, Conn: cmd}
+	cmd.session = &gateway.Session{V2: v2, Stateful: true, Conn: cmd, Names: s.Names}
 	c.exit(cmd.run(ctx, line))
 	if cmd.served {
 		c.drain(closeInputTime)
@@ -106,7 +106,7 @@ func (c *command) step(ctx context.Context, operation request.Operation, serve f
 		record.Add(request.Advertise, c.advertised)
 	}
 	s := c.session
-	c.began = time.Now()
+	c.began, s.Ctx = time.Now(), ctx
 	var err error
 	if operation == request.Fetch { // The end of the input is no request, and to refuse it would fail a clone that has its pack.
 		err = c.awaitRequest()
@@ -114,7 +114,7 @@ func (c *command) step(ctx context.Context, operation request.Operation, serve f
 	if err == nil {
 		err = c.Reauthorize(s)
 	}
-	s.Ctx, s.Memory, record.Repo = ctx, c.server.Memory.ForHolder(s.Repo, s.Subject), cmp.Or(s.Repo, c.name)
+	s.Memory, record.Repo = c.server.Memory.ForHolder(s.Repo, s.Subject), cmp.Or(s.Name(), c.name)
 	defer s.Memory.Release()
 	record.Subject = s.Subject
 	if err == nil {
@@ -122,6 +122,7 @@ func (c *command) step(ctx context.Context, operation request.Operation, serve f
 	}
 	if err == nil {
 		err = serve()
+		record.Repo = cmp.Or(s.Name(), c.name)
 	}
 	switch {
 	case errors.Is(err, wire.ErrNoRequest):

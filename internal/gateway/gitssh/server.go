@@ -33,6 +33,7 @@ var errNotGit = wire.Error("this server has no shell: it runs only git-upload-pa
 
 // Options is what a Server is built on.
 type Options struct {
+	Names    *gateway.Names
 	Services gateway.Services
 	Access   *auth.Access
 	// HTTPURL is where Git LFS is sent. If it is empty, Git LFS goes to https:// and the host of its remote.

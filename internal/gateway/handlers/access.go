@@ -75,7 +75,7 @@ func (c *call) checkRights() error {
 		return err
 	}
 	c.token = token
-	return c.need(c.repo, was.scope)
+	return c.need(c.route.Name, was.scope)
 }
 
 // audit logs a change of access, which no repository's feed records.

@@ -45,7 +45,7 @@ type advanced struct {
 func (s *Server) advance(c *call, update *pb.Update, q *pb.Browse) (advanced, error) {
 	key, keyErr := c.idempotencyKey()
 	generation, generationErr := c.generation()
-	err := cmp.Or(keyErr, generationErr, c.token.Writable(c.repo).Check(update.Ref))
+	err := cmp.Or(keyErr, generationErr, c.token.Writable(c.route.Name).Check(update.Ref))
 	if err != nil {
 		return advanced{}, err
 	}
@@ -117,6 +117,7 @@ func (s *Server) checkBranch(c *call, push *pb.Push) (*pb.State, error) {
 	// Until it is computed, the new value is one that stands for any commit.
 	update.New = bytes.Repeat([]byte{0xff}, git.Format(state.Meta.Format).Size())
 	push.Generation = cmp.Or(push.Generation, state.Meta.Generation)
+	push.Name = c.route.PushName()
 	refused := policy.Permit(state, push)
 	if refused == nil && !bytes.Equal(present, update.Old) {
 		refused = stale(update, present)
@@ -129,7 +130,7 @@ func (s *Server) checkBranch(c *call, push *pb.Push) (*pb.State, error) {
 
 // valueOf returns a current state, and a reference's value in it or nil.
 func (s *Server) valueOf(c *call, ref string) (state *pb.State, id []byte, err error) {
-	state, refs, err := s.Repos.Refs(c.Context(), c.repo, ref, "", 1, c.sight())
+	state, refs, err := s.refsOf(c, ref, "", 1, c.sight())
 	if err == nil {
 		err = c.readable(state)
 	}

@@ -77,7 +77,8 @@ type Options struct {
 	Tenants *tenants.Registry
 	Limits  *tenancy.Limits
 	// PruneFiles is lfs.Service.Prune.
-	PruneFiles func(ctx context.Context, repo string) error
+	PruneFiles func(context.Context, gateway.Route) error
+	Names      *gateway.Names
 	// Survey has a node compare itself with its peers now.
 	Survey func(ctx context.Context, node string, survey *pb.Survey) (router.Survey, error)
 }
@@ -163,7 +164,13 @@ func (s *Server) serve(c *call) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := c.need(cmp.Or(c.repo, auth.Everything), chosen.scope); err != nil {
+	address := c.repo
+	if ofRepo {
+		err = s.follow(c, address, chosen)
+	} else {
+		err = c.need(auth.Everything, chosen.scope)
+	}
+	if err != nil {
 		return err
 	}
 	if err := s.admit(c, chosen); err != nil {
@@ -177,13 +184,7 @@ func (s *Server) serve(c *call) (err error) {
 	if err := s.receive(c, chosen); err != nil {
 		return err
 	}
-	if answered, err := s.inRegion(c, chosen); answered {
-		return err
-	}
-	if err := c.accept(chosen.takes); err != nil {
-		return err
-	}
-	return chosen.handle(c)
+	return s.answer(c, address, chosen)
 }
 
 func (s *Server) route(c *call, path string) (route, error) {
@@ -209,8 +210,11 @@ func (s *Server) raise(c *call, scope auth.Scope) error {
 		return invalid("%v", err)
 	}
 	record := request.From(c.Context())
-	c.token, c.repo, record.Subject, record.Repo = token, repo, token.Subject, repo
-	return c.need(repo, scope)
+	if c.token, record.Subject = token, token.Subject; repo != c.route.Address {
+		c.take(s.guess(c, repo))
+		record.Repo = c.route.Name
+	}
+	return c.need(c.route.Name, scope)
 }
 
 // need refuses a token that lacks scope over target, a name or a glob.

@@ -71,6 +71,9 @@ func (s *Server) browse(c *call, q *pb.Browse) (answer, error) {
 		return answer{}, err
 	}
 	a := answer{reading.Browsed, reading.State, shown(reading.State), body}
+	if err := c.route.Check(a.state); err != nil {
+		return a, err
+	}
 	c.w.Header().Set(types.PositionHeader, strconv.FormatUint(a.position, 10))
 	return a, c.readable(a.state)
 }

@@ -27,7 +27,7 @@ const (
 // writeFrom is write for updates whose new values come from another repository. Their objects travel as
 // an ordinary pack, so the target's rules, quota and webhooks apply, and the two need not be relatives.
 func (s *Server) writeFrom(c *call, from string, push *pb.Push) (types.Written, error) {
-	source, err := c.asReaderOf("from", from)
+	source, err := s.asReaderOf(c, "from", from)
 	if err != nil {
 		return types.Written{}, err
 	}
@@ -44,7 +44,7 @@ func (s *Server) writeFrom(c *call, from string, push *pb.Push) (types.Written, 
 			return written(push, answer, err)
 		}
 	}
-	return types.Written{}, problem(http.StatusServiceUnavailable, "commits keep being removed from %s or %s meanwhile: try again", from, c.repo)
+	return types.Written{}, problem(http.StatusServiceUnavailable, "commits keep being removed from %s or %s meanwhile: try again", from, c.route.Name)
 }
 
 // hashOfBringing tells a request with from that is sent again from another.
@@ -69,7 +69,7 @@ func (s *Server) bring(source, target *call, push *pb.Push) (router.Answer, erro
 
 // packFrom returns what the updates' new values reach in the source, less most of what the target has.
 func (s *Server) packFrom(source, target *call, updates []*pb.Update) ([]byte, error) {
-	wanted := gateway.Transfer{From: source.repo, To: target.repo, SeeHidden: source.admin(), UseHidden: target.admin()}
+	wanted := gateway.Transfer{From: source.repo, To: target.repo, ToRoute: target.route, SeeHidden: source.admin(), UseHidden: target.admin()}
 	var replaced [][]byte
 	for _, u := range updates {
 		if len(u.New) > 0 {
@@ -118,7 +118,7 @@ func (s *Server) offerFrom(source, target *call, tips [][]byte) (offer gateway.O
 		target.held.ShrinkTo(before) // Only the ids are kept.
 		log := reading.Browsed
 		if log.Failure != pb.Browsed_NONE {
-			return offer, 0, problem(failureOf(log).Status, "%s: %s", source.repo, log.Reason)
+			return offer, 0, problem(failureOf(log).Status, "%s: %s", source.route.Address, log.Reason)
 		}
 		generation = reading.State.Meta.Generation
 		for _, commit := range log.Objects {

@@ -43,7 +43,7 @@ func (s *Server) getArchive(c *call) error {
 		return invalid("format must be tar.gz, tar or zip")
 	}
 	return s.askCached(c, q, func(a answer) error {
-		return s.download(c, browse.ArchiveFormats[format], path.Base(c.repo)+"-"+a.ids()+"."+format, a.body)
+		return s.download(c, browse.ArchiveFormats[format], path.Base(c.route.Name)+"-"+a.ids()+"."+format, a.body)
 	})
 }
 

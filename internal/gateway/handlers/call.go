@@ -29,7 +29,10 @@ type call struct {
 	admitted rightsCheck
 	// name is the repository in the path, if there is one, and repo the valid name under which it is stored.
 	name, repo string
-	params     url.Values
+	// route leads from the one to the other, and rerouted says that an earlier one has failed.
+	route    gateway.Route
+	rerouted bool
+	params   url.Values
 	// body is the JSON text, once it has arrived. Invited says that reading it has begun.
 	body    []byte
 	invited bool
@@ -38,7 +41,7 @@ type call struct {
 }
 
 // admin reports whether the caller may see and write what settings keep from others.
-func (c *call) admin() bool { return c.token.Allows(c.repo, auth.Admin) }
+func (c *call) admin() bool { return c.token.Allows(c.route.Name, auth.Admin) }
 
 // transfer reports whether an admin is importing or restoring, and so copies names as they are.
 func (c *call) transfer() bool { return c.Header.Get(types.TransferHeader) != "" && c.admin() }
@@ -85,6 +88,8 @@ func (c *call) fail(err error) {
 		e.Status = http.StatusConflict
 	case errors.Is(err, auth.ErrNotEverywhere):
 		e.Status = http.StatusGatewayTimeout
+	case errors.Is(err, gateway.ErrNoRepository):
+		e = errNoRepo
 	case errors.Is(err, auth.ErrNotFound):
 		e.Status = http.StatusNotFound
 	case errors.Is(err, gateway.ErrOverLimit) && c.ContentLength == 0:

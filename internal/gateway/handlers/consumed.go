@@ -18,6 +18,7 @@ func (s *Server) listLandings(c *call) error {
 		return err
 	}
 	state, rows, err := router.ReadConsumed(c.Context(), s.Cluster, c.repo, &pb.ReadConsumed{Which: &pb.ReadConsumed_From{From: from}})
+	err = c.checked(state, err)
 	if err != nil {
 		return err
 	}

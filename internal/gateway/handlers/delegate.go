@@ -20,7 +20,7 @@ func (c *call) administers(r route) bool {
 // checkTightens refuses a change of settings that only an admin may make.
 func (c *call) checkTightens(before, after *pb.Settings) error {
 	if what := needingAdmin(before, after); what != "" && !c.admin() {
-		return problem(http.StatusForbidden, "it takes admin scope over %s to %s", c.repo, what)
+		return problem(http.StatusForbidden, "it takes admin scope over %s to %s", c.route.Name, what)
 	}
 	return nil
 }
@@ -76,14 +76,14 @@ func (s *Server) holdToSettings(c *call, push *pb.Push) error {
 	if c.admin() {
 		return nil
 	}
-	state, _, err := s.state(c.Context(), c.repo)
+	state, _, err := s.stateOf(c)
 	switch settings := state.GetMeta().GetSettings(); {
 	case err != nil:
 		return err
 	case !protocol.Exists(state):
 		return errNoRepo
 	case settings.GetBlocked() || settings.GetReadOnly():
-		return problem(http.StatusForbidden, "it takes admin scope over %s to delete it while it is blocked or read-only", c.repo)
+		return problem(http.StatusForbidden, "it takes admin scope over %s to delete it while it is blocked or read-only", c.route.Name)
 	default:
 		push.OldSettings = protocol.OwnSettings(state.Meta)
 		return nil

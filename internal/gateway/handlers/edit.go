@@ -49,7 +49,7 @@ func (s *Server) parentOf(c *call, request types.CommitRequest, update *pb.Updat
 	case request.Orphan:
 		return nil, nil
 	}
-	if _, head, err := s.Repos.Head(c.Context(), c.repo); len(head.GetId()) == 0 {
+	if _, head, err := s.headOf(c.Context(), c); len(head.GetId()) == 0 {
 		return nil, err
 	}
 	return [][]byte{[]byte("HEAD")}, nil

@@ -23,7 +23,7 @@ func (s *Server) listEvents(c *call) error {
 	if err := cmp.Or(fromErr, generationErr, allErr, err); err != nil {
 		return err
 	}
-	state, place, err := s.state(c.Context(), c.repo)
+	state, place, err := s.stateOf(c)
 	if err != nil {
 		return err
 	}
@@ -67,11 +67,12 @@ func (s *Server) listEvents(c *call) error {
 			if from.mark == nil && from.position > 0 { // The reader gave only a position, and this entry follows it.
 				from.mark = protocol.NewMark(from.position, entry.Parent)
 			}
-			for _, event := range types.EventsOf(entry, all) {
+			for _, event := range types.EventsIn(c.repo, entry, all) {
 				if event.IsReset() && event.Position <= uint64(from.position) { // The cursor is that of this reset.
 					continue
 				}
 				if !c.admin() {
+					event.RenamedFrom = ""                   // It may have been another owner's.
 					event.Options, event.Settings = nil, nil // Pushers put secrets for CI in options.
 					if protocol.HidesFromReaders(state.Meta.Settings, types.UnescapeRef(event.Head)) {
 						event.Head = ""
@@ -84,7 +85,7 @@ func (s *Server) listEvents(c *call) error {
 			next, page.Next, page.Cursor = entry.Position, uint64(protocol.ShownEntry(entry)), types.FormatCursor(protocol.MarkAfter(entry))
 		}
 	}
-	if !c.token.Allows(c.repo, auth.Write) { // A writer needs the old values to undo a push.
+	if !c.token.Allows(c.route.Name, auth.Write) { // A writer needs the old values to undo a push.
 		page.Events, err = s.withholdUnreached(c, page.Events)
 		if err != nil {
 			return err

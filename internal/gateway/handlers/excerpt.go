@@ -28,7 +28,7 @@ func (s *Server) readExcerpt(c *call) error {
 	}
 	return s.ask(c, &pb.Browse{What: &pb.Browse_Excerpt_{Excerpt: q}}, func(a answer) error {
 		c.w.Header().Set("Content-Type", "application/octet-stream")
-		if _, err := c.w.Write([]byte("repository " + c.repo + "\n")); err == nil {
+		if _, err := c.w.Write([]byte("repository " + c.route.Name + "\n")); err == nil {
 			c.stream(a.body)
 		}
 		return nil

@@ -24,7 +24,7 @@ func handlingOf(r route) region.Handling {
 	switch r.method + " " + strings.TrimPrefix(r.path, repoPath) {
 	case "GET /-/archive", "GET /-/blame", "GET /-/commits", "GET /-/compare", "GET /-/raw", "GET /-/refs", "GET /-/tree", "POST /-/objects",
 		"POST /-/excerpt",
-		"GET /-/settings", "GET /-/remains":
+		"GET /-/settings", "GET /-/remains", "GET /-/relatives":
 		return region.Read
 	case "GET ", "POST /-/verify":
 		return region.Inspect

@@ -2,6 +2,7 @@ package handlers
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"net/http"
 	"slices"
@@ -20,32 +21,39 @@ const tags = "refs/tags/"
 var errParentNotReady = problem(http.StatusServiceUnavailable,
 	"no fork was made, as its parent was being repaired, pruned or purged: try again")
 
+func errNoParent(name string) error {
+	return problem(http.StatusNotFound, "there is no repository %s to fork", name)
+}
+
 // asReaderOf returns the call as it would be to another repository, which the caller must be able to read.
-func (c *call) asReaderOf(field, repo string) (*call, error) {
+func (s *Server) asReaderOf(c *call, field, repo string) (*call, error) {
 	if err := protocol.ValidRepoName(repo); err != nil {
 		return nil, invalid("%s: %v", field, err)
 	}
-	if !c.token.Allows(repo, auth.Read) {
-		return nil, problem(http.StatusForbidden, "this needs a token that may also read %s", repo)
+	route, err := s.reach(c, repo, auth.Read)
+	if err != nil {
+		return nil, err
 	}
 	other := *c
-	other.repo = repo
+	other.take(route)
 	return &other, nil
 }
 
 // startFromParent makes push, which creates a repository, create the fork that request asks for.
 func (s *Server) startFromParent(c *call, request types.CreateRequest, push *pb.Push) error {
-	which, family := cmp.Or(request.ForkRefs, "all"), protocol.FamilyOf(request.ForkOf)
+	which := cmp.Or(request.ForkRefs, "all")
 	switch {
 	case request.ForkOf == "":
 		return invalid("fork_refs needs fork_of")
 	case which != "all" && which != "default" && which != "none":
 		return invalid(`fork_refs must be "all", "default" or "none"`)
-	case !protocol.MayBeForkOf(c.repo, request.ForkOf):
-		return invalid("a fork of %s needs a name of its own that starts with %s~, which keeps it on the same nodes", request.ForkOf, family)
+	case request.ForkOf == c.route.Name:
+		return invalid("a fork needs a name of its own")
 	}
-	parent, err := c.asReaderOf("fork_of", request.ForkOf)
-	if err != nil {
+	parent, err := s.asReaderOf(c, "fork_of", request.ForkOf)
+	if errors.Is(err, errNoRepo) {
+		return errNoParent(request.ForkOf)
+	} else if err != nil {
 		return err
 	}
 	meta := push.Meta
@@ -73,7 +81,7 @@ func (s *Server) startFromParent(c *call, request types.CreateRequest, push *pb.
 
 // forkedRefs returns a current state of the parent, its HEAD's branch unless that is hidden from readers, and the references of it that a fork starts with.
 func (s *Server) forkedRefs(parent *call, which string) (state *pb.State, branch string, forked []*pb.Ref, _ error) {
-	state, head, err := s.Repos.Head(parent.Context(), parent.repo)
+	state, head, err := s.headOf(parent.Context(), parent)
 	if !protocol.HidesFromReaders(state.GetMeta().GetSettings(), head.GetName()) { // Even from an admin, as the fork would show it to all.
 		branch = head.GetName()
 	}
@@ -85,7 +93,7 @@ func (s *Server) forkedRefs(parent *call, which string) (state *pb.State, branch
 	var listed []*pb.Ref
 	if err == nil {
 		var later *pb.State
-		later, listed, err = s.Repos.Refs(parent.Context(), parent.repo, prefix, "", math.MaxInt, refs.FullSight)
+		later, listed, err = s.refsOf(parent, prefix, "", math.MaxInt, refs.FullSight)
 		if which == "all" || len(listed) > 0 {
 			state = later
 		}
@@ -98,9 +106,9 @@ func (s *Server) forkedRefs(parent *call, which string) (state *pb.State, branch
 	}
 	switch settings := state.GetMeta().GetSettings(); {
 	case !protocol.Exists(state):
-		return nil, "", nil, problem(http.StatusNotFound, "there is no repository %s to fork", parent.repo)
+		return nil, "", nil, errNoParent(parent.route.Address)
 	case settings.GetBlocked(): // Even to an admin, as the fork would not be.
-		return nil, "", nil, problem(http.StatusForbidden, "%s is blocked", parent.repo)
+		return nil, "", nil, problem(http.StatusForbidden, "%s is blocked", parent.route.Address)
 	}
 	for _, ref := range listed {
 		wanted := strings.HasPrefix(ref.Name, branches) || strings.HasPrefix(ref.Name, tags)

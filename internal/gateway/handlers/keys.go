@@ -87,7 +87,7 @@ func (s *Server) keep(c *call, push *pb.Push, answer keptAnswer) (router.Answer,
 		return router.Answer{}, err
 	}
 	if asked, bad := c.generation(); push.Generation == 0 && asked == 0 && bad == nil { // Only an answer that has one outlives an undelete.
-		state, _, err := s.state(c.Context(), c.repo)
+		state, _, err := s.stateOf(c)
 		if err != nil {
 			return router.Answer{}, err
 		}

@@ -65,30 +65,20 @@ func (s *Server) listRepos(c *call) error {
 // readablePage returns one page of those repositories in a listing that the caller may read.
 func (s *Server) readablePage(c *call, listing inspect.Listing, partial bool) (page types.RepoPage, err error) {
 	page.Repos = []types.ListedRepo{}
-	add := func(name string, state *pb.State, size *inspect.Size) {
-		if !c.token.Allows(name, auth.Read) { // A fork of unsent pushes is for admins.
-			return
-		}
-		admin := c.token.Allows(name, auth.Admin)
-		listed := types.ListedRepo{Summary: summarize(name, state, state.Meta.GetHead(), admin)}
-		if size != nil && (admin || !size.Secret) {
-			listed.SizeBytes = &size.Bytes
-		}
-		page.Repos = append(page.Repos, listed)
-	}
+	add := func(listed types.ListedRepo) { page.Repos = append(page.Repos, listed) }
 	var omitted func()
 	if partial {
 		omitted = func() { page.Incomplete = true }
 	}
 	if c.token.Allows(listing.Prefix+"*", auth.Read) {
-		page.Next, err = s.listSized(c.Context(), listing, omitted, add)
+		page.Next, err = s.listNamed(c, listing, omitted, add)
 		return page, err
 	}
 	// The prefix has others' names too, so the page must end on one of the caller's.
 	limit := listing.Limit
 	listing.Limit = max(limit, types.MaxPage)
 	for more := true; more && len(page.Repos) == 0; more = listing.After != "" {
-		if listing.After, err = s.listSized(c.Context(), listing, omitted, add); err != nil {
+		if listing.After, err = s.listNamed(c, listing, omitted, add); err != nil {
 			return page, err
 		}
 	}
@@ -104,7 +94,9 @@ func (s *Server) EachRepo(ctx context.Context, each func(string, protocol.Positi
 	for _, deleted := range []bool{false, true} {
 		for listing, more := (inspect.Listing{Limit: types.MaxRepoPage, Deleted: deleted}), true; more; {
 			next, err := s.listPage(ctx, listing, nil, func(name string, state *pb.State) {
-				each(name, protocol.Shown(state))
+				if !protocol.IsBare(state.Meta) {
+					each(name, protocol.Shown(state))
+				}
 			})
 			if err != nil {
 				return err
@@ -171,7 +163,7 @@ func (s *Server) tryPage(ctx context.Context, listing inspect.Listing, omitted f
 		omitted()
 	}
 	for i, state := range states {
-		if state.GetPosition() > 0 && protocol.Exists(state) != listing.Deleted {
+		if state.GetPosition() > 0 && (protocol.Exists(state) != listing.Deleted || listing.PresentNames && protocol.IsAlias(state.Meta)) {
 			each(names[i], state, answers.sizeOf(names[i]))
 		}
 	}

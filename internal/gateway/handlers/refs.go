@@ -16,6 +16,8 @@ import (
 // readable refuses to show the contents of a repository that is absent, or blocked to the caller.
 func (c *call) readable(state *pb.State) error {
 	switch {
+	case c.route.Check(state) != nil:
+		return gateway.ErrRenamed
 	case !protocol.Exists(state):
 		return errNoRepo
 	case protocol.IsPartlyCopied(state):
@@ -35,7 +37,7 @@ func (s *Server) listRefs(c *call) error {
 	if sort := cmp.Or(c.query("sort"), "name"); commits || sort != "name" {
 		return s.listRefsWithCommits(c, sort, limit)
 	}
-	state, refs, err := s.Repos.Refs(c.Context(), c.repo, types.UnescapeRef(c.query("prefix")), types.UnescapeRef(c.query("after")), limit+1, c.sight())
+	state, refs, err := s.refsOf(c, types.UnescapeRef(c.query("prefix")), types.UnescapeRef(c.query("after")), limit+1, c.sight())
 	if err != nil {
 		return err
 	}

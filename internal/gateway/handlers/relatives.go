@@ -1,9 +1,17 @@
 package handlers
 
+// Relatives share objects and files, so an erasure must look in each. After a rename their names no longer show that they are related.
+
 import (
+	"cmp"
 	"context"
+	"net/http"
+	"slices"
 
 	"quorate/internal/api/types"
+	"quorate/internal/auth"
+	"quorate/internal/gateway"
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/inspect"
 )
@@ -23,4 +31,54 @@ func (s *Server) EachFork(ctx context.Context, family string, each func(name str
 		}
 	}
 	return nil
+}
+
+// lastStateOf is stateOf for a call that follows a purge. That frees the name, but the call means the repository that had it.
+func (s *Server) lastStateOf(c *call) (*pb.State, error) {
+	state, _, err := s.stateOf(c)
+	if purged := c.route.Purged; err == nil && purged != "" {
+		c.take(gateway.Route{Address: c.route.Address, Stored: purged, Name: c.route.Name, Found: true, AsStored: true})
+		if state, _, err = s.stateOf(c); state.GetMeta().GetStorageId() != 0 && !protocol.IsStage(purged) {
+			err = cmp.Or(err, gateway.ErrRenamed)
+		}
+	}
+	return state, err
+}
+
+func (s *Server) listRelatives(c *call) error {
+	if _, err := s.lastStateOf(c); err != nil {
+		return err
+	}
+	names, err := s.RenamedRelatives(c.Context(), c.repo, c.route.Name)
+	if err != nil {
+		return err
+	}
+	relatives := types.Relatives{StoredName: c.repo, Names: []string{}}
+	for _, name := range names {
+		if c.token.Allows(name, auth.Admin) {
+			relatives.Names = append(relatives.Names, name)
+		} else {
+			relatives.Others = true
+		}
+	}
+	return reply(c, http.StatusOK, relatives)
+}
+
+// RenamedRelatives returns the present names of a repository's relatives, even deleted or purged ones,
+// but for those that its own present name would lead one to expect.
+func (s *Server) RenamedRelatives(ctx context.Context, stored, name string) (names []string, _ error) {
+	family := protocol.FamilyOf(stored)
+	add := func(row string, state *pb.State) {
+		meta := state.GetMeta()
+		theirs := cmp.Or(meta.GetNaming().GetName(), row)
+		if row != stored && meta.GetGeneration() != 0 && !protocol.IsBare(meta) && protocol.FamilyOf(theirs) != protocol.FamilyOf(name) {
+			names = append(names, theirs)
+		}
+	}
+	root, _, err := s.state(ctx, family)
+	if add(family, root); err == nil {
+		err = s.EachFork(ctx, family, add)
+	}
+	slices.Sort(names)
+	return slices.Compact(names), err
 }

@@ -20,8 +20,8 @@ import (
 // showRemains asks every node, as one that has left the group may have set a copy aside.
 // A removed node cannot be asked, and may have left with anything, so it counts as down until its disk has been wiped.
 func (s *Server) showRemains(c *call) error {
-	now, _, err := s.state(c.Context(), c.repo)
-	if err != nil || now.GetMeta().GetGeneration() == 0 {
+	now, err := s.lastStateOf(c)
+	if err != nil || now.GetMeta().GetGeneration() == 0 || protocol.IsBare(now.Meta) {
 		return cmp.Or[error](err, errNoRepo)
 	}
 	var objects [][]byte

@@ -92,6 +92,10 @@ func (s *Server) readReplacement(c *call) (r replacement, err error) {
 		return r, invalid("after_position must be at most %d", uint64(protocol.MaxJump))
 	case r.ForkOf != "" && (protocol.ValidRepoName(r.ForkOf) != nil || !protocol.MayBeForkOf(c.repo, r.ForkOf)):
 		return r, invalid("fork_of must name another repository of the same family")
+	case len(r.Names) > 0 && !c.route.AsStored, len(r.Names) > protocol.MaxFormerNames+1, slices.ContainsFunc(r.Names, func(name string) bool { return checkNewName(name) != nil }):
+		return r, invalid("names needs the header %s, and at most %d valid names", types.StoredNamesHeader, protocol.MaxFormerNames+1)
+	case len(r.Names) > 0 && s.Control.Level() < protocol.Level13:
+		return r, s.needLevel13("a repository that was renamed")
 	case r.ForkOf != "" && !c.token.Allows(r.ForkOf, auth.Read):
 		r.meta.ForkOf = "" // It then shares no objects.
 	}
@@ -116,7 +120,7 @@ func (s *Server) readReplacement(c *call) (r replacement, err error) {
 
 // versionOf is empty for a name never used, which may have entries that changed nothing.
 func versionOf(state *pb.State) string {
-	if state.GetMeta().GetGeneration() == 0 {
+	if state.GetMeta().GetGeneration() == 0 || protocol.IsBare(state.Meta) {
 		return ""
 	}
 	return hex.EncodeToString(state.Id)
@@ -124,7 +128,7 @@ func versionOf(state *pb.State) string {
 
 // replacing returns the push that takes the repository from its present state to the replacement, or as far as one entry can.
 func (s *Server) replacing(c *call, r replacement) (*pb.Push, error) {
-	state, present, err := s.Repos.Refs(c.Context(), c.repo, "refs/", "", math.MaxInt, refs.FullSight)
+	state, present, err := s.refsOf(c, "refs/", "", math.MaxInt, refs.FullSight)
 	if err != nil {
 		return nil, err
 	}
@@ -155,7 +159,9 @@ func (s *Server) replacing(c *call, r replacement) (*pb.Push, error) {
 		push.NewTimeline = protocol.NewReset(rand.Uint64(), time.Now(), protocol.Position(r.AfterPosition))
 	}
 	var added []*pb.Rewinds
-	if state.GetMeta().GetStorageId() != 0 {
+	if state.GetMeta().GetStorageId() == 0 { // One that exists keeps its names, or an old backup would undo a transfer.
+		push.Meta.Naming = namingAtCreate(c.repo, state.GetMeta(), r.Names)
+	} else {
 		push.Op, push.OldSettings = pb.Op_OP_UNDELETE, cmp.Or(state.Meta.Settings, &pb.Settings{})
 		if protocol.Exists(state) {
 			push.Op, push.Generation, push.Meta.Owed = pb.Op_OP_CONFIGURE, state.Meta.Generation, true

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/base/visible"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -64,8 +66,8 @@ func (s *Server) createRepo(c *call) error {
 	if err != nil {
 		return err
 	}
-	if _, reserved := protocol.CutUnsent(c.repo); reserved {
-		return invalid("invalid repository name: use only letters, digits and . _ - ~ /")
+	if err := checkNewName(c.repo); err != nil {
+		return err
 	}
 	meta := &pb.Meta{Settings: &pb.Settings{}}
 	meta.Head, err = c.head(cmp.Or(request.DefaultBranch, "main"))
@@ -76,7 +78,7 @@ func (s *Server) createRepo(c *call) error {
 		return err
 	}
 	// The replicas check this too. Asking first spares a fork the reading of its parent.
-	before, _, err := s.state(c.Context(), c.repo)
+	before, _, err := s.stateOf(c)
 	if err != nil || undeletable(before) {
 		return cmp.Or[error](err, errDeleted)
 	}
@@ -94,6 +96,14 @@ func (s *Server) createRepo(c *call) error {
 			return err
 		}
 	}
+	meta.Naming = namingAtCreate(c.repo, before.GetMeta(), nil)
+	if request.ForkOf != "" && protocol.Exists(before) && !protocol.MayBeForkOf(c.repo, meta.ForkOf) {
+		return errNoForkOf(request.ForkOf)
+	} else if request.ForkOf != "" && !protocol.Exists(before) {
+		if err := s.nameFork(c, before.GetMeta(), push); err != nil {
+			return err
+		}
+	}
 	answer, err := s.submit(c, push, nil)
 	if err != nil {
 		return err
@@ -107,13 +117,13 @@ func (s *Server) createRepo(c *call) error {
 	switch verdict {
 	case pb.Verdict_EXISTS:
 		status = http.StatusOK
-		state, head, err = s.Repos.Head(c.Context(), c.repo)
+		state, head, err = s.headOf(c.Context(), c)
 		position = protocol.Shown(state)
 		if err == nil && !protocol.Exists(state) {
 			return errDeleted
 		}
-		if err == nil && request.ForkOf != "" && request.ForkOf != state.Meta.ForkOf {
-			return problem(http.StatusConflict, "the repository exists, and is not a fork of %s", request.ForkOf)
+		if err == nil && request.ForkOf != "" && meta.ForkOf != state.Meta.ForkOf {
+			return errNoForkOf(request.ForkOf)
 		}
 	case pb.Verdict_MISSING_OBJECT:
 		return errParentNotReady
@@ -124,9 +134,18 @@ func (s *Server) createRepo(c *call) error {
 		return err
 	}
 	c.tag(state)
-	summary := summarize(c.repo, state, head.Name, c.admin())
+	summary := c.describe(c.repo, state, head.Name)
+	if summary.ForkOf != "" && request.ForkOf == "" {
+		summary = s.describeWhole(c, state, head.Name)
+	} else if summary.ForkOf != "" {
+		summary.ForkOf = request.ForkOf
+	}
 	summary.Position = uint64(position)
 	return reply(c, status, summary)
+}
+
+func errNoForkOf(parent string) error {
+	return problem(http.StatusConflict, "the repository exists, and is not a fork of %s", parent)
 }
 
 func parseFormat(name string) (pb.ObjectFormat, error) {
@@ -196,17 +215,17 @@ func (s *Server) pruneRepo(c *call) error    { return s.destroy(c, pb.Op_OP_PRUN
 func (s *Server) destroy(c *call, op pb.Op) error {
 	meant, err := c.generation()
 	var state *pb.State
-	if err == nil && meant != 0 {
-		state, _, err = router.Current(c.Context(), s.Cluster, c.repo)
+	if err == nil {
+		state, _, err = s.stateOf(c)
 	}
-	if err == nil && meant == state.GetMeta().GetGeneration() { // Otherwise the write is refused, or gets its key's first answer.
+	if err == nil && (meant == 0 || meant == state.GetMeta().GetGeneration()) { // Otherwise the write is refused, or gets its key's first answer.
 		err = s.destroyStage(c, 0)
 	}
 	if err == nil {
 		_, err = s.write(c, &pb.Push{Op: op})
 	}
 	if err == nil && op == pb.Op_OP_PRUNE && s.PruneFiles != nil {
-		err = s.PruneFiles(c.Context(), c.repo)
+		err = s.PruneFiles(c.Context(), c.route)
 	}
 	return c.done(err)
 }
@@ -220,8 +239,10 @@ func (s *Server) perform(c *call, op pb.Op) error {
 func (s *Server) showRepo(c *call) error {
 	ctx, cancel := context.WithTimeout(c.Context(), showTimeout)
 	defer cancel()
-	state, head, doubt := s.Repos.Head(ctx, c.repo)
-	if doubt == nil && !protocol.Exists(state) {
+	state, head, doubt := s.headOf(ctx, c)
+	if errors.Is(doubt, gateway.ErrRenamed) {
+		return doubt
+	} else if doubt == nil && !protocol.Exists(state) {
 		return errNoRepo
 	}
 	inspection, err := s.inspect(c.Context(), c.repo, state.GetPosition())
@@ -245,11 +266,16 @@ func (s *Server) showRepo(c *call) error {
 		}
 		repo.Replicas = append(repo.Replicas, replica)
 	}
-	if !protocol.Exists(state) {
-		return doubt
+	if err := c.route.Check(state); err != nil || !protocol.Exists(state) {
+		return cmp.Or(err, doubt)
 	}
 	slices.SortFunc(repo.Replicas, func(a, b types.Replica) int { return strings.Compare(a.Node, b.Node) })
-	repo.Summary = summarize(c.repo, state, cmp.Or(head.GetName(), state.Meta.Head), c.admin())
+	if branch := cmp.Or(head.GetName(), state.Meta.Head); doubt == nil {
+		repo.Summary = s.describeWhole(c, state, branch)
+	} else {
+		repo.Summary = c.describe(c.repo, state, branch)
+		repo.ForkOf = "" // Its parent's present name is not known.
+	}
 	repo.Position = uint64(protocol.ShownIn(config, state)) // Without a quorum it may owe a reset.
 	if !c.admin() {
 		leaveOutSums(&repo, state.Meta)

@@ -20,6 +20,7 @@ import (
 func (s *Server) listRewinds(c *call) error {
 	after := types.UnescapeRef(c.query("after"))
 	state, found, err := router.ReadRewinds(c.Context(), s.Cluster, c.repo, &pb.ReadRewinds{After: after})
+	err = c.checked(state, err)
 	if err != nil {
 		return err
 	}
@@ -83,6 +84,7 @@ func (s *Server) resumeLandings(c *call) error {
 	}
 	stored := protocol.RewindsPages(func(after string) ([]*pb.Rewinds, error) {
 		state, page, err := router.ReadRewinds(c.Context(), s.Cluster, c.repo, &pb.ReadRewinds{After: after})
+		err = c.checked(state, err)
 		if err == nil && !protocol.Exists(state) {
 			err = errNoRepo
 		}

@@ -29,7 +29,7 @@ const (
 var errUnfinished = problem(http.StatusConflict, "its restore has not finished: run that again, or abandon it by setting default_branch")
 
 func (s *Server) getSettings(c *call) error {
-	state, _, err := s.state(c.Context(), c.repo)
+	state, _, err := s.stateOf(c)
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func (s *Server) configure(c *call, edit func(change *pb.Meta) error) error {
 		return err
 	}
 	for range maxSettingsAttempts {
-		state, _, err := s.state(c.Context(), c.repo)
+		state, _, err := s.stateOf(c)
 		if err != nil {
 			return err
 		}
@@ -146,7 +146,7 @@ func (s *Server) configure(c *call, edit func(change *pb.Meta) error) error {
 
 // startSettings gives a new repository the settings of a request, over those that it has from its parent and its tenant.
 func (s *Server) startSettings(c *call, request types.CreateRequest, meta *pb.Meta) error {
-	for t := range s.Tenants.Present().Matching(c.repo) {
+	for t := range s.Tenants.Present().Matching(c.route.Name) {
 		if seconds, _ := types.ParseExpiry(t.ExpireAfter); seconds > 0 { // It was checked when it was set.
 			meta.Settings.ExpireAfterSeconds = min(seconds, cmp.Or(meta.Settings.ExpireAfterSeconds, seconds))
 		}

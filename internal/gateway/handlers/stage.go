@@ -28,6 +28,7 @@ func servesStage(path string) bool {
 func (c *call) onStage() *call {
 	stage := *c
 	stage.repo, stage.Request = protocol.StageOf(c.repo), c.Clone(c.Context())
+	stage.route.Stored, stage.route.Name = stage.repo, protocol.StageOf(c.route.Name)
 	stage.Header.Del("If-Match")
 	return &stage
 }
@@ -42,7 +43,7 @@ func (s *Server) openStage(c *call) error {
 	if err != nil {
 		return err
 	}
-	target, present, err := s.Repos.Refs(c.Context(), c.repo, "refs/", "", s.Repos.Limits().MaxUpdates, refs.FullSight)
+	target, present, err := s.refsOf(c, "refs/", "", s.Repos.Limits().MaxUpdates, refs.FullSight)
 	if err != nil {
 		return err
 	}
@@ -79,7 +80,7 @@ func (s *Server) openStage(c *call) error {
 		}
 		state = &pb.State{Meta: answer.Outcome.Meta}
 	}
-	return reply(c, http.StatusOK, types.Summary{Name: stage.repo, Generation: state.Meta.Generation, ObjectFormat: git.Format(format).String()})
+	return reply(c, http.StatusOK, types.Summary{Name: stage.route.Name, Generation: state.Meta.Generation, ObjectFormat: git.Format(format).String()})
 }
 
 // startFromRelative has push, which creates a stage, link a relative's packs and name some of their objects.

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
+	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/request"
 	"quorate/internal/gateway/tenancy"
 	"quorate/internal/protocol"
@@ -81,12 +82,14 @@ func (s *Server) admit(c *call, r route) error {
 
 // claimRoom is for a write that may bring a repository into being. Package push claims room for packs.
 func (s *Server) claimRoom(c *call, push *pb.Push) (claim tenancy.Claim, err error) {
-	if push.Op != pb.Op_OP_CREATE && push.Op != pb.Op_OP_UNDELETE || protocol.IsStage(c.repo) || !s.Limits.Applies(c.repo) {
+	if push.Op != pb.Op_OP_CREATE && push.Op != pb.Op_OP_UNDELETE || protocol.IsStage(c.repo) || !s.Limits.Applies(c.route.Name) {
 		return claim, nil
 	}
 	want := tenancy.Amount{Repos: 1}
-	if state, _, err := s.state(c.Context(), c.repo); err != nil || protocol.Exists(state) { // The replicas will say that it exists.
-		return claim, err
+	if push.Meta.GetNaming() == nil { // Otherwise the caller has just found the name free.
+		if state, _, err := s.stateOf(c); err != nil || protocol.Exists(state) { // The replicas will say that it exists.
+			return claim, err
+		}
 	}
 	if push.Op == pb.Op_OP_UNDELETE {
 		listing := inspect.Listing{Prefix: c.repo, Limit: 1, Deleted: true, Sizes: true}
@@ -97,10 +100,30 @@ func (s *Server) claimRoom(c *call, push *pb.Push) (claim tenancy.Claim, err err
 		})
 	}
 	if err == nil {
-		claim, err = s.Limits.Take(c.Context(), c.repo, want)
+		claim, err = s.Limits.Take(c.Context(), c.route.Name, want)
 	}
+	return claim, refusalOfRoom(err)
+}
+
+// claimRoomForTransfer holds a rename to the limits of the tenants that gain the repository.
+func (s *Server) claimRoomForTransfer(c *call, from, to string) (claim tenancy.Claim, _ error) {
+	if !s.Limits.Applies(to) {
+		return claim, nil
+	}
+	size, _, err := router.SizeBytes(c.Context(), s.Cluster, c.repo)
+	if err != nil {
+		return claim, err
+	}
+	reading, _, err := s.Repos.Browse(c.Context(), c.repo, tenants.AskFileBytes(c.repo), c.held, c.route.Check)
+	if err == nil {
+		claim, err = s.Limits.TakeOver(c.Context(), from, to, tenancy.Amount{Repos: 1, Bytes: size + tenants.FileBytesIn(reading.Browsed)})
+	}
+	return claim, refusalOfRoom(err)
+}
+
+func refusalOfRoom(err error) error {
 	if full, is := errors.AsType[*tenancy.Full](err); is {
-		err = problem(http.StatusForbidden, "%v", full)
+		return problem(http.StatusForbidden, "%v", full)
 	}
-	return claim, err
+	return err
 }

@@ -22,15 +22,15 @@ func (s *Server) describeRepo(c *call) error {
 	if err := cmp.Or(err, flagErr); err != nil {
 		return err
 	}
-	state, head, err := s.Repos.Head(c.Context(), c.repo)
+	state, head, err := s.headOf(c.Context(), c)
 	if err != nil {
 		return err
 	}
-	if !protocol.Exists(state) && (!deleted || state.GetMeta().GetDeletedMs() == 0) {
+	if !protocol.Exists(state) && (!deleted || state.GetMeta().GetDeletedMs() == 0 || protocol.IsBare(state.Meta)) {
 		return errNoRepo
 	}
 	d := types.Description{
-		Summary: summarize(c.repo, state, head.GetName(), c.admin()), Version: versionOf(state), Settings: describedSettings(state.Meta),
+		Summary: s.describeWhole(c, state, head.GetName()), Version: versionOf(state), Settings: describedSettings(state.Meta),
 	}
 	origin := state.Meta.Origin
 	d.InheritedThrough = origin.GetShown()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -26,7 +28,7 @@ import (
 const verifyTime = 24 * time.Hour
 
 func (s *Server) verifyRepo(c *call) error {
-	audit := s.audit(c.Context(), []string{c.repo})[0]
+	audit := s.audit(c.Context(), []gateway.Route{c.route})[0]
 	if audit.err != nil {
 		return audit.err
 	}
@@ -41,16 +43,25 @@ func (s *Server) verifyRepos(c *call) error {
 	if len(batch.Names) == 0 || len(batch.Names) > types.MaxVerified {
 		return invalid("name from 1 to %d repositories", types.MaxVerified)
 	}
-	for _, name := range batch.Names {
+	routes := make([]gateway.Route, len(batch.Names))
+	for i, name := range batch.Names {
 		if err := protocol.ValidRepoName(name); err != nil {
 			return invalid("%v", err)
 		}
-		if err := c.need(name, auth.Admin); err != nil {
+		if routes[i], _, err = s.Names.Follow(c.asker(), s.guess(c, name), auth.Admin); err != nil {
+			routes[i] = s.Names.Guess(name) // Its audit says what is wrong, and the others go on.
+		}
+		if err := c.need(routes[i].Name, auth.Admin); err != nil {
 			return err
 		}
 	}
 	failed := []types.Failure{}
-	for _, audit := range s.audit(c.Context(), batch.Names) {
+	for _, audit := range s.audit(c.Context(), routes) {
+		if errors.Is(audit.err, gateway.ErrRenamed) && !c.rerouted {
+			return audit.err
+		} else if errors.Is(audit.err, gateway.ErrRenamed) && !audit.route.Found {
+			audit.err = errNoRepo
+		}
 		if audit.err != nil {
 			failed = append(failed, types.Failure{Verification: audit.Verification, Error: request.WithoutPaths(audit.err.Error())})
 		} else if !audit.OK {
@@ -63,20 +74,21 @@ func (s *Server) verifyRepos(c *call) error {
 // audit is a Verification in the making.
 type audit struct {
 	types.Verification
-	err error
+	route gateway.Route
+	err   error
 	// committed is the state when the verification began.
 	committed *pb.State
 	place     router.Place
 }
 
 // audit verifies repositories with one request to each of their nodes.
-func (s *Server) audit(ctx context.Context, names []string) []*audit {
+func (s *Server) audit(ctx context.Context, routes []gateway.Route) []*audit {
 	request.From(ctx).Allow(verifyTime)
-	audits := make([]*audit, len(names))
+	audits := make([]*audit, len(routes))
 	var reads errgroup.Group
 	reads.SetLimit(listReads)
-	for i, name := range names {
-		audits[i] = &audit{Verification: types.Verification{Name: name, Replicas: []types.Finding{}}}
+	for i, route := range routes {
+		audits[i] = &audit{route: route, Verification: types.Verification{Name: route.Address, Replicas: []types.Finding{}}}
 		reads.Go(func() error {
 			audits[i].err = s.begin(ctx, audits[i])
 			return nil
@@ -93,7 +105,7 @@ func (s *Server) audit(ctx context.Context, names []string) []*audit {
 	for _, a := range audits {
 		for i, f := range a.Replicas {
 			old := shares[f.Node]
-			shares[f.Node] = share{append(old.asked, inspect.Target{Repo: a.Name, Min: a.committed.Position}), append(old.audits, a), append(old.findings, &a.Replicas[i])}
+			shares[f.Node] = share{append(old.asked, inspect.Target{Repo: a.route.Stored, Min: a.committed.Position}), append(old.audits, a), append(old.findings, &a.Replicas[i])}
 		}
 	}
 	var work sync.WaitGroup
@@ -112,7 +124,7 @@ func (s *Server) audit(ctx context.Context, names []string) []*audit {
 	work.Wait()
 
 	for _, a := range audits {
-		if protocol.ReopeningID(s.Map.Config(s.Map.Group(a.Name))) != a.place.Reopening { // The replicas were compared with a lost state.
+		if protocol.ReopeningID(s.Map.Config(s.Map.Group(a.route.Stored))) != a.place.Reopening { // The replicas were compared with a lost state.
 			a.err = cmp.Or(a.err, router.ErrReopened)
 		}
 		slices.SortFunc(a.Replicas, func(a, b types.Finding) int { return strings.Compare(a.Node, b.Node) })
@@ -124,14 +136,14 @@ func (s *Server) audit(ctx context.Context, names []string) []*audit {
 // begin finds what is committed, and lists the replicas. They have no state yet: a node that is busy
 // is slow to answer a message, so only its own stream, which has keep-alives, can show that it is down.
 func (s *Server) begin(ctx context.Context, a *audit) (err error) {
-	a.committed, a.place, err = s.state(ctx, a.Name)
-	if err != nil {
+	a.committed, a.place, err = s.state(ctx, a.route.Stored)
+	if err = cmp.Or(err, a.route.Check(a.committed)); err != nil {
 		return err
 	}
-	if a.committed.GetPosition() == 0 {
+	if a.committed.GetPosition() == 0 || protocol.IsBare(a.committed.Meta) {
 		return errNoRepo
 	}
-	for _, node := range protocol.NodesOf(s.Map.Config(s.Map.Group(a.Name))) {
+	for _, node := range protocol.NodesOf(s.Map.Config(s.Map.Group(a.route.Stored))) {
 		a.Replicas = append(a.Replicas, types.Finding{Replica: types.Replica{Node: node}})
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/auth"
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway"
 	"quorate/internal/protocol/pb"
 )
 
@@ -26,7 +27,7 @@ func (c *call) onBehalfOf() (string, error) {
 	case len(users) == 0:
 		return "", nil
 	case !c.admin():
-		return "", problem(http.StatusForbidden, "%s needs a token with admin scope over %s", types.OnBehalfOfHeader, c.repo)
+		return "", problem(http.StatusForbidden, "%s needs a token with admin scope over %s", types.OnBehalfOfHeader, c.route.Name)
 	case len(users) > 1:
 		return "", invalid("%s may be given only once", types.OnBehalfOfHeader)
 	}
@@ -38,7 +39,7 @@ func (c *call) onBehalfOf() (string, error) {
 
 // submit sends a write on the caller's behalf, and returns what the replicas decided.
 func (s *Server) submit(c *call, push *pb.Push, pack []byte) (router.Answer, error) {
-	writable := c.token.Writable(c.repo)
+	writable := c.token.Writable(c.route.Name)
 	for _, u := range push.Updates {
 		if landing := policy.AsLanding(&pb.Push{Updates: []*pb.Update{u}}); landing != nil { // It writes its branch.
 			u = landing
@@ -71,11 +72,23 @@ func (s *Server) submit(c *call, push *pb.Push, pack []byte) (router.Answer, err
 	if err != nil {
 		return router.Answer{}, err
 	}
+	if err := s.claimNames(c, push); err != nil {
+		claim.End(false)
+		return router.Answer{}, err
+	}
+	if push.Op != pb.Op_OP_NAME {
+		push.Name = c.route.PushName()
+	}
 	answer := s.Repos.Write(c.Context(), c.repo, push, pack)
 	claim.End(answer.Status == router.Unknown || answer.Outcome.GetVerdict() == pb.Verdict_ACCEPTED)
 	switch answer.Status {
 	case router.Decided:
-		return answer, nil
+		if answer.Outcome.Verdict != pb.Verdict_RENAMED {
+			return answer, nil
+		} else if push.Op == pb.Op_OP_CREATE || push.Op == pb.Op_OP_NAME {
+			return answer, gateway.ErrRenamed
+		}
+		return answer, c.route.Refused()
 	case router.Refused:
 		return answer, answer.Err
 	default:

@@ -3,9 +3,11 @@ package lfs
 // This file has the calls of an admin's backup and erase, which are no part of Git LFS's API.
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"path"
+	"slices"
 	"strings"
 
 	"quorate/internal/api/types"
@@ -78,11 +80,11 @@ func (s *Service) listStored(c *Call) error {
 	if err != nil {
 		return err
 	}
-	contents, err := bucket.Contents(c.Ctx, store, protocol.LFSFolder(c.Repo))
-	if err != nil {
-		return err
+	contents, err := bucket.Contents(c.Ctx, store, protocol.LFSFolder(c.lastStored()))
+	if err == nil && len(contents) > 0 {
+		err = s.requireFamily(c, token)
 	}
-	if err := requireFamily(token, c.Repo); err != nil && len(contents) > 0 {
+	if err != nil {
 		return err
 	}
 	for _, stored := range contents {
@@ -92,9 +94,17 @@ func (s *Service) listStored(c *Call) error {
 	return c.reply(http.StatusOK, all)
 }
 
-func requireFamily(token *auth.Token, repo string) error {
-	if family := protocol.FamilyOf(repo); !token.Allows(family, auth.Admin) || !token.Allows(family+"~*", auth.Admin) {
+// lastStored is Repo for a call that may follow a purge. That frees a name, but the call means the repository that had it.
+func (c *Call) lastStored() string { return cmp.Or(c.Route.Purged, c.Repo) }
+
+func (s *Service) requireFamily(c *Call, token *auth.Token) (err error) {
+	var relatives []string
+	if s.RenamedRelatives != nil && !token.Allows(auth.Everything, auth.Admin) {
+		relatives, err = s.RenamedRelatives(c.Ctx, c.lastStored(), c.Route.Name)
+	}
+	family := protocol.FamilyOf(c.Route.Name)
+	if slices.ContainsFunc(append(relatives, family, family+"~*"), func(glob string) bool { return !token.Allows(glob, auth.Admin) }) {
 		return refuse(http.StatusForbidden, "this needs admin scope over %s and all its forks, as they share their files of Git LFS", family)
 	}
-	return nil
+	return err
 }

@@ -34,7 +34,7 @@ func (s *Service) Bring(ctx context.Context, t gateway.Transfer, known [][]byte,
 	if err != nil || len(named) == 0 {
 		return err
 	}
-	target := &Call{Ctx: ctx, Repo: t.To, Memory: memory}
+	target := &Call{Ctx: ctx, Repo: t.To, Route: t.ToRoute, Memory: memory}
 	if err := s.open(target); err != nil {
 		return err
 	}

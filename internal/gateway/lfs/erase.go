@@ -28,10 +28,10 @@ func (s *Service) erase(c *Call) error {
 	if answered, err := s.PassOn(c, true); answered || err != nil {
 		return err
 	}
-	if err := requireFamily(c.token, c.Repo); err != nil {
+	if err := s.requireFamily(c, c.token); err != nil {
 		return err
 	}
-	if err := s.eraseFiles(c.Ctx, protocol.FamilyOf(c.Repo), request.Pointers); err != nil {
+	if err := s.eraseFiles(c.Ctx, protocol.FamilyOf(c.lastStored()), request.Pointers); err != nil {
 		return err
 	}
 	return c.reply(http.StatusOK, struct{}{})

@@ -49,6 +49,8 @@ type Service struct {
 	Tenancy *tenancy.Limits
 	// EachFork is handlers.Server.EachFork.
 	EachFork func(ctx context.Context, family string, each func(name string, state *pb.State)) error
+	// RenamedRelatives, unless nil, is that of handlers.Server.
+	RenamedRelatives func(ctx context.Context, stored, name string) ([]string, error)
 	// PassOn has the primary region answer a call, unless this region can, and reports whether it did.
 	PassOn func(c *Call, writes bool) (answered bool, _ error)
 }
@@ -62,7 +64,9 @@ type Call struct {
 	Answer http.ResponseWriter
 	// Content is what has been read of Body, which is all of it unless the call is an upload.
 	Content []byte
-	Repo    string
+	// Repo is the stored name, which Route has led to.
+	Repo  string
+	Route gateway.Route
 	// Base is the URL by which the client knows the repository's LFS server, and Path what follows that and a slash.
 	Base   *url.URL
 	Path   string
@@ -183,6 +187,8 @@ func (s *Service) open(c *Call) error {
 	switch {
 	case err != nil:
 		return err
+	case c.Route.Check(state) != nil:
+		return gateway.ErrRenamed
 	case !protocol.Exists(state):
 		return gateway.ErrNoRepository
 	case state.Meta.Settings.GetBlocked() && !c.Transfer:
@@ -198,7 +204,7 @@ var errReadOnly = refuse(http.StatusForbidden, "the repository is read-only")
 func (c *Call) isReadOnly() bool { return c.meta.Settings.GetReadOnly() && !c.Transfer }
 
 func (c *Call) table(ref string) tables.Table {
-	return tables.Table{Repo: c.Repo, Generation: c.meta.Generation, Ref: ref}
+	return tables.Table{Repo: c.Repo, Generation: c.meta.Generation, Ref: ref, Name: c.Route.PushName()}
 }
 
 func (c *Call) reply(status int, body any) error {

@@ -61,7 +61,7 @@ func (c *census) note(state *pb.State) bool {
 		clear(c.spare)
 	}
 	has := protocol.IsBrowsable(state, true)
-	c.known, c.alive = c.known || state.GetMeta().GetGeneration() != 0, c.alive || has
+	c.known, c.alive = c.known || state.GetMeta().GetGeneration() != 0 && !protocol.IsBare(state.Meta), c.alive || has
 	return has
 }
 

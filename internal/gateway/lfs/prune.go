@@ -18,8 +18,8 @@ import (
 
 // Prune drops the rows of a repository that no reference leads to, and takes back any dropped ones that one does.
 // The repository must just have been pruned, as the commits that were forced away count for nothing here.
-func (s *Service) Prune(ctx context.Context, repo string) error {
-	c := &Call{Ctx: ctx, Repo: repo, Transfer: true}
+func (s *Service) Prune(ctx context.Context, route gateway.Route) error {
+	c := &Call{Ctx: ctx, Repo: route.Stored, Route: route, Transfer: true}
 	if err := s.open(c); errors.Is(err, gateway.ErrNoRepository) { // It has been deleted since.
 		return nil
 	} else if err != nil {
@@ -31,7 +31,7 @@ func (s *Service) Prune(ctx context.Context, repo string) error {
 	}
 	named, err := s.namedByRefs(ctx, t)
 	if tooMany, is := errors.AsType[*Refusal](err); is { // To try again would not help, and the prune of its objects is done.
-		slog.Warn("a prune keeps all of a repository's files of Git LFS", "repo", repo, "reason", tooMany)
+		slog.Warn("a prune keeps all of a repository's files of Git LFS", "repo", route.Name, "reason", tooMany)
 		return nil
 	}
 	listing := tables.Listing{Format: git.Format(c.meta.Format), Limit: maxBatch}

@@ -60,7 +60,7 @@ func (s *Service) checkSize(c *Call, size, room int64) *Refusal {
 
 // claimRoom holds new files to the limits of the repository's tenants.
 func (s *Service) claimRoom(c *Call, size int64) (tenancy.Claim, error) {
-	claim, err := s.Tenancy.Take(c.Ctx, c.Repo, tenancy.Amount{Bytes: uint64(max(size, 0))})
+	claim, err := s.Tenancy.Take(c.Ctx, protocol.PresentName(c.Repo, c.meta), tenancy.Amount{Bytes: uint64(max(size, 0))})
 	if full, is := errors.AsType[*tenancy.Full](err); is {
 		return claim, refuse(http.StatusInsufficientStorage, "%v", full)
 	}

@@ -28,7 +28,7 @@ func (w *write) awaitOutput() (text string) {
 	if !isTold || w.transfer || w.answer.Outcome.GetVerdict() != pb.Verdict_ACCEPTED || w.answer.Outcome.LandedBefore != nil {
 		return ""
 	}
-	call := applied{Repository: w.repo, Generation: meta.GetGeneration(), Position: uint64(w.answer.Shown)}
+	call := applied{Repository: w.presentName(), Generation: meta.GetGeneration(), Position: uint64(w.answer.Shown)}
 	for _, u := range w.push.Updates {
 		call.Refs = append(call.Refs, types.EscapeRef(u.Ref))
 	}

@@ -128,7 +128,7 @@ func (w *write) ask(hook *pb.Webhook) error {
 
 // hold has the replicas show w's objects, until ctx ends, to whoever has the token that it returns.
 func (w *write) hold(ctx context.Context) (token string, _ error) {
-	issued, err := w.Access.IssueForPush(w.holder(), w.Config.Webhooks.Timeout.Duration)
+	issued, err := w.Access.IssueForPush(w.presentName()+strings.TrimPrefix(w.holder(), w.repo), w.Config.Webhooks.Timeout.Duration)
 	if err != nil {
 		return "", err
 	}
@@ -139,7 +139,7 @@ func (w *write) hold(ctx context.Context) (token string, _ error) {
 }
 
 func (w *write) question(view *refs.View, token string) question {
-	target, _ := protocol.CutStage(w.repo)
+	target, _ := protocol.CutStage(w.presentName())
 	q := question{
 		Repository: target, Generation: view.State.Meta.Generation, Pusher: w.push.Pusher, IssuedBy: w.push.Issuers,
 		OnBehalfOf: w.push.OnBehalfOf, Landing: w.push.Op == pb.Op_OP_LAND, Options: append([]string{}, w.options...), Token: token,

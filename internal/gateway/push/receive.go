@@ -43,11 +43,11 @@ func (svc *Service) Receive(s *gateway.Session) error {
 	s.NoteAgent(p.Agent)
 	svc.Advertiser.Pushing(s)
 	w := &write{
-		Service: svc, ctx: s.Ctx, repo: s.Repo, prefixes: s.Prefixes, options: p.Options,
+		Service: svc, ctx: s.Ctx, session: s, prefixes: s.Prefixes, options: p.Options,
 		transfer: s.Transfer, restores: s.Restores, staged: s.Staged,
 		push: &pb.Push{Pusher: s.Subject, Issuers: s.Issuers, Updates: p.Updates},
 	}
-	if s.Transfer {
+	if w.follow(); s.Transfer {
 		w.push.Op, w.push.Generation = pb.Op_OP_UPDATE, s.Generation
 	}
 	if s.Imports {
@@ -80,7 +80,7 @@ func (svc *Service) Receive(s *gateway.Session) error {
 
 // apply submits a push that has been read, and reports what became of it.
 func (svc *Service) apply(s *gateway.Session, p *wire.Push, w *write) error {
-	w.writable = s.Writable
+	w.follow()
 	w.keepAlive = startKeepAlive(s, p)
 	defer w.keepAlive.Stop() // After a panic, a write would end the process.
 	answer := w.run()

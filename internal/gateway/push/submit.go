@@ -155,7 +155,7 @@ func (w *write) submission() *pb.Push {
 	rules.Lenient = w.transfer && w.pack.about != nil && rules.Version >= 2
 	return &pb.Push{
 		Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, TimeMs: w.nowMs(), Updates: p.Updates, Key: p.Key, ComputedFrom: p.ComputedFrom,
-		OnBehalfOf: p.OnBehalfOf, Options: w.options, Pack: w.pack.about, Rules: rules, Staging: p.Staging,
+		OnBehalfOf: p.OnBehalfOf, Options: w.options, Pack: w.pack.about, Rules: rules, Staging: p.Staging, Name: p.Name,
 		Restores: w.restores && rules.Version >= protocol.Level13,
 	}
 }

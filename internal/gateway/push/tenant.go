@@ -12,10 +12,10 @@ import (
 
 // claimRoom holds a pack to the limits of its repository's tenants. One claim lasts for all attempts.
 func (w *write) claimRoom() progress {
-	if w.claim != nil || w.table || w.pack.addedBytes() == 0 || !w.Tenancy.Applies(w.repo) { // A table's feature claims room itself.
+	if w.claim != nil || w.table || w.pack.addedBytes() == 0 || !w.Tenancy.Applies(w.presentName()) { // A table's feature claims room itself.
 		return nextStep
 	}
-	claim, err := w.Tenancy.Take(w.ctx, w.repo, tenancy.Amount{Bytes: w.pack.addedBytes()})
+	claim, err := w.Tenancy.Take(w.ctx, w.presentName(), tenancy.Amount{Bytes: w.pack.addedBytes()})
 	if full, is := errors.AsType[*tenancy.Full](err); is {
 		return w.rejectForRoom(full.Error(), w.view.State)
 	} else if err != nil {
@@ -32,6 +32,6 @@ func (w *write) chargeTenants() {
 		w.claim.End(accepted || w.answer.Status == router.Unknown)
 	}
 	if accepted && protocol.ChangesRefs(w.push) && !w.table {
-		tenant.Pushed(w.repo)
+		tenant.Pushed(w.presentName())
 	}
 }

@@ -1,6 +1,7 @@
 package push
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,8 +59,9 @@ const (
 // write is a push on its way to the cluster.
 type write struct {
 	*Service
-	ctx  context.Context
-	repo string
+	ctx context.Context
+	// repo is the stored name. Name is the present one, if the push does not have it.
+	repo, name string
 	// push is what the client asked for. Each submission is made from it.
 	push     *pb.Push
 	pack     pack
@@ -70,6 +72,8 @@ type write struct {
 	transfer, restores, staged bool
 	// table says that this gateway is writing one, which no webhook is asked about.
 	table bool
+	// session, unless nil, is asked for another route if the repository turns out to have been renamed.
+	session *gateway.Session
 	// keepAlive, unless nil, begins the client's answer before the push can apply.
 	keepAlive *gateway.KeepAlive
 
@@ -113,10 +117,18 @@ func (svc *Service) WriteTable(ctx context.Context, repo string, push *pb.Push, 
 	return (&write{Service: svc, ctx: ctx, repo: repo, push: push, table: true}).runWith(pack)
 }
 
+// presentName returns the name by which tenants and webhooks know the repository.
+func (w *write) presentName() string {
+	if w.name != "" || w.push.Name == protocol.AnyName {
+		return cmp.Or(w.name, w.repo)
+	}
+	return cmp.Or(w.push.Name, w.repo)
+}
+
 // runWith is run for a write that the gateway has made itself, as a part of another request.
 func (w *write) runWith(pack []byte) router.Answer {
 	var r *request.Request
-	w.ctx, r = w.Requests.BeginPart(w.ctx, request.Write, w.repo)
+	w.ctx, r = w.Requests.BeginPart(w.ctx, request.Write, w.presentName())
 	defer r.Finish()
 	defer w.pack.discard()
 	if int64(len(pack)) > int64(w.limits.MaxPackBytes) {
@@ -139,10 +151,32 @@ func (w *write) run() router.Answer {
 		} else {
 			progress = w.fail(errUnsettled)
 		}
+		if progress == answered && w.session != nil && w.answer.Outcome.GetVerdict() == pb.Verdict_RENAMED {
+			progress = w.reroute()
+		}
 	}
 	w.record()
 	w.chargeTenants()
 	return w.answer
+}
+
+// follow has w go where its session's route leads, with the rights that the client has there.
+func (w *write) follow() {
+	s := w.session
+	w.repo, w.name, w.push.Name, w.writable = s.Repo, s.Name(), s.Route.PushName(), s.Writable
+}
+
+// reroute begins again under the repository's present name, if the client may push to that. Nothing that was done under another counts.
+func (w *write) reroute() progress {
+	if err := w.session.Reroute(w.session.Route.Refused()); err != nil {
+		return w.end(failed(err))
+	}
+	if w.follow(); w.claim != nil {
+		w.claim.End(false)
+	}
+	w.pack.abandonUpload()
+	w.attempt, w.claim, w.approved, w.callAfter, w.pack.stagedFor = attempt{}, nil, nil, nil, nil
+	return w.take([]step{(*write).checkRights, (*write).findInStage})
 }
 
 func (w *write) take(steps []step) progress {
@@ -173,7 +207,7 @@ func (w *write) reject(rejection *pb.Outcome, state *pb.State) progress {
 	switch {
 	case w.cached:
 		return nextAttempt
-	case w.push.Key == "":
+	case w.push.Key == "", rejection.Verdict == pb.Verdict_RENAMED:
 		return w.end(decided(rejection, state.GetPosition()))
 	}
 	push := w.submission()

@@ -1,6 +1,7 @@
 package region
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"quorate/internal/gateway/region/copying"
 	"quorate/internal/gateway/region/link"
 	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
 )
 
 // Admit holds a request that another region has passed on, until this one knows of the term for which it is meant.
@@ -77,7 +79,10 @@ func (r *Region) continuing(service string, alone func(*gateway.Session) error, 
 func (r *Region) intercept(session *gateway.Session, service string, relay relayer) (served bool, err error) {
 	offloop.Run(func() {
 		var s *standing
-		switch s, err = r.settled(session.Ctx); {
+		if s, err = r.settled(session.Ctx); err == nil && !s.leads() {
+			err = r.findHolder(s, session)
+		}
+		switch {
 		case err != nil, s.leads(), !copying.IsShared(session.Repo):
 		case service == gateway.ReceivePack || !s.members[s.Self].Holds(session.Repo) || protocol.IsStage(session.Repo):
 			served, err = true, relay(s, session)
@@ -86,6 +91,30 @@ func (r *Region) intercept(session *gateway.Session, service string, relay relay
 		}
 	})
 	return served || err != nil, err
+}
+
+// findHolder has a follower of some prefixes look a name up, unless it has just served it. An alias that it holds may lead
+// to a repository that it does not, and by the time a read showed that, the request could no longer be passed on.
+func (r *Region) findHolder(s *standing, session *gateway.Session) error {
+	if len(s.members[s.Self].Prefixes) == 0 || session.Route.Found || session.Route.Stored != session.Route.Address || session.Names == nil {
+		return nil
+	}
+	if view := r.Transfers.Repos.Refs.Peek(session.Repo); !s.members[s.Self].Holds(session.Repo) || view != nil && protocol.Exists(view.State) {
+		return nil
+	}
+	return session.Reroute(gateway.ErrRenamed)
+}
+
+// RowAtPrimary is gateway.Names.AtPrimary. While the link is cut a name means what it did, and a read then fails or is stale as any other.
+func (r *Region) RowAtPrimary(ctx context.Context, row string) (meta *pb.Meta, asked bool) {
+	if s := r.standing.Load(); s == nil || s.leads() || r.peers.Failure(s.Primary) != nil {
+		return nil, false
+	}
+	offloop.Run(func() {
+		theirs, err := r.copier.Peek(ctx, strings.Clone(row))
+		meta, asked = &pb.Meta{StorageId: theirs.GetStorageId(), Naming: theirs.GetNaming()}, err == nil
+	})
+	return meta, asked
 }
 
 // PrepareRead is gateway.Repos.PrepareRead. The region may have stopped being the primary while the request was arriving.
@@ -97,7 +126,7 @@ func (r *Region) PrepareRead(session *gateway.Session) error {
 		switch s, err := r.settled(session.Ctx); {
 		case err != nil, s.leads(), !copying.IsShared(session.Repo):
 			return err
-		case protocol.IsStage(session.Repo):
+		case protocol.IsStage(session.Repo), !s.members[s.Self].Holds(session.Repo):
 			return link.ErrSwitching
 		default:
 			return r.catchUpFor(s, session)

@@ -45,7 +45,8 @@ func (g *parts) keepExpiring(ctx context.Context, control *clustermap.Client, ow
 		for _, repo := range expired.Repos {
 			deletes.Go(func() error {
 				if ctx.Err() == nil && len(repo.Entry) > 0 {
-					g.Write(ctx, repo.Name, &pb.Push{Op: pb.Op_OP_DELETE, Pusher: expiryPusher, Meta: &pb.Meta{Owed: true}, IfLastEntry: repo.Entry}, nil)
+					push := &pb.Push{Op: pb.Op_OP_DELETE, Pusher: expiryPusher, Meta: &pb.Meta{Owed: true}, IfLastEntry: repo.Entry, Name: protocol.AnyName}
+					g.Write(ctx, repo.Name, push, nil)
 				}
 				return nil
 			})

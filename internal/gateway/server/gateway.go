@@ -101,6 +101,7 @@ type parts struct {
 	gateway.Transfers
 	memory, spool *admission.Budget
 	cluster       gateway.Cluster
+	names         *gateway.Names
 	requests      *request.Log
 	drain         gateway.Drain
 	advertiser    *advertise.Service
@@ -135,6 +136,7 @@ func assemble(o options) *parts {
 	g := &parts{
 		options: o,
 		cluster: cluster,
+		names:   gateway.NewNames(cluster),
 		requests: &request.Log{
 			Lines: o.Log.Handler(), Later: o.LogLater, Activity: &activity.Tally{Since: time.Now()}, Tracer: o.Tracer, Proxies: o.Config.Proxies(),
 			RequestTime: limits.RequestTime.Duration,
@@ -162,7 +164,7 @@ func assemble(o options) *parts {
 	g.lfs.PassOn = func(*lfs.Call, bool) (bool, error) { return false, nil }
 	g.http = &githttp.Handler{
 		Services: g.services, LFS: g.lfs, Access: o.Access, Memory: g.memory, IdleTime: limits.IdleTime.Duration,
-		BehindProxy: o.Config.BehindProxy, Requests: g.requests, Drain: &g.drain, Gate: gate, Exists: repos.Exists,
+		BehindProxy: o.Config.BehindProxy, Requests: g.requests, Drain: &g.drain, Gate: gate, Exists: repos.Exists, Names: g.names,
 	}
 	return g
 }

@@ -46,11 +46,11 @@ func (g *parts) lfsServer(s *gateway.Session) (string, error) {
 }
 
 // pruneFiles is handlers.Options.PruneFiles. Its failure is no refusal, as the prune has applied.
-func (g *parts) pruneFiles(ctx context.Context, repo string) error {
+func (g *parts) pruneFiles(ctx context.Context, route gateway.Route) error {
 	if g.Rules() < protocol.Level13 {
 		return nil
 	}
-	if err := g.lfs.Prune(ctx, repo); err != nil {
+	if err := g.lfs.Prune(ctx, route); err != nil {
 		return types.Errorf(http.StatusServiceUnavailable, "its objects are pruned, but not its files of Git LFS, so try again: %v", err)
 	}
 	return nil

@@ -151,7 +151,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 		}
 	})
 	rest := handlers.New(handlers.Options{
-		Access: access, Cluster: g.cluster, Repos: g, Memory: g.memory, Region: own, Tenants: registry, Limits: limits,
+		Access: access, Cluster: g.cluster, Repos: g, Memory: g.memory, Region: own, Tenants: registry, Limits: limits, Names: g.names,
 		Inspect: inspector, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey, Feed: hooks.Feed, Hooks: hooks, Signing: commitKeys,
 		PruneFiles: g.pruneFiles,
 	})
@@ -259,7 +259,7 @@ func (g *parts) listenSSH() (stop func(), err error) {
 		return nil, err
 	}
 	return gitssh.Serve(connlimit.Listen(gitssh.AcknowledgePromptly(listener), g.Config.Limits.MaxConnections), gitssh.Options{
-		Services: g.services, Access: g.Access, HostKeys: hostKeys, HTTPURL: g.Config.SSH.HTTPURL,
+		Services: g.services, Names: g.names, Access: g.Access, HostKeys: hostKeys, HTTPURL: g.Config.SSH.HTTPURL,
 		Memory: g.memory, IdleTime: g.Config.Limits.IdleTime.Duration, GreetingTime: g.Config.Limits.GreetingTime.Duration,
 		Requests: g.requests, Drain: &g.drain, Gate: g.cluster.Gate, Log: g.Log,
 	}).Close, nil

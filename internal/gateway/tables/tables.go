@@ -51,6 +51,8 @@ type Table struct {
 	Repo string
 	// Generation is that of the repository. A repository that is deleted and made anew has none of the earlier one's rows.
 	Generation uint64
+	// Name is the Push.name of its writes.
+	Name string
 	// Ref starts with protocol.TableRefs.
 	Ref string
 	// Deleted lets the table be read even if the repository is deleted, until it is purged.

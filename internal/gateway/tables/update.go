@@ -170,7 +170,7 @@ func (ts *Tables) write(ctx context.Context, t Table, parent []byte, changes []*
 		return err
 	}
 	push := &pb.Push{
-		Op: pb.Op_OP_UPDATE, Pusher: Pusher, Generation: t.Generation, Updates: []*pb.Update{{Ref: t.Ref, Old: parent, New: made.Made}},
+		Op: pb.Op_OP_UPDATE, Pusher: Pusher, Generation: t.Generation, Name: t.Name, Updates: []*pb.Update{{Ref: t.Ref, Old: parent, New: made.Made}},
 	}
 	answer := ts.Repos.WriteTable(ctx, t.Repo, push, made.Pack)
 	switch verdict := answer.Outcome.GetVerdict(); {
@@ -182,6 +182,8 @@ func (ts *Tables) write(ctx context.Context, t Table, parent []byte, changes []*
 		return nil
 	case verdict == pb.Verdict_STALE, verdict == pb.Verdict_MISSING_OBJECT:
 		return errContended
+	case verdict == pb.Verdict_RENAMED:
+		return gateway.ErrRenamed
 	case verdict == pb.Verdict_NO_REPOSITORY, verdict == pb.Verdict_WRONG_GENERATION:
 		return gateway.ErrNoRepository
 	}

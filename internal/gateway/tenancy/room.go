@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -89,12 +90,17 @@ func (l *Limits) Applies(repo string) bool {
 
 // Take gives a write to a repository room under each of its tenants' limits. The caller must End the claim. A refusal is a *Full.
 func (l *Limits) Take(ctx context.Context, repo string, want Amount) (Claim, error) {
+	return l.TakeOver(ctx, "", repo, want)
+}
+
+// TakeOver is Take for a repository that has had another name, whose tenants count it already.
+func (l *Limits) TakeOver(ctx context.Context, from, repo string, want Amount) (Claim, error) {
 	if l == nil {
 		return Claim{}, nil
 	}
 	claim := Claim{rooms: &l.rooms, amount: want}
 	for t := range l.Tenants().Matching(repo) {
-		if (t.MaxRepos == 0 || want.Repos == 0) && (t.MaxBytes == 0 || want.Bytes == 0) || request.From(ctx).Unlimited {
+		if (t.MaxRepos == 0 || want.Repos == 0) && (t.MaxBytes == 0 || want.Bytes == 0) || request.From(ctx).Unlimited || strings.HasPrefix(from, t.Prefix) {
 			continue
 		}
 		a, err := l.rooms.take(ctx, t, want)

@@ -1294,7 +1294,9 @@ type History struct {
 	End    *uint64 `protobuf:"varint,5,opt,name=end,proto3,oneof" json:"end,omitempty"`
 	Failed bool    `protobuf:"varint,6,opt,name=failed,proto3" json:"failed,omitempty"`
 	// For each entry, the parent of its first event, or an empty mark if it has none. There are none without a Chain, or from release 0.7.0.
-	Parents       []*pb.Mark `protobuf:"bytes,9,rep,name=parents,proto3" json:"parents,omitempty"`
+	Parents []*pb.Mark `protobuf:"bytes,9,rep,name=parents,proto3" json:"parents,omitempty"`
+	// The repository's present name, unless that is repo. It is for gaps and resets, as a write has the name of its time.
+	Name          string `protobuf:"bytes,20,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1376,6 +1378,13 @@ func (x *History) GetParents() []*pb.Mark {
 		return x.Parents
 	}
 	return nil
+}
+
+func (x *History) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type HistoryList struct {
@@ -1522,7 +1531,7 @@ const file_internal_protocol_feedpb_feed_proto_rawDesc = "" +
 	"\x04Span\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x04R\athrough\"\x87\x02\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\"\x9b\x02\n" +
 	"\aHistory\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x121\n" +
 	"\aentries\x18\x03 \x03(\v2\x17.quorate.protocol.EntryR\aentries\x12!\n" +
@@ -1531,7 +1540,8 @@ const file_internal_protocol_feedpb_feed_proto_rawDesc = "" +
 	"lost_shown\x18\b \x01(\x04R\tlostShown\x12\x15\n" +
 	"\x03end\x18\x05 \x01(\x04H\x00R\x03end\x88\x01\x01\x12\x16\n" +
 	"\x06failed\x18\x06 \x01(\bR\x06failed\x120\n" +
-	"\aparents\x18\t \x03(\v2\x16.quorate.protocol.MarkR\aparentsB\x06\n" +
+	"\aparents\x18\t \x03(\v2\x16.quorate.protocol.MarkR\aparents\x12\x12\n" +
+	"\x04name\x18\x14 \x01(\tR\x04nameB\x06\n" +
 	"\x04_endJ\x04\b\x02\x10\x03J\x04\b\a\x10\b\"B\n" +
 	"\vHistoryList\x123\n" +
 	"\thistories\x18\x01 \x03(\v2\x15.quorate.feed.HistoryR\thistories*:\n" +

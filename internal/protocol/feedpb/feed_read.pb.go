@@ -515,6 +515,8 @@ func (m *History) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			item.ReadFields(r)
 			r.Leave(outer)
+		case 20:
+			m.Name = r.Text()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

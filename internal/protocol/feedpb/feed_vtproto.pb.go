@@ -421,6 +421,7 @@ func (m *History) CloneVT() *History {
 	r.LostThrough = m.LostThrough
 	r.LostShown = m.LostShown
 	r.Failed = m.Failed
+	r.Name = m.Name
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*pb.Entry, len(rhs))
 		for k, v := range rhs {
@@ -1116,6 +1117,9 @@ func (this *History) EqualVT(that *History) bool {
 				return false
 			}
 		}
+	}
+	if this.Name != that.Name {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2281,6 +2285,15 @@ func (m *History) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Name) > 0 {
+		i -= len(m.Name)
+		copy(dAtA[i:], m.Name)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.Parents) > 0 {
 		for iNdEx := len(m.Parents) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Parents[iNdEx]).(interface {
@@ -2876,6 +2889,10 @@ func (m *History) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.Name)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

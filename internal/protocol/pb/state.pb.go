@@ -95,6 +95,8 @@ const (
 	// Purge, but only a repository deleted at or before meta's deleted_ms, and
 	// only once expiry_quorum pushers have asked.
 	Op_OP_EXPIRE Op = 10
+	// From level 13: take meta's naming. It renames a repository, writes an alias, or only raises the count.
+	Op_OP_NAME Op = 20
 )
 
 // Enum value maps for Op.
@@ -111,6 +113,7 @@ var (
 		8:  "OP_CONFIGURE",
 		9:  "OP_DELIVERED",
 		10: "OP_EXPIRE",
+		20: "OP_NAME",
 	}
 	Op_value = map[string]int32{
 		"OP_PUSH":      0,
@@ -124,6 +127,7 @@ var (
 		"OP_CONFIGURE": 8,
 		"OP_DELIVERED": 9,
 		"OP_EXPIRE":    10,
+		"OP_NAME":      20,
 	}
 )
 
@@ -181,6 +185,8 @@ const (
 	Verdict_OVER_QUOTA Verdict = 41
 	// The repository is a copy, or has had no write since its cluster took over: see policy.CheckCopy.
 	Verdict_FOLLOWS Verdict = 42
+	// The row's names are not those that the push was made for (rule 25).
+	Verdict_RENAMED Verdict = 60
 )
 
 // Enum value maps for Verdict.
@@ -201,6 +207,7 @@ var (
 		40: "ANSWERED",
 		41: "OVER_QUOTA",
 		42: "FOLLOWS",
+		60: "RENAMED",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_NONE":     0,
@@ -218,6 +225,7 @@ var (
 		"ANSWERED":         40,
 		"OVER_QUOTA":       41,
 		"FOLLOWS":          42,
+		"RENAMED":          60,
 	}
 )
 
@@ -1025,7 +1033,9 @@ type Meta struct {
 	// In a tombstone: nobody deleted the repository, but a primary that had never had it took over. From level 10.
 	Uncrossed bool `protobuf:"varint,170,opt,name=uncrossed,proto3" json:"uncrossed,omitempty"`
 	// In a fork that was restored, the relative whose objects it shares. Fork_position is then of that one. From level 13.
-	ForkDonor     string `protobuf:"bytes,290,opt,name=fork_donor,json=forkDonor,proto3" json:"fork_donor,omitempty"`
+	ForkDonor string `protobuf:"bytes,290,opt,name=fork_donor,json=forkDonor,proto3" json:"fork_donor,omitempty"`
+	// From level 13. It is unset in a row that no rename has touched.
+	Naming        *Naming `protobuf:"bytes,400,opt,name=naming,proto3" json:"naming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1186,6 +1196,102 @@ func (x *Meta) GetForkDonor() string {
 	return ""
 }
 
+func (x *Meta) GetNaming() *Naming {
+	if x != nil {
+		return x.Naming
+	}
+	return nil
+}
+
+// Naming is a row's part in renames: see naming.go.
+type Naming struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with each write of it.
+	Count uint64 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// The repository's present name, unless that is its stored one, and the others that still lead to it, oldest first.
+	Name   string   `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Former []string `protobuf:"bytes,3,rep,name=former,proto3" json:"former,omitempty"`
+	// Set in an alias: the stored name of the row that has claimed this name, and the count that that row had then.
+	AliasOf     string `protobuf:"bytes,4,opt,name=alias_of,json=aliasOf,proto3" json:"alias_of,omitempty"`
+	TargetCount uint64 `protobuf:"varint,5,opt,name=target_count,json=targetCount,proto3" json:"target_count,omitempty"`
+	// The row has never been a repository.
+	Bare          bool `protobuf:"varint,6,opt,name=bare,proto3" json:"bare,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Naming) Reset() {
+	*x = Naming{}
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Naming) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Naming) ProtoMessage() {}
+
+func (x *Naming) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Naming.ProtoReflect.Descriptor instead.
+func (*Naming) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Naming) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Naming) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Naming) GetFormer() []string {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+func (x *Naming) GetAliasOf() string {
+	if x != nil {
+		return x.AliasOf
+	}
+	return ""
+}
+
+func (x *Naming) GetTargetCount() uint64 {
+	if x != nil {
+		return x.TargetCount
+	}
+	return 0
+}
+
+func (x *Naming) GetBare() bool {
+	if x != nil {
+		return x.Bare
+	}
+	return false
+}
+
 // Origin names the last state of a repository that crossed from another cluster.
 type Origin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1227,7 +1333,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1345,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1358,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Origin) GetFollows() bool {
@@ -1387,7 +1493,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1505,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1518,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mark) GetPosition() uint64 {
@@ -1451,7 +1557,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1569,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1582,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ancestor) GetTimeline() uint64 {
@@ -1518,7 +1624,7 @@ type EarlierOffset struct {
 
 func (x *EarlierOffset) Reset() {
 	*x = EarlierOffset{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1636,7 @@ func (x *EarlierOffset) String() string {
 func (*EarlierOffset) ProtoMessage() {}
 
 func (x *EarlierOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1649,7 @@ func (x *EarlierOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOffset.ProtoReflect.Descriptor instead.
 func (*EarlierOffset) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EarlierOffset) GetThrough() uint64 {
@@ -1587,7 +1693,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1705,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1718,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -1704,7 +1810,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1822,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1835,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Timeline) GetId() uint64 {
@@ -1788,7 +1894,7 @@ type Reset struct {
 
 func (x *Reset) Reset() {
 	*x = Reset{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1906,7 @@ func (x *Reset) String() string {
 func (*Reset) ProtoMessage() {}
 
 func (x *Reset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1919,7 @@ func (x *Reset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reset.ProtoReflect.Descriptor instead.
 func (*Reset) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reset) GetId() uint64 {
@@ -1877,7 +1983,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1995,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2008,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ref) GetName() string {
@@ -1952,7 +2058,7 @@ type Rewinds struct {
 
 func (x *Rewinds) Reset() {
 	*x = Rewinds{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2070,7 @@ func (x *Rewinds) String() string {
 func (*Rewinds) ProtoMessage() {}
 
 func (x *Rewinds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2083,7 @@ func (x *Rewinds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewinds.ProtoReflect.Descriptor instead.
 func (*Rewinds) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Rewinds) GetRef() string {
@@ -2050,7 +2156,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2168,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2181,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Skip) GetCommit() uint64 {
@@ -2119,7 +2225,7 @@ type Consumed struct {
 
 func (x *Consumed) Reset() {
 	*x = Consumed{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2237,7 @@ func (x *Consumed) String() string {
 func (*Consumed) ProtoMessage() {}
 
 func (x *Consumed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2250,7 @@ func (x *Consumed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumed.ProtoReflect.Descriptor instead.
 func (*Consumed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Consumed) GetRef() string {
@@ -2201,7 +2307,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2319,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2332,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Tally) GetCount() uint64 {
@@ -2255,7 +2361,7 @@ type Rewound struct {
 
 func (x *Rewound) Reset() {
 	*x = Rewound{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2373,7 @@ func (x *Rewound) String() string {
 func (*Rewound) ProtoMessage() {}
 
 func (x *Rewound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2386,7 @@ func (x *Rewound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewound.ProtoReflect.Descriptor instead.
 func (*Rewound) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Rewound) GetOld() []byte {
@@ -2310,7 +2416,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2428,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2441,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Update) GetRef() string {
@@ -2379,7 +2485,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2497,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2510,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Pack) GetHash() []byte {
@@ -2446,7 +2552,7 @@ type Rules struct {
 
 func (x *Rules) Reset() {
 	*x = Rules{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2564,7 @@ func (x *Rules) String() string {
 func (*Rules) ProtoMessage() {}
 
 func (x *Rules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2577,7 @@ func (x *Rules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rules.ProtoReflect.Descriptor instead.
 func (*Rules) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Rules) GetVersion() uint32 {
@@ -2580,14 +2686,16 @@ type Push struct {
 	// From level 13, in OP_CONFIGURE: its rewinds only name branches. An admin has asked that each stop doubting dates after this push.
 	ResumesLandings bool `protobuf:"varint,300,opt,name=resumes_landings,json=resumesLandings,proto3" json:"resumes_landings,omitempty"`
 	// From level 13, in OP_DELETE: the id of the entry that must still be the last at its turn. Only the coordinator reads it (rule 5).
-	IfLastEntry   []byte `protobuf:"bytes,320,opt,name=if_last_entry,json=ifLastEntry,proto3" json:"if_last_entry,omitempty"`
+	IfLastEntry []byte `protobuf:"bytes,320,opt,name=if_last_entry,json=ifLastEntry,proto3" json:"if_last_entry,omitempty"`
+	// From level 13: the name under which the pusher's rights were checked, unless that is the stored name. It may be protocol.AnyName.
+	Name          string `protobuf:"bytes,400,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2707,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2720,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Push) GetId() []byte {
@@ -2832,6 +2940,13 @@ func (x *Push) GetIfLastEntry() []byte {
 	return nil
 }
 
+func (x *Push) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // Staging names a stage that has been filled.
 type Staging struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2843,7 +2958,7 @@ type Staging struct {
 
 func (x *Staging) Reset() {
 	*x = Staging{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +2970,7 @@ func (x *Staging) String() string {
 func (*Staging) ProtoMessage() {}
 
 func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +2983,7 @@ func (x *Staging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staging.ProtoReflect.Descriptor instead.
 func (*Staging) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Staging) GetGeneration() uint64 {
@@ -2912,7 +3027,7 @@ type Replace struct {
 
 func (x *Replace) Reset() {
 	*x = Replace{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3039,7 @@ func (x *Replace) String() string {
 func (*Replace) ProtoMessage() {}
 
 func (x *Replace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3052,7 @@ func (x *Replace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replace.ProtoReflect.Descriptor instead.
 func (*Replace) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Replace) GetAt() []byte {
@@ -3019,7 +3134,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3146,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3159,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Allowance) GetBytes() uint64 {
@@ -3106,7 +3221,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3233,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3246,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Outcome) GetVerdict() Verdict {
@@ -3240,7 +3355,7 @@ type Voted struct {
 
 func (x *Voted) Reset() {
 	*x = Voted{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3367,7 @@ func (x *Voted) String() string {
 func (*Voted) ProtoMessage() {}
 
 func (x *Voted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3380,7 @@ func (x *Voted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voted.ProtoReflect.Descriptor instead.
 func (*Voted) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Voted) GetPush() *Push {
@@ -3324,7 +3439,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3336,7 +3451,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3349,7 +3464,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -3426,7 +3541,7 @@ type Recorded struct {
 
 func (x *Recorded) Reset() {
 	*x = Recorded{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[32]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3438,7 +3553,7 @@ func (x *Recorded) String() string {
 func (*Recorded) ProtoMessage() {}
 
 func (x *Recorded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[32]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3451,7 +3566,7 @@ func (x *Recorded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recorded.ProtoReflect.Descriptor instead.
 func (*Recorded) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Recorded) GetEpoch() *Epoch {
@@ -3482,7 +3597,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[33]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +3609,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[33]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +3622,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Row) GetState() *State {
@@ -3556,7 +3671,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[34]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3568,7 +3683,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[34]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3581,7 +3696,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Snapshot) GetState() *State {
@@ -3709,7 +3824,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"quotaBytes\x128\n" +
 	"\tsuspended\x18< \x01(\v2\x1a.quorate.protocol.SettingsR\tsuspended\x12\x1b\n" +
 	"\traised_to\x18= \x01(\x04R\braisedTo\x120\n" +
-	"\x14expire_after_seconds\x18F \x01(\x04R\x12expireAfterSeconds\"\x90\x05\n" +
+	"\x14expire_after_seconds\x18F \x01(\x04R\x12expireAfterSeconds\"\xc3\x05\n" +
 	"\x04Meta\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -3734,7 +3849,15 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x06origin\x18\x96\x01 \x01(\v2\x18.quorate.protocol.OriginR\x06origin\x12\x1d\n" +
 	"\tuncrossed\x18\xaa\x01 \x01(\bR\tuncrossed\x12\x1e\n" +
 	"\n" +
-	"fork_donor\x18\xa2\x02 \x01(\tR\tforkDonor\"\x95\x04\n" +
+	"fork_donor\x18\xa2\x02 \x01(\tR\tforkDonor\x121\n" +
+	"\x06naming\x18\x90\x03 \x01(\v2\x18.quorate.protocol.NamingR\x06naming\"\x9c\x01\n" +
+	"\x06Naming\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06former\x18\x03 \x03(\tR\x06former\x12\x19\n" +
+	"\balias_of\x18\x04 \x01(\tR\aaliasOf\x12!\n" +
+	"\ftarget_count\x18\x05 \x01(\x04R\vtargetCount\x12\x12\n" +
+	"\x04bare\x18\x06 \x01(\bR\x04bare\"\x95\x04\n" +
 	"\x06Origin\x12\x18\n" +
 	"\afollows\x18\x01 \x01(\bR\afollows\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x0e\n" +
@@ -3847,7 +3970,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x0fmax_delta_depth\x18\x04 \x01(\rR\rmaxDeltaDepth\x12,\n" +
 	"\x12max_expanded_bytes\x18\x05 \x01(\x04R\x10maxExpandedBytes\x12$\n" +
 	"\x0emax_tree_depth\x18\x06 \x01(\rR\fmaxTreeDepth\x12\x18\n" +
-	"\alenient\x18\a \x01(\bR\alenient\"\xb7\t\n" +
+	"\alenient\x18\a \x01(\bR\alenient\"\xcc\t\n" +
 	"\x04Push\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x14.quorate.protocol.OpR\x02op\x12\x16\n" +
@@ -3885,7 +4008,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x04term\x18\xaa\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\brestores\x18\xa2\x02 \x01(\bR\brestores\x12*\n" +
 	"\x10resumes_landings\x18\xac\x02 \x01(\bR\x0fresumesLandings\x12#\n" +
-	"\rif_last_entry\x18\xc0\x02 \x01(\fR\vifLastEntry\"E\n" +
+	"\rif_last_entry\x18\xc0\x02 \x01(\fR\vifLastEntry\x12\x13\n" +
+	"\x04name\x18\x90\x03 \x01(\tR\x04name\"E\n" +
 	"\aStaging\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -3965,7 +4089,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\fObjectFormat\x12\b\n" +
 	"\x04SHA1\x10\x00\x12\n" +
 	"\n" +
-	"\x06SHA256\x10\x01*\xab\x01\n" +
+	"\x06SHA256\x10\x01*\xb8\x01\n" +
 	"\x02Op\x12\v\n" +
 	"\aOP_PUSH\x10\x00\x12\r\n" +
 	"\tOP_UPDATE\x10\x01\x12\v\n" +
@@ -3978,7 +4102,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\fOP_CONFIGURE\x10\b\x12\x10\n" +
 	"\fOP_DELIVERED\x10\t\x12\r\n" +
 	"\tOP_EXPIRE\x10\n" +
-	"*\xed\x01\n" +
+	"\x12\v\n" +
+	"\aOP_NAME\x10\x14*\xfa\x01\n" +
 	"\aVerdict\x12\x10\n" +
 	"\fVERDICT_NONE\x10\x00\x12\f\n" +
 	"\bACCEPTED\x10\x01\x12\t\n" +
@@ -3999,7 +4124,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\bANSWERED\x10(\x12\x0e\n" +
 	"\n" +
 	"OVER_QUOTA\x10)\x12\v\n" +
-	"\aFOLLOWS\x10**;\n" +
+	"\aFOLLOWS\x10*\x12\v\n" +
+	"\aRENAMED\x10<*;\n" +
 	"\x06Forced\x12\x12\n" +
 	"\x0eFORCED_UNKNOWN\x10\x00\x12\r\n" +
 	"\tFORCED_NO\x10\x01\x12\x0e\n" +
@@ -4019,7 +4145,7 @@ func file_internal_protocol_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_protocol_pb_state_proto_goTypes = []any{
 	(ObjectFormat)(0),     // 0: quorate.protocol.ObjectFormat
 	(Op)(0),               // 1: quorate.protocol.Op
@@ -4034,103 +4160,105 @@ var file_internal_protocol_pb_state_proto_goTypes = []any{
 	(*Webhook)(nil),       // 10: quorate.protocol.Webhook
 	(*Settings)(nil),      // 11: quorate.protocol.Settings
 	(*Meta)(nil),          // 12: quorate.protocol.Meta
-	(*Origin)(nil),        // 13: quorate.protocol.Origin
-	(*Mark)(nil),          // 14: quorate.protocol.Mark
-	(*Ancestor)(nil),      // 15: quorate.protocol.Ancestor
-	(*EarlierOffset)(nil), // 16: quorate.protocol.EarlierOffset
-	(*State)(nil),         // 17: quorate.protocol.State
-	(*Timeline)(nil),      // 18: quorate.protocol.Timeline
-	(*Reset)(nil),         // 19: quorate.protocol.Reset
-	(*Ref)(nil),           // 20: quorate.protocol.Ref
-	(*Rewinds)(nil),       // 21: quorate.protocol.Rewinds
-	(*Skip)(nil),          // 22: quorate.protocol.Skip
-	(*Consumed)(nil),      // 23: quorate.protocol.Consumed
-	(*Tally)(nil),         // 24: quorate.protocol.Tally
-	(*Rewound)(nil),       // 25: quorate.protocol.Rewound
-	(*Update)(nil),        // 26: quorate.protocol.Update
-	(*Pack)(nil),          // 27: quorate.protocol.Pack
-	(*Rules)(nil),         // 28: quorate.protocol.Rules
-	(*Push)(nil),          // 29: quorate.protocol.Push
-	(*Staging)(nil),       // 30: quorate.protocol.Staging
-	(*Replace)(nil),       // 31: quorate.protocol.Replace
-	(*Allowance)(nil),     // 32: quorate.protocol.Allowance
-	(*Outcome)(nil),       // 33: quorate.protocol.Outcome
-	(*Voted)(nil),         // 34: quorate.protocol.Voted
-	(*Entry)(nil),         // 35: quorate.protocol.Entry
-	(*Recorded)(nil),      // 36: quorate.protocol.Recorded
-	(*Row)(nil),           // 37: quorate.protocol.Row
-	(*Snapshot)(nil),      // 38: quorate.protocol.Snapshot
-	nil,                   // 39: quorate.protocol.Snapshot.ConsumedEntry
+	(*Naming)(nil),        // 13: quorate.protocol.Naming
+	(*Origin)(nil),        // 14: quorate.protocol.Origin
+	(*Mark)(nil),          // 15: quorate.protocol.Mark
+	(*Ancestor)(nil),      // 16: quorate.protocol.Ancestor
+	(*EarlierOffset)(nil), // 17: quorate.protocol.EarlierOffset
+	(*State)(nil),         // 18: quorate.protocol.State
+	(*Timeline)(nil),      // 19: quorate.protocol.Timeline
+	(*Reset)(nil),         // 20: quorate.protocol.Reset
+	(*Ref)(nil),           // 21: quorate.protocol.Ref
+	(*Rewinds)(nil),       // 22: quorate.protocol.Rewinds
+	(*Skip)(nil),          // 23: quorate.protocol.Skip
+	(*Consumed)(nil),      // 24: quorate.protocol.Consumed
+	(*Tally)(nil),         // 25: quorate.protocol.Tally
+	(*Rewound)(nil),       // 26: quorate.protocol.Rewound
+	(*Update)(nil),        // 27: quorate.protocol.Update
+	(*Pack)(nil),          // 28: quorate.protocol.Pack
+	(*Rules)(nil),         // 29: quorate.protocol.Rules
+	(*Push)(nil),          // 30: quorate.protocol.Push
+	(*Staging)(nil),       // 31: quorate.protocol.Staging
+	(*Replace)(nil),       // 32: quorate.protocol.Replace
+	(*Allowance)(nil),     // 33: quorate.protocol.Allowance
+	(*Outcome)(nil),       // 34: quorate.protocol.Outcome
+	(*Voted)(nil),         // 35: quorate.protocol.Voted
+	(*Entry)(nil),         // 36: quorate.protocol.Entry
+	(*Recorded)(nil),      // 37: quorate.protocol.Recorded
+	(*Row)(nil),           // 38: quorate.protocol.Row
+	(*Snapshot)(nil),      // 39: quorate.protocol.Snapshot
+	nil,                   // 40: quorate.protocol.Snapshot.ConsumedEntry
 }
 var file_internal_protocol_pb_state_proto_depIdxs = []int32{
 	4,  // 0: quorate.protocol.Config.members:type_name -> quorate.protocol.Member
 	4,  // 1: quorate.protocol.Config.next:type_name -> quorate.protocol.Member
 	4,  // 2: quorate.protocol.Config.planned:type_name -> quorate.protocol.Member
 	6,  // 3: quorate.protocol.Config.reopening:type_name -> quorate.protocol.Reopening
-	19, // 4: quorate.protocol.Reopening.resets:type_name -> quorate.protocol.Reset
+	20, // 4: quorate.protocol.Reopening.resets:type_name -> quorate.protocol.Reset
 	9,  // 5: quorate.protocol.Settings.protections:type_name -> quorate.protocol.Protection
 	10, // 6: quorate.protocol.Settings.pre_receive:type_name -> quorate.protocol.Webhook
 	10, // 7: quorate.protocol.Settings.post_receive:type_name -> quorate.protocol.Webhook
 	11, // 8: quorate.protocol.Settings.suspended:type_name -> quorate.protocol.Settings
 	0,  // 9: quorate.protocol.Meta.format:type_name -> quorate.protocol.ObjectFormat
 	11, // 10: quorate.protocol.Meta.settings:type_name -> quorate.protocol.Settings
-	16, // 11: quorate.protocol.Meta.earlier_offsets:type_name -> quorate.protocol.EarlierOffset
-	13, // 12: quorate.protocol.Meta.origin:type_name -> quorate.protocol.Origin
-	15, // 13: quorate.protocol.Origin.past:type_name -> quorate.protocol.Ancestor
-	14, // 14: quorate.protocol.Origin.goal:type_name -> quorate.protocol.Mark
-	14, // 15: quorate.protocol.Origin.carried_to:type_name -> quorate.protocol.Mark
-	12, // 16: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
-	24, // 17: quorate.protocol.State.consumed:type_name -> quorate.protocol.Tally
-	18, // 18: quorate.protocol.State.timelines:type_name -> quorate.protocol.Timeline
-	18, // 19: quorate.protocol.Reset.inherited:type_name -> quorate.protocol.Timeline
-	22, // 20: quorate.protocol.Rewinds.skips:type_name -> quorate.protocol.Skip
-	21, // 21: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
-	1,  // 22: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
-	26, // 23: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
-	27, // 24: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
-	28, // 25: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
-	12, // 26: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
-	11, // 27: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
-	33, // 28: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
-	32, // 29: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
-	21, // 30: quorate.protocol.Push.rewinds:type_name -> quorate.protocol.Rewinds
-	23, // 31: quorate.protocol.Push.consumed:type_name -> quorate.protocol.Consumed
-	19, // 32: quorate.protocol.Push.new_timeline:type_name -> quorate.protocol.Reset
-	30, // 33: quorate.protocol.Push.staging:type_name -> quorate.protocol.Staging
-	31, // 34: quorate.protocol.Push.replace:type_name -> quorate.protocol.Replace
-	35, // 35: quorate.protocol.Replace.carried:type_name -> quorate.protocol.Entry
-	14, // 36: quorate.protocol.Replace.marks:type_name -> quorate.protocol.Mark
-	2,  // 37: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
-	20, // 38: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
-	20, // 39: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
-	26, // 40: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
-	12, // 41: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
-	33, // 42: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
-	26, // 43: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
-	25, // 44: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
-	23, // 45: quorate.protocol.Outcome.consumed:type_name -> quorate.protocol.Consumed
-	29, // 46: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
-	33, // 47: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
-	3,  // 48: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
-	15, // 49: quorate.protocol.Voted.carried_from:type_name -> quorate.protocol.Ancestor
-	34, // 50: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
-	19, // 51: quorate.protocol.Entry.new_timeline:type_name -> quorate.protocol.Reset
-	7,  // 52: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
-	35, // 53: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
-	17, // 54: quorate.protocol.Row.state:type_name -> quorate.protocol.State
-	36, // 55: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
-	17, // 56: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
-	20, // 57: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
-	35, // 58: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
-	21, // 59: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
-	39, // 60: quorate.protocol.Snapshot.consumed:type_name -> quorate.protocol.Snapshot.ConsumedEntry
-	35, // 61: quorate.protocol.Snapshot.successor:type_name -> quorate.protocol.Entry
-	23, // 62: quorate.protocol.Snapshot.ConsumedEntry.value:type_name -> quorate.protocol.Consumed
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	17, // 11: quorate.protocol.Meta.earlier_offsets:type_name -> quorate.protocol.EarlierOffset
+	14, // 12: quorate.protocol.Meta.origin:type_name -> quorate.protocol.Origin
+	13, // 13: quorate.protocol.Meta.naming:type_name -> quorate.protocol.Naming
+	16, // 14: quorate.protocol.Origin.past:type_name -> quorate.protocol.Ancestor
+	15, // 15: quorate.protocol.Origin.goal:type_name -> quorate.protocol.Mark
+	15, // 16: quorate.protocol.Origin.carried_to:type_name -> quorate.protocol.Mark
+	12, // 17: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
+	25, // 18: quorate.protocol.State.consumed:type_name -> quorate.protocol.Tally
+	19, // 19: quorate.protocol.State.timelines:type_name -> quorate.protocol.Timeline
+	19, // 20: quorate.protocol.Reset.inherited:type_name -> quorate.protocol.Timeline
+	23, // 21: quorate.protocol.Rewinds.skips:type_name -> quorate.protocol.Skip
+	22, // 22: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
+	1,  // 23: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
+	27, // 24: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
+	28, // 25: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
+	29, // 26: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
+	12, // 27: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
+	11, // 28: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
+	34, // 29: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
+	33, // 30: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
+	22, // 31: quorate.protocol.Push.rewinds:type_name -> quorate.protocol.Rewinds
+	24, // 32: quorate.protocol.Push.consumed:type_name -> quorate.protocol.Consumed
+	20, // 33: quorate.protocol.Push.new_timeline:type_name -> quorate.protocol.Reset
+	31, // 34: quorate.protocol.Push.staging:type_name -> quorate.protocol.Staging
+	32, // 35: quorate.protocol.Push.replace:type_name -> quorate.protocol.Replace
+	36, // 36: quorate.protocol.Replace.carried:type_name -> quorate.protocol.Entry
+	15, // 37: quorate.protocol.Replace.marks:type_name -> quorate.protocol.Mark
+	2,  // 38: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
+	21, // 39: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
+	21, // 40: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
+	27, // 41: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
+	12, // 42: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
+	34, // 43: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
+	27, // 44: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
+	26, // 45: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
+	24, // 46: quorate.protocol.Outcome.consumed:type_name -> quorate.protocol.Consumed
+	30, // 47: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
+	34, // 48: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
+	3,  // 49: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
+	16, // 50: quorate.protocol.Voted.carried_from:type_name -> quorate.protocol.Ancestor
+	35, // 51: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
+	20, // 52: quorate.protocol.Entry.new_timeline:type_name -> quorate.protocol.Reset
+	7,  // 53: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
+	36, // 54: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
+	18, // 55: quorate.protocol.Row.state:type_name -> quorate.protocol.State
+	37, // 56: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
+	18, // 57: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
+	21, // 58: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
+	36, // 59: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
+	22, // 60: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
+	40, // 61: quorate.protocol.Snapshot.consumed:type_name -> quorate.protocol.Snapshot.ConsumedEntry
+	36, // 62: quorate.protocol.Snapshot.successor:type_name -> quorate.protocol.Entry
+	24, // 63: quorate.protocol.Snapshot.ConsumedEntry.value:type_name -> quorate.protocol.Consumed
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_state_proto_init() }
@@ -4144,7 +4272,7 @@ func file_internal_protocol_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_state_proto_rawDesc), len(file_internal_protocol_pb_state_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -330,6 +330,40 @@ func (m *Meta) ReadFields(r *protoread.Reader) {
 			m.Uncrossed = r.Varint() != 0
 		case 290:
 			m.ForkDonor = r.Text()
+		case 400:
+			if m.Naming == nil {
+				m.Naming = new(Naming)
+			}
+			outer := r.Enter()
+			m.Naming.ReadFields(r)
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Naming) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Naming) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Count = r.Varint()
+		case 2:
+			m.Name = r.Text()
+		case 3:
+			m.Former = append(protoread.Room(r, m.Former), r.Text())
+		case 4:
+			m.AliasOf = r.Text()
+		case 5:
+			m.TargetCount = r.Varint()
+		case 6:
+			m.Bare = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -943,6 +977,8 @@ func (m *Push) ReadFields(r *protoread.Reader) {
 			m.ResumesLandings = r.Varint() != 0
 		case 320:
 			m.IfLastEntry = r.Bytes()
+		case 400:
+			m.Name = r.Text()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

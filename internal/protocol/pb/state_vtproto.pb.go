@@ -271,6 +271,7 @@ func (m *Meta) CloneVT() *Meta {
 	r.Origin = m.Origin.CloneVT()
 	r.Uncrossed = m.Uncrossed
 	r.ForkDonor = m.ForkDonor
+	r.Naming = m.Naming.CloneVT()
 	if rhs := m.EarlierOffsets; rhs != nil {
 		tmpContainer := make([]*EarlierOffset, len(rhs))
 		for k, v := range rhs {
@@ -291,6 +292,32 @@ func (m *Meta) CloneVT() *Meta {
 }
 
 func (m *Meta) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Naming) CloneVT() *Naming {
+	if m == nil {
+		return (*Naming)(nil)
+	}
+	r := new(Naming)
+	r.Count = m.Count
+	r.Name = m.Name
+	r.AliasOf = m.AliasOf
+	r.TargetCount = m.TargetCount
+	r.Bare = m.Bare
+	if rhs := m.Former; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Former = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Naming) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -782,6 +809,7 @@ func (m *Push) CloneVT() *Push {
 	r.Term = m.Term
 	r.Restores = m.Restores
 	r.ResumesLandings = m.ResumesLandings
+	r.Name = m.Name
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1603,11 +1631,54 @@ func (this *Meta) EqualVT(that *Meta) bool {
 	if this.ForkDonor != that.ForkDonor {
 		return false
 	}
+	if !this.Naming.EqualVT(that.Naming) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Meta) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Meta)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Naming) EqualVT(that *Naming) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Count != that.Count {
+		return false
+	}
+	if this.Name != that.Name {
+		return false
+	}
+	if len(this.Former) != len(that.Former) {
+		return false
+	}
+	for i, vx := range this.Former {
+		vy := that.Former[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.AliasOf != that.AliasOf {
+		return false
+	}
+	if this.TargetCount != that.TargetCount {
+		return false
+	}
+	if this.Bare != that.Bare {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Naming) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Naming)
 	if !ok {
 		return false
 	}
@@ -2364,6 +2435,9 @@ func (this *Push) EqualVT(that *Push) bool {
 		return false
 	}
 	if string(this.IfLastEntry) != string(that.IfLastEntry) {
+		return false
+	}
+	if this.Name != that.Name {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3552,6 +3626,18 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Naming != nil {
+		size, err := m.Naming.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x82
+	}
 	if len(m.ForkDonor) > 0 {
 		i -= len(m.ForkDonor)
 		copy(dAtA[i:], m.ForkDonor)
@@ -3698,6 +3784,82 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Naming) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Naming) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Naming) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Bare {
+		i--
+		if m.Bare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.TargetCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.AliasOf) > 0 {
+		i -= len(m.AliasOf)
+		copy(dAtA[i:], m.AliasOf)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AliasOf)))
+		i--
+		dAtA[i] = 0x22
+	}
+	if len(m.Former) > 0 {
+		for iNdEx := len(m.Former) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Former[iNdEx])
+			copy(dAtA[i:], m.Former[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Former[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if len(m.Name) > 0 {
+		i -= len(m.Name)
+		copy(dAtA[i:], m.Name)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Count != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Count))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -4925,6 +5087,15 @@ func (m *Push) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Name) > 0 {
+		i -= len(m.Name)
+		copy(dAtA[i:], m.Name)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x82
 	}
 	if len(m.IfLastEntry) > 0 {
 		i -= len(m.IfLastEntry)
@@ -6382,6 +6553,43 @@ func (m *Meta) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Naming != nil {
+		l = m.Naming.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Naming) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Count != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Count))
+	}
+	l = len(m.Name)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Former) > 0 {
+		for _, s := range m.Former {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	l = len(m.AliasOf)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TargetCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TargetCount))
+	}
+	if m.Bare {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6985,6 +7193,10 @@ func (m *Push) SizeVT() (n int) {
 		n += 3
 	}
 	l = len(m.IfLastEntry)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Name)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}

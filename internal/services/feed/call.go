@@ -78,7 +78,9 @@ func (e *engine) call(ctx context.Context, repo string, d debt) (_ protocol.Posi
 	if delivery == nil {
 		return through, nil
 	}
-	delivery.Generation = cmp.Or(delivery.Generation, d.generation)
+	if delivery.Generation = cmp.Or(delivery.Generation, d.generation); delivery.LostThrough != 0 {
+		delivery.Repository = cmp.Or(protocol.NameIn(d.state.GetMeta()), delivery.Repository)
+	}
 	if err := e.post(ctx, d.hook, delivery); err != nil {
 		return 0, err
 	}
@@ -150,7 +152,7 @@ func (l lag) firstCall() (d *Delivery, through protocol.Position) {
 			return d, protocol.Position(e.Position)
 		case d == nil:
 			d = &Delivery{Repository: e.Repository, Generation: e.Generation, Parent: e.Parent}
-		case e.Position != uint64(through) && (updates >= maxUpdates || isLoss(e) || e.Generation != d.Generation || e.Parent != d.ID):
+		case e.Position != uint64(through) && (updates >= maxUpdates || isLoss(e) || e.Generation != d.Generation || e.Repository != d.Repository || e.Parent != d.ID):
 			return d, through
 		}
 		d.Events, updates, through = append(d.Events, e.Event), updates+len(e.Updates), protocol.Position(e.Position)

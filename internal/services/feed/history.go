@@ -16,12 +16,13 @@ import (
 // They are committed, so one replica's word is enough.
 func readHistory(ctx context.Context, cluster router.Cluster, place router.Place, after, through uint64, chain feedpb.Chain) (*feedpb.History, error) {
 	reading, err := router.Entries(ctx, cluster, place, after, through-after)
-	h := &feedpb.History{Repo: place.Repo, Entries: reading.GetEntries()}
+	h := &feedpb.History{Repo: place.Repo, Entries: reading.GetEntries(), Name: protocol.NameIn(reading.GetState().GetMeta())}
 	if !errors.Is(err, router.ErrTrimmed) {
 		h.Parents = parentsOf(chain, h.Entries, entriesBack(ctx, cluster, place, after))
 		return h, err
 	}
-	if _, place, err = router.Current(ctx, cluster, place.Repo); err != nil {
+	state, place, err := router.Current(ctx, cluster, place.Repo)
+	if h.Name = protocol.NameIn(state.GetMeta()); err != nil {
 		return h, err
 	}
 	if h.LostThrough, err = router.LastTrimmed(ctx, cluster, place, after); err != nil {
@@ -61,10 +62,13 @@ func eventsOf(histories ...*feedpb.History) []types.FeedEvent {
 	events := make([]types.FeedEvent, 0, len(histories))
 	for _, h := range histories {
 		if h.LostThrough > 0 {
-			events = append(events, gapEvent(h.Repo, protocol.Position(h.LostShown)))
+			events = append(events, gapEvent(h.Repo, protocol.Position(h.LostShown)).Named(h.Name))
 		}
 		for i, entry := range h.Entries {
 			own := types.FeedEventsOf(h.Repo, entry)
+			if len(own) > 0 && own[0].IsReset() {
+				own[0] = own[0].Named(h.Name)
+			}
 			if i < len(h.Parents) {
 				setParent(own, h.Parents[i])
 			}

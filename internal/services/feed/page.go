@@ -270,12 +270,12 @@ func (p *page) deliver(change logged) {
 	if r != nil && r.read != nil {
 		h := r.read
 		if h.LostThrough > r.delivered && p.hasRoom() {
-			p.add(&feedpb.History{Repo: r.name, LostThrough: h.LostThrough, LostShown: h.LostShown})
+			p.add(&feedpb.History{Repo: r.name, Name: h.Name, LostThrough: h.LostThrough, LostShown: h.LostShown})
 			r.delivered = h.LostThrough
 		}
 		for ; len(h.Entries) > 0 && h.Entries[0].Position <= change.To && p.hasRoom(); h.Entries = h.Entries[1:] {
 			linked := min(len(h.Parents), 1)
-			p.add(&feedpb.History{Repo: r.name, Entries: h.Entries[:1], Parents: h.Parents[:linked]})
+			p.add(&feedpb.History{Repo: r.name, Name: h.Name, Entries: h.Entries[:1], Parents: h.Parents[:linked]})
 			r.delivered, h.Parents = h.Entries[0].Position, h.Parents[linked:]
 		}
 	}

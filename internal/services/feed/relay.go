@@ -173,11 +173,11 @@ func lagsOf(events []types.FeedEvent) map[string]lag {
 	lags := map[string]lag{}
 	for _, e := range events {
 		if isForWebhooks(e) {
-			l, found := lags[e.Repository]
+			l, found := lags[e.Stored()]
 			if !found {
 				l.After = protocol.Position(e.Position - 1)
 			}
-			lags[e.Repository] = lag{After: l.After, Through: protocol.Position(e.Position), events: append(l.events, e)}
+			lags[e.Stored()] = lag{After: l.After, Through: protocol.Position(e.Position), events: append(l.events, e)}
 		}
 	}
 	return lags

@@ -113,7 +113,12 @@ func (s *Service) List(ctx context.Context, request *inspectpb.ListRequest) (*in
 			return ctx.Err() == nil
 		}
 		changing := slices.ContainsFunc(row.GetRecorded().GetEntry().GetPushes(), func(v *pb.Voted) bool { return v.Outcome.GetMeta() != nil })
-		if changing || request.Deleted && row.State.GetMeta().GetDeletedMs() != 0 || !request.Deleted && protocol.Exists(row.State) {
+		meta := row.State.GetMeta()
+		wanted := request.Deleted && meta.GetDeletedMs() != 0 || !request.Deleted && protocol.Exists(row.State)
+		if request.PresentNames {
+			wanted = wanted && meta.Naming.GetName() == "" || protocol.IsAlias(meta)
+		}
+		if changing || wanted {
 			item := &inspectpb.Repo{Name: name, Changing: changing}
 			if item.State, failure = s.summarize(name, row); failure == nil && request.Sizes {
 				var size store.Size

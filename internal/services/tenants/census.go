@@ -9,6 +9,8 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +39,10 @@ type Service struct {
 	mu      sync.Mutex
 	byName  map[string]*census
 	counted atomic.Pointer[tenant.Prefixes[*census]]
+	// naming guards names, which has the other names of each repository that was renamed, by its stored name. The last is the present one.
+	naming   sync.RWMutex
+	names    map[string][]string
+	anyNames atomic.Bool
 }
 
 // Register implements streams.Service.
@@ -44,10 +50,65 @@ func (s *Service) Register(r grpc.ServiceRegistrar) { tenantspb.RegisterTenantsS
 
 // Changed is store.Options.Changed.
 func (s *Service) Changed(repo string) {
-	for c := range s.counted.Load().Matching(repo) {
+	s.markUnder(repo, repo)
+	for _, name := range s.namesOf(repo) {
+		s.markUnder(name, repo)
+	}
+}
+
+func (s *Service) markUnder(name, repo string) {
+	for c := range s.counted.Load().Matching(name) {
 		c.mark(repo)
 	}
 }
+
+// Named is store.Options.Named.
+func (s *Service) Named(repo string, meta *pb.Meta) {
+	s.Changed(repo) // A tenant whose name it loses must drop it.
+	names := namesIn(repo, meta.GetNaming())
+	s.naming.Lock()
+	if s.names == nil {
+		s.names = map[string][]string{}
+	}
+	if s.names[repo] = names; names == nil {
+		delete(s.names, repo)
+	}
+	s.naming.Unlock()
+	s.anyNames.Store(true)
+	s.Changed(repo)
+}
+
+func namesIn(repo string, naming *pb.Naming) []string {
+	if naming.GetName() == "" && len(naming.GetFormer()) == 0 {
+		return nil
+	}
+	return append(slices.Clip(naming.Former), cmp.Or(naming.Name, repo))
+}
+
+// namesOf returns those of a repository that was renamed. A stage has its repository's.
+func (s *Service) namesOf(repo string) []string {
+	if !s.anyNames.Load() {
+		return nil
+	}
+	repo, _ = protocol.CutStage(repo)
+	s.naming.RLock()
+	defer s.naming.RUnlock()
+	return s.names[repo]
+}
+
+// markRenamed marks those that have or had a name under the prefix.
+func (s *Service) markRenamed(c *census) {
+	s.naming.RLock()
+	defer s.naming.RUnlock()
+	for repo, names := range s.names {
+		if slices.ContainsFunc(names, c.has) {
+			c.mark(repo)
+			c.mark(protocol.StageOf(repo))
+		}
+	}
+}
+
+func (c *census) has(name string) bool { return strings.HasPrefix(name, c.prefix) }
 
 // census is the node's replicas under one prefix.
 type census struct {
@@ -136,6 +197,7 @@ func (s *Service) update(ctx context.Context, c *census) (err error) {
 			c.mark(name)
 			return true
 		})
+		s.markRenamed(c)
 		c.listed = err == nil
 	}
 	c.marking.Lock()
@@ -157,6 +219,14 @@ func (s *Service) measure(c *census, name string) error {
 	size, err := s.Store.SizeOf(name)
 	if err != nil {
 		return err
+	}
+	names := namesIn(name, size.Naming)
+	if protocol.IsStage(name) {
+		names = s.namesOf(name)
+	}
+	// One that has left the tenant still adds its position. Otherwise a replica that has missed the transfer would seem to be the furthest.
+	if len(names) > 0 && !c.has(names[len(names)-1]) || len(names) == 0 && !c.has(name) {
+		size = store.Size{Position: size.Position}
 	}
 	old := c.replica(name, s.Map.Group(name))
 	fileBytes := old.fileBytes
@@ -231,11 +301,21 @@ func (s *Service) fileBytes(name string, table []byte) (uint64, error) {
 		return 0, err
 	}
 	defer view.Close()
+	found, err := view.Browse(AskFileBytes(name))
+	return FileBytesIn(found), err
+}
+
+// AskFileBytes returns the question for that row, of a repository with a stored name.
+func AskFileBytes(name string) *pb.Browse {
 	row := &pb.Browse_Objects{Paths: [][]byte{[]byte(protocol.RowPath(protocol.LFSUsageKey(name)))}, MaxBytes: 1 << 10, FromEvents: true}
-	found, err := view.Browse(&pb.Browse{Revs: [][]byte{[]byte(protocol.LFSFilesRef)}, SeeHidden: true, What: &pb.Browse_Objects_{Objects: row}})
+	return &pb.Browse{Revs: [][]byte{[]byte(protocol.LFSFilesRef)}, SeeHidden: true, What: &pb.Browse_Objects_{Objects: row}}
+}
+
+// FileBytesIn reads the answer to AskFileBytes.
+func FileBytesIn(found *pb.Browsed) uint64 {
 	var usage protocol.LFSUsage
 	for _, object := range found.GetObjects() {
 		_ = json.Unmarshal(object.Data, &usage)
 	}
-	return uint64(max(usage.Bytes, 0)), err
+	return uint64(max(usage.Bytes, 0))
 }

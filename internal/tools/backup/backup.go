@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/base/bucket"
+	"quorate/internal/tools/client"
 )
 
 // Mode is how far a backup relies on the bundles of earlier runs.
@@ -57,6 +58,7 @@ type saver struct {
 
 // Backup brings a folder or a bucket up to date with the cluster.
 func (t *Transfer) Backup(ctx context.Context, location string, options Options) (Report, error) {
+	ctx = client.WithStoredNames(ctx, true)
 	if err := t.refuseEarlier(ctx); err != nil {
 		return Report{}, err
 	}
@@ -192,6 +194,8 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 // visited is what became of one repository.
 type visited struct {
 	changed, deleted bool
+	// name is its present one, if it was renamed.
+	name string
 	// marked says that its manifest has it as deleted.
 	marked bool
 	// untidy says that there is work for tidyFamily.
@@ -236,6 +240,7 @@ func (s *saver) update(ctx context.Context, f folder, name string, mode Mode, fa
 		}
 		now.Summary = tombstone
 	}
+	v.name = renamedTo(now.Summary)
 	switch v.deleted = absent(err) || !now.Deleted.IsZero(); {
 	case v.deleted && mode == trusting:
 		err = errNoIncrement

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"quorate/internal/base/bucket"
 	"quorate/internal/base/report"
@@ -36,6 +37,8 @@ type catalogEntry struct {
 	Deleted bool `json:"deleted,omitempty"`
 	// Unsaved says that no run is known to have saved it. Earlier releases did not record that.
 	Unsaved bool `json:"unsaved,omitempty"`
+	// Name is the present one of a repository that was renamed.
+	Name string `json:"name,omitempty"`
 	// hasFolder is set by folder.catalog.
 	hasFolder bool
 	// forgotten has amendCatalog remove the entry, and tentative has it leave one that expects files as it is.
@@ -47,6 +50,7 @@ func (e catalogEntry) expectsFiles() bool { return !e.Deleted && !e.Unsaved && !
 
 func (c catalog) amend(name string, entry catalogEntry) {
 	if before, listed := c[name]; !listed || !entry.tentative || !before.expectsFiles() {
+		entry.Name = cmp.Or(entry.Name, before.Name)
 		c[name] = entry
 	}
 }
@@ -161,8 +165,13 @@ func (s *saver) putCatalog(f folder, all catalog, rebuilt bool) error {
 	return putJSON(f, catalogName, &catalogFile{Repos: all, KeepSeconds: int64(s.retention.Seconds()), Rebuilt: rebuilt})
 }
 
+// names returns the stored names of those whose stored or present name starts with a prefix.
 func (c catalog) names(prefix string) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(c)), func(name string) bool { return !strings.HasPrefix(name, prefix) })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c)), func(name string) bool { return !c[name].isUnder(name, prefix) })
+}
+
+func (e catalogEntry) isUnder(stored, prefix string) bool {
+	return strings.HasPrefix(stored, prefix) || strings.HasPrefix(e.Name, prefix)
 }
 
 // enlist brings the catalog up to date with a cluster's repositories.
@@ -175,15 +184,15 @@ func (s *saver) enlist(f folder, listed listing) (catalogFile, error) {
 	if err != nil {
 		return saved, err
 	}
-	for name := range listed.deleted {
+	for name, repo := range listed.deleted {
 		_, known := saved.Repos[name]                                       // A bucket may go on listing a folder that was emptied and forgotten.
 		if entry := all[name]; entry.Unsaved || entry.hasFolder && !known { // Any other entry follows its manifest, which not every tombstone marks.
-			all[name] = catalogEntry{Deleted: true}
+			all[name] = catalogEntry{Deleted: true, Name: renamedTo(repo)}
 		}
 	}
-	for name := range listed.live {
+	for name, repo := range listed.live {
 		entry, known := all[name]
-		all[name] = catalogEntry{Unsaved: entry.Unsaved || !known || entry.Deleted && !entry.hasFolder}
+		all[name] = catalogEntry{Unsaved: entry.Unsaved || !known || entry.Deleted && !entry.hasFolder, Name: renamedTo(repo)}
 	}
 	saved.Repos = all
 	return saved, s.putCatalog(f, all, saved.Rebuilt)
@@ -232,16 +241,25 @@ func (f folder) latest(repo string) (manifest, error) {
 // selected includes the repositories that cannot be read, so that each fails by its name. Whoever reads one again must ask Selection.takes.
 // It also returns the names that it leaves out because they are marked as deleted.
 func (f folder) selected(s Selection) (names, deleted []string, _ error) {
+	renamed := sync.OnceValue(func() catalog {
+		saved, _ := f.catalogFile() // Without it, a repository is found by its stored name.
+		return saved.Repos
+	})
 	for _, name := range s.Names {
 		if err := protocol.ValidRepoName(name); err != nil {
 			return nil, nil, err
 		}
-		if _, err := f.latest(name); errors.Is(err, errNoFolder) {
+		m, err := f.latest(name)
+		stored := name
+		if errors.Is(err, errNoFolder) || !m.Deleted.IsZero() {
+			stored = renamed().storedAs(name)
+		}
+		if names = append(names, stored); stored == name && errors.Is(err, errNoFolder) {
 			return nil, nil, fmt.Errorf("%s: %w", name, errNotSaved)
 		}
 	}
 	if len(s.Names) > 0 {
-		return slices.Compact(slices.Sorted(slices.Values(s.Names))), nil, nil
+		return slices.Compact(slices.Sorted(slices.Values(names))), nil, nil
 	}
 	all, err := f.catalog()
 	listed := all.names(s.Prefix)
@@ -254,6 +272,9 @@ func (f folder) selected(s Selection) (names, deleted []string, _ error) {
 		})
 		if errors.Is(err, bucket.ErrUnreachable) {
 			return verdict{}, err
+		}
+		if err == nil && !strings.HasPrefix(presentName(m.Summary), s.Prefix) {
+			return verdict{leftOut: true}, nil
 		}
 		leftOut := err == nil && !s.takes(m) || errors.Is(err, errNoFolder) && all[name].Deleted != s.Deleted
 		return verdict{leftOut, !m.Deleted.IsZero()}, nil

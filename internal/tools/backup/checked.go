@@ -18,7 +18,9 @@ const (
 	// They refuse a file of a later layout, and each of their runs begins by reading the catalog, which each of ours begins by writing.
 	wholeLayout, layout = 2, 3
 	// filedLayout is only for a manifest that names a file of Rewinds. The releases that know no such file would drop it, and so must refuse the manifest.
-	filedLayout   = 4
+	filedLayout = 4
+	// namedLayout is for the manifest of a repository that was renamed. An earlier release would restore it to its first owner.
+	namedLayout   = 5
 	checksumStart = "{\n  \"checksum\": \""
 )
 
@@ -81,7 +83,7 @@ func readJSON(f folder, file string, into jsonFile) error {
 		decoder.DisallowUnknownFields()
 	}
 	switch err, found := decoder.Decode(into), into.fileHeader(); {
-	case checked && (found.Layout < wholeLayout || found.Layout > filedLayout):
+	case checked && (found.Layout < wholeLayout || found.Layout > namedLayout):
 		return fmt.Errorf("%s has layout %d, which this version cannot read", file, found.Layout)
 	case err != nil:
 		return fmt.Errorf("%s is %w: %v", file, errDamaged, err) //nolint:errorlint // An early end of the file is not transient.

@@ -28,6 +28,8 @@ type Erasure struct {
 	Backups []string
 	// Timeout bounds the wait for the nodes.
 	Timeout time.Duration
+	// family has the stored name, under which backups have the repository, and the relatives that its name does not show.
+	family types.Relatives
 }
 
 // Copy is a place that has, or may have, what was to be erased.
@@ -71,12 +73,15 @@ func (t *Transfer) Erase(ctx context.Context, e Erasure) ([]Copy, error) {
 	if err := wake.After(ctx, 2*types.GatewayRecheck+types.GatewayPackIdle+erasePoll); err != nil {
 		return nil, err
 	}
+	if e.family, err = t.relatives(ctx, e.Repo); err != nil {
+		return nil, err
+	}
 	copies, err := t.inRelatives(ctx, e)
 	for _, n := range append(remains.Nodes, staged.Nodes...) {
 		copies = append(copies, slices.DeleteFunc(onNode(n), func(c Copy) bool { return slices.Contains(copies, c) })...)
 	}
 	for _, dir := range e.Backups {
-		found, failure := t.inBackup(ctx, dir, e)
+		found, failure := t.inBackup(ctx, dir, Erasure{Repo: e.family.StoredName, Objects: e.Objects})
 		copies, err = append(copies, found...), errors.Join(err, failure)
 	}
 	err = errors.Join(err, t.eraseLFS(ctx, e))
@@ -140,7 +145,9 @@ func onNode(n types.NodeRemains) (copies []Copy) {
 
 // inRelatives looks for the objects in the repositories whose names differ only after ~, which are each other's forks.
 func (t *Transfer) inRelatives(ctx context.Context, e Erasure) (copies []Copy, _ error) {
-	copies = []Copy{}
+	if copies = []Copy{}; e.family.Others {
+		copies = append(copies, Copy{"forks of other owners", "this token may not look in them"})
+	}
 	root := protocol.FamilyOf(e.Repo)
 	live, liveErr := t.list(ctx, root+"~", false)
 	relatives, err := t.list(ctx, root+"~", true)
@@ -152,6 +159,9 @@ func (t *Transfer) inRelatives(ctx context.Context, e Erasure) (copies []Copy, _
 	}
 	maps.Copy(relatives, live)
 	relatives[root] = types.Summary{}
+	for _, name := range e.family.Names {
+		relatives[name] = types.Summary{}
+	}
 	delete(relatives, e.Repo)
 	for _, name := range slices.Sorted(maps.Keys(relatives)) {
 		holder := "this related repository"

@@ -35,7 +35,7 @@ func (t *Transfer) lfsCopies(ctx context.Context, e Erasure) (copies []Copy, _ e
 		err = nil
 	}
 	for _, location := range e.Backups {
-		saved, failed := t.savedLFS(ctx, location, e.Repo)
+		saved, failed := t.savedLFS(ctx, location, e.family.StoredName)
 		stored, err = append(stored, saved...), errors.Join(err, failed)
 	}
 	if err != nil || len(stored) == 0 {
@@ -47,6 +47,9 @@ func (t *Transfer) lfsCopies(ctx context.Context, e Erasure) (copies []Copy, _ e
 		return nil, err
 	}
 	relatives[root] = types.Summary{}
+	for _, name := range e.family.Names {
+		relatives[name] = types.Summary{}
+	}
 	named := map[string]bool{}
 	for name := range relatives {
 		if err := (remote{Transfer: t, name: name}).addNamed(ctx, named); err != nil && !absent(err) {

@@ -72,6 +72,7 @@ type follower struct {
 
 // Follow keeps a backup up to date until ctx ends. It outlasts outages of the cluster and of the bucket.
 func (t *Transfer) Follow(ctx context.Context, location string, options Options) (Report, error) {
+	ctx = client.WithStoredNames(ctx, true)
 	if err := t.refuseEarlier(ctx); err != nil {
 		return Report{}, err
 	}
@@ -191,15 +192,16 @@ func (f *follower) saveOne(ctx context.Context, name string) error {
 	if unsaved { // It was deleted before it could be saved. If its files were lost instead, the next ordinary run says so.
 		err = nil
 	}
-	_, listed := f.listed[name]
-	if f.listed[name] = (catalogEntry{}); unsaved {
+	before, listed := f.listed[name]
+	if f.listed[name] = (catalogEntry{Name: cmp.Or(v.name, before.Name)}); unsaved {
 		delete(f.listed, name)
 	}
 	if err != nil && !v.deleted { // So that a restore fails for it by name.
 		f.entries.amend(name, catalogEntry{Unsaved: true, tentative: true})
 		f.urgent = f.urgent || !listed
-	} else if err == nil && closely {
-		f.entries.amend(name, catalogEntry{Deleted: v.marked, forgotten: unsaved, tentative: unsaved})
+	} else if renamed := v.name != "" && v.name != before.Name; err == nil && (closely || renamed) {
+		f.urgent = f.urgent || renamed
+		f.entries.amend(name, catalogEntry{Name: v.name, Deleted: v.marked, forgotten: unsaved, tentative: unsaved})
 	}
 	if delete(f.saved, name); err != nil {
 		if suspect {

@@ -27,7 +27,7 @@ func (s *saver) forgetDeleted(ctx context.Context, entries catalog, listed listi
 	}
 	families := map[string][]string{}
 	for name, entry := range entries {
-		if _, live := listed.live[name]; entry.Deleted && !live && strings.HasPrefix(name, s.Prefix) {
+		if _, live := listed.live[name]; entry.Deleted && !live && entry.isUnder(name, s.Prefix) {
 			families[protocol.FamilyOf(name)] = append(families[protocol.FamilyOf(name)], name)
 		}
 	}

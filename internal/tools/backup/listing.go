@@ -22,9 +22,13 @@ func (t *Transfer) listAvailable(ctx context.Context, prefix string) (listing, e
 	var l listing
 	both := func() (err error) {
 		params := types.ListReposParams{Prefix: prefix, Partial: l.incomplete != nil}
-		if l.live, err = t.listBy(ctx, params); err == nil {
-			params.Deleted = true
-			l.deleted, err = t.listBy(ctx, params)
+		for _, into := range []*map[string]types.Summary{&l.live, &l.deleted} {
+			if *into, err = t.listBy(ctx, params); err == nil {
+				err = t.addRenamed(ctx, params, *into)
+			}
+			if params.Deleted = true; err != nil {
+				break
+			}
 		}
 		return err
 	}

@@ -164,7 +164,7 @@ func (r *rollback) fromBackup(ctx context.Context, at Point, dir string, why err
 
 // stateAt returns the last state that was saved at a point or before it.
 func (f folder) stateAt(there types.Summary, at Point) (manifest, error) {
-	states, err := f.states(there.Name)
+	states, err := f.states(cmp.Or(there.StoredName, there.Name))
 	if err != nil {
 		return manifest{}, err
 	}

@@ -16,6 +16,7 @@ import (
 	"quorate/internal/consensus/policy"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
+	"quorate/internal/tools/client"
 )
 
 // Selection is what to restore: exactly Names or, if there are none, those that start with Prefix.
@@ -33,6 +34,7 @@ func (s Selection) takes(m manifest) bool { return len(s.Names) > 0 || m.Deleted
 func (s Selection) step(ctx context.Context, r restorer) (changed bool, _ error) {
 	switch {
 	case s.takes(r.saved):
+		r.prefix = s.Prefix
 		changed, err := r.run(ctx)
 		if err != nil {
 			return changed, err
@@ -47,6 +49,7 @@ func (s Selection) step(ctx context.Context, r restorer) (changed bool, _ error)
 
 // Restore brings repositories back from dir.
 func (t *Transfer) Restore(ctx context.Context, dir string, selection Selection) (Report, error) {
+	ctx = client.WithStoredNames(ctx, true)
 	if err := t.refuseEarlier(ctx); err != nil {
 		return Report{}, err
 	}
@@ -121,6 +124,8 @@ type restorer struct {
 	from    folder
 	saved   manifest
 	senders *senders
+	// prefix is that by which it was selected, if any.
+	prefix string
 	// present has the references of the cluster's repository, once run has found that it exists.
 	present refs
 }
@@ -142,6 +147,8 @@ func (r restorer) run(ctx context.Context) (changed bool, _ error) {
 		return r.replace(ctx, goal, types.Description{Version: there.Version}, fmt.Sprintf("create it, with %d references", len(goal)))
 	case err != nil:
 		return false, err
+	case r.checkOwner(there.Summary) != nil:
+		return false, r.checkOwner(there.Summary)
 	case there.Purged:
 		return false, r.needsForce("it was purged in this cluster")
 	case !there.Deleted.IsZero() && !r.to.Force:
@@ -197,6 +204,7 @@ func (r restorer) replace(ctx context.Context, goal refs, there types.Descriptio
 	// Even if the backup is the repository's own, another cluster may have served since.
 	request := types.ReplaceRequest{
 		Version: there.Version, Force: r.to.Force, Settings: r.saved.Settings, AfterPosition: r.saved.pastEveryPosition(time.Now()),
+		Names: r.saved.Names,
 	}
 	request.Settings.DefaultBranch = new(branches + *r.saved.Settings.DefaultBranch) // A short name may itself start so.
 	if protocol.MayBeForkOf(r.to.name, r.saved.ForkOf) {

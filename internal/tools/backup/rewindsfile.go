@@ -30,7 +30,9 @@ type rewindsFile struct {
 }
 
 func (m manifest) neededLayout() int {
-	if m.RewindsFile != nil {
+	if len(m.Names) > 0 {
+		return namedLayout
+	} else if m.RewindsFile != nil {
 		return filedLayout
 	}
 	return layout

@@ -358,11 +358,23 @@ func (c *Client) SwapRefs(ctx context.Context, name string, body types.UpdateReq
 	return fetch[types.Written](ctx, c, r)
 }
 
+// ListRelatives calls GET /repos/{name}/-/relatives. Name the repositories that may share objects with this one, though their names differ before the ~. It is for an erasure.
+func (c *Client) ListRelatives(ctx context.Context, name string, headers ...Header) (types.Relatives, error) {
+	r := call{method: "GET", path: expand("/repos/{name}/-/relatives", name), headers: headers}
+	return fetch[types.Relatives](ctx, c, r)
+}
+
 // Remains calls GET /repos/{name}/-/remains. Ask every node how far it is with the repository's prunes and purges.
 func (c *Client) Remains(ctx context.Context, name string, params types.ShowRemainsParams, headers ...Header) (types.Remains, error) {
 	r := call{method: "GET", path: expand("/repos/{name}/-/remains", name), headers: headers, query: url.Values{}}
 	addAll(r.query, "object", params.Object)
 	return fetch[types.Remains](ctx, c, r)
+}
+
+// Rename calls POST /repos/{name}/-/rename. Give a repository another name, over which the caller needs create scope too. The old one redirects those who may read the new one.
+func (c *Client) Rename(ctx context.Context, name string, body types.RenameRequest, headers ...Header) (types.Summary, error) {
+	r := call{method: "POST", path: expand("/repos/{name}/-/rename", name), headers: headers, body: body}
+	return fetch[types.Summary](ctx, c, r)
 }
 
 // Replace calls POST /repos/{name}/-/replace. Give the repository its stage's references and rewinds in one write, which creates or undeletes it if need be. It lifts no restriction of the settings.

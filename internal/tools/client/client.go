@@ -56,9 +56,26 @@ func New(urls []string, token string, roots *x509.CertPool) *Client {
 			MaxIdleConnsPerHost: 64,
 			IdleConnTimeout:     30 * time.Second,
 		},
-		// A redirect would turn a write into a GET, which might succeed.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		CheckRedirect: checkRedirect,
 	}}
+}
+
+// checkRedirect follows only a read to a repository's new name. Another redirect could turn a write into a GET, which might succeed.
+// And whoever deletes an old name may mean to free it, and not to delete the repository that it leads to.
+func checkRedirect(next *http.Request, via []*http.Request) error {
+	first := via[0]
+	if first.Method == http.MethodGet && len(via) == 1 && next.Response.StatusCode == http.StatusTemporaryRedirect &&
+		next.URL.Host == first.URL.Host && next.URL.Scheme == first.URL.Scheme && strings.HasPrefix(next.URL.Path, types.Prefix+"repos/") {
+		return nil
+	}
+	return http.ErrUseLastResponse
+}
+
+type storedNames struct{}
+
+// WithStoredNames returns a context that says whether calls name and list repositories by their stored names. That needs admin scope over all.
+func WithStoredNames(ctx context.Context, stored bool) context.Context {
+	return context.WithValue(ctx, storedNames{}, stored)
 }
 
 // URL returns a gateway that has answered. The choice stands until a call fails to reach it, or finds it unavailable.
@@ -146,6 +163,9 @@ func (c *Client) open(request *http.Request) (io.ReadCloser, error) {
 
 // send returns the body of a successful answer.
 func (c *Client) send(request *http.Request) (io.ReadCloser, error) {
+	if request.Context().Value(storedNames{}) == true {
+		request.Header.Set(types.StoredNamesHeader, "true")
+	}
 	response, err := c.HTTP.Do(request)
 	if err != nil {
 		return nil, err

@@ -117,7 +117,7 @@ func shortened(v *pb.Voted, keyed bool) *pb.Voted {
 	p := v.Push
 	push := &pb.Push{
 		Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, OnBehalfOf: p.OnBehalfOf, TimeMs: p.TimeMs, Generation: p.Generation,
-		Updates: p.Updates, Options: p.Options, OldSettings: p.OldSettings, NewTimeline: p.NewTimeline,
+		Updates: p.Updates, Options: p.Options, OldSettings: p.OldSettings, NewTimeline: p.NewTimeline, Name: p.Name,
 	}
 	if keyed {
 		push.Key, push.ReceivedMs, push.ComputedFrom = p.Key, p.ReceivedMs, p.ComputedFrom

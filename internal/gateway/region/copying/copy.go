@@ -27,6 +27,8 @@ const (
 	maxCarriedBytes = 8 << 20
 	// maxTries is how often a copy starts again because one of the regions has changed meanwhile.
 	maxTries = 3
+	// aliasTimeout bounds the wait for the copy of an alias, which is one small write.
+	aliasTimeout = 30 * time.Second
 	// pusher is whom a repository's history names for a verbatim write.
 	pusher = types.RegionPusher
 )
@@ -104,12 +106,29 @@ func (cp *Copier) copyOnce(ctx context.Context, repo string) (err error) {
 	}
 	c.past, c.owedFrom = protocol.PastOf(c.source.State).Moved(c.own.Primary, c.own.Self), uint64(protocol.OwedFrom(c.source.State))
 	c.inherit()
-	for _, step := range []func() error{c.fetchRewinds, c.keepUnsent, c.purge, c.create, c.copyEarlier, c.copyRows, c.copyState} {
+	for _, step := range []func() error{c.copyAlias, c.fetchRewinds, c.keepUnsent, c.purge, c.create, c.copyEarlier, c.copyRows, c.copyState} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// copyAlias brings the alias of a new name across before the name itself. Otherwise a forced promotion
+// between the two would leave a repository that its name does not lead to.
+func (c *attempt) copyAlias() error {
+	name := protocol.NameIn(c.source.State.Meta)
+	if name == "" || name == protocol.NameIn(c.local.GetMeta()) || !c.Region.Self().Holds(name) {
+		return nil
+	}
+	// The name may be a repository's by now, which may in turn be waiting for this one.
+	theirs, err := c.Peek(c.ctx, name)
+	if err != nil || theirs.Naming.GetAliasOf() != c.repo {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, aliasTimeout)
+	defer cancel()
+	return c.Sync(ctx, name)
 }
 
 // askSource asks the primary for its state. The answer leaves out the keys and events at positions that the copy has had.
@@ -226,7 +245,7 @@ func (c *attempt) purge() error {
 	meta := c.meta()
 	if storageID != 0 {
 		meta = &pb.Meta{
-			Generation: c.local.Meta.Generation, DeletedMs: time.Now().UnixMilli(),
+			Generation: c.local.Meta.Generation, DeletedMs: time.Now().UnixMilli(), Naming: c.local.Meta.Naming,
 			PositionOffset: meta.PositionOffset, EarlierOffsets: meta.EarlierOffsets, Origin: c.unfinished().Origin,
 		}
 	}

@@ -41,9 +41,9 @@ func (cp *Copier) answerFeed(ctx context.Context, q *regionpb.FeedRequest) (_ *r
 	}
 	answer, named := &regionpb.FeedPage{Cursor: page.Cursor, More: page.More, Incomplete: page.Incomplete}, map[string]bool{}
 	for _, e := range page.Events {
-		if !named[e.Repository] && inScope(q.Scope, e.Repository) {
-			named[e.Repository] = true
-			answer.Repos, answer.TimesMs = append(answer.Repos, e.Repository), append(answer.TimesMs, e.Time.UnixMilli())
+		if !named[e.Stored()] && inScope(q.Scope, e.Stored()) {
+			named[e.Stored()] = true
+			answer.Repos, answer.TimesMs = append(answer.Repos, e.Stored()), append(answer.TimesMs, e.Time.UnixMilli())
 		}
 	}
 	return answer, err

@@ -19,6 +19,7 @@ func summarize(repo string, state *pb.State) *regionpb.Summary {
 	s := &regionpb.Summary{
 		Repo: repo, Id: state.GetId(), Position: state.GetPosition(), Shown: uint64(protocol.Shown(state)), Generation: meta.GetGeneration(),
 		StorageId: meta.GetStorageId(), Digest: state.GetDigest(), RewindsDigest: state.GetRewindsDigest(), Origin: meta.GetOrigin(),
+		Naming: meta.GetNaming(),
 	}
 	if isWholeCopy(s) {
 		s.Id, s.Position = s.Origin.Id, s.Origin.Position

@@ -375,6 +375,7 @@ type Summary struct {
 	Digest        []byte     `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
 	RewindsDigest []byte     `protobuf:"bytes,8,opt,name=rewinds_digest,json=rewindsDigest,proto3" json:"rewinds_digest,omitempty"`
 	Origin        *pb.Origin `protobuf:"bytes,9,opt,name=origin,proto3" json:"origin,omitempty"`
+	Naming        *pb.Naming `protobuf:"bytes,20,opt,name=naming,proto3" json:"naming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +469,13 @@ func (x *Summary) GetRewindsDigest() []byte {
 func (x *Summary) GetOrigin() *pb.Origin {
 	if x != nil {
 		return x.Origin
+	}
+	return nil
+}
+
+func (x *Summary) GetNaming() *pb.Naming {
+	if x != nil {
+		return x.Naming
 	}
 	return nil
 }
@@ -1449,7 +1457,7 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x04sums\x18\x02 \x03(\x06R\x04sums\"-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x8f\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xc1\x02\n" +
 	"\aSummary\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
@@ -1462,7 +1470,8 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"storage_id\x18\x06 \x01(\x04R\tstorageId\x12\x16\n" +
 	"\x06digest\x18\a \x01(\fR\x06digest\x12%\n" +
 	"\x0erewinds_digest\x18\b \x01(\fR\rrewindsDigest\x120\n" +
-	"\x06origin\x18\t \x01(\v2\x18.quorate.protocol.OriginR\x06origin\"\xa6\x01\n" +
+	"\x06origin\x18\t \x01(\v2\x18.quorate.protocol.OriginR\x06origin\x120\n" +
+	"\x06naming\x18\x14 \x01(\v2\x18.quorate.protocol.NamingR\x06naming\"\xa6\x01\n" +
 	"\x0eChangesRequest\x12+\n" +
 	"\x04have\x18\x01 \x01(\v2\x17.quorate.region.SummaryR\x04have\x12\x12\n" +
 	"\x04peek\x18\x02 \x01(\bR\x04peek\x12.\n" +
@@ -1577,44 +1586,46 @@ var file_internal_gateway_region_regionpb_link_proto_goTypes = []any{
 	(*ListRequest)(nil),    // 15: quorate.region.ListRequest
 	(*ListPage)(nil),       // 16: quorate.region.ListPage
 	(*pb.Origin)(nil),      // 17: quorate.protocol.Origin
-	(*pb.Ancestor)(nil),    // 18: quorate.protocol.Ancestor
-	(*pb.State)(nil),       // 19: quorate.protocol.State
-	(*pb.Update)(nil),      // 20: quorate.protocol.Update
-	(*pb.Consumed)(nil),    // 21: quorate.protocol.Consumed
-	(*pb.Ref)(nil),         // 22: quorate.protocol.Ref
-	(*pb.Rewinds)(nil),     // 23: quorate.protocol.Rewinds
-	(*pb.Mark)(nil),        // 24: quorate.protocol.Mark
-	(*pb.Entry)(nil),       // 25: quorate.protocol.Entry
-	(*pb.Meta)(nil),        // 26: quorate.protocol.Meta
+	(*pb.Naming)(nil),      // 18: quorate.protocol.Naming
+	(*pb.Ancestor)(nil),    // 19: quorate.protocol.Ancestor
+	(*pb.State)(nil),       // 20: quorate.protocol.State
+	(*pb.Update)(nil),      // 21: quorate.protocol.Update
+	(*pb.Consumed)(nil),    // 22: quorate.protocol.Consumed
+	(*pb.Ref)(nil),         // 23: quorate.protocol.Ref
+	(*pb.Rewinds)(nil),     // 24: quorate.protocol.Rewinds
+	(*pb.Mark)(nil),        // 25: quorate.protocol.Mark
+	(*pb.Entry)(nil),       // 26: quorate.protocol.Entry
+	(*pb.Meta)(nil),        // 27: quorate.protocol.Meta
 }
 var file_internal_gateway_region_regionpb_link_proto_depIdxs = []int32{
 	3,  // 0: quorate.region.Rights.rows:type_name -> quorate.region.Row
 	17, // 1: quorate.region.Summary.origin:type_name -> quorate.protocol.Origin
-	4,  // 2: quorate.region.ChangesRequest.have:type_name -> quorate.region.Summary
-	18, // 3: quorate.region.ChangesRequest.past:type_name -> quorate.protocol.Ancestor
-	4,  // 4: quorate.region.Changes.summary:type_name -> quorate.region.Summary
-	19, // 5: quorate.region.Changes.state:type_name -> quorate.protocol.State
-	20, // 6: quorate.region.Changes.updates:type_name -> quorate.protocol.Update
-	21, // 7: quorate.region.Changes.rows:type_name -> quorate.protocol.Consumed
-	22, // 8: quorate.region.Changes.refs:type_name -> quorate.protocol.Ref
-	23, // 9: quorate.region.Changes.rewinds:type_name -> quorate.protocol.Rewinds
-	6,  // 10: quorate.region.Changes.earlier:type_name -> quorate.region.Changes
-	20, // 11: quorate.region.Changes.replaced:type_name -> quorate.protocol.Update
-	7,  // 12: quorate.region.Changes.carried:type_name -> quorate.region.Entries
-	24, // 13: quorate.region.Changes.marks:type_name -> quorate.protocol.Mark
-	18, // 14: quorate.region.Entries.past:type_name -> quorate.protocol.Ancestor
-	25, // 15: quorate.region.Entries.entries:type_name -> quorate.protocol.Entry
-	21, // 16: quorate.region.Rows.rows:type_name -> quorate.protocol.Consumed
-	26, // 17: quorate.region.RewindsPage.meta:type_name -> quorate.protocol.Meta
-	23, // 18: quorate.region.RewindsPage.rewinds:type_name -> quorate.protocol.Rewinds
-	12, // 19: quorate.region.FeedRequest.scope:type_name -> quorate.region.Scope
-	12, // 20: quorate.region.ListRequest.scope:type_name -> quorate.region.Scope
-	4,  // 21: quorate.region.ListPage.repos:type_name -> quorate.region.Summary
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 2: quorate.region.Summary.naming:type_name -> quorate.protocol.Naming
+	4,  // 3: quorate.region.ChangesRequest.have:type_name -> quorate.region.Summary
+	19, // 4: quorate.region.ChangesRequest.past:type_name -> quorate.protocol.Ancestor
+	4,  // 5: quorate.region.Changes.summary:type_name -> quorate.region.Summary
+	20, // 6: quorate.region.Changes.state:type_name -> quorate.protocol.State
+	21, // 7: quorate.region.Changes.updates:type_name -> quorate.protocol.Update
+	22, // 8: quorate.region.Changes.rows:type_name -> quorate.protocol.Consumed
+	23, // 9: quorate.region.Changes.refs:type_name -> quorate.protocol.Ref
+	24, // 10: quorate.region.Changes.rewinds:type_name -> quorate.protocol.Rewinds
+	6,  // 11: quorate.region.Changes.earlier:type_name -> quorate.region.Changes
+	21, // 12: quorate.region.Changes.replaced:type_name -> quorate.protocol.Update
+	7,  // 13: quorate.region.Changes.carried:type_name -> quorate.region.Entries
+	25, // 14: quorate.region.Changes.marks:type_name -> quorate.protocol.Mark
+	19, // 15: quorate.region.Entries.past:type_name -> quorate.protocol.Ancestor
+	26, // 16: quorate.region.Entries.entries:type_name -> quorate.protocol.Entry
+	22, // 17: quorate.region.Rows.rows:type_name -> quorate.protocol.Consumed
+	27, // 18: quorate.region.RewindsPage.meta:type_name -> quorate.protocol.Meta
+	24, // 19: quorate.region.RewindsPage.rewinds:type_name -> quorate.protocol.Rewinds
+	12, // 20: quorate.region.FeedRequest.scope:type_name -> quorate.region.Scope
+	12, // 21: quorate.region.ListRequest.scope:type_name -> quorate.region.Scope
+	4,  // 22: quorate.region.ListPage.repos:type_name -> quorate.region.Summary
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_region_regionpb_link_proto_init() }

@@ -152,6 +152,13 @@ func (m *Summary) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			m.Origin.ReadFields(r)
 			r.Leave(outer)
+		case 20:
+			if m.Naming == nil {
+				m.Naming = new(pb.Naming)
+			}
+			outer := r.Enter()
+			m.Naming.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

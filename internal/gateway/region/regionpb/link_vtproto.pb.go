@@ -179,6 +179,13 @@ func (m *Summary) CloneVT() *Summary {
 			r.Origin = proto.Clone(rhs).(*pb.Origin)
 		}
 	}
+	if rhs := m.Naming; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.Naming }); ok {
+			r.Naming = vtpb.CloneVT()
+		} else {
+			r.Naming = proto.Clone(rhs).(*pb.Naming)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -815,6 +822,13 @@ func (this *Summary) EqualVT(that *Summary) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Origin, that.Origin) {
+		return false
+	}
+	if equal, ok := interface{}(this.Naming).(interface{ EqualVT(*pb.Naming) bool }); ok {
+		if !equal.EqualVT(that.Naming) {
+			return false
+		}
+	} else if !proto.Equal(this.Naming, that.Naming) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1794,6 +1808,30 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Naming != nil {
+		if vtmsg, ok := interface{}(m.Naming).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Naming)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Origin != nil {
 		if vtmsg, ok := interface{}(m.Origin).(interface {
@@ -3140,6 +3178,16 @@ func (m *Summary) SizeVT() (n int) {
 			l = proto.Size(m.Origin)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Naming != nil {
+		if size, ok := interface{}(m.Naming).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Naming)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -76,6 +76,7 @@ type ListRequest struct {
 	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	Deleted       bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Sizes         bool                   `protobuf:"varint,5,opt,name=sizes,proto3" json:"sizes,omitempty"`
+	PresentNames  bool                   `protobuf:"varint,20,opt,name=present_names,json=presentNames,proto3" json:"present_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +142,13 @@ func (x *ListRequest) GetDeleted() bool {
 func (x *ListRequest) GetSizes() bool {
 	if x != nil {
 		return x.Sizes
+	}
+	return false
+}
+
+func (x *ListRequest) GetPresentNames() bool {
+	if x != nil {
+		return x.PresentNames
 	}
 	return false
 }
@@ -745,13 +753,14 @@ const file_internal_services_inspect_inspectpb_inspect_proto_rawDesc = "" +
 	"\n" +
 	"1internal/services/inspect/inspectpb/inspect.proto\x12\x0fquorate.inspect\x1a internal/protocol/pb/state.proto\x1a1internal/services/streams/streamspb/streams.proto\":\n" +
 	"\rVerifyRequest\x12)\n" +
-	"\x05repos\x18\x01 \x03(\v2\x13.quorate.streams.AtR\x05repos\"\x81\x01\n" +
+	"\x05repos\x18\x01 \x03(\v2\x13.quorate.streams.AtR\x05repos\"\xa6\x01\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x14\n" +
-	"\x05sizes\x18\x05 \x01(\bR\x05sizes\"\xd6\x01\n" +
+	"\x05sizes\x18\x05 \x01(\bR\x05sizes\x12#\n" +
+	"\rpresent_names\x18\x14 \x01(\bR\fpresentNames\"\xd6\x01\n" +
 	"\x04Repo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05state\x18\x02 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x14\n" +

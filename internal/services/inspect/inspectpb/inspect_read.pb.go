@@ -49,6 +49,8 @@ func (m *ListRequest) ReadFields(r *protoread.Reader) {
 			m.Deleted = r.Varint() != 0
 		case 5:
 			m.Sizes = r.Varint() != 0
+		case 20:
+			m.PresentNames = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -57,6 +57,7 @@ func (m *ListRequest) CloneVT() *ListRequest {
 	r.Limit = m.Limit
 	r.Deleted = m.Deleted
 	r.Sizes = m.Sizes
+	r.PresentNames = m.PresentNames
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -370,6 +371,9 @@ func (this *ListRequest) EqualVT(that *ListRequest) bool {
 		return false
 	}
 	if this.Sizes != that.Sizes {
+		return false
+	}
+	if this.PresentNames != that.PresentNames {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -780,6 +784,18 @@ func (m *ListRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PresentNames {
+		i--
+		if m.PresentNames {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Sizes {
 		i--
@@ -1519,6 +1535,9 @@ func (m *ListRequest) SizeVT() (n int) {
 	}
 	if m.Sizes {
 		n += 2
+	}
+	if m.PresentNames {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n

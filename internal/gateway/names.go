@@ -1,0 +1,251 @@
+package gateway
+
+// A gateway does not look a name up before it uses it. It guesses that the name is the stored one, or goes by the route that
+// it found last, and holds every state that it then reads to that guess. The replicas do the same for a write.
+// Only a guess that fails costs a look-up, so a repository that was never renamed pays for none.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+
+	"quorate/internal/auth"
+	"quorate/internal/base/admission"
+	"quorate/internal/base/cache"
+	"quorate/internal/base/tenant"
+	"quorate/internal/consensus/router"
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
+)
+
+const (
+	// routeBytes holds the routes of about 100,000 renamed repositories.
+	routeBytes, routeShards = 32 << 20, 16
+	// MaxReroutes is how often one request looks its name up again.
+	MaxReroutes = 8
+)
+
+// ErrRenamed says that a Route is out of date. A client sees it only if the name keeps changing.
+var ErrRenamed = fmt.Errorf("%w: the repository is being renamed, try again shortly", admission.ErrBusy)
+
+// Route says which repository a client means.
+type Route struct {
+	// Address is the name that the client asked for, Stored the one that the cluster keeps the repository under,
+	// and Name its present one, by which rights and tenants go.
+	Address, Stored, Name string
+	// Found says that it has been looked up for this request, and Unused that an alias has the address but does not count.
+	Found, Unused bool
+	// AsStored says that an admin of everything means the row of that name, as a backup does.
+	AsStored bool
+	// Purged goes with Unused. It is the stored name of a repository that had the address when it was purged, if there is one.
+	Purged string
+	// outdated says that a state has contradicted it.
+	outdated bool
+}
+
+// AsStored returns the route of a request with types.StoredNamesHeader.
+func AsStored(name string) Route {
+	return Route{Address: name, Stored: name, Name: name, Found: true, AsStored: true}
+}
+
+// Moved reports whether the client has used an old address.
+func (r Route) Moved() bool { return r.Address != r.Name }
+
+// Outdated returns a route that is to be looked up.
+func (r Route) Outdated() Route {
+	r.Found, r.outdated = r.AsStored, true
+	return r
+}
+
+// PushName returns the Push.name of a write by the route.
+func (r Route) PushName() string {
+	if _, suffix := cutDependent(r.Stored); r.AsStored {
+		return protocol.AnyName
+	} else if suffix != "" || r.Name == r.Stored {
+		return ""
+	}
+	return r.Name
+}
+
+// Check returns ErrRenamed unless the row under r.Stored is still what the client means, and was authorized for.
+func (r Route) Check(state *pb.State) error {
+	meta := state.GetMeta()
+	if meta.GetNaming() == nil && r.Name == r.Stored || r.AsStored {
+		return nil
+	}
+	if protocol.NameIn(meta) != r.PushName() || protocol.IsAlias(meta) && !r.Unused {
+		return ErrRenamed
+	}
+	return nil
+}
+
+// Refused returns what the verdict RENAMED means for a write by the route.
+func (r Route) Refused() error {
+	if r.Unused || r.AsStored {
+		return ErrNoRepository
+	}
+	return ErrRenamed
+}
+
+// cutDependent splits the name of a stage or of an unsent fork. Those belong to whoever owns their repository now.
+func cutDependent(name string) (repo, suffix string) {
+	repo, _ = protocol.CutStage(name)
+	repo, _ = protocol.CutUnsent(repo)
+	return repo, name[len(repo):]
+}
+
+// Names finds routes. It is safe for concurrent use. A nil Names takes every name for a stored one.
+type Names struct {
+	// AtPrimary, unless nil, returns a row as a follower's primary has it, or false if this region must answer.
+	AtPrimary func(ctx context.Context, row string) (*pb.Meta, bool)
+
+	cluster Cluster
+	// routes has those of renamed repositories, by their present and by their stored names.
+	routes *cache.Cache[string, Route]
+	// used says that it has ever had one.
+	used atomic.Bool
+}
+
+// NewNames returns Names that know no route yet.
+func NewNames(cluster Cluster) *Names {
+	return &Names{cluster: cluster, routes: cache.New(cache.Options[string, Route]{
+		Bytes: routeBytes, Shards: routeShards,
+		Size: func(_ string, r Route) int64 { return int64(len(r.Stored) + len(r.Name)) },
+		Dropped: func(address string, r Route) {
+			if address == r.Name {
+				tenant.Rename(r.Stored, "")
+			}
+		},
+	})}
+}
+
+// Guess returns a route without asking the cluster.
+func (n *Names) Guess(address string) Route {
+	if n != nil && n.used.Load() {
+		if route, found := n.routes.Get(address); found {
+			route.Address = address
+			return route
+		}
+	}
+	return Route{Address: address, Stored: address, Name: address}
+}
+
+// Asker is whom a look-up is for.
+type Asker struct {
+	Ctx   context.Context
+	Grant *auth.Grant
+	// Stale says that one replica's word will do if there is no quorum.
+	Stale bool
+}
+
+// Follow returns the route by which to check that the asker has a scope. It looks a guess up if that would turn the asker away or
+// redirect it. To one who may not read the present name, an old address is that of a repository that does not exist.
+func (n *Names) Follow(a Asker, route Route, scope auth.Scope) (_ Route, hidden bool, _ error) {
+	_, suffix := cutDependent(route.Address)
+	allowed := a.Grant.Allows(route.Name, scope)
+	if n != nil && !route.Found && (!allowed || route.outdated || route.Moved() || suffix != "") && protocol.ValidStoredName(route.Address) == nil {
+		found, err := n.Find(a, route.Address)
+		if err != nil && (allowed || errors.Is(err, admission.ErrBusy)) { // An outage of one group is not told to all who have a token.
+			return route, false, err
+		} else if err == nil {
+			route = found
+		}
+	}
+	if route.Moved() && !a.Grant.Allows(route.Name, auth.Read) {
+		return Route{Address: route.Address, Stored: route.Address, Name: route.Address}, true, nil
+	}
+	return route, false, nil
+}
+
+// Find looks a name up.
+func (n *Names) Find(a Asker, address string) (Route, error) {
+	name, suffix := cutDependent(strings.Clone(address))
+	route, err := n.find(a, name, suffix)
+	if err != nil {
+		return route, err
+	}
+	n.remember(name, route)
+	route.Address, route.Stored, route.Name, route.Found = address, route.Stored+suffix, route.Name+suffix, true
+	return route, nil
+}
+
+func (n *Names) find(a Asker, name, suffix string) (Route, error) {
+	if last := n.Guess(name).Stored; last != name { // That needs one group, and not the alias's too.
+		if meta, err := n.row(a, name, last); err != nil || protocol.HoldsName(meta, name) {
+			return Route{Stored: last, Name: protocol.PresentName(last, meta)}, err
+		}
+	}
+	row, err := n.row(a, name, name)
+	if _, unsent := protocol.CutUnsent(name + suffix); unsent && !protocol.IsAlias(row) { // It outlasts its repository's purge.
+		return Route{Stored: name, Name: cmp.Or(row.GetNaming().GetName(), name)}, err
+	} else if !protocol.IsAlias(row) {
+		return Route{Stored: name, Name: protocol.PresentName(name, row)}, err
+	}
+	stored := row.Naming.AliasOf
+	meta, err := n.row(a, name, stored)
+	if !protocol.HoldsName(meta, name) {
+		route := Route{Stored: name, Name: name, Unused: true}
+		if meta.GetNaming().GetName() == name {
+			route.Purged = stored + suffix
+		}
+		return route, err
+	}
+	return Route{Stored: stored, Name: protocol.PresentName(stored, meta)}, err
+}
+
+// row reads one. An asker with no right to the address waits in its own tenant's turn, or anyone could use up another's share.
+func (n *Names) row(a Asker, address, row string) (meta *pb.Meta, _ error) {
+	if n.AtPrimary != nil {
+		if meta, asked := n.AtPrimary(a.Ctx, row); asked {
+			return meta, nil
+		}
+	}
+	account := address
+	if !a.Grant.Allows(n.Guess(address).Name, auth.Read) {
+		account, _, _ = strings.Cut(a.Grant.Repo, "*")
+	}
+	err := n.cluster.Admit(a.Ctx, account, func() error {
+		state, _, err := router.Current(a.Ctx, n.cluster.Cluster, row)
+		if a.Stale && errors.Is(err, router.ErrNoQuorum) {
+			if _, reading, failed := locateAndRead(&Session{Ctx: a.Ctx, Repo: row}, router.StaleReads{Cluster: n.cluster.Cluster}, &pb.Read{}); failed == nil {
+				state, err = reading.GetState(), nil
+			}
+		}
+		meta = state.GetMeta()
+		return err
+	})
+	return meta, err
+}
+
+// remember keeps only the routes that one state of the repository can confirm. A former name's cannot, as it may have lapsed.
+func (n *Names) remember(address string, route Route) {
+	if n.routes.Remove(address); route.Name == route.Stored {
+		tenant.Rename(route.Stored, "")
+		return
+	}
+	route = Route{Stored: route.Stored, Name: route.Name}
+	n.used.Store(true)
+	n.routes.Add(route.Stored, route)
+	n.routes.Add(route.Name, route)
+	tenant.Rename(route.Stored, route.Name)
+}
+
+// MovedError redirects a client of Git over HTTP to the present name.
+type MovedError struct{ Name string }
+
+func (e MovedError) Error() string { return "the repository is now named " + e.Name }
+
+// Reroute is for a session whose route has failed with err. It returns nil if the session has a new one, and may try again.
+func (s *Session) Reroute(err error) error {
+	if !errors.Is(err, ErrRenamed) || s.Names == nil {
+		return err
+	}
+	if s.reroutes++; s.reroutes > MaxReroutes {
+		return err
+	}
+	s.Route = s.Route.Outdated()
+	return s.Reauthorize(s)
+}

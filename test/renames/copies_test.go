@@ -1,0 +1,169 @@
+package renames_test
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api/types"
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/test/harness"
+)
+
+// family makes acme/app, transfers it by way of another name, and forks it for a third owner.
+func (h *host) family() (parent, fork *gittest.Repo) {
+	parent, fork = h.seed("acme/app"), gittest.New(h.t, git.SHA1)
+	h.LFS(h.Token, 0, "acme/app").Upload("a large file")
+	h.Quorate("repo", "rename", "acme/app", "acme/tool")
+	h.Quorate("repo", "rename", "acme/tool", "newco/app")
+	h.Quorate("repo", "fork", "newco/app", "third/app")
+	fork.Git("pull", h.Remote(0, "third/app"), "main")
+	require.NoError(h.t, push(fork, h.Remote(0, "third/app")))
+	return parent, fork
+}
+
+// hasFamily requires all that family has made.
+func (h *host) hasFamily(parent, fork *gittest.Repo) {
+	h.t.Helper()
+	for _, name := range []string{"newco/app", "acme/tool", "acme/app"} {
+		h.serves(h.newco, name, parent)
+		h.hides(h.acme, name)
+	}
+	h.serves(h.Token, "third/app", fork)
+	require.Equal(h.t, "newco/app", h.Show("third/app").ForkOf)
+}
+
+func TestNamesComeThroughABackup(t *testing.T) {
+	t.Parallel()
+	old, folder, part := newHost(t, small...), filepath.Join(t.TempDir(), "all"), filepath.Join(t.TempDir(), "part")
+	parent, fork := old.family()
+	old.Quorate("backup", folder)
+	old.Quorate("backup", part, "--prefix=newco/")
+	saved := time.Now().UTC().Format(time.RFC3339Nano)
+
+	h := newHost(t, small...)
+	h.Try("restore", folder, "--prefix=acme/").Fails(t, "no such repository")
+	h.NewRepo("third/app")
+	h.Try("restore", folder, "third/app").Fails(t, "another repository has the name third/app")
+	h.Quorate("repo", "purge", "--yes", "third/app")
+	h.Quorate("restore", part, "newco/app")
+	require.Equal(t, []string{"newco/app"}, h.names(h.Token, ""))
+	h.Quorate("restore", folder)
+	h.hasFamily(parent, fork)
+	require.True(t, h.LFS(h.Token, 0, "third/app").Has("a large file"))
+	require.Equal(t, []string{"newco/app", "third/app"}, h.names(h.Token, ""))
+
+	// A backup from before a transfer does not undo it.
+	require.NoError(t, push(parent, h.Remote(0, "newco/app")))
+	h.Quorate("repo", "rename", "newco/app", "acme/final")
+	h.Try("restore", folder, "--prefix=newco/", "--force").Fails(t, "renamed to acme/final")
+	h.Quorate("restore", folder, "newco/app", "--force")
+	parent.Git("reset", "--hard", "HEAD~")
+	h.serves(h.acme, "acme/final", parent)
+	h.hides(h.newco, "newco/app")
+
+	// A point in time is found in the history, and in the backup once the history does not reach it.
+	at := old.Show("newco/app").Position
+	require.NoError(t, push(parent, old.Remote(0, "newco/app")))
+	old.Quorate("repo", "restore", "newco/app", fmt.Sprint("--position=", at))
+	parent.Git("reset", "--hard", "HEAD~")
+	old.serves(old.newco, "newco/app", parent)
+	require.NoError(t, push(parent, h.Remote(0, "acme/final")))
+	h.Quorate("repo", "restore", "acme/final", "--backup", folder, "--time", saved)
+	parent.Git("reset", "--hard", "HEAD~")
+	h.serves(h.acme, "acme/final", parent)
+}
+
+func TestAnImportGoesToThePresentName(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, small...)
+	h.Quorate("repo", "create", "acme/app")
+	h.Quorate("repo", "rename", "acme/app", "newco/app")
+	source := gittest.New(t, git.SHA1)
+	source.Commit("first", "file", "text")
+	imports := func(token, name string) harness.Result {
+		return harness.Run(t, []string{"QUORATE_URL=" + h.URLs[1], "QUORATE_TOKEN=" + token}, "import", name, source.Dir, "--force")
+	}
+	require.NotZero(t, imports(h.token("admin:acme/*"), "acme/app").Code)
+	imports(h.token("admin:newco/*"), "newco/app").OK(t)
+	h.serves(h.newco, "newco/app", source)
+}
+
+func TestAnErasureFindsRelativesAndBackupsUnderOtherNames(t *testing.T) {
+	t.Parallel()
+	h, folder := newHost(t, small...), filepath.Join(t.TempDir(), "backup")
+	parent, _ := h.family()
+	h.Quorate("backup", folder)
+	secret := parent.ID("HEAD:file").String()
+	h.Quorate("repo", "purge", "--yes", "newco/app")
+	found := h.Try("repo", "erase", "newco/app", secret, "--backup", folder, "--yes")
+	require.Contains(t, found.Stdout, "third/app", found.Stderr)
+	require.Contains(t, found.Stdout, filepath.Join(folder, "acme/app.git"))
+	h.REST(h.token("admin:newco/*"), 1).Call("GET repos/newco/app/-/relatives", "").Is(http.StatusOK, `"names":[]`, `"others":true`)
+
+	h.Stop("node1")
+	out := filepath.Join(t.TempDir(), "out.git")
+	harness.Run(t, nil, "export", "--data", h.Process("node1").Data, "third/app", out).OK(t)
+	require.Equal(t, parent.ID("HEAD").String(), parent.Git("--git-dir", out, "rev-parse", "main~"))
+}
+
+func (h *host) follower(flags ...string) *host {
+	c := harness.Start(h.t, slices.Concat(small, []string{"--follow", h.Dir}, flags)...)
+	return &host{Cluster: c, t: h.t, acme: h.acme, newco: h.newco}
+}
+
+func (h *host) awaitNames(want ...string) {
+	h.t.Helper()
+	harness.Eventually(h.t, func() error {
+		page, err := h.API.ListRepos(h.t.Context(), types.ListReposParams{})
+		if err == nil && !slices.EqualFunc(page.Repos, want, func(repo types.ListedRepo, name string) bool { return repo.Name == name }) {
+			err = fmt.Errorf("still %+v", page)
+		}
+		return err
+	})
+}
+
+func TestNamesComeThroughASwitchAndAForcedPromotion(t *testing.T) {
+	t.Parallel()
+	east := newHost(t, small...)
+	west := east.follower()
+	parent, fork := west.family()
+	west.hasFamily(parent, fork)
+	require.NoError(t, push(parent, west.RemoteAs(west.newco, 1, "acme/app")))
+	west.awaitNames("newco/app", "third/app")
+
+	west.Quorate("promote")
+	west.hasFamily(parent, fork)
+	east.Quorate("repo", "rename", "newco/app", "acme/final")
+	east.serves(east.acme, "acme/final", parent)
+	east.hides(east.newco, "newco/app")
+	east.awaitNames("acme/final", "third/app")
+
+	west.Kill("gateway1", "gateway2")
+	east.Quorate("promote", "--accept-loss")
+	require.NoError(t, push(parent, east.RemoteAs(east.acme, 1, "acme/final")))
+	east.Quorate("repo", "rename", "acme/final", "newco/app")
+	east.Quorate("repo", "fork", "newco/app", "fourth/app")
+	east.hasFamily(parent, fork)
+	west.Up()
+	west.awaitNames("fourth/app", "newco/app", "third/app")
+	west.hasFamily(parent, fork)
+}
+
+func TestFollowersOfAPrefixServeBothSidesOfATransfer(t *testing.T) {
+	t.Parallel()
+	east := newHost(t, small...)
+	ofAcme, ofNewco := east.follower("--follow-prefix=acme/"), east.follower("--follow-prefix=newco/")
+	parent, fork := east.family()
+	for _, cache := range []*host{ofAcme, ofNewco} {
+		require.NoError(t, push(parent, cache.RemoteAs(cache.newco, 1, "newco/app")))
+		cache.hasFamily(parent, fork)
+		require.True(t, cache.LFS(cache.newco, 0, "newco/app").Has("a large file"))
+	}
+}
