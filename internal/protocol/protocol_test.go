@@ -132,7 +132,7 @@ func TestWithIDCopiesEveryField(t *testing.T) {
 		ReceivedMs: 3, Rejected: &pb.Outcome{}, ExpiryQuorum: 2, Issuers: []string{"admin"}, Trace: []byte("trace"), ComputedFrom: []byte("body"),
 		Options: []string{"ci.skip"}, Allowance: &pb.Allowance{}, SigningKey: []byte{1}, OnBehalfOf: "ada", Rewinds: []*pb.Rewinds{{}}, NewTimeline: &pb.Reset{Id: 1}, Term: 1, Restores: true, Lineage: 1,
 		Staging: &pb.Staging{}, Replace: &pb.Replace{}, Consumed: []*pb.Consumed{{}}, ResumesLandings: true,
-		IfLastEntry: []byte("last"),
+		IfLastEntry: []byte("last"), Name: "name",
 	}
 	for field, value := range reflect.ValueOf(push).Elem().Fields() {
 		require.False(t, field.IsExported() && value.IsZero(), "this test must set %s", field.Name)

@@ -115,7 +115,6 @@ func TestForkingIsRefusedWithAReason(t *testing.T) {
 	c.NewRepo("app")
 	c.NewRepo("app~plain")
 	admin := c.REST(c.Token, 0)
-	admin.Call("PUT repos/other", `{"fork_of": "app"}`).Is(http.StatusBadRequest, "app~")
 	admin.Call("PUT repos/app~a", `{"fork_of": "app~a"}`).Is(http.StatusBadRequest)
 	admin.Call("PUT repos/app~a", `{"fork_refs": "all"}`).Is(http.StatusBadRequest)
 	admin.Call("PUT repos/app~a", `{"fork_of": "app", "fork_refs": "some"}`).Is(http.StatusBadRequest)

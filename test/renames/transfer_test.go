@@ -87,7 +87,8 @@ func TestNoEndpointServesTheOldOwner(t *testing.T) {
 	bodies := map[string]string{
 		"commits": `{"branch": "main", "old": "` + id + `", "message": "m", "author": {"name": "a", "email": "a@b"}, "changes": [{"path": "f", "content": "x"}]}`,
 		"refs":    `{"updates": [{"ref": "refs/heads/new", "new": "` + id + `"}]}`, "rename": `{"name": "acme/back"}`,
-		"objects": `{"rev": "main", "paths": ["file"]}`, "merge": `{"branch": "main", "source": "main"}`, "protections": `{"pattern": "refs/heads/*", "no_force": true}`,
+		"objects": `{"objects": [{"rev": "main", "path": "file"}]}`, "merge": `{"branch": "main", "source": "main", "dry_run": true}`,
+		"protections": `{"pattern": "refs/heads/*", "no_force": true}`,
 	}
 	queries := map[string]string{
 		"GET raw": "?rev=main&path=file", "GET blame": "?rev=main&path=file", "GET compare": "?base=main&head=main", "GET archive": "?rev=main",
@@ -98,7 +99,7 @@ func TestNoEndpointServesTheOldOwner(t *testing.T) {
 	for _, path := range slices.Sorted(maps.Keys(spec.Paths.Map())) {
 		rest, ofRepo := strings.CutPrefix(path, "/repos/{name}")
 		for method, operation := range spec.Paths.Value(path).Operations() {
-			if !ofRepo || method+rest == http.MethodPut {
+			if !ofRepo || method+rest == http.MethodPut || operation.OperationID == "listPushedObjects" { // That takes no ordinary token.
 				continue
 			}
 			// A gateway that has not heard of a repository's rename has only the handler's own checks to go by.
@@ -116,14 +117,9 @@ func TestNoEndpointServesTheOldOwner(t *testing.T) {
 				c.REST(c.Token, 0).Call("POST repos/"+name+"/-/rename", `{"name": "newco/`+name+`"}`).Is(http.StatusOK)
 				before := c.Show("newco/" + name).Position
 				answer := c.REST(admin, 1).Call(method+" repos/"+name+rest+queries[method+" "+call], body)
-				require.GreaterOrEqual(t, answer.Status, http.StatusBadRequest, answer.Body)
-				require.Less(t, answer.Status, http.StatusInternalServerError, answer.Body)
+				answer.Is(http.StatusNotFound, "no such repository")
 				require.Empty(t, answer.Header.Get(types.PositionHeader)+answer.Header.Get("ETag"))
-				require.NotContains(t, answer.Body, "newco")
 				require.Equal(t, before, c.Show("newco/"+name).Position)
-				if answer.Status != http.StatusNotFound {
-					t.Log(answer.Body)
-				}
 			})
 		}
 	}

@@ -76,7 +76,7 @@ func (e *Error) Error() string { return e.Message }
 // PrimaryHeader has a follower pass a listing of repositories on to its primary, if it is "true".
 const PrimaryHeader = "Quorate-Primary"
 
-// StoredNamesHeader, if it is "true", has an admin of everything name and list repositories by their stored names, as a backup does.
+// StoredNamesHeader has an admin of everything name and list repositories by their stored names, as a backup does, if it is "true".
 const StoredNamesHeader = "Quorate-Stored-Names"
 
 // ProofHeader carries the result of auth.Prove.

@@ -20,7 +20,7 @@ func newSession(t *testing.T) *gateway.Session {
 // A new field fails this test until HeaderFor passes it on, or it is listed as one that each gateway works out for itself.
 func TestAFollowerPassesOnAllThatItsClientChose(t *testing.T) {
 	ownOfEach := []string{
-		"Ctx", "Repo", "Subject", "Issuers", "MayWrite", "Writable", "Stateful", "SizeHint", "Memory", "Authorized", "Conn", "Follows",
+		"Ctx", "Repo", "Subject", "Issuers", "MayWrite", "Writable", "Stateful", "SizeHint", "Memory", "Authorized", "Conn", "Follows", "Names",
 	}
 	for field := range reflect.TypeFor[gateway.Session]().Fields() {
 		if !field.IsExported() || slices.Contains(ownOfEach, field.Name) {
@@ -37,6 +37,8 @@ func TestAFollowerPassesOnAllThatItsClientChose(t *testing.T) {
 			value.Set(reflect.MakeSlice(field.Type, 1, 1))
 		case reflect.Pointer:
 			value.Set(reflect.New(field.Type.Elem()))
+		case reflect.Struct: // Of a route, the client chooses only this.
+			value.Set(reflect.ValueOf(gateway.Route{AsStored: true}))
 		default:
 		}
 		require.NotEqual(t, without, HeaderFor(s), field.Name)

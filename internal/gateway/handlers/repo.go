@@ -215,10 +215,10 @@ func (s *Server) pruneRepo(c *call) error    { return s.destroy(c, pb.Op_OP_PRUN
 func (s *Server) destroy(c *call, op pb.Op) error {
 	meant, err := c.generation()
 	var state *pb.State
-	if err == nil {
+	if err == nil && meant != 0 {
 		state, _, err = s.stateOf(c)
 	}
-	if err == nil && (meant == 0 || meant == state.GetMeta().GetGeneration()) { // Otherwise the write is refused, or gets its key's first answer.
+	if err == nil && meant == state.GetMeta().GetGeneration() { // Otherwise the write is refused, or gets its key's first answer.
 		err = s.destroyStage(c, 0)
 	}
 	if err == nil {

@@ -48,7 +48,8 @@ func (s *Server) follow(c *call, address string, r route) error {
 		guess = guess.Outdated()
 	}
 	found, hidden, err := s.Names.Follow(c.asker(), guess, r.scope)
-	if err != nil {
+	// A repository that is too damaged to be read can still be purged. Its replicas then check the name.
+	if err != nil && (r.path != repoPath+"/-/purge" || !errors.Is(err, router.ErrNoQuorum) || c.rerouted) {
 		return err
 	}
 	c.take(found)

@@ -88,6 +88,13 @@ func (o *op) justified(v *version, outcome *pb.Outcome) bool {
 	} else if protocol.IsVerbatim(push) && push.Meta.Origin.Term < v.Meta.GetOrigin().GetTerm() {
 		return outcome.Verdict == pb.Verdict_DENIED
 	}
+	misnamed := v.Meta.GetStorageId() != 0 && push.Name != v.Meta.Naming.GetName() && !protocol.IsVerbatim(push)
+	if push.Op == pb.Op_OP_NAME {
+		misnamed = push.Meta.Naming.Count != v.Meta.GetNaming().GetCount()+1
+	}
+	if misnamed || outcome.Verdict == pb.Verdict_RENAMED {
+		return misnamed && outcome.Verdict == pb.Verdict_RENAMED
+	}
 	switch outcome.Verdict {
 	case pb.Verdict_NO_REPOSITORY:
 		return !found

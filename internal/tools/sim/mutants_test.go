@@ -25,6 +25,13 @@ type mutant struct{ name, file, from, to string }
 
 var mutants = []mutant{
 	{"a create destroys a deleted repository", "consensus/policy/administer.go", "meta.GetStorageId() != 0:", "false:"},
+	{"rule 25 takes the old owner's push", "consensus/policy/naming.go", "push.Name != protocol.NameIn(meta) &&", "false &&"},
+	{"rule 25 takes names at any count", "consensus/policy/naming.go", "asked.Count != meta.GetNaming().GetCount()+1", "false"},
+	{"rule 25 creates over an alias", "consensus/policy/naming.go", "case protocol.IsAlias(meta), ", "case "},
+	{"rule 25 writes an alias over a repository", "consensus/policy/naming.go", `asked.AliasOf != "" && meta.StorageId != 0`, "false"},
+	{"rule 25 does not stop a rival", "protocol/naming.go", "return StopRival", "return WriteAlias"},
+	{"rule 25 lets a slow claimant lower its alias's count", "protocol/naming.go", "return ClaimantChanged", "return WriteAlias"},
+	{"rule 25 tells the old owner who won a race", "consensus/coordinator/ballot.go", "p.Name == ran.Name && ", ""},
 	{"rule 24 applies no entry with earlier rules", "consensus/replica/evaluate.go", "earlier && e.won != nil", "false"},
 	{"rule 24 judges such an entry by today's rules", "consensus/replica/evaluate.go", "e.view.HasDroppedRules(push)", "false"},
 	{"rule 24 takes no objects", "consensus/replica/earlier.go", "case push.Pack == nil && len(push.Updates) == 0:", "case true:"},
@@ -205,6 +212,7 @@ func TestMutants(t *testing.T) {
 	require.True(t, t.Run("and those of an emptied holder", TestScenariosOfAnEmptiedHolder))
 	require.True(t, t.Run("and those of refills", TestScenariosOfRefills))
 	require.True(t, t.Run("and those of comparisons", TestScenariosOfComparisons))
+	require.True(t, t.Run("and those of renames", TestScenariosOfRenames))
 	assertions, err := filepath.Abs("../../protocol/assert.go")
 	require.NoError(t, err)
 	noAssertions := filepath.Join(t.TempDir(), "assert.go")

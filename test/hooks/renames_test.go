@@ -1,0 +1,49 @@
+package hooks
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/test/harness"
+)
+
+func TestScriptsGoByThePresentNameAndApproveNoPushOfTheOldOwner(t *testing.T) {
+	h := newHost(t)
+	token := func(glob string) string {
+		return strings.TrimSpace(h.Quorate("token", "create", "--repo", glob, "--scope=write"))
+	}
+	awaitNote := func(name, want string) {
+		t.Helper()
+		harness.Eventually(t, func() error {
+			if text, err := os.ReadFile(filepath.Join(h.notes, name)); err != nil || string(text) != want {
+				return fmt.Errorf("%s has %q, and not %q", name, text, want)
+			}
+			return nil
+		})
+	}
+	h.write("pre-receive", `read old new ref; echo "$QUORATE_REPOSITORY $(git log -1 --format=%s $new)" >>"$NOTES/asked"
+until [ -e "$NOTES/go" ]; do sleep 0.1; done`)
+	h.write("post-receive", `read old new ref; echo "$QUORATE_REPOSITORY $(git log -1 --format=%s $new)" >>"$NOTES/told"`)
+	work, old := h.NewRepo("acme/app"), h.RemoteAs(token("acme/*"), 0, "acme/app")
+	work.Commit("late")
+	failed := make(chan error)
+	go func() {
+		_, err := work.Try(nil, "push", old, "main")
+		failed <- err
+	}()
+	awaitNote("asked", "acme/app late\n") // The gateway has checked all that it can, so only the replicas stand in the way.
+	h.Quorate("repo", "rename", "acme/app", "newco/app")
+	require.NoError(t, os.WriteFile(filepath.Join(h.notes, "go"), nil, 0o600))
+	require.ErrorContains(t, <-failed, "not found")
+	require.Empty(t, work.Git("ls-remote", "origin"))
+
+	work.Commit("welcome")
+	work.Git("push", h.RemoteAs(token("newco/*"), 0, "newco/app"), "main")
+	awaitNote("asked", "acme/app late\nnewco/app welcome\n")
+	awaitNote("told", "newco/app welcome\n")
+}
