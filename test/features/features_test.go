@@ -24,7 +24,7 @@ import (
 func TestMain(m *testing.M) { harness.Main(m) }
 
 const (
-	app, fork = "acme/app", "acme/app~fork"
+	app, fork = "acme/app", "acme/fork"
 	// fileBytes is far more than all the Git objects, so a tenant's bytes tell how many files it pays for.
 	fileBytes = 1 << 20
 	full      = "over the tenant's limit"
@@ -34,6 +34,8 @@ const (
 type customer struct {
 	*testing.T
 	work *gittest.Repo
+	// name is app's present one.
+	name string
 	// files are those that app must have, and lock the id of its lock.
 	files []string
 	lock  string
@@ -67,7 +69,7 @@ func (u *customer) use(at *harness.Cluster, repo, step string) (file string) {
 func (u *customer) requireAll(at *harness.Cluster, after string, repos, moreFiles int) {
 	u.Helper()
 	for i, file := range u.files {
-		require.True(u, at.LFS(at.Token, 0, app).Has(file), "file %d after %s", i, after)
+		require.True(u, at.LFS(at.Token, 0, u.name).Has(file), "file %d after %s", i, after)
 	}
 	clone := withLFS(u.T)
 	clone.Git("remote", "add", "origin", at.Remote(0, app))
@@ -96,10 +98,10 @@ func TestEveryFeatureGoesWhereverItsRepositoryDoes(t *testing.T) {
 	hooks.Script("post-receive", `read old new ref; echo "$QUORATE_REPOSITORY has $(git log -1 --format=%s $new)"`)
 	c.Quorate("tenant", "set", "acme/", "--max-repos=2")
 	c.Quorate("repo", "create", app)
-	u := &customer{T: t, work: withLFS(t)}
+	u := &customer{T: t, work: withLFS(t), name: app}
 	add := func(at *harness.Cluster, step string) {
 		t.Helper()
-		u.files = append(u.files, u.use(at, app, step))
+		u.files = append(u.files, u.use(at, u.name, step))
 	}
 	add(c, "the first push")
 	u.lock = c.LFS(c.Token, 0, app).Lock("a.bin")
@@ -146,6 +148,13 @@ func TestEveryFeatureGoesWhereverItsRepositoryDoes(t *testing.T) {
 	c.LFS(c.Token, 0, app).Call("GET locks", "").Is(http.StatusOK, `"locks":[]`)
 	c.Quorate("restore", backup, app, "--force")
 	u.requireAll(c, "a restore", 2, 1)
+
+	c.Quorate("repo", "rename", app, "newco/app")
+	u.requireUsage(c, "a transfer", 1, 1)
+	u.name = "acme/renamed" // The clones below still use the old address.
+	c.Quorate("repo", "rename", "newco/app", u.name)
+	add(c, "a rename")
+	u.requireAll(c, "a rename", 2, 1)
 
 	follower := harness.StartForHooks(t, "--nodes=1", "--replicas=1", "--groups=64", "--follow", c.Dir)
 	add(follower, "a push through a follower")

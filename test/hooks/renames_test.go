@@ -20,15 +20,15 @@ func TestScriptsGoByThePresentNameAndApproveNoPushOfTheOldOwner(t *testing.T) {
 	awaitNote := func(name, want string) {
 		t.Helper()
 		harness.Eventually(t, func() error {
-			if text, err := os.ReadFile(filepath.Join(h.notes, name)); err != nil || string(text) != want {
+			if text, err := os.ReadFile(filepath.Join(h.Notes, name)); err != nil || string(text) != want {
 				return fmt.Errorf("%s has %q, and not %q", name, text, want)
 			}
 			return nil
 		})
 	}
-	h.write("pre-receive", `read old new ref; echo "$QUORATE_REPOSITORY $(git log -1 --format=%s $new)" >>"$NOTES/asked"
+	h.Script("pre-receive", `read old new ref; echo "$QUORATE_REPOSITORY $(git log -1 --format=%s $new)" >>"$NOTES/asked"
 until [ -e "$NOTES/go" ]; do sleep 0.1; done`)
-	h.write("post-receive", `read old new ref; echo "$QUORATE_REPOSITORY $(git log -1 --format=%s $new)" >>"$NOTES/told"`)
+	h.Script("post-receive", `read old new ref; echo "$QUORATE_REPOSITORY $(git log -1 --format=%s $new)" >>"$NOTES/told"`)
 	work, old := h.NewRepo("acme/app"), h.RemoteAs(token("acme/*"), 0, "acme/app")
 	work.Commit("late")
 	failed := make(chan error)
@@ -38,7 +38,7 @@ until [ -e "$NOTES/go" ]; do sleep 0.1; done`)
 	}()
 	awaitNote("asked", "acme/app late\n") // The gateway has checked all that it can, so only the replicas stand in the way.
 	h.Quorate("repo", "rename", "acme/app", "newco/app")
-	require.NoError(t, os.WriteFile(filepath.Join(h.notes, "go"), nil, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(h.Notes, "go"), nil, 0o600))
 	require.ErrorContains(t, <-failed, "not found")
 	require.Empty(t, work.Git("ls-remote", "origin"))
 
