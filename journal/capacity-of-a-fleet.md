@@ -46,3 +46,9 @@ In the second run, the gateways' own logs give 18 ms at the median and 269 at p9
 
 So the fleet grows at 0.8 of linear or better while no repository stands out, and took 25,000 with no failure. **The p99 is missed because of the busiest repositories.**
 Under Zipf's law the first takes 7.6% of any load, which is 1,900 pushes a second here, and nearly all that one of these machines can do. More machines do not help it. 50,000 was not tried, as that repository alone would need 3,800.
+
+## A wrong guess about the busiest repository
+
+A repository has one entry in flight, so we guessed that a pack of megabytes holds up every push behind it. One repository took 2,500 pushes a second on a quiet machine, with three cores for each node, with and without packs over 50 KB.
+The p99 was 60, 25 and 34 ms with them, and 27, 28 and 18 without. Large packs add tens of milliseconds, not hundreds. On the fleet, its nodes were short of processors: they also had their share of all other repositories.
+Placing by load moves those away, but not within a run of 25 s.

@@ -15,3 +15,20 @@ The checker passed in every run, and no push failed. Each cell has the three run
 
 **The capacity's median fell by 8%,** where the aim was a rise of 30%. It follows the stolen time closely, but at equal theft the new build is about 8% lower too, and [three other pairs](one-line.md) gave 4 to 5%.
 Saturated pushes did not fall, so the cost is probably on the path of a read. It has not been profiled.
+
+## Further rows
+
+`6adb15dc` and `9e169958` ran alternately in the same way. The checker passed in every run.
+
+| Row | `6adb15dc` | `9e169958` |
+|---|---|---|
+| `beside-large`: times calm | 20, 72, 49 | **2.3, 1.8, 2.5** |
+| Its p99, ms; large pushes that were done | 369, 613, 362; 70, 81, 106 | 26, 24, 21; 43, 44, 47 |
+| `beside-forks`: times calm | 30, 27, 26 | **0.90, 0.94, 1.15** |
+| `large-push`: a gigabyte, s | 6.1, 6.5, 6.5 | **2.3, 2.0, 2.1** |
+| Each megabyte of a smaller one, ms | 27, 32, 27 | 17, 10, 11 |
+| `kill`: times calm | 1.6, 1.1, 1.4 | 0.5, 1.3, 1.6 |
+| `latency`: p99, ms | 11.1, 10.8, 12.5 | 41.7 with 24% stolen, 8.5, 17.9 |
+| `race`: p99, ms | 25.1, 22.3, 21.4 | 23.2, 24.6, 23.4 |
+| `return`: current after, s, on a host that stole half | 4.7, 5.0, 11.7 | 11.4, 7.5, 13.3 |
+| The same on a quiet host | 3.8, 2.7, 3.1 | 3.2, 3.1, 3.2 |
