@@ -21,6 +21,11 @@ const (
 	maxIdleClaims = 8
 	// Those are spread as if all of a node's groups had to be claimed in claimAllIn. When a zone fails, every node has many.
 	claimAllIn = 10 * time.Second
+	// A node with few groups, as in a fleet, claims one every fewClaimsGap. A push would otherwise meet most of them first.
+	fewClaimsGap = 20 * time.Millisecond
+	// A member's groups are taken over once it has been overdue for fewClaimsGap, a round trip, and takeOverPerGroup for each
+	// of this node's groups. So the more work a false alarm would cause, the longer it must last.
+	takeOverPerGroup = 50 * time.Microsecond
 )
 
 // claimQueue holds the groups that may lack a coordinator.
@@ -31,6 +36,8 @@ type claimQueue struct {
 	held map[uint32]*pb.Epoch
 	// due is set while the idle groups are about to be listed again.
 	due bool
+	// doubted has the members for which takeOverLater is waiting.
+	doubted map[string]bool
 	// pacer spaces the claims of idle groups, and pacing is set while one waits for it.
 	pacer  *protocol.Pacer
 	pacing bool
@@ -42,15 +49,37 @@ func (c *Coordinator) claimAheadLater() {
 	}
 	c.claims.due = true
 	c.Env.After(claimAheadAfter, func() {
-		c.claims.due, c.claims.idle = false, nil
-		for _, group := range c.Map.GroupsOf(c.Self) {
-			// The others may hold repositories that owe a reset.
-			if c.terms[group] == nil && (c.Holds(group) || protocol.ReopeningID(c.Map.Config(group)) != 0) {
-				c.claims.idle = append(c.claims.idle, group)
-			}
-		}
-		c.claimQueued()
+		c.claims.due = false
+		c.claimIdle()
 	})
+}
+
+// takeOverLater claims a member's groups if it stays silent. Gateways then learn of the new coordinator
+// with the advertisement, and their pushes wait neither for the silence to be found nor for a claim.
+func (c *Coordinator) takeOverLater(member string) {
+	if c.claims.doubted[member] || c.Env.Health(member) > protocol.Overdue {
+		return
+	}
+	c.claims.doubted[member] = true
+	wait := fewClaimsGap + c.Env.RoundTrip() + time.Duration(len(c.Map.GroupsOf(c.Self)))*takeOverPerGroup
+	c.Env.After(wait, func() {
+		delete(c.claims.doubted, member)
+		if c.Env.Health(member) <= protocol.Overdue {
+			c.claimIdle()
+			c.claimAheadLater() // The other members may begin to look only when these claims reach them.
+		}
+	})
+}
+
+func (c *Coordinator) claimIdle() {
+	c.claims.idle = nil
+	for _, group := range c.Map.GroupsOf(c.Self) {
+		// The others may hold repositories that owe a reset.
+		if c.terms[group] == nil && (c.Holds(group) || protocol.ReopeningID(c.Map.Config(group)) != 0) {
+			c.claims.idle = append(c.claims.idle, group)
+		}
+	}
+	c.claimQueued()
 }
 
 func (c *Coordinator) claimQueued() {
@@ -74,7 +103,7 @@ func (c *Coordinator) claimQueued() {
 }
 
 func (o Options) idleClaimGap() time.Duration {
-	return min(claimAllIn/time.Duration(max(len(o.Map.GroupsOf(o.Self)), 1)), claimAheadAfter)
+	return min(claimAllIn/time.Duration(max(len(o.Map.GroupsOf(o.Self)), 1)), fewClaimsGap)
 }
 
 func (c *Coordinator) claimAhead(config *pb.Config) {

@@ -78,7 +78,7 @@ type Coordinator struct {
 func New(o Options) *Coordinator {
 	return &Coordinator{
 		Options: o, calls: call.NewTable(o.Env), terms: map[uint32]*term{},
-		claims: claimQueue{held: map[uint32]*pb.Epoch{}, pacer: protocol.NewPacer(o.Env, o.idleClaimGap)},
+		claims: claimQueue{held: map[uint32]*pb.Epoch{}, doubted: map[string]bool{}, pacer: protocol.NewPacer(o.Env, o.idleClaimGap)},
 		moves:  moves{groups: map[uint32]bool{}, pacer: protocol.NewPacer(o.Env, o.BackgroundGap)}, pace: pace{late: map[string]bool{}},
 	}
 }
@@ -118,6 +118,7 @@ func (c *Coordinator) ReceiveVia(via string, from protocol.Peer, m *pb.Message) 
 // Changed tells the coordinator that a node came up or went down.
 func (c *Coordinator) Changed(node string, up bool) {
 	c.calls.Changed(node, up)
+	c.takeOverLater(node)
 	c.claimAheadLater()
 }
 

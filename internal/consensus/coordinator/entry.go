@@ -140,7 +140,9 @@ func (e *proposal) commit() {
 	r.coordinator.Undecided.remove(r)
 	e.poll.close()
 	r.proposal, r.phase, r.state = nil, settled, e.next
-	r.fenced = r.fenced || e.origin != adopted
+	if r.fence == 0 && e.origin != adopted {
+		r.fence = e.next.Position
+	}
 	entries.Inc()
 	r.publish()
 	holders := e.poll.holders()

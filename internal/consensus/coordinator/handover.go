@@ -31,6 +31,7 @@ func (c *Coordinator) candidates(config *pb.Config) []string {
 // Slowed tells the coordinator that a node turned slow or overdue. Others are asked in its place and, if that lasts, its idle groups are claimed.
 func (c *Coordinator) Slowed(node string) {
 	c.calls.Changed(node, false)
+	c.takeOverLater(node)
 	c.Env.After(slowClaimsAfter, func() {
 		if c.Env.Health(node).IsSlow() {
 			c.claimAheadLater()

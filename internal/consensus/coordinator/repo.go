@@ -27,9 +27,9 @@ type repo struct {
 	name        string
 	phase       phase
 	state       *pb.State
-	// fenced is set once an entry made in this epoch has committed. Nothing
-	// that an earlier epoch left behind can commit after that.
-	fenced bool
+	// fence, unless zero, is the position of the first entry made in this epoch that has committed.
+	// Nothing that an earlier epoch left behind can commit there or later.
+	fence uint64
 
 	turns    turns
 	throttle throttle

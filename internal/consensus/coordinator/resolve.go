@@ -18,7 +18,7 @@ func (c *Coordinator) resolve(req request) {
 	}
 	r := t.repo(req.Repo)
 	sameEpoch := protocol.CompareEpochs(asked.Epoch, t.epoch) == 0
-	if p := r.pending[string(asked.Id)]; p != nil || !sameEpoch && !r.fenced && r.awaitsRun(nil) {
+	if p := r.pending[string(asked.Id)]; p != nil || !sameEpoch && r.fence == 0 && r.awaitsRun(nil) {
 		c.answer(req, nil, &pb.Message_Refusal{Refusal: &pb.Refusal{Why: pb.Why_BUSY, Detail: "the push is in progress", Running: r.awaitsRun(p)}})
 		return
 	}
@@ -33,7 +33,13 @@ func (c *Coordinator) resolve(req request) {
 		}
 		t.banned[string(asked.Id)] = true
 	}
-	r.wait(waiter{asker: req, met: func() bool { return sameEpoch || r.fenced }, done: func() { r.answerPosition(req) }})
+	r.wait(waiter{asker: req, met: func() bool { return sameEpoch || r.fence > 0 }, done: func() {
+		if sameEpoch {
+			r.answerPosition(req, r.state.Position)
+		} else { // Mostly that is where the asker began, and it need not look.
+			r.answerPosition(req, r.fence-1)
+		}
+	}})
 }
 
 // awaitsRun reports whether a run that is getting further holds up p's ballot or, if p is nil or has its votes, the entry in flight.
@@ -57,11 +63,11 @@ func (c *Coordinator) advance(req request) {
 		met:   func() bool { return r.state.Position >= req.GetAdvance().Position },
 		done: func() {
 			r.publish()
-			r.answerPosition(req)
+			r.answerPosition(req, r.state.Position)
 		},
 	})
 }
 
-func (r *repo) answerPosition(req request) {
-	r.coordinator.answer(req, r.term.epoch, &pb.Message_Fenced{Fenced: &pb.Fenced{Position: r.state.Position}})
+func (r *repo) answerPosition(req request, position uint64) {
+	r.coordinator.answer(req, r.term.epoch, &pb.Message_Fenced{Fenced: &pb.Fenced{Position: position}})
 }

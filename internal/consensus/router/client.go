@@ -36,6 +36,7 @@ type Client struct {
 	detours map[string]detour
 	// unwritable has the nodes whose last answer to a probe said that their disks are full or failing.
 	unwritable map[string]bool
+	doubts     doubts
 	clock      runningClock
 	// locating holds, for each repository being probed, those who came too late for that probe.
 	locating map[string][]locator
@@ -56,11 +57,13 @@ func New(env protocol.Env, cluster *protocol.Map) *Client {
 		env: env, cluster: cluster, calls: call.NewTable(env),
 		clock: runningClock{env: env}, groups: map[uint32]*group{}, detours: map[string]detour{}, locating: map[string][]locator{},
 		unwritable: map[string]bool{}, doubling: doubling{count: cluster.Doublings()},
+		doubts: doubts{Env: env, since: map[string]time.Time{}, toldAt: map[partners]time.Time{}},
 	}
 }
 
 // Receive handles a message addressed to the client.
 func (c *Client) Receive(from protocol.Peer, m *pb.Message) {
+	delete(c.doubts.since, from.Node)
 	if relay := m.GetRelay(); relay != nil {
 		from, m = protocol.Peer{Node: relay.Peer}, relay.Message
 	}

@@ -97,7 +97,7 @@ func (g *group) knownRoute() *route {
 	if node == "" || protocol.CompareEpochs(g.epoch, g.over) == 0 || g.epoch.Version != config.GetVersion() {
 		return nil
 	}
-	if !protocol.Avoids(config, g.client.env, node) {
+	if !g.client.avoids(config, node) {
 		return &route{g.epoch, node}
 	}
 	d, ok := g.client.detours[node]
@@ -175,8 +175,8 @@ func (s *search) next() {
 		s.end(nil)
 		return
 	}
-	nodes := protocol.Candidates(config, s.client.env)
-	if last := s.group.epoch.GetNode(); slices.Contains(nodes, last) && !protocol.Avoids(config, s.client.env, last) {
+	nodes := protocol.Candidates(config, &s.client.doubts)
+	if last := s.group.epoch.GetNode(); slices.Contains(nodes, last) && !s.client.avoids(config, last) {
 		nodes = slices.Insert(nodes, 0, last)
 	}
 	i := slices.IndexFunc(nodes, func(node string) bool { return !slices.Contains(s.asked, node) })
@@ -186,7 +186,7 @@ func (s *search) next() {
 	}
 	node := nodes[i]
 	s.asked = append(s.asked, node)
-	if protocol.Avoids(config, s.client.env, node) {
+	if s.client.avoids(config, node) {
 		s.tryOnTheSide(node, node, config)
 		s.next()
 		return
@@ -195,7 +195,7 @@ func (s *search) next() {
 		switch {
 		case answer.GetDone() != nil:
 			s.end(&route{answer.Epoch, node})
-		case answer.GetRefusal().GetWhy() == pb.Why_LOYAL && s.group.epoch != nil && protocol.Avoids(config, s.client.env, s.group.epoch.Node):
+		case answer.GetRefusal().GetWhy() == pb.Why_LOYAL && s.group.epoch != nil && s.client.avoids(config, s.group.epoch.Node):
 			s.loyal(config)
 		default:
 			s.next()
@@ -214,7 +214,7 @@ func (s *search) loyal(config *pb.Config) {
 		s.end(r)
 		return
 	}
-	for _, via := range protocol.Candidates(config, s.client.env) { // The quickest way wins.
+	for _, via := range protocol.Candidates(config, &s.client.doubts) { // The quickest way wins.
 		s.tryOnTheSide(via, s.group.epoch.Node, config)
 	}
 	if s.client.now().Sub(s.began) < s.client.slowAfter(stickFor) {

@@ -51,6 +51,8 @@ type probe struct {
 
 	// spared lists the nodes that have not been asked, as the others may be enough.
 	spared []string
+	// coordinator, unless empty, is the node that was asked because it coordinated the group.
+	coordinator string
 	// early is the piggybacked read, and its answer once that has come.
 	early   Early
 	replies []standing
@@ -116,7 +118,7 @@ func (c *Client) newProbe(repo string, waiting []locator) *probe {
 func (p *probe) open(wait time.Duration) {
 	p.client.calls.Close(&p.call)
 	p.config, p.call.Among = p.client.cluster.ConfigAndNodes(p.group)
-	p.healths.measure(p.client.env, p.call.Among)
+	p.healths.measure(&p.client.doubts, p.call.Among)
 	p.replies, p.awaited, p.early = p.room.replies[:0], 0, Early{}
 	p.split, p.outvoted, p.sentAt = false, nil, p.client.env.Now()
 	p.client.calls.Open(&p.call, wait)
@@ -145,7 +147,11 @@ func (p *probe) startLean() {
 	need, turn := len(p.call.Among)/2+1, int(p.client.env.Random()>>33)%max(len(p.call.Among), 1)
 	nodes := append(append(p.room.nodes[:0], p.call.Among[turn:]...), p.call.Among[:turn]...)
 	// The coordinator's replica is the first to publish, and alone knows that an entry is undecided.
-	moveToFront(nodes, slices.Index(nodes, p.client.group(p.group).epoch.GetNode()))
+	p.coordinator = p.client.group(p.group).epoch.GetNode()
+	moveToFront(nodes, slices.Index(nodes, p.coordinator))
+	if p.coordinator != "" && p.healths.Health(p.coordinator) <= protocol.Overdue { // This group's members may not know yet.
+		p.client.doubts.share(p.coordinator, nodes)
+	}
 	protocol.SortByHealth(nodes, p.config, &p.healths)
 	if len(nodes) == 0 || p.healths.Health(nodes[need-1]) < protocol.Recovering || protocol.IsMoving(p.config) {
 		p.start()
@@ -199,6 +205,11 @@ func (p *probe) unheard(node string) bool {
 	return !slices.ContainsFunc(p.replies, func(s standing) bool { return s.Node == node })
 }
 
+// awaitsFormerCoordinator reports whether the bare majority needs a node that the members have replaced. It may never answer.
+func (p *probe) awaitsFormerCoordinator() bool {
+	return len(p.spared) > 0 && p.coordinator != "" && p.unheard(p.coordinator) && p.coordinator != p.client.group(p.group).epoch.GetNode()
+}
+
 func (p *probe) question(position uint64, piggyback *pb.Read) *pb.Message {
 	all := &struct {
 		message pb.Message
@@ -227,6 +238,10 @@ func (p *probe) heard(from protocol.Peer, m *pb.Message) {
 		return
 	}
 	if answer.Unwritable { // A refusal must be able to say whether the others can write.
+		p.widen()
+	}
+	if p.awaitsFormerCoordinator() {
+		p.client.env.Ping(p.coordinator)
 		p.widen()
 	}
 	p.early.Reading = later(p.early.Reading, answer.Reading)
@@ -292,7 +307,7 @@ func (p *probe) advance() {
 }
 
 func (p *probe) late() {
-	p.healths.measure(p.client.env, p.call.Among)
+	p.healths.measure(&p.client.doubts, p.call.Among)
 	p.group = p.client.cluster.Group(p.repo) // The groups may have been doubled.
 	p.client.noteWait(p.group, &p.call)
 	// A newer configuration may have a majority.
@@ -327,12 +342,13 @@ func (p *probe) late() {
 		p.advance()
 		p.ask(p.awaited, nil)
 	}
+	spared := p.spared
+	p.ask(0, nil)
 	for _, node := range p.call.Among {
-		if p.unheard(node) && !slices.Contains(p.spared, node) {
-			p.client.env.Ping(node)
+		if p.unheard(node) && !slices.Contains(spared, node) {
+			p.client.doubt(node, p.call.Among)
 		}
 	}
-	p.ask(0, nil)
 	p.client.calls.Wait(&p.call, p.client.slowAfter(probeGap))
 }
 

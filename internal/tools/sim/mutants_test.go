@@ -58,7 +58,8 @@ var mutants = []mutant{
 	{"rule 6 does not check the objects", "consensus/policy/refs.go", "isCommit, peeled, err := objects.Target(u.New)", "isCommit, peeled, err := true, []byte(nil), error(nil)"},
 	{"rule 8 records without the objects", "consensus/replica/replay.go", "return errLacking", "continue"},
 	{"rule 10 rejects later arrivals", "consensus/coordinator/ballot.go", "p.arrival > b.before", "false"},
-	{"rule 11 commits no entry of its own", "consensus/coordinator/resolve.go", "sameEpoch || r.fenced", "true"},
+	{"rule 11 commits no entry of its own", "consensus/coordinator/resolve.go", "r.wait(waiter{asker: req, met: func() bool { return sameEpoch ||", "sameEpoch = true\nr.wait(waiter{asker: req, met: func() bool { return sameEpoch ||"},
+	{"rule 11 takes an adopted entry for its own", "consensus/coordinator/entry.go", "r.fence == 0 && e.origin != adopted", "r.fence == 0"},
 	{"rule 11 bans nothing", "consensus/coordinator/resolve.go", "t.banned[string(asked.Id)] = true", ""},
 	{"rule 11 extends a push again and again", "consensus/router/push.go", "p.overran && !p.reprieved", "p.overran"},
 	{"rule 12 does not wait for n+1", "consensus/router/locate.go", "p.replies[i].recorded = answer.Position + 1", ""},
@@ -213,6 +214,7 @@ func TestMutants(t *testing.T) {
 	require.True(t, t.Run("and those of refills", TestScenariosOfRefills))
 	require.True(t, t.Run("and those of comparisons", TestScenariosOfComparisons))
 	require.True(t, t.Run("and those of renames", TestScenariosOfRenames))
+	require.True(t, t.Run("and those of a failover", TestScenariosOfAFailover))
 	assertions, err := filepath.Abs("../../protocol/assert.go")
 	require.NoError(t, err)
 	noAssertions := filepath.Join(t.TempDir(), "assert.go")
