@@ -188,7 +188,11 @@ func (f *Finder) Receive(from protocol.Peer, m *pb.Message) {
 	answer := func(body protocol.Body) { f.Env.Send(from.Node, protocol.AnswerTo(m, body)) }
 	switch body := m.Body.(type) {
 	case *pb.Message_Compare:
-		f.list(from.Node, body.Compare, answer)
+		if groups := body.Compare.ClaimsOf; len(groups) > 0 {
+			answer(&pb.Message_Listed{Listed: f.claimsOf(groups)})
+		} else {
+			f.list(from.Node, body.Compare, answer)
+		}
 	case *pb.Message_Survey:
 		if body.Survey.GetOnlyDigests() {
 			answer(&pb.Message_Surveyed{Surveyed: f.sharedDigests()})
@@ -202,7 +206,7 @@ func (f *Finder) Receive(from protocol.Peer, m *pb.Message) {
 		current := slices.DeleteFunc(slices.Clone(body.Listed.Current), func(group uint32) bool { // A disk that is being filled is not.
 			return group >= f.Map.Groups() || !slices.ContainsFunc(f.Map.Config(group).GetMembers(), from.Is)
 		})
-		listed := &pb.Listed{Repos: repos, Resume: body.Listed.Resume, Current: current}
+		listed := &pb.Listed{Repos: repos, Resume: body.Listed.Resume, Current: current, Claimed: body.Listed.Claimed}
 		f.calls.Deliver(from, &pb.Message{Id: m.Id, Body: &pb.Message_Listed{Listed: listed}})
 	default:
 		f.calls.Deliver(from, m)

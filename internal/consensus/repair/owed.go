@@ -36,15 +36,59 @@ func (f *Finder) oweFor(peer string) {
 	for other := range f.sharedGroups() {
 		stayed[other] = !f.broken[other] && f.Env.UpFor(other) > 0
 	}
+	var attended []uint32
 	for _, group := range f.sharedGroups()[peer] {
-		config, nodes := f.Map.ConfigAndNodes(group)
-		if f.Replica.Promised(group).GetNode() != peer && protocol.HasMajority(config, func(m *pb.Member) bool { return stayed[m.Node] }) {
-			continue
+		if f.Replica.Promised(group).GetNode() != peer && protocol.HasMajority(f.Map.Config(group), func(m *pb.Member) bool { return stayed[m.Node] }) {
+			attended = append(attended, group)
+		} else {
+			f.oweAll(group)
 		}
-		for _, node := range nodes {
-			if node != f.Self {
-				f.owe(node, group)
+	}
+	f.askForClaims(peer, attended)
+}
+
+// askForClaims finds the groups that a peer took over while only the link between the two was broken. This node has heard
+// nothing of those terms. A peer that was away itself has only earlier epochs to show, so its return costs one short message.
+func (f *Finder) askForClaims(peer string, groups []uint32) {
+	if len(groups) == 0 || !f.broken[peer] {
+		return
+	}
+	promised := make(map[uint32]*pb.Epoch, len(groups)) // The peer's next push would raise them, and bring only its own repository.
+	for _, group := range groups {
+		promised[group] = f.Replica.Promised(group)
+	}
+	m := &pb.Message{To: pb.Role_REPAIR, From: pb.Role_REPAIR, Body: &pb.Message_Compare{Compare: &pb.Compare{ClaimsOf: groups}}}
+	f.calls.Ask(peer, m, compareTimeout, func(answer *pb.Message) {
+		if answer == nil && f.Env.UpFor(peer) > 0 { // Otherwise the link's next return asks again.
+			f.askForClaims(peer, groups)
+			return
+		}
+		f.events++
+		for _, claimed := range answer.GetListed().GetClaimed() {
+			if known, asked := promised[claimed.Group]; asked && protocol.CompareEpochs(claimed.Epoch, known) > 0 {
+				f.oweAll(claimed.Group)
 			}
+		}
+		f.pay()
+	})
+}
+
+// claimsOf answers askForClaims.
+func (f *Finder) claimsOf(groups []uint32) *pb.Listed {
+	listed := &pb.Listed{}
+	for _, group := range groups {
+		if epoch := f.Replica.Promised(group); epoch.GetNode() == f.Self {
+			listed.Claimed = append(listed.Claimed, &pb.Claimed{Group: group, Epoch: epoch})
+		}
+	}
+	return listed
+}
+
+func (f *Finder) oweAll(group uint32) {
+	_, nodes := f.Map.ConfigAndNodes(group)
+	for _, node := range nodes {
+		if node != f.Self {
+			f.owe(node, group)
 		}
 	}
 }

@@ -3713,7 +3713,9 @@ type Listed struct {
 	// In answer to List: the member has yet to have the others note that one of them is down (rule 20).
 	OwesNote bool `protobuf:"varint,3,opt,name=owes_note,json=owesNote,proto3" json:"owes_note,omitempty"`
 	// In answer to Compare: the groups in which the member knows of nothing that it has missed. Earlier releases name none.
-	Current       []uint32 `protobuf:"varint,4,rep,packed,name=current,proto3" json:"current,omitempty"`
+	Current []uint32 `protobuf:"varint,4,rep,packed,name=current,proto3" json:"current,omitempty"`
+	// In answer to claims_of. Earlier releases name none.
+	Claimed       []*Claimed `protobuf:"bytes,5,rep,name=claimed,proto3" json:"claimed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3772,6 +3774,13 @@ func (x *Listed) GetOwesNote() bool {
 func (x *Listed) GetCurrent() []uint32 {
 	if x != nil {
 		return x.Current
+	}
+	return nil
+}
+
+func (x *Listed) GetClaimed() []*Claimed {
+	if x != nil {
+		return x.Claimed
 	}
 	return nil
 }
@@ -4145,9 +4154,11 @@ func (*Lagging) Descriptor() ([]byte, []int) {
 
 // Compare asks for the repositories of those groups whose digests differ.
 type Compare struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Groups        []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	Digests       []uint64               `protobuf:"fixed64,2,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Groups  []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Digests []uint64               `protobuf:"fixed64,2,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	// If set, nothing is compared. The member is to say which of these groups it has claimed.
+	ClaimsOf      []uint32 `protobuf:"varint,3,rep,packed,name=claims_of,json=claimsOf,proto3" json:"claims_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4196,6 +4207,66 @@ func (x *Compare) GetDigests() []uint64 {
 	return nil
 }
 
+func (x *Compare) GetClaimsOf() []uint32 {
+	if x != nil {
+		return x.ClaimsOf
+	}
+	return nil
+}
+
+// Claimed is a member's promise to itself.
+type Claimed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Epoch         *Epoch                 `protobuf:"bytes,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claimed) Reset() {
+	*x = Claimed{}
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claimed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claimed) ProtoMessage() {}
+
+func (x *Claimed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claimed.ProtoReflect.Descriptor instead.
+func (*Claimed) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *Claimed) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Claimed) GetEpoch() *Epoch {
+	if x != nil {
+		return x.Epoch
+	}
+	return nil
+}
+
 // Survey asks a node to compare itself with its peers now.
 type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4209,7 +4280,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[46]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4221,7 +4292,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[46]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4234,7 +4305,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{46}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Survey) GetOnlyDigests() bool {
@@ -4286,7 +4357,7 @@ type Surveyed struct {
 
 func (x *Surveyed) Reset() {
 	*x = Surveyed{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[47]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4298,7 +4369,7 @@ func (x *Surveyed) String() string {
 func (*Surveyed) ProtoMessage() {}
 
 func (x *Surveyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[47]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4311,7 +4382,7 @@ func (x *Surveyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Surveyed.ProtoReflect.Descriptor instead.
 func (*Surveyed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{47}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Surveyed) GetStale() uint64 {
@@ -4444,7 +4515,7 @@ type AsideCopy struct {
 
 func (x *AsideCopy) Reset() {
 	*x = AsideCopy{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[48]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4456,7 +4527,7 @@ func (x *AsideCopy) String() string {
 func (*AsideCopy) ProtoMessage() {}
 
 func (x *AsideCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[48]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4469,7 +4540,7 @@ func (x *AsideCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AsideCopy.ProtoReflect.Descriptor instead.
 func (*AsideCopy) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{48}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AsideCopy) GetRepo() string {
@@ -4496,7 +4567,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[49]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4508,7 +4579,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[49]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4521,7 +4592,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{49}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Recall) GetDisk() uint64 {
@@ -4543,7 +4614,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[50]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4555,7 +4626,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[50]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4568,7 +4639,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{50}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Recalled) GetWatermark() *Watermark {
@@ -4603,7 +4674,7 @@ type AskHoldings struct {
 
 func (x *AskHoldings) Reset() {
 	*x = AskHoldings{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[51]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4615,7 +4686,7 @@ func (x *AskHoldings) String() string {
 func (*AskHoldings) ProtoMessage() {}
 
 func (x *AskHoldings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[51]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4628,7 +4699,7 @@ func (x *AskHoldings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskHoldings.ProtoReflect.Descriptor instead.
 func (*AskHoldings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{51}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AskHoldings) GetConfigs() []*Config {
@@ -4680,7 +4751,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[52]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4692,7 +4763,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[52]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4705,7 +4776,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{52}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Held) GetRepo() string {
@@ -4746,7 +4817,7 @@ type GroupPromise struct {
 
 func (x *GroupPromise) Reset() {
 	*x = GroupPromise{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[53]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4758,7 +4829,7 @@ func (x *GroupPromise) String() string {
 func (*GroupPromise) ProtoMessage() {}
 
 func (x *GroupPromise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[53]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4771,7 +4842,7 @@ func (x *GroupPromise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPromise.ProtoReflect.Descriptor instead.
 func (*GroupPromise) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{53}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GroupPromise) GetGroup() uint32 {
@@ -4811,7 +4882,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[54]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4823,7 +4894,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[54]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4836,7 +4907,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{54}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Holdings) GetDisk() uint64 {
@@ -4915,7 +4986,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[55]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4927,7 +4998,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[55]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4940,7 +5011,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{55}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Relay) GetPeer() string {
@@ -5221,12 +5292,13 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x1a\n" +
 	"\brecorded\x18\x04 \x01(\bR\brecorded\x12\x1a\n" +
 	"\bdiverged\x18\x05 \x01(\bR\bdiverged\x12\x1c\n" +
-	"\treopening\x18\x1e \x01(\x06R\treopening\"\x88\x01\n" +
+	"\treopening\x18\x1e \x01(\x06R\treopening\"\xbd\x01\n" +
 	"\x06Listed\x12/\n" +
 	"\x05repos\x18\x01 \x03(\v2\x19.quorate.protocol.SummaryR\x05repos\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\rR\x06resume\x12\x1b\n" +
 	"\towes_note\x18\x03 \x01(\bR\bowesNote\x12\x18\n" +
-	"\acurrent\x18\x04 \x03(\rR\acurrent\"4\n" +
+	"\acurrent\x18\x04 \x03(\rR\acurrent\x123\n" +
+	"\aclaimed\x18\x05 \x03(\v2\x19.quorate.protocol.ClaimedR\aclaimed\"4\n" +
 	"\x06Secure\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\"<\n" +
@@ -5248,10 +5320,14 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\x06Pulled\x12:\n" +
 	"\aentries\x18\x01 \x03(\v2 .quorate.protocol.EntryWithPacksR\aentries\x127\n" +
 	"\tpublished\x18\x02 \x01(\v2\x19.quorate.protocol.PublishR\tpublished\"\t\n" +
-	"\aLagging\";\n" +
+	"\aLagging\"X\n" +
 	"\aCompare\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x18\n" +
-	"\adigests\x18\x02 \x03(\x06R\adigests\"S\n" +
+	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x1b\n" +
+	"\tclaims_of\x18\x03 \x03(\rR\bclaimsOf\"N\n" +
+	"\aClaimed\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12-\n" +
+	"\x05epoch\x18\x02 \x01(\v2\x17.quorate.protocol.EpochR\x05epoch\"S\n" +
 	"\x06Survey\x12!\n" +
 	"\fonly_digests\x18\x04 \x01(\bR\vonlyDigests\x12\x14\n" +
 	"\x05equal\x18\x05 \x03(\tR\x05equalJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xba\x04\n" +
@@ -5352,7 +5428,7 @@ func file_internal_protocol_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_internal_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_internal_protocol_pb_message_proto_goTypes = []any{
 	(Role)(0),              // 0: quorate.protocol.Role
 	(Why)(0),               // 1: quorate.protocol.Why
@@ -5402,41 +5478,42 @@ var file_internal_protocol_pb_message_proto_goTypes = []any{
 	(*Pulled)(nil),         // 45: quorate.protocol.Pulled
 	(*Lagging)(nil),        // 46: quorate.protocol.Lagging
 	(*Compare)(nil),        // 47: quorate.protocol.Compare
-	(*Survey)(nil),         // 48: quorate.protocol.Survey
-	(*Surveyed)(nil),       // 49: quorate.protocol.Surveyed
-	(*AsideCopy)(nil),      // 50: quorate.protocol.AsideCopy
-	(*Recall)(nil),         // 51: quorate.protocol.Recall
-	(*Recalled)(nil),       // 52: quorate.protocol.Recalled
-	(*AskHoldings)(nil),    // 53: quorate.protocol.AskHoldings
-	(*Held)(nil),           // 54: quorate.protocol.Held
-	(*GroupPromise)(nil),   // 55: quorate.protocol.GroupPromise
-	(*Holdings)(nil),       // 56: quorate.protocol.Holdings
-	(*Relay)(nil),          // 57: quorate.protocol.Relay
-	(*Epoch)(nil),          // 58: quorate.protocol.Epoch
-	(*Push)(nil),           // 59: quorate.protocol.Push
-	(*Declare)(nil),        // 60: quorate.protocol.Declare
-	(*Note)(nil),           // 61: quorate.protocol.Note
-	(*Withdraw)(nil),       // 62: quorate.protocol.Withdraw
-	(*Untold)(nil),         // 63: quorate.protocol.Untold
-	(*Member)(nil),         // 64: quorate.protocol.Member
-	(*Config)(nil),         // 65: quorate.protocol.Config
-	(*Outcome)(nil),        // 66: quorate.protocol.Outcome
-	(*Watermark)(nil),      // 67: quorate.protocol.Watermark
-	(*Voted)(nil),          // 68: quorate.protocol.Voted
-	(*Entry)(nil),          // 69: quorate.protocol.Entry
-	(*Browse)(nil),         // 70: quorate.protocol.Browse
-	(*Ref)(nil),            // 71: quorate.protocol.Ref
-	(*Update)(nil),         // 72: quorate.protocol.Update
-	(*Consumed)(nil),       // 73: quorate.protocol.Consumed
-	(*State)(nil),          // 74: quorate.protocol.State
-	(*Browsed)(nil),        // 75: quorate.protocol.Browsed
-	(*Rewinds)(nil),        // 76: quorate.protocol.Rewinds
-	(*Row)(nil),            // 77: quorate.protocol.Row
+	(*Claimed)(nil),        // 48: quorate.protocol.Claimed
+	(*Survey)(nil),         // 49: quorate.protocol.Survey
+	(*Surveyed)(nil),       // 50: quorate.protocol.Surveyed
+	(*AsideCopy)(nil),      // 51: quorate.protocol.AsideCopy
+	(*Recall)(nil),         // 52: quorate.protocol.Recall
+	(*Recalled)(nil),       // 53: quorate.protocol.Recalled
+	(*AskHoldings)(nil),    // 54: quorate.protocol.AskHoldings
+	(*Held)(nil),           // 55: quorate.protocol.Held
+	(*GroupPromise)(nil),   // 56: quorate.protocol.GroupPromise
+	(*Holdings)(nil),       // 57: quorate.protocol.Holdings
+	(*Relay)(nil),          // 58: quorate.protocol.Relay
+	(*Epoch)(nil),          // 59: quorate.protocol.Epoch
+	(*Push)(nil),           // 60: quorate.protocol.Push
+	(*Declare)(nil),        // 61: quorate.protocol.Declare
+	(*Note)(nil),           // 62: quorate.protocol.Note
+	(*Withdraw)(nil),       // 63: quorate.protocol.Withdraw
+	(*Untold)(nil),         // 64: quorate.protocol.Untold
+	(*Member)(nil),         // 65: quorate.protocol.Member
+	(*Config)(nil),         // 66: quorate.protocol.Config
+	(*Outcome)(nil),        // 67: quorate.protocol.Outcome
+	(*Watermark)(nil),      // 68: quorate.protocol.Watermark
+	(*Voted)(nil),          // 69: quorate.protocol.Voted
+	(*Entry)(nil),          // 70: quorate.protocol.Entry
+	(*Browse)(nil),         // 71: quorate.protocol.Browse
+	(*Ref)(nil),            // 72: quorate.protocol.Ref
+	(*Update)(nil),         // 73: quorate.protocol.Update
+	(*Consumed)(nil),       // 74: quorate.protocol.Consumed
+	(*State)(nil),          // 75: quorate.protocol.State
+	(*Browsed)(nil),        // 76: quorate.protocol.Browsed
+	(*Rewinds)(nil),        // 77: quorate.protocol.Rewinds
+	(*Row)(nil),            // 78: quorate.protocol.Row
 }
 var file_internal_protocol_pb_message_proto_depIdxs = []int32{
 	0,   // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
 	0,   // 1: quorate.protocol.Message.from:type_name -> quorate.protocol.Role
-	58,  // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
+	59,  // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
 	3,   // 3: quorate.protocol.Message.refusal:type_name -> quorate.protocol.Refusal
 	4,   // 4: quorate.protocol.Message.done:type_name -> quorate.protocol.Done
 	5,   // 5: quorate.protocol.Message.probe:type_name -> quorate.protocol.Probe
@@ -5465,94 +5542,96 @@ var file_internal_protocol_pb_message_proto_depIdxs = []int32{
 	44,  // 28: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
 	45,  // 29: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
 	47,  // 30: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
-	51,  // 31: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
-	52,  // 32: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
-	57,  // 33: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
-	48,  // 34: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
-	49,  // 35: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
+	52,  // 31: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
+	53,  // 32: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
+	58,  // 33: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
+	49,  // 34: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
+	50,  // 35: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
 	46,  // 36: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
 	42,  // 37: quorate.protocol.Message.leaving:type_name -> quorate.protocol.Leaving
 	43,  // 38: quorate.protocol.Message.lacking:type_name -> quorate.protocol.Lacking
 	35,  // 39: quorate.protocol.Message.set_aside:type_name -> quorate.protocol.SetAside
-	59,  // 40: quorate.protocol.Message.purge_waits:type_name -> quorate.protocol.Push
+	60,  // 40: quorate.protocol.Message.purge_waits:type_name -> quorate.protocol.Push
 	13,  // 41: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
 	13,  // 42: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
 	4,   // 43: quorate.protocol.Message.restarted:type_name -> quorate.protocol.Done
-	53,  // 44: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
-	56,  // 45: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
-	60,  // 46: quorate.protocol.Message.declare:type_name -> quorate.protocol.Declare
-	61,  // 47: quorate.protocol.Message.noted:type_name -> quorate.protocol.Note
-	62,  // 48: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Withdraw
-	63,  // 49: quorate.protocol.Message.untold:type_name -> quorate.protocol.Untold
-	64,  // 50: quorate.protocol.Message.silent:type_name -> quorate.protocol.Member
+	54,  // 44: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
+	57,  // 45: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
+	61,  // 46: quorate.protocol.Message.declare:type_name -> quorate.protocol.Declare
+	62,  // 47: quorate.protocol.Message.noted:type_name -> quorate.protocol.Note
+	63,  // 48: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Withdraw
+	64,  // 49: quorate.protocol.Message.untold:type_name -> quorate.protocol.Untold
+	65,  // 50: quorate.protocol.Message.silent:type_name -> quorate.protocol.Member
 	1,   // 51: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	65,  // 52: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	66,  // 52: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
 	14,  // 53: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
 	25,  // 54: quorate.protocol.ProbeReply.reading:type_name -> quorate.protocol.Reading
-	59,  // 55: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	66,  // 56: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	67,  // 57: quorate.protocol.Result.holders:type_name -> quorate.protocol.Watermark
-	59,  // 58: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	68,  // 59: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	69,  // 60: quorate.protocol.EntryWithPacks.entry:type_name -> quorate.protocol.Entry
+	60,  // 55: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	67,  // 56: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	68,  // 57: quorate.protocol.Result.holders:type_name -> quorate.protocol.Watermark
+	60,  // 58: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	69,  // 59: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	70,  // 60: quorate.protocol.EntryWithPacks.entry:type_name -> quorate.protocol.Entry
 	11,  // 61: quorate.protocol.Record.entry_with_packs:type_name -> quorate.protocol.EntryWithPacks
 	15,  // 62: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
 	20,  // 63: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
 	21,  // 64: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
 	22,  // 65: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
 	4,   // 66: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	70,  // 67: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
+	71,  // 67: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
 	4,   // 68: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
 	18,  // 69: quorate.protocol.Read.rewinds:type_name -> quorate.protocol.ReadRewinds
 	19,  // 70: quorate.protocol.Read.consumed:type_name -> quorate.protocol.ReadConsumed
-	59,  // 71: quorate.protocol.Read.key_of:type_name -> quorate.protocol.Push
+	60,  // 71: quorate.protocol.Read.key_of:type_name -> quorate.protocol.Push
 	16,  // 72: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
-	71,  // 73: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
-	72,  // 74: quorate.protocol.ReadConsumed.answer_to:type_name -> quorate.protocol.Update
-	73,  // 75: quorate.protocol.ReadConsumed.like:type_name -> quorate.protocol.Consumed
+	72,  // 73: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
+	73,  // 74: quorate.protocol.ReadConsumed.answer_to:type_name -> quorate.protocol.Update
+	74,  // 75: quorate.protocol.ReadConsumed.like:type_name -> quorate.protocol.Consumed
 	23,  // 76: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
 	22,  // 77: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
-	74,  // 78: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	71,  // 79: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	75,  // 78: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	72,  // 79: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
 	16,  // 80: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
 	17,  // 81: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
-	69,  // 82: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	70,  // 82: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
 	8,   // 83: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
 	24,  // 84: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	75,  // 85: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
-	76,  // 86: quorate.protocol.Reading.rewinds:type_name -> quorate.protocol.Rewinds
-	73,  // 87: quorate.protocol.Reading.consumed:type_name -> quorate.protocol.Consumed
-	65,  // 88: quorate.protocol.Campaign.config:type_name -> quorate.protocol.Config
+	76,  // 85: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
+	77,  // 86: quorate.protocol.Reading.rewinds:type_name -> quorate.protocol.Rewinds
+	74,  // 87: quorate.protocol.Reading.consumed:type_name -> quorate.protocol.Consumed
+	66,  // 88: quorate.protocol.Campaign.config:type_name -> quorate.protocol.Config
 	27,  // 89: quorate.protocol.Campaign.stuck:type_name -> quorate.protocol.Stuck
-	58,  // 90: quorate.protocol.Stuck.epoch:type_name -> quorate.protocol.Epoch
-	58,  // 91: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	58,  // 92: quorate.protocol.PreVote.offered:type_name -> quorate.protocol.Epoch
-	65,  // 93: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	77,  // 94: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	54,  // 95: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
+	59,  // 90: quorate.protocol.Stuck.epoch:type_name -> quorate.protocol.Epoch
+	59,  // 91: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	59,  // 92: quorate.protocol.PreVote.offered:type_name -> quorate.protocol.Epoch
+	66,  // 93: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	78,  // 94: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	55,  // 95: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
 	38,  // 96: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	38,  // 97: quorate.protocol.SecureAll.repos:type_name -> quorate.protocol.Summary
-	38,  // 98: quorate.protocol.Leaving.repos:type_name -> quorate.protocol.Summary
-	13,  // 99: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
-	11,  // 100: quorate.protocol.Pulled.entries:type_name -> quorate.protocol.EntryWithPacks
-	13,  // 101: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	50,  // 102: quorate.protocol.Surveyed.overruled:type_name -> quorate.protocol.AsideCopy
-	67,  // 103: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
-	65,  // 104: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
-	63,  // 105: quorate.protocol.AskHoldings.restarted:type_name -> quorate.protocol.Untold
-	61,  // 106: quorate.protocol.AskHoldings.notes:type_name -> quorate.protocol.Note
-	58,  // 107: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
-	58,  // 108: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
-	54,  // 109: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
-	55,  // 110: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
-	65,  // 111: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
-	61,  // 112: quorate.protocol.Holdings.notes:type_name -> quorate.protocol.Note
-	2,   // 113: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	114, // [114:114] is the sub-list for method output_type
-	114, // [114:114] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	48,  // 97: quorate.protocol.Listed.claimed:type_name -> quorate.protocol.Claimed
+	38,  // 98: quorate.protocol.SecureAll.repos:type_name -> quorate.protocol.Summary
+	38,  // 99: quorate.protocol.Leaving.repos:type_name -> quorate.protocol.Summary
+	13,  // 100: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11,  // 101: quorate.protocol.Pulled.entries:type_name -> quorate.protocol.EntryWithPacks
+	13,  // 102: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	59,  // 103: quorate.protocol.Claimed.epoch:type_name -> quorate.protocol.Epoch
+	51,  // 104: quorate.protocol.Surveyed.overruled:type_name -> quorate.protocol.AsideCopy
+	68,  // 105: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
+	66,  // 106: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
+	64,  // 107: quorate.protocol.AskHoldings.restarted:type_name -> quorate.protocol.Untold
+	62,  // 108: quorate.protocol.AskHoldings.notes:type_name -> quorate.protocol.Note
+	59,  // 109: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
+	59,  // 110: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
+	55,  // 111: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
+	56,  // 112: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
+	66,  // 113: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
+	62,  // 114: quorate.protocol.Holdings.notes:type_name -> quorate.protocol.Note
+	2,   // 115: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	116, // [116:116] is the sub-list for method output_type
+	116, // [116:116] is the sub-list for method input_type
+	116, // [116:116] is the sub-list for extension type_name
+	116, // [116:116] is the sub-list for extension extendee
+	0,   // [0:116] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_message_proto_init() }
@@ -5637,7 +5716,7 @@ func file_internal_protocol_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_message_proto_rawDesc), len(file_internal_protocol_pb_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   56,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1791,6 +1791,12 @@ func (m *Listed) ReadFields(r *protoread.Reader) {
 				m.Current = append(m.Current, uint32(r.Varint()))
 			}
 			r.Leave(outer)
+		case 5:
+			item := new(Claimed)
+			m.Claimed = append(protoread.Room(r, m.Claimed), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -1972,6 +1978,36 @@ func (m *Compare) ReadFields(r *protoread.Reader) {
 			for r.More() {
 				m.Digests = append(m.Digests, r.Fixed64())
 			}
+			r.Leave(outer)
+		case 3:
+			outer := r.EnterList(0)
+			for r.More() {
+				m.ClaimsOf = append(m.ClaimsOf, uint32(r.Varint()))
+			}
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Claimed) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Claimed) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Group = uint32(r.Varint())
+		case 2:
+			if m.Epoch == nil {
+				m.Epoch = new(Epoch)
+			}
+			outer := r.Enter()
+			m.Epoch.ReadFields(r)
 			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)

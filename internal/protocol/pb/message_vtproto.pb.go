@@ -1558,6 +1558,13 @@ func (m *Listed) CloneVT() *Listed {
 		copy(tmpContainer, rhs)
 		r.Current = tmpContainer
 	}
+	if rhs := m.Claimed; rhs != nil {
+		tmpContainer := make([]*Claimed, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Claimed = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1735,6 +1742,11 @@ func (m *Compare) CloneVT() *Compare {
 		copy(tmpContainer, rhs)
 		r.Digests = tmpContainer
 	}
+	if rhs := m.ClaimsOf; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ClaimsOf = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1743,6 +1755,24 @@ func (m *Compare) CloneVT() *Compare {
 }
 
 func (m *Compare) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Claimed) CloneVT() *Claimed {
+	if m == nil {
+		return (*Claimed)(nil)
+	}
+	r := new(Claimed)
+	r.Group = m.Group
+	r.Epoch = m.Epoch.CloneVT()
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Claimed) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -4876,6 +4906,23 @@ func (this *Listed) EqualVT(that *Listed) bool {
 			return false
 		}
 	}
+	if len(this.Claimed) != len(that.Claimed) {
+		return false
+	}
+	for i, vx := range this.Claimed {
+		vy := that.Claimed[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Claimed{}
+			}
+			if q == nil {
+				q = &Claimed{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -5109,11 +5156,42 @@ func (this *Compare) EqualVT(that *Compare) bool {
 			return false
 		}
 	}
+	if len(this.ClaimsOf) != len(that.ClaimsOf) {
+		return false
+	}
+	for i, vx := range this.ClaimsOf {
+		vy := that.ClaimsOf[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Compare) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Compare)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Claimed) EqualVT(that *Claimed) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Group != that.Group {
+		return false
+	}
+	if !this.Epoch.EqualVT(that.Epoch) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Claimed) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Claimed)
 	if !ok {
 		return false
 	}
@@ -9242,6 +9320,18 @@ func (m *Listed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Claimed) > 0 {
+		for iNdEx := len(m.Claimed) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Claimed[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if len(m.Current) > 0 {
 		var pksize2 int
 		for _, num := range m.Current {
@@ -9667,23 +9757,14 @@ func (m *Compare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Digests) > 0 {
-		for iNdEx := len(m.Digests) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digests[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Digests)*8))
-		i--
-		dAtA[i] = 0x12
-	}
-	if len(m.Groups) > 0 {
+	if len(m.ClaimsOf) > 0 {
 		var pksize2 int
-		for _, num := range m.Groups {
+		for _, num := range m.ClaimsOf {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.Groups {
+		for _, num := range m.ClaimsOf {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -9694,7 +9775,84 @@ func (m *Compare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.Digests) > 0 {
+		for iNdEx := len(m.Digests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digests[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Digests)*8))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Groups) > 0 {
+		var pksize4 int
+		for _, num := range m.Groups {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.Groups {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Claimed) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Claimed) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Claimed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Epoch != nil {
+		size, err := m.Epoch.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Group != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Group))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -12145,6 +12303,12 @@ func (m *Listed) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if len(m.Claimed) > 0 {
+		for _, e := range m.Claimed {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12288,6 +12452,30 @@ func (m *Compare) SizeVT() (n int) {
 	}
 	if len(m.Digests) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Digests)*8)) + len(m.Digests)*8
+	}
+	if len(m.ClaimsOf) > 0 {
+		l = 0
+		for _, e := range m.ClaimsOf {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Claimed) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Group != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Group))
+	}
+	if m.Epoch != nil {
+		l = m.Epoch.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

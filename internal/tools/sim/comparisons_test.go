@@ -16,6 +16,7 @@ func TestScenariosOfComparisons(t *testing.T) {
 	playAll(t, []scenario{
 		{"only the member that was away compares, and with one other", (*scene).returnAfterACut},
 		{"so does one that was cut off from the coordinator alone", (*scene).cutFromTheCoordinator},
+		{"and one that was cut off from a coordinator of which it never heard", (*scene).cutFromANewCoordinator},
 		{"so does a coordinator that sees its links break one after the other", (*scene).linksBreakInTurn},
 	})
 	playWith(t, 5, 3, []scenario{
@@ -62,6 +63,20 @@ func (s *scene) cutFromTheCoordinator() {
 	s.withoutNotes()
 	mend := s.breakLinks(s.c, s.a)
 	s.takesPush()
+	mend()
+	s.wait(2 * time.Second)
+	s.requireCurrent(s.c)
+}
+
+func (s *scene) cutFromANewCoordinator() {
+	s.create(s.a)
+	s.withoutNotes()
+	mend := s.breakLinks(s.c, s.b)
+	s.wait(time.Second)
+	s.elect(s.b)
+	s.jam(traffic{to: s.c, kind: kind[*pb.Message_Probe]()}, traffic{to: s.a, kind: kind[*pb.Message_Campaign]()})
+	s.takesPush()
+	require.Less(s.t, s.c.disk.copyOf(s.r.name).position(), s.r.head().Position)
 	mend()
 	s.wait(2 * time.Second)
 	s.requireCurrent(s.c)
