@@ -71,11 +71,25 @@ func (c *Coordinator) takeOverLater(member string) {
 	})
 }
 
+// overtaken takes the own replica's word that it has promised another node. An idle term would otherwise never learn
+// that it is over, and its group would not be claimed ahead when that node fails.
+func (c *Coordinator) overtaken(group uint32, by *pb.Epoch) {
+	if t := c.terms[group]; t != nil {
+		t.overtakenBy = protocol.MaxEpoch(t.overtakenBy, by)
+	}
+}
+
+// hasTerm reports whether the node leads a group or is claiming it. It ends a term that has been overtaken.
+func (c *Coordinator) hasTerm(group uint32) bool {
+	t := c.terms[group]
+	return t != nil && c.current(group, t.overtakenBy) != nil
+}
+
 func (c *Coordinator) claimIdle() {
 	c.claims.idle = nil
 	for _, group := range c.Map.GroupsOf(c.Self) {
 		// The others may hold repositories that owe a reset.
-		if c.terms[group] == nil && (c.Holds(group) || protocol.ReopeningID(c.Map.Config(group)) != 0) {
+		if !c.hasTerm(group) && (c.Holds(group) || protocol.ReopeningID(c.Map.Config(group)) != 0) {
 			c.claims.idle = append(c.claims.idle, group)
 		}
 	}

@@ -111,6 +111,9 @@ func (c *Coordinator) ReceiveVia(via string, from protocol.Peer, m *pb.Message) 
 	case *pb.Message_Restarted:
 		c.restarted(req)
 	default:
+		if m.Id == 0 && m.From == pb.Role_REPLICA && from.Node == c.Self {
+			c.overtaken(m.Group, m.Epoch)
+		}
 		c.calls.Deliver(from, m)
 	}
 }

@@ -31,6 +31,8 @@ type term struct {
 	ended   bool
 	// successor is the epoch that ended the term, if it is known.
 	successor *pb.Epoch
+	// overtakenBy, unless nil, is a later epoch that the own replica has promised.
+	overtakenBy *pb.Epoch
 	// obstacle is what ended it, if the members said.
 	obstacle string
 	askers   []request

@@ -52,6 +52,11 @@ func (g *group) obeys(req request) bool {
 	case protocol.CompareEpochs(req.Epoch, g.durable) == 0:
 		return true
 	default:
+		if self := g.replica.Self; g.promised.GetNode() == self && req.Epoch.Node != self { // Its coordinator may ask nothing for long.
+			g.env.Send(self, &pb.Message{
+				To: pb.Role_COORDINATOR, From: pb.Role_REPLICA, Group: g.id, Epoch: req.Epoch, Body: protocol.Refuse(pb.Why_OUTDATED, ""),
+			})
+		}
 		g.promised = req.Epoch
 		g.waiting = g.replica.postpone(g.waiting, req)
 		g.proceed()

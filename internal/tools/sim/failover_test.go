@@ -17,6 +17,7 @@ func TestScenariosOfAFailover(t *testing.T) {
 		{"a push says what a failover cost it", (*scene).costOfAFailover},
 		{"one gateway's late read spares another's push the failover", (*scene).pushAfterAnothersDoubt},
 		{"so does a read that passes over a coordinator which the gateway knows to be silent", (*scene).pushAfterAPassingRead},
+		{"a member that has led before takes over too", (*scene).takeOverAgain},
 		{"a push is not submitted to a coordinator that left its advertisement unanswered", (*scene).pushInDoubt},
 		{"a gateway's doubts depose nobody", (*scene).groundlessDoubt},
 		{"a short silence moves no group", (*scene).shortSilence},
@@ -93,6 +94,19 @@ func (s *scene) pushAfterAPassingRead() {
 	answer := s.pushX(s.g1, nil)
 	s.accepted(answer)
 	require.Equal(s.t, router.Failover{}, answer.Failover)
+	s.wait(2 * time.Second)
+}
+
+// B's coordinator has had no push since A replaced it, so no refusal has told it.
+func (s *scene) takeOverAgain() {
+	s.create(s.b)
+	s.quick = true
+	s.elect(s.a)
+	s.pauseUnnoticed()
+	s.b.process.ping(s.a)
+	s.c.process.ping(s.a)
+	s.wait(100 * time.Millisecond)
+	require.Equal(s.t, s.b.name, s.c.process.set.Replica.Promised(0).Node)
 	s.wait(2 * time.Second)
 }
 

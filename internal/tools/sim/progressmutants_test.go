@@ -34,6 +34,7 @@ var progressMutants = []mutant{
 	{"a silent member's groups are taken at once", "consensus/coordinator/claims.go", "c.Env.After(wait, ", "c.Env.After(wait*0, "},
 	{"rule 11 has the fence searched too", "consensus/coordinator/resolve.go", "r.fence-1", "r.fence"},
 	{"rule 14 overlooks a term that began behind a broken link", "consensus/repair/owed.go", "f.askForClaims(peer, attended)", "_ = attended"},
+	{"a term that was overtaken keeps its group from being claimed", "consensus/coordinator/coordinator.go", "c.overtaken(m.Group, m.Epoch)", ""},
 	{"an heir does not wake a failed claimant", "consensus/coordinator/term.go", " && asker.Id == 0", " && false"},
 	{"a term ends without its cause", "consensus/coordinator/poll.go", "p.term.obstacle = p.obstacle()", ""},
 }
