@@ -88,6 +88,11 @@ func (s *scene) linksBreakInTurn() {
 	s.jam(traffic{to: s.a})
 	s.elect(s.b)
 	s.takesPush()
+	s.a.process.send(s.b.name, &pb.Message{ // A claim of A's that gets no further, so that B has none of its own to show.
+		To: pb.Role_REPLICA, From: pb.Role_COORDINATOR, Epoch: &pb.Epoch{Version: s.control.config(0).Version, Round: 100, Node: s.a.name},
+		Body: &pb.Message_Claim{Claim: &pb.Claim{Config: s.control.config(0)}},
+	})
+	s.wait(moment)
 	s.jams = nil
 	s.withoutNotes()
 	for _, peer := range []*machine{s.b, s.c} {
