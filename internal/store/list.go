@@ -54,7 +54,11 @@ func (s *Store) List(group uint32) ([]*pb.Summary, error) {
 		return nil, err
 	}
 	rows := map[string]*pb.Row{}
-	if err := s.scanRows(s.rowsAround(group), func(name string, row *pb.Row) { rows[name] = row }); err != nil {
+	err = s.scanRows(s.rowsAround(group), func(name string, row *pb.Row) {
+		rows[name] = row
+		loop.GiveWay()
+	})
+	if err != nil {
 		return nil, err
 	}
 	maps.DeleteFunc(rows, func(name string, _ *pb.Row) bool { return s.group(name) != group })

@@ -148,6 +148,7 @@ func (s *Store) InstallAll(repos []string, snapshots []*pb.Snapshot) error {
 			defer s.changes.End(sequence)
 		}
 		changes[i] = c
+		loop.GiveWay()
 	}
 	end, err := s.log.Commit("", b.Bytes())
 	if err == nil {

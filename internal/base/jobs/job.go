@@ -57,6 +57,7 @@ func jobOf(ctx context.Context) *job {
 // Yield waits while the job of ctx is paused, and returns an error once ctx has ended. Long work calls it
 // at least every few milliseconds, and never under a lock that a push may need. Outside a job it does not wait.
 func Yield(ctx context.Context) error {
+	loop.GiveWay()
 	if j := jobOf(ctx); j != nil {
 		return j.await(ctx)
 	}

@@ -108,6 +108,9 @@ func (s *scheduler) measure(at time.Duration) {
 func (s *scheduler) countProcessors(at time.Duration) {
 	l := &s.load
 	l.processors, l.processorsAt = runtime.GOMAXPROCS(0), at
+	if scarce := l.processors <= scarceProcessors; scarce != isScarce.Load() {
+		isScarce.Store(scarce)
+	}
 }
 
 func (l *load) countRunners(at time.Duration) {

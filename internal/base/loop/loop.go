@@ -9,6 +9,7 @@
 //	queue.go     which task runs next
 //	account.go   the fair order of tenants and their repositories
 //	compute.go   how much long work may run at once
+//	giveway.go   long work on one or two processors
 //	load.go      how long tasks wait, and how many runners there may be
 //	pace.go      how soon another runner starts
 //	task.go      tasks, and the Signal that they wait for

@@ -121,7 +121,7 @@ func TestAWaitEndsWithItsContext(t *testing.T) {
 	require.Error(t, ctx.Err())
 }
 
-func connected(t *testing.T) (*Conn, net.Conn) {
+func connected(t testing.TB) (*Conn, net.Conn) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer l.Close()

@@ -39,6 +39,8 @@ type poller struct {
 	// nested is the epoll set as a file of Go's. It is nil while the process is busy, or Go's poller would wake for every event too.
 	nested *os.File
 	raw    syscall.RawConn
+	// sleepsIn is nested while a runner sleeps there.
+	sleepsIn atomic.Pointer[os.File]
 	// tryPoll is made once, so that a sleep allocates nothing.
 	tryPoll func(uintptr) bool
 	events  [maxEvents]unix.EpollEvent
@@ -143,7 +145,12 @@ func (p *poller) wait(at, wakeAt time.Duration, processors int) []unix.EpollEven
 			p.alarmAt = wakeAt
 			setTimerFD(p.alarm, at, wakeAt)
 		}
-		_ = p.raw.Read(p.tryPoll) // The file is open, and has no deadline.
+		p.sleepsIn.Store(p.nested)
+		err := p.raw.Read(p.tryPoll)
+		if p.sleepsIn.Store(nil); err != nil { // The file is open, so this is the deadline of wakeIfDue.
+			_ = p.nested.SetReadDeadline(time.Time{})
+			p.poll(0)
+		}
 	}
 	p.countWake(at, processors)
 	return p.events[:p.found]

@@ -1,0 +1,73 @@
+package loop
+
+import (
+	"crypto/sha256"
+	"io"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// onOneProcessor has four goroutines work beside the loop until the test ends. They call step between their steps.
+func onOneProcessor(t testing.TB, step func()) {
+	before := runtime.GOMAXPROCS(1)
+	for !isScarce.Load() {
+		inTask(func() {})
+	}
+	var ended atomic.Bool
+	var all sync.WaitGroup
+	for range 4 {
+		all.Go(func() {
+			for data := make([]byte, 16<<10); !ended.Load(); step() {
+				sha256.Sum256(data)
+			}
+		})
+	}
+	t.Cleanup(func() {
+		ended.Store(true)
+		all.Wait()
+		runtime.GOMAXPROCS(before)
+	})
+}
+
+// echoes returns a function that passes one byte between two tasks, through the poller.
+func echoes(t testing.TB) (once func()) {
+	c, peer := connected(t)
+	back, err := Adopt(peer.(*net.TCPConn))
+	require.NoError(t, err)
+	t.Cleanup(func() { back.Close() })
+	Go(func() { _, _ = io.Copy(c, c) })
+	one := make([]byte, 1)
+	return func() {
+		time.Sleep(time.Microsecond) // The runner goes to sleep.
+		_, err := back.Write(one)
+		require.NoError(t, err)
+		_, err = io.ReadFull(back, one)
+		require.NoError(t, err)
+	}
+}
+
+func TestNoEventIsLostWhileLongWorkWakesThePoller(t *testing.T) {
+	once := echoes(t)
+	onOneProcessor(t, GiveWay)
+	for range 100 {
+		once()
+	}
+}
+
+func BenchmarkEchoBesideLongWork(b *testing.B) {
+	for name, step := range map[string]func(){"plain": func() {}, "gosched": runtime.Gosched, "giving way": GiveWay} {
+		b.Run(name, func(b *testing.B) {
+			once := echoes(b)
+			onOneProcessor(b, step)
+			for b.Loop() {
+				once()
+			}
+		})
+	}
+}
