@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/base/jobs"
 	"quorate/internal/base/wake"
+	"quorate/internal/git"
 	"quorate/internal/git/pack"
 	"quorate/internal/protocol"
 	pb "quorate/internal/protocol/pb"
@@ -133,6 +134,29 @@ func (v *View) hasOwnGarbage() (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	if len(ids) <= largeObjects {
+		return v.hasUnreachedAmongFew(ids)
+	}
 	unreached, err := visible.BeyondHistory(v.s.ctx, seen{v}, ids)
 	return len(unreached) > 0, err
+}
+
+// hasUnreachedAmongFew walks only what the linked packs lack, so it costs nothing for the size of the family.
+// An object that those have too is no garbage, as it would stay.
+func (v *View) hasUnreachedAmongFew(own []git.ID) (bool, error) {
+	roots, err := v.keptRoots()
+	if err != nil || len(own) == 0 {
+		return false, err
+	}
+	linked := v.state.linkedOn(v.state.storageID()).Source(v.state.format())
+	linked.Unconfirmed = true // The visit has just checked the indexes, and a repack looks again before it deletes.
+	reached, err := reachedOutside(v.state.source(), linked, roots, anyCount)
+	kept := git.SetOf(git.RawIDs(reached))
+	for i := 0; i < len(own) && err == nil; i++ {
+		var shared bool
+		if shared, err = linked.Has(own[i]); err == nil && !shared && !kept.Has(own[i].Bytes()) {
+			return true, nil
+		}
+	}
+	return false, err
 }

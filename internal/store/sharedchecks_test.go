@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/protocol/pb"
 	"quorate/internal/store/objects"
 )
 
@@ -94,5 +95,20 @@ func TestAForkThatLacksOneOfItsFamilysPacksIsDamaged(t *testing.T) {
 		without := *v.state
 		without.objects = v.state.objects.Where(func(p objects.Pack) bool { return p.Name != v.state.objects.Packs[lost].Name })
 		require.ErrorIs(t, v.of(&without).verifyObjectsSince(t.Context(), must(v.state.tips()), began), git.ErrDamaged, "pack %d", lost)
+	}
+}
+
+func TestTheScrubFindsAForksOwnGarbageAndNotItsFamilys(t *testing.T) {
+	n, client := withTwoForks(t)
+	client.Commit("its own", "own", "own")
+	n.runHead(demoFork, client).commit()
+	require.False(t, must(n.hasGarbage(n.ctx, demoFork)))
+	for _, repo := range []string{demoFork, secondFork} {
+		n.run(repo, main, client.ID("HEAD~2"), nil).commit()
+		require.False(t, must(n.hasGarbage(n.ctx, repo)), "its history keeps it")
+		meta := n.row(repo).State.Meta.CloneVT()
+		meta.PurgedMs = 5
+		n.propose(repo, &pb.Push{Op: pb.Op_OP_PRUNE}, &pb.Outcome{Meta: meta}, nil).commit()
+		require.Equal(t, repo == demoFork, must(n.hasGarbage(n.ctx, repo)), repo)
 	}
 }
