@@ -13,12 +13,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// setProcessors is runtime.GOMAXPROCS, of which it tells the loop at once.
+func setProcessors(n int) (before int) {
+	start()
+	before = runtime.GOMAXPROCS(n)
+	shared.mu.Lock()
+	defer shared.unlock()
+	shared.countProcessors(now())
+	return before
+}
+
 // onOneProcessor has four goroutines work beside the loop until the test ends. They call step between their steps.
 func onOneProcessor(t testing.TB, step func()) {
-	before := runtime.GOMAXPROCS(1)
-	for !isScarce.Load() {
-		inTask(func() {})
-	}
+	before := setProcessors(1)
 	var ended atomic.Bool
 	var all sync.WaitGroup
 	for range 4 {
@@ -31,7 +38,7 @@ func onOneProcessor(t testing.TB, step func()) {
 	t.Cleanup(func() {
 		ended.Store(true)
 		all.Wait()
-		runtime.GOMAXPROCS(before)
+		setProcessors(before)
 	})
 }
 
