@@ -693,6 +693,8 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [A fair queue on the loop, in place of admission](fair-queue.md)
 - [A fleet that is short of processors must not make more work](fleet-start.md)
 - [A follower copies states, and a promotion changes one row](followers.md)
+- [A family's packs are checked once](checking-shared-packs.md)
+- [A large repository is pruned on many cores](pruning-on-many-cores.md)
 - [A landing costs what it changes](landing-index.md)
 - [A leaf's purge searches nothing](fork-purges.md)
 - [A lean path for a small push's objects](lean-objects.md)

@@ -60,4 +60,17 @@ A rate with a floor cannot do that. The floor that finishes in time is also enou
   so one came 2.7 s after another when the refill began. The worst seconds fell at about those times. The refill's own garbage is about a tenth of a survivor's.
 - **Every group changes its configuration twice,** and each change costs the group's next push a claim. With 16,384 groups on three nodes, control's members used a third of two shared cores for the first five seconds,
   and the p99 was 1.5 to 3.2 s, against 2.9 s before. Recovery also walks all of a node's groups after each change of the map. That took a fifth of a survivor's time, before the walk stopped allocating.
-- Forks, and repositories with landings, a Git pack or over 1 MiB, are still copied one by one.
+- Repositories with a Git pack or over 1 MiB of their own are still copied one by one. So is a fork that has been repacked with commits of its own.
+
+## Forks
+
+A fork's snapshot brings the objects that are in no linked pack. The receiver links to its own copy of the parent, which may have been pruned since, so it checks that it has all that those objects refer to.
+A fork waits outside the lines while its head is on the way. Otherwise all the forks of a large parent would fail in the first second, and be repaired one by one.
+Each still has its own links and writes, but those of a batch share their syncs. The rows of landings travel in the snapshot too.
+
+One run of each build on a busy machine refilled 3,000 forks of four parents of 3 MB, a tenth of them with a commit of their own.
+
+| | Syncs of the new node's log | Its processor seconds | Its peers' | Healthy after |
+|---|---|---|---|---|
+| One by one | 2,896 | 3.6 | 0.85 | 4.4 s |
+| In batches | 964 | 2.5 | 0.24 | 3.0 s |
