@@ -29,7 +29,7 @@ type hooksServeCommand struct {
 	Timeout     time.Duration `default:"9s" help:"How long a push waits for its scripts. Keep it under the gateways' webhooks.timeout."`
 	PostTimeout time.Duration `default:"5m" help:"How long the scripts may take after a push."`
 	Depth       int           `default:"1000" help:"How many older commits the scripts have of the default branch, and of each pushed reference."`
-	MaxRefs     int           `default:"5000" help:"How many other references the scripts have: branches, then tags, then the rest."`
+	MaxRefs     int           `default:"5000" help:"How many other references the scripts have: all the branches if they fit, then all the tags, then all the rest."`
 	Parallel    int           `default:"32" help:"How many pushes are checked at once. As many again may run their post-receive scripts."`
 }
 

@@ -131,6 +131,9 @@ git -c protocol.allow=never grep -l text $new | cut -d: -f2`)
 	h.Script("pre-receive", `git push --quiet --mirror "$NOTES/mirror.git"`)
 	said, _ = push(work, "origin", "main:refs/heads/other")
 	require.Contains(t, said, "raise --max-refs")
+	h.Script("pre-receive", `git for-each-ref --format='%(refname)'`)
+	said, _ = push(work, "origin", "main:refs/heads/other")
+	require.Equal(t, "refs/heads/main\n", said, "some of the tags would pass for all")
 	require.Equal(t, "1\n2\n3", work.Git("-C", mirror, "tag"))
 }
 

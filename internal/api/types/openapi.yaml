@@ -1253,7 +1253,7 @@ components:
       properties:
         updates: {type: array, items: {$ref: "#/components/schemas/Update"}, description: "Those of an event. A value that no reference reaches now is passed over."}
         depth: {type: integer, minimum: 0, maximum: 1000000, description: How many older commits to add behind the default branch and each value of the updates.}
-        max_refs: {type: integer, minimum: 0, maximum: 1000000, description: "How many other references to add: branches, then tags, then the rest."}
+        max_refs: {type: integer, minimum: 0, maximum: 1000000, description: "How many other references to add: all the branches if they fit, then all the tags, then all the rest."}
     ObjectsRequest:
       type: object
       additionalProperties: false

@@ -430,7 +430,7 @@ type ExcerptRequest struct {
 	// Depth How many older commits to add behind the default branch and each value of the updates.
 	Depth int `json:"depth,omitempty"`
 
-	// MaxRefs How many other references to add: branches, then tags, then the rest.
+	// MaxRefs How many other references to add: all the branches if they fit, then all the tags, then all the rest.
 	MaxRefs int `json:"max_refs,omitempty"`
 
 	// Updates Those of an event. A value that no reference reaches now is passed over.

@@ -75,6 +75,9 @@ func (r *reader) excerpt(q *pb.Browse_Excerpt) error {
 	if err == nil {
 		err = e.addSmallTrees(spans)
 	}
+	if err == nil {
+		err = e.addUsualFolders(spans)
+	}
 	if err != nil {
 		return err
 	}
@@ -114,7 +117,7 @@ func (e *excerpt) addValue(id git.ID) ([]graph.Commit, error) {
 
 // readUpdates passes over a value that the caller may not read, as one that has since been forced away.
 func (e *excerpt) readUpdates(updates []*pb.Update) (spans []span, tips []git.ID, _ error) {
-	var revs [][]byte
+	var ids [][]byte
 	for _, u := range updates {
 		old := u.Old
 		if len(old) == 0 && e.repo.Push != nil { // A landing expects no value, and builds on its branch.
@@ -123,9 +126,9 @@ func (e *excerpt) readUpdates(updates []*pb.Update) (spans []span, tips []git.ID
 				return nil, nil, err
 			}
 		}
-		revs = append(revs, e.revOf(old), e.revOf(u.New))
+		ids = append(ids, old, u.New)
 	}
-	values, err := e.lookUp(revs, AllCommits)
+	values, err := e.valuesOf(ids)
 	for i := 0; i < len(updates) && err == nil; i++ {
 		s, old, value := span{ref: updates[i].Ref}, values[2*i], values[2*i+1]
 		if s.old, err = e.addValue(old.id); err == nil && value.kind != git.None {
@@ -137,16 +140,25 @@ func (e *excerpt) readUpdates(updates []*pb.Update) (spans []span, tips []git.ID
 	return spans, tips, err
 }
 
-// revOf returns an id as a revision. With none it gives zeros, as an empty one would stand for HEAD.
-func (e *excerpt) revOf(id []byte) []byte {
-	if len(id) != e.Format().Size() {
-		id = make([]byte, e.Format().Size())
+// valuesOf looks up some ids. It asks nothing about the absent value of a create or a delete, as that would be searched for in every reference.
+func (e *excerpt) valuesOf(ids [][]byte) ([]object, error) {
+	var revs [][]byte
+	var places []int
+	for i, id := range ids {
+		if len(id) == e.Format().Size() && slices.Max(id) > 0 {
+			revs, places = append(revs, hex.AppendEncode(nil, id)), append(places, i)
+		}
 	}
-	return hex.AppendEncode(nil, id)
+	found, err := e.lookUp(revs, AllCommits)
+	values := make([]object, len(ids))
+	for i, o := range found {
+		values[places[i]] = o
+	}
+	return values, err
 }
 
 // addRefs adds the default branch, the references of the updates, and up to limit others: branches, then tags, then the rest.
-// A monorepo has hundreds of thousands for its pull requests, each of which would cost a commit.
+// Each costs a commit, and a monorepo has hundreds of thousands. A script can rely on nothing in the first few of those, so it gets all of a kind or none.
 func (e *excerpt) addRefs(spans []span, limit int) error {
 	head, err := e.repo.Head()
 	if err != nil {
@@ -170,15 +182,28 @@ func (e *excerpt) addRefs(spans []span, limit int) error {
 	}
 	limit += len(e.refs)
 	for _, prefix := range []string{protocol.Branches, "refs/tags/", ""} {
-		if err == nil && !e.lacksRefs {
-			err = e.eachRef(prefix, "", func(ref *pb.Ref) (more bool, _ error) {
-				_, has := e.refs[ref.Name]
-				if e.lacksRefs = len(e.refs) >= limit && !has && !protocol.IsTable(ref.Name); e.lacksRefs {
-					return false, nil
-				}
-				return true, e.addRef(ref)
-			})
+		if err == nil {
+			err = e.addKind(prefix, limit)
 		}
+	}
+	return err
+}
+
+// addKind adds all the references with a prefix, unless the excerpt would then have more than limit.
+func (e *excerpt) addKind(prefix string, limit int) error {
+	var kind []*pb.Ref
+	err := e.eachRef(prefix, "", func(ref *pb.Ref) (more bool, _ error) {
+		if _, has := e.refs[ref.Name]; !has && !protocol.IsTable(ref.Name) {
+			kind = append(kind, ref.CloneVT())
+		}
+		return len(e.refs)+len(kind) <= limit, nil
+	})
+	if len(e.refs)+len(kind) > limit {
+		e.lacksRefs = true
+		return err
+	}
+	for i := 0; i < len(kind) && err == nil; i++ {
+		err = e.addRef(kind[i])
 	}
 	return err
 }
@@ -268,6 +293,68 @@ func (e *excerpt) addSmallTrees(spans []span) error {
 		if err := e.add(id); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// addUsualFolders adds what ordinary commands read besides the pushed commits. Git fetches a missing folder with all
+// the folders inside it, which for the top one of a monorepo takes seconds.
+func (e *excerpt) addUsualFolders(spans []span) error {
+	head, found, err := e.commitOfRef("HEAD")
+	if found { // In a bare repository, git log and git diff look for these files there.
+		top := e.h.Tree(head)
+		err = e.add(top)
+		for _, name := range []string{".mailmap", ".gitattributes"} {
+			var file version
+			if err == nil {
+				file, err = e.descend(top, path{[]byte(name)})
+			}
+			if err == nil && file.isFile() {
+				err = e.add(file.id)
+			}
+		}
+	}
+	// After a rebase, git diff OLD NEW meets folders that no pushed commit has changed.
+	var pairs [][2]git.ID
+	for _, s := range spans {
+		if s.old != nil && s.new != nil && len(pairs) < maxReplacedTried {
+			pairs = append(pairs, [2]git.ID{e.h.Tree(s.old[0]), e.h.Tree(s.new[0])})
+		}
+	}
+	met := map[[2]git.ID]bool{}
+	for ; len(pairs) > 0 && len(met) < maxComparedFolders && err == nil; pairs = pairs[1:] {
+		if pair := pairs[0]; pair[0] != pair[1] && !met[pair] {
+			met[pair] = true
+			err = e.addPair(pair, func(inner [2]git.ID) {
+				if inner[0] != inner[1] && len(pairs) <= maxComparedFolders {
+					pairs = append(pairs, inner)
+				}
+			})
+		}
+	}
+	return err
+}
+
+// maxComparedFolders bounds that work. It goes a level at a time, so those that Git must fetch are deep, and small.
+const maxComparedFolders = 5000
+
+// addPair adds two versions of a folder, of which one may be none, and calls each for the folders in which they differ.
+func (e *excerpt) addPair(pair [2]git.ID, each func([2]git.ID)) error {
+	var trees [2][]byte
+	for i, id := range pair {
+		if id.IsZero() {
+			continue
+		}
+		data, err := e.keep(id, git.Tree)
+		defer e.drop(len(data))
+		if trees[i] = data; err != nil {
+			return err
+		} else if err := e.add(id); err != nil {
+			return err
+		}
+	}
+	for was, now := range e.Format().Changes(trees[0], trees[1]) {
+		each([2]git.ID{versionOf(was).tree(), versionOf(now).tree()})
 	}
 	return nil
 }

@@ -87,5 +87,27 @@ func TestAnExcerptHasNothingThatOnlyAHiddenReferenceReaches(t *testing.T) {
 	f.refresh()
 	f.hide(func(ref string) bool { return ref == "refs/heads/secret" })
 	clone := f.cloneOf(&pb.Browse_Excerpt{Updates: []*pb.Update{{Ref: "refs/heads/x", Old: secret.Bytes(), New: secret.Bytes()}}, Depth: 10, MaxRefs: 10})
-	require.Equal(t, f.ID("main").String(), clone.Git("cat-file", "--batch-all-objects", "--batch-check=%(objectname)"))
+	require.ElementsMatch(t, strings.Fields(f.Git("rev-parse", "main", "main^{tree}")),
+		strings.Fields(clone.Git("cat-file", "--batch-all-objects", "--batch-check=%(objectname)")))
+}
+
+func TestAnExcerptOfALargeTreeHasWhatLogAndDiffRead(t *testing.T) {
+	f := newFixture(t, git.SHA1)
+	f.Commit("base", "large", strings.Repeat("x", smallTreeBytes), "a/b/file", "1", "gone/deep/file", "1")
+	f.Git("checkout", "--quiet", "-b", "topic")
+	old := f.Commit("mine", "c/file", "1")
+	f.Git("tag", "old")
+	f.Git("checkout", "--quiet", "main")
+	f.Git("rm", "--quiet", "-r", "gone")
+	f.Commit("theirs", "a/b/file", "2", "d/e/file", "1")
+	f.Git("rebase", "--quiet", "main", "topic")
+	f.Git("checkout", "--quiet", "main")
+	f.Commit("later", ".mailmap", "Ada <ada@example.com>\n")
+	f.refresh()
+	clone := f.cloneOf(&pb.Browse_Excerpt{Updates: []*pb.Update{{Ref: "refs/heads/topic", Old: old.Bytes(), New: f.ID("topic").Bytes()}}})
+	for _, command := range [][]string{
+		{"diff-tree", "-r", "--name-status", old.String(), f.ID("topic").String()}, {"cat-file", "blob", f.ID("main").String() + ":.mailmap"},
+	} {
+		require.Equal(t, f.Git(command...), clone.Git(command...))
+	}
 }
