@@ -9,6 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
+	"quorate/internal/base/tenant"
+	"quorate/internal/config"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/services/tenants"
 	"quorate/test/harness"
 )
 
@@ -93,6 +97,31 @@ func TestATenantIsHeldToItsLimits(t *testing.T) {
 		listed := decode[types.RepoPage](t, c.Quorate("repo", "list", "big/", "--json")).Repos
 		require.InDelta(t, 800_000, *listed[0].SizeBytes, 20_000)
 		require.Regexp(t, `big/new +7\d\d KiB`, c.Quorate("repo", "list", "big/", "--sizes"))
+	})
+
+	t.Run("weights reach whatever shares out a process's time", func(t *testing.T) {
+		c, cfg := c.For(t), config.DefaultNode()
+		require.NoError(t, config.Load(filepath.Join(c.Dir, "config", "node1", "config.toml"), cfg))
+		cfg.State = t.TempDir()
+		control, err := clustermap.Connect(&cfg.Process, types.Process{})
+		require.NoError(t, err)
+		defer control.Close()
+		tenants.NewRegistry(control)
+		await := func(want tenant.Tenant) {
+			harness.Eventually(t, func() error {
+				if have := tenant.Of("gold/ci/app~1"); have != want {
+					return fmt.Errorf("its tenant is %+v", have)
+				}
+				return nil
+			})
+		}
+		c.Quorate("tenant", "set", "gold/", "--weight=3")
+		await(tenant.Tenant{Name: "gold/", Weight: 3})
+		c.Quorate("tenant", "set", "gold/ci/", "--weight=0.5")
+		await(tenant.Tenant{Name: "gold/ci/", Weight: 0.5})
+		c.Quorate("tenant", "remove", "gold/ci/")
+		c.Quorate("tenant", "remove", "gold/")
+		await(tenant.Tenant{Name: "gold/", Weight: 1})
 	})
 
 	t.Run("rate", func(t *testing.T) {

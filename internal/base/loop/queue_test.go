@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quorate/internal/base/tenant"
 )
 
 // testQueue is a queue with a clock of its own.
@@ -54,6 +56,15 @@ func TestATenantGainsNothingBySpreadingItsWorkOverForks(t *testing.T) {
 	require.InDelta(t, 500, q.run(1000, costs)["other/app"], 1)
 	q.add("quiet/app", 1)
 	require.Equal(t, map[string]int{"quiet/app": 1}, q.run(1, costs))
+}
+
+func TestATenantsTimeFollowsItsWeight(t *testing.T) {
+	tenant.Name(map[string]tenant.Named{"gold/": {Tenant: tenant.Tenant{Name: "gold/", Weight: 3}}})
+	defer tenant.Name(nil)
+	q, costs := newTestQueue(), map[string]time.Duration{"gold/app": time.Millisecond, "other/app": time.Millisecond}
+	q.add("gold/app", 1000)
+	q.add("other/app", 1000)
+	require.InDelta(t, 750, q.run(1000, costs)["gold/app"], 2)
 }
 
 func TestATenantsRepositoriesShareItsTime(t *testing.T) {
