@@ -76,6 +76,7 @@ func (h bundleHeader) format() git.Format {
 }
 
 // parseBundle reads no further than the header if that is all that is wanted, and it has a checksum of its own.
+// If the whole is wanted, it tells only the header's size.
 func parseBundle(file string, from io.Reader, b bundle, whole bool) (bundleHeader, error) {
 	in, h, sum := bufio.NewReaderSize(from, 64<<10), bundleHeader{refs: refs{}}, sha256.New()
 	for line := ""; line != "\n"; h.bytes += int64(len(line)) {
@@ -86,7 +87,9 @@ func parseBundle(file string, from io.Reader, b bundle, whole bool) (bundleHeade
 			return h, err
 		}
 		sum.Write([]byte(line))
-		if id, needed := strings.CutPrefix(line, "-"); needed {
+		if whole {
+			continue
+		} else if id, needed := strings.CutPrefix(line, "-"); needed {
 			h.needs = append(h.needs, strings.TrimSpace(id))
 		}
 		h.refs.add(line)

@@ -27,10 +27,19 @@ func parseRefs(text []byte) refs {
 }
 
 func (r refs) add(line string) {
-	fields := strings.FieldsFunc(line, func(c rune) bool { return c == ' ' || c == '\t' || c == '\n' })
-	if len(fields) > 1 && fields[0] != "ref:" && git.ValidRefName(fields[1]) {
-		r[fields[1]] = fields[0]
+	id, rest := cutField(line)
+	if name, _ := cutField(rest); id != "ref:" && git.ValidRefName(name) {
+		r[name] = id
 	}
+}
+
+func cutField(text string) (field, rest string) {
+	const blanks = " \t\n"
+	text = strings.TrimLeft(text, blanks)
+	if end := strings.IndexAny(text, blanks); end >= 0 {
+		return text[:end], text[end:]
+	}
+	return text, ""
 }
 
 func (r refs) names() []string { return slices.Sorted(maps.Keys(r)) }
@@ -62,6 +71,20 @@ func (r refs) ids(prefix string) (ids []string) {
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)
+}
+
+// newSince returns, each once, the values that r has and no reference had before. It sorts only those, as the others may be millions.
+func (r refs) newSince(before refs) []string {
+	values := map[string]bool{}
+	for name, id := range r {
+		if before[name] != id {
+			values[id] = true
+		}
+	}
+	for _, id := range before {
+		delete(values, id)
+	}
+	return slices.Sorted(maps.Keys(values))
 }
 
 // update is a compare-and-swap. Empty is no value.

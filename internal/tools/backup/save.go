@@ -258,8 +258,11 @@ type plannedBundle struct {
 // fetchBundle adds the bundle that takes m from one set of references to another.
 func (s *saver) fetchBundle(ctx context.Context, f folder, r remote, m *manifest, before, all refs, next plannedBundle) error {
 	// A bundle may require only commits, which only branches are sure to name.
-	held, haves := before.ids(""), before.ids(branches)
-	if len(m.Bundles) == 0 {
+	var wants []string
+	haves := before.ids(branches)
+	if len(m.Bundles) > 0 {
+		wants = all.newSince(before)
+	} else {
 		if !next.mode.verifies() {
 			next.mode = s.Mode
 		}
@@ -267,12 +270,8 @@ func (s *saver) fetchBundle(ctx context.Context, f folder, r remote, m *manifest
 		if err != nil {
 			return err
 		}
-		m.Bundles, held, haves = l.bundles, l.held, l.commits
+		m.Bundles, wants, haves = l.bundles, missing(all.ids(""), l.held), l.commits
 	}
-	wants := slices.DeleteFunc(all.ids(""), func(id string) bool {
-		_, found := slices.BinarySearch(held, id)
-		return found
-	})
 	label := m.nextLabel()
 	if next.Partial {
 		label += partialMark

@@ -11,6 +11,8 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 )
 
 type verdict string
@@ -99,15 +101,18 @@ func (f folder) verifyIn(ctx context.Context, m manifest, scratch *unbundled) (m
 func (f folder) judge(ctx context.Context, repo string, scratch local, bundles []bundle) (verdict, error) {
 	last := len(bundles) - 1
 	var before refs
-	h, err := f.readHeader(repo, bundles[last])
-	if err == nil && last > 0 && bundles[last-1].Verdict.restorable() {
-		before, err = f.refs(chainOf(repo, bundles[:last]))
+	var earlier errgroup.Group
+	if last > 0 && bundles[last-1].Verdict.restorable() {
+		earlier.Go(func() (err error) {
+			before, err = f.refs(chainOf(repo, bundles[:last]))
+			return err
+		})
 	}
-	if err != nil {
+	h, err := f.readHeader(repo, bundles[last])
+	if err = cmp.Or(err, earlier.Wait()); err != nil {
 		return "", err
 	}
-	known := before.ids("")
-	if _, err := scratch.Output(ctx, revisions(missing(h.refs.ids(""), known), known), "rev-list", "--objects", "--quiet", "--stdin"); err != nil {
+	if _, err := scratch.Output(ctx, revisions(h.refs.newSince(before), before.basesOf(h.refs)), "rev-list", "--objects", "--quiet", "--stdin"); err != nil {
 		return "", asIncomplete(fileOf(repo, bundles[last].File), err)
 	}
 	for _, b := range bundles {
@@ -116,6 +121,24 @@ func (f folder) judge(ctx context.Context, repo string, scratch local, bundles [
 		}
 	}
 	return complete, nil
+}
+
+// manyBases is the number of references whose commits Git reads in about a second.
+const manyBases = 50_000
+
+// basesOf returns values of r at which a walk from the new values of later may end. Git reads each, so among very many
+// it takes only those that new commits mostly build on. Leaving one out can only make the walk longer.
+func (r refs) basesOf(later refs) []string {
+	if len(r) <= manyBases {
+		return r.ids("")
+	}
+	bases := r.ids(branches)
+	for name, id := range later {
+		if old := r[name]; old != id && old != "" {
+			bases = append(bases, old)
+		}
+	}
+	return bases
 }
 
 // rehearse returns why a restore of m would fail on its files, or nil.
