@@ -37,9 +37,9 @@ The first two figures are from a design review of the earlier build, on a busy m
 
 ## Not built
 
-- Nothing deletes files or drops rows, so a purged family's files stay and an erased file still counts against the quota. A sweep must allow for deleted forks, for regions, and for a restore drill that points a second cluster at the same bucket.
 - Nothing checks that all gateways and regions have the same store.
-- An import from a URL brings no files.
+
+Deleting files, and importing them from a URL, came [later](deleting-lfs-files.md).
 
 ## Figures
 
