@@ -186,7 +186,8 @@ func (s *search) next() {
 	}
 	node := nodes[i]
 	s.asked = append(s.asked, node)
-	if s.client.avoids(config, node) {
+	// An overdue node is not avoided while another is too. But that may end with no event, and the search would wait until this one is down.
+	if s.client.avoids(config, node) || s.client.env.Health(node) == protocol.Overdue {
 		s.tryOnTheSide(node, node, config)
 		s.next()
 		return

@@ -19,6 +19,7 @@ func TestScenariosOfAFailover(t *testing.T) {
 		{"so does a read that passes over a coordinator which the gateway knows to be silent", (*scene).pushAfterAPassingRead},
 		{"a member that has led before takes over too", (*scene).takeOverAgain},
 		{"a push is not submitted to a coordinator that left its advertisement unanswered", (*scene).pushInDoubt},
+		{"a search does not wait for a silent node though another is late too", (*scene).secondIsLateForAMoment},
 		{"a gateway's doubts depose nobody", (*scene).groundlessDoubt},
 		{"a short silence moves no group", (*scene).shortSilence},
 		{"a push that nothing but the fence has followed is not looked for", (*scene).nothingBeforeTheFence},
@@ -120,6 +121,25 @@ func (s *scene) pushInDoubt() {
 	s.wait(moment)
 	s.accepted(answer)
 	require.Zero(s.t, answer.Failover.Detect+answer.Failover.Resolve)
+	s.wait(2 * time.Second)
+}
+
+// Nothing tells the gateway when B answers again, and it has been told of A already.
+func (s *scene) secondIsLateForAMoment() {
+	s.create(s.a)
+	s.quick = true
+	s.pauseUnnoticed()
+	gateway := s.g2.process
+	s.slowLinks(s.g2, []*machine{s.b}, 60*time.Millisecond)
+	gateway.ping(s.a)
+	gateway.ping(s.b)
+	s.wait(moment)
+	s.slowLinks(s.g2, []*machine{s.b}, -60*time.Millisecond)
+	require.Equal(s.t, protocol.Overdue, gateway.clientLoop.Health(s.b.name))
+	done := false
+	gateway.clientLoop.Do(func() { gateway.client.Advance(s.r.name, 1, func() { done = true }) })
+	s.wait(100 * time.Millisecond)
+	require.True(s.t, done)
 	s.wait(2 * time.Second)
 }
 

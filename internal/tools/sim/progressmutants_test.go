@@ -35,6 +35,7 @@ var progressMutants = []mutant{
 	{"rule 11 has the fence searched too", "consensus/coordinator/resolve.go", "r.fence-1", "r.fence"},
 	{"rule 14 overlooks a term that began behind a broken link", "consensus/repair/owed.go", "f.askForClaims(peer, attended)", "_ = attended"},
 	{"a term that was overtaken keeps its group from being claimed", "consensus/coordinator/coordinator.go", "c.overtaken(m.Group, m.Epoch)", ""},
+	{"a search waits for an overdue node", "consensus/router/lead.go", " || s.client.env.Health(node) == protocol.Overdue", ""},
 	{"an heir does not wake a failed claimant", "consensus/coordinator/term.go", " && asker.Id == 0", " && false"},
 	{"a term ends without its cause", "consensus/coordinator/poll.go", "p.term.obstacle = p.obstacle()", ""},
 }
