@@ -5,13 +5,17 @@
 package clients
 
 import (
+	"fmt"
 	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git/gittest"
 )
 
 func run(s *stage, dir string, command ...string) {
@@ -55,4 +59,21 @@ func TestOtherClients(t *testing.T) {
 			t.Run(name+"/"+w.String(), func(t *testing.T) { c.smoke(f.stage(t, w)) })
 		}
 	}
+}
+
+// Debian's JGit makes no shallow clones. A tag of a tree has no history either, so its pack comes from the pool.
+func TestJGitReadsPacksFromAPool(t *testing.T) {
+	f := newForge(t)
+	s := f.stage(t, way{})
+	for version := range 3 {
+		s.publishWide(version)
+		tag := fmt.Sprint("refs/tags/tree", version)
+		s.work.Git("push", "origin", "main^{tree}:"+tag)
+		theirs := gittest.New(t, s.format)
+		jgit(s, theirs.Dir, "fetch", "--no-tags", s.url, tag+":"+tag)
+		expected := s.work.Git("rev-list", "--objects", "--no-object-names", "main^{tree}")
+		require.ElementsMatch(t, strings.Fields(expected), strings.Fields(theirs.Git("cat-file", "--batch-all-objects", "--batch-check=%(objectname)")))
+		theirs.Git("fsck")
+	}
+	require.Greater(t, f.Metric(`quorate_bulk_checkout_objects_total{entry="encoded"}`, "node1", "node2", "node3"), float64(wideFiles))
 }

@@ -234,16 +234,61 @@ func (w *planner) encodeNew() error {
 	if err := w.grow(len(w.unsent) * int(unsafe.Sizeof(entry{}))); err != nil {
 		return err
 	}
-	selection := pack.Selection{IDs: w.unsent, Bases: map[git.ID]git.ID{}}
-	assemble := func(out io.Writer) (*pack.Writer, error) { return pack.Assemble(out, w.source, selection) }
-	return w.extend(assemble, func(id git.ID, at span) {
+	write, bases := w.assemble, map[git.ID]git.ID{}
+	if isMuchOf(w.source, len(w.unsent)) {
+		write = w.join
+	}
+	return w.extend(func(out io.Writer) ([]pack.Place, error) { return write(out, bases) }, func(id git.ID, at span) {
 		n, base := w.numbers[id], none
-		if id, isDelta := selection.Bases[id]; isDelta {
+		if id, isDelta := bases[id]; isDelta {
 			base = w.objects[w.numbers[id]].entry
 		}
 		w.objects[n].entry = pack.Number(len(w.entries))
 		w.entries = append(w.entries, entry{at, n, base})
 	})
+}
+
+// isMuchOf reports whether so many objects take longer to look up one by one than the packs take to pass from end to end.
+func isMuchOf(source *pack.Source, objects int) bool {
+	const passedPerLookup = 64
+	stored := 0
+	for _, file := range source.Files {
+		count, _ := file.Len() // Either way meets any error again.
+		stored += count
+	}
+	return stored > 0 && objects > stored/passedPerLookup
+}
+
+// assemble writes the unsent objects as a pack, and notes the bases of its deltas.
+func (w *planner) assemble(out io.Writer, bases map[git.ID]git.ID) ([]pack.Place, error) {
+	written, err := pack.Assemble(out, w.source, pack.Selection{IDs: w.unsent, Bases: bases})
+	if err != nil {
+		return nil, err
+	}
+	return written.Places(), nil
+}
+
+// join is assemble for a first checkout. It copies the stored packs in their order, as a clone does.
+func (w *planner) join(out io.Writer, bases map[git.ID]git.ID) ([]pack.Place, error) {
+	stored, err := pack.NewMultiIndex(w.source, nil)
+	if err != nil {
+		return nil, err
+	}
+	places, pooled := make([]pack.Place, 0, len(w.unsent)), make(map[pack.Number]pack.Number, len(w.unsent))
+	contents := pack.Contents{Wrote: func(object, base pack.Number, offset uint64, crc uint32) {
+		id := w.objects[pooled[object]].id
+		if places = append(places, pack.Place{ID: id, Offset: offset, CRC: crc}); base != object {
+			bases[id] = w.objects[pooled[base]].id
+		}
+	}}
+	err = stored.EachNumber(w.unsent, func(id git.ID, n pack.Number) {
+		contents.Objects.Add(n)
+		pooled[n] = w.numbers[id]
+	})
+	if err == nil {
+		err = stored.Send(out, contents)
+	}
+	return places, err
 }
 
 // encodeWholes gives some deltas their second entries.
@@ -254,7 +299,7 @@ func (w *planner) encodeWholes(ids []git.ID) error {
 	if err := w.grow(len(ids) * numberBytes); err != nil {
 		return err
 	}
-	return w.extend(func(out io.Writer) (_ *pack.Writer, err error) {
+	return w.extend(func(out io.Writer) (_ []pack.Place, err error) {
 		defer pack.Guard(debug.SetPanicOnFault(true), &err) // A large object is mapped.
 		to := pack.NewWriter(out, w.source.Format(), len(ids))
 		for _, id := range ids {
@@ -266,15 +311,15 @@ func (w *planner) encodeWholes(ids []git.ID) error {
 			object.Free()
 		}
 		_, err = to.Close()
-		return to, err
+		return to.Places(), err
 	}, func(id git.ID, at span) { w.wholes[w.numbers[id]] = at })
 }
 
 // extend writes a pack at the end of the file. Once that is whole, it calls each for the entries in order.
-func (w *planner) extend(write func(io.Writer) (*pack.Writer, error), each func(git.ID, span)) error {
+func (w *planner) extend(write func(io.Writer) ([]pack.Place, error), each func(git.ID, span)) error {
 	file := io.NewOffsetWriter(w.file, w.end)
 	buffered := bufio.NewWriterSize(file, copyBytes)
-	written, err := write(buffered)
+	places, err := write(buffered)
 	if err == nil {
 		err = buffered.Flush()
 	}
@@ -283,7 +328,7 @@ func (w *planner) extend(write func(io.Writer) (*pack.Writer, error), each func(
 	}
 	size, _ := file.Seek(0, io.SeekCurrent) // It only reports.
 	end := uint64(size) - uint64(w.source.Format().Size())
-	places := append(written.Places(), pack.Place{Offset: end})
+	places = append(places, pack.Place{Offset: end})
 	for i, place := range places[:len(places)-1] {
 		each(place.ID, span{w.end + int64(place.Offset), uint32(places[i+1].Offset - place.Offset), place.CRC})
 	}

@@ -24,6 +24,8 @@ type Contents struct {
 	Outside Marks
 	// Offsets has deltas name the bases that are in the pack by offset.
 	Offsets bool
+	// Wrote, unless nil, is told of each entry in turn. The base of a whole object is itself.
+	Wrote func(object, base Number, offset uint64, crc uint32)
 }
 
 // Send writes a pack for a reader. It writes the last bytes only if all that it read was sound.
@@ -65,7 +67,7 @@ type joiner struct {
 type entryWriter struct {
 	buffer *bufio.Writer
 	offset uint64
-	// crc is kept only for an index.
+	// crc is kept only if indexed is set.
 	crc     uint32
 	indexed bool
 }
@@ -82,7 +84,7 @@ func (j *joiner) stores() bool { return j.depths != nil }
 func (j *joiner) run(out io.Writer) (err error) {
 	defer Guard(debug.SetPanicOnFault(true), &err) // A large object is mapped.
 	sum := j.Source.ObjectFormat.Checksum()
-	j.out, j.left = entryWriter{buffer: bufio.NewWriterSize(io.MultiWriter(out, sum), 64<<10), indexed: j.stores()}, j.Objects.Len()
+	j.out, j.left = entryWriter{buffer: bufio.NewWriterSize(io.MultiWriter(out, sum), 64<<10), indexed: j.stores() || j.Wrote != nil}, j.Objects.Len()
 	_, _ = j.out.Write(AppendHeader(nil, j.left)) // The next write returns the error.
 	j.at, j.standIns = make([]uint64, len(j.firstCopy)+len(j.singles)), map[Number]Number{}
 	for _, step := range []func() error{j.findEmpty, j.copyFiles, j.copySingles, j.Verify} {
@@ -258,6 +260,12 @@ func (j *joiner) write(n Number, e Entry, base Number, stream func(io.Writer) er
 	_, _ = j.out.Write(header) // The next write returns the error.
 	err = stream(&j.out)
 	j.left--
+	if j.Wrote != nil {
+		if e.Kind != git.None {
+			base = n
+		}
+		j.Wrote(n, base, j.at[n], j.out.crc)
+	}
 	if j.stores() {
 		j.crcs[n] = j.out.crc
 		if e.Kind == git.None {

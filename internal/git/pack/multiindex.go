@@ -159,8 +159,8 @@ func (m *MultiIndex) Number(id git.ID) (Number, error) {
 	return n, nil
 }
 
-// EachNumber calls each with the numbers of stored objects, in any order. It reorders ids.
-func (m *MultiIndex) EachNumber(ids []git.ID, each func(Number)) error {
+// EachNumber calls each with stored objects and their numbers, in any order. It reorders ids.
+func (m *MultiIndex) EachNumber(ids []git.ID, each func(git.ID, Number)) error {
 	const scannedPerLookup = 64 // To read all ids in order costs as much as to look up one in so many.
 	if len(ids) > len(m.firstCopy)/scannedPerLookup {
 		slices.SortFunc(ids, git.ID.Compare)
@@ -169,7 +169,7 @@ func (m *MultiIndex) EachNumber(ids []git.ID, each func(Number)) error {
 		err := m.eachCopy(func(id git.ID, n Number) bool {
 			for ; len(ahead) > 0 && ahead[0].Compare(id) <= 0; ahead = ahead[1:] {
 				if ahead[0] == id {
-					each(n) // The first copy comes first.
+					each(id, n) // The first copy comes first.
 				} else {
 					ids = append(ids, ahead[0])
 				}
@@ -185,7 +185,7 @@ func (m *MultiIndex) EachNumber(ids []git.ID, each func(Number)) error {
 		if err != nil {
 			return err
 		}
-		each(n)
+		each(id, n)
 	}
 	return nil
 }

@@ -59,7 +59,7 @@ func (w *Walk) Add(root git.ID) error {
 // AddAll is Add for many roots, which it looks up together. It reorders them.
 func (w *Walk) AddAll(roots []git.ID) error {
 	var numbers []pack.Number
-	err := w.Objects.EachNumber(roots, func(n pack.Number) { numbers = append(numbers, n) })
+	err := w.Objects.EachNumber(roots, func(_ git.ID, n pack.Number) { numbers = append(numbers, n) })
 	for i := 0; i < len(numbers) && err == nil; i++ {
 		var id git.ID
 		if _, found := w.records.find(numbers[i]); found {
@@ -176,7 +176,7 @@ func (w *Walk) addTree(root change) error {
 	markBlobs := func() error {
 		gathered := blobs
 		blobs = blobs[:0]
-		return w.Objects.EachNumber(gathered, func(n pack.Number) { w.mark(n, git.Blob) })
+		return w.Objects.EachNumber(gathered, func(_ git.ID, n pack.Number) { w.mark(n, git.Blob) })
 	}
 	err := eachAdded(w.Objects.Source, root, func(id git.ID, kind git.Kind) (isNew bool, _ error) {
 		if kind != git.Blob {

@@ -139,22 +139,36 @@ func digestOf(request *pb.Fetch) [sha256.Size]byte {
 	return sha256.Sum256(data)
 }
 
-func (s *Service) makePack(ctx context.Context, request *readspb.FetchRequest, w *spool.Writer) error {
-	rest := request.Fetch.CloneVT()
-	packings.Inc()
-	var dir *gitdir.Dir
+// writeCheckout returns errUnpooled, and has written nothing, unless the pack is a checkout that its family's pool can hold.
+func (s *Service) writeCheckout(ctx context.Context, request *readspb.FetchRequest, w *spool.Writer) error {
 	pool := s.pools.open(request.At.Repo)
 	defer s.pools.release(pool, request.At.Repo)
-	err := s.Views.With(request.At, func(view *store.View) (err error) { // A view of its own, as the wait may have been long.
+	return s.Views.With(request.At, func(view *store.View) error {
 		if err := suits(request, view); err != nil {
 			return err
 		}
-		if checkout, err := view.Checkout(ctx, rest); err != nil {
+		checkout, err := view.Checkout(ctx, request.Fetch)
+		if checkout == nil {
+			return cmp.Or(err, errUnpooled)
+		}
+		return s.pools.write(ctx, w, pool, request.At.Repo, checkout)
+	})
+}
+
+func (s *Service) makePack(ctx context.Context, request *readspb.FetchRequest, w *spool.Writer) error {
+	packings.Inc()
+	err := s.writeCheckout(ctx, request, w)
+	if errors.Is(err, errPoolFull) { // To begin the next pool costs no more than the ordinary way.
+		err = s.writeCheckout(ctx, request, w)
+	}
+	if !errors.Is(err, errUnpooled) {
+		return err
+	}
+	rest := request.Fetch.CloneVT()
+	var dir *gitdir.Dir
+	err = s.Views.With(request.At, func(view *store.View) (err error) { // A view of its own, as the wait may have been long.
+		if err := suits(request, view); err != nil {
 			return err
-		} else if checkout != nil {
-			if err := s.pools.write(ctx, w, pool, request.At.Repo, checkout); !errors.Is(err, errUnpooled) {
-				return err
-			}
 		}
 		if err := writeInProcess(ctx, w, view, rest); !errors.Is(err, git.ErrLarge) {
 			return err

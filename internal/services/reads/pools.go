@@ -3,6 +3,7 @@ package reads
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"slices"
@@ -21,7 +22,7 @@ import (
 )
 
 const (
-	// A pool is dropped keepPoolsFor after it was begun, and with it the entries of files that no checkout has any more.
+	// A pool is dropped keepPoolsFor after its last use. One that stays in use ends when the entries of old commits have filled it.
 	keepPoolsFor = 30 * time.Minute
 	// keepCheckoutsFor lets the gateways share a pack, which is cheap to make again. It is then freed before the kernel writes it back.
 	// Kept like other packs, a busy merge queue's would be 300 MB a second on the disk that syncs the log.
@@ -37,6 +38,9 @@ var (
 
 // errUnpooled says that a checkout must be made in the ordinary way. Nothing of it has been written.
 var errUnpooled = errors.New("the checkout cannot be made from a pool")
+
+// errPoolFull is the errUnpooled of a checkout that may fit an empty pool.
+var errPoolFull = fmt.Errorf("%w, as earlier ones have filled it", errUnpooled)
 
 // pools keeps a fetch.Pool for each family that has lately been checked out. Losing one costs only time. It is safe for concurrent use.
 //
@@ -99,6 +103,9 @@ func (ps *pools) release(p *pool, repo string) {
 	}
 	ps.uses++
 	p.lastUse = ps.uses
+	if p.Pool != nil {
+		p.expiry.Reset(keepPoolsFor)
+	}
 	var memoryBytes, fileBytes int64
 	for i, kept := range slices.SortedFunc(maps.Values(ps.ofFamily), func(a, b *pool) int { return int(b.lastUse - a.lastUse) }) {
 		if kept.Pool != nil {
@@ -135,10 +142,14 @@ func (ps *pools) write(ctx context.Context, out *spool.Writer, p *pool, repo str
 	if wasKept := ps.drop(p); wasKept && wasEmpty && errors.Is(err, git.ErrLarge) {
 		ps.begin(p.family)
 	}
-	if plan == nil { // If the replica is damaged, the ordinary way finds that too.
+	switch {
+	case plan != nil:
+		return err
+	case !wasEmpty && errors.Is(err, git.ErrLarge):
+		return errPoolFull
+	default: // If the replica is damaged, the ordinary way finds that too.
 		return errUnpooled
 	}
-	return err
 }
 
 // forget drops the pool that may hold objects of a repository. The packs that are being made from it go on.

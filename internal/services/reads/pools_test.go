@@ -78,6 +78,21 @@ func TestACheckoutThatNoPoolCanHoldIsServedAllTheSame(t *testing.T) {
 	}
 }
 
+func TestACheckoutThatFindsItsPoolFullBeginsTheNext(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	ps := c.services[c.A].pools
+	ps.maxMemoryBytes = 1500 // Room for a few of these checkouts.
+	pools := map[*pool]bool{}
+	for objects := range uint32(5) {
+		require.Equal(t, 3+objects, c.checkOutNew())
+		p := ps.kept()
+		require.NotNil(t, p.Pool)
+		pools[p] = true
+	}
+	require.Greater(t, len(pools), 1)
+}
+
 func TestThePoolsThatWereUsedLongestAgoMakeRoom(t *testing.T) {
 	ps := &pools{maxMemoryBytes: 1 << 20, ofFamily: map[string]*pool{}}
 	defer ps.close()
