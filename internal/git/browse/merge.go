@@ -23,6 +23,8 @@ type merger struct {
 	q *pb.Browse_Merge
 	// ours is the branch's commit, and theirs the source's.
 	ours, theirs graph.Commit
+	// overlap, unless nil, has the only folders in which Git will look.
+	overlap map[string]bool
 }
 
 func (r *reader) merge(revs []object, q *pb.Browse_Merge) error {
@@ -66,7 +68,7 @@ func (m *merger) run(ours, theirs git.ID) (git.ID, error) {
 	}
 	tree := h.Tree(m.theirs)
 	if d.Behind > 0 {
-		err := m.checkSize(d.Bases[0])
+		err := m.checkSize(d.Bases[0], len(d.Bases) == 1)
 		if err == nil && len(d.Bases) == 1 {
 			tree, err = m.mergeTrees(h.Tree(d.Bases[0]), step{ours, h.Tree(m.ours)}, step{theirs, tree})
 		} else if err == nil {
@@ -87,18 +89,20 @@ func (m *merger) run(ours, theirs git.ID) (git.ID, error) {
 	}
 }
 
-// checkSize refuses sides that differ from their base in more than MaxChanges.
-func (m *merger) checkSize(base graph.Commit) error {
+// checkSize refuses sides that differ from their base in more than MaxChanges. If Git is to merge only
+// their trees, and will pass over what the branch alone has changed, that does not count.
+func (m *merger) checkSize(base graph.Commit, onlyTrees bool) (err error) {
 	if m.r.small {
 		return git.ErrLarge
 	}
 	h := m.r.history()
-	for _, side := range []graph.Commit{m.ours, m.theirs} {
-		if err := m.r.checkChanges(h.Tree(base), h.Tree(side)); err != nil {
-			return err
-		}
+	if err = m.r.checkChanges(h.Tree(base), h.Tree(m.theirs)); err == nil && onlyTrees {
+		m.overlap, err = m.r.overlapOf(h.Tree(base), h.Tree(m.ours), h.Tree(m.theirs))
 	}
-	return nil
+	if err != nil || m.overlap != nil {
+		return err
+	}
+	return m.r.checkChanges(h.Tree(base), h.Tree(m.ours))
 }
 
 // step is a commit with its tree.
@@ -138,7 +142,7 @@ func (m *merger) mergeTrees(base git.ID, ours, theirs step) (git.ID, error) {
 
 // mergeCommits is mergeTrees for commits whose bases Git finds.
 func (m *merger) mergeCommits(run func(io.Reader, func(*bufio.Reader) error, ...string) error, ours, theirs step) (git.ID, error) {
-	if err := m.r.useAttributes(ours.tree, theirs.tree); err != nil {
+	if err := m.r.useAttributesIn(m.overlap, ours.tree, theirs.tree); err != nil {
 		return git.ID{}, err
 	}
 	var output []byte

@@ -20,7 +20,7 @@ const MaxRebased = 1000
 func (m *merger) rebase(ours, theirs git.ID, base graph.Commit) (git.ID, error) {
 	deadline, cancel := jobs.WithTimeout(m.r.ctx, GitTimeout)
 	defer cancel()
-	if err := m.checkSize(base); err != nil {
+	if err := m.checkSize(base, false); err != nil {
 		return git.ID{}, err
 	}
 	// Git compares patches while the source is checked out, so its attributes say which files are binary.

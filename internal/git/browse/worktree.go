@@ -27,11 +27,14 @@ type workTree struct {
 }
 
 // useAttributes has the next runs of Git heed the attributes that a checkout of tree gives to the paths where it differs from other.
-func (r *reader) useAttributes(tree, other git.ID) error {
+func (r *reader) useAttributes(tree, other git.ID) error { return r.useAttributesIn(nil, tree, other) }
+
+// useAttributesIn is useAttributes for only some folders, unless that is nil.
+func (r *reader) useAttributesIn(folders map[string]bool, tree, other git.ID) error {
 	if r.small {
 		return git.ErrLarge
 	}
-	search := &attributesSearch{r: r, found: map[string]git.ID{}}
+	search := &attributesSearch{r: r, only: folders, found: map[string]git.ID{}}
 	if err := search.visit(tree, other, ""); err != nil || maps.Equal(search.found, r.workTree.files) {
 		return err
 	}
@@ -85,11 +88,15 @@ func (r *reader) removeWorkTree() {
 // attributesSearch finds the .gitattributes files in the folders in which one tree differs from another.
 type attributesSearch struct {
 	r              *reader
+	only           map[string]bool
 	found          map[string]git.ID
 	folders, bytes int
 }
 
 func (s *attributesSearch) visit(tree, other git.ID, prefix string) error {
+	if s.only != nil && !s.only[prefix] {
+		return nil
+	}
 	s.folders++
 	if s.folders > 2*MaxChanges {
 		return overLimit("the two sides differ in more than %d files and folders", 2*MaxChanges)

@@ -200,3 +200,29 @@ func TestAChangeThatWouldLoseOrMisplaceAFileIsRefused(t *testing.T) {
 		f.fails(commitQuestion("main", c), pb.Browsed_INVALID, "")
 	}
 }
+
+func TestAMergeReadsOnlyTheFoldersThatBothSidesHaveChanged(t *testing.T) {
+	t.Parallel()
+	const folders = 100
+	f := newFixture(t, git.SHA1)
+	everywhere := func(text string) (files []string) {
+		for i := range folders {
+			files = append(files, fmt.Sprint(i, "/file"), fmt.Sprintln(i, text))
+		}
+		return files
+	}
+	f.Commit("base", append(everywhere("base"), "both/file", "1\n", "both/.gitattributes", "file merge=union\n")...)
+	f.Git("branch", "side")
+	f.Commit("ours", append(everywhere("ours"), "both/file", "2\n")...)
+	f.Git("checkout", "-q", "side")
+	f.Commit("theirs", "both/file", "3\n")
+	f.Git("checkout", "-q", "main")
+	f.refresh()
+	r := f.repo.newReader(t.Context())
+	defer r.Close()
+	require.NoError(t, r.answer(mergeQuestion(pb.Browse_Merge_MERGE, "main", "side")))
+	require.Empty(t, r.Reason)
+	require.Less(t, r.reads, folders)
+	f.Pipe(r.Pack, "unpack-objects")
+	require.Equal(t, f.Git("merge-tree", "--write-tree", "main", "side"), f.ID(hexOf(r.Made)+"^{tree}").String())
+}
