@@ -63,11 +63,17 @@ func (v seen) NewestEntries() []*pb.Entry {
 
 func (v seen) EntriesSince(timeMs int64, each func(*pb.Entry)) error {
 	var failure error
-	after := sort.Search(int(v.state.row.State.Position), func(i int) bool {
-		stored, err := v.entry(uint64(i) + 1)
+	isSince := func(position int) bool {
+		stored, err := v.entry(uint64(position))
 		failure = cmp.Or(failure, err)
 		return stored.GetEntry().GetTimeMs() >= timeMs
-	})
+	}
+	// It searches back from the newest, as the entries of an import take milliseconds each to read.
+	after, step := int(v.state.row.State.Position), 1
+	for ; after > 0 && isSince(after); step *= 2 {
+		after = max(after-step, 0)
+	}
+	after += sort.Search(min(step/2, int(v.state.row.State.Position)-after), func(i int) bool { return isSince(after + i + 1) })
 	err := v.kept(uint64(after), func(stored *db.StoredEntry) bool {
 		each(stored.Entry)
 		return true

@@ -144,7 +144,7 @@ func (svc *Service) roundOnStream(ctx context.Context, fetch reads.Fetch) (fetch
 // namesOnlyTips reports whether a fetch names, as wanted or had, only what this gateway has lately seen references hold. No replica need then check that.
 func (svc *Service) namesOnlyTips(repo string, fetch *pb.Fetch) bool {
 	_, view := svc.Repos.Refs.Recent(repo, protocol.ReadersGrace)
-	return view != nil && len(gitfetch.Unshallowed(fetch)) == 0 && view.HasValues(slices.Concat(fetch.Wants, fetch.Haves))
+	return view != nil && len(gitfetch.Unshallowed(fetch)) == 0 && view.PlainlyHasValues(slices.Concat(fetch.Wants, fetch.Haves))
 }
 
 // refuse tells the client and the log if the answer to a round is a refusal.

@@ -2,6 +2,7 @@ package refs
 
 import (
 	"encoding/hex"
+	"slices"
 	"strconv"
 
 	"quorate/internal/base/loop"
@@ -35,6 +36,15 @@ func (n *node) values() *idFilter {
 	}
 	n.filter.Store(f)
 	return f
+}
+
+// PlainlyHasValues is HasValues for a caller that has another way to learn it. In a large view it looks only at HEAD,
+// as each id that is no value takes reading one chunk in sixteen.
+func (v *View) PlainlyHasValues(ids [][]byte) bool {
+	if v.root.size <= maxLoopChunks*chunkBytes {
+		return v.HasValues(ids)
+	}
+	return !slices.ContainsFunc(ids, func(id []byte) bool { return hex.EncodeToString(id) != v.head.ID })
 }
 
 // HasValues reports whether each of ids is the value of a reference in the view. It reads few chunks for few ids.

@@ -71,9 +71,12 @@ func NewCache(bytes int64) *Cache {
 	}
 }
 
+// oversizedAges is how many calls of Age an unused oversized index outlives. It takes seconds to make again.
+const oversizedAges = 15
+
 // Age forgets what was not used since the last call.
 func (c *Cache) Age() {
-	if x := c.oversized.Load(); x != nil && x.idle.Swap(true) {
+	if x := c.oversized.Load(); x != nil && x.idle.Add(1) > oversizedAges {
 		c.oversized.CompareAndSwap(x, nil)
 	}
 	c.indexes.Age()
@@ -89,7 +92,7 @@ type index struct {
 	name           string
 	serial         uint64
 	charged        atomic.Int64
-	idle           atomic.Bool
+	idle           atomic.Int32
 	octopusParents atomic.Int64
 	// adding lets one request read a long history while the others wait for it.
 	adding jobs.Mutex
@@ -105,7 +108,7 @@ func (x *index) memoryBytes() int64 {
 
 func (c *Cache) index(name string) *index {
 	if x := c.oversized.Load(); x != nil && x.name == name {
-		x.idle.Store(false)
+		x.idle.Store(0)
 		return x
 	}
 	return c.indexes.Update(name, func(x *index, found bool) *index {
