@@ -3,8 +3,11 @@ package browse
 import (
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
@@ -53,6 +56,14 @@ func TestAnUnknownIdIsSoughtAsFarAsADeletedOne(t *testing.T) {
 			require.Zero(t, refuse(effort, id), "the second refusal reads nothing")
 		}
 		require.Len(t, slices.Compact(first), 1)
+	}
+	var lookedUp atomic.Bool
+	f.repo.Source.LookedUp = &lookedUp
+	f.fails(rawQuestion("", unknown.String()), pb.Browsed_NOT_FOUND, "no such revision")
+	for _, id := range refused {
+		lookedUp.Store(false)
+		f.fails(rawQuestion("", id.String()), pb.Browsed_NOT_FOUND, "no such revision")
+		require.False(t, lookedUp.Load(), "the store would answer sooner for one than for another")
 	}
 	require.Zero(t, f.processes, "no answer needs Git, which cannot run on a full disk")
 }
@@ -128,4 +139,29 @@ func TestABoundaryLeavesOutWhatTheHavesDo(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestQuestionsAboutManyStatesShareTheirCountsAtOnce(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, git.SHA1)
+	f.line("main", "", 2)
+	var repos []*Repo
+	var files []git.ID
+	for i := range 4 {
+		f.line("side", "main", i+1)
+		f.refresh()
+		repos, files = append(repos, f.repo.With(AllObjects)), append(files, f.ID("side:dir/file"))
+	}
+	var all sync.WaitGroup
+	for i, repo := range repos {
+		repo.Source = f.repo.Source
+		all.Go(func() {
+			for range 100 {
+				unreached, err := repo.Unreached(t.Context(), files)
+				assert.NoError(t, err)
+				assert.ElementsMatch(t, files[i+1:], unreached)
+			}
+		})
+	}
+	all.Wait()
 }

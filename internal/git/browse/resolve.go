@@ -55,34 +55,47 @@ func orHead(rev []byte) string {
 
 // lookUp returns what each revision names. An object that is stored but not reached is none, like any other.
 func (r *reader) lookUp(revs [][]byte, effort Effort) ([]object, error) {
-	objects, known := make([]object, len(revs)), map[string]object{}
-	unproven := objectSet{}
-	for i, rev := range revs {
-		o, found := known[string(rev)]
-		if !found {
-			id, isID := r.Format().ParseID(rev)
-			var err error
-			if !isID {
-				id, err = r.named(orHead(rev))
-			}
-			if err == nil {
-				o, err = r.confirmed(id, !isID)
-			}
-			if err != nil {
-				return nil, err
-			}
-			if isID && !id.IsZero() {
-				unproven[id] = o.kind
-			}
-			known[string(rev)] = o
+	ids, unproven := map[string]git.ID{}, objectSet{}
+	for _, rev := range revs {
+		if _, found := ids[string(rev)]; found {
+			continue
 		}
-		objects[i] = o
+		id, isID := r.Format().ParseID(rev)
+		var err error
+		if !isID {
+			id, err = r.named(orHead(rev))
+		} else if !id.IsZero() {
+			unproven[id] = git.None
+		}
+		if err != nil {
+			return nil, err
+		}
+		ids[string(rev)] = id
 	}
-	err := r.strikeReached(unproven, effort)
-	for i, o := range objects {
-		if _, found := unproven[o.id]; found {
-			objects[i] = object{}
+	// A stored object takes another time to look up than an absent one, so the full effort looks up only those that are reached.
+	var err error
+	for id := range unproven {
+		if effort != AllObjects && err == nil {
+			var o object
+			o, err = r.confirmed(id, false)
+			unproven[id] = o.kind
 		}
+	}
+	if err == nil {
+		err = r.strikeReached(unproven, effort)
+	}
+	known := map[git.ID]object{}
+	for id := range unproven {
+		known[id] = object{}
+	}
+	objects := make([]object, len(revs))
+	for i := 0; i < len(revs) && err == nil; i++ {
+		id := ids[string(revs[i])]
+		o, found := known[id]
+		if !found {
+			o, err = r.confirmed(id, true)
+		}
+		objects[i], known[id] = o, o
 	}
 	return objects, err
 }
