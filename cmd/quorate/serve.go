@@ -91,7 +91,7 @@ func serveOnce[C config.File](ctx context.Context, flags configFlags, role auth.
 	stock.WatchMemory(memory.ContainerLimit())
 	if role != auth.Control {
 		memory.GuideCollector()
-		process.ShortenTimeSlices()
+		process.TuneTimeSlices()
 		go process.GrowDescriptorTable()
 	}
 	stopTelemetry, err := telemetry.Start(cfg.Common(), string(role))

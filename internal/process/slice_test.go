@@ -10,7 +10,7 @@ import (
 )
 
 // Renice and chrt change one thread of a process that is starting, and only a privilege could change that back.
-func TestShorterSlicesLeaveEachThreadItsNiceness(t *testing.T) {
+func TestOtherSlicesLeaveEachThreadItsNiceness(t *testing.T) {
 	const nicest = 19
 	thread := make(chan int)
 	go func() {
@@ -20,9 +20,12 @@ func TestShorterSlicesLeaveEachThreadItsNiceness(t *testing.T) {
 		<-t.Context().Done()
 	}()
 	id := <-thread
-	ShortenTimeSlices()
-	attr, err := unix.SchedGetAttr(id, 0)
-	require.NoError(t, err)
-	require.EqualValues(t, nicest, attr.Nice)
-	require.Contains(t, []uint64{uint64(timeSlice), 0}, attr.Runtime, "Linux before 6.12 reports none")
+	for _, s := range []slicing{steady, prompt} {
+		s.apply()
+		attr, err := unix.SchedGetAttr(id, 0)
+		require.NoError(t, err)
+		require.EqualValues(t, nicest, attr.Nice)
+		require.Equal(t, s.policy, attr.Policy)
+		require.Contains(t, []uint64{uint64(s.slice), 0}, attr.Runtime, "Linux before 6.12 reports none")
+	}
 }

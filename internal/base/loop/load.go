@@ -27,6 +27,14 @@ func init() {
 	promauto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "quorate_loop_backlog_seconds", Help: "How long the busiest repositories' short work has lately waited for a thread.",
 	}, func() float64 { return Backlog().Seconds() })
+	promauto.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "quorate_loop_at_peak", Help: "1 while short work is heavy and the process's processors are hardly ever idle.",
+	}, func() float64 {
+		if AtPeak() {
+			return 1
+		}
+		return 0
+	})
 }
 
 // load is what the loop measures of itself. The scheduler's lock guards it, but for the atomic fields.
@@ -45,6 +53,7 @@ type load struct {
 	// maxRunners and the pace follow from that.
 	maxRunners int
 	pace
+	peak peak
 	idle idleMeter
 	// processors follows GOMAXPROCS.
 	processors   int
@@ -101,8 +110,9 @@ func (s *scheduler) measure(at time.Duration) {
 	if at-l.usedAt >= useGap && s.poller.isBusy() {
 		l.countRunners(at)
 	} else if !s.poller.isBusy() {
-		l.maxRunners, l.pace = l.processors, thrifty
+		l.maxRunners, l.pace, l.peak = l.processors, thrifty, peak{}
 	}
+	l.peak.announce()
 }
 
 func (s *scheduler) countProcessors(at time.Duration) {
@@ -118,7 +128,9 @@ func (l *load) countRunners(at time.Duration) {
 	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&spec)), 0) // The arguments are valid.
 	used := time.Duration(spec.Nano())
 	cores := float64(used-l.used) / float64(at-l.usedAt)
-	l.maxRunners = runnersFor(cores, float64(l.worked)/float64(at-l.usedAt), l.processors)
+	wanted := float64(l.worked) / float64(at-l.usedAt)
+	l.maxRunners = runnersFor(cores, wanted, l.processors)
+	l.peak.look(min(cores, wanted), l.processors, l.idle.share)
 	l.pace = choosePace(cores, l.processors, l.idle.share)
 	l.used, l.usedAt, l.worked = used, at, 0
 }

@@ -12,6 +12,7 @@
 //	giveway.go   long work on one or two processors
 //	load.go      how long tasks wait, and how many runners there may be
 //	pace.go      how soon another runner starts
+//	peak.go      whether the machine is full of short work
 //	task.go      tasks, and the Signal that they wait for
 //	poller.go    waiting for sockets and timers
 //	blocking.go  system calls that are sure to wait

@@ -32,16 +32,21 @@ const (
 )
 
 // choosePace spends only time that nothing else would use. The process's own processors may be fewer than the machine's, under a quota.
-func choosePace(usedCores float64, processors int, idleShare func() float64) pace {
-	if usedCores >= minEagerCores && usedCores+roomPlus < float64(processors) && idleShare() > minIdleShare {
-		return eager
+func choosePace(usedCores float64, processors int, idleShare func() (share float64, known bool)) pace {
+	if usedCores >= minEagerCores && usedCores+roomPlus < float64(processors) {
+		if idle, _ := idleShare(); idle > minIdleShare {
+			return eager
+		}
 	}
 	return thrifty
 }
 
 // HasIdleProcessors reports whether the processors that the process may run on have lately had time to spare.
 // It never waits, and says no until it has been asked for a tenth of a second.
-func HasIdleProcessors() bool { return shared.load.idle.share() > minIdleShare }
+func HasIdleProcessors() bool {
+	idle, _ := shared.load.idle.share()
+	return idle > minIdleShare
+}
 
 // idleMeter measures how much of their time the processors that the process may run on are idle. It works only while it is asked.
 type idleMeter struct {
@@ -55,15 +60,15 @@ type idleShare struct {
 	at             time.Duration
 }
 
-// share never waits. It returns zero if there is no recent measurement.
-func (m *idleMeter) share() float64 {
+// share never waits. It is zero, and not known, if there is no recent measurement.
+func (m *idleMeter) share() (_ float64, known bool) {
 	if !m.measuring.Swap(true) {
 		go m.measure()
 	}
 	if last := m.last.Load(); last != nil && now()-last.at < 2*window {
-		return last.share
+		return last.share, last.seconds > 0
 	}
-	return 0
+	return 0, false
 }
 
 func (m *idleMeter) measure() {

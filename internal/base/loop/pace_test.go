@@ -18,7 +18,7 @@ func TestAProcessIsEagerOnlyWithWorkThatQueuesAndProcessorsToSpare(t *testing.T)
 		"it has little to do":         {0.1, 0.9, 16, thrifty},
 		"its quota is small":          {2, 0.9, 4, thrifty},
 	} {
-		require.Equal(t, c.expected, choosePace(c.cores, c.processors, func() float64 { return c.idle }), name)
+		require.Equal(t, c.expected, choosePace(c.cores, c.processors, func() (float64, bool) { return c.idle, true }), name)
 	}
 }
 
