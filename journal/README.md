@@ -793,6 +793,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [The first version's published figures](first-figures.md)
 - [The fleet as first measured](fleet-first-figures.md)
 - [The fleet at `7eb7592`](fleet-second-figures.md)
+- [The capacity of one machine](capacity.md)
 - [The fleet under change](fleet-under-change.md)
 - [The gateway on the loop](gateway-on-the-loop.md)
 - [The monorepo under load](monorepo-workload.md)
