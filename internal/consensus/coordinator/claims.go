@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"quorate/internal/protocol"
@@ -21,9 +22,10 @@ const (
 	maxIdleClaims = 8
 	// Those are spread as if all of a node's groups had to be claimed in claimAllIn. When a zone fails, every node has many.
 	claimAllIn = 10 * time.Second
-	// A node with few groups, as in a fleet, claims one every fewClaimsGap. A push would otherwise meet most of them first.
-	fewClaimsGap = 20 * time.Millisecond
-	// A member's groups are taken over once it has been overdue for fewClaimsGap, a round trip, and takeOverPerGroup for each
+	// Groups with a silent member go first, and at most takeOverGap apart. A push would otherwise meet most of them unclaimed.
+	// The others mostly have a coordinator. A zone that returns holds a pre-vote in each of its groups, and there is no hurry.
+	takeOverGap = 20 * time.Millisecond
+	// A member's groups are taken over once it has been overdue for takeOverGap, a round trip, and takeOverPerGroup for each
 	// of this node's groups. So the more work a false alarm would cause, the longer it must last.
 	takeOverPerGroup = 50 * time.Microsecond
 )
@@ -41,6 +43,9 @@ type claimQueue struct {
 	// pacer spaces the claims of idle groups, and pacing is set while one waits for it.
 	pacer  *protocol.Pacer
 	pacing bool
+	// hurried counts the groups at the head of idle that have a silent member, and hurrying says that the last one taken had.
+	hurried  int
+	hurrying bool
 }
 
 func (c *Coordinator) claimAheadLater() {
@@ -61,7 +66,7 @@ func (c *Coordinator) takeOverLater(member string) {
 		return
 	}
 	c.claims.doubted[member] = true
-	wait := fewClaimsGap + c.Env.RoundTrip() + time.Duration(len(c.Map.GroupsOf(c.Self)))*takeOverPerGroup
+	wait := takeOverGap + c.Env.RoundTrip() + time.Duration(len(c.Map.GroupsOf(c.Self)))*takeOverPerGroup
 	c.Env.After(wait, func() {
 		delete(c.claims.doubted, member)
 		if c.Env.Health(member) <= protocol.Overdue {
@@ -86,13 +91,27 @@ func (c *Coordinator) hasTerm(group uint32) bool {
 }
 
 func (c *Coordinator) claimIdle() {
-	c.claims.idle = nil
+	var hurried, others []uint32
+	silent := map[string]bool{}
+	isSilent := func(node string) bool {
+		if _, known := silent[node]; !known {
+			silent[node] = c.Env.Health(node) <= protocol.Overdue
+		}
+		return silent[node]
+	}
 	for _, group := range c.Map.GroupsOf(c.Self) {
-		// The others may hold repositories that owe a reset.
-		if !c.hasTerm(group) && (c.Holds(group) || protocol.ReopeningID(c.Map.Config(group)) != 0) {
-			c.claims.idle = append(c.claims.idle, group)
+		if c.hasTerm(group) {
+			continue
+		}
+		switch config, nodes := c.Map.ConfigAndNodes(group); {
+		case !c.Holds(group) && protocol.ReopeningID(config) == 0: // Otherwise the others may hold repositories that owe a reset.
+		case slices.ContainsFunc(nodes, isSilent):
+			hurried = append(hurried, group)
+		default:
+			others = append(others, group)
 		}
 	}
+	c.claims.idle, c.claims.hurried = append(hurried, others...), len(hurried)
 	c.claimQueued()
 }
 
@@ -104,6 +123,7 @@ func (c *Coordinator) claimQueued() {
 	}
 	for len(q.idle) > 0 && q.running < maxIdleClaims && !q.pacing {
 		group := q.idle[0]
+		q.hurrying, q.hurried = q.hurried > 0, q.hurried-1
 		if q.idle = q.idle[1:]; c.terms[group] != nil || !c.isFirstCandidate(c.Map.Config(group)) {
 			continue
 		}
@@ -116,8 +136,12 @@ func (c *Coordinator) claimQueued() {
 	}
 }
 
-func (o Options) idleClaimGap() time.Duration {
-	return min(claimAllIn/time.Duration(max(len(o.Map.GroupsOf(o.Self)), 1)), fewClaimsGap)
+func (c *Coordinator) idleClaimGap() time.Duration {
+	longest := claimAheadAfter
+	if c.claims.hurrying {
+		longest = takeOverGap
+	}
+	return min(claimAllIn/time.Duration(max(len(c.Map.GroupsOf(c.Self)), 1)), longest)
 }
 
 func (c *Coordinator) claimAhead(config *pb.Config) {

@@ -76,11 +76,13 @@ type Coordinator struct {
 
 // New returns a coordinator that leads nothing until it is asked to.
 func New(o Options) *Coordinator {
-	return &Coordinator{
+	c := &Coordinator{
 		Options: o, calls: call.NewTable(o.Env), terms: map[uint32]*term{},
-		claims: claimQueue{held: map[uint32]*pb.Epoch{}, doubted: map[string]bool{}, pacer: protocol.NewPacer(o.Env, o.idleClaimGap)},
+		claims: claimQueue{held: map[uint32]*pb.Epoch{}, doubted: map[string]bool{}},
 		moves:  moves{groups: map[uint32]bool{}, pacer: protocol.NewPacer(o.Env, o.BackgroundGap)}, pace: pace{late: map[string]bool{}},
 	}
+	c.claims.pacer = protocol.NewPacer(o.Env, c.idleClaimGap)
+	return c
 }
 
 // request is a message that awaits an answer.
