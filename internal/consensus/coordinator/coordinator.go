@@ -113,8 +113,12 @@ func (c *Coordinator) ReceiveVia(via string, from protocol.Peer, m *pb.Message) 
 	case *pb.Message_Restarted:
 		c.restarted(req)
 	default:
-		if m.Id == 0 && m.From == pb.Role_REPLICA && from.Node == c.Self {
+		switch {
+		case m.Id != 0 || m.GetRefusal().GetWhy() != pb.Why_OUTDATED:
+		case m.From == pb.Role_REPLICA && from.Node == c.Self:
 			c.overtaken(m.Group, m.Epoch)
+		case c.claims.held[m.Group].GetNode() == from.Node: // It has lost its disk, so reminding it of the move leads nowhere.
+			delete(c.claims.held, m.Group)
 		}
 		c.calls.Deliver(from, m)
 	}

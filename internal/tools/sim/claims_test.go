@@ -48,6 +48,25 @@ func (s *scene) moveFromAHomeWithANewDisk() {
 	s.requireClaimed(s.b, s.c)
 }
 
+// A, the home, has found the members loyal to B, and from then on only reminds B of the move.
+func (s *scene) moverLosesItsDisk() {
+	s.create(s.b)
+	s.jam(traffic{kind: kind[*pb.Message_List]()})
+	s.move(s.a, s.c, s.d)
+	s.tell(s.b)
+	s.elect(s.b)
+	s.tell(s.machines...)
+	s.wait(2 * time.Second)
+	require.Equal(s.t, s.b.name, s.c.process.set.Replica.Promised(0).Node)
+	s.during(10*time.Second, nil, &s.lies[s.a.index][s.b.index], &s.lies[s.c.index][s.b.index])
+	release := s.jam(traffic{to: s.b, kind: kind[*pb.Message_Campaign]()})
+	s.replaceDisk(s.b)
+	s.wait(8 * time.Second)
+	release()
+	s.wait(12 * time.Second)
+	require.NotEqual(s.t, s.b.name, s.c.process.set.Replica.Promised(0).Node)
+}
+
 func (s *scene) submissionFromAnEarlierEpoch() {
 	s.create(s.a)
 	release := s.jam(traffic{kind: kind[*pb.Message_Submit]()})

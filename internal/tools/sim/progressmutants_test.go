@@ -36,6 +36,7 @@ var progressMutants = []mutant{
 	{"rule 14 overlooks a term that began behind a broken link", "consensus/repair/owed.go", "f.askForClaims(peer, attended)", "_ = attended"},
 	{"a term that was overtaken keeps its group from being claimed", "consensus/coordinator/coordinator.go", "c.overtaken(m.Group, m.Epoch)", ""},
 	{"a search waits for an overdue node", "consensus/router/lead.go", " || s.client.env.Health(node) == protocol.Overdue", ""},
+	{"a move waits for a coordinator that has lost its disk", "consensus/coordinator/coordinator.go", "delete(c.claims.held, m.Group)", ""},
 	{"an heir does not wake a failed claimant", "consensus/coordinator/term.go", " && asker.Id == 0", " && false"},
 	{"a term ends without its cause", "consensus/coordinator/poll.go", "p.term.obstacle = p.obstacle()", ""},
 }

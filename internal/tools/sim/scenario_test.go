@@ -42,6 +42,7 @@ func TestScenarios(t *testing.T) {
 		{"failed claims do not block each other", (*scene).failedClaims},
 		{"nor do crossed ones stop a move", (*scene).crossedClaimsInAMove},
 		{"a home that has lost its disk passes a move on", (*scene).moveFromAHomeWithANewDisk},
+		{"so does another coordinator", (*scene).moverLosesItsDisk},
 		{"a refused push does not apply in a later epoch", (*scene).submissionFromAnEarlierEpoch},
 		{"an entry is adopted with objects that only its last source has", (*scene).lastObjectSource},
 		{"a coordinator with a stalled disk and a cut link steps aside", (*scene).halfBroken},
