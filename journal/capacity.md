@@ -72,7 +72,8 @@ One cluster changed its setting each second, in turn, under the load of the row 
 We had guessed that the short slices were to blame, and [an earlier trial](the-peak.md#what-did-not-pay) of longer ones had been as empty as this one. It is the wake-ups.
 
 **The rule.** Short slices and preemption are what let a push pass a clone, so they stay. A process gives them up only *at its peak*:
-while its own short work takes a fifth of its processors and at least one, and those are under 15% idle. A machine that is full of other work is not at its peak.
+while its own short work takes a quarter of its processors and at least one, and those are under 15% idle. A machine that is full of other work is not at its peak.
+At capacity a node uses a third of its seven processors, and a gateway half. In the row `beside-ci`, scaled to six cores, their short work took 0.12 and 0.17 of their three, and neither reached its peak.
 
 ## Smaller changes
 

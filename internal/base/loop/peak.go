@@ -9,7 +9,7 @@ import "sync/atomic"
 
 const (
 	// Short work is heavy from heavyShare of the processors on, and at least one of them.
-	heavyShare = 0.2
+	heavyShare = 0.25
 	// A peak begins below peakIdleShare. It lasts until a limit is missed by the factor peakMargin, or it would come and go all the time.
 	peakIdleShare, peakMargin = 0.15, 1.5
 	// peakSamples is about how many looks, useGap apart, make up the mean of the short work.

@@ -26,7 +26,7 @@ func TestAPeakIsHeavyShortWorkOnAFullMachine(t *testing.T) {
 		{name: "others take the processors", looks: 100, cores: 1, idle: 0},
 	} {
 		for range c.looks {
-			p.look(c.cores, 10, func() (float64, bool) { return c.idle, !c.unknown })
+			p.look(c.cores, 8, func() (float64, bool) { return c.idle, !c.unknown })
 		}
 		require.Equal(t, c.reached, p.reached, c.name)
 	}
