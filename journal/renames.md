@@ -47,6 +47,8 @@ A token that does not match the address must be looked up before it is refused, 
 - A purge first read the state, to check the name before it destroyed the stage. Two existing tests showed that a repository which is too damaged to be read could then not be purged.
 - Tenants' counts take each group from the replica whose positions add up to the most. A transfer lowered that sum, so a replica that had missed it would have won. A repository that has left still adds its position.
 - The sweep of Git LFS deletes only in a family that the cluster has a record of. An alias looked like such a record.
+- A tester restored a purged, transferred repository over an unrelated one that had since been made under its stored name, and so gave its commits to the first owner. The stored name is no identity.
+  A restore now needs equal present names, or the same generation. An id that outlasts restores would let a standby follow renames by itself.
 - A push behind a load balancer may reach a gateway that first learns of the name after the whole pack has arrived. So the write begins again under the right name, and keeps the pack.
 
 ## Figures

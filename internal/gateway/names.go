@@ -54,6 +54,12 @@ func AsStored(name string) Route {
 // Moved reports whether the client has used an old address.
 func (r Route) Moved() bool { return r.Address != r.Name }
 
+// Redirects reports whether the client is to be sent to the present name. A stage or an unsent fork is served where it is asked for.
+func (r Route) Redirects() bool {
+	_, suffix := cutDependent(r.Address)
+	return r.Moved() && suffix == ""
+}
+
 // Outdated returns a route that is to be looked up.
 func (r Route) Outdated() Route {
 	r.Found, r.outdated = r.AsStored, true
@@ -116,7 +122,7 @@ func NewNames(cluster Cluster) *Names {
 		Size: func(_ string, r Route) int64 { return int64(len(r.Stored) + len(r.Name)) },
 		Dropped: func(address string, r Route) {
 			if address == r.Name {
-				tenant.Rename(r.Stored, "")
+				tenant.Forget(r.Stored, r.Name)
 			}
 		},
 	})}
@@ -166,8 +172,9 @@ func (n *Names) Find(a Asker, address string) (Route, error) {
 	route, err := n.find(a, name, suffix)
 	if err != nil {
 		return route, err
+	} else if suffix == "" {
+		n.remember(name, route)
 	}
-	n.remember(name, route)
 	route.Address, route.Stored, route.Name, route.Found = address, route.Stored+suffix, route.Name+suffix, true
 	return route, nil
 }

@@ -60,24 +60,49 @@ func TestNamesComeThroughABackup(t *testing.T) {
 	require.Equal(t, []string{"newco/app", "third/app"}, h.names(h.Token, ""))
 
 	// A backup from before a transfer does not undo it.
-	require.NoError(t, push(parent, h.Remote(0, "newco/app")))
-	h.Quorate("repo", "rename", "newco/app", "acme/final")
-	h.Try("restore", folder, "--prefix=newco/", "--force").Fails(t, "renamed to acme/final")
-	h.Quorate("restore", folder, "newco/app", "--force")
+	require.NoError(t, push(parent, old.Remote(0, "newco/app")))
+	old.Quorate("repo", "rename", "newco/app", "acme/final")
+	old.Try("restore", folder, "--prefix=newco/", "--force").Fails(t, "renamed to acme/final")
+	old.Quorate("restore", folder, "newco/app", "--force")
 	parent.Git("reset", "--hard", "HEAD~")
-	h.serves(h.acme, "acme/final", parent)
-	h.hides(h.newco, "newco/app")
+	old.serves(old.acme, "acme/final", parent)
+	old.hides(old.newco, "newco/app")
+
+	// A standby is told of a transfer that it lacks.
+	old.Quorate("backup", part, "--prefix=acme/final")
+	h.Try("restore", part, "acme/final", "--force").Fails(t, "quorate repo rename newco/app acme/final")
 
 	// A point in time is found in the history, and in the backup once the history does not reach it.
-	at := old.Show("newco/app").Position
-	require.NoError(t, push(parent, old.Remote(0, "newco/app")))
-	old.Quorate("repo", "restore", "newco/app", fmt.Sprint("--position=", at))
-	parent.Git("reset", "--hard", "HEAD~")
-	old.serves(old.newco, "newco/app", parent)
-	require.NoError(t, push(parent, h.Remote(0, "acme/final")))
-	h.Quorate("repo", "restore", "acme/final", "--backup", folder, "--time", saved)
-	parent.Git("reset", "--hard", "HEAD~")
-	h.serves(h.acme, "acme/final", parent)
+	for _, c := range []struct {
+		*host
+		name, point string
+	}{{old, "acme/final", fmt.Sprint("--position=", old.Show("acme/final").Position)}, {h, "newco/app", "--time=" + saved}} {
+		require.NoError(t, push(parent, c.Remote(0, c.name)))
+		c.Quorate("repo", "restore", c.name, "--backup", folder, c.point)
+		parent.Git("reset", "--hard", "HEAD~")
+		c.serves(c.Token, c.name, parent)
+	}
+}
+
+func TestARestoreSparesAnotherOwnersRepositoryOfTheSameStoredName(t *testing.T) {
+	t.Parallel()
+	h, folder := newHost(t, small...), filepath.Join(t.TempDir(), "backup")
+	h.seed("acme/gone")
+	h.seed("acme/given")
+	h.Quorate("repo", "rename", "acme/gone", "newco/gone")
+	h.Quorate("backup", folder)
+	saved := time.Now().UTC().Format(time.RFC3339Nano)
+	h.Quorate("repo", "purge", "--yes", "newco/gone")
+	h.Quorate("repo", "purge", "--yes", "acme/given")
+	others := map[string]*gittest.Repo{"acme/gone": h.seed("acme/gone"), "newco/given": h.seed("acme/given")}
+	h.Quorate("repo", "rename", "acme/given", "newco/given")
+	for _, names := range [][]string{nil, {"newco/gone"}, {"acme/given"}} {
+		h.Try(append([]string{"restore", folder, "--force"}, names...)...).Fails(t, "may be another repository")
+	}
+	for name, work := range others {
+		h.Try("repo", "restore", name, "--backup", folder, "--time", saved).Fails(t, "the backup does not have this repository")
+		h.serves(h.Token, name, work)
+	}
 }
 
 func TestAnImportGoesToThePresentName(t *testing.T) {

@@ -93,7 +93,7 @@ func (c *httpConn) grant(s *gateway.Session, grant *auth.Grant, address string) 
 	switch {
 	case s.Transfer && !grant.Allows(s.Name(), auth.Admin):
 		return errTransferNeedsAdmin(s.Name())
-	case s.Route.Moved() && c.route.method == http.MethodGet && !c.lfs && !s.Transfer && c.r.Header[relayedHeader] == nil:
+	case s.Route.Redirects() && c.route.method == http.MethodGet && !c.lfs && !s.Transfer && c.r.Header[relayedHeader] == nil:
 		return gateway.MovedError{Name: s.Name()}
 	}
 	return nil

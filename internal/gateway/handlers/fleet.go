@@ -2,9 +2,12 @@ package handlers
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"quorate/internal/api/types"
+	"quorate/internal/auth"
+	"quorate/internal/consensus/router"
 	"quorate/internal/control/planner"
 	"quorate/internal/protocol"
 	"quorate/internal/services/inspect"
@@ -88,7 +91,11 @@ func (s *Server) pinRepo(c *call) error {
 	if err := protocol.ValidRepoName(request.Repo); err != nil {
 		return invalid("%v", err)
 	}
-	return c.done(s.Admin().Pin(c.Context(), request.Repo, request.Machines))
+	route, _, err := s.Names.Follow(c.asker(), s.guess(c, request.Repo).Outdated(), auth.Admin)
+	if err != nil && !errors.Is(err, router.ErrNoQuorum) { // A pin may be how an operator moves a group that is in trouble.
+		return err
+	}
+	return c.done(s.Admin().Pin(c.Context(), route.Stored, request.Machines))
 }
 
 func (s *Server) configureControl(c *call) error {

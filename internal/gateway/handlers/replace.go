@@ -31,6 +31,7 @@ const (
 
 var (
 	errTargetChanged = problem(http.StatusPreconditionFailed, "the repository has changed since it was read")
+	errOtherFamily   = invalid("fork_of must name another repository of the same family")
 	errStageChanged  = problem(http.StatusPreconditionFailed, "the stage is gone, or does not have the references of that digest")
 )
 
@@ -81,7 +82,7 @@ func (s *Server) readReplacement(c *call) (r replacement, err error) {
 	if r.ReplaceRequest, err = decode[types.ReplaceRequest](c); err != nil {
 		return r, err
 	}
-	r.meta = &pb.Meta{Head: branches + "main", Settings: &pb.Settings{}, ForkOf: r.ForkOf}
+	r.meta = &pb.Meta{Head: branches + "main", Settings: &pb.Settings{}}
 	if r.meta.Format, err = parseFormat(r.ObjectFormat); err != nil {
 		return r, err
 	}
@@ -90,14 +91,14 @@ func (s *Server) readReplacement(c *call) (r replacement, err error) {
 		return r, invalid("digest is not hexadecimal")
 	case r.AfterPosition > protocol.MaxJump:
 		return r, invalid("after_position must be at most %d", uint64(protocol.MaxJump))
-	case r.ForkOf != "" && (protocol.ValidRepoName(r.ForkOf) != nil || !protocol.MayBeForkOf(c.repo, r.ForkOf)):
-		return r, invalid("fork_of must name another repository of the same family")
 	case len(r.Names) > 0 && !c.route.AsStored, len(r.Names) > protocol.MaxFormerNames+1, slices.ContainsFunc(r.Names, func(name string) bool { return checkNewName(name) != nil }):
 		return r, invalid("names needs the header %s, and at most %d valid names", types.StoredNamesHeader, protocol.MaxFormerNames+1)
 	case len(r.Names) > 0 && s.Control.Level() < protocol.Level13:
 		return r, s.needLevel13("a repository that was renamed")
-	case r.ForkOf != "" && !c.token.Allows(r.ForkOf, auth.Read):
-		r.meta.ForkOf = "" // It then shares no objects.
+	case r.ForkOf != "":
+		if r.meta.ForkOf, err = s.parentOfReplacement(c, r.ForkOf); err != nil {
+			return r, err
+		}
 	}
 	if err := c.applyPatch(r.meta, r.Settings); err != nil || r.Stage == 0 {
 		return r, err
@@ -116,6 +117,23 @@ func (s *Server) readReplacement(c *call) (r replacement, err error) {
 	}
 	r.rows, err = s.allRows(c.Context(), name, stage.Consumed.GetCount())
 	return r, err
+}
+
+// parentOfReplacement returns the stored name of a parent, or "" if the caller may not read it. The repository then shares no objects.
+func (s *Server) parentOfReplacement(c *call, name string) (string, error) {
+	if protocol.ValidRepoName(name) != nil {
+		return "", errOtherFamily
+	}
+	parent, hidden, err := s.Names.Follow(c.asker(), s.guess(c, name).Outdated(), auth.Read) // No state of it is read later.
+	switch {
+	case err != nil:
+		return "", err
+	case !protocol.MayBeForkOf(c.repo, parent.Stored):
+		return "", errOtherFamily
+	case hidden || !c.token.Allows(parent.Name, auth.Read):
+		return "", nil
+	}
+	return parent.Stored, nil
 }
 
 // versionOf is empty for a name never used, which may have entries that changed nothing.

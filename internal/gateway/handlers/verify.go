@@ -28,7 +28,7 @@ import (
 const verifyTime = 24 * time.Hour
 
 func (s *Server) verifyRepo(c *call) error {
-	audit := s.audit(c.Context(), []gateway.Route{c.route})[0]
+	audit := s.audit(c, []gateway.Route{c.route})[0]
 	if audit.err != nil {
 		return audit.err
 	}
@@ -48,20 +48,15 @@ func (s *Server) verifyRepos(c *call) error {
 		if err := protocol.ValidRepoName(name); err != nil {
 			return invalid("%v", err)
 		}
-		if routes[i], _, err = s.Names.Follow(c.asker(), s.guess(c, name), auth.Admin); err != nil {
-			routes[i] = s.Names.Guess(name) // Its audit says what is wrong, and the others go on.
-		}
-		if err := c.need(routes[i].Name, auth.Admin); err != nil {
+		if err := c.need(name, auth.Admin); err != nil {
 			return err
+		}
+		if routes[i] = s.guess(c, name); routes[i].Moved() {
+			routes[i] = gateway.Route{Address: name, Stored: name, Name: name} // Only a look-up may lead from an old address.
 		}
 	}
 	failed := []types.Failure{}
-	for _, audit := range s.audit(c.Context(), routes) {
-		if errors.Is(audit.err, gateway.ErrRenamed) && !c.rerouted {
-			return audit.err
-		} else if errors.Is(audit.err, gateway.ErrRenamed) && !audit.route.Found {
-			audit.err = errNoRepo
-		}
+	for _, audit := range s.audit(c, routes) {
 		if audit.err != nil {
 			failed = append(failed, types.Failure{Verification: audit.Verification, Error: request.WithoutPaths(audit.err.Error())})
 		} else if !audit.OK {
@@ -82,7 +77,8 @@ type audit struct {
 }
 
 // audit verifies repositories with one request to each of their nodes.
-func (s *Server) audit(ctx context.Context, routes []gateway.Route) []*audit {
+func (s *Server) audit(c *call, routes []gateway.Route) []*audit {
+	ctx := c.Context()
 	request.From(ctx).Allow(verifyTime)
 	audits := make([]*audit, len(routes))
 	var reads errgroup.Group
@@ -90,7 +86,7 @@ func (s *Server) audit(ctx context.Context, routes []gateway.Route) []*audit {
 	for i, route := range routes {
 		audits[i] = &audit{route: route, Verification: types.Verification{Name: route.Address, Replicas: []types.Finding{}}}
 		reads.Go(func() error {
-			audits[i].err = s.begin(ctx, audits[i])
+			audits[i].err = s.begin(c, audits[i])
 			return nil
 		})
 	}
@@ -135,9 +131,16 @@ func (s *Server) audit(ctx context.Context, routes []gateway.Route) []*audit {
 
 // begin finds what is committed, and lists the replicas. They have no state yet: a node that is busy
 // is slow to answer a message, so only its own stream, which has keep-alives, can show that it is down.
-func (s *Server) begin(ctx context.Context, a *audit) (err error) {
-	a.committed, a.place, err = s.state(ctx, a.route.Stored)
-	if err = cmp.Or(err, a.route.Check(a.committed)); err != nil {
+func (s *Server) begin(c *call, a *audit) (err error) {
+	a.committed, a.place, err = s.state(c.Context(), a.route.Stored)
+	if err = cmp.Or(err, a.route.Check(a.committed)); errors.Is(err, gateway.ErrRenamed) && !a.route.Found {
+		if a.route, err = s.Names.Find(c.asker(), a.route.Address); err == nil && !c.token.Allows(a.route.Name, auth.Admin) {
+			return errNoRepo
+		} else if err == nil {
+			return s.begin(c, a)
+		}
+	}
+	if err != nil {
 		return err
 	}
 	if a.committed.GetPosition() == 0 || protocol.IsBare(a.committed.Meta) {

@@ -28,6 +28,9 @@ var noSettings = &pb.Settings{}
 // administer submits a write that is no update of references, such as a creation or a change of settings.
 func (w *write) administer() progress {
 	w.push.Rules, w.push.TimeMs = w.rules(nil), w.nowMs()
+	if w.push.Name == protocol.AnyName && w.push.Rules.Version < protocol.Level13 { // Nothing has been renamed yet.
+		w.push.Name = ""
+	}
 	op := w.push.Op
 	if op == pb.Op_OP_PUSH || op == pb.Op_OP_UPDATE {
 		return nextStep

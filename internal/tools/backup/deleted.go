@@ -47,11 +47,11 @@ func (m manifest) endsWith(tombstone types.Summary) bool {
 
 // checkDeleted fails if the cluster has the repository.
 func checkDeleted(ctx context.Context, r restorer) (changed bool, _ error) {
-	if _, err := r.to.Client.Describe(ctx, r.to.name, types.DescribeRepoParams{}); absent(err) {
+	if there, err := r.to.Client.Describe(ctx, r.to.name, types.DescribeRepoParams{}); absent(err) || err == nil && !r.saved.isOf(there.Summary) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
 	return false, fmt.Errorf("the backup has it as deleted since %s, and this cluster still serves it. The restore passes once you either delete it, "+
-		"with `quorate repo delete %s`, or keep it by saving it from this cluster, with `quorate backup SRC --prefix %[2]s`", r.saved.Deleted.Format(time.RFC3339), r.to.name)
+		"with `quorate repo delete %s`, or keep it by saving it from this cluster, with `quorate backup SRC --prefix %[2]s`", r.saved.Deleted.Format(time.RFC3339), presentName(r.saved.Summary))
 }

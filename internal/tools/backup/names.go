@@ -52,9 +52,21 @@ func (c catalog) storedAs(name string) string {
 	return best
 }
 
-// checkOwner keeps a restore of one tenant's prefix from overwriting a repository that has since passed to another.
+// isOf reports whether a saved state may be put into the repository that has its stored name now. A purge frees that name, so the two
+// may be different owners'. If their present names differ, only the generation proves that they are one, and only if the rename came later.
+func (m manifest) isOf(there types.Summary) bool {
+	name := presentName(m.Summary)
+	return name == presentName(there) || m.Generation == there.Generation && (name == m.Name || slices.Contains(there.Names, name))
+}
+
+// checkOwner keeps a restore from overwriting another owner's repository.
 func (r restorer) checkOwner(there types.Summary) error {
-	if name := presentName(there); !there.Purged && there.Name != "" && !strings.HasPrefix(name, r.prefix) {
+	switch saved, name := presentName(r.saved.Summary), presentName(there); {
+	case there.Purged:
+	case !r.saved.isOf(there):
+		return fmt.Errorf("the backup's %s was stored under this name, but so is the cluster's %s, which may be another repository. "+
+			"If they are the same, run `quorate repo rename %[2]s %[1]s` and restore again. Otherwise restore into another cluster, and import from there", saved, name)
+	case !strings.HasPrefix(name, r.prefix):
 		return fmt.Errorf("it has been renamed to %s since the backup: to restore it all the same, give its name %s", name, r.saved.Name)
 	}
 	return nil

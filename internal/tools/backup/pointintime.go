@@ -168,6 +168,8 @@ func (f folder) stateAt(there types.Summary, at Point) (manifest, error) {
 	if err != nil {
 		return manifest{}, err
 	}
+	// A purge frees a stored name, so the folder may have states of another owner's repository too.
+	states = slices.DeleteFunc(states, func(m manifest) bool { return m.Generation != there.Generation && presentName(m.Summary) != there.Name })
 	all := states
 	states = slices.DeleteFunc(slices.Clone(all), func(m manifest) bool {
 		return m.ObjectFormat != there.ObjectFormat || at.Position != 0 && (m.Generation != there.Generation || m.stamp().Position == 0)

@@ -30,9 +30,7 @@ func (c *attempt) meta() *pb.Meta {
 	if from.Generation == 0 { // The primary has never had the name.
 		meta = uncrossed(local.GetGeneration(), cmp.Or(local.GetDeletedMs(), time.Now().UnixMilli()))
 		origin = &pb.Origin{Follows: true, Term: origin.Term}
-		if protocol.IsBare(local) {
-			meta.Naming = &pb.Naming{Bare: true}
-		}
+		meta.Naming = local.GetNaming() // A tombstone holds no name, but its unsent fork is its last owner's.
 	}
 	meta.Origin, meta.Delivered, meta.Owed, meta.ExpiredBy, meta.ForkPosition, meta.ForkDonor = origin, 0, false, nil, 0, ""
 	meta.PositionOffset, meta.EarlierOffsets = local.GetPositionOffset(), local.GetEarlierOffsets()
