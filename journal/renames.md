@@ -49,6 +49,8 @@ A token that does not match the address must be looked up before it is refused, 
 - The sweep of Git LFS deletes only in a family that the cluster has a record of. An alias looked like such a record.
 - A tester restored a purged, transferred repository over an unrelated one that had since been made under its stored name, and so gave its commits to the first owner. The stored name is no identity.
   A restore now needs equal present names, or the same generation. An id that outlasts restores would let a standby follow renames by itself.
+- The `create` scope could shed a repository's hook script by renaming it, pushing, and renaming it back. Running the scripts of former names would run the old owner's, so such a rename now takes an admin.
+- After a lost alias, a gateway that remembered the route went on using it while another gave the name away. Routes are now forgotten at a reopening of the alias's group, and at a promotion.
 - A push behind a load balancer may reach a gateway that first learns of the name after the whole pack has arrived. So the write begins again under the right name, and keeps the pack.
 
 ## Figures
@@ -61,5 +63,6 @@ The manual has the times of renames, forks and listings. They are single runs on
 - A listing reads each aliased repository: 2,000 took 208 ms, against 51 ms. A node could answer for many at once.
 - A follower of a prefix goes by stored names, so it does not cache a repository that was transferred in. Its feed and its sweep would have to follow aliases.
 - The door of an overloaded gateway goes by the address and reads nothing. So the old owner's requests count toward the new owner's share until the handler turns them away.
+- A deleted parent whose only forks are other tenants' counts for nobody until its history ends. Charging the parent's tenant would let a stranger's fork use up its room.
 - `status` does not look for a repository whose alias was lost.
 - Aliases' rows stay for good, as tombstones' do.

@@ -44,6 +44,8 @@ type Route struct {
 	Purged string
 	// outdated says that a state has contradicted it.
 	outdated bool
+	// era is that of its address when it was found.
+	era uint64
 }
 
 // AsStored returns the route of a request with types.StoredNamesHeader.
@@ -107,6 +109,9 @@ func cutDependent(name string) (repo, suffix string) {
 type Names struct {
 	// AtPrimary, unless nil, returns a row as a follower's primary has it, or false if this region must answer.
 	AtPrimary func(ctx context.Context, row string) (*pb.Meta, bool)
+	// Era, unless nil, changes when a row may have lost writes, as in a reopening or a promotion. The name of a lost alias may go
+	// to another repository while the first still holds it, and a gateway that remembered the route would never notice.
+	Era func(row string) uint64
 
 	cluster Cluster
 	// routes has those of renamed repositories, by their present and by their stored names.
@@ -121,8 +126,8 @@ func NewNames(cluster Cluster) *Names {
 		Bytes: routeBytes, Shards: routeShards,
 		Size: func(_ string, r Route) int64 { return int64(len(r.Stored) + len(r.Name)) },
 		Dropped: func(address string, r Route) {
-			if address == r.Name {
-				tenant.Forget(r.Stored, r.Name)
+			if address == r.Stored {
+				tenant.Rename(r.Stored, "")
 			}
 		},
 	})}
@@ -131,7 +136,8 @@ func NewNames(cluster Cluster) *Names {
 // Guess returns a route without asking the cluster.
 func (n *Names) Guess(address string) Route {
 	if n != nil && n.used.Load() {
-		if route, found := n.routes.Get(address); found {
+		if route, found := n.routes.Get(address); found && (address == route.Stored || route.era == n.eraOf(address)) {
+			n.routes.Get(route.Stored) // Its tenant is known for as long as that is kept.
 			route.Address = address
 			return route
 		}
@@ -169,11 +175,12 @@ func (n *Names) Follow(a Asker, route Route, scope auth.Scope) (_ Route, hidden 
 // Find looks a name up.
 func (n *Names) Find(a Asker, address string) (Route, error) {
 	name, suffix := cutDependent(strings.Clone(address))
+	era := n.eraOf(name)
 	route, err := n.find(a, name, suffix)
 	if err != nil {
 		return route, err
 	} else if suffix == "" {
-		n.remember(name, route)
+		n.remember(name, route, era)
 	}
 	route.Address, route.Stored, route.Name, route.Found = address, route.Stored+suffix, route.Name+suffix, true
 	return route, nil
@@ -228,16 +235,25 @@ func (n *Names) row(a Asker, address, row string) (meta *pb.Meta, _ error) {
 }
 
 // remember keeps only the routes that one state of the repository can confirm. A former name's cannot, as it may have lapsed.
-func (n *Names) remember(address string, route Route) {
+// The present name is kept only if it was the address, as nothing else shows that its alias leads there.
+func (n *Names) remember(address string, route Route, era uint64) {
 	if n.routes.Remove(address); route.Name == route.Stored {
-		tenant.Rename(route.Stored, "")
+		n.routes.Remove(route.Stored)
 		return
 	}
-	route = Route{Stored: route.Stored, Name: route.Name}
+	route = Route{Stored: route.Stored, Name: route.Name, era: era}
 	n.used.Store(true)
 	n.routes.Add(route.Stored, route)
-	n.routes.Add(route.Name, route)
-	tenant.Rename(route.Stored, route.Name)
+	if tenant.Rename(route.Stored, route.Name); address == route.Name {
+		n.routes.Add(address, route)
+	}
+}
+
+func (n *Names) eraOf(address string) uint64 {
+	if n.Era == nil {
+		return 0
+	}
+	return n.Era(address)
 }
 
 // MovedError redirects a client of Git over HTTP to the present name.

@@ -2,6 +2,7 @@ package hooks
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -30,6 +31,8 @@ func TestScriptsGoByThePresentNameAndApproveNoPushOfTheOldOwner(t *testing.T) {
 until [ -e "$NOTES/go" ]; do sleep 0.1; done`)
 	h.Script("post-receive", `read old new ref; echo "$QUORATE_REPOSITORY $(git log -1 --format=%s $new)" >>"$NOTES/told"`)
 	work, old := h.NewRepo("acme/app"), h.RemoteAs(token("acme/*"), 0, "acme/app")
+	runs := strings.TrimSpace(h.Quorate("token", "create", "--repo=acme/*", "--scope=create"))
+	h.REST(runs, 0).Call("POST repos/acme/app/-/rename", `{"name": "acme/unchecked"}`).Is(http.StatusForbidden, "pre-receive")
 	work.Commit("late")
 	failed := make(chan error)
 	go func() {

@@ -119,6 +119,25 @@ func TestANameHasOneWinnerWhileMachinesDie(t *testing.T) {
 	h.Quorate("verify")
 }
 
+func TestANameThatWasClaimedAndNeverTakenIsFree(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, small...)
+	work := h.seed("acme/app")
+	for _, name := range []string{"newco/forked", "newco/made", "newco/renamed"} {
+		// The replicas refuse the write that follows the alias, which leaves what a gateway's death between the two does.
+		h.REST(h.Token, 0).Call("PUT repos/"+name, `{"fork_of": "acme/app"}`, "If-Match", `"1"`).Is(http.StatusPreconditionFailed)
+		h.hides(h.newco, name)
+	}
+	require.Empty(t, append(h.names(h.newco, ""), h.names(h.Token, "deleted=true")...))
+	h.Quorate("repo", "fork", "acme/app", "newco/forked")
+	h.Quorate("repo", "rename", "acme/app", "newco/renamed")
+	h.serves(h.newco, "newco/made", h.seed("newco/made"))
+	h.serves(h.newco, "newco/forked", work)
+	h.serves(h.newco, "newco/renamed", work)
+	require.Equal(t, []string{"newco/forked", "newco/made", "newco/renamed"}, h.names(h.Token, ""))
+	require.Empty(t, h.names(h.Token, "deleted=true"))
+}
+
 func TestNamesOutlastADoublingOfTheGroups(t *testing.T) {
 	t.Parallel()
 	h := newHost(t, append([]string{"--groups=1"}, small...)...)

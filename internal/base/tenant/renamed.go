@@ -22,9 +22,6 @@ func Rename(stored, name string) {
 	anyRenamed.Store(true)
 }
 
-// Forget undoes a Rename, unless there has been another since.
-func Forget(stored, name string) { presentNames.CompareAndDelete(stored, name) }
-
 func presentName(stored string) string {
 	if anyRenamed.Load() {
 		if name, found := presentNames.Load(stored); found {

@@ -88,6 +88,8 @@ type Server struct {
 	Options
 	// routes maps a path, as openapi.yaml writes it, and a method to what answers them.
 	routes map[string]map[string]route
+	// level is Control.Level.
+	level func() uint32
 }
 
 // route is an endpoint and the scope that it needs: over the repository in its path or, if there is none, over all.
@@ -105,7 +107,7 @@ const repoPath = "repos/{name}"
 
 // New returns the API.
 func New(o Options) *Server {
-	s := &Server{Options: o, routes: map[string]map[string]route{}}
+	s := &Server{Options: o, routes: map[string]map[string]route{}, level: o.Control.Level}
 	for _, r := range s.operations() {
 		if s.routes[r.path] == nil {
 			s.routes[r.path] = map[string]route{}

@@ -110,6 +110,9 @@ func (s *Server) checkRename(c *call, state *pb.State, name string) error {
 		return errGeneration
 	case !c.admin() && (settings.GetBlocked() || settings.GetReadOnly()):
 		return problem(http.StatusForbidden, "it takes admin scope over %s to rename it while it is blocked or read-only", c.route.Name)
+	case !c.admin() && (settings.GetPreReceive().GetUrl() != "" || s.Hooks.Get().PreReceive.GetUrl() != ""):
+		// A webhook may choose its rules by the name. The caller could rename the repository, push past them, and rename it back.
+		return problem(http.StatusForbidden, "it takes admin scope over %s to rename it while a pre-receive webhook decides on its pushes", c.route.Name)
 	case !c.route.Moved() || name == c.route.Name:
 		return nil
 	}

@@ -36,7 +36,7 @@ func (s *Server) setTenant(c *call) error {
 
 // needLevel13 refuses what a process of 0.7.0 would not heed.
 func (s *Server) needLevel13(what string) error {
-	if s.Control.Level() < protocol.Level13 {
+	if s.level() < protocol.Level13 {
 		return problem(http.StatusConflict, "%s needs level %d: run quorate control finalize", what, protocol.Level13)
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 	"quorate/internal/gateway/region/copying"
 	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/request"
+	"quorate/internal/protocol"
 	"quorate/internal/services/feed"
 )
 
@@ -32,6 +33,7 @@ func (g *parts) join(r *region.Region, cluster router.Cluster, hooks *feed.Clust
 	g.Access.IsRegion, g.Access.Refresh = r.Vouches, r.Refresh
 	g.Transfers.Repos.AwaitCopy, g.Transfers.Repos.PrepareRead = r.AwaitCopy, r.PrepareRead
 	g.names.AtPrimary, g.lfs.RenamedRelatives = r.RowAtPrimary, rest.RenamedRelatives
+	g.names.Era = func(row string) uint64 { return protocol.ReopeningID(g.Map.Config(g.Map.Group(row))) ^ r.Promoted() }
 	g.lfs.PassOn = func(c *lfs.Call, writes bool) (bool, error) { return g.passOnLFS(r, c, writes) }
 	g.services = r.Services(g.services)
 	g.http.Services = g.services
