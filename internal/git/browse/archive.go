@@ -1,6 +1,7 @@
 package browse
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 
 	"quorate/internal/base/jobs"
 	"quorate/internal/git"
+	"quorate/internal/git/attr"
+	"quorate/internal/git/pack"
 	"quorate/internal/git/stock"
 	"quorate/internal/protocol/pb"
 )
@@ -37,7 +40,8 @@ func (r *reader) archive(rev object, p path, question *pb.Browse) error {
 	if ArchiveFormats[q.Format] == "" {
 		return invalid("format must be tar.gz, tar or zip")
 	}
-	if err := r.prepareArchive(rev, p, question); err != nil || r.isCached(question) {
+	alone, err := r.prepareArchive(rev, p, question)
+	if err != nil || r.isCached(question) {
 		return err
 	}
 	g, err := r.git()
@@ -46,6 +50,9 @@ func (r *reader) archive(rev object, p path, question *pb.Browse) error {
 	}
 	format, compressed := strings.CutSuffix(q.Format, ".gz")
 	args := []string{"archive", "--format=" + format}
+	if alone {
+		args = append(args, "--worktree-attributes")
+	}
 	if len(prefix) > 0 {
 		args = append(args, "--prefix="+string(prefix.bytes())+"/")
 	}
@@ -67,37 +74,92 @@ func (r *reader) archive(rev object, p path, question *pb.Browse) error {
 }
 
 // prepareArchive finds what would make Git fail, while the caller can still be told.
-func (r *reader) prepareArchive(rev object, p path, question *pb.Browse) error {
+// Alone says that the work tree has the path's attributes. Otherwise Git reads the whole tree for them, whatever the path.
+func (r *reader) prepareArchive(rev object, p path, question *pb.Browse) (alone bool, _ error) {
 	if rev.kind == git.Blob {
-		return invalid("%s is a blob, not a commit or a tree", rev.id)
+		return false, invalid("%s is a blob, not a commit or a tree", rev.id)
 	}
 	v, err := r.at(rev, p)
 	switch {
 	case err != nil:
-		return err
+		return false, err
 	case !v.exists():
-		return notFound("no such path: %.200q is not in %s", p.bytes(), rev.id)
+		return false, notFound("no such path: %.200q is not in %s", p.bytes(), rev.id)
 	case r.small:
-		return git.ErrLarge
+		return false, git.ErrLarge
 	}
-	root, err := r.at(rev, nil) // Git reads all of it for attributes, whatever the path.
+	root, err := r.at(rev, nil)
 	if err != nil {
-		return err
+		return false, err
 	}
 	m := r.newMeasurer()
 	defer m.close()
-	all, err := m.measure(root.id, MaxPathBytes)
-	if err != nil {
-		return err
+	if len(p) > 0 {
+		if err := checkArchived(m, v.tree(), len(p.bytes())+1); err != nil {
+			return false, err
+		}
+		if len(m.attributes) == 0 {
+			if alone, err := r.useAttributesAbove(root.id, p); alone || err != nil {
+				return alone, err
+			}
+		}
 	}
-	if all.pathBytes > MaxArchivePathBytes {
-		return overLimit("the paths of an archive may have at most %d MiB in all", MaxArchivePathBytes>>20)
+	if err := checkArchived(m, root.id, 0); err != nil {
+		return false, err
 	}
 	substitutes, err := r.mentionsSubstitution(m.attributes)
 	if substitutes && rev.kind == git.Commit {
-		return r.showRefs(rev.id, question)
+		return false, r.showRefs(rev.id, question)
+	}
+	return false, err
+}
+
+// checkArchived refuses a tree, whose path has that length, if Git should not be given it.
+func checkArchived(m *measurer, tree git.ID, pathBytes int) error {
+	if tree.IsZero() {
+		return nil
+	}
+	all, err := m.measure(tree, MaxPathBytes-pathBytes)
+	if err == nil && all.pathBytes+all.entries*pathBytes > MaxArchivePathBytes {
+		return overLimit("the paths of an archive may have at most %d MiB in all", MaxArchivePathBytes>>20)
 	}
 	return err
+}
+
+// useAttributesAbove gives the work tree the .gitattributes files of the folders on the way to a path.
+// It reports false if those ask for substitutions, or a work tree cannot stand for them.
+func (r *reader) useAttributesAbove(root git.ID, p path) (bool, error) {
+	files, ids, at, prefix := map[string]git.ID{}, map[git.ID]bool{}, folder(root), ""
+	for _, name := range p {
+		var file, next version
+		twice := false // An imported tree may have a name twice, and Git then archives both.
+		err := r.visitAs(at.id, git.Tree, func(tree pack.Buffer) error {
+			for c := r.Format().Entries(tree.Data); c.Exists(); c.Next() {
+				if string(c.Name()) == attr.FileName {
+					file, twice = versionOf(c.Entry), twice || file.exists()
+				}
+				if bytes.Equal(c.Name(), name) {
+					next, twice = versionOf(c.Entry), twice || next.exists()
+				}
+			}
+			return nil
+		})
+		if err != nil || twice || !canCheckOut(prefix, name) || file.exists() && !file.isFile() {
+			return false, err
+		}
+		if file.exists() {
+			files[prefix+attr.FileName], ids[file.id] = file.id, true
+		}
+		at, prefix = next, prefix+string(name)+"/"
+	}
+	if substitutes, err := r.mentionsSubstitution(ids); substitutes || err != nil {
+		return false, err
+	}
+	if r.layOutAttributes(files, MaxAttributesBytes) != nil { // The disk may be full. The other way meets any other error again.
+		r.removeWorkTree()
+		return false, nil
+	}
+	return true, nil
 }
 
 func (r *reader) writeArchive(ctx context.Context, g stock.Git, args []string, w io.Writer) error {
@@ -105,6 +167,7 @@ func (r *reader) writeArchive(ctx context.Context, g stock.Git, args []string, w
 	defer cancel()
 	cmd, out := r.traced(g.Command(ctx, args...)), &bounded{w, MaxArchiveBytes}
 	cmd.Stdout = out
+	r.workTree.enter(cmd)
 	err := stock.RunNice(cmd)
 	if cmd.Complained || MaxArchiveBytes-out.room > bigFileBytes { // Git believes the size of a file that it streams.
 		return cmp.Or(r.verifyFiles(ctx), err)

@@ -205,3 +205,26 @@ func TestPeopleAreMappedAsGitMapsThem(t *testing.T) {
 		require.Equal(t, "Committer", string(f.ask(q).Commits[0].Committer.GetName()))
 	}
 }
+
+func TestAFoldersArchiveHeedsTheAttributesAboveItAndReadsNoOtherFolder(t *testing.T) {
+	t.Parallel()
+	const others = 100
+	f := newFixture(t, git.SHA1)
+	files := []string{
+		".gitattributes", "*.txt text eol=crlf\n[attr]private export-ignore\nout export-ignore\n", "a/.gitattributes", "*.key private\nb/c/id ident\n",
+		"a/b/c/1.txt", "1\n2\n", "a/b/c/2.key", "2\n", "a/b/c/id", "$Id$\n", "a/b/out/3", "3\n", "a/own/.gitattributes", "4 export-ignore\n", "a/own/4", "4\n",
+	}
+	for i := range others {
+		files = append(files, fmt.Sprint("other/", i, "/file"), fmt.Sprint(i))
+	}
+	f.Commit("files", files...)
+	f.refresh()
+	for _, path := range []string{"a/b", "a/b/c", "a/b/c/1.txt", "a/b/out", "a/own", "a"} {
+		_, archive := f.try(archiveQuestion("tar", path, "main"))
+		require.Equal(t, f.Pipe(nil, "archive", "--format=tar", "--prefix=top/", "main", "--", path), archive, path)
+	}
+	r := f.repo.newReader(t.Context())
+	defer r.Close()
+	require.NoError(t, r.answer(archiveQuestion("tar", "a/b", "main")))
+	require.Less(t, r.reads, others)
+}

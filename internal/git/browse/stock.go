@@ -103,9 +103,7 @@ func (r *reader) runGit(traced func(*stock.Cmd) *stock.Cmd, input io.Reader, rea
 	if r.gitBytes > 0 {
 		cmd.Limits.MemoryBytes = r.gitBytes + itemBytes*stock.SizeOf(r.dir).Objects
 	}
-	if r.workTree.path != "" {
-		cmd.Dir, cmd.Env = r.workTree.path, append(cmd.Env, "GIT_WORK_TREE=.")
-	}
+	r.workTree.enter(cmd)
 	var running error
 	var ended sync.WaitGroup
 	ended.Go(func() {

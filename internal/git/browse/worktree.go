@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/git"
 	"quorate/internal/git/attr"
+	"quorate/internal/git/stock"
 )
 
 const (
@@ -38,16 +39,28 @@ func (r *reader) useAttributesIn(folders map[string]bool, tree, other git.ID) er
 	if err := search.visit(tree, other, ""); err != nil || maps.Equal(search.found, r.workTree.files) {
 		return err
 	}
+	return r.layOutAttributes(search.found, MaxAttributesBytes-search.bytes)
+}
+
+// enter has a command run in the work tree, if there is one.
+func (w workTree) enter(cmd *stock.Cmd) {
+	if w.path != "" {
+		cmd.Dir, cmd.Env = w.path, append(cmd.Env, "GIT_WORK_TREE=.")
+	}
+}
+
+// layOutAttributes replaces the work tree with one of those files, which may have so many bytes.
+func (r *reader) layOutAttributes(files map[string]git.ID, room int) error {
 	r.removeWorkTree()
-	if len(search.found) == 0 {
+	if len(files) == 0 {
 		return nil
 	}
 	dir, err := os.MkdirTemp(r.source.Scratch.Dir, "attributes-")
 	if err != nil {
 		return err
 	}
-	r.workTree = workTree{dir, search.found}
-	return r.fillWorkTree(MaxAttributesBytes - search.bytes)
+	r.workTree = workTree{dir, files}
+	return r.fillWorkTree(room)
 }
 
 var errAttributesTooLarge = overLimit("the .gitattributes files of the changed folders take more than %d MiB", MaxAttributesBytes>>20)
