@@ -782,6 +782,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Slow nodes](slow-nodes.md)
 - [Streaming large pushes](streaming-pushes.md)
 - [Tenants: limits and usage without a stored total](tenants.md)
+- [Reads of a monorepo that paid for its size](reads-of-a-monorepo.md)
 - [Renames: one row decides, and a gateway guesses](renames.md)
 - [Terms by ancestry](terms-by-ancestry.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)

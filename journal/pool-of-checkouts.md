@@ -36,9 +36,22 @@ The commits are the last eight of Git's history, or of a generated tree of 500,0
 Packs were at most 0.3% larger. The gateway's gain is from reusing the buffers of streams.
 Git 2.39 and 2.56, go-git, libgit2 1.9.7 and Dulwich 1.2 cloned from a pool, and `fsck` passed on each. JGit 4.11 makes no shallow clones.
 
+## With the monorepo's history
+
+The tree above had no history, so the old build copied it from one pack. In the whole monorepo most files are deltas to versions that a checkout leaves out, and must be made and compressed again.
+These are processor seconds of the nodes and the gateway for 378 MB, on the same data and a machine with a load of over 100.
+
+| Checkout | `6adb15dc` | With the pool | Ratio |
+|---|---|---|---|
+| A new commit | 32.3 to 34.3 | 2.8 to 3.4 | 0.09 |
+| The first, looking up each object | The same | 41.9 | 1.25 |
+| The first, copying the stored packs in their order | The same | 32.7 | 1.0 |
+
+So a pool now takes much of a repository as a clone does. It also lasts while it is in use, and the checkout that finds it full begins the next.
+JGit 4.11 reads a pool's packs too, which it is sent for a tag of a tree. A JGit that makes shallow clones was not at hand.
+
 ## What is still in the way
 
 - **What is left follows the bytes: 7.5 ms a megabyte.** For the large tree, a node spent 380 ms on the checksum, 410 on TLS and the socket, and 340 writing and reading its spool. The gateway spent 510 receiving, 170 on its spool and 260 sending.
   Sending a plan straight to the stream would save the node's spool. Only a pool on the gateways would save the crossing.
-- **A first checkout costs more,** twice as much for the large tree, and a pool is begun again every 30 minutes. It looks up each object, where the old way copied the stored pack in order. A quarter of that is reading the index.
 - A blobless clone's history, and a depth above 1, do not use the pool.

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 
+	"quorate/internal/base/loop"
 	"quorate/internal/consensus/replica"
 	"quorate/internal/git/browse"
 	"quorate/internal/protocol"
@@ -26,6 +27,9 @@ func (l refLog) Moves(from browse.RefState, each func(ref string, was, now []byt
 	first, last := min(from.Position, to.Position), max(from.Position, to.Position)
 	if first == last || last-first > maxFollowedEntries {
 		return false, nil
+	}
+	if last-first > uint64(len(l.v.state.newest)) { // They are read from the database.
+		loop.Compute()
 	}
 	if from.Position > to.Position { // A question that began later has come first.
 		var err error

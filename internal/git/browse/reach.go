@@ -97,7 +97,7 @@ func (s objectSet) hasFiles() bool {
 	return false
 }
 
-// strikeValues strikes the values of HEAD and of the first references. Most fetches ask for nothing else, and those need no history.
+// strikeValues strikes the value of HEAD and, unless some history is in memory, those of the first references. Most fetches ask for nothing else.
 func (r *reader) strikeValues(left objectSet) error {
 	const firstRefs = 1024
 	if len(left) == 0 {
@@ -110,7 +110,7 @@ func (r *reader) strikeValues(left objectSet) error {
 	for _, id := range r.repo.Pushed {
 		delete(left, id)
 	}
-	if err != nil || len(left) == 0 || r.isCounted() {
+	if err != nil || len(left) == 0 || r.history().Len() > 0 {
 		return err
 	}
 	return r.strikeTips(left, firstRefs)

@@ -68,6 +68,18 @@ func TestAnUnknownIdIsSoughtAsFarAsADeletedOne(t *testing.T) {
 	require.Zero(t, f.processes, "no answer needs Git, which cannot run on a full disk")
 }
 
+func TestACommitOfTheDefaultBranchNeedsNoOtherReference(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, git.SHA1)
+	f.line("main", "", 3)
+	f.refresh()
+	require.True(t, f.isReached(f.ID("main~2")))
+	refs := &countedRefs{Refs: f.repo.Refs}
+	f.repo.Refs = refs
+	require.True(t, f.isReached(f.ID("main~")))
+	require.Zero(t, refs.listings)
+}
+
 // The references move in every way, and questions come for earlier states too. They are never listed again.
 func TestWhatIsReachedFollowsTheMovesOfReferences(t *testing.T) {
 	eachHistory(t, func(t *testing.T, f *fixture) {
