@@ -9,7 +9,7 @@ The machine had a load of over 100, so trust only large ratios. Each row shows o
 | A dry merge from 2,500, 10,000 and 37,000 commits behind | 770; 2,670; 3,870 | 27; 38; 34 | 16; 20; 32 |
 | A fetch from 10,000 commits behind | 8,650 to 12,600 | 2,660 to 2,690 | 3,030 to 3,320 |
 | An old branch, by a client that is up to date with main | 1,680 to 2,220 | 120 to 220 | 460 to 960 |
-| `last_commits` for 100 of 2,500 entries | 32,000, with no filters | 3,200 to 3,300 | 20,000, as 100 runs of `git log -1` |
+| `last_commits` for 100 of 2,500 entries | 35,000, in an earlier run | 3,200 to 3,300 | 20,000, as 100 runs of `git log -1` |
 | A folder's archive | 6,400 to 7,100 | 330 to 820 | 2,900 to 3,300 |
 | A blame | 2,650 to 6,650 | Not changed | 1,590 to 2,790 |
 
@@ -40,11 +40,13 @@ It now finds a record by its rank in a bitmap, and sorts only the stretches of t
 
 A fetch of an old branch walked main down to that branch's base, gave up, and made the whole pass to send a few objects. The history in memory now replaces the haves with the commits at which the two part.
 
-## The commit-graph had no filters
+## Last commits, and a wrong guess
 
-We first blamed `last_commits` on comparing every entry at every commit, and on tracing all entries for one page. With both mended it still took 32 s.
-The graph had no filters of changed paths at all. Git takes about 3 KB for each that it makes, and the node falls back in silence when Git passes a limit. We infer that it passed the node's memory.
-With `--max-new-filters=100000` a run took 360 MB and 26 s, and the next took the same, so the node now runs Git until the file stops growing. The figure above is with a graph that stock Git wrote.
+`last_commits` traced all of a folder's entries for one page, and compared each at every commit that touched the folder. It now traces the page, and reads a tree only if the commit's filter of changed paths doubts one of those entries.
+
+At first that gained nothing, as our nodes' commit-graphs had no filters. We guessed that Git's memory grows with them, and [ran it several times](experiments/filters-in-several-runs.patch) with `--max-new-filters`.
+But it took 234 MB for 1,000 filters, and only 364 MB for 300,000, so that was undone. The likelier cause is that the data was on a tmpfs, where the packs that Git maps count as its memory, and the node then stops it and writes a graph without filters.
+That was not confirmed. The figure above is with a graph that stock Git wrote.
 
 ## A folder's archive read the whole tree, twice
 

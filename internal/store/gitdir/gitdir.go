@@ -5,7 +5,6 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -78,49 +77,29 @@ func WriteID(w *bufio.Writer, id git.ID) {
 
 // WriteCommitGraph writes one of all that the references reach to path. There is none without commits.
 func (d *Dir) WriteCommitGraph(ctx context.Context, path string) error {
-	return d.watched(ctx, func(ctx context.Context) error { return d.writeCommitGraph(ctx, path, filtersPerRun) })
+	return d.watched(ctx, func(ctx context.Context) error { return d.writeCommitGraph(ctx, path) })
 }
 
-// filtersPerRun bounds Git's memory, which grows by about 3 KB for each filter that it makes. The next run reads those from the file.
-const filtersPerRun = 100_000
-
-func (d *Dir) writeCommitGraph(ctx context.Context, path string, filtersPerRun int64) error {
+func (d *Dir) writeCommitGraph(ctx context.Context, path string) error {
 	// Version 2 counts in dates, and never ends after a commit dated 2^64-1.
 	graph := stock.Git{Dir: d.Path, Config: []string{"commitGraph.generationVersion=1"}}
 	written := filepath.Join(d.Path, "objects", "info", "commit-graph")
 	former, _ := os.Stat(written) // There may be none.
-	write := func(flags ...string) *stock.Cmd {
-		return graph.Command(ctx, append([]string{"commit-graph", "write", "--reachable", "--no-progress"}, flags...)...)
-	}
-	latest := func() (bytes int64, isNew bool) {
-		now, err := os.Stat(written)
-		if err != nil {
-			return 0, false
-		}
-		return now.Size(), !os.SameFile(former, now)
+	write := func(flag string) *stock.Cmd {
+		return graph.Command(ctx, "commit-graph", "write", "--reachable", "--no-progress", flag)
 	}
 	// The filters of changed paths only speed up some reads. To make them Git visits every path, and a few trees can hold trillions.
-	objects := int64(stock.SizeOf(d.Path).Objects)
-	var err error
-	for left, more := 5*time.Second+time.Duration(objects)*time.Millisecond/4, true; more; {
-		before, _ := latest()
-		filtered := write("--changed-paths", fmt.Sprint("--max-new-filters=", filtersPerRun))
-		filtered.Limits.CPU = left
-		if err = stock.RunNice(filtered); err != nil {
-			break
-		}
-		after, _ := latest()
-		left -= filtered.ProcessState.UserTime() + filtered.ProcessState.SystemTime()
-		more = left > 0 && objects > filtersPerRun && (after-before >= filtersPerRun || after < before) // A filter takes at least a byte.
-	}
-	if _, isNew := latest(); errors.Is(err, stock.ErrOverLimit) && !isNew {
+	filtered := write("--changed-paths")
+	filtered.Limits.CPU = 5*time.Second + time.Duration(stock.SizeOf(d.Path).Objects)*time.Millisecond/4
+	err := stock.RunNice(filtered)
+	if errors.Is(err, stock.ErrOverLimit) {
 		_ = os.Remove(written + ".lock") // There is none unless Git had begun to write.
 		err = stock.RunNice(write("--no-changed-paths"))
 	}
 	if err != nil && !errors.Is(err, stock.ErrOverLimit) {
 		return err
 	}
-	if _, isNew := latest(); isNew { // The former one may name commits that a prune destroys.
+	if now, err := os.Stat(written); err == nil && !os.SameFile(former, now) { // The former one may name commits that a prune destroys.
 		_ = os.Rename(written, path) // Git does without.
 	}
 	return nil
