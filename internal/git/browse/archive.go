@@ -155,9 +155,9 @@ func (r *reader) useAttributesAbove(root git.ID, p path) (bool, error) {
 	if substitutes, err := r.mentionsSubstitution(ids); substitutes || err != nil {
 		return false, err
 	}
-	if r.layOutAttributes(files, MaxAttributesBytes) != nil { // The disk may be full. The other way meets any other error again.
+	if r.layOutAttributes(files, MaxAttributesBytes) != nil {
 		r.removeWorkTree()
-		return false, nil
+		return false, nil //nolint:nilerr // The disk may be full. The long way meets any other error again.
 	}
 	return true, nil
 }
