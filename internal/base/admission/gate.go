@@ -16,8 +16,6 @@ import (
 const (
 	// In an overload, a new command of the usual rank is refused if shortLine requests would go before it.
 	shortLine = 64
-	// A waiting request asks for its backlog again after backlogLasts, and so does the gateway.
-	backlogLasts = 2 * time.Millisecond
 	// The gate ticks each busyTick while requests wait, and otherwise each idleTick, until nobody has come for restAfter.
 	busyTick, idleTick, restAfter = 10 * time.Millisecond, 100 * time.Millisecond, 15 * time.Second
 )
@@ -56,11 +54,13 @@ type Gate struct {
 	slowest time.Duration
 	// ownBacklog is the gateway's, as of ownBacklogAt.
 	ownBacklog, ownBacklogAt time.Duration
-	// first is the route of the first in line.
-	first    route
-	usage    usage
-	detector detector
-	lateness lateness
+	backlogs                 [backlogSlots]knownBacklog
+	// firstBacklog is that of the first in line, and fullNodes are the last that it had to wait for.
+	firstBacklog time.Duration
+	fullNodes    nodeSet
+	usage        usage
+	detector     detector
+	lateness     lateness
 	// decided has the tickets that unlock is to wake.
 	decided []*Ticket
 	// tickGap is what the timer was set to, or zero while the gate rests. TickAt is when it is due, by clock.
@@ -92,13 +92,6 @@ func NewGate(o GateOptions) *Gate {
 	return g
 }
 
-func (g *Gate) routeOf(c *Call) route {
-	if c.Repo == "" {
-		return route{backlog: g.Backlog(""), yields: c.Address != "" && !g.HasIdleProcessors()}
-	}
-	return route{nodes: nodeSetOf(g.Nodes(c.Repo)), backlog: g.Backlog(c.Repo)}
-}
-
 // Take gives an idle ticket a place if there is one for anybody, which spares the caller finding out whom it is for.
 func (g *Gate) Take(t *Ticket) bool { return g.take(t, &Call{}) }
 
@@ -119,16 +112,17 @@ func (g *Gate) Join(t *Ticket, c Call) State {
 	if g.take(t, &c) {
 		return Working
 	}
-	r, a := g.routeOf(&c), accountOf(&c)
+	nodes, a := g.nodesOf(&c), accountOf(&c)
 	g.mu.Lock()
 	defer g.unlock()
 	now := g.now()
 	g.usedAt = now
-	t.call, t.route, t.routedAt, t.since, t.waited, t.quiet = c, r, now, now, 0, false
+	r := g.routeOf(&c, nodes, now)
+	t.call, t.route, t.since, t.waited, t.quiet = c, r, now, 0, false
 	passes := g.passes(r)
 	if !passes || g.line.len() > 0 { // With room to spare, nobody's usage matters.
 		t.standing = g.usage.standing(&a, 1, c.Begun)
-		if !passes && g.refuses(&c, &a, t.standing) {
+		if !passes && g.refuses(&c, r, &a, t.standing) {
 			t.set(Refused)
 			return Refused
 		}
@@ -142,6 +136,7 @@ func (g *Gate) Join(t *Ticket, c Call) State {
 		return Working
 	}
 	t.set(Waiting)
+	t.forGateway = g.needsOnlyGateway(r)
 	g.line.add(t)
 	g.startWaiters(now, 1)
 	if i := slices.Index(g.decided, t); i >= 0 { // Its caller needs no waking.
@@ -168,10 +163,11 @@ func (g *Gate) Refuses(c Call) bool {
 	if !g.Refusing() {
 		return false
 	}
-	r, a := g.routeOf(&c), accountOf(&c)
+	nodes, a := g.nodesOf(&c), accountOf(&c)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return !g.passes(r) && g.refuses(&c, &a, g.usage.standing(&a, 1, c.Begun))
+	r := g.routeOf(&c, nodes, g.now())
+	return !g.passes(r) && g.refuses(&c, r, &a, g.usage.standing(&a, 1, c.Begun))
 }
 
 // Holds reports whether a ticket still has its place, as its request makes a call about a repository.
@@ -180,6 +176,9 @@ func (g *Gate) Holds(t *Ticket, repo string) bool {
 	defer g.mu.Unlock()
 	if t.State() != Working {
 		return false
+	}
+	if repo != t.call.Repo && t.nodes != (nodeSet{}) {
+		g.held.move(t, t.atGateway, nodeSet{})
 	}
 	t.call.Repo, t.since = repo, g.now()
 	return true
@@ -231,7 +230,7 @@ func (g *Gate) tick() {
 	}
 	g.unplaceSlowWork(now)
 	g.startWaiters(now, floodPlaces)
-	if g.hasRoom(route{}) {
+	if !g.isFull() {
 		g.startPassers(now)
 	}
 	requestsWaiting.Set(float64(g.line.len()))
@@ -285,8 +284,8 @@ func (g *Gate) tickAfter(gap time.Duration) {
 	g.timer.Reset(gap)
 }
 
-func (g *Gate) refuses(c *Call, a *account, s standing) bool {
-	refused := g.isInExcess(c, s)
+func (g *Gate) refuses(c *Call, r route, a *account, s standing) bool {
+	refused := g.isInExcess(c, s, g.needsOnlyGateway(r))
 	if refused {
 		g.usage.chargeRefused(a, s)
 		g.countRefusal()
@@ -298,8 +297,8 @@ func (g *Gate) refuses(c *Call, a *account, s standing) bool {
 //
 // In an overload that is shortLine for the usual command, and four times as many for one that is twice as modest. A quiet command may always wait.
 // So the flood keeps the line short by itself, and a modest command is let in even while a hiccup has made it long.
-func (g *Gate) isInExcess(c *Call, s standing) bool {
-	ahead, room := g.line.ahead(s.rank), g.MaxWaiting
+func (g *Gate) isInExcess(c *Call, s standing, forGateway bool) bool {
+	ahead, room := g.line.ofRank.upTo(s.rank), g.MaxWaiting
 	switch {
 	case c.Begun:
 		return ahead >= room
@@ -307,7 +306,11 @@ func (g *Gate) isInExcess(c *Call, s standing) bool {
 		return true
 	}
 	modesty, least := s.modesty(), 0.25
-	if c.Address == "" && g.usage.handshakes.isRefused() {
+	switch {
+	case forGateway:
+		// The overload may be that of other nodes. Their line, and a hiccup here, are then no reason to refuse.
+		ahead, least = g.line.forGateway.upTo(s.rank), 2
+	case c.Address == "" && g.usage.handshakes.isRefused():
 		// That keeps the line short already. Refusing a command after its handshake would waste half of what it costs.
 		least = 2
 	}
@@ -336,17 +339,19 @@ func (g *Gate) endWait(t *Ticket, now time.Duration) {
 func (g *Gate) startWaiters(now time.Duration, most int) {
 	for g.line.len() > 0 {
 		t := g.line.first(g.detector.overloaded)
-		if now-t.routedAt >= backlogLasts {
-			t.route, t.routedAt = g.routeOf(&t.call), now
+		t.route = g.routeOf(&t.call, t.nodes, now)
+		if g.firstBacklog = t.backlog; g.nodesAreFull(t.route) {
+			g.fullNodes = t.nodes
+			break
 		}
-		if g.first = t.route; most <= 0 || !g.hasRoom(t.route) {
+		if most <= 0 || g.isFull() {
 			break
 		}
 		g.line.oldestIsNext, most = !g.line.oldestIsNext, most-t.call.places()
 		g.endWait(t, now)
 		g.start(t, now, false)
 	}
-	for g.line.len() > 0 && g.held.reserved < g.detector.places()/reservedPer && g.line.ahead(g.line.lowest().rank+reservedLead-1) < g.line.len() {
+	for g.line.len() > 0 && g.held.reserved < g.detector.places()/reservedPer && g.line.ofRank.upTo(g.line.lowest().rank+reservedLead-1) < g.line.len() {
 		t := g.line.lowest()
 		g.endWait(t, now)
 		g.start(t, now, true)
@@ -357,12 +362,12 @@ func (g *Gate) startWaiters(now time.Duration, most int) {
 func (g *Gate) startPassers(now time.Duration) {
 	var passers []*Ticket
 	for t := range g.line.byAge.All {
-		if len(passers) < floodPlaces && !t.yields && g.held.isEmptier(t.nodes, g.first.nodes) {
+		if len(passers) < floodPlaces && !t.yields && g.held.isEmptier(t.nodes, g.fullNodes) {
 			passers = append(passers, t)
 		}
 	}
 	for _, t := range passers {
-		if t.route, t.routedAt = g.routeOf(&t.call), now; g.hasRoom(t.route) {
+		if t.route = g.routeOf(&t.call, t.nodes, now); g.hasRoom(t.route) {
 			g.endWait(t, now)
 			g.start(t, now, false)
 		}
@@ -398,7 +403,7 @@ func (g *Gate) shed(now time.Duration, cut bool) {
 	slices.SortFunc(waiting, func(a, b *Ticket) int { return b.rank - a.rank })
 	for _, t := range waiting {
 		waited := now - t.since + t.call.Waited
-		if waited >= 2*g.MaxWait || !t.call.Begun && (waited >= g.MaxWait || cut && g.isInExcess(&t.call, t.standing)) {
+		if waited >= 2*g.MaxWait || !t.call.Begun && (waited >= g.MaxWait || cut && g.isInExcess(&t.call, t.standing, t.forGateway)) {
 			g.countRefusal()
 			g.endWait(t, now)
 			t.set(Refused)

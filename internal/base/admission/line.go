@@ -10,9 +10,27 @@ import (
 // So a quiet repository passes any crowd, commands end before more begin, and the busiest repository still moves.
 type line struct {
 	byAge, byRank minheap.Heap[*Ticket]
-	ofRank        [ranks]int32
-	arrivals      int64
-	oldestIsNext  bool
+	// ofRank counts all the tickets, and forGateway those that wait only for room at the gateway.
+	ofRank, forGateway rankCounts
+	arrivals           int64
+	oldestIsNext       bool
+}
+
+type rankCounts [ranks]int32
+
+// upTo counts the tickets that a newcomer of that rank would not pass.
+func (r *rankCounts) upTo(rank int) (count int) {
+	for _, tickets := range r[:min(rank+1, ranks)] {
+		count += int(tickets)
+	}
+	return count
+}
+
+func (l *line) count(t *Ticket, change int32) {
+	l.ofRank[t.rank] += change
+	if t.forGateway {
+		l.forGateway[t.rank] += change
+	}
 }
 
 func (l *line) len() int { return l.byAge.Len() }
@@ -31,11 +49,11 @@ func (l *line) add(t *Ticket) {
 func (l *line) addByRank(t *Ticket) {
 	const numberBits = 56
 	l.byRank.Set(&t.byRank, t, time.Duration(int64(t.rank)<<numberBits|t.number))
-	l.ofRank[t.rank]++
+	l.count(t, 1)
 }
 
 func (l *line) rerank(t *Ticket, s standing) {
-	l.ofRank[t.rank]--
+	l.count(t, -1)
 	t.standing = s
 	l.addByRank(t)
 }
@@ -43,7 +61,7 @@ func (l *line) rerank(t *Ticket, s standing) {
 func (l *line) remove(t *Ticket) {
 	l.byAge.Remove(&t.byAge)
 	l.byRank.Remove(&t.byRank)
-	l.ofRank[t.rank]--
+	l.count(t, -1)
 }
 
 // first returns the ticket whose turn it is. As for lowest, there must be one.
@@ -59,12 +77,4 @@ func (l *line) first(overloaded bool) *Ticket {
 func (l *line) lowest() *Ticket {
 	t, _ := l.byRank.Min()
 	return t
-}
-
-// ahead counts the tickets that a newcomer of that rank would not pass.
-func (l *line) ahead(rank int) (count int) {
-	for _, tickets := range l.ofRank[:min(rank+1, ranks)] {
-		count += int(tickets)
-	}
-	return count
 }

@@ -1,8 +1,9 @@
 package admission
 
 import (
-	"hash/maphash"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"quorate/internal/base/minheap"
 )
@@ -28,14 +29,20 @@ const (
 	workTime, workBacklogs = 20 * time.Millisecond, 4
 	// Nodes are counted by a hash of their names. Among a thousand, one in fifteen shares its count with another, which only makes both seem fuller.
 	nodeSlots = 1 << 14
+	// A backlog is remembered for backlogLasts. Asking for each request and at each tick took 6% of an overloaded gateway, mostly under the gate's lock.
+	backlogLasts, backlogSlots = 2 * time.Millisecond, 64
 )
 
 // nodeSet has the slots of a repository's first three nodes, and otherwise zero.
 type nodeSet [3]uint16
 
-func nodeSetOf(names []string) (set nodeSet) {
+func (g *Gate) nodesOf(c *Call) (set nodeSet) {
+	if c.Repo == "" {
+		return set
+	}
+	names := g.Nodes(c.Repo)
 	for i, name := range names[:min(len(names), len(set))] {
-		set[i] = uint16(1 + maphash.String(seed, name)%(nodeSlots-1))
+		set[i] = uint16(1 + xxhash.Sum64String(name)%(nodeSlots-1))
 	}
 	return set
 }
@@ -48,6 +55,11 @@ type route struct {
 	// yields says that it passes nobody. A handshake needs no node, but takes its time from the requests in line unless processors are idle.
 	// If they are, even a flood gets its handshakes, so that its clients are told why, and a quiet one at the same address is served.
 	yields bool
+}
+
+type knownBacklog struct {
+	nodes          nodeSet
+	backlog, until time.Duration
 }
 
 // holding is what a working ticket holds: either a reserved place, or a place at its nodes and perhaps one at the gateway.
@@ -119,6 +131,17 @@ func (p *places) isEmptier(nodes, others nodeSet) bool { return p.at(nodes) < p.
 
 // The methods below need the gate's lock.
 
+func (g *Gate) routeOf(c *Call, nodes nodeSet, now time.Duration) route {
+	if nodes == (nodeSet{}) {
+		return route{backlog: g.ownBacklog, yields: c.Address != "" && !g.HasIdleProcessors()}
+	}
+	known := &g.backlogs[(nodes[0]+3*nodes[1]+9*nodes[2])%backlogSlots]
+	if known.nodes != nodes || now >= known.until {
+		*known = knownBacklog{nodes, g.Backlog(c.Repo), now + backlogLasts}
+	}
+	return route{nodes: nodes, backlog: known.backlog}
+}
+
 // placesAt returns how many places a gateway or a node with that backlog has.
 func (g *Gate) placesAt(backlog time.Duration) int {
 	places := time.Duration(max(g.detector.places(), min(g.line.len()/waitersPerPlace, calmPlaces)))
@@ -129,12 +152,18 @@ func (g *Gate) placesAt(backlog time.Duration) int {
 }
 
 func (g *Gate) hasRoom(r route) bool {
-	return g.held.atGateway < g.placesAt(g.ownBacklog) && g.held.at(r.nodes) < g.placesAt(r.backlog)
+	return !g.isFull() && !g.nodesAreFull(r)
 }
+
+func (g *Gate) nodesAreFull(r route) bool { return g.held.at(r.nodes) >= g.placesAt(r.backlog) }
+
+func (g *Gate) isFull() bool { return g.held.atGateway >= g.placesAt(g.ownBacklog) }
+
+func (g *Gate) needsOnlyGateway(r route) bool { return !r.yields && g.isFull() && !g.nodesAreFull(r) }
 
 // passes reports whether a call has a place that the first in line could not take, as that waits for other nodes.
 func (g *Gate) passes(r route) bool {
-	elsewhere := r.backlog < g.first.backlog/2 || g.held.isEmptier(r.nodes, g.first.nodes)
+	elsewhere := r.backlog < g.firstBacklog/2 || g.held.isEmptier(r.nodes, g.fullNodes)
 	return g.hasRoom(r) && (g.line.len() == 0 || elsewhere && !r.yields)
 }
 
@@ -148,7 +177,11 @@ func (g *Gate) unplaceSlowWork(now time.Duration) {
 			continue
 		}
 		// A backlog that has just ended still explains the wait.
-		r := g.routeOf(&t.call)
+		nodes := t.nodes
+		if nodes == (nodeSet{}) {
+			nodes = g.nodesOf(&t.call)
+		}
+		r := g.routeOf(&t.call, nodes, now)
 		g.slowest, t.backlog, t.ownBacklog = max(g.slowest, r.backlog), max(t.backlog, r.backlog), max(t.ownBacklog, g.ownBacklog)
 		g.held.move(t, t.atGateway && took <= workTime+workBacklogs*t.ownBacklog, r.nodes)
 		if took > workTime+workBacklogs*t.backlog {

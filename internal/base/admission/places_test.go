@@ -120,6 +120,12 @@ func TestSaturatedNodesCostOnlyTheRepositoriesThatNeedThem(t *testing.T) {
 		if m.timerAt != 0 && m.at >= m.timerAt {
 			m.tick()
 		}
+		switch m.at % time.Second { // The gateway itself is full for a moment.
+		case 500 * step:
+			m.held.atGateway += mostPlaces
+		case 502 * step:
+			m.held.atGateway -= mostPlaces
+		}
 		served := min(servedPerStep, len(queued))
 		endsAt[m.at], queued = append(endsAt[m.at], queued[:served]...), queued[served:]
 		for _, ticket := range endsAt[m.at] {

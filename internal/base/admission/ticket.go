@@ -65,12 +65,13 @@ type Ticket struct {
 	call Call
 	// since is when it began to wait, or last showed that it works.
 	since, waited time.Duration
-	// route is as of routedAt. Work that began while there was room for anybody has none until it is slow.
+	// Work that began while there was room for anybody has no route until it is slow.
 	route
-	routedAt time.Duration
 	// number is its place among all arrivals.
 	number int64
 	standing
+	// forGateway says that only the gateway lacked room when it joined the line.
+	forGateway bool
 	holding
 	// unplaced says that the gate has taken its places.
 	unplaced      bool
