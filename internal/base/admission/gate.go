@@ -362,12 +362,12 @@ func (g *Gate) startWaiters(now time.Duration, most int) {
 func (g *Gate) startPassers(now time.Duration) {
 	var passers []*Ticket
 	for t := range g.line.byAge.All {
-		if len(passers) < floodPlaces && !t.yields && g.held.isEmptier(t.nodes, g.fullNodes) {
+		if len(passers) < calmPlaces && (t.forGateway || g.held.isEmptier(t.nodes, g.fullNodes)) {
 			passers = append(passers, t)
 		}
 	}
 	for _, t := range passers {
-		if t.route = g.routeOf(&t.call, t.nodes, now); g.hasRoom(t.route) {
+		if t.route = g.routeOf(&t.call, t.nodes, now); g.passes(t.route) {
 			g.endWait(t, now)
 			g.start(t, now, false)
 		}

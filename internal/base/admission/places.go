@@ -25,6 +25,9 @@ const (
 	// One more place for each reservedPer is kept for requests whose rank is lower by reservedLead than that of one that waits.
 	// Otherwise a quiet request would wait for a flood's to end, which takes long if those are costly.
 	reservedPer, reservedLead = 4, 2 * perDoubling
+	// Nodes whose backlog is soundLead times shorter than that of the first in line keep calmPlaces. The overload is not theirs,
+	// though they seem fuller for it: a request counts at all of its nodes, even if it waits for only two.
+	soundLead = 16
 	// Work that has taken workTime and workBacklogs times a backlog waits for something other than the processors that have that backlog.
 	workTime, workBacklogs = 20 * time.Millisecond, 4
 	// Nodes are counted by a hash of their names. Among a thousand, one in fifteen shares its count with another, which only makes both seem fuller.
@@ -155,7 +158,13 @@ func (g *Gate) hasRoom(r route) bool {
 	return !g.isFull() && !g.nodesAreFull(r)
 }
 
-func (g *Gate) nodesAreFull(r route) bool { return g.held.at(r.nodes) >= g.placesAt(r.backlog) }
+func (g *Gate) nodesAreFull(r route) bool {
+	places := g.placesAt(r.backlog)
+	if r.backlog < min(g.firstBacklog/soundLead, placesTimesBacklog/calmPlaces) {
+		places = max(places, calmPlaces)
+	}
+	return g.held.at(r.nodes) >= places
+}
 
 func (g *Gate) isFull() bool { return g.held.atGateway >= g.placesAt(g.ownBacklog) }
 

@@ -96,7 +96,13 @@ func TestACallDoesNotStayBehindOneThatWaitsForOtherNodes(t *testing.T) {
 
 // Three of nine nodes are saturated. A repository with one replica there has a majority that is merely busy.
 func TestSaturatedNodesCostOnlyTheRepositoriesThatNeedThem(t *testing.T) {
-	const perStep, servedPerStep, busy = 12, 1, 5 * time.Millisecond
+	for _, cost := range []time.Duration{step, 50 * step} {
+		saturateThreeOfNine(t, cost)
+	}
+}
+
+func saturateThreeOfNine(t *testing.T, cost time.Duration) {
+	const perStep, busy = 12, 5 * time.Millisecond
 	m, rng := newModel(), rand.New(rand.NewPCG(1, 2))
 	nodes, needsThem := map[string][]string{}, map[string]bool{}
 	for i := range 2000 {
@@ -110,7 +116,7 @@ func TestSaturatedNodesCostOnlyTheRepositoriesThatNeedThem(t *testing.T) {
 	m.Nodes = func(repo string) []string { return nodes[repo] }
 	m.Backlog = func(repo string) time.Duration {
 		if needsThem[repo] {
-			return time.Duration(len(queued)) * step / servedPerStep
+			return time.Duration(len(queued)) * cost
 		}
 		return busy * time.Duration(len(nodes[repo])/3)
 	}
@@ -126,8 +132,9 @@ func TestSaturatedNodesCostOnlyTheRepositoriesThatNeedThem(t *testing.T) {
 		case 502 * step:
 			m.held.atGateway -= mostPlaces
 		}
-		served := min(servedPerStep, len(queued))
-		endsAt[m.at], queued = append(endsAt[m.at], queued[:served]...), queued[served:]
+		if m.at%cost == 0 && len(queued) > 0 {
+			endsAt[m.at], queued = append(endsAt[m.at], queued[0]), queued[1:]
+		}
 		for _, ticket := range endsAt[m.at] {
 			m.Leave(ticket)
 		}
