@@ -310,7 +310,7 @@ func (g *Gate) isInExcess(c *Call, s standing, forGateway bool) bool {
 	case forGateway:
 		// The overload may be that of other nodes. Their line, and a hiccup here, are then no reason to refuse.
 		ahead, least = g.line.forGateway.upTo(s.rank), 2
-	case c.Address == "" && g.usage.handshakes.isRefused():
+	case (c.Address == "" || c.Screened) && g.usage.handshakes.isRefused():
 		// That keeps the line short already. Refusing a command after its handshake would waste half of what it costs.
 		least = 2
 	}

@@ -16,6 +16,8 @@ type Call struct {
 	Repo, Subject string
 	// Address is set for a handshake, of which nothing else is known.
 	Address string
+	// Screened says that the connection was not refused as it was accepted, which would have been far cheaper than now.
+	Screened bool
 	// Push says that it is a step of a write.
 	Push bool
 	// Admin says that it administers the repository, which may be what ends a flood there.

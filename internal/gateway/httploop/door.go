@@ -196,7 +196,9 @@ func (d *Door) awaitHandshake(ctx context.Context) error {
 	t.Wake = turn.Set
 	defer func() { t.Wake = c.resume }()
 	defer k.gate.Leave(t)
-	if k.gate.Join(t, admission.HandshakeFrom(c.socket.RemoteAddr())) == admission.Waiting {
+	call := admission.HandshakeFrom(c.socket.RemoteAddr())
+	call.Screened = true
+	if k.gate.Join(t, call) == admission.Waiting {
 		turn.Wait()
 	}
 	if t.State() == admission.Refused {
