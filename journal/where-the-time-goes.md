@@ -111,3 +111,8 @@ In that run a machine that lost 5% of the packets that it sent had 233 on its re
 - A paused machine's repositories are at twice their calm, as before. Its pushes must first find that it is silent.
 - The busiest repository needs a generator of its own with eight sound cores, or several that share it.
 - Nodes still call each other slow 160 to 200 times a second in the calm. On these hosts much of that is true.
+
+## After the work on failover and the gate
+
+The question is whether taking over a silent node's groups ahead of need, and a gate that tells waiting from working, bring a paused machine and a zone's cut near calm at full size, with the busiest repository in the load.
+A drain, a zone's restart, a slow disk and a machine that is cut off from the other nodes have never been run at this size.
