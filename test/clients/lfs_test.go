@@ -108,6 +108,10 @@ func TestOtherClientsLFSFilesAndLocks(t *testing.T) {
 				s.work.Git("lfs", "unlock", "--force", "0.bin")
 				s.work.Git("lfs", "unlock", "a.bin")
 				s.work.Git("-c", "lfs.locksverify=true", "push", "origin", "main")
+				if w.ssh { // It exits with 0 only if the store has none of the files any more.
+					f.Quorate("repo", "purge", s.name, "--yes")
+					f.Quorate("repo", "erase", s.name, s.work.Git("rev-parse", "HEAD"), "--yes")
+				}
 			}
 		})
 	}
