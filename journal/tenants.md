@@ -91,6 +91,38 @@ So a limit on repositories does not protect others from a tenant that overloads 
 The second expiries come from the other two replicas, which post the same repositories when the first's deletes are over five seconds behind.
 The forks' contents leave the disks by the purge that ends every deleted repository's `history`. That is at least 48 hours, so no run has shown it.
 
+## 110,000 forks, to the end
+
+One run on a machine with a load of over 100, so it says nothing of waits. `bench agents --tenants 1 --leave --pushes 1 --rate 260` ran for 470 s on three nodes, with `--max-repos 15000 --expire-after 60s`.
+The build differed in two constants: `history` could be a minute, and nodes looked for old tombstones every 30 s, and not every hour.
+
+| | |
+|---|---|
+| Forks made; refused at the limit while measuring | 110,142; 12,578 |
+| The most at once, sampled about every six seconds | 15,011 |
+| Deleted by expiry | All |
+| Folders of packs on a node | 83,187 near the most, and only the parent's about five minutes after the load |
+| Left on a node | 159 MB of database, which is 1.4 KB for each tombstone, and 2 MB of log |
+| Broken promises | None. 22,453 of the agents' checkouts timed out, as long work gave way on the full machine |
+
+**The earlier exit 1 was very likely the generator's.** It came again in an overloaded run with a short lifetime, and this time the log said `the final read failed: … 404`.
+A fork whose last read has timed out is read again at the end of the run, when it has expired as it should. So a lifetime must be longer than the run if reads may fail.
+
+## Beside a tenant that forks, again
+
+These are single runs of `expiring-forks` on a quiet 32-core machine, with 16 cores for the servers, and 500 pushes a second by others.
+
+| Forks a second | Others' p99 in ms: calm; beside | The servers' idle cores |
+|---|---|---|
+| 250 | 6.8; 10.7 | 4.2, and 1.2 that waited for the disk |
+| 750 | 8.1; 48.5 | 0.6, and 1.4 |
+| 750, with the data in memory and no sync of linked files | 7.0; 35.6 | 1.6 |
+
+None of their pushes failed. Three more runs at 750 were cut off by the measurement's time limit before they printed.
+
+The guess that the API's requests pass the shares was mostly wrong. They take turns at the gate, and a slow push had spent 24 of its 34 ms in the commit and none at the gate.
+The processors are simply full, and with the data in memory it is little better, so it is not the disk. Checkouts do give way, but nothing slows the forks, and each brings a checkout and pushes. Linking was 16% of a node's profile.
+
 ## What still stands in the way
 
 - Tombstones' rows stay for good, and each hour a node reads all those that still have contents. At 100,000 forks an hour that is 34 million in 14 days. Short-lived forks want a shorter history of their own, which the 48 hours of idempotency keys forbid today.

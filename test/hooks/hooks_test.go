@@ -271,6 +271,11 @@ echo $QUORATE_PUSHER $GIT_PUSH_OPTION_0 $ref $range >>"$NOTES/log"; false`)
 	}
 	expect("ada refs/heads/main")
 	require.Equal(t, http.StatusOK, h.call("post-receive", secret, strings.Replace(body, `"app"`, `"purged"`, 1)))
+
+	// A call that was waiting at a rename has the old name.
+	h.Quorate("repo", "rename", "app", "renamed")
+	require.Equal(t, http.StatusOK, h.call("post-receive", secret, strings.Replace(body, `"position": 99`, `"position": 100`, 1)))
+	expect("ada refs/heads/main")
 }
 
 func TestTheServerRefusesToStartIfItWouldCheckNothing(t *testing.T) {

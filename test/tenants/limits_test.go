@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,6 +14,7 @@ import (
 	"quorate/internal/config"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/services/tenants"
+	"quorate/internal/tools/knownissue"
 	"quorate/test/harness"
 )
 
@@ -97,6 +99,25 @@ func TestATenantIsHeldToItsLimits(t *testing.T) {
 		listed := decode[types.RepoPage](t, c.Quorate("repo", "list", "big/", "--json")).Repos
 		require.InDelta(t, 800_000, *listed[0].SizeBytes, 20_000)
 		require.Regexp(t, `big/new +7\d\d KiB`, c.Quorate("repo", "list", "big/", "--sizes"))
+	})
+
+	t.Run("files that a fork keeps", func(t *testing.T) {
+		c := c.For(t)
+		c.Quorate("tenant", "set", "heir/")
+		c.NewRepo("heir/app")
+		c.LFS(c.Token, 0, "heir/app").Upload(noise(300_000))
+		c.Quorate("repo", "fork", "heir/app", "heir/app~1")
+		c.Quorate("repo", "purge", "heir/app", "--yes")
+		awaitUsage(t, c, "heir/", func(u types.Tenant) bool { return u.Repos == 1 })
+		var broken error
+		for range 200 { // A node may count the purge before it has published it.
+			if u := usage(t, c, "heir/"); u.Bytes < 300_000 {
+				broken = fmt.Errorf("only %d bytes count", u.Bytes)
+				break
+			}
+			time.Sleep(harness.Timeout / 200)
+		}
+		knownissue.Expect(t, "inherited-lfs-files-count-for-nobody", "bytes count", broken)
 	})
 
 	t.Run("weights reach whatever shares out a process's time", func(t *testing.T) {

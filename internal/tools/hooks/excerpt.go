@@ -32,7 +32,13 @@ func (s *Server) fetch(ctx context.Context, token, repo string, updates []types.
 	api, request := s.Cluster, types.ExcerptRequest{Updates: updates, Depth: s.Depth, MaxRefs: s.MaxRefs}
 	withToken := func(h http.Header) { h.Set("Authorization", "Bearer "+token) }
 	answer, err := api.ReadExcerpt(ctx, repo, request, withToken)
-	if status := client.Status(err); err != nil && (status == 0 || status >= http.StatusInternalServerError) { // The client goes on to another gateway.
+	switch status := client.Status(err); {
+	case status == http.StatusTemporaryRedirect: // A call has the name of its push's time. The client follows a rename only for a GET.
+		var now types.Repo
+		if now, err = api.Show(ctx, repo, withToken); err == nil {
+			answer, err = api.ReadExcerpt(ctx, now.Name, request, withToken)
+		}
+	case err != nil && (status == 0 || status >= http.StatusInternalServerError): // The client goes on to another gateway.
 		answer, err = api.ReadExcerpt(ctx, repo, request, withToken)
 	}
 	if err != nil {
