@@ -750,6 +750,8 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [One feed for the whole cluster](cluster-feed.md)
 - [One level, raised by an operator](rolling-upgrades.md)
 - [One line in front of the parser](one-line.md)
+- [The gate counts its places at each node](places-at-each-node.md)
+- [What a flood costs](what-a-flood-costs.md)
 - [One loop, or elastic threads](one-loop.md)
 - [One path for large reads](reads.md)
 - [One record for each request at the gateway](gateway-records.md)
