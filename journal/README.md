@@ -750,8 +750,6 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [One feed for the whole cluster](cluster-feed.md)
 - [One level, raised by an operator](rolling-upgrades.md)
 - [One line in front of the parser](one-line.md)
-- [The gate counts its places at each node](places-at-each-node.md)
-- [What a flood costs](what-a-flood-costs.md)
 - [One loop, or elastic threads](one-loop.md)
 - [One path for large reads](reads.md)
 - [One record for each request at the gateway](gateway-records.md)
@@ -798,6 +796,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [The fleet at `7eb7592`](fleet-second-figures.md)
 - [The capacity of one machine](capacity.md)
 - [The fleet under change](fleet-under-change.md)
+- [The gate counts its places at each node](places-at-each-node.md)
 - [The gateway on the loop](gateway-on-the-loop.md)
 - [The monorepo under load](monorepo-workload.md)
 - [The node's calm path](node-calm-path.md)
@@ -813,6 +812,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Undoing and auditing](undoing-and-auditing.md)
 - [Voting and recording in one round](one-round.md)
 - [Voting before the lock](pre-lock-voting.md)
+- [What a flood costs](what-a-flood-costs.md)
 - [What an operator on call is shown](on-call.md)
 - [What each earlier release changed](releases.md)
 - [What a busy process lost its time to](lean-requests.md)

@@ -17,6 +17,8 @@ By Little's law, 512 places serve 4,700 requests a second only while each takes 
 A request holds a place at the gateway for as long as the gateway's own backlog explains, and one at each of its nodes for as long as theirs does. A newcomer needs room at the gateway and at the middle one of its three nodes, since a majority can do without the fullest.
 With three nodes in all, that is the old rule. While there is room for anybody, nobody's nodes are looked up, and such work counts at every node until it has taken 20 ms.
 
+All busy nodes together have 4,096 places. We first left that out: in the model of an overload of a thousand nodes, a gateway then had 10,292 requests in hand, and the nodes were a second behind.
+
 There is still one line. Three things keep it from joining the fates of unrelated nodes, and each was found by a failing run:
 
 | Fault | Rule |

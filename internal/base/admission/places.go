@@ -28,6 +28,9 @@ const (
 	// Nodes whose backlog is soundLead times shorter than that of the first in line keep calmPlaces. The overload is not theirs,
 	// though they seem fuller for it: a request counts at all of its nodes, even if it waits for only two.
 	soundLead = 16
+	// All busy nodes together have fleetPlaces. In an overload of a thousand nodes, their own places would
+	// let each gateway use up its connections before it had a line, and every node would be a second behind.
+	fleetPlaces = 4096
 	// Work that has taken workTime and workBacklogs times a backlog waits for something other than the processors that have that backlog.
 	workTime, workBacklogs = 20 * time.Millisecond, 4
 	// Nodes are counted by a hash of their names. Among a thousand, one in fifteen shares its count with another, which only makes both seem fuller.
@@ -162,6 +165,8 @@ func (g *Gate) nodesAreFull(r route) bool {
 	places := g.placesAt(r.backlog)
 	if r.backlog < min(g.firstBacklog/soundLead, placesTimesBacklog/calmPlaces) {
 		places = max(places, calmPlaces)
+	} else if r.backlog >= shortBacklog && r.nodes != (nodeSet{}) && g.held.working.Len() >= fleetPlaces {
+		return true
 	}
 	return g.held.at(r.nodes) >= places
 }

@@ -14,16 +14,31 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func groupOf(repo string) int { return int(crc32.ChecksumIEEE([]byte(repo)) % 4096) }
+
+func nodesInFleet(repo string) []string {
+	group := groupOf(repo)
+	return []string{"a" + strconv.Itoa(group%372), "b" + strconv.Itoa(group%371), "c" + strconv.Itoa(group%373)}
+}
+
+func TestAnOverloadOfAWholeFleetIsRefusedBeforeItsNodesAreFarBehind(t *testing.T) {
+	load := &crowd{Call: Call{Repo: "t/r"}, repos: 100_000, uneven: true, rate: 3 * capacity, connections: 16_000}
+	m := newModel(load)
+	m.Nodes = nodesInFleet
+	m.run(5 * time.Second)
+	require.Positive(t, load.refused)
+	require.Less(t, len(m.sent), fleetPlaces+calmPlaces)
+	m.run(2 * time.Second)
+	require.InEpsilon(t, 2*capacity, load.served, 0.1)
+	require.Zero(t, load.wasted)
+}
+
 // A gateway with idle processors has a thousand nodes in three zones. One zone falls silent, so calls that meet it wait for a failover.
 // The other nodes have a backlog, of declaring absences, which this gateway's few calls to each do not lengthen.
 func TestCallsThatWaitForSilentNodesMakeTheGateRefuseNobody(t *testing.T) {
 	const perStep, failover, backlog = 5, 2 * time.Second, 200 * time.Millisecond
 	m, rng := newModel(), rand.New(rand.NewPCG(1, 2))
-	groupOf := func(repo string) int { return int(crc32.ChecksumIEEE([]byte(repo)) % 4096) }
-	m.Nodes = func(repo string) []string {
-		group := groupOf(repo)
-		return []string{"a" + strconv.Itoa(group%372), "b" + strconv.Itoa(group%371), "c" + strconv.Itoa(group%373)}
-	}
+	m.Nodes = nodesInFleet
 	m.Backlog = func(repo string) time.Duration {
 		if repo == "" {
 			return 0
