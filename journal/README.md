@@ -744,6 +744,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Landing](landing.md)
 - [Learners in a move, and the operator's choice at a reopening](moves-and-reopening.md)
 - [Many references in one push](many-references.md)
+- [Members take over before a push needs it](taking-over-ahead.md)
 - [Moves and returns give way to pushes](giving-way.md)
 - [One account of what is unavailable](one-account-of-availability.md)
 - [One entry in flight, or a pipeline](entries-in-flight.md)

@@ -65,3 +65,23 @@ That is a third of the processors for which the targets are set, at a quarter to
 | `rejoin`; `rejoin-land` (one run each) | Current in 20 s | 8.7 s; 10.2 s |
 
 In those rows the returning node shares its five processors with all the other servers, and repair slows them too.
+
+## On separate machines
+
+These runs are of `aab623d`. In none did a request fail, or a promise break.
+The machines were AMD EPYC virtual machines on shared hosts, with a bare round trip of 1.3 ms.
+
+Three nodes on machines of 8 vCPUs, and two gateways, took `quorate bench fleet --repos 5000 --aged 1000 --rate 300 --every 5s`.
+Each fault lasted for 20 s, and the first five followed each other in one run. The table has the p99 of a push in each 5 s, in milliseconds.
+The target is twice calm, within 10 s.
+
+| Fault on one node | Before | 0 to 5 s | 5 to 10 s | 10 to 15 s | 15 to 20 s | The 5 s after |
+|---|---|---|---|---|---|---|
+| 100 ms is added | 19 to 34 | 321 | 23 | 22 | 20 | 21 |
+| 5% of its packets are lost | 17 to 25 | 35 | 22 | 19 | 45 | 21 |
+| Its link is capped at 10 Mbit/s | 19 to 24 | 186 | 68 | 23 | 26 | 23 |
+| 500 ms is added | 18 to 22 | 1,292 | 23 | 26 | 23 | 26 |
+| Its disk is capped at 10 operations a second | 22 to 23 | 27 | 24 | 24 | 34 | 26 |
+| 100 ms is added to the node beside the gateways, with 30 ms between zones | 157 to 162 | 619 | 305 | 315 | 299 | 205 |
+
+A node that started on an empty disk was full again in 43 s. Meanwhile the p99 was 83 to 258 ms, and the slowest push took 411 ms.

@@ -73,6 +73,36 @@ Three things were found only by looking at the pushes that still paid.
 - **Four pushes spent 384 to 516 ms in `elect`** on a busy machine. We did not catch the cause in a log. A scenario shows one way: while a second member is overdue for a moment,
   the silent one is not avoided, and a search then waited for it until it was down. It no longer does.
 
+## What it cost elsewhere
+
+**A mistake.** The first version made all claims ahead 20 ms apart. But a zone that returns has seen every peer down, takes itself for the first candidate everywhere, and holds a pre-vote in each group.
+Now only groups with a silent member are hurried. These are single runs of 90 nodes on five cores, for the 20 s after a cut of 20 s. Builds of others sometimes took those cores.
+
+| Build | Messages for each node | Processor seconds | p99 in the first 2 s | In all 20 |
+|---|---|---|---|---|
+| Before | 220 | 0.010 | 72 ms | 22 ms |
+| All claims hurried | 742 | 0.064 | 433 | 274 |
+| Only those with a silent member | 418 | 0.019 | 190 | 57, where calm was 108 |
+
+Another run of the last build had 141 ms in its first 2 s. Eight seconds after the return its gateway began to refuse, and 1,634 pushes failed. The nodes had time to spare then, the generator was late,
+and compilers were running on those cores just afterwards. So we take that for the host, but did not prove it. The return may still cost more than before, and needs alternated runs.
+
+**The rows that must stay met,** in three alternate runs against `6adb15dc` on a 32-core machine. No request failed.
+The last three rows ran side by side, with eight cores each, 2,000 repositories and 10 to 18 s of load. Their host stole 2 to 12%, so their calm p99 was 26 to 140 ms, and they show only that nothing broke.
+
+| Row | `6adb15dc` | Now |
+|---|---|---|
+| `return`: seconds until current (`9e169958`, before this change) | 3.8, 2.7, 3.1 | 3.2, 3.1, 3.2 |
+| Its p99 meanwhile, over calm | 0.8, 1.0, 1.2 | 1.6, 1.2, 1.5 |
+| `silent` at 1,500 a second: p99 over calm (`70841dba`) | 0.9, 0.8, 1.0 | 1.4, 0.9, 0.4 |
+| `stall` | 1.8, 1.1, 0.8 | 1.2, 0.7, 0.8 |
+| `slow` | 0.8, 0.4, 0.6 | 0.7, 0.5, 1.1 |
+
+So the 7.5 to 13.3 s that `return` once took on a robbed host were no regression.
+
+**The simulator** failed one seed of 150,000, with no wrong answer. A move's coordinator had lost its disk, and the first candidate went on reminding it of the move in place of a pre-vote.
+That flaw was older than this change. Its refusal now ends the reminders.
+
 ## A member that was cut off from a new coordinator
 
 Since [only the member that was away compares](who-compares.md), one that never heard a claim took itself for current. Having every survivor compare would have undone that gain.

@@ -111,7 +111,7 @@ func (c *Coordinator) claimIdle() {
 			others = append(others, group)
 		}
 	}
-	c.claims.idle, c.claims.hurried = append(hurried, others...), len(hurried)
+	c.claims.idle, c.claims.hurried = slices.Concat(hurried, others), len(hurried)
 	c.claimQueued()
 }
 
