@@ -51,6 +51,8 @@ A token that does not match the address must be looked up before it is refused, 
   A restore now needs equal present names, or the same generation. An id that outlasts restores would let a standby follow renames by itself.
 - The `create` scope could shed a repository's hook script by renaming it, pushing, and renaming it back. Running the scripts of former names would run the old owner's, so such a rename now takes an admin.
 - After a lost alias, a gateway that remembered the route went on using it while another gave the name away. Routes are now forgotten at a reopening of the alias's group, and at a promotion.
+- A tester lost a transfer in a forced promotion. The unsent fork then went by the repository's present name, and showed the new owner's pushes to the old one. It now records the name of its time, and needs an admin of both.
+- The hook server reads a push by a POST, which the client did not follow to the new name. One call that was due at a rename held up all later ones for good.
 - A push behind a load balancer may reach a gateway that first learns of the name after the whole pack has arrived. So the write begins again under the right name, and keeps the pack.
 
 ## Figures

@@ -59,6 +59,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.Name = exported.Stored // Its group goes by that.
 	var doubts []error
 	if exported.Recorded {
 		doubts = append(doubts, fmt.Errorf("entry %d is recorded here but not published, and is left out. It may have been acknowledged: export another replica too",

@@ -36,12 +36,16 @@ type Route struct {
 	// Address is the name that the client asked for, Stored the one that the cluster keeps the repository under,
 	// and Name its present one, by which rights and tenants go.
 	Address, Stored, Name string
-	// Found says that it has been looked up for this request, and Unused that an alias has the address but does not count.
+	// Found says that it has been looked up for this request, and Unused that no repository had the address then.
+	// An alias there counts for nothing, as when a former primary still has one that never crossed.
 	Found, Unused bool
 	// AsStored says that an admin of everything means the row of that name, as a backup does.
 	AsStored bool
 	// Purged goes with Unused. It is the stored name of a repository that had the address when it was purged, if there is one.
 	Purged string
+	// keptFor is set for an unsent fork, and is its name as it was when its pushes were made. If a transfer has been lost
+	// with them, or made since, two owners have a claim to it, and only an admin of both may read it.
+	keptFor string
 	// outdated says that a state has contradicted it.
 	outdated bool
 	// era is that of its address when it was found.
@@ -166,7 +170,7 @@ func (n *Names) Follow(a Asker, route Route, scope auth.Scope) (_ Route, hidden 
 			route = found
 		}
 	}
-	if route.Moved() && !a.Grant.Allows(route.Name, auth.Read) {
+	if route.Moved() && !a.Grant.Allows(route.Name, auth.Read) || route.keptFor != "" && !a.Grant.Allows(route.keptFor, auth.Read) {
 		return Route{Address: route.Address, Stored: route.Address, Name: route.Address}, true, nil
 	}
 	return route, false, nil
@@ -183,7 +187,17 @@ func (n *Names) Find(a Asker, address string) (Route, error) {
 		n.remember(name, route, era)
 	}
 	route.Address, route.Stored, route.Name, route.Found = address, route.Stored+suffix, route.Name+suffix, true
-	return route, nil
+	fork, _ := protocol.CutStage(route.Stored)
+	if _, unsent := protocol.CutUnsent(fork); !unsent {
+		return route, nil
+	}
+	meta, err := n.ownRow(a, name, fork)
+	if keptFor := meta.GetNaming().GetKeptFor(); keptFor != "" {
+		if route.keptFor = keptFor + suffix; route.Unused { // Its repository is gone, so nobody else has a claim.
+			route.Name = route.keptFor
+		}
+	}
+	return route, err
 }
 
 func (n *Names) find(a Asker, name, suffix string) (Route, error) {
@@ -194,9 +208,9 @@ func (n *Names) find(a Asker, name, suffix string) (Route, error) {
 	}
 	row, err := n.row(a, name, name)
 	if _, unsent := protocol.CutUnsent(name + suffix); unsent && !protocol.IsAlias(row) { // It outlasts its repository's purge.
-		return Route{Stored: name, Name: cmp.Or(row.GetNaming().GetName(), name)}, err
+		return Route{Stored: name, Name: cmp.Or(row.GetNaming().GetName(), name), Unused: row.GetStorageId() == 0}, err
 	} else if !protocol.IsAlias(row) {
-		return Route{Stored: name, Name: protocol.PresentName(name, row)}, err
+		return Route{Stored: name, Name: protocol.PresentName(name, row), Unused: row.GetStorageId() == 0}, err
 	}
 	stored := row.Naming.AliasOf
 	meta, err := n.row(a, name, stored)
@@ -210,13 +224,17 @@ func (n *Names) find(a Asker, name, suffix string) (Route, error) {
 	return Route{Stored: stored, Name: protocol.PresentName(stored, meta)}, err
 }
 
-// row reads one. An asker with no right to the address waits in its own tenant's turn, or anyone could use up another's share.
-func (n *Names) row(a Asker, address, row string) (meta *pb.Meta, _ error) {
+func (n *Names) row(a Asker, address, row string) (*pb.Meta, error) {
 	if n.AtPrimary != nil {
 		if meta, asked := n.AtPrimary(a.Ctx, row); asked {
 			return meta, nil
 		}
 	}
+	return n.ownRow(a, address, row)
+}
+
+// ownRow reads one in this region. An asker with no right to the address waits in its own tenant's turn, or anyone could use up another's share.
+func (n *Names) ownRow(a Asker, address, row string) (meta *pb.Meta, _ error) {
 	account := address
 	if !a.Grant.Allows(n.Guess(address).Name, auth.Read) {
 		account, _, _ = strings.Cut(a.Grant.Repo, "*")

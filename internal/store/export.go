@@ -30,6 +30,8 @@ type Exported struct {
 	// State is what was written, and Disk the id of the disk that had it.
 	State *pb.State `json:"-"`
 	Disk  uint64    `json:"-"`
+	// Stored is the repository's stored name.
+	Stored string `json:"-"`
 }
 
 // Export writes one replica in a stopped node's data folder as an ordinary
@@ -82,7 +84,7 @@ func Export(dir, repo, out string) (Exported, error) {
 	if err := v.state.published().VerifyFiles(); err != nil {
 		return Exported{}, fmt.Errorf("%s was written from damaged files, so export another replica: %w", out, err)
 	}
-	return Exported{row.State.Position, len(all), row.Recorded != nil, row.Diverged, row.State, boot.Disk}, nil
+	return Exported{row.State.Position, len(all), row.Recorded != nil, row.Diverged, row.State, boot.Disk, stored}, nil
 }
 
 // StoppedRow returns a repository's row in a stopped node's data folder, and the id of its disk. It writes nothing outside scratch.

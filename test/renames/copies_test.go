@@ -1,6 +1,7 @@
 package renames_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -179,6 +180,51 @@ func TestNamesComeThroughASwitchAndAForcedPromotion(t *testing.T) {
 	west.Up()
 	west.awaitNames("fourth/app", "newco/app", "third/app")
 	west.hasFamily(parent, fork)
+}
+
+func TestPushesThatAForcedPromotionLostAreKeptFromTheOtherOwner(t *testing.T) {
+	t.Parallel()
+	east := newHost(t, small...)
+	west := east.follower()
+	admins := map[string]string{"acme": east.token("admin:acme/*"), "newco": east.token("admin:newco/*")}
+	forked, sold := east.seed("acme/app"), east.seed("acme/sold")
+	west.serves(west.acme, "acme/app", forked)
+	west.serves(west.acme, "acme/sold", sold)
+	west.Kill("gateway1", "gateway2")
+	east.Quorate("repo", "fork", "acme/app", "newco/fork")
+	east.Quorate("repo", "rename", "acme/sold", "newco/bought")
+	require.NoError(t, push(forked, east.Remote(0, "newco/fork")))
+	require.NoError(t, push(sold, east.Remote(0, "newco/bought")))
+	east.Kill("gateway1", "gateway2")
+	west.Start("gateway1", "gateway2")
+	harness.Eventually(t, func() error {
+		if result := west.Try("promote", "--accept-loss"); result.Code != 0 {
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
+	west.Up()
+	east.Up()
+
+	var kept []types.Unsent
+	harness.Eventually(t, func() error {
+		list, err := east.API.ListUnsent(t.Context())
+		if kept = list.Unsent; err == nil && len(kept) < 2 {
+			err = fmt.Errorf("still %+v", kept)
+		}
+		return err
+	})
+	east.awaitNames("acme/app", kept[0].KeptIn, "acme/sold", kept[1].KeptIn)
+	east.Quorate("status", "--wait", harness.Timeout.String())
+	east.serves(admins["newco"], kept[0].KeptIn, forked)
+	east.serves(east.Token, kept[1].KeptIn, sold) // Each of the two has a claim to it.
+	for _, refused := range []struct{ admin, fork string }{{"acme", kept[0].KeptIn}, {"acme", kept[1].KeptIn}, {"newco", kept[1].KeptIn}} {
+		_, err := sold.Try(nil, "ls-remote", east.RemoteAs(admins[refused.admin], 1, refused.fork))
+		require.Error(t, err, refused)
+	}
+	require.Equal(t, []string{"acme/app", "acme/sold"}, east.names(admins["acme"], ""))
+	east.hides(east.newco, "newco/bought")
+	east.hides(east.newco, "newco/fork")
 }
 
 func TestFollowersOfAPrefixServeBothSidesOfATransfer(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -136,6 +137,22 @@ func TestANameThatWasClaimedAndNeverTakenIsFree(t *testing.T) {
 	h.serves(h.newco, "newco/renamed", work)
 	require.Equal(t, []string{"newco/forked", "newco/made", "newco/renamed"}, h.names(h.Token, ""))
 	require.Empty(t, h.names(h.Token, "deleted=true"))
+}
+
+func TestAnExportFindsARepositoryOnANodeThatLacksItsAlias(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, "--nodes=2", "--replicas=1", "--controls=1", "--gateways=1", "--groups=8")
+	work, name := h.seed("acme/app"), "newco/app"
+	h.Quorate("status", "--wait", harness.Timeout.String()) // No group is still on its way to the second node.
+	holder := h.Show("acme/app").Replicas[0].Node
+	for h.NewRepo(name + "~probe"); h.Show(name + "~probe").Replicas[0].Node == holder; h.NewRepo(name + "~probe") {
+		name += "s"
+	}
+	h.Quorate("repo", "rename", "acme/app", name)
+	h.Stop(holder)
+	out := filepath.Join(t.TempDir(), "out.git")
+	harness.Run(t, nil, "export", "--data", h.Process(holder).Data, name, out).OK(t)
+	require.Equal(t, work.ID("HEAD").String(), work.Git("--git-dir", out, "rev-parse", "main"))
 }
 
 func TestNamesOutlastADoublingOfTheGroups(t *testing.T) {

@@ -3,6 +3,7 @@ package handlers
 // Nodes list rows by their stored names. In a listing by present names an alias stands for its repository, at the cost of a read.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -51,8 +52,9 @@ func (s *Server) listNamed(c *call, listing inspect.Listing, omitted func(), eac
 		listed := types.ListedRepo{Summary: c.describe(row.stored, row.state, row.state.Meta.Head)}
 		if parent := listed.ForkOf; parent != "" && listing.PresentNames {
 			listed.ForkOf = c.nameOfParent(parent, parents[parent])
-			if _, unsent := protocol.CutUnsent(row.name); unsent && !c.token.Allows(listed.ForkOf, auth.Admin) {
-				continue // Its repository has passed to another owner.
+			keptFor := cmp.Or(row.state.Meta.Naming.GetKeptFor(), listed.ForkOf)
+			if _, unsent := protocol.CutUnsent(row.name); unsent && (!c.token.Allows(listed.ForkOf, auth.Admin) || !c.token.Allows(keptFor, auth.Admin)) {
+				continue // Its repository or its pushes are another owner's.
 			}
 		}
 		if row.size != nil && (!row.size.Secret || c.token.Allows(row.name, auth.Admin)) {

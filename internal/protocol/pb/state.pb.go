@@ -1215,7 +1215,9 @@ type Naming struct {
 	AliasOf     string `protobuf:"bytes,4,opt,name=alias_of,json=aliasOf,proto3" json:"alias_of,omitempty"`
 	TargetCount uint64 `protobuf:"varint,5,opt,name=target_count,json=targetCount,proto3" json:"target_count,omitempty"`
 	// The row has never been a repository.
-	Bare          bool `protobuf:"varint,6,opt,name=bare,proto3" json:"bare,omitempty"`
+	Bare bool `protobuf:"varint,6,opt,name=bare,proto3" json:"bare,omitempty"`
+	// Set only in a fork of unsent pushes: the name that its repository had when they were made.
+	KeptFor       string `protobuf:"bytes,7,opt,name=kept_for,json=keptFor,proto3" json:"kept_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1290,6 +1292,13 @@ func (x *Naming) GetBare() bool {
 		return x.Bare
 	}
 	return false
+}
+
+func (x *Naming) GetKeptFor() string {
+	if x != nil {
+		return x.KeptFor
+	}
+	return ""
 }
 
 // Origin names the last state of a repository that crossed from another cluster.
@@ -3850,14 +3859,15 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\tuncrossed\x18\xaa\x01 \x01(\bR\tuncrossed\x12\x1e\n" +
 	"\n" +
 	"fork_donor\x18\xa2\x02 \x01(\tR\tforkDonor\x121\n" +
-	"\x06naming\x18\x90\x03 \x01(\v2\x18.quorate.protocol.NamingR\x06naming\"\x9c\x01\n" +
+	"\x06naming\x18\x90\x03 \x01(\v2\x18.quorate.protocol.NamingR\x06naming\"\xb7\x01\n" +
 	"\x06Naming\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06former\x18\x03 \x03(\tR\x06former\x12\x19\n" +
 	"\balias_of\x18\x04 \x01(\tR\aaliasOf\x12!\n" +
 	"\ftarget_count\x18\x05 \x01(\x04R\vtargetCount\x12\x12\n" +
-	"\x04bare\x18\x06 \x01(\bR\x04bare\"\x95\x04\n" +
+	"\x04bare\x18\x06 \x01(\bR\x04bare\x12\x19\n" +
+	"\bkept_for\x18\a \x01(\tR\akeptFor\"\x95\x04\n" +
 	"\x06Origin\x12\x18\n" +
 	"\afollows\x18\x01 \x01(\bR\afollows\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x0e\n" +

@@ -364,6 +364,8 @@ func (m *Naming) ReadFields(r *protoread.Reader) {
 			m.TargetCount = r.Varint()
 		case 6:
 			m.Bare = r.Varint() != 0
+		case 7:
+			m.KeptFor = r.Text()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

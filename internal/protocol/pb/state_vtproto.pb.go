@@ -305,6 +305,7 @@ func (m *Naming) CloneVT() *Naming {
 	r.AliasOf = m.AliasOf
 	r.TargetCount = m.TargetCount
 	r.Bare = m.Bare
+	r.KeptFor = m.KeptFor
 	if rhs := m.Former; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1672,6 +1673,9 @@ func (this *Naming) EqualVT(that *Naming) bool {
 		return false
 	}
 	if this.Bare != that.Bare {
+		return false
+	}
+	if this.KeptFor != that.KeptFor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3819,6 +3823,13 @@ func (m *Naming) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.KeptFor) > 0 {
+		i -= len(m.KeptFor)
+		copy(dAtA[i:], m.KeptFor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeptFor)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.Bare {
 		i--
@@ -6589,6 +6600,10 @@ func (m *Naming) SizeVT() (n int) {
 	}
 	if m.Bare {
 		n += 2
+	}
+	l = len(m.KeptFor)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

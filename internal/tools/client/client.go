@@ -64,7 +64,8 @@ func New(urls []string, token string, roots *x509.CertPool) *Client {
 // And whoever deletes an old name may mean to free it, and not to delete the repository that it leads to.
 func checkRedirect(next *http.Request, via []*http.Request) error {
 	first := via[0]
-	if first.Method == http.MethodGet && len(via) == 1 && next.Response.StatusCode == http.StatusTemporaryRedirect &&
+	reads := first.Method == http.MethodGet || strings.HasSuffix(first.URL.Path, "/-/excerpt") || strings.HasSuffix(first.URL.Path, "/-/objects")
+	if reads && len(via) == 1 && next.Response.StatusCode == http.StatusTemporaryRedirect &&
 		next.URL.Host == first.URL.Host && next.URL.Scheme == first.URL.Scheme && strings.HasPrefix(next.URL.Path, types.Prefix+"repos/") {
 		return nil
 	}

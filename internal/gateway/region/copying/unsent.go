@@ -103,8 +103,12 @@ func (c *attempt) unsentMeta(lastGeneration, crossed uint64) *pb.Meta {
 	if protocol.IsUnfinished(parent) {
 		head = protocol.Branches + "main"
 	}
+	var naming *pb.Naming
+	if c.control.Level() >= protocol.Level13 {
+		naming = &pb.Naming{KeptFor: protocol.PresentName(c.repo, parent)}
+	}
 	return &pb.Meta{
-		Generation: generation, StorageId: generation, Format: parent.Format, Head: head, ForkOf: c.repo, ForkPosition: c.local.Position,
+		Naming: naming, Generation: generation, StorageId: generation, Format: parent.Format, Head: head, ForkOf: c.repo, ForkPosition: c.local.Position,
 		Settings: &pb.Settings{ReadOnly: true, Blocked: own.Blocked, Hidden: own.Hidden, HiddenFromFetch: own.HiddenFromFetch},
 		Origin:   &pb.Origin{Term: c.own.Term, CrossedIn: parent.Origin.GetTerm(), HeldAt: crossed, Digest: c.local.Digest},
 	}
