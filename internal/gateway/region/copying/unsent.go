@@ -84,6 +84,9 @@ func (c *attempt) keepUnsent() error {
 		push := &pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: fork.local.GetMeta()}
 		if push.Meta.GetStorageId() == 0 {
 			push.Op, push.Meta = pb.Op_OP_CREATE, c.unsentMeta(push.Meta.GetGeneration(), crossed)
+			if c.control.Level() >= protocol.Level13 {
+				push.Meta.Naming = &pb.Naming{KeptFor: protocol.PresentName(c.repo, c.local.Meta)}
+			}
 		}
 		push.Updates, _ = gateway.OneEntryOf(&c.config.Limits, updates)
 		if err := fork.commit(push, nil); err != nil {
@@ -103,12 +106,8 @@ func (c *attempt) unsentMeta(lastGeneration, crossed uint64) *pb.Meta {
 	if protocol.IsUnfinished(parent) {
 		head = protocol.Branches + "main"
 	}
-	var naming *pb.Naming
-	if c.control.Level() >= protocol.Level13 {
-		naming = &pb.Naming{KeptFor: protocol.PresentName(c.repo, parent)}
-	}
 	return &pb.Meta{
-		Naming: naming, Generation: generation, StorageId: generation, Format: parent.Format, Head: head, ForkOf: c.repo, ForkPosition: c.local.Position,
+		Generation: generation, StorageId: generation, Format: parent.Format, Head: head, ForkOf: c.repo, ForkPosition: c.local.Position,
 		Settings: &pb.Settings{ReadOnly: true, Blocked: own.Blocked, Hidden: own.Hidden, HiddenFromFetch: own.HiddenFromFetch},
 		Origin:   &pb.Origin{Term: c.own.Term, CrossedIn: parent.Origin.GetTerm(), HeldAt: crossed, Digest: c.local.Digest},
 	}
