@@ -22,7 +22,7 @@ const (
 	maxIdleClaims = 8
 	// Those are spread as if all of a node's groups had to be claimed in claimAllIn. When a zone fails, every node has many.
 	claimAllIn = 10 * time.Second
-	// Groups with a silent member go first, and at most takeOverGap apart. A push would otherwise meet most of them unclaimed.
+	// Groups with a member that has just fallen silent go first, and at most takeOverGap apart. A push would otherwise meet most of them unclaimed.
 	// The others mostly have a coordinator. A zone that returns holds a pre-vote in each of its groups, and there is no hurry.
 	takeOverGap = 20 * time.Millisecond
 	// A member's groups are taken over once it has been overdue for takeOverGap, a round trip, and takeOverPerGroup for each
@@ -46,6 +46,8 @@ type claimQueue struct {
 	// hurried counts the groups at the head of idle that have a silent member, and hurrying says that the last one taken had.
 	hurried  int
 	hurrying bool
+	// None is hurried after hurryUntil. To a node whose links come back one by one, most groups have a member that has long been silent.
+	hurryUntil time.Time
 }
 
 func (c *Coordinator) claimAheadLater() {
@@ -70,6 +72,7 @@ func (c *Coordinator) takeOverLater(member string) {
 	c.Env.After(wait, func() {
 		delete(c.claims.doubted, member)
 		if c.Env.Health(member) <= protocol.Overdue {
+			c.claims.hurryUntil = c.Env.Now().Add(2 * claimAheadAfter)
 			c.claimIdle()
 			c.claimAheadLater() // The other members may begin to look only when these claims reach them.
 		}
@@ -92,7 +95,7 @@ func (c *Coordinator) hasTerm(group uint32) bool {
 
 func (c *Coordinator) claimIdle() {
 	var hurried, others []uint32
-	silent := map[string]bool{}
+	hurries, silent := c.Env.Now().Before(c.claims.hurryUntil), map[string]bool{}
 	isSilent := func(node string) bool {
 		if _, known := silent[node]; !known {
 			silent[node] = c.Env.Health(node) <= protocol.Overdue
@@ -105,7 +108,7 @@ func (c *Coordinator) claimIdle() {
 		}
 		switch config, nodes := c.Map.ConfigAndNodes(group); {
 		case !c.Holds(group) && protocol.ReopeningID(config) == 0: // Otherwise the others may hold repositories that owe a reset.
-		case slices.ContainsFunc(nodes, isSilent):
+		case hurries && slices.ContainsFunc(nodes, isSilent):
 			hurried = append(hurried, group)
 		default:
 			others = append(others, group)
