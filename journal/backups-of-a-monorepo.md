@@ -18,6 +18,7 @@ Git checks each new state, and for that it needs the earlier objects. So each ru
 | With no index kept | 180 | 201 |
 | With it | 20.3 | 21.9 |
 | And with no sort of all values, no parse of headers that are not needed, and only branches as the ends of Git's walk | 13.7 | 11.9 |
+| The same for 1.3 MB of new data, at a load of 78 | 10.2 | 11.1 |
 
 What is left is two checksums and a copy of the first bundle, the listing of all references and its three parses, and 2.3 s in which Git marks the files of the commit that the new ones build on.
 A thin bundle is indexed at each run, so the cost also follows all that was added since the chain began.

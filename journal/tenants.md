@@ -123,6 +123,11 @@ None of their pushes failed. Three more runs at 750 were cut off by the measurem
 The guess that the API's requests pass the shares was mostly wrong. They take turns at the gate, and a slow push had spent 24 of its 34 ms in the commit and none at the gate.
 The processors are simply full, and with the data in memory it is little better, so it is not the disk. Checkouts do give way, but nothing slows the forks, and each brings a checkout and pushes. Linking was 16% of a node's profile.
 
+Two cures are written, and neither has been timed by itself, so neither is in the product. They are in `experiments/forking/`.
+
+- `turns.patch` lets a tenant make two forks at once through each gateway, so its rate falls as the nodes slow down. Two may be too few for 250 a second on a slow disk.
+- `no-sync-of-links.patch` leaves out the sync of each file that a fork links to, and keeps those of its two folders. It needs the tests of power cuts first.
+
 ## What still stands in the way
 
 - Tombstones' rows stay for good, and each hour a node reads all those that still have contents. At 100,000 forks an hour that is 34 million in 14 days. Short-lived forks want a shorter history of their own, which the 48 hours of idempotency keys forbid today.
