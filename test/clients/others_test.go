@@ -63,6 +63,7 @@ func TestOtherClients(t *testing.T) {
 
 // Debian's JGit makes no shallow clones. A tag of a tree has no history either, so its pack comes from the pool.
 func TestJGitReadsPacksFromAPool(t *testing.T) {
+	t.Parallel()
 	f := newForge(t)
 	s := f.stage(t, way{})
 	for version := range 3 {
