@@ -59,6 +59,9 @@ A token that does not match the address must be looked up before it is refused, 
 
 The manual has the times of renames, forks and listings. They are single runs on a machine with a load of 110, with its data in memory.
 
+In a gateway, a push, a listing and a fetch of a repository that was never renamed make 133, 58 and 71 allocations, both before and after (`TestAPushAndAReadStayWithinTheirAllocations`).
+Such a push sends no more bytes or messages, as its name is left out. Whole pushes were not timed before and after on a quiet machine.
+
 ## What still stands in the way
 
 - The first name stays taken until a purge, as its row holds the data. To free it, a row would have to be both a repository and an alias, and a purge or a copy of the one would have to spare the other.
