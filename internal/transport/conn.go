@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -123,7 +124,7 @@ func (c *conn) writeDue(last bool) error {
 	// Read after the queue, so that it covers every write that the messages report.
 	watermark := p.t.watermark()
 	h.disk, h.starts, h.writes = watermark.GetDisk(), watermark.GetStarts(), watermark.GetWrites()
-	h.serving = p.t.self.serving.Load()
+	h.serving, h.leadsPeak = p.t.self.serving.Load(), loop.LeadsPeak()
 	h.report.Backlog, h.report.PeerRoundTrip = loop.Backlog(), p.t.monitor.RoundTrip()
 	err := writeBatch(c.tls, &h, c.batch)
 	c.encoding.Store(false)
@@ -147,6 +148,7 @@ func (c *conn) read() error {
 		}
 	}
 	from := protocol.Peer{Node: p.name}
+	neighbour := isOnThisMachine(c.socket.LocalAddr(), c.socket.RemoteAddr())
 	var h header
 	var watermark *pb.Watermark
 	for {
@@ -154,6 +156,9 @@ func (c *conn) read() error {
 			return err
 		}
 		c.batches.Add(1)
+		if h.leadsPeak && neighbour {
+			loop.FollowPeak()
+		}
 		if !c.toNode {
 			h.serving = 0
 		} else if watermark == nil || watermark.Writes != h.writes || watermark.Starts != h.starts || watermark.Disk != h.disk {
@@ -192,6 +197,13 @@ func (c *conn) read() error {
 		}
 		c.midBatch.Store(false)
 	}
+}
+
+// isOnThisMachine reports whether a connection's far end is. It misses a peer in another container.
+func isOnThisMachine(local, remote net.Addr) bool {
+	near, _ := local.(*net.TCPAddr)
+	far, _ := remote.(*net.TCPAddr)
+	return near != nil && far != nil && (far.IP.IsLoopback() || far.IP.Equal(near.IP))
 }
 
 // deliver hands on a message, unless the connection has been closed. A peer that restarts replaces its

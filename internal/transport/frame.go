@@ -64,11 +64,13 @@ type header struct {
 	ping bool
 	// afterOutage says that the sender has dropped messages since its last batch.
 	afterOutage bool
+	// leadsPeak is the sender's loop.LeadsPeak.
+	leadsPeak bool
 }
 
 // bits lists those of a header's last byte, the lowest first. Each release ignores those that it does not know.
-func (h *header) bits() [4]*bool {
-	return [...]*bool{&h.ping, &h.report.Repairing, &h.afterOutage, &h.report.CutOff}
+func (h *header) bits() [5]*bool {
+	return [...]*bool{&h.ping, &h.report.Repairing, &h.afterOutage, &h.report.CutOff, &h.leadsPeak}
 }
 
 func (h *header) counts() [5]*uint64 {

@@ -130,7 +130,7 @@ func (l *load) countRunners(at time.Duration) {
 	cores := float64(used-l.used) / float64(at-l.usedAt)
 	wanted := float64(l.worked) / float64(at-l.usedAt)
 	l.maxRunners = runnersFor(cores, wanted, l.processors)
-	l.peak.look(min(cores, wanted), l.processors, l.idle.share)
+	l.peak.look(min(cores, wanted), l.processors, at < time.Duration(followUntil.Load()), l.idle.share)
 	l.pace = choosePace(cores, l.processors, l.idle.share)
 	l.used, l.usedAt, l.worked = used, at, 0
 }
