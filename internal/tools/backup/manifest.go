@@ -119,6 +119,9 @@ func (f folder) readManifest(repo, name string) (m manifest, _ error) {
 			value.Set(reflect.MakeSlice(value.Type(), 0, 0))
 		}
 	}
+	if *m.Settings.ExpireAfter == "" { // The API leaves it out too. A restore sends these settings, and a gateway of 0.7.0 refuses that field.
+		m.Settings.ExpireAfter = nil
+	}
 	return m, nil
 }
 

@@ -5,6 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quorate/internal/api/types"
+	"quorate/internal/base/bucket"
+	"quorate/internal/protocol/pb"
 )
 
 func TestAStateAfterAnotherReopeningOfTheSameLineageBeginsANewChain(t *testing.T) {
@@ -28,4 +32,16 @@ func TestASwitchThatLostAPushWhichCameDuringTheLastSaveBeginsANewChain(t *testin
 	require.False(t, next.follows(last), "after it")
 	next.InheritedThrough = 4
 	require.True(t, next.follows(last), "if the push crossed")
+}
+
+func TestSavedSettingsGainNoFieldThatTheLastReleaseRefuses(t *testing.T) {
+	b, err := bucket.Open(t.TempDir())
+	require.NoError(t, err)
+	f, saved := newFolder(t.Context(), b), chainOf("app", []bundle{})
+	defer f.Close()
+	saved.Layout, saved.Settings = wholeLayout, types.SettingsOf(&pb.Meta{})
+	require.NoError(t, f.claim("app"+repoSuffix, func(f folder) error { return f.putManifest(saved, manifestName) }))
+	m, err := f.manifest("app")
+	require.NoError(t, err)
+	require.Equal(t, saved.Settings, m.Settings)
 }
