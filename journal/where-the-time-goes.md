@@ -105,7 +105,7 @@ In that run a machine that lost 5% of the packets that it sent had 233 on its re
 - In the calm, three quarters of the slowest 1% had a robbed generator. In the cut and the return, over half had no robbed machine on their way, and 29% were to the ten busiest repositories, which had 11 to 14% of the pushes.
 - Making the repositories took longer, at 139 s for half of the generators and 169 s for the last. We do not know whether that was the hosts or the build.
 
-## What stands in the way
+### What stood in the way then
 
 - The tail beside a fault is now in `commit`, at three to five times its calm. The gateway's log cannot say what a coordinator waits for, so the next measurement needs that step split too.
 - A paused machine's repositories are at twice their calm, as before. Its pushes must first find that it is silent.
@@ -116,3 +116,33 @@ In that run a machine that lost 5% of the packets that it sent had 233 on its re
 
 The question is whether taking over a silent node's groups ahead of need, and a gate that tells waiting from working, bring a paused machine and a zone's cut near calm at full size, with the busiest repository in the load.
 A drain, a zone's restart, a slow disk and a machine that is cut off from the other nodes have never been run at this size.
+
+A new fleet ran `c384f7fb`: 1,080 nodes on 72 machines of four processors, which their hosts robbed less, by 6%. It had 16 gateways and 13 generators, chosen from 17 by their stolen time. [The manual](../docs/fleet.md) has every fault's p99.
+The checker found no broken promise in 1.9 million pushes, and no fault failed one. **Every fault of one machine now stays within twice the calm,** and most within 1.4 times. A zone's return does not.
+
+Under this load the bare round trip was 7.7 ms, so five of them, a synced write and the computing make **39 ms**. Between idle machines the limit is 8.8, as above.
+
+| | Calm, 22 s | A zone is cut off, 10 s | It returns | A zone is killed | It starts again |
+|---|---|---|---|---|---|
+| **Whole push** | **46; 124** | **52; 275** | **68; 1,479** | **59; 957** | **63; 2,006** |
+| Over the limit of 8.8; of 39, at the median | 5.3; 1.2 | 5.9; 1.3 | 7.7; 1.7 | 6.7; 1.5 | 7.2; 1.6 |
+| In the generator | 0.4; 7 | 0.4; 7 | 0.5; 9 | 0.4; 4 | 0.4; 5 |
+| GET in transit | 8.0; 35 | 8.0; 36 | 12; 122 | 8.9; 39 | 9.5; 38 |
+| Advertisement | 12; 39 | 13; 104 | 17; 381 | 16; 175 | 16; 193 |
+| POST in transit | 8.0; 32 | 8.0; 32 | 12; 67 | 9.0; 29 | 9.5; 32 |
+| Finding a node silent, electing and resolving: their mean in the slowest 1% | 4 | 75 | 4 | 29 | 0 |
+| Commit | 16; 45 | 19; 135 | 22; 1,069 | 22; 764 | 23; 1,677 |
+| The longest step of most of the slowest 1% | In transit, 48% | Commit, 57% | Commit, 86% | Commit, 65% | Commit, 100% |
+| Pushes over 400 ms; those to the busiest repository | | | 3,256; 1,796 | 2,230; 1,717 | 1,415; 1,367 |
+
+The nodes' machines were 37% busy, 24% of it in the kernel, and waited for a disk for 1.1%. The gateways' were 60% busy. Half of the generators had made their repositories after 100 s, 90% after 174 and the last after 179.
+Half of the emptied machine's nodes had nothing left to copy after 21 s, 90% after 27 and the last after 33.
+
+### What stands in the way
+
+- **The busiest repository's commits take one to two seconds, for five seconds after a zone's return, kill or restart.** Failover is not the cause, and no throttle was logged. Its members' machines were 75 to 97% busy then, and each process had two threads.
+  After the restart its first member was the busiest. We guess that coordination went back to that node while it was cold, but the logs cannot show it.
+- **A return's catching up takes every zone's processors at once.** The machines went from 41% busy to 70% for two seconds, in all three zones. Of the other repositories' slow pushes, three quarters came in that first second.
+  Fifteen nodes share four processors here, and each gives way only to its own pushes, so a machine for each node would suffer less.
+- The busiest repository's generator fell behind at the start of one run of three, and recovered by itself after 25 s.
+- Nodes still call each other slow 70 to 110 times a second.
