@@ -1,6 +1,7 @@
 package upgrade_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,7 @@ func TestRenamesWaitForLevel13(t *testing.T) {
 		work := c.NewRepo("acme/app")
 		tip := work.Commit("first")
 		work.Git("push", "origin", "main")
+		c.Quorate("repo", "erase", "acme/app", strings.Repeat("1", 40), "--yes") // The old gateway cannot be asked for relatives.
 		upgradeRegions(t, c)
 		c.Try("repo", "rename", "acme/app", "newco/app").Fails(t, "control finalize")
 		c.Try("repo", "fork", "acme/app", "newco/fork").Fails(t, "control finalize")

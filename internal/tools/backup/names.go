@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -75,7 +76,7 @@ func (r restorer) checkOwner(there types.Summary) error {
 // relatives returns what only the cluster can tell of a family that renames have touched.
 func (t *Transfer) relatives(ctx context.Context, repo string) (types.Relatives, error) {
 	relatives, err := t.Client.ListRelatives(ctx, repo)
-	if absent(err) { // The gateway is yet to be upgraded, so nothing has been renamed.
+	if client.Status(err) == http.StatusNotFound && !absent(err) { // The gateway is yet to be upgraded, so nothing has been renamed.
 		return types.Relatives{StoredName: repo}, nil
 	}
 	return relatives, err
