@@ -76,16 +76,19 @@ Three things were found only by looking at the pushes that still paid.
 ## What it cost elsewhere
 
 **A mistake.** The first version made all claims ahead 20 ms apart. But a zone that returns has seen every peer down, takes itself for the first candidate everywhere, and holds a pre-vote in each group.
-Now only groups with a silent member are hurried. These are single runs of 90 nodes on five cores, for the 20 s after a cut of 20 s. Builds of others sometimes took those cores.
+Now only groups with a member that has just fallen silent are hurried. These are single runs of 90 nodes on five cores, for the 20 s after a cut of 20 s. Builds of others sometimes took those cores.
 
 | Build | Messages for each node | Processor seconds | p99 in the first 2 s | In all 20 |
 |---|---|---|---|---|
-| Before | 220 | 0.010 | 72 ms | 22 ms |
+| Before, three runs | 220; 316; 216 | 0.010; 0.040; 0.023 | 72; 144; 120 ms | 22; 76; 65 ms |
 | All claims hurried | 742 | 0.064 | 433 | 274 |
-| Only those with a silent member | 418 | 0.019 | 190 | 57, where calm was 108 |
+| Only those with a silent member, twice | 418; 405 | 0.019; 0.028 | 190; 93 | 57; 37 |
+| Only just after it fell silent | 406 | 0.026 | 162 | 54 |
 
-Another run of the last build had 141 ms in its first 2 s. Eight seconds after the return its gateway began to refuse, and 1,634 pushes failed. The nodes had time to spare then, the generator was late,
-and compilers were running on those cores just afterwards. So we take that for the host, but did not prove it. The return may still cost more than before, and needs alternated runs.
+So a return costs each node about 150 more messages than before, and no time that these runs can show. The last step gained nothing measurable.
+
+Another run of the third build had 141 ms in its first 2 s. Eight seconds after the return its gateway began to refuse, and 1,634 pushes failed. The nodes had time to spare then, the generator was late,
+and compilers were running on those cores just afterwards. So we take that for the host, but did not prove it.
 
 **The rows that must stay met,** in three alternate runs against `6adb15dc` on a 32-core machine. No request failed.
 The last three rows ran side by side, with eight cores each, 2,000 repositories and 10 to 18 s of load. Their host stole 2 to 12%, so their calm p99 was 26 to 140 ms, and they show only that nothing broke.
@@ -100,7 +103,7 @@ The last three rows ran side by side, with eight cores each, 2,000 repositories 
 
 So the 7.5 to 13.3 s that `return` once took on a robbed host were no regression.
 
-**The simulator** failed one seed of 150,000, with no wrong answer. A move's coordinator had lost its disk, and the first candidate went on reminding it of the move in place of a pre-vote.
+**The simulator** failed one seed of the first 150,000, with no wrong answer. A move's coordinator had lost its disk, and the first candidate went on reminding it of the move in place of a pre-vote.
 That flaw was older than this change. Its refusal now ends the reminders.
 
 ## A member that was cut off from a new coordinator
@@ -113,10 +116,14 @@ A term that began and ended during the break is still left to the next push, rea
 
 Its trial in [silence-and-trouble.md](silence-and-trouble.md) failed on a loaded machine. On six quiet cores it passed twice, with a p99 of 58 and 45 ms and no push over 97.
 But its calm was 71 and 103 ms, at a median of 4. Control, the gateway and the generator share one core there, which is 80% busy, so any other work on it collapses the run before the fault.
+A third run, of the last build, failed with 488 ms. Its p99 had been 1,641 ms before the fault, and was 12 to 29 ms in the first 20 s of the loss.
 With the six gateways above, a loss of 5% each way gave a p99 of 86 ms over its first seven seconds, where quiet seconds had 35 to 50. Its slowest push took 126 ms.
 
 ## What still stands in the way
 
+- On 1,080 nodes, the busiest repository (330 pushes a second) waited 0.5 to 1.8 s in `commit` for about five seconds after a zone's return, death and restart. It is no failover: the three steps above averaged under 10 ms
+  in all but one second, and 49 ms in that. For three of the seconds after the death its advertisements took only 30 to 55 ms, so its members were answering. The wait then fell by about a quarter of a second each second.
+  So we infer that the repository could take only about 1.25 times its load there, and that a stall of one second takes four to drain. The coordinator's own steps must be timed to show what sets that rate.
 - The pushes in flight take about 100 ms more: 44 to detect, 13 to 35 to elect, and 20 to resolve. Their gateway pings only 20 ms after an answer is due.
 - Each gateway's first read of a silent node waits 4 ms and four round trips for it. That is now the longest step of the slowest 1%.
 - While a zone is away, every push needs both survivors, so a pause of either is no longer hidden. No failover can change that.
