@@ -75,6 +75,30 @@ We had guessed that the short slices were to blame, and [an earlier trial](the-p
 while its own short work takes a quarter of its processors and at least one, and those are under 15% idle. A machine that is full of other work is not at its peak.
 At capacity a node uses a third of its seven processors, and a gateway half. In the row `beside-ci`, scaled to six cores, their short work took 0.12 and 0.17 of their three, and neither reached its peak.
 
+**All of a machine's processes must do it, or none.** Under pushes alone only the nodes were heavy enough, so the gateways preempted them and were never preempted.
+We saw that only in separate runs. Switching each second hid it, perhaps because most of that row's clients wait for the busiest repository's 64 branches, and that reserve lasts for a second.
+These are saturated pushes a second on five cores of a busy machine, in alternated runs of 6 s.
+
+| Preemption | |
+|---|---|
+| As before | 4,920; 5,751; 5,362 |
+| Given up by the nodes alone | 4,691; 5,633; 4,833 |
+| By all, always | 5,416; 5,809; 5,455 |
+| As before, a little later | 4,432; 4,701; 4,327 |
+| By all, under the final rule | 3,076; 4,692; 4,181. In the first and the last, the generator's core was 7 and 10% idle |
+
+So a process that is at its peak by its own work says so in its batches, and the others on its machine follow. No gain is shown for pushes alone.
+
+## Against `6adb15dc`
+
+Three alternated runs on the 32-core machine, with 2,000 repositories, for 5 and 3 s. **The host stole so much that they decide nothing.** The stolen part is in brackets. No command failed.
+
+| | `6adb15dc` | `f9cf5e48` |
+|---|---|---|
+| `capacity` | 2,496 (45%); 4,772 (13%); 3,408 (34%) | 5,138 (3%); 2,933 (45%); 4,081 (22%) |
+| `saturated` | 9,511 (9%); 6,778 (44%); 8,710 (26%) | 11,132 (3%); 10,268 (16%); 10,131 (15%) |
+| `beside-ci`, once | | 3.4 times calm (28%) |
+
 ## Smaller changes
 
 None of these can be seen by itself in the capacity, whose runs differ by 3%.
@@ -85,3 +109,8 @@ None of these can be seen by itself in the capacity, whose runs differ by 3%.
 | A task finds itself in a table, and not in a `sync.Map` | That search was 1.1% of a gateway and 0.4% of a node |
 | Accounts are charged in ticks of 0.5 ms | About nine charges in ten, which were 1% of a gateway, all under the loop's lock |
 | A poll's tasks are queued under one hold of that lock | One of a request's three holds |
+
+## What stands in the way
+
+A push and its reads take 2.7 ms, and 1.3 times the capacity needs about 2.2. No row of the profile is a third of its role, and the largest is the check that every replica must make.
+The beat's shorter p99 may be worth having in an open loop, which was not tried.

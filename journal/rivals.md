@@ -27,6 +27,25 @@ They were timed only together, in alternated runs of 4 s on a quiet machine of 3
 
 That is 0.91. We had expected a quarter, as the nodes had been that much of the profile.
 
+## Two more faults
+
+The access log showed that at one gateway every loser still had a time for `commit`, and none for `locate`.
+
+- **Only the winner's gateway held its racers back.** At any other, the first push lost, and that let all the rest go to the coordinator with their packs. They now take a current view too. A round of 300 submits 2 to 6 pushes.
+- **A crowd got two threads.** The loop's runners followed the cores that the process had used in the last 20 ms, which after a pause is none. That limit now holds only while its tasks take longer than the processor time that it gets.
+
+These were timed together, and with the [smaller changes](capacity.md#smaller-changes) for the capacity, in alternated runs of 4 s on the quiet machine. The host stole at most 0.6%.
+
+| | `6adb15dc` | `0307f96b`, with idle switches for experiments |
+|---|---|---|
+| p99, ms | 34.8, 20.4, 21.2 | 17.2, 18.8, 18.6 |
+| Median, ms | 20.4, 16.9, 17.2 | 14.8, 14.8, 14.0 |
+| Processor time for a round, ms | 142, 113, 113 | 103, 96, 96 |
+
+That is 0.88. The generator itself starts its last racer 5 ms after the round is due, and that counts toward the wait.
+On six cores, advertisements were answered until about 11 ms into a round, and the winner at 9. A loser then waited 1.4 ms for its read, and the last was answered at 17.
+So the tail is the gateways' own work on 600 requests, and no longer the cluster's. Starting runners by the queue's length, and not by its wait, has not been timed.
+
 ## What is left
 
 The profile is flat. On a busy machine, the push's own steps are 8% of the servers' time, and system calls a fifth or more. A racer needs two HTTP requests, a quorum read for its advertisement,

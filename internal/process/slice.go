@@ -23,7 +23,7 @@ var (
 	// A push wakes a dozen threads, and on busy cores each would wait for another's whole slice.
 	prompt = slicing{unix.SCHED_NORMAL, 250 * time.Microsecond}
 	// steady never has a thread that wakes take the processor from another. At the peak that other is one of the cluster's
-	// own, and often holds a lock or a batch that many wait for. It serves a tenth more there (journal/capacity.md).
+	// own, and often holds a lock or a batch that many wait for. journal/capacity.md has what that gains.
 	steady = slicing{unix.SCHED_BATCH, 4 * time.Millisecond}
 )
 
