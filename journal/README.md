@@ -691,11 +691,11 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [A cursor names an entry](cursors-name-an-entry.md)
 - [A failover takes a few round trips](quick-failover.md)
 - [A fair queue on the loop, in place of admission](fair-queue.md)
+- [A family's packs are checked once](checking-shared-packs.md)
 - [A fleet that is short of processors must not make more work](fleet-start.md)
 - [A follower copies states, and a promotion changes one row](followers.md)
-- [A family's packs are checked once](checking-shared-packs.md)
-- [A large repository is pruned on many cores](pruning-on-many-cores.md)
 - [A landing costs what it changes](landing-index.md)
+- [A large repository is pruned on many cores](pruning-on-many-cores.md)
 - [A leaf's purge searches nothing](fork-purges.md)
 - [A lean path for a small push's objects](lean-objects.md)
 - [A plain push to the monorepo](plain-pushes.md)
@@ -814,6 +814,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Voting and recording in one round](one-round.md)
 - [Voting before the lock](pre-lock-voting.md)
 - [What a flood costs](what-a-flood-costs.md)
+- [What a push waits for during a refill or a drain](moves-beside-pushes.md)
 - [What an operator on call is shown](on-call.md)
 - [What each earlier release changed](releases.md)
 - [What a busy process lost its time to](lean-requests.md)

@@ -9,12 +9,13 @@ The same code now writes the stored index after an import, and serves `verify`.
 
 The job had reserved the memory that Git would have needed, which was more than its whole class has. So no helper could have started. It now reserves what the node needs.
 
-| On the monorepo | Processor seconds | Of those on one core | So on eight cores, by calculation |
+| On the monorepo | Processor seconds | Of those on one core | Clock, on eight cores that other work shared |
 |---|---|---|---|
-| The walk of a prune | 243 | About 8 | 37 s |
-| The hashing of a refill | 66 | 5 | 13 s |
+| The walk of a prune | 243; 167 | About 8 | 60 s |
+| The hashing of a refill | 66; 42 | 5 | 19 s |
 
-These are from profiles on a machine that was too busy for the clock to mean anything. The default budget has memory for about eight jobs at once.
+These time the two steps alone, on the monorepo's pack, and not a whole prune or refill. The first run had a profile, and its machine was too busy for the clock to mean anything.
+The default budget has memory for about eight jobs at once.
 The refill had that parallelism already. Its 37 s were measured on two threads.
 
 **The commit-graph** cannot be kept, as it may name destroyed commits. But Git copies the filters of changed paths from an older graph, and those are nearly all of the cost.
