@@ -1,6 +1,7 @@
 # What a flood costs
 
-[The line](one-line.md) served 0.5 to 0.7 of the capacity, where the aims were 0.95 at 1.3 times and 0.9 at three. This page accounts for the rest. **Those two aims are still missed.** Under TLS the share rose from 0.55 to about 0.8.
+[The line](one-line.md) served 0.5 to 0.7 of the capacity, where the aims were 0.95 at 1.3 times and 0.9 at three. This page accounts for part of the rest. **Those two aims are still missed,** and so is a quiet p99 of five times calm.
+Under TLS the share is 0.70 to 0.90, where the aim is 0.8.
 
 ## What is not the cause
 
@@ -43,10 +44,12 @@ The nodes' rise is partly the mix, which has more pushes in a flood. No one caus
 - **A refusal at the accept costs 21 µs there,** of which the kernel has two thirds. On the quiet machine, the gateways' time at two loads gives 46 µs.
 - **The flood's commands are not the capacity's.** The capacity is measured on connections that stay open. In a flood each refusal ends a connection, so most commands that are served pay for a new one, and for its refusal later.
   By the same two loads, a served command then costs the quiet machine's gateways 333 µs, against 200.
+- **But connections are only about a third of the loss at 1.3 times.** With a generator that keeps its connection after a refusal, 8 quiet cores served 0.80 in pushes and 0.67 in reads, against 0.70 and 0.58 in the run before it.
+  The nodes, which see no refusal, then still took a fifth more time for a push. Smaller batches are part of that: a gateway's had 2.5 to 3.3 messages in a flood, and 6 at the capacity. The rest is not explained.
 - **Each loss is multiplied.** A command that is not served is one more to refuse.
 
 With a command of C = 400 µs and a refusal of r = 46, the most that can be served is (C − m·r) / (C − r): **0.96 at 1.3 times, and 0.74 at three.** With 133 µs more for each served command it is 0.70 and 0.54. Both costs come from the same runs, so that agreement is no independent check.
-So 0.9 at three times needs a refusal of under 19 µs, and on that machine the system calls alone take more.
+So 0.9 at three times needs a refusal of under 19 µs, and no other loss.
 
 A quiet push is not held up by the gate. In a flood on four cores, its p99 was 99 ms, that of its wait in line 11, and that of its commit 71. It waits in the nodes' queues, which cannot tell it from the flood's.
 
@@ -57,7 +60,19 @@ A quiet push is not held up by the gate. In a flood on four cores, its p99 was 9
   Now it passes only while the machine has idle processors. And while handshakes are being refused, a request may wait behind twice the line, so that none is refused after its handshake.
 - **A quarter of the refusals came after the hello had been parsed,** because the line had grown since the accept. Such a connection now has the longer allowance too: 4,031 of 16,355 became 103 of 13,696.
 
-The first two went in together, and were not timed apart. On the quiet machine with 8 cores, one run at three times then served 0.77 of the capacity, in pushes and in reads. The quiet load was a further 0.04, and none of it failed.
+These were not timed apart, so we do not know how much of the rise from the earlier 0.55 is the generator's. With the first two, one run on 8 quiet cores served 0.77.
+`6adb15dc` and the build with all three then took turns there, at three times for 3 s, under one generator. The quiet load, a further 0.03, is not in the shares.
+
+| | `6adb15dc` | Now |
+|---|---|---|
+| Capacity, pushes a second | 1,179, 1,206, 1,271 | 1,145, 1,184, 1,089 |
+| Share of pushes; of reads | 0.91, 0.82, 0.97; 0.91, 0.78, 0.99 | 0.77, 0.70, 0.90; 0.77, 0.69, 0.87 |
+| Commands that the generator dropped unsent | 40,348, 46,524, 46,139 | 0 |
+| p99 of a failure | The timeout | 21, 23, 17 ms |
+| Quiet p99, ms; times calm | 255, 1,428, 126; 28, 158, 14 | 85, 70, 79; 6.6, 9.0, 9.1 |
+| Quiet commands that failed | 0 | 0 |
+
+**The old build serves more in so short a run.** It keeps the excess waiting, so the generator runs out of connections and sends no more, and the gateways pay for no refusal. Clients that give up and come back [bring it to next to nothing](one-line.md#results).
 
 **Clients at the flood's address** now get their handshakes if the gateway has idle processors, or if the flood keeps its connections. Otherwise they are still reset with it.
 Nothing in a hello tells them apart, and at three times the capacity the handshakes alone would take one and a half times the processors.
@@ -70,12 +85,13 @@ A node that was killed at twice the capacity broke no promise and failed no quie
 | Change | Result | Kept |
 |---|---|---|
 | Remembering each backlog for 2 ms | Asking was 6% of an overloaded gateway, and no longer shows among its largest costs | Yes |
-| [Starting waiters in groups](experiments/gate-in-groups.patch) | 39% fewer batches to the nodes, and no more served: 1,554 against 1,546 pushes a second | No |
-| Letting connections gather for a millisecond before accepting, in the same patch | 10 µs for each refusal, with it and without | No |
+| [Starting waiters in groups](experiments/gate-in-groups.patch) | 39% fewer batches to the nodes. On four busy cores no more was served. On 8 quiet ones, four periods of 3 s served 6 to 14% more than those around them, which varied by as much | Not yet. In the tests' model, two repositories of a tenant then got less equal shares |
+| Letting connections gather for a millisecond before accepting, in the same patch | 10 µs for each refusal, with it and without. No clear gain on the quiet machine | No |
 | Refusing new connections before kept ones | Not built. A client's pool knows nothing of repositories, so this saves connections only as far as it gives up fairness | No |
 | Refusing every read before any push | Not built. It would meet the row, which counts pushes, and serve no more work | No |
 
 ## What stands in the way
 
+- Small batches in a flood. Starting waiters in groups is the next thing to finish.
 - The kernel's cost of a connection. Only a filter in front of the accept, or a proxy that keeps its connections, avoids it.
 - The nodes do not know which requests are quiet. A mark in the gateway's messages would let them pass there too, and the places could then stay at 512.
