@@ -344,7 +344,7 @@ func TestExportWritesABareRepositoryAndChangesNoCounter(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, published.EqualVT(exported.State), "it has %v", exported.State)
 	exported.State = nil
-	require.Equal(t, Exported{Position: 3, Refs: 1, Recorded: true, Disk: 7}, exported)
+	require.Equal(t, Exported{Position: 3, Refs: 1, Recorded: true, Disk: 7, Stored: demo}, exported)
 	requireFsck(t, out)
 	head, err := stock.Git{Dir: out}.Output(t.Context(), nil, "rev-parse", "HEAD")
 	require.NoError(t, err)
