@@ -50,6 +50,20 @@ These are processor seconds of the nodes and the gateway for 378 MB, on the same
 So a pool now takes much of a repository as a clone does. It also lasts while it is in use, and the checkout that finds it full begins the next.
 JGit 4.11 reads a pool's packs too, which it is sent for a tag of a tree. A JGit that makes shallow clones was not at hand.
 
+On a quiet 32-core machine, at a tenth of the size, a new commit cost [0.10 of the old build's](reads-of-a-monorepo.md) and a first checkout 0.82.
+
+## More gateways
+
+On that machine each gateway was pinned to one core, and served 16 shallow clones of each of three new commits, over loopback and without TLS to the clients. The nodes had eight cores. These are three runs.
+
+| Gateways | MB/s in all |
+|---|---|
+| 1 | 983 to 1,165 |
+| 2 | 1,670 to 2,018 |
+| 4 | 3,153 to 3,255 |
+
+The clones of a commit began together, so each also waited for the node to make its pack. That is probably why four give three times as much. No real network was tried.
+
 ## What is still in the way
 
 - **What is left follows the bytes: 7.5 ms a megabyte.** For the large tree, a node spent 380 ms on the checksum, 410 on TLS and the socket, and 340 writing and reading its spool. The gateway spent 510 receiving, 170 on its spool and 260 sending.

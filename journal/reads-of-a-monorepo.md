@@ -13,6 +13,26 @@ The machine had a load of over 100, so trust only large ratios. Each row shows o
 | A folder's archive | 6,400 to 7,100 | 330 to 820 | 2,900 to 3,300 |
 | A blame | 2,650 to 6,650 | Not changed | 1,590 to 2,790 |
 
+These are from a quiet 32-core machine, at a tenth of the size and a minute or more after the import. The two builds took turns on the same data, three times each, with [this script](experiments/time-monorepo-reads.py).
+Each cell is the range of the three runs' medians, in milliseconds, without each run's first request. All but the merge used a read token.
+
+| Request | `6adb15dc` | Now | An admin's, now |
+|---|---|---|---|
+| A shallow checkout of a new commit, in processor time | 3,410 to 4,430 | 340 to 380 | |
+| The first such checkout | 4,300 to 4,870 | 3,610 to 3,930 | |
+| A fetch by a client with commits of its own | 58 to 73 | 7.4 to 9.2 | 2.7 to 3.7 |
+| 50 old files | 5.6 to 6.5 | **9.3 to 17.7** | 4.3 to 5.3 |
+| An absent id, in the API | 2,650 to 2,850 | 1.1 to 1.9 | |
+| The same in a fetch, which then reads the import's entries | | 48 to 50 | 2.7 to 2.9 |
+| An old branch | 149 to 182 | 29 to 35 | |
+| From 3,000 commits behind | 718 to 1,070 | 164 to 207 | |
+| A patch | 40 to 46 | 8.9 to 11 | |
+| A dry merge | 157 to 187 | 14 to 18 | |
+| `last_commits` | 119 to 207 | 85 to 124 | |
+
+A reader's small fetches there took two to three times an admin's, and old files took longer than before. That was seconds after the nodes started, and was not seen at scale 1 once every replica was warm. It is unexplained.
+Our guess is that a replica which cannot answer a small read at once stays cold, as the stream that follows goes to another.
+
 ## A patch hashed every index
 
 Git believes its indexes, so after each run the node hashed them all.
