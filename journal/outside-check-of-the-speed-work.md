@@ -1,7 +1,8 @@
 # An outside check of the speed work
 
 This checks the changes from `db2a2700` to `d8e3cee8` against [the guarantees](../docs/guarantees.md). Its checkers share no code with the product.
-It found one bug, [a crash of two nodes at every start](bugs/empty-row-crashes-a-move.md), which is fixed. It found no lost push and no wrong answer.
+The [second check](#the-second-check) covers the later changes.
+The first found one bug, [a crash of two nodes at every start](bugs/empty-row-crashes-a-move.md), which is fixed. It found no lost push and no wrong answer.
 
 ## What was recorded
 
@@ -58,9 +59,81 @@ Each acknowledged write was at the primary or in an unsent fork, except one that
 The changes to existing tests, simulator checks and mutants were read. One was weaker: with a storm for each stall, `TestStalledDiskFailsNothing` missed every storm's coordinator in about three runs of ten. `2916cfd8` mends that.
 The rest are as strict, follow a limit that was changed on purpose, or tested a mechanism that is gone.
 
-## What was not judged
+## What the first check did not judge
 
 - Any wait or rate, a tenant's `--max-rate` and usage, Git LFS, and floods over HTTP/2 or SSH.
 - Wrong clocks, more than 32 nodes, and packs of over 10 MB.
 - The crash came once, and two short scripts with interrupted creates did not bring it back on real processes. Which fault left the row with no entry is not known.
 - A long run of `scripts/targets expiring-forks` had ended with an error whose log was lost. A run of 480 forks did not repeat it, and none of 42 repositories above expired early.
+
+## The second check
+
+This covers the changes from `9e169958` on: failover, the gate, the caches of what a reader may reach, refills and drains, and tenants, renames, Git LFS and hook scripts.
+The records show no lost push and no wrong answer. Trying the features as their users would found two ways in which one customer's commits reached another. Both are fixed.
+
+### The promises, and what judged each
+
+| Promise | Judged by |
+|---|---|
+| The six of [the guarantees](../docs/guarantees.md), landings, idempotency keys, feeds and webhooks | The first check's record, and its model of stock Git |
+| After a transfer, the old owner reads and writes nothing | Two clients push with its token throughout. The references may not change once the rename has returned, and each push must have applied just if it was told so. Both names are then read at both gateways |
+| A name has one winner, and listings go by the present name | Two renames and a create or a fork race. Listings and each tenant's count are compared with a model |
+| A repository serves just the files of Git LFS that it was given, and a lock has one holder | Downloads of its own and its relatives' files after every step, and three racers for a lock |
+| The API serves by id just what the reader's references reach | Families with up to 7,000 commits, wrong dates and reused files, whose references are forced, deleted, hidden, forked and pruned. About 147,000 answers were compared with a model |
+| A command that is told `busy` has changed nothing | Every push of a flood is looked up afterwards |
+| A tenant's rate and usage | The same floods, with one tenant held to 50 a second |
+
+### What was recorded
+
+The machine was overloaded again, so no wait was judged.
+
+| Build | Cluster and faults | Faults | Requests | Failed, and why |
+|---|---|---|---|---|
+| `b422e6a7` | 4 nodes. Kills, pauses, one-way cuts, frozen disks, power, old and empty disks, drains | 36 | 84,378 | 289 at killed gateways |
+| `b422e6a7` | 5 nodes and 976 transfers. Also gateways' faults, crashes of all, and power cuts of the site | 46 | 33,061 | 1,171 without a quorum or a gateway |
+| `f3071c5f` | Bursts of 3,000 clients, beside faults | 32 | 377,133 | 161,281: `busy`, or the client left. Six were in repositories outside the burst |
+| `8720c5da` | Nodes added, drained and removed, and replicas resized, beside faults and 433 transfers | 44 | 143,384 | 692 at killed gateways |
+| `c5d46787` | One of 5 nodes dead, paused, slow, lossy, frozen or partly cut off, for 8 s each | 31 | 56,232 | None |
+| `6adb15dc` to `0af9f25c` | 20 rolls forth and back, and then finalized, beside faults | 33 | 53,352 | 37 at stopped gateways, and four commands that a gateway of 0.7.0 did not understand |
+| `2f5be02c` | Power cuts of machines and the site, put-backs and flipped bits, beside 361 transfers | 38 | 105,967 | 1,231 without a quorum or a gateway |
+| `0ce808cf` | 5 nodes. Most of the faults above, beside 473 transfers | 45 | 137,841 | 1,285 without a quorum or a gateway |
+| `0ce808cf` | Bursts of 3,000 clients, beside faults and 183 transfers | 30 | 474,922 | 207,153: `busy` in a burst, or the client left |
+
+Every run ended healthy and passed `verify`. A sample of exported replicas equalled what was served, and passed `git fsck`.
+The second run's sample proved little: `export` could not yet find most renamed repositories by their present names, and the checker did not expect `refs/quorate/`.
+
+Floods of 6,000 streams over HTTP/2 and 2,000 SSH clients met one gateway on two cores, in three runs, two of them with a node killed. Of 254,000 pushes, each acknowledged one applied and no refused one did.
+Nobody got another's references, and no request hung. Each tenant's `pushes` equalled the writes that had applied, exactly. Over SSH the limited tenant got about 50 commands a second.
+
+Of the scripts that show earlier bugs, 136 were run on `0af9f25c` to `0ce808cf`, and 130 passed. Two of those needed a second run with more time or disk.
+
+The sweep of Git LFS was taken through 16 days by editing its ledger. It kept the files of renamed, deleted and blocked repositories, and of forks whose parents were purged.
+It also kept pruned files whose pointers came later: on a hidden reference, under a tag, by a pull request, or between the last two sweeps.
+
+### What the features got wrong
+
+| Finding | State |
+|---|---|
+| **A restore overwrote another customer's repository.** `acme/a` became `newco/b`, was saved and purged, and Acme made a new `acme/a`. `restore newco/b --force` put Newco's commits and files in that | Fixed, and tried again in both directions |
+| **Unsent forks went by the stored name.** After a forced promotion, an admin of `acme/*` could fetch what another customer had pushed to its own fork, or to a repository that it had been given | Fixed, and tried again |
+| After that promotion, the old primary answered `busy` for a lost name, and went on doing so | Fixed, and tried again |
+| A rename stopped a repository's post-receive scripts, if a call was still due | Fixed, and tried again |
+| The `create` scope could rename a repository away from its own pre-receive script, push, and rename it back | Fixed, and tried again |
+| The new `restore` and `repo erase` failed at a gateway of 0.7.0 | Fixed, and tried again |
+| Files of Git LFS that a fork keeps from a purged parent count for no tenant | [Open](bugs/inherited-lfs-files-count-for-nobody.md) |
+| A client that skips the advertisement gets about nine times its tenant's rate | Open. The manual now says so |
+| `nodes trust` reports success for a node that has found its own disk old, and five seconds later clients were still refused | Open. The runbook now says so |
+
+Two of the checkers' alarms were no bugs. One took a broken connection's empty answer for a refusal. In the other, every node was down, so a gateway went by its last count and refused a fork after a delete, as the manual says it may.
+
+### Replaced tests
+
+The tests that lost lines since `9e169958` were compared with their earlier versions. The tests of tenants, hook scripts and Git LFS that went through a switch are now one test, which checks all that they did, though with files of 1 MiB where one had 3.
+The test of metrics' names now reads the runbooks in place of `operations.md`, which names no metric any more. The rest follow a changed signature or a behaviour that was changed on purpose, and none is weaker.
+
+### What the second check did not judge
+
+- Any wait, wrong clocks, more than five nodes, and Git LFS in a bucket.
+- Renames under a forge, and renames under load during a switch of regions.
+- The other six of those scripts. Two need an S3 server, one needs more disk, and one rests on a race. The set-up of two, on a listing by an old map and on a failed fsync, fails before these changes too.
+- The scripts on regions, zones, other clients and public servers, which were not run.
