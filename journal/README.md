@@ -8,7 +8,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 
 ### Open
 
-None.
+- [The files that a fork keeps from a purged parent count toward no tenant](bugs/inherited-lfs-files-count-for-nobody.md)
 
 ### Fixed
 
@@ -705,6 +705,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [A refill copies files](copying-files.md)
 - [A refusal says only what is known](words-of-refusals.md)
 - [A restore is built aside, and takes effect in one entry](replace-entry.md)
+- [A small backup of a large repository, and what an import costs](backups-of-a-monorepo.md)
 - [A suspected replica, and a forked one](suspected-replicas.md)
 - [A volume is known by what is in the folder](volumes-by-content.md)
 - [Advertisements](advertisements.md)
@@ -726,6 +727,8 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Checking the objects of a push](object-checks.md)
 - [Content that stock Git cannot read, or cannot afford](stored-content.md)
 - [Control's data proves itself](control-proves-itself.md)
+- [Deleting the files of Git LFS](deleting-lfs-files.md)
+- [Does capacity grow with machines?](capacity-of-a-fleet.md)
 - [Doubling the groups](doubling-groups.md)
 - [Dropping the levels before 12](drop-earlier-levels.md)
 - [Every request has a deadline](deadlines.md)
@@ -767,11 +770,13 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Reading packs: go-git or a lean reader](pack-reader.md)
 - [Reading the code against Git's](audit-git.md)
 - [Reads give way to pushes, and tenants share first](reads-give-way.md)
+- [Reads of a monorepo that paid for its size](reads-of-a-monorepo.md)
 - [Real Git against a cluster](real-git.md)
 - [Recovery after a restart](recovery-after-a-restart.md)
 - [References in memory, or read from Pebble](references-in-pebble.md)
 - [Refusing at the door](refusing-at-the-door.md)
 - [Rejoining a storm](rejoining-a-storm.md)
+- [Renames: one row decides, and a gateway guesses](renames.md)
 - [Restoring forks](restoring-forks.md)
 - [Revocations that go away, and cost the same at any number](revocations.md)
 - [Rights only grow](rights-only-grow.md)
@@ -783,11 +788,10 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Slow nodes](slow-nodes.md)
 - [Streaming large pushes](streaming-pushes.md)
 - [Tenants: limits and usage without a stored total](tenants.md)
-- [Reads of a monorepo that paid for its size](reads-of-a-monorepo.md)
-- [Renames: one row decides, and a gateway guesses](renames.md)
 - [Terms by ancestry](terms-by-ancestry.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [Tests that had been loosened, and tests that judged a time](loosened-tests.md)
+- [The capacity of one machine](capacity.md)
 - [The code against Pebble, etcd and gRPC](audit-libraries.md)
 - [The cost of a change of the map](cost-of-a-map-change.md)
 - [The disk's probe and the space meter believed the filesystem](filesystems-answer-from-memory.md)
@@ -795,7 +799,6 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [The first version's published figures](first-figures.md)
 - [The fleet as first measured](fleet-first-figures.md)
 - [The fleet at `7eb7592`](fleet-second-figures.md)
-- [The capacity of one machine](capacity.md)
 - [The fleet under change](fleet-under-change.md)
 - [The gate counts its places at each node](places-at-each-node.md)
 - [The gateway on the loop](gateway-on-the-loop.md)
@@ -813,13 +816,13 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Undoing and auditing](undoing-and-auditing.md)
 - [Voting and recording in one round](one-round.md)
 - [Voting before the lock](pre-lock-voting.md)
+- [What a busy process lost its time to](lean-requests.md)
 - [What a flood costs](what-a-flood-costs.md)
 - [What a push waits for during a refill or a drain](moves-beside-pushes.md)
-- [What an operator on call is shown](on-call.md)
-- [What each earlier release changed](releases.md)
-- [What a busy process lost its time to](lean-requests.md)
 - [What a reader may reach, from the indexes](what-a-reader-may-reach.md)
 - [What an idle fleet costs control](idle-control.md)
+- [What an operator on call is shown](on-call.md)
+- [What each earlier release changed](releases.md)
 - [What gave at fleet size](fleet.md)
 - [What the fixes cost a push](cost-of-the-fixes.md)
 - [What the fixes of level 10 cost](cost-of-level-10.md)
