@@ -87,7 +87,19 @@ These are saturated pushes a second on five cores of a busy machine, in alternat
 | As before, a little later | 4,432; 4,701; 4,327 |
 | By all, under the final rule | 3,076; 4,692; 4,181. In the first and the last, the generator's core was 7 and 10% idle |
 
-So a process that is at its peak by its own work says so in its batches, and the others on its machine follow. No gain is shown for pushes alone.
+So a process that is at its peak by its own work says so in its batches, and the others on its machine follow.
+
+## What the rule gains by itself
+
+`f9cf5e48` ran with and without it, alternately, on the quiet machine with 2,000 repositories, for 5 and 3 s. The host stole 5% in the first pair of `capacity`, and otherwise under 3%. No command failed.
+
+| | Without | With | Medians |
+|---|---|---|---|
+| `capacity`, pushes a second | 4,308; 5,204; 4,992 | 5,136; 5,483; 5,361 | 1.07 |
+| A push's median; p99, ms | 28, 22, 23; 102, 85, 90 | 28, 26, 27; 77, 74, 75 | |
+| `saturated` | 10,967; 12,064; 12,228 | 12,315; 12,834; 12,939 | 1.06 |
+
+That is less than the tenth that switching each second had shown, and the median wait rises by about 4 ms.
 
 ## Against `6adb15dc`
 
