@@ -32,3 +32,19 @@ Saturated pushes did not fall, so the cost is probably on the path of a read. It
 | `race`: p99, ms | 25.1, 22.3, 21.4 | 23.2, 24.6, 23.4 |
 | `return`: current after, s, on a host that stole half | 4.7, 5.0, 11.7 | 11.4, 7.5, 13.3 |
 | The same on a quiet host | 3.8, 2.7, 3.1 | 3.2, 3.1, 3.2 |
+
+## After the work on the peak, the gate and failover
+
+`6adb15dc` and `ded82fa3` ran alternately in the same way, for 7, 5 and 6 s. The checker passed in every run, and no push failed. The host stole 16 to 36% in the third pair, and up to 5% in the others.
+
+| Row | `6adb15dc` | `ded82fa3` |
+|---|---|---|
+| `beside-ci`: the pushes' calm p99, ms | 88, 7.9, 22 | 8.6, 7.2, 10.2 |
+| Their p99 beside 600 jobs a second | 125, 57, 644 | 14.5, 14.0, 28.9 |
+| Times calm | 1.4, 7.2, 30 | **1.7, 2.0, 2.8** |
+| Jobs that failed | 30, 11, 53 | None |
+| `capacity` | 5,439, 5,784, 3,462 | 5,291, 5,767, 4,617 |
+| The part that the host stole in those | 1.5%, 0.1%, 33% | 5%, 0.6%, 16% |
+| `kill`: times calm | 2.0, 1.0, 1.0 | 1.0, 1.3, 1.0 |
+
+The capacity is level with that of `6adb15dc`, and not 1.3 times it. [A profile](capacity.md) found no cause for the fall above, which did not come back.
