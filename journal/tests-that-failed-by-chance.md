@@ -75,3 +75,8 @@ Of 25 starts beside a `renew`, one read half of each pair and exited. An operato
 
 `TestNoCheckpointIsWrittenFromAHistoryThatControlHasLost` once found control's port in use. A control with no data answers its peers on etcd's port and then hands it over, but did not wait for its server to end.
 That cause was found by reading, and was not seen again. It now waits.
+
+## A dead gateway that answered
+
+`TestOtherClientsProxiesWaitOutAPauseOfTheOnlyGateway` failed once. It closes a mock gateway, whose port the kernel had chosen. By Caddy's log that port answered again four seconds later, as another test's server had got it.
+Mock gateways now listen on ports that stay reserved until their test ends.

@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/tools/local/localtest"
 	"quorate/test/harness"
 )
 
@@ -36,7 +37,7 @@ type mockGateway struct {
 
 func newMockGateway(t *testing.T) *mockGateway {
 	g := &mockGateway{}
-	g.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	g.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		size, _ := io.Copy(io.Discard, r.Body)
 		if r.URL.Path == "/readyz" {
 			g.probes.Add(1)
@@ -56,6 +57,12 @@ func newMockGateway(t *testing.T) *mockGateway {
 		}
 		_, _ = fmt.Fprint(w, size)
 	}))
+	// A gateway that a test closes must stay down. The kernel would give its own choice of port to the next test's server.
+	listener, err := net.Listen("tcp", localtest.Addresses(t, 1)[0])
+	require.NoError(t, err)
+	require.NoError(t, g.Listener.Close())
+	g.Listener = listener
+	g.Start()
 	t.Cleanup(g.Close)
 	return g
 }
