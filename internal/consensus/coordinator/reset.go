@@ -63,7 +63,13 @@ func (t *term) listOwing() {
 			return false
 		}
 		for _, s := range m.GetListed().Repos {
-			if protocol.OwesReset(t.config, s.Position, s.Reopening) {
+			// A recorded entry counts, as it may have committed. If it creates the repository, the last coordinator's word may
+			// publish it after this listing, and nobody would look again.
+			furthest := s.Position
+			if s.Recorded {
+				furthest++
+			}
+			if protocol.OwesReset(t.config, furthest, s.Reopening) {
 				names[s.Repo] = true
 			}
 		}

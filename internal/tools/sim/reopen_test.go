@@ -216,6 +216,19 @@ func (s *scene) idleAfterAHandover() {
 	require.Equal(s.t, 1, s.counts["resets"])
 }
 
+func (s *scene) createdAtAHandover() {
+	s.twoRounds = true
+	publish := s.jam(traffic{kind: kind[*pb.Message_Publish]()})
+	s.create(s.a)
+	s.control.down = 0
+	s.handOver(s.control.config(0))
+	s.tell(s.nodes...)
+	s.elect(s.b)
+	publish()
+	s.wait(10 * time.Second)
+	require.Equal(s.t, 1, s.counts["resets"])
+}
+
 // C misses the handover's reset, and the clocks of both that and the reopening are far behind.
 func (s *scene) reopeningAfterAMissedHandover() {
 	s.create(s.a)

@@ -72,6 +72,7 @@ func TestScenarios(t *testing.T) {
 		{"it discards nothing of the new lineage", (*scene).recordedAfterTheReopening},
 		{"a read waits for the reset", (*scene).readBeforeTheReset},
 		{"an idle repository is reset after a handover", (*scene).idleAfterAHandover},
+		{"so is one whose creation is published only after the listing", (*scene).createdAtAHandover},
 		{"a position that a handover may have repeated is no cursor", (*scene).rivalAtAHandover},
 		{"positions rise past a reset that the survivor missed, with no clock", (*scene).reopeningAfterAMissedHandover},
 		{"a replica catches up with a parent before it votes on a fork", (*scene).forkOfAStaleParent},
