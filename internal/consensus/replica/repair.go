@@ -355,8 +355,7 @@ func (p *repo) snapshot(source string, sources int) {
 			return
 		}
 		repairs.WithLabelValues("snapshot").Inc()
-		// Damage found during the copy of a replica that was merely behind has not been repaired.
-		row := &pb.Row{State: state, Diverged: p.doubt.unflagged}
+		row := &pb.Row{State: state}
 		if state.GetPosition() == mine.State.GetPosition() {
 			row.Recorded = mine.Recorded
 			p.fruitless(source, sources)

@@ -136,6 +136,11 @@ func (p *repo) published() uint64 { return p.row.GetState().GetPosition() }
 
 // setRow takes note of a finished write, and wakes those who waited for it.
 func (p *repo) setRow(row *pb.Row) {
+	// No write ends a suspicion that has yet to be stored, as one that came meanwhile. The store would be flagged
+	// afterwards and refuse every run, while nothing in memory asked for a repair.
+	if p.doubt.unflagged {
+		row.Diverged = true
+	}
 	if p.changedAt = p.env.Now(); p.row != nil && row.State.GetPosition() > p.published() {
 		p.progress.publishedAt = p.changedAt
 	}

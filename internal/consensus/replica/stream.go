@@ -343,10 +343,10 @@ func (p *repo) entryFailed(step string, o *offer, err error) {
 		o.checked = nil
 		p.dropRunsOf(o.Entry)
 		return
-	case errors.Is(err, errDiverged), errors.Is(err, errOutvoted), errors.Is(err, git.ErrDamaged):
+	case errors.Is(err, errDiverged), errors.Is(err, errOutvoted), errors.Is(err, errMarkedDiverged), errors.Is(err, git.ErrDamaged):
 		p.markDiverged(err.Error())
 		o.failedDiverged = true
-	case !errors.Is(err, errMarkedDiverged):
+	default:
 		p.replica.failed(step, p.name, err)
 		p.pause(failurePause)
 	}

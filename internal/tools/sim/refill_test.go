@@ -20,6 +20,8 @@ func TestScenariosOfRefills(t *testing.T) {
 		{"a batch whose source dies is made up for", (*scene).sourceDiesInABatch},
 		{"a late batch does not set a replica back", (*scene).lateBatch},
 		{"a late batch brings nothing to a node that has left", (*scene).batchAfterLeaving},
+		{"a batch does not end a suspicion that came while it was written", (*scene).suspectedInABatch},
+		{"a replica that finds its store flagged is repaired, and does not spin", (*scene).flaggedInTheStoreAlone},
 		{"a snapshot comes from the one sound source, though another was tried first", (*scene).firstSourceIsDamaged},
 	})
 }
@@ -159,6 +161,25 @@ func (s *scene) batchAfterLeaving() {
 	release()
 	s.wait(time.Second)
 	require.Zero(s.t, s.counts["snapshots in batches"])
+}
+
+func (s *scene) suspectedInABatch() {
+	s.holdBatch()()
+	s.until(func() bool { return s.d.disk.writing[s.r.index] })
+	s.suspect(s.d)
+	s.wait(3 * time.Second)
+	require.Equal(s.t, 1, s.counts["replicas marked diverged"])
+	require.False(s.t, s.d.disk.copyOf(s.r.name).row.Diverged)
+}
+
+func (s *scene) flaggedInTheStoreAlone() {
+	s.create(s.a)
+	s.wait(time.Second)
+	s.c.disk.everDamaged[0] = true
+	s.c.disk.alter(s.r, func(held *stored) { held.row = &pb.Row{State: held.row.State, Diverged: true} })
+	s.accepted(s.pushX(s.g1, nil))
+	s.wait(3 * time.Second)
+	require.False(s.t, s.c.disk.copyOf(s.r.name).row.Diverged)
 }
 
 // Neither source has the entries any more. B is damaged too, and has no room for a repair.

@@ -7,6 +7,8 @@ var refillMutants = []mutant{
 	{"rule 13 stores a batch after leaving", "consensus/replica/refill.go", "p.place == nil || !p.group.member() {", "false {"},
 	{"rule 13 repairs nothing that a batch has left out", "consensus/replica/refill.go", " && !p.repair.passedOver", ""},
 	{"rule 13 has a push wait for a batch", "consensus/replica/refill.go", " || p.urgency() == repair.Awaited", ""},
+	{"rule 13 lets a write end a suspicion that is not yet stored", "consensus/replica/repo.go", "if p.doubt.unflagged {", "if false {"},
+	{"rule 13 runs an entry again on a store that is flagged", "consensus/replica/stream.go", " errors.Is(err, errMarkedDiverged),", ""},
 	{"rule 15 takes a listing with a recorded entry for settled", "consensus/coordinator/quiet.go", "held.Recorded || ", ""},
 	{"rule 15 secures many repositories once one is held", "consensus/replica/secure.go", "delete(g.securing.lacking, p.name)", "clear(g.securing.lacking)"},
 	{"rule 15 does not notice that SecureAll is unknown", "consensus/coordinator/move.go", "m.GetRefusal().GetWhy() != pb.Why_UNSUPPORTED", "true"},
