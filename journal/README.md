@@ -200,6 +200,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A member of control that was stuck counted as up](bugs/stuck-control-looks-healthy.md)
 - [A merge that brought nothing replaced an annotated tag](bugs/merge-strips-tag.md)
 - [A message that was overtaken hid a holder's last write from the gateway](bugs/overtaken-watermark-hides-write.md)
+- [A move made a voter of a disk that control knew to be old](bugs/unconfirmed-disk-becomes-a-voter.md)
 - [A move to a disk that was too small was retried without end](bugs/move-retries-small-disk.md)
 - [A name that never crossed began again at position 1](bugs/regions-positions-restart-after-switch.md)
 - [A nearly full disk stopped the prune of a fork that would have freed it](bugs/storage-full-disk-stops-fork-erase.md)
@@ -278,11 +279,13 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A repaired replica abstained on keyed writes for 30 hours](bugs/core6-repaired-replica-refuses-keys.md)
 - [A repeated `regions remove` stopped the other cluster, and took the lead with no reset](bugs/last13-repeated-remove-stops-the-other-cluster.md)
 - [A replica behind a slow link never caught up](bugs/core2-slow-link-never-catches-up.md)
+- [A replica ran one entry again and again](bugs/batch-drops-a-suspicion.md)
 - [A replica that was overruled could not take a long history](bugs/overruled-replica-with-long-history.md)
 - [A replica was shown as current before that was on its disk](bugs/current-before-durable.md)
 - [A replica whose Git had given up on a read was asked again](bugs/costly-read-is-repeated.md)
 - [A repository that another history created again destroyed the first without a copy](bugs/core6-twice-created-repository-destroyed.md)
 - [A repository that is larger than its disk's free space is never repaired](bugs/aside-copy-blocks-repair.md)
+- [A repository that was created just before a handover got no reset](bugs/recorded-creation-misses-its-reset.md)
 - [A repository that was deleted during its first save failed every later run](bugs/operator-half-saved-then-deleted.md)
 - [A repository with more tips than one fetch request holds is never backed up](bugs/backup-over-fetch-request-limit.md)
 - [A repository's first .mailmap could take a day to show](bugs/first-mailmap-stays-unseen.md)

@@ -113,9 +113,10 @@ func (n *node) examine(ctx context.Context) (err error) {
 	if own.Disk == 0 { // The machine may have been put back to before the founding, so this id needs the usual proof.
 		own = &pb.Watermark{Disk: n.notes.read().FirstDisk}
 	}
-	n.unconfirmed, err = store.ReadUnconfirmed(n.cfg.Data)
+	unconfirmed, err := store.ReadUnconfirmed(n.cfg.Data)
+	n.unconfirmed.Store(unconfirmed)
 	for warned := false; err == nil; err, warned = wake.After(ctx, retryGap), true {
-		evidence := witness.Evidence{Own: own, Unconfirmed: n.unconfirmed, Heeded: store.ReadHeeded(n.cfg.Data), TrustDisks: n.control.View().TrustDisks()}
+		evidence := witness.Evidence{Own: own, Unconfirmed: unconfirmed, Heeded: store.ReadHeeded(n.cfg.Data), TrustDisks: n.control.View().TrustDisks()}
 		var controlErr error
 		var asking sync.WaitGroup
 		asking.Go(func() { evidence.Record, controlErr = n.askControl(ctx) })
@@ -177,8 +178,8 @@ func (n *node) keepDisk(e witness.Evidence) error {
 	if e.FollowsReopenings() { // Its copies are of the present lineages, so none is given up without the members' word.
 		n.heeded.Store(&witness.Heeded{Reopenings: e.Record.Reopenings, Doublings: e.Record.Doublings})
 	}
-	if !e.ControlUp && n.unconfirmed.GetDisk() != e.Own.Disk {
-		n.unconfirmed = e.Own
+	if !e.ControlUp && e.Unconfirmed.GetDisk() != e.Own.Disk {
+		n.unconfirmed.Store(e.Own)
 		// A full disk writes nothing, so its own watermark goes on saying as much.
 		if err := store.WriteUnconfirmed(n.cfg.Data, e.Own); err != nil && !errors.Is(err, store.ErrFull) {
 			return err
@@ -189,20 +190,21 @@ func (n *node) keepDisk(e witness.Evidence) error {
 
 // confirm compares an unconfirmed start with control's record, before a report overwrites that. It needs reporting.
 func (n *node) confirm(ctx context.Context) error {
-	if n.unconfirmed == nil {
+	unconfirmed := n.unconfirmed.Load()
+	if unconfirmed == nil {
 		return nil
 	}
 	record, err := n.askControl(ctx)
 	if err != nil {
 		return err
 	}
-	if n.unconfirmed.Disk == n.store.Watermark().Disk && record.Disproves(n.unconfirmed) {
+	if unconfirmed.Disk == n.store.Watermark().Disk && record.Disproves(unconfirmed) {
 		return clustermap.ErrDiskDead
 	}
 	if err := store.RemoveUnconfirmed(n.cfg.Data); err != nil {
 		return err
 	}
-	n.unconfirmed = nil
+	n.unconfirmed.Store(nil)
 	return nil
 }
 

@@ -112,9 +112,9 @@ type node struct {
 	// oldDisk has been shown to be an old copy. That no longer matters once the node has recovered.
 	oldDisk   atomic.Uint64
 	recovered atomic.Bool
-	// reporting keeps reports from overlapping. Once the disk is examined, it guards unconfirmed, which is witness.Evidence's.
+	// reporting keeps reports from overlapping. Once the disk is examined, it guards changes of unconfirmed, which is witness.Evidence's.
 	reporting   sync.Mutex
-	unconfirmed *pb.Watermark
+	unconfirmed atomic.Pointer[pb.Watermark]
 	waitingLog  rate.Sometimes
 	// roles is nil until the disk has been examined. The node answers nothing but Recall before.
 	roles atomic.Pointer[roles.Set]

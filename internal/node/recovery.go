@@ -78,6 +78,10 @@ func (c *cluster) GivenUp(member protocol.Peer) bool          { return c.control
 func (c *cluster) TrustDisks() bool                           { return c.control.View().TrustDisks() }
 func (c *cluster) IsOld() bool                                { return c.witness.IsOld(c.store.Watermark().Disk) }
 
+func (c *cluster) IsConfirmed() bool {
+	return c.unconfirmed.Load().GetDisk() != c.store.Watermark().Disk
+}
+
 func (c *cluster) Trusted() int64 {
 	row, own := c.control.View().Node(c.cfg.Name), c.store.Watermark()
 	if at := row.GetTrusted(); at.GetDisk() != own.Disk || at.GetStarts() != own.Starts || row.TrustedMs == c.trustedAtStart {

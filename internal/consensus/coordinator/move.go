@@ -194,7 +194,7 @@ func (t *term) listRepos() {
 		if m.GetListed() == nil {
 			return false
 		}
-		if m.GetListed().OwesNote && slices.ContainsFunc(protocol.Additions(t.config), from.Is) {
+		if m.GetListed().Unready && slices.ContainsFunc(protocol.Additions(t.config), from.Is) {
 			p.close()
 			t.leaveMove()
 			return true

@@ -289,8 +289,12 @@ func (r *Recovery) notesDue(absent protocol.Peer, groups []uint32, voids uint64)
 	return due
 }
 
-// OwesNote reports whether a member that a move keeps is down, and some keeper has yet to store that. After a crash the node would wait for that member.
-func (r *Recovery) OwesNote(group uint32) bool {
+// MayJoin reports whether a move may make this node a voter (rule 15). Control may yet show that a disk for which only peers
+// have vouched is old. It would then take a new id, and a group that had come to need it would have lost its majority.
+func (r *Recovery) MayJoin(group uint32) bool { return r.Cluster.IsConfirmed() && !r.owesNote(group) }
+
+// owesNote reports whether a member that a move keeps is down, and some keeper has yet to store that. After a crash the node would wait for that member.
+func (r *Recovery) owesNote(group uint32) bool {
 	return slices.ContainsFunc(r.others(r.Map.Config(group).GetNext()), func(member protocol.Peer) bool {
 		return !r.isUp(member) && len(r.notesDue(member, []uint32{group}, r.Cluster.Voids(r.Self, member.Disk))) > 0
 	})

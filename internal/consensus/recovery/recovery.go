@@ -83,6 +83,8 @@ type Cluster interface {
 	Waived(heardMs int64) int64
 	// IsOld reports whether some process has shown that this node's disk is an old copy.
 	IsOld() bool
+	// IsConfirmed reports whether every start of this disk has been compared with control's record (rule 16).
+	IsConfirmed() bool
 	// Recovered says that the disk has got back whatever it may have lost.
 	Recovered()
 	// Voids returns the count in a node's Void for a disk.

@@ -124,7 +124,7 @@ func (g *group) list(req request) {
 			g.replica.abstain(req)
 			return
 		}
-		g.replica.answer(req, &pb.Message_Listed{Listed: &pb.Listed{Repos: repos, OwesNote: g.replica.Recovery.OwesNote(g.id)}})
+		g.replica.answer(req, &pb.Message_Listed{Listed: &pb.Listed{Repos: repos, Unready: !g.replica.Recovery.MayJoin(g.id)}})
 	})
 }
 

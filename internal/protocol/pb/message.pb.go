@@ -3710,8 +3710,8 @@ type Listed struct {
 	Repos []*Summary             `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
 	// In answer to Compare, the first group that did not fit; zero if all did.
 	Resume uint32 `protobuf:"varint,2,opt,name=resume,proto3" json:"resume,omitempty"`
-	// In answer to List: the member has yet to have the others note that one of them is down (rule 20).
-	OwesNote bool `protobuf:"varint,3,opt,name=owes_note,json=owesNote,proto3" json:"owes_note,omitempty"`
+	// In answer to List: a move that adds the member must not go on yet (rule 15).
+	Unready bool `protobuf:"varint,3,opt,name=unready,proto3" json:"unready,omitempty"`
 	// In answer to Compare: the groups in which the member knows of nothing that it has missed. Earlier releases name none.
 	Current []uint32 `protobuf:"varint,4,rep,packed,name=current,proto3" json:"current,omitempty"`
 	// In answer to claims_of. Earlier releases name none.
@@ -3764,9 +3764,9 @@ func (x *Listed) GetResume() uint32 {
 	return 0
 }
 
-func (x *Listed) GetOwesNote() bool {
+func (x *Listed) GetUnready() bool {
 	if x != nil {
-		return x.OwesNote
+		return x.Unready
 	}
 	return false
 }
@@ -5292,11 +5292,11 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x1a\n" +
 	"\brecorded\x18\x04 \x01(\bR\brecorded\x12\x1a\n" +
 	"\bdiverged\x18\x05 \x01(\bR\bdiverged\x12\x1c\n" +
-	"\treopening\x18\x1e \x01(\x06R\treopening\"\xbd\x01\n" +
+	"\treopening\x18\x1e \x01(\x06R\treopening\"\xba\x01\n" +
 	"\x06Listed\x12/\n" +
 	"\x05repos\x18\x01 \x03(\v2\x19.quorate.protocol.SummaryR\x05repos\x12\x16\n" +
-	"\x06resume\x18\x02 \x01(\rR\x06resume\x12\x1b\n" +
-	"\towes_note\x18\x03 \x01(\bR\bowesNote\x12\x18\n" +
+	"\x06resume\x18\x02 \x01(\rR\x06resume\x12\x18\n" +
+	"\aunready\x18\x03 \x01(\bR\aunready\x12\x18\n" +
 	"\acurrent\x18\x04 \x03(\rR\acurrent\x123\n" +
 	"\aclaimed\x18\x05 \x03(\v2\x19.quorate.protocol.ClaimedR\aclaimed\"4\n" +
 	"\x06Secure\x12\x1a\n" +

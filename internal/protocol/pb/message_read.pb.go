@@ -1784,7 +1784,7 @@ func (m *Listed) ReadFields(r *protoread.Reader) {
 		case 2:
 			m.Resume = uint32(r.Varint())
 		case 3:
-			m.OwesNote = r.Varint() != 0
+			m.Unready = r.Varint() != 0
 		case 4:
 			outer := r.EnterList(0)
 			for r.More() {

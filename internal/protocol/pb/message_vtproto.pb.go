@@ -1545,7 +1545,7 @@ func (m *Listed) CloneVT() *Listed {
 	}
 	r := new(Listed)
 	r.Resume = m.Resume
-	r.OwesNote = m.OwesNote
+	r.Unready = m.Unready
 	if rhs := m.Repos; rhs != nil {
 		tmpContainer := make([]*Summary, len(rhs))
 		for k, v := range rhs {
@@ -4894,7 +4894,7 @@ func (this *Listed) EqualVT(that *Listed) bool {
 	if this.Resume != that.Resume {
 		return false
 	}
-	if this.OwesNote != that.OwesNote {
+	if this.Unready != that.Unready {
 		return false
 	}
 	if len(this.Current) != len(that.Current) {
@@ -9352,9 +9352,9 @@ func (m *Listed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x22
 	}
-	if m.OwesNote {
+	if m.Unready {
 		i--
-		if m.OwesNote {
+		if m.Unready {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -12293,7 +12293,7 @@ func (m *Listed) SizeVT() (n int) {
 	if m.Resume != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Resume))
 	}
-	if m.OwesNote {
+	if m.Unready {
 		n += 2
 	}
 	if len(m.Current) > 0 {

@@ -23,6 +23,7 @@ func TestScenariosOfJoining(t *testing.T) {
 		{"even if it restarts again as it becomes a voter", (*scene).restartAsItBecomesAVoter},
 		{"one that crashes just after its move serves beside a dead member", (*scene).crashJustAfterTheMove},
 		{"a move that has ended is not taken for unfinished by an old map", (*scene).endedMoveByAnOldMap},
+		{"a learner that only peers have vouched for becomes no voter", (*scene).unconfirmedLearner},
 	})
 	t.Run("an absence holds in no group that its node did not know of", func(t *testing.T) {
 		for seed := range *scenarioSeeds {
@@ -191,6 +192,36 @@ func (s *scene) endedMoveByAnOldMap() {
 	require.True(s.t, s.d.process.set.Recovery.Waits(0))
 	s.jams, s.control.oldMap = nil, nil
 	s.a.start()
+}
+
+// Only control knows that D's disk is old, and D will ask it just after the move could have ended. A and D would then have no majority.
+func (s *scene) unconfirmedLearner() {
+	s.create(s.a)
+	s.jam(traffic{kind: kind[*pb.Message_List]()})
+	s.control.beginMove(s.control.config(0), membersOf([]*machine{s.a, s.d}))
+	s.tell(s.machines...)
+	s.d.process.kill()
+	s.startWithControl(s.d) // Every peer has now heard from it, and can vouch for it.
+	s.wait(2 * time.Second)
+	s.jam(traffic{from: s.d})
+	before, id := s.d.disk.synced, s.d.watermark().Disk
+	set := s.d.process.set
+	set.ReplicaLoop.Do(func() { set.Replica.Promise(0, &pb.Epoch{Version: s.control.config(0).Version, Round: 100}) }) // A durable write.
+	s.wait(moment)
+	s.control.down = 0
+	s.d.process.reportToControl()
+	s.control.down = 1
+	s.d.process.kill()
+	s.jams = nil
+	s.d.disk.putBack(s.d.disk.synced - before)
+	s.d.start()
+	s.wait(5*retryReportGap + retryReportGap/10)
+	require.True(s.t, s.d.disk.disproved)
+	s.shortest, s.longest = moment, 2*moment // For its restart.
+	s.control.down = 0
+	s.control.resume()
+	s.stillLearning(retryReportGap / 2)
+	s.until(func() bool { return s.d.watermark().Disk != id })
 }
 
 func (s *scene) restartDuringTwoRefills() {

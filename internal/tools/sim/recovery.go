@@ -32,6 +32,8 @@ func (c cluster) Trusted() int64   { return int64(c.trusted) }
 func (c cluster) TrustDisks() bool { return c.trustDisks }
 func (c cluster) IsOld() bool      { return c.witness.IsOld(c.watermark().Disk) }
 
+func (c cluster) IsConfirmed() bool { return c.disk.unconfirmed.GetDisk() != c.watermark().Disk }
+
 func (c cluster) Recovered() { c.recovered, c.oldDisk = true, 0 }
 
 func (c cluster) Voids(node string, disk uint64) uint64 {
