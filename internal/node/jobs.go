@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/base/loop"
 	"quorate/internal/control/clustermap"
+	"quorate/internal/protocol"
 )
 
 // syncsPerDelay scales a write of the log, which takes that many times longer than a wait for a core before it shows a queue.
@@ -26,11 +27,16 @@ func (n *node) repairSlots() int {
 }
 
 // Moves, and repairs that can wait, each begin with leastRate repositories a second for each of the node's cores.
-// That rises by up to spareFactor while pushes need not wait.
-const leastRate, spareFactor = 25, 200
+// That rises by up to spareFactor while pushes need not wait, but by no more than risePerSecond times that rate in each second.
+// When a zone returns, all of its nodes begin together, and none has yet seen a push that it could give way to. By the time
+// that one waited they would have filled their machines, and those of their sources.
+const leastRate, spareFactor, risePerSecond = 25, 200, 3
+
+// A node that has had no push to give way to for unhinderedAfter need not go on slowly.
+const unhinderedAfter = time.Second
 
 // backgroundGap returns a function for the time between those. The machine's nodes share its cores.
-func (n *node) backgroundGap() func() time.Duration {
+func (n *node) backgroundGap() protocol.Gap {
 	nodes := 1
 	for name, row := range n.control.View().Under(clustermap.NodeRows) {
 		if name != n.cfg.Name && row.Node.Info.Machine == n.cfg.Machine && row.Node.State != clustermap.State_REMOVED {
@@ -38,5 +44,15 @@ func (n *node) backgroundGap() func() time.Duration {
 		}
 	}
 	longest := float64(time.Second) * float64(nodes) / float64(leastRate*runtime.NumCPU())
-	return func() time.Duration { return time.Duration(longest / math.Pow(spareFactor, n.jobs.Spare())) }
+	return func(heldBack time.Duration) time.Duration {
+		return time.Duration(longest / speedUp(n.jobs.Spare(), heldBack))
+	}
+}
+
+// speedUp returns the present rate as a multiple of the least.
+func speedUp(spare float64, heldBack time.Duration) float64 {
+	if spare == 1 && heldBack >= unhinderedAfter {
+		return spareFactor
+	}
+	return min(math.Pow(spareFactor, spare), 1+risePerSecond*heldBack.Seconds())
 }

@@ -2,23 +2,32 @@ package protocol
 
 import "time"
 
-// pacerBurst is how much of its rate a Pacer saves up while it has nothing to start.
-const pacerBurst = 100 * time.Millisecond
+const (
+	// pacerBurst is how much of its rate a Pacer saves up while it has nothing to start.
+	pacerBurst = 100 * time.Millisecond
+	// What it starts after a rest of pacerRest is a new batch of work.
+	pacerRest = time.Second
+)
 
 // Pacer starts background work in order, at a limited rate. A bound on the work in progress would not do: the work would
 // still fill whatever processors there are, and on a machine with many nodes even one piece for each is too much.
 type Pacer struct {
-	env Env
-	// gap returns the present time between two starts.
-	gap     func() time.Duration
+	env     Env
+	gap     Gap
 	waiting []func()
 	nextAt  time.Time
+	// heldBack is how long work has waited for the pacer since its last rest.
+	heldBack time.Duration
 	// active is set while the pacer is starting work, or waits for nextAt.
 	active bool
 }
 
+// Gap returns the present time between two starts. It is told how long the pace has held work back since its last rest,
+// so that a rate can begin low and rise only while more is wanted, as TCP's does.
+type Gap func(heldBack time.Duration) time.Duration
+
 // NewPacer returns a pacer that may be called only from env's events.
-func NewPacer(env Env, gap func() time.Duration) *Pacer { return &Pacer{env: env, gap: gap} }
+func NewPacer(env Env, gap Gap) *Pacer { return &Pacer{env: env, gap: gap} }
 
 // Do calls start when its turn comes, which may be at once.
 func (p *Pacer) Do(start func()) {
@@ -38,11 +47,17 @@ func (p *Pacer) DoAfter(turns int, start func()) {
 func (p *Pacer) startDue() {
 	for p.active = true; len(p.waiting) > 0; {
 		now := p.env.Now()
-		if wait := p.nextAt.Sub(now); wait > 0 {
-			p.env.After(min(wait, p.gap()), p.resume)
+		wait := p.nextAt.Sub(now)
+		if wait > 0 {
+			wait = min(wait, p.gap(p.heldBack))
+			p.heldBack += wait
+			p.env.After(wait, p.resume)
 			return
 		}
-		p.nextAt = now.Add(max(p.nextAt.Sub(now), -pacerBurst) + p.gap())
+		if wait < -pacerRest {
+			p.heldBack = 0
+		}
+		p.nextAt = now.Add(max(wait, -pacerBurst) + p.gap(p.heldBack))
 		start := p.waiting[0]
 		p.waiting[0], p.waiting = nil, p.waiting[1:]
 		start()

@@ -139,7 +139,7 @@ func (c *Coordinator) claimQueued() {
 	}
 }
 
-func (c *Coordinator) idleClaimGap() time.Duration {
+func (c *Coordinator) idleClaimGap(time.Duration) time.Duration {
 	longest := claimAheadAfter
 	if c.claims.hurrying {
 		longest = takeOverGap

@@ -20,7 +20,6 @@ package coordinator
 import (
 	"container/list"
 	"log/slog"
-	"time"
 
 	"quorate/internal/consensus/call"
 	"quorate/internal/protocol"
@@ -39,7 +38,7 @@ type Options struct {
 	// configuration hold everything durably. It must not block.
 	Moved func(*pb.Config)
 	// BackgroundGap returns the time between the repositories that moves begin with. It must not block.
-	BackgroundGap func() time.Duration
+	BackgroundGap protocol.Gap
 	// Spare returns the part of the machine that background work may use now, from 0 to 1.
 	Spare func() float64
 	// Holds reports whether the node's replica has any repository of a group. It must not block.

@@ -40,7 +40,7 @@ func TestASurvivorDoesNotSeekTheCommitsOfALostLineage(t *testing.T) {
 	r := New(Options{
 		Env: a, Self: "survivor", Map: cluster, Log: slog.New(slog.DiscardHandler), Store: a,
 		NotePush: func() {}, RepairSlots: func() int { return 1 }, Recovery: &recovery.Recovery{},
-		BackgroundGap: func() time.Duration { return 0 },
+		BackgroundGap: func(time.Duration) time.Duration { return 0 },
 	})
 	hear := func(from string, body protocol.Body) {
 		r.Receive(protocol.Peer{Node: from}, &pb.Message{Id: 1, Repo: "repo", Body: body})

@@ -28,7 +28,6 @@ import (
 	"container/list"
 	"errors"
 	"log/slog"
-	"time"
 
 	"quorate/internal/base/memory"
 	"quorate/internal/consensus/call"
@@ -63,7 +62,7 @@ type Options struct {
 	NotePush    func()
 	RepairSlots func() int
 	// BackgroundGap returns the time between the starts of repairs that can wait.
-	BackgroundGap func() time.Duration
+	BackgroundGap protocol.Gap
 	// Advance asks the group's coordinator to commit up to a position. It must not block.
 	Advance func(repo string, position uint64)
 	// Undecided is coordinator.Undecided.Position.

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"time"
 
 	"quorate/internal/consensus/coordinator"
 	"quorate/internal/consensus/recovery"
@@ -52,7 +51,7 @@ type Options struct {
 	// NotePush, RepairSlots and BackgroundGap are those of replica.Options.
 	NotePush      func()
 	RepairSlots   func() int
-	BackgroundGap func() time.Duration
+	BackgroundGap protocol.Gap
 	// Spare is that of coordinator.Options.
 	Spare func() float64
 	// Listening, if set, is given the set before that asks its first questions. Their answers may come before Start returns.

@@ -145,7 +145,7 @@ func (p *process) serve(newDisk bool) {
 		Self:      p.name, Map: p.cluster, Log: p.logger(),
 		CoordinatorLoop: &loop{process: p}, ReplicaLoop: &loop{process: p}, ClientLoop: p.clientLoop,
 		Disk: p.disk, Peers: peers{p}, NotePush: func() {}, RepairSlots: func() int { return 2 },
-		BackgroundGap: func() time.Duration { return 10 * time.Millisecond },
+		BackgroundGap: func(time.Duration) time.Duration { return 10 * time.Millisecond },
 		Spare:         func() float64 { return 0 },
 		Moved: func(c *pb.Config) {
 			p.after(p.between(time.Millisecond, 50*time.Millisecond), func() { p.control.moved(p, c) })
