@@ -24,7 +24,7 @@ const (
 	// declareGap spaces the declarations of members that fail together. A zone's would take the processors that its failovers need.
 	declareGap = 150 * time.Millisecond
 	// connectsWithin lets a node that has just started reach the members that are up.
-	// It waits on for as long as it keeps reaching more, within connectsEach for each that it has.
+	// That node, or one that was cut off, waits on for as long as it keeps reaching more, within connectsEach for each that it has.
 	connectsWithin, connectsEach = time.Second, 250 * time.Millisecond
 	// declaredGroups is how many groups one event looks at, and one declaration names. More would hold up pushes.
 	declaredGroups = 1024
@@ -36,7 +36,7 @@ const (
 type absences struct {
 	down   map[protocol.Peer]*outage
 	absent map[protocol.Peer]*absence
-	// connectedAt is when the node last reached another member in the wake of its start.
+	// connectedAt is when the node last reached another member in the wake of its start, or of being cut off.
 	connectedAt time.Time
 	// nextTurnAt is declareGap after the turn of the last outage.
 	nextTurnAt time.Time
@@ -170,7 +170,7 @@ func (r *Recovery) declareAgainTo(member protocol.Peer) {
 // reviewAbsences reports whether there is more to do later.
 func (r *Recovery) reviewAbsences() (unfinished bool) {
 	now, shared := r.Env.Now(), r.sharedWith()
-	maps.DeleteFunc(r.down, func(member protocol.Peer, _ *outage) bool { return shared[member] == nil || r.isUp(member) })
+	r.endOutages()
 	if loss := r.Cluster.Loss(); loss != 0 && loss != r.loss {
 		r.loss = loss
 		for _, member := range r.membersInOrder() {
@@ -207,6 +207,21 @@ func (r *Recovery) reviewAbsences() (unfinished bool) {
 		r.stopped = nil
 	}
 	return unfinished || declaring
+}
+
+// endOutages forgets those of the members that have returned or left. A node that had lost them all was most likely cut off
+// itself, and its links come back one by one. So it waits for the rest as after a start. Otherwise each node of a zone that returns
+// would declare half of its peers, and have the others list every group to catch up with it, when it is the one that is behind.
+func (r *Recovery) endOutages() {
+	shared := r.sharedWith()
+	wasCutOff := len(r.down) == len(shared)
+	maps.DeleteFunc(r.down, func(member protocol.Peer, _ *outage) bool { return shared[member] == nil || r.isUp(member) })
+	if wasCutOff && len(r.down) < len(shared) {
+		r.connectedAt = r.Env.Now()
+		for member := range r.down {
+			r.peer(member).seen = false
+		}
+	}
 }
 
 // shortSilence is longer for a node with many peers while all answer slowly. In a fleet that is short of processors

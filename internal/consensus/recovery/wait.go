@@ -30,7 +30,7 @@ type peer struct {
 	// busy is set while a question is out, and failing if the last one got no answer.
 	busy, failing bool
 	askedAt       time.Time
-	// seen is set once it has been up.
+	// seen is set once it has been up since the node started, or was last cut off.
 	seen bool
 }
 
