@@ -41,6 +41,7 @@ type Disk interface {
 	// GroupDigest returns the sum of protocol.GroupTerm over a group. It does not block.
 	GroupDigest(group uint32) uint64
 	List(group uint32) ([]*pb.Summary, error)
+	Row(repo string) (*pb.Row, error)
 	// Overruled returns the copies of pushes that the other members went on without. It does not block.
 	Overruled() []*pb.AsideCopy
 	// ShortHistories returns the repositories that abstain on keyed writes until peers have sent their earlier entries. It does not block.
@@ -55,6 +56,8 @@ type Replica interface {
 	Learn(ahead *pb.Summary, source string)
 	// Refill is Learn for repositories of which this node has nothing.
 	Refill(ahead []*pb.Summary, source string)
+	// Recent returns those of a group's repositories that have changed lately, as far as memory tells.
+	Recent(group uint32) []*pb.Summary
 	// Promised returns a group's promise, or nil.
 	Promised(group uint32) *pb.Epoch
 	// Backlog counts the repositories that await repair.
@@ -111,6 +114,9 @@ type comparison struct {
 	peer string
 	// groups holds those that are left, in order.
 	groups []uint32
+	// It first asks only for what is recent. Unexplained holds the groups in which that was not all, and inFull is set once it has come to those.
+	unexplained []uint32
+	inFull      bool
 	// paging is set once a part of it has been answered, and stalled once the peer has refused one or been silent.
 	paging, stalled bool
 	// askedAfter is the count of debts.events when its last question was sent.
@@ -206,7 +212,7 @@ func (f *Finder) Receive(from protocol.Peer, m *pb.Message) {
 		current := slices.DeleteFunc(slices.Clone(body.Listed.Current), func(group uint32) bool { // A disk that is being filled is not.
 			return group >= f.Map.Groups() || !slices.ContainsFunc(f.Map.Config(group).GetMembers(), from.Is)
 		})
-		listed := &pb.Listed{Repos: repos, Resume: body.Listed.Resume, Current: current, Claimed: body.Listed.Claimed}
+		listed := &pb.Listed{Repos: repos, Resume: body.Listed.Resume, Current: current, Claimed: body.Listed.Claimed, Partly: body.Listed.Partly}
 		f.calls.Deliver(from, &pb.Message{Id: m.Id, Body: &pb.Message_Listed{Listed: listed}})
 	default:
 		f.calls.Deliver(from, m)
@@ -295,7 +301,7 @@ func (f *Finder) ask(c *comparison) {
 	}
 	m := &pb.Message{
 		To: pb.Role_REPAIR, From: pb.Role_REPAIR,
-		Body: &pb.Message_Compare{Compare: &pb.Compare{Groups: c.groups, Digests: digests}},
+		Body: &pb.Message_Compare{Compare: &pb.Compare{Groups: c.groups, Digests: digests, OnlyRecent: !c.inFull}},
 	}
 	c.askedAfter = f.events
 	timeout := compareTimeout
@@ -321,8 +327,19 @@ func (f *Finder) ask(c *comparison) {
 // differences tells the replica of each listed repository in which the peer is ahead, or has another entry at the same position.
 func (f *Finder) differences(c *comparison, listed *pb.Listed) {
 	var ahead, lacked []*pb.Summary
+	var unexplained []uint32
 	var err error
-	f.Env.Go("", func() { ahead, lacked, err = f.aheadOfMine(listed.Repos) }, func() {
+	f.Env.Go("", func() {
+		var mine map[string]*pb.Summary
+		if len(listed.Partly) > 0 {
+			mine, unexplained, err = f.lookUp(listed)
+		} else {
+			mine, err = f.listGroupsOf(listed.Repos)
+		}
+		if err == nil {
+			ahead, lacked = aheadOf(mine, listed.Repos)
+		}
+	}, func() {
 		for _, theirs := range lacked {
 			c.ahead[theirs.Repo] = theirs.Position
 		}
@@ -337,8 +354,8 @@ func (f *Finder) differences(c *comparison, listed *pb.Listed) {
 		} else if listed.Resume != 0 {
 			compared, _ = slices.BinarySearch(c.groups, listed.Resume)
 		}
-		f.paid(c, c.groups[:compared], listed.Current)
-		if c.groups = c.groups[compared:]; len(c.groups) > 0 {
+		f.paid(c, c.pass(compared, unexplained), listed.Current)
+		if len(c.groups) > 0 {
 			f.ask(c)
 			return
 		}
@@ -347,27 +364,34 @@ func (f *Finder) differences(c *comparison, listed *pb.Listed) {
 	})
 }
 
-// aheadOfMine returns apart those of which this node has nothing. It blocks.
-func (f *Finder) aheadOfMine(theirs []*pb.Summary) (ahead, lacked []*pb.Summary, err error) {
+// listGroupsOf returns this node's repositories in the groups of some. It blocks.
+func (f *Finder) listGroupsOf(theirs []*pb.Summary) (map[string]*pb.Summary, error) {
 	listed, mine := map[uint32]bool{}, map[string]*pb.Summary{}
 	for _, s := range theirs {
 		if group := f.Map.Group(s.Repo); !listed[group] {
 			listed[group] = true
 			repos, err := f.Disk.List(group)
 			if err != nil {
-				return nil, nil, err
+				return nil, err
 			}
 			for _, own := range repos {
 				mine[own.Repo] = own
 			}
 		}
+	}
+	return mine, nil
+}
+
+// aheadOf returns apart those of which this node has nothing.
+func aheadOf(mine map[string]*pb.Summary, theirs []*pb.Summary) (ahead, lacked []*pb.Summary) {
+	for _, s := range theirs {
 		if own := mine[s.Repo]; own == nil && s.Position > 0 {
 			lacked = append(lacked, s)
 		} else if s.Position > own.GetPosition() || s.Position == own.GetPosition() && !bytes.Equal(s.Id, own.GetId()) {
 			ahead = append(ahead, s)
 		}
 	}
-	return ahead, lacked, nil
+	return ahead, lacked
 }
 
 // list answers a peer's comparison.
@@ -376,8 +400,13 @@ func (f *Finder) list(asker string, theirs *pb.Compare, answer func(protocol.Bod
 		answer(protocol.Refuse(pb.Why_BUSY, ""))
 		return
 	}
-	f.listing++
 	listed := &pb.Listed{Current: f.currentIn(theirs.Groups, asker)}
+	if theirs.OnlyRecent {
+		f.listRecent(theirs, listed)
+		answer(&pb.Message_Listed{Listed: listed})
+		return
+	}
+	f.listing++
 	var err error
 	f.Env.Go("", func() {
 		for i, group := range theirs.Groups {

@@ -108,7 +108,7 @@ func (f *Finder) pay() {
 	taken := map[uint32]bool{}
 	for _, c := range f.running {
 		if !c.stalled {
-			for _, group := range c.groups {
+			for _, group := range slices.Concat(c.groups, c.unexplained) {
 				taken[group] = true
 			}
 		}

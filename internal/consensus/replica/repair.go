@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"quorate/internal/consensus/call"
@@ -380,6 +381,18 @@ func (r *Replica) Learn(ahead *pb.Summary, source string) {
 	p := r.repo(ahead.Repo)
 	p.learn(ahead.Position, ahead.Id, source)
 	p.advance()
+}
+
+// Recent implements repair.Replica. A repository that has changed within idleFor is still in memory, unless there are too many.
+func (r *Replica) Recent(group uint32) (recent []*pb.Summary) {
+	since := r.Env.Now().Add(-idleFor)
+	for name, p := range r.group(group).loaded {
+		if p.progress.publishedAt.After(since) {
+			recent = append(recent, &pb.Summary{Repo: name, Position: p.published(), Id: p.row.State.GetId()})
+		}
+	}
+	slices.SortFunc(recent, func(a, b *pb.Summary) int { return strings.Compare(a.Repo, b.Repo) })
+	return recent
 }
 
 // Repairing reports whether so many replicas are stale that other nodes should coordinate and serve. Any goroutine may call it.

@@ -3715,7 +3715,9 @@ type Listed struct {
 	// In answer to Compare: the groups in which the member knows of nothing that it has missed. Earlier releases name none.
 	Current []uint32 `protobuf:"varint,4,rep,packed,name=current,proto3" json:"current,omitempty"`
 	// In answer to claims_of. Earlier releases name none.
-	Claimed       []*Claimed `protobuf:"bytes,5,rep,name=claimed,proto3" json:"claimed,omitempty"`
+	Claimed []*Claimed `protobuf:"bytes,5,rep,name=claimed,proto3" json:"claimed,omitempty"`
+	// In answer to only_recent: the groups of which repos has only a part. Earlier releases name none, and list everything.
+	Partly        []*PartlyListed `protobuf:"bytes,6,rep,name=partly,proto3" json:"partly,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3785,6 +3787,66 @@ func (x *Listed) GetClaimed() []*Claimed {
 	return nil
 }
 
+func (x *Listed) GetPartly() []*PartlyListed {
+	if x != nil {
+		return x.Partly
+	}
+	return nil
+}
+
+// PartlyListed is a group's digest, by which the asker can tell whether the listed repositories are all that differ.
+type PartlyListed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartlyListed) Reset() {
+	*x = PartlyListed{}
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartlyListed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartlyListed) ProtoMessage() {}
+
+func (x *PartlyListed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartlyListed.ProtoReflect.Descriptor instead.
+func (*PartlyListed) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *PartlyListed) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *PartlyListed) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // Secure asks a replica to answer once it holds position durably.
 type Secure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3796,7 +3858,7 @@ type Secure struct {
 
 func (x *Secure) Reset() {
 	*x = Secure{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[38]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3808,7 +3870,7 @@ func (x *Secure) String() string {
 func (*Secure) ProtoMessage() {}
 
 func (x *Secure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[38]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3821,7 +3883,7 @@ func (x *Secure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Secure.ProtoReflect.Descriptor instead.
 func (*Secure) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{38}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Secure) GetPosition() uint64 {
@@ -3848,7 +3910,7 @@ type SecureAll struct {
 
 func (x *SecureAll) Reset() {
 	*x = SecureAll{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[39]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3860,7 +3922,7 @@ func (x *SecureAll) String() string {
 func (*SecureAll) ProtoMessage() {}
 
 func (x *SecureAll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[39]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3873,7 +3935,7 @@ func (x *SecureAll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecureAll.ProtoReflect.Descriptor instead.
 func (*SecureAll) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{39}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SecureAll) GetRepos() []*Summary {
@@ -3895,7 +3957,7 @@ type Leaving struct {
 
 func (x *Leaving) Reset() {
 	*x = Leaving{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[40]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3907,7 +3969,7 @@ func (x *Leaving) String() string {
 func (*Leaving) ProtoMessage() {}
 
 func (x *Leaving) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[40]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3920,7 +3982,7 @@ func (x *Leaving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaving.ProtoReflect.Descriptor instead.
 func (*Leaving) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{40}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Leaving) GetLineage() uint64 {
@@ -3947,7 +4009,7 @@ type Lacking struct {
 
 func (x *Lacking) Reset() {
 	*x = Lacking{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[41]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3959,7 +4021,7 @@ func (x *Lacking) String() string {
 func (*Lacking) ProtoMessage() {}
 
 func (x *Lacking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[41]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4034,7 @@ func (x *Lacking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacking.ProtoReflect.Descriptor instead.
 func (*Lacking) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{41}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Lacking) GetRepos() []string {
@@ -3999,7 +4061,7 @@ type Pull struct {
 
 func (x *Pull) Reset() {
 	*x = Pull{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[42]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4011,7 +4073,7 @@ func (x *Pull) String() string {
 func (*Pull) ProtoMessage() {}
 
 func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[42]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4024,7 +4086,7 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pull.ProtoReflect.Descriptor instead.
 func (*Pull) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{42}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Pull) GetAfter() uint64 {
@@ -4073,7 +4135,7 @@ type Pulled struct {
 
 func (x *Pulled) Reset() {
 	*x = Pulled{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[43]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4085,7 +4147,7 @@ func (x *Pulled) String() string {
 func (*Pulled) ProtoMessage() {}
 
 func (x *Pulled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[43]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4098,7 +4160,7 @@ func (x *Pulled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulled.ProtoReflect.Descriptor instead.
 func (*Pulled) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{43}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Pulled) GetEntries() []*EntryWithPacks {
@@ -4124,7 +4186,7 @@ type Lagging struct {
 
 func (x *Lagging) Reset() {
 	*x = Lagging{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[44]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4136,7 +4198,7 @@ func (x *Lagging) String() string {
 func (*Lagging) ProtoMessage() {}
 
 func (x *Lagging) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[44]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4149,7 +4211,7 @@ func (x *Lagging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lagging.ProtoReflect.Descriptor instead.
 func (*Lagging) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{44}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{45}
 }
 
 // Compare asks for the repositories of those groups whose digests differ.
@@ -4158,14 +4220,16 @@ type Compare struct {
 	Groups  []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	Digests []uint64               `protobuf:"fixed64,2,rep,packed,name=digests,proto3" json:"digests,omitempty"`
 	// If set, nothing is compared. The member is to say which of these groups it has claimed.
-	ClaimsOf      []uint32 `protobuf:"varint,3,rep,packed,name=claims_of,json=claimsOf,proto3" json:"claims_of,omitempty"`
+	ClaimsOf []uint32 `protobuf:"varint,3,rep,packed,name=claims_of,json=claimsOf,proto3" json:"claims_of,omitempty"`
+	// Asks only for the repositories that have changed lately.
+	OnlyRecent    bool `protobuf:"varint,4,opt,name=only_recent,json=onlyRecent,proto3" json:"only_recent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Compare) Reset() {
 	*x = Compare{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[45]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4177,7 +4241,7 @@ func (x *Compare) String() string {
 func (*Compare) ProtoMessage() {}
 
 func (x *Compare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[45]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4190,7 +4254,7 @@ func (x *Compare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compare.ProtoReflect.Descriptor instead.
 func (*Compare) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{45}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Compare) GetGroups() []uint32 {
@@ -4214,6 +4278,13 @@ func (x *Compare) GetClaimsOf() []uint32 {
 	return nil
 }
 
+func (x *Compare) GetOnlyRecent() bool {
+	if x != nil {
+		return x.OnlyRecent
+	}
+	return false
+}
+
 // Claimed is a member's promise to itself.
 type Claimed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4225,7 +4296,7 @@ type Claimed struct {
 
 func (x *Claimed) Reset() {
 	*x = Claimed{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[46]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4237,7 +4308,7 @@ func (x *Claimed) String() string {
 func (*Claimed) ProtoMessage() {}
 
 func (x *Claimed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[46]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4250,7 +4321,7 @@ func (x *Claimed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claimed.ProtoReflect.Descriptor instead.
 func (*Claimed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{46}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Claimed) GetGroup() uint32 {
@@ -4280,7 +4351,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[47]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4292,7 +4363,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[47]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4305,7 +4376,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{47}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Survey) GetOnlyDigests() bool {
@@ -4357,7 +4428,7 @@ type Surveyed struct {
 
 func (x *Surveyed) Reset() {
 	*x = Surveyed{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[48]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4369,7 +4440,7 @@ func (x *Surveyed) String() string {
 func (*Surveyed) ProtoMessage() {}
 
 func (x *Surveyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[48]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4382,7 +4453,7 @@ func (x *Surveyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Surveyed.ProtoReflect.Descriptor instead.
 func (*Surveyed) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{48}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Surveyed) GetStale() uint64 {
@@ -4515,7 +4586,7 @@ type AsideCopy struct {
 
 func (x *AsideCopy) Reset() {
 	*x = AsideCopy{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[49]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4527,7 +4598,7 @@ func (x *AsideCopy) String() string {
 func (*AsideCopy) ProtoMessage() {}
 
 func (x *AsideCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[49]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4540,7 +4611,7 @@ func (x *AsideCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AsideCopy.ProtoReflect.Descriptor instead.
 func (*AsideCopy) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{49}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AsideCopy) GetRepo() string {
@@ -4567,7 +4638,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[50]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4579,7 +4650,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[50]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4592,7 +4663,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{50}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Recall) GetDisk() uint64 {
@@ -4614,7 +4685,7 @@ type Recalled struct {
 
 func (x *Recalled) Reset() {
 	*x = Recalled{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[51]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4626,7 +4697,7 @@ func (x *Recalled) String() string {
 func (*Recalled) ProtoMessage() {}
 
 func (x *Recalled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[51]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4639,7 +4710,7 @@ func (x *Recalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
 func (*Recalled) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{51}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Recalled) GetWatermark() *Watermark {
@@ -4674,7 +4745,7 @@ type AskHoldings struct {
 
 func (x *AskHoldings) Reset() {
 	*x = AskHoldings{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[52]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4686,7 +4757,7 @@ func (x *AskHoldings) String() string {
 func (*AskHoldings) ProtoMessage() {}
 
 func (x *AskHoldings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[52]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4699,7 +4770,7 @@ func (x *AskHoldings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskHoldings.ProtoReflect.Descriptor instead.
 func (*AskHoldings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{52}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AskHoldings) GetConfigs() []*Config {
@@ -4751,7 +4822,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[53]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4763,7 +4834,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[53]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4776,7 +4847,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{53}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Held) GetRepo() string {
@@ -4817,7 +4888,7 @@ type GroupPromise struct {
 
 func (x *GroupPromise) Reset() {
 	*x = GroupPromise{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[54]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4829,7 +4900,7 @@ func (x *GroupPromise) String() string {
 func (*GroupPromise) ProtoMessage() {}
 
 func (x *GroupPromise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[54]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4842,7 +4913,7 @@ func (x *GroupPromise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPromise.ProtoReflect.Descriptor instead.
 func (*GroupPromise) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{54}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GroupPromise) GetGroup() uint32 {
@@ -4882,7 +4953,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[55]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4894,7 +4965,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[55]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4907,7 +4978,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{55}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Holdings) GetDisk() uint64 {
@@ -4986,7 +5057,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[56]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4998,7 +5069,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_message_proto_msgTypes[56]
+	mi := &file_internal_protocol_pb_message_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5011,7 +5082,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{56}
+	return file_internal_protocol_pb_message_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Relay) GetPeer() string {
@@ -5292,13 +5363,17 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x1a\n" +
 	"\brecorded\x18\x04 \x01(\bR\brecorded\x12\x1a\n" +
 	"\bdiverged\x18\x05 \x01(\bR\bdiverged\x12\x1c\n" +
-	"\treopening\x18\x1e \x01(\x06R\treopening\"\xba\x01\n" +
+	"\treopening\x18\x1e \x01(\x06R\treopening\"\xf2\x01\n" +
 	"\x06Listed\x12/\n" +
 	"\x05repos\x18\x01 \x03(\v2\x19.quorate.protocol.SummaryR\x05repos\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\rR\x06resume\x12\x18\n" +
 	"\aunready\x18\x03 \x01(\bR\aunready\x12\x18\n" +
 	"\acurrent\x18\x04 \x03(\rR\acurrent\x123\n" +
-	"\aclaimed\x18\x05 \x03(\v2\x19.quorate.protocol.ClaimedR\aclaimed\"4\n" +
+	"\aclaimed\x18\x05 \x03(\v2\x19.quorate.protocol.ClaimedR\aclaimed\x126\n" +
+	"\x06partly\x18\x06 \x03(\v2\x1e.quorate.protocol.PartlyListedR\x06partly\"<\n" +
+	"\fPartlyListed\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"4\n" +
 	"\x06Secure\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\"<\n" +
@@ -5320,11 +5395,13 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\x06Pulled\x12:\n" +
 	"\aentries\x18\x01 \x03(\v2 .quorate.protocol.EntryWithPacksR\aentries\x127\n" +
 	"\tpublished\x18\x02 \x01(\v2\x19.quorate.protocol.PublishR\tpublished\"\t\n" +
-	"\aLagging\"X\n" +
+	"\aLagging\"y\n" +
 	"\aCompare\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x1b\n" +
-	"\tclaims_of\x18\x03 \x03(\rR\bclaimsOf\"N\n" +
+	"\tclaims_of\x18\x03 \x03(\rR\bclaimsOf\x12\x1f\n" +
+	"\vonly_recent\x18\x04 \x01(\bR\n" +
+	"onlyRecent\"N\n" +
 	"\aClaimed\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12-\n" +
 	"\x05epoch\x18\x02 \x01(\v2\x17.quorate.protocol.EpochR\x05epoch\"S\n" +
@@ -5428,7 +5505,7 @@ func file_internal_protocol_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_internal_protocol_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_internal_protocol_pb_message_proto_goTypes = []any{
 	(Role)(0),              // 0: quorate.protocol.Role
 	(Why)(0),               // 1: quorate.protocol.Why
@@ -5470,50 +5547,51 @@ var file_internal_protocol_pb_message_proto_goTypes = []any{
 	(*List)(nil),           // 37: quorate.protocol.List
 	(*Summary)(nil),        // 38: quorate.protocol.Summary
 	(*Listed)(nil),         // 39: quorate.protocol.Listed
-	(*Secure)(nil),         // 40: quorate.protocol.Secure
-	(*SecureAll)(nil),      // 41: quorate.protocol.SecureAll
-	(*Leaving)(nil),        // 42: quorate.protocol.Leaving
-	(*Lacking)(nil),        // 43: quorate.protocol.Lacking
-	(*Pull)(nil),           // 44: quorate.protocol.Pull
-	(*Pulled)(nil),         // 45: quorate.protocol.Pulled
-	(*Lagging)(nil),        // 46: quorate.protocol.Lagging
-	(*Compare)(nil),        // 47: quorate.protocol.Compare
-	(*Claimed)(nil),        // 48: quorate.protocol.Claimed
-	(*Survey)(nil),         // 49: quorate.protocol.Survey
-	(*Surveyed)(nil),       // 50: quorate.protocol.Surveyed
-	(*AsideCopy)(nil),      // 51: quorate.protocol.AsideCopy
-	(*Recall)(nil),         // 52: quorate.protocol.Recall
-	(*Recalled)(nil),       // 53: quorate.protocol.Recalled
-	(*AskHoldings)(nil),    // 54: quorate.protocol.AskHoldings
-	(*Held)(nil),           // 55: quorate.protocol.Held
-	(*GroupPromise)(nil),   // 56: quorate.protocol.GroupPromise
-	(*Holdings)(nil),       // 57: quorate.protocol.Holdings
-	(*Relay)(nil),          // 58: quorate.protocol.Relay
-	(*Epoch)(nil),          // 59: quorate.protocol.Epoch
-	(*Push)(nil),           // 60: quorate.protocol.Push
-	(*Declare)(nil),        // 61: quorate.protocol.Declare
-	(*Note)(nil),           // 62: quorate.protocol.Note
-	(*Withdraw)(nil),       // 63: quorate.protocol.Withdraw
-	(*Untold)(nil),         // 64: quorate.protocol.Untold
-	(*Member)(nil),         // 65: quorate.protocol.Member
-	(*Config)(nil),         // 66: quorate.protocol.Config
-	(*Outcome)(nil),        // 67: quorate.protocol.Outcome
-	(*Watermark)(nil),      // 68: quorate.protocol.Watermark
-	(*Voted)(nil),          // 69: quorate.protocol.Voted
-	(*Entry)(nil),          // 70: quorate.protocol.Entry
-	(*Browse)(nil),         // 71: quorate.protocol.Browse
-	(*Ref)(nil),            // 72: quorate.protocol.Ref
-	(*Update)(nil),         // 73: quorate.protocol.Update
-	(*Consumed)(nil),       // 74: quorate.protocol.Consumed
-	(*State)(nil),          // 75: quorate.protocol.State
-	(*Browsed)(nil),        // 76: quorate.protocol.Browsed
-	(*Rewinds)(nil),        // 77: quorate.protocol.Rewinds
-	(*Row)(nil),            // 78: quorate.protocol.Row
+	(*PartlyListed)(nil),   // 40: quorate.protocol.PartlyListed
+	(*Secure)(nil),         // 41: quorate.protocol.Secure
+	(*SecureAll)(nil),      // 42: quorate.protocol.SecureAll
+	(*Leaving)(nil),        // 43: quorate.protocol.Leaving
+	(*Lacking)(nil),        // 44: quorate.protocol.Lacking
+	(*Pull)(nil),           // 45: quorate.protocol.Pull
+	(*Pulled)(nil),         // 46: quorate.protocol.Pulled
+	(*Lagging)(nil),        // 47: quorate.protocol.Lagging
+	(*Compare)(nil),        // 48: quorate.protocol.Compare
+	(*Claimed)(nil),        // 49: quorate.protocol.Claimed
+	(*Survey)(nil),         // 50: quorate.protocol.Survey
+	(*Surveyed)(nil),       // 51: quorate.protocol.Surveyed
+	(*AsideCopy)(nil),      // 52: quorate.protocol.AsideCopy
+	(*Recall)(nil),         // 53: quorate.protocol.Recall
+	(*Recalled)(nil),       // 54: quorate.protocol.Recalled
+	(*AskHoldings)(nil),    // 55: quorate.protocol.AskHoldings
+	(*Held)(nil),           // 56: quorate.protocol.Held
+	(*GroupPromise)(nil),   // 57: quorate.protocol.GroupPromise
+	(*Holdings)(nil),       // 58: quorate.protocol.Holdings
+	(*Relay)(nil),          // 59: quorate.protocol.Relay
+	(*Epoch)(nil),          // 60: quorate.protocol.Epoch
+	(*Push)(nil),           // 61: quorate.protocol.Push
+	(*Declare)(nil),        // 62: quorate.protocol.Declare
+	(*Note)(nil),           // 63: quorate.protocol.Note
+	(*Withdraw)(nil),       // 64: quorate.protocol.Withdraw
+	(*Untold)(nil),         // 65: quorate.protocol.Untold
+	(*Member)(nil),         // 66: quorate.protocol.Member
+	(*Config)(nil),         // 67: quorate.protocol.Config
+	(*Outcome)(nil),        // 68: quorate.protocol.Outcome
+	(*Watermark)(nil),      // 69: quorate.protocol.Watermark
+	(*Voted)(nil),          // 70: quorate.protocol.Voted
+	(*Entry)(nil),          // 71: quorate.protocol.Entry
+	(*Browse)(nil),         // 72: quorate.protocol.Browse
+	(*Ref)(nil),            // 73: quorate.protocol.Ref
+	(*Update)(nil),         // 74: quorate.protocol.Update
+	(*Consumed)(nil),       // 75: quorate.protocol.Consumed
+	(*State)(nil),          // 76: quorate.protocol.State
+	(*Browsed)(nil),        // 77: quorate.protocol.Browsed
+	(*Rewinds)(nil),        // 78: quorate.protocol.Rewinds
+	(*Row)(nil),            // 79: quorate.protocol.Row
 }
 var file_internal_protocol_pb_message_proto_depIdxs = []int32{
 	0,   // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
 	0,   // 1: quorate.protocol.Message.from:type_name -> quorate.protocol.Role
-	59,  // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
+	60,  // 2: quorate.protocol.Message.epoch:type_name -> quorate.protocol.Epoch
 	3,   // 3: quorate.protocol.Message.refusal:type_name -> quorate.protocol.Refusal
 	4,   // 4: quorate.protocol.Message.done:type_name -> quorate.protocol.Done
 	5,   // 5: quorate.protocol.Message.probe:type_name -> quorate.protocol.Probe
@@ -5537,101 +5615,102 @@ var file_internal_protocol_pb_message_proto_depIdxs = []int32{
 	36,  // 23: quorate.protocol.Message.dissent:type_name -> quorate.protocol.Dissent
 	37,  // 24: quorate.protocol.Message.list:type_name -> quorate.protocol.List
 	39,  // 25: quorate.protocol.Message.listed:type_name -> quorate.protocol.Listed
-	40,  // 26: quorate.protocol.Message.secure:type_name -> quorate.protocol.Secure
-	41,  // 27: quorate.protocol.Message.secure_all:type_name -> quorate.protocol.SecureAll
-	44,  // 28: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
-	45,  // 29: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
-	47,  // 30: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
-	52,  // 31: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
-	53,  // 32: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
-	58,  // 33: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
-	49,  // 34: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
-	50,  // 35: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
-	46,  // 36: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
-	42,  // 37: quorate.protocol.Message.leaving:type_name -> quorate.protocol.Leaving
-	43,  // 38: quorate.protocol.Message.lacking:type_name -> quorate.protocol.Lacking
+	41,  // 26: quorate.protocol.Message.secure:type_name -> quorate.protocol.Secure
+	42,  // 27: quorate.protocol.Message.secure_all:type_name -> quorate.protocol.SecureAll
+	45,  // 28: quorate.protocol.Message.pull:type_name -> quorate.protocol.Pull
+	46,  // 29: quorate.protocol.Message.pulled:type_name -> quorate.protocol.Pulled
+	48,  // 30: quorate.protocol.Message.compare:type_name -> quorate.protocol.Compare
+	53,  // 31: quorate.protocol.Message.recall:type_name -> quorate.protocol.Recall
+	54,  // 32: quorate.protocol.Message.recalled:type_name -> quorate.protocol.Recalled
+	59,  // 33: quorate.protocol.Message.relay:type_name -> quorate.protocol.Relay
+	50,  // 34: quorate.protocol.Message.survey:type_name -> quorate.protocol.Survey
+	51,  // 35: quorate.protocol.Message.surveyed:type_name -> quorate.protocol.Surveyed
+	47,  // 36: quorate.protocol.Message.lagging:type_name -> quorate.protocol.Lagging
+	43,  // 37: quorate.protocol.Message.leaving:type_name -> quorate.protocol.Leaving
+	44,  // 38: quorate.protocol.Message.lacking:type_name -> quorate.protocol.Lacking
 	35,  // 39: quorate.protocol.Message.set_aside:type_name -> quorate.protocol.SetAside
-	60,  // 40: quorate.protocol.Message.purge_waits:type_name -> quorate.protocol.Push
+	61,  // 40: quorate.protocol.Message.purge_waits:type_name -> quorate.protocol.Push
 	13,  // 41: quorate.protocol.Message.attest:type_name -> quorate.protocol.Publish
 	13,  // 42: quorate.protocol.Message.attested:type_name -> quorate.protocol.Publish
 	4,   // 43: quorate.protocol.Message.restarted:type_name -> quorate.protocol.Done
-	54,  // 44: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
-	57,  // 45: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
-	61,  // 46: quorate.protocol.Message.declare:type_name -> quorate.protocol.Declare
-	62,  // 47: quorate.protocol.Message.noted:type_name -> quorate.protocol.Note
-	63,  // 48: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Withdraw
-	64,  // 49: quorate.protocol.Message.untold:type_name -> quorate.protocol.Untold
-	65,  // 50: quorate.protocol.Message.silent:type_name -> quorate.protocol.Member
+	55,  // 44: quorate.protocol.Message.ask_holdings:type_name -> quorate.protocol.AskHoldings
+	58,  // 45: quorate.protocol.Message.holdings:type_name -> quorate.protocol.Holdings
+	62,  // 46: quorate.protocol.Message.declare:type_name -> quorate.protocol.Declare
+	63,  // 47: quorate.protocol.Message.noted:type_name -> quorate.protocol.Note
+	64,  // 48: quorate.protocol.Message.withdraw:type_name -> quorate.protocol.Withdraw
+	65,  // 49: quorate.protocol.Message.untold:type_name -> quorate.protocol.Untold
+	66,  // 50: quorate.protocol.Message.silent:type_name -> quorate.protocol.Member
 	1,   // 51: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
-	66,  // 52: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
+	67,  // 52: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
 	14,  // 53: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
 	25,  // 54: quorate.protocol.ProbeReply.reading:type_name -> quorate.protocol.Reading
-	60,  // 55: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	67,  // 56: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	68,  // 57: quorate.protocol.Result.holders:type_name -> quorate.protocol.Watermark
-	60,  // 58: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	69,  // 59: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	70,  // 60: quorate.protocol.EntryWithPacks.entry:type_name -> quorate.protocol.Entry
+	61,  // 55: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	68,  // 56: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	69,  // 57: quorate.protocol.Result.holders:type_name -> quorate.protocol.Watermark
+	61,  // 58: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	70,  // 59: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	71,  // 60: quorate.protocol.EntryWithPacks.entry:type_name -> quorate.protocol.Entry
 	11,  // 61: quorate.protocol.Record.entry_with_packs:type_name -> quorate.protocol.EntryWithPacks
 	15,  // 62: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
 	20,  // 63: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
 	21,  // 64: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
 	22,  // 65: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
 	4,   // 66: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	71,  // 67: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
+	72,  // 67: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
 	4,   // 68: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
 	18,  // 69: quorate.protocol.Read.rewinds:type_name -> quorate.protocol.ReadRewinds
 	19,  // 70: quorate.protocol.Read.consumed:type_name -> quorate.protocol.ReadConsumed
-	60,  // 71: quorate.protocol.Read.key_of:type_name -> quorate.protocol.Push
+	61,  // 71: quorate.protocol.Read.key_of:type_name -> quorate.protocol.Push
 	16,  // 72: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
-	72,  // 73: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
-	73,  // 74: quorate.protocol.ReadConsumed.answer_to:type_name -> quorate.protocol.Update
-	74,  // 75: quorate.protocol.ReadConsumed.like:type_name -> quorate.protocol.Consumed
+	73,  // 73: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
+	74,  // 74: quorate.protocol.ReadConsumed.answer_to:type_name -> quorate.protocol.Update
+	75,  // 75: quorate.protocol.ReadConsumed.like:type_name -> quorate.protocol.Consumed
 	23,  // 76: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
 	22,  // 77: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
-	75,  // 78: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	72,  // 79: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	76,  // 78: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	73,  // 79: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
 	16,  // 80: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
 	17,  // 81: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
-	70,  // 82: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	71,  // 82: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
 	8,   // 83: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
 	24,  // 84: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	76,  // 85: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
-	77,  // 86: quorate.protocol.Reading.rewinds:type_name -> quorate.protocol.Rewinds
-	74,  // 87: quorate.protocol.Reading.consumed:type_name -> quorate.protocol.Consumed
-	66,  // 88: quorate.protocol.Campaign.config:type_name -> quorate.protocol.Config
+	77,  // 85: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
+	78,  // 86: quorate.protocol.Reading.rewinds:type_name -> quorate.protocol.Rewinds
+	75,  // 87: quorate.protocol.Reading.consumed:type_name -> quorate.protocol.Consumed
+	67,  // 88: quorate.protocol.Campaign.config:type_name -> quorate.protocol.Config
 	27,  // 89: quorate.protocol.Campaign.stuck:type_name -> quorate.protocol.Stuck
-	59,  // 90: quorate.protocol.Stuck.epoch:type_name -> quorate.protocol.Epoch
-	59,  // 91: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	59,  // 92: quorate.protocol.PreVote.offered:type_name -> quorate.protocol.Epoch
-	66,  // 93: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	78,  // 94: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	55,  // 95: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
+	60,  // 90: quorate.protocol.Stuck.epoch:type_name -> quorate.protocol.Epoch
+	60,  // 91: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	60,  // 92: quorate.protocol.PreVote.offered:type_name -> quorate.protocol.Epoch
+	67,  // 93: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	79,  // 94: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	56,  // 95: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
 	38,  // 96: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	48,  // 97: quorate.protocol.Listed.claimed:type_name -> quorate.protocol.Claimed
-	38,  // 98: quorate.protocol.SecureAll.repos:type_name -> quorate.protocol.Summary
-	38,  // 99: quorate.protocol.Leaving.repos:type_name -> quorate.protocol.Summary
-	13,  // 100: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
-	11,  // 101: quorate.protocol.Pulled.entries:type_name -> quorate.protocol.EntryWithPacks
-	13,  // 102: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	59,  // 103: quorate.protocol.Claimed.epoch:type_name -> quorate.protocol.Epoch
-	51,  // 104: quorate.protocol.Surveyed.overruled:type_name -> quorate.protocol.AsideCopy
-	68,  // 105: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
-	66,  // 106: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
-	64,  // 107: quorate.protocol.AskHoldings.restarted:type_name -> quorate.protocol.Untold
-	62,  // 108: quorate.protocol.AskHoldings.notes:type_name -> quorate.protocol.Note
-	59,  // 109: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
-	59,  // 110: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
-	55,  // 111: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
-	56,  // 112: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
-	66,  // 113: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
-	62,  // 114: quorate.protocol.Holdings.notes:type_name -> quorate.protocol.Note
-	2,   // 115: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	116, // [116:116] is the sub-list for method output_type
-	116, // [116:116] is the sub-list for method input_type
-	116, // [116:116] is the sub-list for extension type_name
-	116, // [116:116] is the sub-list for extension extendee
-	0,   // [0:116] is the sub-list for field type_name
+	49,  // 97: quorate.protocol.Listed.claimed:type_name -> quorate.protocol.Claimed
+	40,  // 98: quorate.protocol.Listed.partly:type_name -> quorate.protocol.PartlyListed
+	38,  // 99: quorate.protocol.SecureAll.repos:type_name -> quorate.protocol.Summary
+	38,  // 100: quorate.protocol.Leaving.repos:type_name -> quorate.protocol.Summary
+	13,  // 101: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11,  // 102: quorate.protocol.Pulled.entries:type_name -> quorate.protocol.EntryWithPacks
+	13,  // 103: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	60,  // 104: quorate.protocol.Claimed.epoch:type_name -> quorate.protocol.Epoch
+	52,  // 105: quorate.protocol.Surveyed.overruled:type_name -> quorate.protocol.AsideCopy
+	69,  // 106: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
+	67,  // 107: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
+	65,  // 108: quorate.protocol.AskHoldings.restarted:type_name -> quorate.protocol.Untold
+	63,  // 109: quorate.protocol.AskHoldings.notes:type_name -> quorate.protocol.Note
+	60,  // 110: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
+	60,  // 111: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
+	56,  // 112: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
+	57,  // 113: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
+	67,  // 114: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
+	63,  // 115: quorate.protocol.Holdings.notes:type_name -> quorate.protocol.Note
+	2,   // 116: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	117, // [117:117] is the sub-list for method output_type
+	117, // [117:117] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_message_proto_init() }
@@ -5716,7 +5795,7 @@ func file_internal_protocol_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_message_proto_rawDesc), len(file_internal_protocol_pb_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

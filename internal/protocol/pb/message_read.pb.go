@@ -1773,6 +1773,7 @@ func (m *Listed) UnmarshalVT(data []byte) error {
 
 func (m *Listed) ReadFields(r *protoread.Reader) {
 	var blockRepos []Summary
+	var blockPartly []PartlyListed
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -1797,6 +1798,31 @@ func (m *Listed) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			item.ReadFields(r)
 			r.Leave(outer)
+		case 6:
+			item := protoread.Take(r, &blockPartly)
+			m.Partly = append(protoread.Room(r, m.Partly), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *PartlyListed) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *PartlyListed) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Group = uint32(r.Varint())
+		case 2:
+			m.Digest = r.Fixed64()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -1985,6 +2011,8 @@ func (m *Compare) ReadFields(r *protoread.Reader) {
 				m.ClaimsOf = append(m.ClaimsOf, uint32(r.Varint()))
 			}
 			r.Leave(outer)
+		case 4:
+			m.OnlyRecent = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

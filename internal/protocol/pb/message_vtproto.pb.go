@@ -1565,6 +1565,13 @@ func (m *Listed) CloneVT() *Listed {
 		}
 		r.Claimed = tmpContainer
 	}
+	if rhs := m.Partly; rhs != nil {
+		tmpContainer := make([]*PartlyListed, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Partly = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1573,6 +1580,24 @@ func (m *Listed) CloneVT() *Listed {
 }
 
 func (m *Listed) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *PartlyListed) CloneVT() *PartlyListed {
+	if m == nil {
+		return (*PartlyListed)(nil)
+	}
+	r := new(PartlyListed)
+	r.Group = m.Group
+	r.Digest = m.Digest
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *PartlyListed) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1732,6 +1757,7 @@ func (m *Compare) CloneVT() *Compare {
 		return (*Compare)(nil)
 	}
 	r := new(Compare)
+	r.OnlyRecent = m.OnlyRecent
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -4923,11 +4949,50 @@ func (this *Listed) EqualVT(that *Listed) bool {
 			}
 		}
 	}
+	if len(this.Partly) != len(that.Partly) {
+		return false
+	}
+	for i, vx := range this.Partly {
+		vy := that.Partly[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &PartlyListed{}
+			}
+			if q == nil {
+				q = &PartlyListed{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Listed) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Listed)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *PartlyListed) EqualVT(that *PartlyListed) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Group != that.Group {
+		return false
+	}
+	if this.Digest != that.Digest {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *PartlyListed) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PartlyListed)
 	if !ok {
 		return false
 	}
@@ -5164,6 +5229,9 @@ func (this *Compare) EqualVT(that *Compare) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.OnlyRecent != that.OnlyRecent {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -9320,6 +9388,18 @@ func (m *Listed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Partly) > 0 {
+		for iNdEx := len(m.Partly) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Partly[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if len(m.Claimed) > 0 {
 		for iNdEx := len(m.Claimed) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Claimed[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -9378,6 +9458,50 @@ func (m *Listed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa
 		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *PartlyListed) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PartlyListed) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PartlyListed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Digest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digest))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.Group != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Group))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -9756,6 +9880,16 @@ func (m *Compare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlyRecent {
+		i--
+		if m.OnlyRecent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.ClaimsOf) > 0 {
 		var pksize2 int
@@ -12309,6 +12443,28 @@ func (m *Listed) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Partly) > 0 {
+		for _, e := range m.Partly {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *PartlyListed) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Group != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Group))
+	}
+	if m.Digest != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12459,6 +12615,9 @@ func (m *Compare) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.OnlyRecent {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

@@ -11,11 +11,13 @@ import (
 	"quorate/internal/protocol/pb"
 )
 
-// These end within 15 s of the start, which is before any routine comparison.
+// All but one of these end within 15 s of the start, which is before any routine comparison.
 func TestScenariosOfComparisons(t *testing.T) {
 	playAll(t, []scenario{
 		{"only the member that was away compares, and with one other", (*scene).returnAfterACut},
-		{"so does one that was cut off from the coordinator alone", (*scene).cutFromTheCoordinator},
+		{"it has a group listed only if its peer's recent changes do not explain the difference", (*scene).peerHasForgotten},
+		{"it declares none of the members whose links come back a moment later", (*scene).linksReturnInTurn},
+		{"one that was cut off from the coordinator alone compares too", (*scene).cutFromTheCoordinator},
 		{"and one that was cut off from a coordinator of which it never heard", (*scene).cutFromANewCoordinator},
 		{"so does a coordinator that sees its links break one after the other", (*scene).linksBreakInTurn},
 	})
@@ -47,11 +49,39 @@ func (s *scene) returnAfterACut() {
 	s.create(s.a)
 	mend := s.breakLinks(s.c, s.a, s.b, s.g1, s.g2)
 	s.takesPush()
-	s.counts["comparisons"] = 0
+	s.counts["comparisons"], s.counts["comparisons in full"] = 0, 0
 	mend()
 	s.wait(3 * time.Second)
 	s.requireCurrent(s.c)
 	require.Equal(s.t, 1, s.counts["comparisons"])
+	require.Zero(s.t, s.counts["comparisons in full"])
+}
+
+// The push is no longer recent when the member returns.
+func (s *scene) peerHasForgotten() {
+	s.create(s.a)
+	mend := s.breakLinks(s.c, s.a, s.b, s.g1, s.g2)
+	s.takesPush()
+	s.wait(70 * time.Second)
+	s.withoutNotes()
+	s.counts["comparisons in full"] = 0
+	mend()
+	s.wait(2 * time.Second)
+	s.requireCurrent(s.c)
+	require.NotZero(s.t, s.counts["comparisons in full"])
+}
+
+func (s *scene) linksReturnInTurn() {
+	s.create(s.a)
+	mendA, mendB := s.breakLinks(s.c, s.a), s.breakLinks(s.c, s.b)
+	s.wait(3 * time.Second)
+	s.counts["declarations"] = 0
+	mendA()
+	s.until(func() bool { return s.c.process.upFor(s.a.name) > 300*time.Millisecond })
+	require.Zero(s.t, s.counts["declarations"])
+	s.wait(time.Second)
+	require.NotZero(s.t, s.counts["declarations"], "a member that stays down is declared all the same")
+	mendB()
 }
 
 func (s *scene) requireCurrent(node *machine) {

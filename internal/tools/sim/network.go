@@ -147,6 +147,11 @@ func (w *world) countRounds(m *pb.Message) {
 	switch {
 	case len(m.GetCompare().GetGroups()) > 0:
 		w.counts["comparisons"]++
+		if !m.GetCompare().OnlyRecent {
+			w.counts["comparisons in full"]++
+		}
+	case m.GetDeclare() != nil:
+		w.counts["declarations"]++
 	case m.GetRecord().GetUnsettled():
 		w.counts["unsettled records"]++
 	case m.GetRecord().GetUnvoted():

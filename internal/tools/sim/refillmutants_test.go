@@ -15,5 +15,7 @@ var refillMutants = []mutant{
 	{"rule 14 overlooks a lost coordinator", "consensus/repair/owed.go", "f.Replica.Promised(group).GetNode() != peer && ", ""},
 	{"rule 14 forgets a broken link once it is back", "consensus/repair/owed.go", "!f.broken[other] && ", ""},
 	{"rule 14 takes a member that was away for current", "consensus/repair/owed.go", "!slices.ContainsFunc(nodes, mayHaveMore)", "mayHaveMore != nil && nodes != nil"},
+	{"rule 14 takes the recent changes for all", "consensus/repair/recent.go", "!= part.Digest {", "!= part.Digest && false {"},
+	{"rule 20 declares at once after being cut off", "consensus/recovery/absence.go", "r.peer(member).seen = false", "_ = member"},
 	{"rule 20 leaves what one member has to the routine comparison", "consensus/recovery/holdings.go", "else if held.RecordedIn == nil {", "else if false {"},
 }
