@@ -52,5 +52,9 @@ and after a prune the indexer waits until the database has applied the deletion,
 Replicas with and without the index must vote alike. So whatever either way turns up is tested exactly: the tip reaches it, and one of the bases does not. Level 12 keeps its walks by date.
 A replica whose index lags defers the landing if it may, and otherwise walks as before.
 
+Only that deferral is a rule of the protocol, and it has scenarios and mutants in the simulator. The rest is inside a replica's run, which the simulator replaces with a toy, so twelve changes of it were tried against the unit tests.
+Five survived. Three got tests: the order of several replays, which decides a refusal's text and so the vote; a base with a wrong date; and the sign that the index lags.
+The order in which landmarks are written bears only on speed. The wait for a prune's deletion guards a race that no test brings about.
+
 On the monorepo at scale 1, with a load of over 100, such a landing from 150,000 behind took 3.8 s at level 12 and 0.6 s at level 13. From 400,000 behind it took 0.6 s too, and from 10 behind 8 to 60 ms.
 By count, most of what is left is the 4,096 commits that each of its walks reads before it asks an index.

@@ -11,4 +11,4 @@ A landing under a merge commit is still decided again.
 
 **Cost.** A replica that missed the vote no longer checks which commits the majority left out. It checks that it makes the same tip.
 
-**Test.** `TestAReplicaThatIsSlowAtOneLandingStillMakesAQuorum`. It used to model the cold replica as one piece of any work that takes a minute. Now that minute passes if the replica reads the history.
+**Test.** `TestScenariosOfFarLandings`. It used to model the cold replica as one piece of any work that takes a minute. Now that minute passes if the replica reads the history.

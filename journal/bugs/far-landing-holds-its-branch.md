@@ -21,5 +21,5 @@ This fix counts the commits that the index lacks, and not time, so a large landi
 
 **Cost.** About 40 bytes a commit in each replica's database, and a comparison of each commit's trees in the background.
 
-**Tests.** `TestALandingFromFarBehindHoldsUpNoOther`, `TestALandingThatAMajorityHasNotIndexedLetsItsChainGoAhead` and `TestWithTheIndexALandingDoesNotReadTheCommitsSinceItsBase`.
+**Tests.** `TestScenariosOfFarLandings`, `TestALandingThatAMajorityHasNotIndexedLetsItsChainGoAhead` and `TestWithTheIndexALandingDoesNotReadTheCommitsSinceItsBase`.
 The first used to script replicas that ran on without saying why. It now runs whole simulated nodes whose index is not ready.

@@ -2,6 +2,7 @@ package land_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,12 +74,15 @@ func TestAFarMergeIsDecidedAlikeWithAndWithoutTheIndexes(t *testing.T) {
 	replay := b.naming(replayed, b.commit(b.tip, files{"a": "1\n"}))
 	b.tip = b.bury(b.naming(claimed, b.commit(replay, files{"c": "another change\n"})), far, onTime)
 	only := b.only()
+	var lags bool
 	try := func(mine git.ID, l land.Landing) error {
 		l.Objects, l.Graph, l.MaxTreeDepth, l.Rewinds = stored{b.store}, b.graph, 10, b.rewinds
 		_, err := l.Land(b.commitTree(b.header(b.tip).Tree, b.tip, mine), b.tip)
+		lags = l.IndexLags
 		return err
 	}
 	require.ErrorIs(t, try(replayed, land.Landing{Origins: b.index.Origins, Only: only, MayDefer: true}), git.ErrUnindexed)
+	require.True(t, lags, "or nobody would bring the index up to date")
 	b.updateOrigins(b.bury(forcedOff, 500, onTime))
 	b.updateOrigins(b.tip)
 	lately := b.commit(base, files{"d": "1\n"})
@@ -96,4 +100,42 @@ func TestAFarMergeIsDecidedAlikeWithAndWithoutTheIndexes(t *testing.T) {
 		b.rewinds.SkipsWholeFrom = replay.Bytes()
 		require.Error(t, try(elsewhere, l), "the branch has forgotten what it left out since that base")
 	}
+}
+
+// A refusal's text is part of the vote. A walk meets the replays by date, and the index has them in an order of its own.
+func TestAFarMergeIsRefusedForTheSameOfSeveralReplays(t *testing.T) {
+	t.Parallel()
+	b, base := diverged(t)
+	mine := b.commit(base, files{"a": "1\n"})
+	for range 4 {
+		b.tip = b.commit(b.naming(mine, b.commit(b.tip, files{"a": "1\n"})), files{"a": ""})
+		b.updateOrigins(b.bury(b.tip, 500, onTime))
+	}
+	b.tip = b.bury(b.tip, 5000, onTime)
+	b.updateOrigins(b.tip)
+	slices.SortFunc(b.index.naming[mine], git.ID.Compare)
+	head, only := b.commitTree(b.header(b.tip).Tree, b.tip, mine), b.only()
+	refusal := func(origins func() land.Origins) string {
+		l := land.Landing{Objects: stored{b.store}, Graph: b.graph, MaxTreeDepth: 10, Only: only, Origins: origins}
+		_, err := l.Land(head, b.tip)
+		require.ErrorContains(t, err, "is on the branch already as ")
+		return err.Error()
+	}
+	byWalk := refusal(nil)
+	require.Equal(t, byWalk, refusal(b.index.Origins))
+	slices.Reverse(b.index.naming[mine])
+	require.Equal(t, byWalk, refusal(b.index.Origins))
+}
+
+// The base with the oldest date already has the replay, but the base of the replayed commit does not.
+func TestAMergeIsCheckedFromEachOfItsBases(t *testing.T) {
+	t.Parallel()
+	b, base := diverged(t)
+	mine := b.commit(base, files{"a": "1\n"})
+	replay := b.naming(mine, b.commit(b.tip, files{"a": "1\n"}))
+	backdated := b.bury(replay, 1, func(int) int { return 1 })
+	b.tip = b.bury(backdated, 3, onTime)
+	l := land.Landing{Objects: stored{b.store}, Graph: b.graph, MaxTreeDepth: 10}
+	_, err := l.Land(b.commitTree(b.header(b.tip).Tree, b.tip, b.commit(backdated, files{"b": "1\n"}), mine), b.tip)
+	require.ErrorContains(t, err, "is on the branch already as "+replay.String())
 }

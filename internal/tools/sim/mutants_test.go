@@ -142,6 +142,8 @@ var mutants = []mutant{
 	{"rule 18 takes two of five for a majority", "consensus/coordinator/oneround.go", "len(r.term.config.Members) == 3 && !protocol.IsMoving(r.term.config)", "len(r.term.nodes) >= 3"},
 	{"rule 18 blames a replica on one vote", "consensus/replica/replay.go", "case unvoted && (", "case false && ("},
 	{"rule 18 takes one round again", "consensus/router/push.go", "p.last == nil && p.seenSound", "p.seenSound"},
+	{"rule 6 votes on a landing without its index", "consensus/replica/vote.go", "n.trial.mayDefer = n.MayDefer", ""},
+	{"rule 18 runs a landing without its index", "consensus/replica/replay.go", "s.trial.mayDefer = r.unvoted", ""},
 	{"rule 19 lets a push name a relative's objects", "consensus/replica/forks.go", "len(foreign) > 0", "len(foreign) < 0"},
 	{"rule 19 confines a push that has won", "consensus/replica/forks.go", " || e.won != nil", ""},
 	{"rule 19 does not wait for the parent", "consensus/replica/forks.go", "case protocol.MakesFork(push):", "case false:"},
@@ -217,6 +219,7 @@ func TestMutants(t *testing.T) {
 	require.True(t, t.Run("and those of comparisons", TestScenariosOfComparisons))
 	require.True(t, t.Run("and those of renames", TestScenariosOfRenames))
 	require.True(t, t.Run("and those of a failover", TestScenariosOfAFailover))
+	require.True(t, t.Run("and those of far landings", TestScenariosOfFarLandings))
 	assertions, err := filepath.Abs("../../protocol/assert.go")
 	require.NoError(t, err)
 	noAssertions := filepath.Join(t.TempDir(), "assert.go")

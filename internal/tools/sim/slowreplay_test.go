@@ -51,7 +51,12 @@ func unindexedScene(t *testing.T, cold string) (s *scene, tip, far *commit) {
 	return s, tip, s.objects.add(base, 2)
 }
 
-func TestAReplicaThatIsSlowAtOneLandingStillMakesAQuorum(t *testing.T) {
+func TestScenariosOfFarLandings(t *testing.T) {
+	t.Run("a replica that is slow at one still makes a quorum", slowAtOneLanding)
+	t.Run("one that waits for an index holds up no other", landingWaitsForAnIndex)
+}
+
+func slowAtOneLanding(t *testing.T) {
 	s, _, far := unindexedScene(t, "c")
 	s.accepted(s.land(far))
 	s.wait(10 * time.Second)
@@ -62,7 +67,7 @@ func TestAReplicaThatIsSlowAtOneLandingStillMakesAQuorum(t *testing.T) {
 	require.Equal(t, pb.Verdict_ACCEPTED, answer.Outcome.GetVerdict())
 }
 
-func TestALandingFromFarBehindHoldsUpNoOther(t *testing.T) {
+func landingWaitsForAnIndex(t *testing.T) {
 	for _, cold := range []string{"abc", "ab", "bc", "c"} {
 		s, tip, far := unindexedScene(t, cold)
 		if cold == "c" {
