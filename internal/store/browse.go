@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/base/jobs"
 	"quorate/internal/base/loop"
 	"quorate/internal/git"
 	"quorate/internal/git/browse"
@@ -69,6 +70,7 @@ func (v *View) browsable(seeHidden bool) *browse.Repo {
 		WalkBytes:    v.CopyBytes(false),
 		SharedGitDir: v.sharedGitDir,
 		VerifyPacks:  v.VerifyPacks,
+		Resume:       func(search func(context.Context, *browse.Repo) error) { v.resume(search, seeHidden) },
 		GitDir: func() (string, browse.Dir, error) {
 			dir, err := v.GitDirOfObjects()
 			if err != nil {
@@ -85,6 +87,31 @@ func (v *View) browsable(seeHidden bool) *browse.Repo {
 		repo.Log = refLog{v}
 	}
 	return repo
+}
+
+// searchJobBytes is about the most that a search takes without a permit.
+const searchJobBytes = 32 << 20
+
+// resume is browse.Repo's Resume. The gateway repeats a read that was too large on a stream, mostly to another replica. That one then
+// has the tables, and never sends a read back here, so after a restart this one would fail at a third of all reads for good.
+// Only every second search is resumed, and one at a time: a repository that is read once should not pay twice.
+func (v *View) resume(search func(context.Context, *browse.Repo) error, seeHidden bool) {
+	s, r := v.s, v.r
+	if r.unfinishedSearches.Add(1) != 2 {
+		return
+	}
+	s.workers.Go(func() {
+		defer r.unfinishedSearches.Store(0)
+		// Nobody waits for it, and the next read meets any error again.
+		_ = s.inJob(jobs.Spec{Class: jobs.Request, Repo: r.name, MemoryBytes: searchJobBytes}, func(ctx context.Context) error {
+			now, err := s.Read(r.name)
+			if err != nil {
+				return err
+			}
+			defer now.Close()
+			return search(ctx, now.browsable(seeHidden))
+		})
+	})
 }
 
 // lendOrigin is browse.Repo's Origin. That is the repository that made a fork's largest linked pack, if it still has it or the fork

@@ -2,13 +2,41 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
+	"quorate/internal/git/gittest"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/store/disk"
 )
+
+// The gateway repeats such a read on another replica, so nothing else would fill this one's tables.
+func TestAReplicaThatKeepsGivingUpASearchFinishesItAlone(t *testing.T) {
+	n, client := started(t, Options{})
+	objects, tip := []git.Object{gittest.Tree()}, n.ref(demo, main)
+	for i := range 2000 { // A small read gives up after 600.
+		objects = append(objects, gittest.Commit(gittest.Hash(git.SHA1, objects[0]), i+1, "more", tip))
+		tip = gittest.Hash(git.SHA1, objects[i+1])
+	}
+	n.run(demo, main, tip, gittest.Pack(git.SHA1, objects...)).commit()
+	n.restart()
+	own := gittest.Hash(git.SHA1, gittest.Blob("the reader's own"))
+	negotiate := func() (*pb.Fetched, error) {
+		v := n.view(demo)
+		defer v.Close()
+		return v.Fetch(&pb.Fetch{Haves: git.RawIDs([]git.ID{own, client.ID("HEAD")}), WaitForDone: true, Confined: true})
+	}
+	r := must(n.pin(demo))
+	defer r.unpin()
+	for range 2 {
+		_, err := negotiate()
+		require.ErrorIs(t, err, git.ErrLarge)
+	}
+	require.Eventually(t, func() bool { return r.unfinishedSearches.Load() == 0 }, time.Minute, 5*time.Millisecond)
+	require.Equal(t, git.RawIDs([]git.ID{client.ID("HEAD")}), must(negotiate()).Common)
+}
 
 func TestReadsShareAFolderForGitWhileItHasTheirCommits(t *testing.T) {
 	n, client := started(t, Options{})

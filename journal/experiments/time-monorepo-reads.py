@@ -1,51 +1,147 @@
-import sys,json,time,subprocess,http.client,os,threading,statistics as st
-D='/dev/shm/mb/c'; G='/dev/shm/mb/g'
-c=json.load(open(D+'/cluster.json')); admin=c['token']; host=c['urls'][0][7:]
-rd=subprocess.check_output(['./quorate','token','create','--dir',D,'--repo','*','--scope','read','--subject','ci'],text=True).strip()
-git=lambda *a: subprocess.check_output(['git','-C',G,*a],text=True).strip()
-M=git('rev-list','--first-parent','main').split()
-def cpu(): return sum(sum(map(int,open('/proc/%d/stat'%p['pid']).read().rsplit(')')[1].split()[11:15]))*10 for p in c['processes'])
-conn=http.client.HTTPConnection(host)
-def req(tok,path,body=None,ct='application/json',ok=200):
-    t=time.time(); conn.request('POST' if body else 'GET',path,body,{'Authorization':'Bearer '+tok,'Git-Protocol':'version=2','Content-Type':ct}); r=conn.getresponse()
-    while r.read(1<<20): pass
-    assert r.status==ok,(path,r.status); return (time.time()-t)*1000
-pkt=lambda s: b'%04x'%(len(s)+5)+s.encode()+b'\n'
-body=lambda a: pkt('command=fetch')+b'0001'+b''.join(map(pkt,['thin-pack','ofs-delta','no-progress']+a))+b'0000'
-UP='application/x-git-upload-pack-request'
-F=lambda a,tok=rd: req(tok,'/mono.git/git-upload-pack',body(a),UP)
-A=lambda p,b=None,tok=rd,ok=200: req(tok,'/api/v1/repos/mono/-/'+p,b and json.dumps(b),ok=ok)
-rnd=lambda: os.urandom(20).hex()
-out=[]
-def T(name,f,n): r=[f(i) for i in range(n)]; out.append('%s %.1f/%.1f'%(name,r[0],st.median(r[1:])))
-def co(i): a=cpu(); F(['want '+M[90-i],'deepen 1','done']); return cpu()-a
-T('checkout-cpu',co,4)
-files=lambda i: [l.split()[2] for l in git('ls-tree','-r',M[30000]+':libs').split('\n')][i*50:i*50+50]
-new=os.path.basename(os.getcwd())=='candidate'
-FS=[l.split()[2] for l in git('ls-tree','-r',M[30000]+':libs').split('\n')]; files=lambda i: FS[i*50:i*50+50]
-for i in range(15*new): F(['want '+M[0],'have '+M[2+i]],admin)
-for who,tok in [('',rd)]+[('-admin',admin)]*new:
-    T('own'+who,lambda i:F(['want '+M[0]]+['have '+rnd() for _ in range(3)]+['have '+x for x in M[2+i:15+i]],tok),15)
-    T('oldfiles'+who,lambda i:F(['want '+x for x in files(i+20*(tok==admin))]+['filter blob:none','done'],tok),9)
-    if new: T('absent'+who,lambda i:F(['want '+rnd(),'done'],tok),9)
-T('404',lambda i:A('commits?rev='+rnd(),ok=404),5 if new else 2)
-T('oldbranch',lambda i:F(['want '+M[40000+i],'have '+M[0],'done']),3)
-T('behind3000',lambda i:F(['want '+M[0],'have '+M[3000+i],'done']),3)
-T('patch',lambda i:A('compare?patches=true&head='+M[i+9]),7)
-B=git('for-each-ref','--sort=-committerdate','--no-merged=main','--format=%(objectname)','refs/heads').split()
-T('merge',lambda i:A('merge',{'branch':'main','old':M[0],'source':B[200+i],'dry_run':True,'message':'m'},admin),5)
-T('last',lambda i:A('tree?last_commits=true&path=services&rev='+M[20000-5000*i]),3)
-print('; '.join(out))
-if new:
-    gs=[p for p in c['processes'] if p['role']=='gateway']
-    for i,p in enumerate(gs): subprocess.run(['taskset','-apc',str(2*i),str(p['pid'])],capture_output=True)
-    for p in c['processes']:
-        if p not in gs: subprocess.run(['taskset','-apc','8-15',str(p['pid'])],capture_output=True)
-    os.sched_setaffinity(0,range(16,32)); k=80
-    for n in (1,2,4):
-        t=time.time(); ps=[]; total=0
-        for k in range(k-1,k-4,-1):
-            open('/dev/shm/mb/b','wb').write(body(['want '+M[k],'deepen 1','done']))
-            ps=[subprocess.Popen(['curl','-sf','-o','/dev/null','-w','%{size_download}','-u',':'+rd,'-H','Git-Protocol: version=2','-H','Content-Type: '+UP,'--data-binary','@/dev/shm/mb/b',c['urls'][j%n]+'/mono.git/git-upload-pack'],stdout=subprocess.PIPE) for j in range(16*n)]
-            total+=sum(int(p.communicate()[0]) for p in ps)
-        print('gateways',n,'MB/s',int(total/1e6/(time.time()-t)),end='; ')
+#!/usr/bin/env python3
+"""time-monorepo-reads.py QUORATE CLUSTER-DIR NAME BARE-REPOSITORY [PATTERN]
+
+Times single requests, without a client's work, to a repository that was imported from a bare one.
+Each line has milliseconds: a reader's first request, and then the medians of a reader, an admin and local stock Git.
+A checkout's line has the processor milliseconds of the nodes and the gateway for each new commit.
+"""
+import http.client, json, os, random, re, statistics, subprocess, sys, time
+
+quorate, folder, name, bare = sys.argv[1:5]
+pattern = (sys.argv[5:] or ['.'])[0]
+cluster = json.load(open(folder + '/cluster.json'))
+run = lambda *a: subprocess.check_output(a, text=True, errors='replace').strip()
+git = lambda *a: run('git', '-C', bare, *a)
+admin = cluster['token']
+reader = run(quorate, 'token', 'create', '--dir', folder, '--repo', '*', '--scope', 'read', '--subject', 'ci')
+main = git('rev-list', '--first-parent', 'HEAD').split()
+random.seed(os.environ.get('SEED'))
+absent = lambda: os.urandom(20).hex()
+connection = http.client.HTTPConnection(cluster['urls'][0][7:], timeout=600)
+
+
+def processor_ms():
+    children = lambda pid: sum(map(int, open('/proc/%d/stat' % pid).read().rsplit(')')[1].split()[13:15])) * 10
+    return sum(time.clock_gettime(~p['pid'] << 3 | 2) * 1000 + children(p['pid']) for p in cluster['processes'])
+
+
+def request(token, path, body=None, kind='application/json', statuses=(200,)):
+    began = time.time()
+    connection.request('POST' if body else 'GET', path, body, {'Authorization': 'Bearer ' + token, 'Git-Protocol': 'version=2', 'Content-Type': kind})
+    response = connection.getresponse()
+    start = response.read(300)
+    while response.read(1 << 20):
+        pass
+    assert response.status in statuses, (path, response.status, start)
+    return (time.time() - began) * 1000, start
+
+
+def stock(args, body=None):
+    began = time.time()
+    subprocess.run(['git', '-C', bare, '-c', 'uploadpack.allowFilter=true', '-c', 'uploadpack.allowAnySHA1InWant=true', *args], input=body or b'',
+                   stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, env={**os.environ, 'GIT_PROTOCOL': 'version=2'})
+    return (time.time() - began) * 1000
+
+
+def fetch(lines, repo=name, refused=False):
+    packet = lambda s: b'%04x' % (len(s) + 5) + s.encode() + b'\n'
+    body = packet('command=fetch') + b'0001' + b''.join(map(packet, ['thin-pack', 'ofs-delta', 'no-progress'] + lines)) + b'0000'
+
+    def ask(token):
+        ms, start = request(token, '/%s.git/git-upload-pack' % repo, body, 'application/x-git-upload-pack-request')
+        assert (b'ERR ' in start) == refused, start
+        return ms
+    return ask, lambda: stock(['upload-pack', '--stateless-rpc', '.'], body)
+
+
+def api(path, args, body=None, statuses=(200,)):
+    return lambda token: request(admin if body else token, '/api/v1/repos/%s/-/%s' % (name, path), body and json.dumps(body), statuses=statuses)[0], lambda: stock(args)
+
+
+def case(label, count, make, stock_count=None):
+    """The reader and the admin ask different questions, so that neither is given the other's answer from a cache."""
+    if not re.search(pattern, label):
+        return
+    questions = [make() for _ in range(1 + 2 * count)]
+    first, read, admins = questions[0][0](reader), [], []
+    for i in range(count):
+        read.append(questions[1 + 2 * i][0](reader))
+        admins.append(questions[2 + 2 * i][0](admin))
+    local = [0] if os.environ.get('NO_STOCK') else [q[1]() for q in questions[1:][:stock_count]]
+    print('%s %.0f/%.1f/%.1f/%.1f' % (label, first, *map(statistics.median, (read, admins, local))), *(['%.1f' % ms for ms in read] if os.environ.get('EACH') else []), flush=True)
+
+
+def checkouts(label, repos):
+    costs = []
+    for repo in repos:
+        ask = fetch(['want ' + main[next(tips)], 'deepen 1', 'done'], repo)[0]
+        before = processor_ms()
+        ask(reader)
+        costs.append('%.0f' % (processor_ms() - before))
+    print(label, *costs, flush=True)
+
+
+tips = iter(range(30, 0, -1))
+if re.search(pattern, 'checkout'):
+    checkouts('checkout', [name] * 4)
+if re.search(pattern, 'fork'):
+    forks = ['%s~%s' % (name, absent()[:8]) for _ in range(3)]
+    for fork in forks:
+        run(quorate, 'repo', 'fork', '--dir', folder, name, fork)
+    checkouts('fork', forks)
+    for fork in forks:
+        run(quorate, 'repo', 'purge', '--dir', folder, '--yes', fork)
+
+listed, near, old = {}, lambda: random.randrange(2, 60), len(main) * 6 // 10
+
+
+def listing(*args):
+    if args not in listed:
+        listed[args] = git(*args).split('\n')
+    return listed[args]
+
+
+def old_files():
+    entries = listing('ls-tree', '-r', main[old])
+    at = random.randrange(len(entries) - 50)
+    return fetch(['want ' + e.split()[2] for e in entries[at:at + 50] if ' blob ' in e] + ['filter blob:none', 'done'])
+
+
+def patch():
+    at = random.randrange(3000)
+    return api('compare?patches=true&head=' + main[at], ['diff-tree', '-r', '-p', '-M', main[at + 1], main[at]])
+
+
+def merge():
+    if os.environ.get('MERGES'):  # The sides of a history's own merges, for one without open branches.
+        ours, source = random.choice(listing('log', '--first-parent', '--merges', '-500', '--format=%P')).split()[:2]
+        branch = 'm' + absent()[:8]
+        run(quorate, 'repo', 'update', '--dir', folder, name, 'refs/heads/' + branch, '--old', '0' * 40, '--new', ours)
+    else:
+        branches = listing('for-each-ref', '--sort=-committerdate', '--count=300', '--no-merged=HEAD', '--format=%(objectname)', 'refs/heads')
+        branch, ours, source = git('symbolic-ref', '--short', 'HEAD'), main[0], random.choice(branches)
+    return api('merge', ['merge-tree', '--write-tree', ours, source], {'branch': branch, 'old': ours, 'source': source, 'dry_run': True, 'message': 'm'}, (200, 409))
+
+
+def about_a_file(route, args):
+    path = random.choice([p for p in listing('ls-tree', '-r', '--name-only', 'HEAD') if re.fullmatch(r'[\w./-]+\.\w+', p)])
+    return api(route + path, args + ['HEAD', '--', path])
+
+
+def archive():
+    path = random.choice([p for p in listing('ls-tree', '-r', '-d', '--name-only', 'HEAD') if re.fullmatch(r'[\w-]+/[\w-]+', p)])
+    return api('archive?path=' + path, ['archive', '--format=tar.gz', 'HEAD', path])
+
+
+case('own-commits', 25, lambda: fetch(['want ' + main[0]] + ['have ' + absent() for _ in range(3)] + ['have ' + c for c in main[random.randrange(2, 6):][:13]]), 5)
+case('follow', 25, lambda: fetch(['want ' + main[0], 'have ' + main[random.randrange(1, 4)]]), 5)
+case('old-files', 25, old_files, 5)
+case('absent', 9, lambda: fetch(['want ' + absent(), 'done'], refused=True))
+case('api-404', 9, lambda: api('commits?rev=' + absent(), ['cat-file', '-e', absent()], statuses=(404,)))
+case('old-branch', 3, lambda: fetch(['want ' + main[old + near()], 'have ' + main[0], 'done']), 3)
+case('behind', 2, lambda: fetch(['want ' + main[0], 'have ' + main[len(main) // 50 + near()], 'done']), 2)
+case('patch', 25, patch)
+case('merge', 15, merge)
+case('log', 5, lambda: about_a_file('commits?limit=20&path=', ['log', '-20']))
+case('blame', 5, lambda: about_a_file('blame?path=', ['blame']))
+case('archive', 2, archive)

@@ -86,6 +86,9 @@ type Repo struct {
 	SharedGitDir func(needs []git.ID) (path string, dir Dir, err error)
 	// VerifyPacks checks Source's packs and their indexes. It trusts a recent check of a large file.
 	VerifyPacks func() error
+	// Resume, unless nil, is offered the search at which a small question has given up. If it runs that on this or a later state,
+	// Cache gains what such questions need.
+	Resume func(search func(context.Context, *Repo) error)
 
 	effort Effort
 }

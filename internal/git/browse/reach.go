@@ -139,12 +139,26 @@ func (r *reader) strikeReached(left objectSet, effort Effort) error {
 		return nil
 	}
 	err := r.search(left, effort)
+	if r.small && errors.Is(err, git.ErrLarge) && r.repo.Resume != nil {
+		r.repo.Resume(laterSearch(maps.Clone(left), slices.Clone(r.shallows()), effort))
+	}
 	if errors.As(err, new(*failure)) { // One branch's history is over a limit. That must not cost a reader the other branches.
 		if listing := r.strikeTips(left, math.MaxInt); listing != nil || len(left) == 0 {
 			return listing
 		}
 	}
 	return err
+}
+
+// laterSearch returns a search that is run only for what it leaves in the cache.
+func laterSearch(left objectSet, shallows []git.ID, effort Effort) func(context.Context, *Repo) error {
+	return func(ctx context.Context, repo *Repo) error {
+		repo.Shallows = shallows
+		r := repo.newReader(ctx)
+		defer r.Close()
+		defer r.chargeIndex()
+		return r.search(left, effort)
+	}
 }
 
 func (r *reader) search(left objectSet, effort Effort) error {
