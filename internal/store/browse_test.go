@@ -40,6 +40,7 @@ func TestAReplicaThatKeepsGivingUpASearchFinishesItAlone(t *testing.T) {
 
 func TestReadsShareAFolderForGitWhileItHasTheirCommits(t *testing.T) {
 	n, client := started(t, Options{})
+	client.Commit("attributes", ".gitattributes", patchesByGit)
 	patch := func(commit git.ID) {
 		t.Helper()
 		v := n.view(demo)

@@ -18,6 +18,9 @@ import (
 	"quorate/internal/protocol/pb"
 )
 
+// patchesByGit is a line of .gitattributes with which the node leaves every patch to stock Git.
+const patchesByGit = "* diff\n"
+
 // flipKind makes a commit's entry in demo's one pack a blob's.
 func flipKind(n *node, id git.ID) { alterEntry(n, id, func(entry []byte) { entry[0] ^= 0x20 }) }
 
@@ -38,7 +41,7 @@ func TestDamageThatAReadCouldPassOverIsReported(t *testing.T) {
 	t.Parallel()
 	client := gittest.New(t, git.SHA1)
 	client.Git("config", "pack.window", "0") // Only an entry that is no delta has a kind.
-	root := client.Commit("root", append(manyFiles(), ".gitattributes", "version export-subst\n", "version", "$Format:%(describe)$\n")...)
+	root := client.Commit("root", append(manyFiles(), ".gitattributes", "version export-subst\n"+patchesByGit, "version", "$Format:%(describe)$\n")...)
 	for i := range 3 {
 		client.Commit("more", "text", fmt.Sprint("a line\n", i, "\n"))
 	}
@@ -107,7 +110,7 @@ func TestAnEntryThatBecomesAnotherValidOneMisleadsNoRead(t *testing.T) {
 	t.Parallel()
 	client := gittest.New(t, git.SHA1)
 	lines := func(word string) string { return strings.Repeat(word+" line\n", 20) }
-	client.Commit("root", "large", noise(8<<20), "base", lines("right"), "decoy", lines("wrong"), "old", lines("moved"))
+	client.Commit("root", ".gitattributes", patchesByGit, "large", noise(8<<20), "base", lines("right"), "decoy", lines("wrong"), "old", lines("moved"))
 	client.Git("mv", "old", "new")
 	client.Commit("rename", "new", lines("moved")+"more\n")
 	tip := client.Commit("delta", "text", lines("right")+"more\n")

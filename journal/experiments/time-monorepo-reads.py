@@ -81,11 +81,11 @@ def checkouts(label, repos):
     print(label, *costs, flush=True)
 
 
-tips = iter(range(30, 0, -1))
+tips, count = iter(range(30, 0, -1)), int(os.environ.get('CHECKOUTS', 3))
 if re.search(pattern, 'checkout'):
-    checkouts('checkout', [name] * 4)
+    checkouts('checkout', [name] * (1 + count))
 if re.search(pattern, 'fork'):
-    forks = ['%s~%s' % (name, absent()[:8]) for _ in range(3)]
+    forks = ['%s~%s' % (name, absent()[:8]) for _ in range(count)]
     for fork in forks:
         run(quorate, 'repo', 'fork', '--dir', folder, name, fork)
     checkouts('fork', forks)

@@ -1,6 +1,7 @@
 package browse
 
 import (
+	"errors"
 	"slices"
 
 	"quorate/internal/git"
@@ -44,9 +45,6 @@ func (r *reader) compare(revs []object, page page, q *pb.Browse_Compare) error {
 }
 
 func (r *reader) compareFiles(before, after git.ID, page page, patches bool) error {
-	if patches && r.small {
-		return git.ErrLarge
-	}
 	files, err := r.changedFiles(before, after)
 	if err != nil {
 		return err
@@ -54,11 +52,17 @@ func (r *reader) compareFiles(before, after git.ID, page page, patches bool) err
 	has := func(status string) bool {
 		return slices.ContainsFunc(files, func(f *pb.Browsed_File) bool { return f.Status == status })
 	}
-	if len(files) > 0 && (patches || has("A") && has("D")) { // One may have been renamed to the other.
+	if has("A") && has("D") { // One may have been renamed to the other.
+		return r.diff(before, after, page, patches)
+	}
+	if start, end := page.of(len(files)); patches && start < end {
+		err = r.addPlainPatches(files[start:end], before, after)
+	}
+	if errors.Is(err, errNotPlain) {
 		return r.diff(before, after, page, patches)
 	}
 	r.setFiles(files, page)
-	return nil
+	return err
 }
 
 // setFiles puts a page of a comparison's files in the answer.

@@ -17,7 +17,7 @@ import (
 // MaxConflicts bounds the paths that a conflict names.
 const MaxConflicts = 1000
 
-// merger brings one commit into another. The merging itself is stock Git's, which follows renames.
+// merger brings one commit into another. Unless that is plain, the merging itself is stock Git's, which follows renames.
 type merger struct {
 	*made
 	q *pb.Browse_Merge
@@ -70,7 +70,7 @@ func (m *merger) run(ours, theirs git.ID) (git.ID, error) {
 	if d.Behind > 0 {
 		err := m.checkSize(d.Bases[0], len(d.Bases) == 1)
 		if err == nil && len(d.Bases) == 1 {
-			tree, err = m.mergeTrees(h.Tree(d.Bases[0]), step{ours, h.Tree(m.ours)}, step{theirs, tree})
+			tree, err = m.mergeOnBase(h.Tree(d.Bases[0]), step{ours, h.Tree(m.ours)}, step{theirs, tree})
 		} else if err == nil {
 			m.r.sized.all = true // Git merges the bases first, and looks for renames in trees that only it knows.
 			tree, err = m.mergeCommits(m.r.readGit, step{ours, h.Tree(m.ours)}, step{theirs, tree})
@@ -92,9 +92,6 @@ func (m *merger) run(ours, theirs git.ID) (git.ID, error) {
 // checkSize refuses sides that differ from their base in more than MaxChanges. If Git is to merge only
 // their trees, and will pass over what the branch alone has changed, that does not count.
 func (m *merger) checkSize(base graph.Commit, onlyTrees bool) (err error) {
-	if m.r.small {
-		return git.ErrLarge
-	}
 	h := m.r.history()
 	if err = m.r.checkChanges(h.Tree(base), h.Tree(m.theirs)); err == nil && onlyTrees {
 		m.overlap, err = m.r.overlapOf(h.Tree(base), h.Tree(m.ours), h.Tree(m.theirs))
@@ -107,6 +104,16 @@ func (m *merger) checkSize(base graph.Commit, onlyTrees bool) (err error) {
 
 // step is a commit with its tree.
 type step struct{ commit, tree git.ID }
+
+// mergeOnBase is mergeTrees for the two sides themselves, and does without Git if it can.
+func (m *merger) mergeOnBase(base git.ID, ours, theirs step) (git.ID, error) {
+	if m.overlap != nil {
+		if tree, err := m.mergePlainly(base, ours.tree, theirs.tree); !errors.Is(err, errNotPlain) {
+			return tree, err
+		}
+	}
+	return m.mergeTrees(base, ours, theirs)
+}
 
 // mergeTrees merges two trees as in a checkout of ours, adds the new objects, and returns the tree. Base may be zero.
 // The repository has the three, or they have been added.

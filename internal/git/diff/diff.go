@@ -4,7 +4,7 @@
 // result follows from the choice. So this package makes the choices that Git's
 // merges make (a histogram diff, with each change then slid as far down as it
 // goes), and gives up where Git would turn to another algorithm.
-// Replicas vote on its results: a change to one needs a new protocol.RulesVersion.
+// Replicas vote on its results, other than Unify's: a change to one needs a new protocol.RulesVersion.
 package diff
 
 import (
@@ -38,6 +38,8 @@ type text struct {
 }
 
 func (t *text) slice(s span) string { return t.data[t.starts[s.start]:t.starts[s.end]] }
+
+func (t *text) line(at int) string { return t.slice(span{at, at + 1}) }
 
 // numbering gives equal lines equal numbers, counted from zero.
 type numbering map[string]int32
@@ -73,6 +75,8 @@ type side struct {
 	changed []bool
 }
 
+func newSide(t *text) side { return side{t.lines, make([]bool, len(t.lines)+1)} }
+
 // comparison finds the changed lines of two texts.
 type comparison struct {
 	old, new side
@@ -84,8 +88,7 @@ type comparison struct {
 // compare returns the hunks that make one text of another. They may differ only within region.
 func compare(n numbering, from, to *text, region hunk) ([]hunk, error) {
 	c := comparison{
-		old:   side{from.lines, make([]bool, len(from.lines)+1)},
-		new:   side{to.lines, make([]bool, len(to.lines)+1)},
+		old: newSide(from), new: newSide(to),
 		first: make([]int32, len(n)), count: make([]int32, len(n)), next: make([]int32, len(from.lines)),
 	}
 	for regions := []hunk{region}; len(regions) > 0; {
@@ -104,8 +107,8 @@ func compare(n numbering, from, to *text, region hunk) ([]hunk, error) {
 			hunk{span{r.old.start, common.old.start}, span{r.new.start, common.new.start}},
 			hunk{span{common.old.end, r.old.end}, span{common.new.end, r.new.end}})
 	}
-	c.old.slideAll(c.new)
-	c.new.slideAll(c.old)
+	c.old.slideAll(c.new, nil)
+	c.new.slideAll(c.old, nil)
 	return c.hunks(), nil
 }
 
@@ -207,10 +210,11 @@ func (s side) before(end int) span {
 
 // slideAll settles the place of each run of changed lines. The runs of the two
 // sides, empty ones included, pair off, as both have the same unchanged lines.
-func (s side) slideAll(other side) {
+// Unless indented is nil, it is the side's text, whose indentation places the runs that face no change.
+func (s side) slideAll(other side, indented *text) {
 	for p := (slider{s, other, s.after(0), other.after(0)}); ; p.run, p.facing = s.after(p.run.end+1), other.after(p.facing.end+1) {
 		if p.run.len() > 0 {
-			p.settle()
+			p.settle(indented)
 		}
 		if p.run.end == len(s.lines) {
 			return
@@ -225,15 +229,15 @@ type slider struct {
 }
 
 // settle joins the run to all that it can reach, and leaves it at the
-// lowest place where it faces a change, or else at the lowest of all.
-func (p *slider) settle() {
-	facesChange := false
+// lowest place where it faces a change, or else at the neatest or the lowest of all.
+func (p *slider) settle(indented *text) {
+	facesChange, highestEnd := false, 0
 	for size := 0; size != p.run.len(); {
 		size = p.run.len()
 		for p.canRise() {
 			p.rise()
 		}
-		facesChange = p.facing.len() > 0
+		facesChange, highestEnd = p.facing.len() > 0, p.run.end
 		for p.canSink() {
 			p.sink()
 			facesChange = facesChange || p.facing.len() > 0
@@ -241,6 +245,11 @@ func (p *slider) settle() {
 	}
 	for facesChange && p.facing.len() == 0 {
 		p.rise()
+	}
+	if !facesChange && indented != nil {
+		for end := indented.neatestEnd(p.run, highestEnd); p.run.end > end; {
+			p.rise()
+		}
 	}
 }
 

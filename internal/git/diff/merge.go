@@ -50,14 +50,7 @@ const contextLines = 3
 func AppendPatch(patch, before, after []byte) ([]byte, error) {
 	n := newNumbering(before)
 	from, to := n.split(before), n.split(after)
-	r := whole(from, to)
-	for r.old.len() > 0 && r.new.len() > 0 && from.lines[r.old.start] == to.lines[r.new.start] {
-		r.old.start, r.new.start = r.old.start+1, r.new.start+1
-	}
-	for r.old.len() > 0 && r.new.len() > 0 && from.lines[r.old.end-1] == to.lines[r.new.end-1] {
-		r.old.end, r.new.end = r.old.end-1, r.new.end-1
-	}
-	hunks, err := compare(n, from, to, r)
+	hunks, err := compare(n, from, to, whole(from, to).trimmed(from.lines, to.lines))
 	done := 0
 	for i, h := range hunks {
 		next := len(from.lines)
@@ -75,7 +68,7 @@ func AppendPatch(patch, before, after []byte) ([]byte, error) {
 func (t *text) appendLines(patch []byte, sign string, lines span) []byte {
 	for i := lines.start; i < lines.end; i++ {
 		patch = append(patch, sign...)
-		for _, c := range []byte(t.slice(span{i, i + 1})) {
+		for _, c := range []byte(t.line(i)) {
 			if c != ' ' && c != '\t' && c != '\n' && c != '\r' {
 				patch = append(patch, c)
 			}
