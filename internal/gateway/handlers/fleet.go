@@ -80,7 +80,13 @@ func (s *Server) trustNodes(c *call) error {
 	if len(request.Nodes) == 0 {
 		return errNoNode
 	}
-	return c.done(s.Admin().Trust(c.Context(), request))
+	if err := s.Admin().Trust(c.Context(), request); err != nil {
+		return err
+	}
+	return c.done(s.Admin().AwaitTrusted(c.Context(), request.Nodes, func() bool {
+		s.Access.AwaitChanges()
+		return s.Access.InDoubt()
+	}))
 }
 
 func (s *Server) pinRepo(c *call) error {

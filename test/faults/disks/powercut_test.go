@@ -1,14 +1,17 @@
 package disks_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git/gittest"
 	"quorate/test/faults/trial"
+	"quorate/test/harness"
 )
 
 // These run the manual's recipe for a power cut.
@@ -50,6 +53,36 @@ func TestTrustedDisksServeAfterAPowerCutWithoutControlOrAnOperator(t *testing.T)
 	for _, node := range trial.Nodes {
 		require.Zero(t, c.Rejoins(node))
 	}
+}
+
+// Node2 shows node1 that its disk is old, and node3 stays down. So no word makes a majority, of a group or for the rights.
+func TestTrustFailsIfItCannotEndTheOutage(t *testing.T) {
+	c := trial.New(t)
+	work := c.NewRepo("repo")
+	c.AwaitHealth()
+	putBack := snapshotMachine(c, "node1")
+	c.Stop("node1")
+	restart(c, "node1")
+	c.AwaitHealth()
+	c.Pause(trial.Nodes...)
+	c.Kill("node1", "node2", "node3", "control1", "gateway1", "gateway2")
+	putBack()
+	restart(c, "control1", "node1", "node2", "gateway1", "gateway2")
+	awaitLog(c, "node1", "joins as a new member")
+	harness.Eventually(t, func() error { // At first it is refused for nodes that have yet to report.
+		said := c.Try("nodes", "trust", "node1", "node2", "--accept-loss")
+		require.NotZero(t, said.Code, said.Stdout)
+		for _, part := range []string{"the disk of node1 is empty or old", "groups of node2 still wait", "cannot tell who has access", "control reopen"} {
+			if !strings.Contains(said.Stderr, part) {
+				return errors.New(said.Stderr)
+			}
+		}
+		return nil
+	})
+
+	restart(c, "node3")
+	work.Commit("A")
+	eventuallyPush(t, work)
 }
 
 // forgetIn restarts processes without their memory of the nodes' disks.
