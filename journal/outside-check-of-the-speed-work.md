@@ -120,9 +120,9 @@ It also kept pruned files whose pointers came later: on a hidden reference, unde
 | A rename stopped a repository's post-receive scripts, if a call was still due | Fixed, and tried again |
 | The `create` scope could rename a repository away from its own pre-receive script, push, and rename it back | Fixed, and tried again |
 | The new `restore` and `repo erase` failed at a gateway of 0.7.0 | Fixed, and tried again |
-| Files of Git LFS that a fork keeps from a purged parent count for no tenant | [Open](bugs/inherited-lfs-files-count-for-nobody.md) |
+| Files of Git LFS that a fork keeps from a purged parent count for no tenant | [Fixed](bugs/inherited-lfs-files-count-for-nobody.md) |
 | A client that skips the advertisement gets about nine times its tenant's rate | Open. The manual now says so |
-| `nodes trust` reports success for a node that has found its own disk old, and five seconds later clients were still refused | Open. The runbook now says so |
+| `nodes trust` reports success for a node that has found its own disk old, and five seconds later clients were still refused | [Fixed](bugs/trust-succeeds-without-a-majority.md) |
 
 Two of the checkers' alarms were no bugs. One took a broken connection's empty answer for a refusal. In the other, every node was down, so a gateway went by its last count and refused a fork after a delete, as the manual says it may.
 

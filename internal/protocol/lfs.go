@@ -10,13 +10,22 @@ import (
 // The table also has a row for each repository that has uploaded to it, with the bytes that count against that one's quota.
 const LFSFilesRef = InheritedTableRefs + "lfs"
 
-// LFSUsage is the row that adds up what was uploaded to one repository. A fork inherits its parent's too, and never reads that.
+// LFSUsage is the row that adds up a table's files that were uploaded to one repository.
+// A fork inherits its parent's too, which counts toward the fork's tenant once the parent is purged.
 type LFSUsage struct {
 	Bytes int64 `json:"bytes"`
+	// Generation is the repository's at its first upload. It tells the row from that of a purged repository of the same name.
+	Generation uint64 `json:"generation"`
 }
 
-// LFSUsageKey returns the key of that row. It is no file's id, as it is not hexadecimal.
-func LFSUsageKey(repo string) string { return fmt.Sprintf("used%x", sha256.Sum256([]byte(repo))) }
+// LFSPayer stands for a repository in the rows of the files that were uploaded to it.
+func LFSPayer(repo string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(repo))) }
+
+// LFSUsageKey returns the key of a repository's LFSUsage.
+func LFSUsageKey(repo string) string { return LFSPayersKey(LFSPayer(repo)) }
+
+// LFSPayersKey is LFSUsageKey for an LFSPayer. It is no file's id, as it is not hexadecimal.
+func LFSPayersKey(payer string) string { return "used" + payer }
 
 // FamilyOfLFSFolder undoes LFSFolder.
 func FamilyOfLFSFolder(folder string) (family string, ok bool) {

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,7 +13,6 @@ import (
 	"quorate/internal/config"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/services/tenants"
-	"quorate/internal/tools/knownissue"
 	"quorate/test/harness"
 )
 
@@ -103,21 +101,45 @@ func TestATenantIsHeldToItsLimits(t *testing.T) {
 
 	t.Run("files that a fork keeps", func(t *testing.T) {
 		c := c.For(t)
-		c.Quorate("tenant", "set", "heir/")
-		c.NewRepo("heir/app")
-		c.LFS(c.Token, 0, "heir/app").Upload(noise(300_000))
-		c.Quorate("repo", "fork", "heir/app", "heir/app~1")
-		c.Quorate("repo", "purge", "heir/app", "--yes")
-		awaitUsage(t, c, "heir/", func(u types.Tenant) bool { return u.Repos == 1 })
-		var broken error
-		for range 200 { // A node may count the purge before it has published it.
-			if u := usage(t, c, "heir/"); u.Bytes < 300_000 {
-				broken = fmt.Errorf("only %d bytes count", u.Bytes)
-				break
-			}
-			time.Sleep(harness.Timeout / 200)
+		const size = 300_000
+		upload := func(repo string) { c.LFS(c.Token, 0, repo).Upload(noise(size)) }
+		awaitFiles := func(prefix string, files uint64) {
+			t.Helper()
+			awaitUsage(t, c, prefix, func(u types.Tenant) bool { return u.Bytes/size == files })
 		}
-		knownissue.Expect(t, "inherited-lfs-files-count-for-nobody", "bytes count", broken)
+		c.Quorate("tenant", "set", "heir/")
+		c.Quorate("tenant", "set", "guest/")
+		c.Quorate("repo", "create", "heir/app", "--object-format=sha256")
+		upload("heir/app")
+		c.Quorate("repo", "fork", "heir/app", "heir/app~1")
+		c.Quorate("repo", "fork", "heir/app", "guest/app")
+		upload("heir/app")
+		c.Quorate("repo", "fork", "heir/app", "heir/app~2")
+		upload("heir/app~2")
+		c.Quorate("repo", "fork", "heir/app~2", "heir/app~3")
+		upload("heir/app")
+		awaitFiles("heir/", 4)
+		awaitFiles("guest/", 0)
+
+		c.Quorate("repo", "purge", "heir/app", "--yes") // No fork has its last file.
+		awaitFiles("heir/", 3)
+		awaitFiles("guest/", 1)
+		c.Quorate("repo", "create", "heir/app")
+		upload("heir/app")
+		upload("heir/app")
+		awaitFiles("heir/", 5) // A namesake does not stand in for the parent.
+		c.Quorate("repo", "purge", "heir/app~2", "--yes")
+		c.Quorate("tenant", "set", "heir/app~") // This one is counted from nothing.
+		awaitFiles("heir/app~", 3)
+		c.Quorate("repo", "delete", "heir/app~3")
+		awaitFiles("heir/", 3)
+		c.Quorate("repo", "prune", "heir/app~1", "--yes")
+		awaitFiles("heir/", 2)
+
+		c.Quorate("repo", "fork", "heir/app", "guest/lib")
+		c.Quorate("repo", "prune", "heir/app", "--yes")
+		awaitFiles("heir/", 0)
+		awaitFiles("guest/", 3)
 	})
 
 	t.Run("weights reach whatever shares out a process's time", func(t *testing.T) {

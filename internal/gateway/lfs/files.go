@@ -2,7 +2,6 @@ package lfs
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -52,8 +51,6 @@ func keptIn(rows tables.Rows, id string) (_ file, found bool, _ error) {
 	f, found, err := fileIn(rows, id)
 	return f, found && !f.Dropped, err
 }
-
-func payer(repo string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(repo))) }
 
 // key returns where a repository's file is in the store.
 func (f file) key(repo string) string {

@@ -38,17 +38,35 @@ func (s *Service) Prune(ctx context.Context, route gateway.Route) error {
 	for more := true; more && err == nil; more = listing.After != "" {
 		var page tables.Page
 		if page, err = s.Tables.List(ctx, t, listing); err == nil {
-			err = s.markDropped(ctx, t, slices.DeleteFunc(page.Keys, func(key string) bool { return !isID(key) }), named)
+			err = s.prunePage(ctx, t, page, named)
 		}
 		listing.After = page.Next
 	}
 	return err
 }
 
-func (s *Service) markDropped(ctx context.Context, t tables.Table, ids []string, named pointers) error {
-	usageKey := protocol.LFSUsageKey(t.Repo)
+// prunePage makes a write for each payer, as an update names all its rows beforehand.
+func (s *Service) prunePage(ctx context.Context, t tables.Table, page tables.Page, named pointers) error {
+	byPayer := map[string][]string{}
+	for _, id := range slices.DeleteFunc(page.Keys, func(key string) bool { return !isID(key) }) {
+		f, _, err := fileIn(page.Rows, id)
+		if err != nil {
+			return err
+		}
+		byPayer[f.Payer] = append(byPayer[f.Payer], id)
+	}
+	for payer, ids := range byPayer {
+		if err := s.markDropped(ctx, t, payer, ids, named); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Service) markDropped(ctx context.Context, t tables.Table, payer string, ids []string, named pointers) error {
+	usageKey := protocol.LFSPayersKey(payer)
 	return s.Tables.Update(ctx, t, append(slices.Clip(ids), usageKey), func(rows tables.Rows) (tables.Rows, error) {
-		used, err := usageIn(rows, t.Repo)
+		used, err := usageAt(rows, usageKey)
 		if err != nil {
 			return nil, err
 		}
@@ -57,18 +75,15 @@ func (s *Service) markDropped(ctx context.Context, t tables.Table, ids []string,
 			f, found, err := fileIn(rows, id)
 			if err != nil {
 				return nil, err
-			} else if !found || f.Dropped != named.has(id) {
+			} else if !found || f.Dropped != named.has(id) || f.Payer != payer { // Another payer has just uploaded it again.
 				continue
 			}
-			f.Dropped = !f.Dropped
-			if changed[id] = encodeRow(f); f.Payer != payer(t.Repo) {
-				continue
-			} else if f.Dropped {
+			if f.Dropped = !f.Dropped; f.Dropped {
 				used.Bytes -= f.Size
 			} else {
 				used.Bytes += f.Size
 			}
-			changed[usageKey] = encodeRow(used)
+			changed[id], changed[usageKey] = encodeRow(f), encodeRow(used)
 		}
 		return changed, nil
 	})

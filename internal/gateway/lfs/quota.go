@@ -14,10 +14,14 @@ import (
 )
 
 func usageIn(rows tables.Rows, repo string) (protocol.LFSUsage, error) {
-	if rows[protocol.LFSUsageKey(repo)] == nil {
+	return usageAt(rows, protocol.LFSUsageKey(repo))
+}
+
+func usageAt(rows tables.Rows, key string) (protocol.LFSUsage, error) {
+	if rows[key] == nil {
 		return protocol.LFSUsage{}, nil
 	}
-	return decodeRow[protocol.LFSUsage](rows[protocol.LFSUsageKey(repo)])
+	return decodeRow[protocol.LFSUsage](rows[key])
 }
 
 // allowance returns how many bytes of files the repository may have, which is what its Git objects leave of its quota.

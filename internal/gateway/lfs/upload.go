@@ -146,7 +146,7 @@ func (s *Service) add(c *Call, files ...file) error {
 			case err != nil:
 				return nil, err
 			case !found:
-				f.Payer, f.Dropped = payer(c.Repo), false
+				f.Payer, f.Dropped = protocol.LFSPayer(c.Repo), false
 				changed[f.ID], added = encodeRow(f), added+f.Size
 			case named.Suffix != f.Suffix: // Another upload of the same file has come first.
 				unnamed = append(unnamed, f)
@@ -158,7 +158,7 @@ func (s *Service) add(c *Call, files ...file) error {
 		} else if added > allowed-used.Bytes {
 			return nil, c.overQuota(added)
 		}
-		changed[protocol.LFSUsageKey(c.Repo)] = encodeRow(protocol.LFSUsage{Bytes: used.Bytes + added})
+		changed[protocol.LFSUsageKey(c.Repo)] = encodeRow(protocol.LFSUsage{Bytes: used.Bytes + added, Generation: cmp.Or(used.Generation, c.meta.Generation)})
 		return changed, nil
 	}
 	claim, err := s.claimRoom(c, size)

@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"maps"
 	"slices"
 	"strings"
@@ -43,6 +42,8 @@ type Service struct {
 	naming   sync.RWMutex
 	names    map[string][]string
 	anyNames atomic.Bool
+	// watched has the lender.written of each lender that has had no write since a census read it, by its stored name.
+	watched sync.Map
 }
 
 // Register implements streams.Service.
@@ -50,6 +51,9 @@ func (s *Service) Register(r grpc.ServiceRegistrar) { tenantspb.RegisterTenantsS
 
 // Changed is store.Options.Changed.
 func (s *Service) Changed(repo string) {
+	if written, is := s.watched.LoadAndDelete(repo); is {
+		written.(*atomic.Bool).Store(true)
+	}
 	s.markUnder(repo, repo)
 	for _, name := range s.namesOf(repo) {
 		s.markUnder(name, repo)
@@ -124,14 +128,18 @@ type census struct {
 	listed bool
 	repos  map[string]*replica
 	groups map[uint32]*tenantspb.Tally
+	// lenders is by stored name. Charged counts, for each size of an uploader's files, the replicas in use that answer for that much.
+	lenders map[string]*lender
+	charged map[uploader]map[uint64]uint64
 }
 
 // replica is one repository as it was last measured.
 type replica struct {
 	store.Size
 	group uint32
-	// fileBytes is what it has uploaded by Git LFS, as of Size.Files.
-	fileBytes uint64
+	// files is what it answers for, as of Size.Files. ParentChanged says that it must be read again all the same.
+	files         []uploads
+	parentChanged bool
 	// borrowers counts its forks that are in use.
 	borrowers int
 }
@@ -179,6 +187,7 @@ func (s *Service) censuses(prefixes []string) (all []*census) {
 			s.byName[prefix] = &census{
 				prefix: prefix, marked: map[string]struct{}{}, turn: make(chan struct{}, 1),
 				repos: map[string]*replica{}, groups: map[uint32]*tenantspb.Tally{},
+				lenders: map[string]*lender{}, charged: map[uploader]map[uint64]uint64{},
 			}
 		}
 		s.byName[prefix].askedAt, all = time.Now(), append(all, s.byName[prefix])
@@ -200,6 +209,19 @@ func (s *Service) update(ctx context.Context, c *census) (err error) {
 		s.markRenamed(c)
 		c.listed = err == nil
 	}
+	if err == nil {
+		err = s.measureMarked(ctx, c)
+	}
+	if err == nil { // In this order, a parent that is purged meanwhile is not missing from both.
+		err = s.markHeirs(c)
+	}
+	if err == nil {
+		err = s.measureMarked(ctx, c)
+	}
+	return err
+}
+
+func (s *Service) measureMarked(ctx context.Context, c *census) (err error) {
 	c.marking.Lock()
 	marked := c.marked
 	c.marked = map[string]struct{}{}
@@ -229,13 +251,17 @@ func (s *Service) measure(c *census, name string) error {
 		size = store.Size{Position: size.Position}
 	}
 	old := c.replica(name, s.Map.Group(name))
-	fileBytes := old.fileBytes
-	if !bytes.Equal(size.Files, old.Files) {
-		if fileBytes, err = s.fileBytes(name, size.Files); err != nil {
+	files := old.files
+	if !bytes.Equal(size.Files, old.Files) || size.ForkOf != old.ForkOf || old.parentChanged {
+		var inherits bool
+		if files, inherits, err = s.answersFor(c, name, size); err != nil {
 			return err
 		}
+		if !inherits || size.ForkOf != old.ForkOf {
+			c.leaveLender(name, old.ForkOf)
+		}
 	}
-	c.change(name, old, func() { old.Size, old.fileBytes = size, fileBytes })
+	c.change(name, old, func() { old.Size, old.files, old.parentChanged = size, files, false })
 	return nil
 }
 
@@ -282,40 +308,18 @@ func (c *census) add(name string, r *replica, times uint64) {
 		tally.Repos += times
 	}
 	if r.inUse() {
-		tally.Bytes += times * (r.Bytes + r.fileBytes)
+		tally.Bytes += times * r.Bytes
 	} else {
-		tally.DeletedBytes += times * (r.Bytes + r.fileBytes)
+		tally.DeletedBytes += times * r.Bytes
+	}
+	for _, u := range r.files {
+		if r.inUse() {
+			tally.Bytes += c.charge(u, times)
+		} else if u.by.key == protocol.LFSUsageKey(name) {
+			tally.DeletedBytes += times * u.bytes
+		}
 	}
 	if tally.Progress == 0 && tally.Bytes == 0 && tally.DeletedBytes == 0 {
 		delete(c.groups, r.group)
 	}
-}
-
-// fileBytes reads the row that adds up a repository's own files of Git LFS. A table that has no such row counts for nothing.
-func (s *Service) fileBytes(name string, table []byte) (uint64, error) {
-	if len(table) == 0 {
-		return 0, nil
-	}
-	view, err := s.Store.Read(name)
-	if err != nil {
-		return 0, err
-	}
-	defer view.Close()
-	found, err := view.Browse(AskFileBytes(name))
-	return FileBytesIn(found), err
-}
-
-// AskFileBytes returns the question for that row, of a repository with a stored name.
-func AskFileBytes(name string) *pb.Browse {
-	row := &pb.Browse_Objects{Paths: [][]byte{[]byte(protocol.RowPath(protocol.LFSUsageKey(name)))}, MaxBytes: 1 << 10, FromEvents: true}
-	return &pb.Browse{Revs: [][]byte{[]byte(protocol.LFSFilesRef)}, SeeHidden: true, What: &pb.Browse_Objects_{Objects: row}}
-}
-
-// FileBytesIn reads the answer to AskFileBytes.
-func FileBytesIn(found *pb.Browsed) uint64 {
-	var usage protocol.LFSUsage
-	for _, object := range found.GetObjects() {
-		_ = json.Unmarshal(object.Data, &usage)
-	}
-	return uint64(max(usage.Bytes, 0))
 }
