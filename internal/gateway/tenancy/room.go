@@ -6,6 +6,7 @@ package tenancy
 //
 // Invariants:
 //   - A write is refused only by a count that began after the write arrived. A delete therefore makes room at once.
+//     If that count lacks a group, the client is told to try again, and not that its tenant is full.
 //   - What a gateway has let through counts until a count begins after its end. So one gateway alone never passes a limit.
 //   - Each other gateway can pass it by a hundredth, and by its writes that are in flight.
 
@@ -22,6 +23,7 @@ import (
 
 	"quorate/internal/base/loop"
 	"quorate/internal/base/wake"
+	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/request"
 	"quorate/internal/services/tenants"
 )
@@ -65,6 +67,8 @@ type account struct {
 	// counted is from the last count, which began at countedAt. That is zero before the first.
 	counted   Amount
 	countedAt time.Time
+	// whole says that every group had a majority in that count. Otherwise counted may have what has since been deleted.
+	whole bool
 	// unseen has been let through, and may be missing from counted. Ended is the part of that which is no longer in flight.
 	unseen, ended Amount
 }
@@ -88,7 +92,7 @@ func (l *Limits) Applies(repo string) bool {
 	return false
 }
 
-// Take gives a write to a repository room under each of its tenants' limits. The caller must End the claim. A refusal is a *Full.
+// Take gives a write to a repository room under each of its tenants' limits. The caller must End the claim. A refusal is a *Full, or wraps router.ErrNoQuorum.
 func (l *Limits) Take(ctx context.Context, repo string, want Amount) (Claim, error) {
 	return l.TakeOver(ctx, "", repo, want)
 }
@@ -149,6 +153,8 @@ func (r *rooms) take(ctx context.Context, t *tenants.Tenant, want Amount) (*acco
 	}
 	if full == nil {
 		a.unseen = a.unseen.plus(want)
+	} else if !a.whole {
+		return nil, fmt.Errorf("%w: too few nodes answer to tell whether %s has room under its limits; try again later", router.ErrNoQuorum, t.Prefix)
 	}
 	return a, full
 }
@@ -229,6 +235,7 @@ func (l *Limits) count(ctx context.Context) {
 			known := a.counted.plus(ended[i])
 			counted = Amount{max(counted.Repos, known.Repos), max(counted.Bytes, known.Bytes)}
 		}
-		a.counted, a.countedAt, a.unseen, a.ended = counted, began, a.unseen.minus(ended[i]), a.ended.minus(ended[i])
+		a.counted, a.countedAt, a.whole = counted, began, whole
+		a.unseen, a.ended = a.unseen.minus(ended[i]), a.ended.minus(ended[i])
 	}
 }

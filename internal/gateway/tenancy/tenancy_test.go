@@ -14,6 +14,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/base/tenant"
+	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/services/tenants"
 )
@@ -98,6 +99,23 @@ func TestOneGatewayStopsExactlyAtTheLimitAndSeldomCounts(t *testing.T) {
 		require.True(t, c.create(t, 0), "a delete makes room at once")
 		c.outage.Store(true)
 		require.False(t, c.create(t, 0), "an outage makes none")
+	})
+}
+
+func TestOnlyAWholeCountSaysThatATenantIsFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, types.TenantLimits{Prefix: "a/", MaxRepos: 3})
+		take := func() error {
+			_, err := c.gateways[0].Take(t.Context(), "a/b", Amount{Repos: 1})
+			return err
+		}
+		c.fill(t, 1)
+		require.ErrorAs(t, take(), new(*Full))
+		c.repos.Add(^uint64(0))
+		c.outage.Store(true)
+		require.ErrorIs(t, take(), router.ErrNoQuorum)
+		c.outage.Store(false)
+		require.NoError(t, take())
 	})
 }
 
