@@ -8,7 +8,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 
 ### Open
 
-- [The files that a fork keeps from a purged parent count toward no tenant](bugs/inherited-lfs-files-count-for-nobody.md)
+None.
 
 ### Fixed
 
@@ -28,6 +28,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [`from` sent a merged branch again in full](bugs/clients10-from-resends-merged-branch.md)
 - [`from` sent the whole history of a branch that was 256 commits behind](bugs/clients7-from-resends-whole-branch.md)
 - [`nodes trust` exits 0 and does nothing for a node that has just started](bugs/trust-before-first-report.md)
+- [`nodes trust` exits 0 though clients are still refused](bugs/trust-succeeds-without-a-majority.md)
 - [`nodes unpin` lifted the pin of another repository](bugs/unpin-lifts-another-pin.md)
 - [`ok-to-stop` allowed a stop that made keyed writes fail](bugs/ok-to-stop-ignores-short-history.md)
 - [`regions unsent` listed pushes that had crossed, and not those that were lost](bugs/regions5-unsent-lists-wrong-pushes.md)
@@ -603,6 +604,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [The drain of a running node with a broken disk never ended](bugs/drain-of-broken-disk-never-ends.md)
 - [The entries of a snapshot that was never installed could hide an idempotency key](bugs/uninstalled-history-hides-a-key.md)
 - [The events of a restore's slices named hidden commits](bugs/restore-slices-show-hidden.md)
+- [The files that a fork keeps from a purged parent count toward no tenant](bugs/inherited-lfs-files-count-for-nobody.md)
 - [The first backup after a failback deleted the standby's earlier states](bugs/failback-expires-states.md)
 - [The first push after a switch could not be undone by its time](bugs/regions2-first-push-after-switch-cannot-be-undone-by-time.md)
 - [The first read of a long history passed the memory budget](bugs/first-read-of-long-history-passes-budget.md)

@@ -69,5 +69,5 @@ Such a push sends no more bytes or messages, as its name is left out. Whole push
 - A follower of a prefix goes by stored names, so it does not cache a repository that was transferred in. Its feed and its sweep would have to follow aliases.
 - The door of an overloaded gateway goes by the address and reads nothing. So the old owner's requests count toward the new owner's share until the handler turns them away.
 - A deleted parent whose only forks are other tenants' counts for nobody until its history ends. Charging the parent's tenant would let a stranger's fork use up its room.
-- `status` does not look for a repository whose alias was lost.
+- To find a repository whose alias was lost, each gateway lists all repositories once, at its first status after a reopening or a restart. It does not look for the aliases of former names, or of deleted repositories.
 - Aliases' rows stay for good, as tombstones' do.

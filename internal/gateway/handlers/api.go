@@ -89,7 +89,8 @@ type Server struct {
 	// routes maps a path, as openapi.yaml writes it, and a method to what answers them.
 	routes map[string]map[string]route
 	// level is Control.Level.
-	level func() uint32
+	level    func() uint32
+	searches nameSearches
 }
 
 // route is an endpoint and the scope that it needs: over the repository in its path or, if there is none, over all.

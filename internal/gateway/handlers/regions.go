@@ -14,6 +14,7 @@ import (
 func (s *Server) Status(ctx context.Context) *types.Status {
 	status := s.Admin().Status(ctx)
 	s.Region.AddStatus(ctx, status)
+	s.addLostNames(ctx, status)
 	return status
 }
 
