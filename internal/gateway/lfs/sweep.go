@@ -7,6 +7,7 @@ package lfs
 //
 // The wait is for an upload that has yet to get its row, a push that has yet to name its files, and a row that has moved
 // between two relatives while a census read them. It is counted in sweeps, so a clock that jumps ahead takes only a day off it.
+// One that goes back by half a day starts it again.
 
 import (
 	"context"
@@ -123,8 +124,8 @@ func (s *Service) sweep(ctx context.Context, store bucket.Bucket, family string,
 // next returns the tally after a sweep that has found some files spare.
 func (t tally) next(spare map[string]int64, now time.Time) tally {
 	next, step := tally{At: now, Sweeps: map[string]int{}}, 1
-	if since := now.Sub(t.At); since < 0 {
-		step = 0
+	if since := now.Sub(t.At); since <= -tallyGap { // Otherwise two gateways whose clocks are days apart would count a sweep each hour.
+		t.Sweeps, step = nil, 0
 	} else if since < tallyGap {
 		next.At, step = t.At, 0
 	}
