@@ -128,6 +128,19 @@ Two cures are written, and neither has been timed by itself, so neither is in th
 - `turns.patch` lets a tenant make two forks at once through each gateway, so its rate falls as the nodes slow down. Two may be too few for 250 a second on a slow disk.
 - `no-sync-of-links.patch` leaves out the sync of each file that a fork links to, and keeps those of its two folders. It needs the tests of power cuts first.
 
+## A client that skips Git's first request
+
+It can still reach eight times its rate at each gateway. Git carries nothing from one request of a command to the next, so a gateway cannot tell a stray POST from the rest of a command that began at another gateway.
+These rules were thought through, and none was built:
+
+| Rule | Why not |
+|---|---|
+| A later request that no first request here has paid for counts as a command | A balancer that alternates sends each push's GET to one gateway and its POST to another. A tenant at 60% of its rate would be refused |
+| Each first request earns eight later ones, and the rest get the plain rate | A batch of Git LFS is followed by 100 transfers, which would get an eighth of today's pace. A program that also sends first requests keeps its factor of nine |
+| Pushes' POSTs get a shared rate of their own | It needs slack so as not to cut commands off, and leaves the fetches, which cost more |
+
+Such a tenant still gets no more than its share of a busy machine.
+
 ## What still stands in the way
 
 - Tombstones' rows stay for good, and each hour a node reads all those that still have contents. At 100,000 forks an hour that is 34 million in 14 days. Short-lived forks want a shorter history of their own, which the 48 hours of idempotency keys forbid today.
