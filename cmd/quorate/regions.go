@@ -1,10 +1,12 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/alecthomas/kong"
@@ -54,8 +56,7 @@ func (c *promoteCommand) Run(s *session) error {
 		case done.Former == "":
 			fmt.Fprintln(w, "This cluster is the primary already.")
 		case c.Over != "":
-			fmt.Fprintf(w, "This cluster is the primary, without the pushes that only %s has. Once that region hears of this, it follows,\n"+
-				"and keeps those pushes: run `quorate regions unsent` there.\n", c.Over)
+			fmt.Fprintf(w, "This cluster is the primary, without the pushes that only %s has. %s\n", c.Over, whereThePushesAre(c.Over, status.Regions))
 		case done.Forced:
 			fmt.Fprintf(w, "This cluster is the primary, without the pushes that it had not copied. It was %s.\n"+
 				"Keep clients from %s until it can reach this cluster. It then follows, and keeps those pushes: see `quorate regions unsent`.\n", done.Progress, done.Former)
@@ -63,6 +64,15 @@ func (c *promoteCommand) Run(s *session) error {
 			fmt.Fprintf(w, "This cluster is the primary, and %s follows it. Nothing was lost.\n", done.Former)
 		}
 	})
+}
+
+// whereThePushesAre tells the operator what becomes of the pushes of a region that has been overruled.
+func whereThePushesAre(loser string, members []types.RegionStatus) string {
+	if slices.ContainsFunc(members, func(r types.RegionStatus) bool { return r.Name == loser }) {
+		return "Once that region hears of this, it follows,\nand keeps those pushes: run `quorate regions unsent` there."
+	}
+	return "It does not list that region as a member.\n" +
+		"A region that was removed never follows, and makes no unsent forks: get its pushes with `quorate export` before you delete its data."
 }
 
 type regionsCommand struct {
@@ -113,7 +123,11 @@ func (*regionsUnsentCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	return output(s.json, list, func(w io.Writer) {
+	status, err := s.GetStatus(s.ctx)
+	if err != nil {
+		return err
+	}
+	err = output(s.json, list, func(w io.Writer) {
 		for _, unsent := range list.Unsent {
 			fmt.Fprintf(w, "%s, kept in %s\n", unsent.Repository, unsent.KeptIn)
 			for _, e := range unsent.Events {
@@ -121,6 +135,11 @@ func (*regionsUnsentCommand) Run(s *session) error {
 			}
 		}
 	})
+	if err == nil && slices.ContainsFunc(status.Regions, func(r types.RegionStatus) bool { return r.Removed }) {
+		return errors.New("this region has been removed, so it cannot tell which of its pushes the primary lacks. " +
+			"If it has been the primary, get them with `quorate export` before you delete its data")
+	}
+	return err
 }
 
 func printRegions(w io.Writer, s *types.Status) {

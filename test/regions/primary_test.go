@@ -80,6 +80,7 @@ func TestARemovedPrimaryThatReturnsServesNothing(t *testing.T) {
 	gitFails(t, work, "has been removed", "ls-remote", a.Remote(0, "app"))
 	gitFails(t, work, "has been removed", "push", a.Remote(0, "app"), "main:rival")
 	require.NotContains(t, awaitStatus(t, a, "has been removed from the regions", "1 refusing reads too"), "promote")
+	a.Try("regions", "unsent").Fails(t, "quorate export")
 	a.Try("promote", "--accept-loss").Fails(t, "has been removed")
 }
 

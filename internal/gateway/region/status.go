@@ -134,7 +134,8 @@ func (r *Region) trouble(s *standing) (refuses string, _ *types.Problem) {
 		return types.RefusesAll, problem("Stop whichever of the two is not to be the primary, and `quorate regions remove` it at the other.", "%v", refusal)
 	case s.leads() && s.Phase == "":
 	case !s.leads() && r.isRemoved(s):
-		return types.RefusesAll, problem("Stop it. To follow again, make a new cluster with `--follow`.",
+		return types.RefusesAll, problem("Stop it. If it has been the primary, get its pushes with `quorate export` before you delete its data. "+
+			"To follow again, make a new cluster with `--follow`.",
 			"this cluster has been removed from the regions of %s, and refuses clients", s.Primary)
 	case s.Phase == "" && s.Yielded == 0 && said.term.Primary == s.Self && said.hello.GetYielded() == 0 && link.Age(said.at) < link.LookLasts:
 		return types.RefusesAll, problem("Run `quorate promote --accept-loss` at the one that has the later pushes.",
