@@ -93,7 +93,7 @@ func (s *Server) readablePage(c *call, listing inspect.Listing, partial bool) (p
 func (s *Server) EachRepo(ctx context.Context, each func(string, protocol.Position)) error {
 	for _, deleted := range []bool{false, true} {
 		for listing, more := (inspect.Listing{Limit: types.MaxRepoPage, Deleted: deleted}), true; more; {
-			next, err := s.listPage(ctx, listing, nil, func(name string, state *pb.State) {
+			next, err := s.listPage(ctx, listing, func(name string, state *pb.State) {
 				if !protocol.IsBare(state.Meta) {
 					each(name, protocol.Shown(state))
 				}
@@ -108,15 +108,15 @@ func (s *Server) EachRepo(ctx context.Context, each func(string, protocol.Positi
 }
 
 // listPage calls each for the repositories of one page. It returns the name that the next page follows, if there is one.
-// It fails if some have no quorum, unless there is an omitted to call.
-func (s *Server) listPage(ctx context.Context, listing inspect.Listing, omitted func(), each func(string, *pb.State)) (next string, _ error) {
-	return s.listSized(ctx, listing, omitted, func(name string, state *pb.State, _ *inspect.Size) { each(name, state) })
+// It fails if some have no quorum.
+func (s *Server) listPage(ctx context.Context, listing inspect.Listing, each func(string, *pb.State)) (next string, _ error) {
+	return s.listSized(ctx, listing, nil, func(name string, state *pb.State, _ *inspect.Size) { each(name, state) })
 }
 
 // eachListed is given a repository's size if the listing asks for it, and a node has told it.
 type eachListed = func(name string, state *pb.State, size *inspect.Size)
 
-// listSized is listPage with the sizes.
+// listSized is listPage with the sizes. If there is an omitted to call, it does that in place of failing.
 func (s *Server) listSized(ctx context.Context, listing inspect.Listing, omitted func(), each eachListed) (next string, _ error) {
 	return outwaitDoubling(ctx, s, func() (string, error) { return s.tryPage(ctx, listing, omitted, each) })
 }

@@ -132,7 +132,7 @@ func (s *Server) searchNames(era uint64) *nameSearch {
 func (s *Server) findLostNames(ctx context.Context) (found []string, whole bool) {
 	for listing := (inspect.Listing{Limit: types.MaxRepoPage}); len(found) < maxLostNames; {
 		var renamed []string
-		next, err := s.listPage(ctx, listing, nil, func(stored string, state *pb.State) {
+		next, err := s.listPage(ctx, listing, func(stored string, state *pb.State) {
 			if name := protocol.NameIn(state.Meta); name != "" && protocol.ReopeningID(s.Map.Config(s.Map.Group(name))) != 0 {
 				renamed = append(renamed, stored)
 			}

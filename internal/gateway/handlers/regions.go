@@ -20,7 +20,7 @@ func (s *Server) Status(ctx context.Context) *types.Status {
 
 // ListStates implements copying.Catalog.
 func (s *Server) ListStates(ctx context.Context, listing inspect.Listing, each func(string, *pb.State)) (next string, _ error) {
-	return s.listPage(ctx, listing, nil, each)
+	return s.listPage(ctx, listing, each)
 }
 
 // WithUnknownPast implements copying.Catalog.

@@ -25,7 +25,7 @@ func (s *Server) EachFork(ctx context.Context, family string, each func(name str
 		listing := inspect.Listing{Prefix: family + "~", Limit: types.MaxRepoPage, Deleted: deleted}
 		for more := true; more; more = listing.After != "" {
 			var err error
-			if listing.After, err = s.listPage(ctx, listing, nil, each); err != nil {
+			if listing.After, err = s.listPage(ctx, listing, each); err != nil {
 				return err
 			}
 		}

@@ -1,6 +1,7 @@
 package disks_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/test/faults/trial"
+	"quorate/test/harness"
 )
 
 func TestAWordForADiskDoesNotEndItsNextWait(t *testing.T) {
@@ -19,7 +21,12 @@ func TestAWordForADiskDoesNotEndItsNextWait(t *testing.T) {
 	awaitProblem(c, "restarted nodes that wait for node2")
 	awaitLog(c, "node1", "msg=serving")
 	awaitLog(c, "node3", "msg=serving")
-	c.Quorate("nodes", "trust", "--waiting", "--accept-loss")
+	harness.Eventually(t, func() error { // Control may still have the reports of their last start.
+		if said := c.Try("nodes", "trust", "--waiting", "--accept-loss"); said.Code != 0 {
+			return errors.New(said.Stderr)
+		}
+		return nil
+	})
 	c.Up()
 	c.AwaitHealth()
 
