@@ -146,3 +146,8 @@ Half of the emptied machine's nodes had nothing left to copy after 21 s, 90% aft
   Fifteen nodes share four processors here, and each gives way only to its own pushes, so a machine for each node would suffer less.
 - The busiest repository's generator fell behind at the start of one run of three, and recovered by itself after 25 s.
 - Nodes still call each other slow 70 to 110 times a second.
+
+## The busiest repository
+
+The question is what its commits wait for after a zone's fault. Its answers stop altogether for a second at a time, which is more like a timer than like load.
+On one machine, with a core for each node and round trips of 7 ms, a kill and a restart cost it 170 ms. So the cause needs the fleet's machines, and six of them with the same load on each should do.
