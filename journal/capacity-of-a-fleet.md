@@ -52,3 +52,7 @@ Under Zipf's law the first takes 7.6% of any load, which is 1,900 pushes a secon
 A repository has one entry in flight, so we guessed that a pack of megabytes holds up every push behind it. One repository took 2,500 pushes a second on a quiet machine, with three cores for each node, with and without packs over 50 KB.
 The p99 was 60, 25 and 34 ms with them, and 27, 28 and 18 without. Large packs add tens of milliseconds, not hundreds. On the fleet, its nodes were short of processors: they also had their share of all other repositories.
 Placing by load moves those away, but not within a run of 25 s.
+
+## Machines of eight processors
+
+The question is whether the busiest repositories stay within the p99 once a machine has room for one of them beside its share of the others, and what gives out next. 27 nodes are the fewest that should take 25,000 with a third to spare.
