@@ -56,3 +56,12 @@ Placing by load moves those away, but not within a run of 25 s.
 ## Machines of eight processors
 
 The question is whether the busiest repositories stay within the p99 once a machine has room for one of them beside its share of the others, and what gives out next. 27 nodes are the fewest that should take 25,000 with a third to spare.
+
+`8ae4e04c` ran on 27 nodes and 12 gateways, with eight generators. These are single runs, and each generator has its own p99.
+
+| Offered | Failed | The busiest repository's generator | Five others | The two that were robbed of 30% or more | Nodes' machines, busy |
+|---|---|---|---|---|---|
+| 25,000 | 10,352, all at one robbed generator | 155 | 86 to 111 | 154, and the timeout | 33 to 61% |
+| 30,000 | 0 | 288 | 148 to 216 | 279 and 601 | 36 to 71% |
+
+So the busiest repository fits. The robbed generators' bare round trips were 43 to 168 ms, so the next run needs more generators, with less for each to do.

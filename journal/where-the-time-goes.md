@@ -141,7 +141,7 @@ Half of the emptied machine's nodes had nothing left to copy after 21 s, 90% aft
 ### What stands in the way
 
 - **The busiest repository's commits take one to two seconds, for five seconds after a zone's return, kill or restart.** Failover is not the cause, and no throttle was logged. Its members' machines were 75 to 97% busy then, and each process had two threads.
-  After the restart its first member was the busiest. We guess that coordination went back to that node while it was cold, but the logs cannot show it.
+  After the restart its first member was the busiest. We guessed that coordination went back to that node while it was cold. That was wrong: see below.
 - **A return's catching up takes every zone's processors at once.** The machines went from 41% busy to 70% for two seconds, in all three zones. Of the other repositories' slow pushes, three quarters came in that first second.
   Fifteen nodes share four processors here, and each gives way only to its own pushes, so a machine for each node would suffer less.
 - The busiest repository's generator fell behind at the start of one run of three, and recovered by itself after 25 s.
@@ -151,3 +151,30 @@ Half of the emptied machine's nodes had nothing left to copy after 21 s, 90% aft
 
 The question is what its commits wait for after a zone's fault. Its answers stop altogether for a second at a time, which is more like a timer than like load.
 On one machine, with a core for each node and round trips of 7 ms, a kill and a restart cost it 170 ms. So the cause needs the fleet's machines, and six of them with the same load on each should do.
+
+Ninety nodes ran on six machines of four processors, with 150,000 repositories at 400 pushes a second, and one more of 30,000 references at 330. A throw-away build logged each of that repository's messages and tasks, and its nodes' threads' time on and off a processor.
+The stall came at the first try, and was no timer.
+
+| Its coordinator, in one second | Processor time, ms | Its threads waited for a processor, ms | A run's wait in the node, at p90 | Entries committed |
+|---|---|---|---|---|
+| Calm | 540 | 870 | 4 ms | 130 |
+| The cut has healed | 465 | 2,240 | 638 ms | 3 |
+| The killed zone has started | 360 | 2,130 | 603 ms | 11 |
+
+**The node is starved by its 14 neighbours.** It needs over half a processor, and the kernel gives it a fifteenth of the machine as soon as all of them have work. They all have, for about a second and a half, when their partners return:
+a surviving machine then did 1.2 processor seconds more, of which listing groups was 0.45. Within one process pushes come first, but no process can put another's first.
+
+Two things then make it worse, and neither is the cause. Ballots that are 100 ms old are sent again with their packs, which doubled the messages. The excuse for a backlog did not hold them back, since it goes by a majority, and the stale replica has none.
+And each task that loses its processor is taken for one that blocks.
+
+So the cure is to [do less at a return, and to begin slowly](who-compares.md). These are single runs, with the median and the 97th percentile of that repository's pushes in the worst second, in ms. Calm was 45 and 100.
+
+| | `2d568ce2`, twice | `e7c5f416` |
+|---|---|---|
+| The cut heals | 1,352 and 1,876; 1,064 and 1,466 | 46 and 109 |
+| The killed zone starts | 1,102 and 1,439 | 924 and 1,263 |
+
+**Two faults in a row can fail its pushes.** In the second run, the returning replica's host stole half of its machine. It had 6,600 pushes to replay at about 1.5 ms each, and had not caught up when another zone was killed 16 s later.
+Pushes then waited for it for 16 s, and 5,504 failed. None was lost. On the sound machines of the other runs it took 7 or 8 s. A copy of the packs would be quicker than a replay there, and was not tried.
+
+The generator of that repository needs eight processors. With four it fell behind at once, and then ran out of memory as it checked its history.
