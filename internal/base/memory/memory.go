@@ -11,8 +11,9 @@ import (
 const (
 	// MinBytes is the least budget on which a process works.
 	MinBytes = 128 << 20
-	// maxDefaultBytes leaves the rest of a large machine to the kernel's cache of packs.
-	maxDefaultBytes = 2 << 30
+	// The default leaves the rest of a large machine to the kernel's cache of packs. A process that has the machine
+	// to itself may also have all of its load. With 100,000 repositories, half of maxDefaultBytes left no room for garbage.
+	maxDefaultBytes, maxSharerBytes = 4 << 30, 2 << 30
 	// usualSharers is a control, a node and a gateway, which may share any machine unannounced.
 	usualSharers = 3
 )
@@ -76,7 +77,7 @@ func Budget() int64 {
 	if bytes := budgetBytes.Load(); bytes > 0 {
 		return bytes
 	}
-	return maxDefaultBytes
+	return maxSharerBytes
 }
 
 // Bytes returns the size of the share.
@@ -97,6 +98,9 @@ func ContainerLimit() uint64 {
 // defaultBudget leaves a quarter for the kernel's cache of files.
 func defaultBudget(machineBytes, cgroupBytes uint64, sharers int) int64 {
 	bytes := uint64(maxDefaultBytes)
+	if sharers > 1 {
+		bytes = maxSharerBytes
+	}
 	if machineBytes > 0 {
 		bytes = min(bytes, machineBytes/4*3/uint64(max(sharers, usualSharers)))
 	}

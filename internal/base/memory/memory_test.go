@@ -16,7 +16,10 @@ func TestTheSharesOfARoleLeaveRoomForGarbage(t *testing.T) {
 }
 
 func TestDefaultBudget(t *testing.T) {
-	assert.EqualValues(t, 2*gib, defaultBudget(128*gib, 0, 1), "a large machine")
+	assert.EqualValues(t, 4*gib, defaultBudget(128*gib, 0, 1), "a large machine")
+	assert.EqualValues(t, 3*gib, defaultBudget(12*gib, 0, 1), "a node's own machine")
+	assert.EqualValues(t, 2*gib, defaultBudget(128*gib, 0, 5), "a cluster on a large machine")
+	assert.EqualValues(t, 1*gib, defaultBudget(20*gib, 0, 15), "a node for each disk")
 	assert.EqualValues(t, 1*gib, defaultBudget(4*gib, 0, 1), "a small machine")
 	assert.EqualValues(t, 384*mib, defaultBudget(128*gib, 512*mib, 1), "a container")
 	assert.EqualValues(t, 256*mib, defaultBudget(128*gib, 2*gib, 6), "a cluster in a container")
