@@ -18,7 +18,7 @@ const (
 	garbage             Share = 200
 	// A collection costs as much as the heap is large. So a busy process gets room for
 	// busyCycle of its garbage, up to maxBusyFactor times its heap, as far as the budget goes.
-	busyCycle     = 10 * time.Second
+	busyCycle     = 30 * time.Second
 	maxBusyFactor = 2
 	// A heap that is large anyway gets room in proportion, even beyond the budget, or collecting would never end.
 	minGCPercent = 30

@@ -42,8 +42,9 @@ func TestOnlyALargeBusyHeapGetsMoreRoom(t *testing.T) {
 		assert.EqualValues(t, 2000*mib, limit)
 		return liveMib * int64(percent) / 100
 	}
-	assert.EqualValues(t, 128, roomMib(400, 10))
-	assert.EqualValues(t, 400, roomMib(400, 40))
+	assert.EqualValues(t, 128, roomMib(400, 4))
+	assert.EqualValues(t, 300, roomMib(400, 10))
+	assert.EqualValues(t, 800, roomMib(400, 40))
 	assert.EqualValues(t, 800, roomMib(400, 5000))
 	assert.EqualValues(t, 128, roomMib(20, 5000), "a stream through a small heap is cheap to collect")
 }
