@@ -82,6 +82,29 @@ func TestAMiddlingPackIsLeftToAJobWhichOtherCommitsFilesShare(t *testing.T) {
 	require.True(t, rest.EqualVT(round(&pb.Fetch{Wants: raw(blobs...), Shallows: raw(second)}).Rest))
 }
 
+func TestAReaderThatCatchesUpGetsALargerPackAtOnce(t *testing.T) {
+	repo := gittest.New(t, git.SHA1)
+	commit := func(folder string, count int) git.ID {
+		var files []string
+		for i := range count {
+			files = append(files, fmt.Sprint(folder, "/", i), fmt.Sprint(folder, i))
+		}
+		return repo.Commit(folder, files...)
+	}
+	had, near, far := commit("had", 1), commit("near", fetch.Quick.Objects), commit("far", fetch.Quick.CatchingUp)
+	source := &repo.Store("main").Source
+	isLeft := func(request *pb.Fetch) bool {
+		request.Done = true
+		fetched, err := fetch.Round(source, request, nil, fetch.Quick)
+		require.NoError(t, err)
+		return fetched.Rest != nil
+	}
+	require.False(t, isLeft(&pb.Fetch{Wants: raw(near), Haves: raw(had)}))
+	require.True(t, isLeft(&pb.Fetch{Wants: raw(far), Haves: raw(had)}), "it is far behind")
+	require.True(t, isLeft(&pb.Fetch{Wants: raw(near)}), "a clone")
+	require.True(t, isLeft(&pb.Fetch{Wants: raw(near), Haves: raw(had), Shallows: raw(had)}), "a shallow checkout")
+}
+
 func TestALargeTreeIsKnownForLargeBeforeAnyOfItIsPacked(t *testing.T) {
 	repo := gittest.New(t, git.SHA1)
 	var files []string

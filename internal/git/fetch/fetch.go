@@ -31,6 +31,8 @@ func IncludesTags(request *pb.Fetch) bool { return request.IncludeTag || request
 type Budget struct {
 	// Objects bounds the objects sent.
 	Objects int
+	// CatchingUp raises that for a reader that has some of the history, and is not shallow.
+	CatchingUp int
 	// Commits bounds the commits walked. The default is a third of Objects, as a commit seldom comes without a tree and a blob.
 	Commits int
 	// Bytes bounds the size of the pack.
@@ -44,7 +46,8 @@ var (
 	Small = Budget{Objects: 6000, Bytes: protocol.MaxInlinePackBytes}
 	// Quick is the budget of a client's fetch as short work, which gives way to no push and is done again for each asker.
 	// Its pack takes about as long to make as a job takes to start. It negotiates as far as Small, which spares clients rounds.
-	Quick = Budget{Objects: 128, Commits: Small.commits(), Bytes: Small.Bytes}
+	// A racer that catches up holds the branch's turn meanwhile, and no other asks for its pack. So it gets a few milliseconds.
+	Quick = Budget{Objects: 128, CatchingUp: 512, Commits: Small.commits(), Bytes: Small.Bytes}
 )
 
 const (
@@ -93,6 +96,9 @@ func fill(answer *pb.Fetched, source *pack.Source, request *pb.Fetch, refs Refs,
 	}
 	s.budget.Objects = budget.Objects
 	answer.Common = s.commitsAmong(rest.Haves)[len(answer.Unshallow):]
+	if len(answer.Common) > 0 && len(rest.Shallows) == 0 {
+		s.budget.Objects = max(budget.Objects, budget.CatchingUp)
+	}
 	if due, err := s.due(request, len(answer.Common) > 0); !due {
 		return err
 	}
