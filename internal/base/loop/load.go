@@ -131,7 +131,7 @@ func (l *load) countRunners(at time.Duration) {
 	wanted := float64(l.worked) / float64(at-l.usedAt)
 	l.maxRunners = runnersFor(cores, wanted, l.processors)
 	l.peak.look(min(cores, wanted), l.processors, at < time.Duration(followUntil.Load()), l.idle.share)
-	l.pace = choosePace(cores, l.processors, l.idle.share)
+	l.pace = choosePace(l.pace, cores, l.processors, l.idle.share)
 	l.used, l.usedAt, l.worked = used, at, 0
 }
 

@@ -28,13 +28,14 @@ var (
 const (
 	// In a process that uses under minEagerCores, tasks seldom wait for each other.
 	minEagerCores = 0.5
-	minIdleShare  = 0.3
+	// Eagerness itself uses idle time. With one limit, a process near it would give up what had just been affordable, and begin again.
+	minIdleShare, keptIdleShare = 0.3, 0.2
 )
 
 // choosePace spends only time that nothing else would use. The process's own processors may be fewer than the machine's, under a quota.
-func choosePace(usedCores float64, processors int, idleShare func() (share float64, known bool)) pace {
+func choosePace(last pace, usedCores float64, processors int, idleShare func() (share float64, known bool)) pace {
 	if usedCores >= minEagerCores && usedCores+roomPlus < float64(processors) {
-		if idle, _ := idleShare(); idle > minIdleShare {
+		if idle, _ := idleShare(); idle > minIdleShare || last == eager && idle > keptIdleShare {
 			return eager
 		}
 	}

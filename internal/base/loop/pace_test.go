@@ -18,8 +18,17 @@ func TestAProcessIsEagerOnlyWithWorkThatQueuesAndProcessorsToSpare(t *testing.T)
 		"it has little to do":         {0.1, 0.9, 16, thrifty},
 		"its quota is small":          {2, 0.9, 4, thrifty},
 	} {
-		require.Equal(t, c.expected, choosePace(c.cores, c.processors, func() (float64, bool) { return c.idle, true }), name)
+		require.Equal(t, c.expected, choosePace(thrifty, c.cores, c.processors, func() (float64, bool) { return c.idle, true }), name)
 	}
+}
+
+func TestEagernessDoesNotEndByTheTimeThatItUses(t *testing.T) {
+	after := func(last pace, idle float64) pace {
+		return choosePace(last, 2, 7, func() (float64, bool) { return idle, true })
+	}
+	require.Equal(t, thrifty, after(thrifty, 0.25))
+	require.Equal(t, eager, after(eager, 0.25))
+	require.Equal(t, thrifty, after(eager, peakIdleShare))
 }
 
 func TestOnlyAProcessThatIsShortOfProcessorsHasFewRunners(t *testing.T) {
