@@ -65,3 +65,19 @@ The question is whether the busiest repositories stay within the p99 once a mach
 | 30,000 | 0 | 288 | 148 to 216 | 279 and 601 | 36 to 71% |
 
 So the busiest repository fits. The robbed generators' bare round trips were 43 to 168 ms, so the next run needs more generators, with less for each to do.
+
+## The collector's 16%
+
+We made that load at a quarter of its size: 25,000 repositories on each of three nodes, a quarter of the budget, and 525 pushes a second. The nodes were profiled for a minute, after 40 s of load.
+These are single runs on four cores of a busy machine.
+
+| The budget, as at full size; the most garbage | The collector's share | The nodes' ms for a push | A node's memory, MB |
+|---|---|---|---|
+| 2 GiB; 10 s of it | 15.7% | 2.34 | 464 |
+| 4 GiB; 10 s | 12.9% | 2.21 | 874 |
+| 4 GiB; 30 s | 8.2% | 1.95 | 867 |
+
+We had expected the budget alone to do it. But the caches grow with it, and 10 s of garbage did not fill the rest. Both changes stand. They were not run on a fleet.
+
+The default is larger only for a process that is told of no sharers, and is still at most a quarter of the machine. So `up`, and 15 nodes with `--sharers 15`, keep their budgets.
+We did not lift the limit altogether: the systemd units pass no `--sharers`, and an operator with a node for each disk may have overlooked it.

@@ -125,4 +125,18 @@ None of these can be seen by itself in the capacity, whose runs differ by 3%.
 ## What stands in the way
 
 A push and its reads take 2.7 ms, and 1.3 times the capacity needs about 2.2. No row of the profile is a third of its role, and the largest is the check that every replica must make.
+
+A second look, at `2d568ce2` on three cores, found nothing to take. There a push and its reads cost 2.15 ms. That is another processor, but it suggests that a fifth of the cost on 16 cores is the price of spreading.
+
+| Row | Share of its role | What it could give |
+|---|---|---|
+| Inflating | 15% of a node | Three quarters of it is the inner loop in assembly, which [already beats the library](lean-objects.md) |
+| Objects' ids, with collision detection | 7% | `sha1cd` already uses the SHA instructions and AVX2. Plain SHA-1 would save under half |
+| Packs' checksums and digests | 4% | They use those instructions too |
+| Sockets | 16% of a gateway | The clients fix the number of requests |
+| Clocks | 3.7% | Its largest caller has 0.5% |
+| Allocating | 5% | Its largest caller has 0.4% |
+
+With the libraries and the kernel charged to their callers, no other function of a gateway reaches 1.2%. By calculation, removing all clocks and allocations from both roles would gain under a tenth.
+
 The beat's shorter p99 may be worth having in an open loop, which was not tried.

@@ -66,3 +66,19 @@ We have no trace of a quiet run. These are untested guesses:
 - While the queue has tasks, a message may wait 1.5 ms for a batch, and a push passes a dozen. A burst of CI's short work could so cost it 10 ms. Messages might go first unless the queue has stood for long.
 - The loop stops being eager once under 30% of the time is idle, also when it is our own jobs that use it.
 - Each process collects garbage every two or three seconds under CI, on all of its idle processors.
+
+## What it cost the racing bots
+
+`monorepo` [landed 9% fewer commits](sharing-against-0.7.0.md#the-other-rows) than `6adb15dc`. With 30 bots on four cores, the gateways' logs showed one step that had grown: a fetch's median, from 1.8 to 3.5 ms.
+A commit there has about eight objects, so a bot that is 16 commits behind is over the 128. The node then gives up, and the gateway opens a stream, waits for a job and spools the pack. All that time the bot holds the branch's turn.
+
+A reader that has some of the history, and is not shallow, now gets a larger pack as short work. Clones and shallow checkouts keep the 128. These are alternated runs of 9 s with 700 bots, on a 32-core machine whose host stole much in the third.
+
+| | Commits a second | The engineers' p99, ms | A fetch's median; mean, ms |
+|---|---|---|---|
+| `6adb15dc` | 35.0, 41.8, 37.6 | 47, 28, 39 | 9.4, 7.8, 7.3; 18 to 19 |
+| `2d568ce2` | 35.2, 35.3, 26.1 | 31, 29, 41 | 7.0, 7.7, 6.7; 11 |
+| With 2,048 objects for such a reader | 39.7, 40.8, 35.7 | 32, 34, 36 | 6.0, 6.1, 6.1; 18 to 19 |
+
+The mean shows that the bots that are far behind do better as jobs, and they do not win anyway: a turn goes to one that came back within 250 ms. So the limit is 512, which also bounds what a push can wait behind.
+That value was not timed with 700 bots. With 30, on a busy machine, it took a fetch's mean from 2.6 and 3.2 ms to 2.1 and 2.0.

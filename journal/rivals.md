@@ -52,3 +52,16 @@ The profile is flat. On a busy machine, the push's own steps are 8% of the serve
 the winner's commit, and a quorum read after that. In a crowd each of those reads took 2 to 5 ms, most of it in the gateway's own queue.
 
 The last read could go if the winner's answer stood for the losers'. It cannot: that answer may be late, and the reference may have returned to the old value before a loser's push arrived.
+
+## Waking sooner for a crowd
+
+After a round's pause the loop is thrifty, and a node's answer may wait 1.5 ms behind the racers. [Three switches](experiments/capacity/crowds.patch) ran alternately for 3 s each, on `2d568ce2`. The stolen part is in brackets.
+
+| | p99, ms | Median | Processor time for a round |
+|---|---|---|---|
+| As it is | 18.3 (0.5%), 21.6 (3%), 21.0 (2%) | 13.2, 17.4, 16.1 | 87, 107, 111 |
+| Another runner for every four tasks in the queue | 19.0 (0%), 25.6 (13%), 21.6 (2%) | 12.6, 16.7, 16.4 | 117, 120, 118 |
+| That, always eager, and messages first unless at the peak | 14.8 (0%), 22.5 (19%), 19.2 (1%) | 11.7, 16.9, 13.8 | 116, 151, 121 |
+
+Runners by the queue's length gain nothing. The other two together gain 9 to 19% in the clean runs, which might reach the target. They are not in the product, as neither was timed by itself or under a flood:
+an idle fleet cannot afford to be always eager, and messages that go first make smaller batches.

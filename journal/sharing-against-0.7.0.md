@@ -48,3 +48,21 @@ Saturated pushes did not fall, so the cost is probably on the path of a read. It
 | `kill`: times calm | 2.0, 1.0, 1.0 | 1.0, 1.3, 1.0 |
 
 The capacity is level with that of `6adb15dc`, and not 1.3 times it. [A profile](capacity.md) found no cause for the fall above, which did not come back.
+
+## The other rows
+
+`6adb15dc` and `2d568ce2` ran alternately, three times each.
+
+| Row | `6adb15dc` | `2d568ce2` |
+|---|---|---|
+| `saturated`, pushes a second | 10,153, 10,984, 11,614 | 11,442, 12,036, 12,096 |
+| `race`: p99, ms | 46.6, 28.3, 22.8 | 19.0, 20.6, 16.4 |
+| `latency`: p99, ms | 11.7, 11.1, 10.8 | 14.1, 11.1, 12.6 |
+| Its median, ms | 4.0 | 6.1, 4.4, 4.9 |
+| `agents`: p99, ms | 60.9, 35.9, 44.3 | 12.6, 13.0, 12.6 |
+| `monorepo`, commits a second | 36.4, 39.3, 41.5 | 34.2, 37.7, 35.9 |
+| `silent`: times calm | 1.5, 1.9, 1.9 | 1.5, 1.3, 1.1 |
+| `flood` on 8 cores: the share served at 1.3 times the capacity | 0.62, 0.70, 0.78 | 0.75, 0.65, 0.67 |
+| At 3 times | 0.25, 0.31, 0.37 | 0.66, 0.64, 0.68 |
+
+Two rows were worse. `latency` [changed pace all the time](eager-runners.md#one-limit-was-not-enough), and in `monorepo` [the winners' fetches had become jobs](reads-give-way.md#what-it-cost-the-racing-bots).
