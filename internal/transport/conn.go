@@ -191,6 +191,9 @@ func (c *conn) read() error {
 			if !c.toNode && !fromClient(m) {
 				return errImpersonation
 			}
+			if tellsOfLoad(m) {
+				loop.SetQuiet(m.Repo, m.Quiet)
+			}
 			if !c.deliver(from, m) {
 				return errReplaced
 			}

@@ -151,10 +151,29 @@ func writeBatch(w io.Writer, h *header, batch []queued) error {
 	return write(w, b)
 }
 
+// quietMark sets the field quiet of the message that it follows, as protobuf merges two encodings in a row.
+var quietMark, _ = (&pb.Message{Quiet: true}).MarshalVT() // It cannot fail.
+
+// tellsOfLoad reports whether m says if its repository is quiet. That word goes from a gateway to the coordinator and the
+// replicas, and never back, or the nodes could keep each other believing it.
+func tellsOfLoad(m *pb.Message) bool {
+	return m.From == pb.Role_CLIENT || m.From == pb.Role_COORDINATOR && m.To == pb.Role_REPLICA
+}
+
+func (q queued) length() int {
+	if q.quiet {
+		return q.size + len(quietMark)
+	}
+	return q.size
+}
+
 func (q queued) append(b []byte) ([]byte, error) {
-	b = order.AppendUint32(b, uint32(q.size))
+	b = order.AppendUint32(b, uint32(q.length()))
 	b = slices.Grow(b, q.size)[:len(b)+q.size]
 	_, err := q.message.MarshalToSizedBufferVT(b)
+	if q.quiet {
+		b = append(b, quietMark...)
+	}
 	return b, err
 }
 

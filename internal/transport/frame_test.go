@@ -18,7 +18,7 @@ func TestSlowEncodingWritesFillerThatTheReaderSkips(t *testing.T) {
 		m := numbered(1)
 		encoded, err := withFiller(&wire, func() ([]byte, error) {
 			time.Sleep(10*health.Tick + 1) // A fake clock.
-			return queued{m, m.SizeVT()}.encode()
+			return queued{message: m, size: m.SizeVT()}.encode()
 		})
 		require.NoError(t, err)
 		require.Equal(t, 10*lengthBytes, wire.Len())
@@ -46,13 +46,13 @@ func FuzzBatch(f *testing.F) {
 			if err != nil {
 				return h, nil, err
 			}
-			batch = append(batch, queued{m, m.SizeVT()})
+			batch = append(batch, queued{message: m, size: m.SizeVT()})
 		}
 		return h, batch, nil
 	}
 	short, long := numbered(1), carrying(2, make([]byte, 200))
 	f.Add(encode(f, &header{disk: 1, starts: 2, writes: 3, serving: 4, heard: 5, messages: 2, ping: true},
-		[]queued{{short, short.SizeVT()}, {long, long.SizeVT()}}))
+		[]queued{{message: short, size: short.SizeVT()}, {message: long, size: long.SizeVT()}}))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		h, batch, err := decode(input)
 		if err != nil {

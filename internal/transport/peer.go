@@ -36,6 +36,8 @@ func maxQueueBytes() int { return max(int(memory.SendQueues.Bytes()), leastQueue
 type queued struct {
 	message *pb.Message
 	size    int
+	// quiet has quietMark follow the message, which is shared and must not be changed. Size does not count that.
+	quiet bool
 }
 
 // repeats reports whether q is the same question, or the same answer, as an earlier message.
@@ -139,7 +141,8 @@ func (p *peer) seek() {
 
 func (p *peer) send(m *pb.Message) {
 	size := m.SizeVT()
-	if size > MaxMessageBytes {
+	q := queued{m, size, tellsOfLoad(m) && loop.IsQuiet(m.Repo)}
+	if q.length() > MaxMessageBytes {
 		p.t.opts.Log.Error("dropped a message that is too large", "peer", p.name, "repo", m.Repo, "bytes", size)
 		dropped.WithLabelValues("too_large").Inc()
 		return
@@ -150,7 +153,7 @@ func (p *peer) send(m *pb.Message) {
 	case p.inOutage():
 		droppedInOutage.Inc()
 		return
-	case size > slowMessageBytes && slices.ContainsFunc(p.unsent, queued{m, size}.repeats):
+	case size > slowMessageBytes && slices.ContainsFunc(p.unsent, q.repeats):
 		// The copies would hold up all else and fill the queue, which takes the peer down and has everything start again.
 		return
 	case size > maxQueueBytes()/2 && p.largeBytes+size <= MaxMessageBytes:
@@ -163,9 +166,9 @@ func (p *peer) send(m *pb.Message) {
 	default:
 		p.queueBytes += size + messageOverheadBytes
 	}
-	p.queue = append(p.queue, queued{m, size})
+	p.queue = append(p.queue, q)
 	if size > slowMessageBytes && m.Id != 0 {
-		p.unsent = append(p.unsent, queued{m, size})
+		p.unsent = append(p.unsent, q)
 	}
 	if p == p.t.self {
 		p.queued.Set()

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quorate/internal/base/loop"
 )
 
 // newCostlyModel is slower times as slow as the plain model, and pays for refusals and small batches about as a real cluster does.
@@ -162,4 +164,21 @@ func TestABusyMachineMakesNoHandshakeForACommandThatItThenRefuses(t *testing.T) 
 	m.run(2 * time.Second)
 	require.InEpsilon(t, 2*capacity, flood.served, 0.02)
 	require.InEpsilon(t, flood.served, flood.shaken-before, 0.02)
+}
+
+func TestTheLoopIsToldWhichOfAFloodsRepositoriesAreQuiet(t *testing.T) {
+	m := crowdedModel(t)
+	isQuiet := func(repo string) bool {
+		ticket := &Ticket{Wake: func() {}}
+		m.Join(ticket, Call{Repo: repo, Begun: true})
+		for ticket.State() == Waiting {
+			m.run(step)
+		}
+		require.Equal(t, Working, ticket.State())
+		defer m.Leave(ticket)
+		return loop.IsQuiet(repo)
+	}
+	require.False(t, isQuiet("t/r1"))
+	// The loop may forget one for another, or if the process is stopped.
+	require.True(t, isQuiet("u/a") || isQuiet("u/b") || isQuiet("u/c") || isQuiet("u/d"))
 }

@@ -102,7 +102,7 @@ func (g *Gate) take(t *Ticket, c *Call) bool {
 	g.mu.Lock()
 	defer g.unlock()
 	g.usedAt = g.now()
-	t.call, t.route, t.waited, t.quiet = *c, route{}, 0, false
+	t.call, t.route, t.waited, t.standing = *c, route{}, 0, standing{}
 	g.start(t, g.usedAt, false)
 	return true
 }
@@ -118,9 +118,10 @@ func (g *Gate) Join(t *Ticket, c Call) State {
 	now := g.now()
 	g.usedAt = now
 	r := g.routeOf(&c, nodes, now)
-	t.call, t.route, t.since, t.waited, t.quiet = c, r, now, 0, false
+	t.call, t.route, t.since, t.waited, t.standing = c, r, now, 0, standing{}
 	passes := g.passes(r)
-	if !passes || g.line.len() > 0 { // With room to spare, nobody's usage matters.
+	// With room to spare, nobody's usage matters. In an overload there is none, though up to half of the requests find the line empty.
+	if !passes || g.line.len() > 0 || g.detector.overloaded {
 		t.standing = g.usage.standing(&a, 1, c.Begun)
 		if !passes && g.refuses(&c, r, &a, t.standing) {
 			t.set(Refused)
@@ -324,6 +325,7 @@ func (g *Gate) countRefusal() {
 
 func (g *Gate) start(t *Ticket, now time.Duration, reserved bool) {
 	t.since, t.ownBacklog = now, g.ownBacklog
+	loop.SetQuiet(t.call.Repo, g.detector.overloaded && t.isBystander())
 	g.held.take(t, reserved)
 	t.set(Working)
 }

@@ -88,14 +88,8 @@ func (t *Ticket) set(s State) { t.state.Store(int32(s)) }
 // Waited returns how long the last Join kept it waiting. It must no longer wait.
 func (t *Ticket) Waited() time.Duration { return t.waited }
 
-// Account returns the account in which the loop is to run a request of repo that has this ticket, or nil.
-// A quiet one that has passed a line gets none, so that it also passes the work in hand.
-func (t *Ticket) Account(repo string) string {
-	if t != nil && t.quiet {
-		return ""
-	}
-	return repo
-}
+// Quiet reports whether the last Join found its work to be no part of an overload. It must no longer wait.
+func (t *Ticket) Quiet() bool { return t.quiet }
 
 // Permit is a ticket for a caller that blocks until its turn.
 type Permit struct {

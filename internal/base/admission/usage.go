@@ -147,6 +147,11 @@ func (s standing) modesty() float64 {
 	return max(byRank, min(modestRequests, math.Exp2(s.norm.asked.mean())/2)/s.used)
 }
 
+// isBystander reports whether a request should pass the flood at the nodes too. A modest neighbour's should, though it is too busy to be quiet.
+func (s standing) isBystander() bool {
+	return s.quiet || s.norm != nil && float64(s.rank+reservedLead) <= s.norm.admitted.mean()
+}
+
 // charge counts a request that was let in.
 func (u *usage) charge(a *account, s standing, begun bool) {
 	if !begun {

@@ -8,6 +8,7 @@
 //	loop.go      the runners
 //	queue.go     which task runs next
 //	account.go   the fair order of tenants and their repositories
+//	quiet.go     the repositories that are no part of an overload
 //	compute.go   how much long work may run at once
 //	giveway.go   long work on one or two processors
 //	load.go      how long tasks wait, and how many runners there may be

@@ -7,6 +7,7 @@ import "time"
 //   - Tasks without an account carry messages, write the log, and finish what has begun. They wait at most maxUrgentWait.
 //     So a process with a long queue still answers its peers at once, and is not taken for dead.
 //   - Then come the tasks of repositories, in the order of account.go.
+//   - The tasks of quiet repositories pass both, but take only every other turn. So a flood that seems quiet starves nobody.
 //
 // An account is charged only for time in which others waited, so a process with time to spare keeps no accounts.
 
@@ -21,8 +22,10 @@ const (
 )
 
 type queue struct {
-	urgent   ring
-	accounts account
+	urgent, quiet ring
+	accounts      account
+	// quietWasLast says that the last task was a quiet one.
+	quietWasLast bool
 	// lightShare is the light repositories' part of the recent tasks that had an account. The last of theirs ran at lightAt.
 	lightShare float64
 	lightAt    time.Duration
@@ -35,16 +38,22 @@ func (q *queue) len() int { return q.size }
 
 func (q *queue) push(t *task) {
 	q.size++
-	if t.account == "" {
+	switch {
+	case t.account == "":
 		q.urgent.push(t)
-	} else {
+	case IsQuiet(t.account):
+		q.quiet.push(t)
+	default:
 		q.accounts.push(t)
 	}
 }
 
 // pop returns the task that is to run next. There must be one.
 func (q *queue) pop(at time.Duration) *task {
-	q.size--
+	q.quietWasLast = q.quiet.size == q.size || q.quiet.size > 0 && !q.quietWasLast
+	if q.size--; q.quietWasLast {
+		return q.quiet.pop()
+	}
 	a := q.accounts.next()
 	from := &a.light
 	if q.urgent.size > 0 && (from.size == 0 || q.urgent.peek().readyAt <= max(from.peek().readyAt, at-q.urgentWait(at))) {
@@ -79,7 +88,7 @@ func (q *queue) charge(name string, took time.Duration) {
 
 // oldest returns since when a task has been queued, or at if none is.
 func (q *queue) oldest(at time.Duration) time.Duration {
-	return min(at, q.urgent.since(), q.accounts.since())
+	return min(at, q.urgent.since(), q.quiet.since(), q.accounts.since())
 }
 
 // ring holds tasks, first in, first out.

@@ -189,7 +189,7 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 	if err := record.Admit(c.route.method == http.MethodGet, token.InspectsPush); err != nil {
 		return err
 	}
-	loop.Charge(c.record.Ticket.Account(s.Repo)) // Only now, or anyone could use up another's share.
+	loop.Charge(s.Repo) // Only now, or anyone could use up another's share.
 	c.began = s.Authorized
 	s.Imports = s.Transfer && header.Get(types.TransferHeader) != types.TransferAsSelf
 	s.Restores = s.Imports && header.Get(types.TransferHeader) != types.TransferAsImport &&

@@ -75,7 +75,7 @@ type visit struct {
 // resume is called for both of those steps.
 func (c *conn) resume() {
 	if c.visit.steps.Add(1)%2 == 0 {
-		loop.GoFor(c.visit.ticket.Account(c.visit.call.Repo), c.task)
+		loop.GoFor(c.visit.call.Repo, c.task)
 	}
 }
 
@@ -205,7 +205,9 @@ func (d *Door) awaitHandshake(ctx context.Context) error {
 		return admission.ErrOverloaded
 	}
 	// It goes through the loop's queue while it holds its places. If it ran at once, the excess would wait where the gate cannot see it.
-	loop.Charge(t.Account(handshakeAccount))
+	if !t.Quiet() {
+		loop.Charge(handshakeAccount)
+	}
 	loop.Go(turn.Set)
 	turn.Wait()
 	loop.Charge("")

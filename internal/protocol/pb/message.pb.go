@@ -238,7 +238,10 @@ type Message struct {
 	//	*Message_Withdraw
 	//	*Message_Untold
 	//	*Message_Silent
-	Body          isMessage_Body `protobuf_oneof:"body"`
+	Body isMessage_Body `protobuf_oneof:"body"`
+	// A gateway has found that the repository is no part of its overload. It bears only on the order of
+	// work, so an earlier release may ignore it. The transport sets and reads it, and no role does.
+	Quiet         bool `protobuf:"varint,160,opt,name=quiet,proto3" json:"quiet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +755,13 @@ func (x *Message) GetSilent() *Member {
 		}
 	}
 	return nil
+}
+
+func (x *Message) GetQuiet() bool {
+	if x != nil {
+		return x.Quiet
+	}
+	return false
 }
 
 type isMessage_Body interface {
@@ -5110,7 +5120,7 @@ var File_internal_protocol_pb_message_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/pb/message.proto\x12\x10quorate.protocol\x1a!internal/protocol/pb/browse.proto\x1a#internal/protocol/pb/recovery.proto\x1a internal/protocol/pb/state.proto\"\xe3\x15\n" +
+	"\"internal/protocol/pb/message.proto\x12\x10quorate.protocol\x1a!internal/protocol/pb/browse.proto\x1a#internal/protocol/pb/recovery.proto\x1a internal/protocol/pb/state.proto\"\xfa\x15\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x16.quorate.protocol.RoleR\x02to\x12*\n" +
@@ -5169,7 +5179,8 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\x05noted\x18j \x01(\v2\x16.quorate.protocol.NoteH\x00R\x05noted\x128\n" +
 	"\bwithdraw\x18k \x01(\v2\x1a.quorate.protocol.WithdrawH\x00R\bwithdraw\x122\n" +
 	"\x06untold\x18l \x01(\v2\x18.quorate.protocol.UntoldH\x00R\x06untold\x123\n" +
-	"\x06silent\x18\x8e\x01 \x01(\v2\x18.quorate.protocol.MemberH\x00R\x06silentB\x06\n" +
+	"\x06silent\x18\x8e\x01 \x01(\v2\x18.quorate.protocol.MemberH\x00R\x06silent\x12\x15\n" +
+	"\x05quiet\x18\xa0\x01 \x01(\bR\x05quietB\x06\n" +
 	"\x04body\"\x8f\x02\n" +
 	"\aRefusal\x12'\n" +
 	"\x03why\x18\x01 \x01(\x0e2\x15.quorate.protocol.WhyR\x03why\x12\x16\n" +

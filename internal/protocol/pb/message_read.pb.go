@@ -656,6 +656,8 @@ func (m *Message) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			choice.Silent.ReadFields(r)
 			r.Leave(outer)
+		case 160:
+			m.Quiet = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -29,6 +29,7 @@ func (m *Message) CloneVT() *Message {
 	r.Group = m.Group
 	r.Repo = m.Repo
 	r.Epoch = m.Epoch.CloneVT()
+	r.Quiet = m.Quiet
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isMessage_Body }).CloneVT()
 	}
@@ -2135,6 +2136,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if !this.Epoch.EqualVT(that.Epoch) {
+		return false
+	}
+	if this.Quiet != that.Quiet {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5774,6 +5778,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Quiet {
+		i--
+		if m.Quiet {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Epoch != nil {
 		size, err := m.Epoch.MarshalToSizedBufferVT(dAtA[:i])
@@ -10805,6 +10821,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.Quiet {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
