@@ -57,7 +57,7 @@ type Body = pb.Body
 
 // AnswerTo returns the message that answers m with body.
 func AnswerTo(m *pb.Message, body Body) *pb.Message {
-	return &pb.Message{Id: m.Id, To: m.From, From: m.To, Group: m.Group, Body: body}
+	return &pb.Message{Id: m.Id, To: m.From, From: m.To, Group: m.Group, Body: body, Quiet: m.Quiet}
 }
 
 // AwaitsAnswer reports whether the sender of m may be waiting for an answer.

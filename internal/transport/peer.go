@@ -28,6 +28,8 @@ const (
 	messageOverheadBytes = 256
 	// rideFor is how long a message that nobody waits for may wait for others to travel with.
 	rideFor = 3 * time.Millisecond
+	// In a flood, all but the quiet repositories' may wait for floodRide. That is well under rideFor, so the pair still counts as busy.
+	floodRide = rideFor / 2
 )
 
 // maxQueueBytes bounds a peer's queue, apart from the messages of over half that, which may have MaxMessageBytes together.
@@ -38,6 +40,18 @@ type queued struct {
 	size    int
 	// quiet has quietMark follow the message, which is shared and must not be changed. Size does not count that.
 	quiet bool
+}
+
+// mayWait returns how long q may wait for others to travel with.
+func (q queued) mayWait(inFlood bool) time.Duration {
+	switch {
+	case protocol.MayRide(q.message):
+		return rideFor
+	case inFlood && !q.quiet && !q.message.Quiet:
+		return floodRide
+	default:
+		return 0
+	}
 }
 
 // repeats reports whether q is the same question, or the same answer, as an earlier message.
@@ -88,9 +102,9 @@ type peer struct {
 	ping  bool
 	// batchGap is the mean time between batches, of which the last became due at batchAt.
 	batchGap, batchAt time.Duration
-	// rider is set while riding is. It makes a batch due for messages that have waited for one in vain.
-	rider  *loop.Timer
-	riding bool
+	// rider is set for ridesUntil, unless that is zero. It makes a batch due for messages that have waited for one in vain.
+	rider      *loop.Timer
+	ridesUntil time.Duration
 	// usedAt is when this process last had a use for the peer.
 	usedAt time.Duration
 
@@ -177,14 +191,11 @@ func (p *peer) send(m *pb.Message) {
 	now := p.t.now()
 	p.use(now)
 	// Where batches are rare, the timer would wake this process as well, and save nothing.
-	if protocol.MayRide(m) && p.dueAt == 0 && p.batchGap < rideFor {
-		if !p.riding {
-			p.riding = true
-			p.rider.Reset(rideFor)
-		}
-		return
+	if wait := q.mayWait(loop.InFlood()); wait > 0 && p.dueAt == 0 && p.batchGap < rideFor {
+		p.rideUntil(now, now+wait)
+	} else {
+		p.flush(false)
 	}
-	p.flush(false)
 	if protocol.AwaitsAnswer(m) {
 		p.await(now)
 	}
@@ -216,10 +227,18 @@ func (p *peer) use(now time.Duration) {
 	}
 }
 
+// rideUntil has a batch become due by then at the latest.
+func (p *peer) rideUntil(now, until time.Duration) {
+	if p.ridesUntil == 0 || until < p.ridesUntil {
+		p.ridesUntil = until
+		p.rider.Reset(until - now)
+	}
+}
+
 // flush has the writer send a batch, if there is a connection.
 func (p *peer) flush(ping bool) {
-	if p.riding {
-		p.riding = false
+	if p.ridesUntil != 0 {
+		p.ridesUntil = 0
 		p.rider.Stop()
 	}
 	if len(p.conns) == 0 {

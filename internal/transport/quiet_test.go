@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/base/loop"
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
@@ -48,4 +49,14 @@ func TestANodeTakesAGatewaysWordThatARepositoryIsQuiet(t *testing.T) {
 		gateway.Send("node", &pb.Message{Repo: "heard/quiet", Quiet: true})
 		node.next()
 	}
+}
+
+func TestInAFloodOnlyTheFloodsMessagesWaitForABatch(t *testing.T) {
+	request := carrying(1, nil)
+	heard := &pb.Message{Id: 1, Quiet: true}
+	require.Zero(t, queued{message: request}.mayWait(false))
+	require.Equal(t, floodRide, queued{message: request}.mayWait(true))
+	require.Equal(t, floodRide, queued{message: protocol.AnswerTo(request, protocol.Yes)}.mayWait(true))
+	require.Zero(t, queued{message: request, quiet: true}.mayWait(true))
+	require.Zero(t, queued{message: protocol.AnswerTo(heard, protocol.Yes)}.mayWait(true))
 }

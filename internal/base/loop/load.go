@@ -99,7 +99,7 @@ func (s *scheduler) measure(at time.Duration) {
 	}
 	l.measuredAt = at
 	l.noteBacklog(at, at-s.queue.oldest(at))
-	quiet.expire(at)
+	s.lookForFlood(at)
 	if halvings := int64((at - s.halvedAt) / halfLife); halvings > 0 {
 		s.halvedAt = at
 		s.queue.accounts.forget(halvings)

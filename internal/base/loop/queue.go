@@ -26,6 +26,8 @@ type queue struct {
 	accounts      account
 	// quietWasLast says that the last task was a quiet one.
 	quietWasLast bool
+	// inFlood is what InFlood reports.
+	inFlood bool
 	// lightShare is the light repositories' part of the recent tasks that had an account. The last of theirs ran at lightAt.
 	lightShare float64
 	lightAt    time.Duration
@@ -68,7 +70,11 @@ func (q *queue) pop(at time.Duration) *task {
 
 // urgentWait trades the size of batches against the wait of light accounts, whose pushes each pass a dozen urgent tasks.
 // Batches save up to a fifth of the time. That is given up only for light accounts that are a minority among heavy ones.
+// In a flood the messages wait instead, as the transport can tell the quiet ones from the rest.
 func (q *queue) urgentWait(at time.Duration) time.Duration {
+	if q.inFlood {
+		return 0
+	}
 	if at-q.lightAt > halfLife {
 		return maxUrgentWait
 	}

@@ -19,7 +19,10 @@ const (
 	quietFor = time.Second
 )
 
-var quiet quietSet
+var (
+	quiet   quietSet
+	inFlood atomic.Bool
+)
 
 // quietSet needs no lock.
 type quietSet struct {
@@ -35,6 +38,19 @@ func SetQuiet(repo string, isQuiet bool) { quiet.set(repo, isQuiet) }
 
 // IsQuiet reports what SetQuiet has lately said.
 func IsQuiet(repo string) bool { return quiet.has(repo) }
+
+// InFlood reports whether the process takes part in an overload, and its machine has no time to spare.
+// Tasks without an account then wait for no others, so the callers must gather the flood's messages into batches themselves.
+func InFlood() bool { return inFlood.Load() }
+
+// lookForFlood needs mu.
+func (s *scheduler) lookForFlood(at time.Duration) {
+	quiet.expire(at)
+	if flooded := quiet.until.Load() != 0 && !HasIdleProcessors(); flooded != s.queue.inFlood {
+		s.queue.inFlood = flooded
+		inFlood.Store(flooded)
+	}
+}
 
 func (s *quietSet) slotOf(repo string) (_ *atomic.Uint64, hash uint64) {
 	hash = maphash.String(quietSeed, repo)

@@ -11,7 +11,10 @@ import (
 func callQuiet(t *testing.T, repo string) {
 	quiet.until.Store(int64(never))
 	SetQuiet(repo, true)
-	t.Cleanup(func() { SetQuiet(repo, false) })
+	t.Cleanup(func() {
+		SetQuiet(repo, false)
+		quiet.until.Store(0)
+	})
 }
 
 func TestAQuietRepositoryPassesTheFloodThoughItsTenantIsTheBusiest(t *testing.T) {
@@ -34,6 +37,17 @@ func TestAFloodThatSeemsQuietGetsOnlyHalfOfTheTurns(t *testing.T) {
 	require.Equal(t, map[string]int{"a/seeming": 200, "": 100, "b/app": 100}, q.run(400, nil))
 	require.Equal(t, time.Duration(0), q.oldest(time.Second), "its tasks count in the backlog")
 	require.Equal(t, map[string]int{"a/seeming": 800}, q.run(800, nil))
+}
+
+func TestInAFloodMessagesWaitForNoRepositorysTasks(t *testing.T) {
+	for inFlood, first := range map[bool]string{false: "a/app", true: ""} {
+		q := newTestQueue()
+		q.at, q.inFlood = time.Minute, inFlood
+		q.add("a/app", 1)
+		q.at++
+		q.add("", 1)
+		require.Equal(t, first, q.pop(q.at).account)
+	}
 }
 
 func TestTheLatestWordOnARepositoryStandsUntilTheOverloadIsOver(t *testing.T) {

@@ -240,7 +240,7 @@ type Message struct {
 	//	*Message_Silent
 	Body isMessage_Body `protobuf_oneof:"body"`
 	// A gateway has found that the repository is no part of its overload. It bears only on the order of
-	// work, so an earlier release may ignore it. The transport sets and reads it, and no role does.
+	// work, so an earlier release may ignore it. The transport sets and reads it, and an answer echoes it.
 	Quiet         bool `protobuf:"varint,160,opt,name=quiet,proto3" json:"quiet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
