@@ -1,7 +1,6 @@
 package clustermap
 
 import (
-	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,7 +14,11 @@ const (
 )
 
 // clock is the time by which credentials expire. It is the median of several machines', so one wrong clock extends nobody's rights.
-type clock struct{ last atomic.Pointer[comparison] }
+type clock struct {
+	last atomic.Pointer[comparison]
+	// wasWrong is what the last comparison found. A clock that is set is wrong before the next.
+	wasWrong atomic.Bool
+}
 
 // comparison is the others' time at a moment of this process's monotonic clock.
 type comparison struct {
@@ -46,8 +49,8 @@ func (c *clock) due() bool {
 
 // compare takes the times that some of the nodes that were asked have just told. It takes two of them to outvote this machine.
 // Some may share its clock or each other's, so only a majority of them all can change a time that such a majority has given.
-func (c *clock) compare(others []time.Time, asked int) {
-	_, wasOwn := c.now()
+// It reports whether this machine's clock has turned out wrong since the last comparison.
+func (c *clock) compare(others []time.Time, asked int) (turnedWrong bool) {
 	next := &comparison{at: time.Now()}
 	next.agreed = next.at.Round(0) // Without its monotonic reading, it is compared as a date.
 	if votes := slices.Clone(others); len(votes) >= 2 {
@@ -62,7 +65,6 @@ func (c *clock) compare(others []time.Time, asked int) {
 	if last := c.last.Load(); next.settled || last == nil || !last.settled {
 		c.last.Store(next)
 	}
-	if now, own := c.now(); wasOwn && !own {
-		slog.Warn("this machine's clock is wrong, so credentials expire by the nodes' time", "theirs", now)
-	}
+	_, own := c.now()
+	return !c.wasWrong.Swap(!own) && !own
 }

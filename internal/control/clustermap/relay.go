@@ -3,6 +3,7 @@ package clustermap
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -209,7 +210,10 @@ func (r *Relay) poll(ctx context.Context) *tally {
 	}
 	t.gather(answers, t.voters.half(r.Up))
 	if len(t.clocks) > len(nodes)/2 {
-		r.clock.compare(t.clocks, len(nodes))
+		if r.clock.compare(t.clocks, len(nodes)) {
+			theirs, _ := r.clock.now()
+			slog.Warn("this machine's clock is wrong, so credentials expire by the nodes' time", "theirs", theirs)
+		}
 	}
 	if !t.controlSure && !t.voters.equal(r.Client.View().voters()) {
 		return r.poll(ctx)

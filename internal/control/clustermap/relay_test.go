@@ -194,3 +194,14 @@ func TestAnotherMachinesNodesDoNotOutvoteTheTimeForGood(t *testing.T) {
 	told(&started, 3, 2)
 	require.Zero(t, told(&started, 3, 3))
 }
+
+func TestAClockThatIsSetWhileTheGatewayRunsIsReportedOnce(t *testing.T) {
+	t.Parallel()
+	var c clock
+	own := time.Now().Round(0)
+	require.False(t, c.compare([]time.Time{own, own, own}, 3))
+	right := own.Add(time.Hour)
+	c.last.Store(&comparison{at: time.Now(), agreed: right, settled: true}) // So it seems once the own clock has been set back.
+	require.True(t, c.compare([]time.Time{right, right, right}, 3))
+	require.False(t, c.compare([]time.Time{right, right, right}, 3))
+}
