@@ -1,7 +1,6 @@
 package store
 
 import (
-	"maps"
 	"slices"
 	"strings"
 
@@ -53,15 +52,24 @@ func (s *Store) List(group uint32) ([]*pb.Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	rows := map[string]*pb.Row{}
-	err = s.scanRows(s.rowsAround(group), func(name string, row *pb.Row) {
-		rows[name] = row
-		loop.GiveWay()
+	var summaries []*pb.Summary
+	prefix := s.rowsAround(group)
+	err = s.db.Between(prefix, db.PrefixEnd(prefix), func(key, value []byte) error {
+		defer loop.GiveWay()
+		name := string(key[len(prefix):])
+		if s.group(name) != group {
+			return nil
+		}
+		summary, err := db.ReadSummary(name, value)
+		if err != nil {
+			return s.db.Damaged(err)
+		}
+		summaries = append(summaries, summary)
+		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	maps.DeleteFunc(rows, func(name string, _ *pb.Row) bool { return s.group(name) != group })
 	for _, name := range unapplied {
 		if s.group(name) != group {
 			continue
@@ -70,17 +78,14 @@ func (s *Store) List(group uint32) ([]*pb.Summary, error) {
 		if err != nil {
 			return nil, err
 		}
-		if row.State.Position > 0 {
-			rows[name] = row
+		if row.State.Position == 0 {
+			continue
 		}
-	}
-	summaries := make([]*pb.Summary, 0, len(rows))
-	for _, name := range slices.Sorted(maps.Keys(rows)) {
-		row := rows[name]
-		summaries = append(summaries, &pb.Summary{
-			Repo: name, Position: row.State.Position, Id: row.State.Id, Recorded: row.Recorded != nil, Diverged: row.Diverged,
-			Reopening: row.State.Reopening,
-		})
+		i, found := slices.BinarySearchFunc(summaries, name, func(s *pb.Summary, name string) int { return strings.Compare(s.Repo, name) })
+		if !found {
+			summaries = slices.Insert(summaries, i, nil)
+		}
+		summaries[i] = db.SummaryOf(name, row)
 	}
 	return summaries, nil
 }

@@ -142,6 +142,9 @@ func (r *Reader) Bytes() []byte {
 	return own
 }
 
+// Borrow is Bytes without the copy.
+func (r *Reader) Borrow() []byte { return r.delimited() }
+
 // Text does not check that the string is UTF-8, as the names of references need not be.
 func (r *Reader) Text() string {
 	own := r.Bytes() // Nothing else can reach these bytes.
@@ -150,10 +153,15 @@ func (r *Reader) Text() string {
 
 // AppendUnknown adds all of the field to those that a message keeps for newer versions.
 func (r *Reader) AppendUnknown(fields []byte) []byte {
+	r.Skip()
+	return append(fields, r.data[r.start:r.at]...)
+}
+
+// Skip passes over the field.
+func (r *Reader) Skip() {
 	_, _, size := protowire.ConsumeField(r.data[r.start:r.end])
 	r.at = r.start
 	r.pass(size)
-	return append(fields, r.data[r.start:r.at]...)
 }
 
 // Enter goes into a field that is a message. Its result is for Leave.
