@@ -169,10 +169,12 @@ And each task that loses its processor is taken for one that blocks.
 
 So the cure is to [do less at a return, and to begin slowly](who-compares.md). These are single runs, with the median and the 97th percentile of that repository's pushes in the worst second, in ms. Calm was 45 and 100.
 
-| | `2d568ce2`, twice | `e7c5f416` |
-|---|---|---|
-| The cut heals | 1,352 and 1,876; 1,064 and 1,466 | 46 and 109 |
-| The killed zone starts | 1,102 and 1,439 | 924 and 1,263 |
+| | `2d568ce2` | `e7c5f416` | With holdings by recent changes too |
+|---|---|---|---|
+| The cut heals | 1,352 and 1,876; 1,064 and 1,466 | 46 and 109 | |
+| The killed zone starts | 1,102 and 1,439 | 924 and 1,263 | 289 and 499; 574 and 837 |
+
+What is left at a start is mostly handshakes. Here half of the nodes are voters on rights, and each voter that starts asks the others, which made 230 calls on one surviving machine. A large fleet has no more voters, and made 27 to 54 such calls.
 
 **Two faults in a row can fail its pushes.** In the second run, the returning replica's host stole half of its machine. It had 6,600 pushes to replay at about 1.5 ms each, and had not caught up when another zone was killed 16 s later.
 Pushes then waited for it for 16 s, and 5,504 failed. None was lost. On the sound machines of the other runs it took 7 or 8 s. A copy of the packs would be quicker than a replay there, and was not tried.
