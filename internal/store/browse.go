@@ -114,9 +114,14 @@ func (v *View) resume(search func(context.Context, *browse.Repo) error, seeHidde
 	})
 }
 
-// lendOrigin is browse.Repo's Origin. That is the repository that made a fork's largest linked pack, if it still has it or the fork
-// has no commit-graph: one that was made just after an import has linked the pack before its indexes were written.
+// lendOrigin is browse.Repo's Origin.
 func (v *View) lendOrigin(use func(*browse.Repo)) {
+	v.withOrigin(func(origin *View) { use(origin.browsable(true)) })
+}
+
+// withOrigin may call use with the repository that made a fork's largest linked pack, if it still has it or the fork
+// has no commit-graph: one that was made just after an import has linked the pack before its indexes were written.
+func (v *View) withOrigin(use func(*View)) {
 	linked := v.state.published().Where(objects.Pack.Linked).Packs
 	if len(linked) == 0 {
 		return
@@ -131,7 +136,7 @@ func (v *View) lendOrigin(use func(*browse.Repo)) {
 	stillHas := slices.ContainsFunc(theirs.Packs, func(p objects.Pack) bool { return p.Name == largest.OriginName })
 	// An origin with links of its own might lead back here.
 	if !theirs.HasLinks() && origin.state.format() == v.state.format() && (stillHas || v.state.published().GraphFile() == "" && len(theirs.Packs) > 0) {
-		use(origin.browsable(true))
+		use(origin)
 	}
 }
 

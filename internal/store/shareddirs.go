@@ -56,7 +56,18 @@ func (v *View) sharedGitDir(needs []git.ID) (string, browse.Dir, error) {
 	if err != nil {
 		return "", nil, err
 	}
+	if v.state.published().GraphFile() == "" {
+		v.withOrigin(func(origin *View) { origin.lendGraph(dir) })
+	}
 	return dir.Path, v.s.sharedDirs.add(&sharedDir{Dir: dir, repo: v.r.name, era: v.state.era}), nil
+}
+
+// lendGraph gives the view's commit-graph to the folder of a fork that is older than it. The graph may name commits that the fork
+// lacks, so the fork cannot store it. But a read of the API gives Git only commits that are reached, and it goes from those to their parents.
+func (v *View) lendGraph(to *gitdir.Dir) {
+	if graph := v.state.published().GraphFile(); graph != "" {
+		_ = v.link(graph, filepath.Join(to.Path, "objects", "info", "commit-graph")) // Git does without.
+	}
 }
 
 func (s *sharedDirs) newest(repo string, era uint64) *sharedDir {
