@@ -62,7 +62,12 @@ func (s *saver) save(ctx context.Context, f folder, now types.Description, mode 
 	}
 	m := manifest{Description: now, Bundles: []bundle{}, Tombstones: last.Tombstones}
 	mends := false
+	var ahead unbundling
+	defer ahead.discard()
 	if mode != Full && goesOn {
+		if mode != trusting && last.Version != now.Version {
+			ahead.begin(ctx, f, last)
+		}
 		switch damage := f.check(last, mode); {
 		case isLoss(damage) && mode == trusting:
 			return false, errNoIncrement
@@ -91,7 +96,7 @@ func (s *saver) save(ctx context.Context, f folder, now types.Description, mode 
 	if lfsErr != nil { // A store that is down, or has lost a file, must not cost the commits their backup. The next save tries again.
 		m.LFSLacking = true
 	}
-	m, unverified := s.verifyNext(ctx, f, m, mode)
+	m, unverified := s.verifyNext(ctx, f, m, mode, &ahead)
 	if damage := cmp.Or(m.flaw(), unverified); isLoss(damage) {
 		if err := f.withdraw(last, m); err != nil {
 			return false, err
@@ -112,8 +117,14 @@ func (s *saver) isOutdated(m manifest) bool {
 }
 
 // verifyNext is verify for a chain that is about to be listed.
-func (s *saver) verifyNext(ctx context.Context, f folder, m manifest, mode Mode) (manifest, error) {
+func (s *saver) verifyNext(ctx context.Context, f folder, m manifest, mode Mode, ahead *unbundling) (manifest, error) {
 	scratch := s.recent.take(m.Name)
+	if early := ahead.take(); early.starts(m) {
+		scratch.remove()
+		scratch = &early
+	} else {
+		early.remove()
+	}
 	if mode == trusting {
 		defer s.recent.keep(m.Name, scratch)
 	} else {

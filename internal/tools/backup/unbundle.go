@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"quorate/internal/git"
@@ -14,14 +15,18 @@ import (
 // withUnbundled calls use with a temporary repository that has the objects of m's bundles.
 func (f folder) withUnbundled(ctx context.Context, m manifest, format git.Format, use func(local) error) error {
 	return withScratch(format, branches+"main", func(scratch local) error {
-		if err := f.unbundleBase(ctx, m, scratch); err != nil {
-			return err
-		}
-		if err := f.unbundle(ctx, m.Name, scratch, m.Bundles[len(m.base()):]...); err != nil {
+		if err := f.unbundleAll(ctx, m, scratch); err != nil {
 			return err
 		}
 		return use(scratch)
 	})
+}
+
+func (f folder) unbundleAll(ctx context.Context, m manifest, scratch local) error {
+	if err := f.unbundleBase(ctx, m, scratch); err != nil {
+		return err
+	}
+	return f.unbundle(ctx, m.Name, scratch, m.Bundles[len(m.base()):]...)
 }
 
 // unbundleBase gives an empty scratch repository the objects of m's base.
@@ -45,6 +50,48 @@ func (f folder) unbundle(ctx context.Context, repo string, into local, bundles .
 		})
 	}
 	return err
+}
+
+// unbundling prepares the check of a large repository's next state while that is being listed and fetched. Each takes seconds
+// for a monorepo, however little is new. The zero value has not begun.
+type unbundling struct {
+	running sync.WaitGroup
+	stop    context.CancelFunc
+	scratch unbundled
+}
+
+// begin starts on the bundles of the last state, if the next is likely to need just those.
+func (u *unbundling) begin(ctx context.Context, f folder, last manifest) {
+	format, err := parseFormat(last.ObjectFormat)
+	if err != nil || weight(last.Bundles) < minIndexedBytes || last.awaitsVerdict() || last.flaw() != nil || last.overgrown() {
+		return
+	}
+	last.Bundles = slices.Clone(last.Bundles) // The save writes verdicts to them.
+	ctx, u.stop = context.WithCancel(ctx)
+	u.running.Go(func() {
+		scratch, err := newScratch(format, branches+"main")
+		if err == nil {
+			err = f.unbundleAll(ctx, last, scratch)
+		}
+		if u.scratch = (unbundled{scratch, last.Bundles}); err != nil {
+			u.scratch.remove() // The check starts afresh, and meets the error again.
+		}
+	})
+}
+
+// take waits, and hands over what there is.
+func (u *unbundling) take() (scratch unbundled) {
+	u.running.Wait()
+	scratch, u.scratch = u.scratch, unbundled{}
+	return scratch
+}
+
+func (u *unbundling) discard() {
+	if u.stop != nil {
+		u.stop()
+	}
+	left := u.take()
+	left.remove()
 }
 
 // baseCache keeps the packs of the last base that was unbundled, as the chains that share one are read one after another.
