@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"quorate/internal/base/jobs"
 	"quorate/internal/git"
@@ -44,7 +45,7 @@ func (d *Dir) SendPack(ctx context.Context, out io.Writer, write func(io.Writer)
 	_ = copying.Close()
 	vouched := <-checked == nil
 	if err == nil {
-		err = d.verifyFiles(ctx, func(string) bool { return vouched })
+		err = d.verifyFiles(ctx, func(context.Context, string) bool { return vouched })
 	}
 	if err != nil { // A reader that has been passed damaged bytes may be why it ended.
 		d.Distrust()
@@ -77,17 +78,17 @@ func (d *Dir) verifyEntries(copied io.Reader) error {
 
 // VerifyIndexes checks the files from which Git has learned what to pack.
 func (d *Dir) VerifyIndexes(ctx context.Context) error {
-	return d.verifyFiles(ctx, func(string) bool { return true })
+	return d.verifyFiles(ctx, func(context.Context, string) bool { return true })
 }
 
 // VerifyFiles checks the packs too.
 func (d *Dir) VerifyFiles(ctx context.Context) error {
-	return d.verifyFiles(ctx, func(string) bool { return false })
+	return d.verifyFiles(ctx, func(context.Context, string) bool { return false })
 }
 
 // VerifyUnpacked is VerifyFiles, but of a large pack it checks only what Git has unpacked and its copies of the sized objects, if that is little.
 func (d *Dir) VerifyUnpacked(ctx context.Context, unpacked *stock.Unpacked, sized git.IDSet) error {
-	return d.verifyFiles(ctx, func(path string) bool {
+	return d.verifyFiles(ctx, func(ctx context.Context, path string) bool {
 		offsets, known := unpacked.In(filepath.Base(path))
 		info, err := os.Stat(path)
 		if err != nil || !known || info.Size() <= smallPackBytes {
@@ -176,22 +177,47 @@ func (d *Dir) verifySome(ctx context.Context, path string, offsets []int, ids gi
 }
 
 // verifyFiles checks the checksums of all indexes, and of each pack that is not vouched for.
-func (d *Dir) verifyFiles(ctx context.Context, vouched func(path string) bool) error {
-	return filepath.WalkDir(filepath.Join(d.Path, "objects"), func(path string, entry fs.DirEntry, err error) error {
-		if err := cmp.Or(err, ctx.Err()); err != nil || entry.IsDir() || filepath.Ext(path) == objects.PackExt && vouched(path) {
+// It takes several at once on idle cores, as a blame of a large repository waits for hundreds of megabytes.
+func (d *Dir) verifyFiles(ctx context.Context, vouched func(ctx context.Context, path string) bool) error {
+	const maxHelpers = 3
+	var paths []string
+	large := 0
+	err := filepath.WalkDir(filepath.Join(d.Path, "objects"), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
 			return err
 		}
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		size, err := file.Seek(0, io.SeekEnd)
-		if err == nil {
-			err = pack.VerifyTrailer(file, size, d.Format)
-		}
-		if err := errors.Join(err, file.Close()); err != nil {
-			return fmt.Errorf("%s: %w", entry.Name(), err)
+		paths = append(paths, path)
+		if info, err := os.Stat(path); err == nil && info.Size() > smallPackBytes {
+			large++
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	var taken atomic.Int64
+	return jobs.Share(ctx, min(large-1, maxHelpers), baseCacheBytes, func(ctx context.Context, _ bool) (err error) {
+		for i := int(taken.Add(1)); i <= len(paths) && err == nil; i = int(taken.Add(1)) {
+			if path := paths[i-1]; filepath.Ext(path) != objects.PackExt || !vouched(ctx, path) {
+				err = d.verifyFile(path)
+			}
+			err = cmp.Or(err, ctx.Err())
+		}
+		return err
+	})
+}
+
+func (d *Dir) verifyFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	size, err := file.Seek(0, io.SeekEnd)
+	if err == nil {
+		err = pack.VerifyTrailer(file, size, d.Format)
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("%s: %w", filepath.Base(path), err)
+	}
+	return nil
 }
