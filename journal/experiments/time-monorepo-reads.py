@@ -3,9 +3,10 @@
 
 Times single requests, without a client's work, to a repository that was imported from a bare one.
 Each line has milliseconds: a reader's first request, and then the medians of a reader, an admin and local stock Git.
+With PROCESSOR=1 they are means of processor time, of all the cluster's processes or of Git.
 A checkout's line has the processor milliseconds of the nodes and the gateway for each new commit.
 """
-import http.client, json, os, random, re, statistics, subprocess, sys, time
+import http.client, json, os, random, re, resource, statistics, subprocess, sys, time
 
 quorate, folder, name, bare = sys.argv[1:5]
 pattern = (sys.argv[5:] or ['.'])[0]
@@ -15,6 +16,7 @@ git = lambda *a: run('git', '-C', bare, *a)
 admin = cluster['token']
 reader = run(quorate, 'token', 'create', '--dir', folder, '--repo', '*', '--scope', 'read', '--subject', 'ci')
 main = git('rev-list', '--first-parent', 'HEAD').split()
+by_processor = os.environ.get('PROCESSOR')
 random.seed(os.environ.get('SEED'))
 absent = lambda: os.urandom(20).hex()
 connection = http.client.HTTPConnection(cluster['urls'][0][7:], timeout=600)
@@ -26,21 +28,22 @@ def processor_ms():
 
 
 def request(token, path, body=None, kind='application/json', statuses=(200,)):
-    began = time.time()
+    began = processor_ms() if by_processor else time.time() * 1000
     connection.request('POST' if body else 'GET', path, body, {'Authorization': 'Bearer ' + token, 'Git-Protocol': 'version=2', 'Content-Type': kind})
     response = connection.getresponse()
     start = response.read(300)
     while response.read(1 << 20):
         pass
     assert response.status in statuses, (path, response.status, start)
-    return (time.time() - began) * 1000, start
+    return (processor_ms() if by_processor else time.time() * 1000) - began, start
 
 
 def stock(args, body=None):
-    began = time.time()
+    now = lambda: 1000 * (sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) if by_processor else time.time())
+    began = now()
     subprocess.run(['git', '-C', bare, '-c', 'uploadpack.allowFilter=true', '-c', 'uploadpack.allowAnySHA1InWant=true', *args], input=body or b'',
                    stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, env={**os.environ, 'GIT_PROTOCOL': 'version=2'})
-    return (time.time() - began) * 1000
+    return now() - began
 
 
 def fetch(lines, repo=name, refused=False):
@@ -68,7 +71,7 @@ def case(label, count, make, stock_count=None):
         read.append(questions[1 + 2 * i][0](reader))
         admins.append(questions[2 + 2 * i][0](admin))
     local = [0] if os.environ.get('NO_STOCK') else [q[1]() for q in questions[1:][:stock_count]]
-    print('%s %.0f/%.1f/%.1f/%.1f' % (label, first, *map(statistics.median, (read, admins, local))), *(['%.1f' % ms for ms in read] if os.environ.get('EACH') else []), flush=True)
+    print('%s %.0f/%.1f/%.1f/%.1f' % (label, first, *map(statistics.mean if by_processor else statistics.median, (read, admins, local))), *(['%.1f' % ms for ms in read] if os.environ.get('EACH') else []), flush=True)
 
 
 def checkouts(label, repos):
