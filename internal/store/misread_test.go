@@ -16,6 +16,7 @@ import (
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/pack"
 	"quorate/internal/protocol/pb"
+	"quorate/internal/store/disk"
 )
 
 // patchesByGit is a line of .gitattributes with which the node leaves every patch to stock Git.
@@ -154,6 +155,30 @@ func TestAnEntryThatBecomesAnotherValidOneMisleadsNoRead(t *testing.T) {
 			require.NoError(t, test.read(n.view(demo)), "it does not hash all of a large pack")
 			test.damage(n)
 			require.ErrorIs(t, test.read(n.view(demo)), git.ErrDamaged)
+		})
+	}
+}
+
+func TestDamageMisleadsNoPatchThatTheNodeMakes(t *testing.T) {
+	t.Parallel()
+	client := gittest.New(t, git.SHA1)
+	client.Commit("root", append(manyFiles(), "text", "first\n", "decoy", "wrong\n")...)
+	tip, text, decoy := client.Commit("edit", "text", "right\n"), client.ID("main:text"), client.ID("main:decoy")
+	patch := askLarge(&pb.Browse{What: &pb.Browse_Compare_{Compare: &pb.Browse_Compare{Patches: true}}}, "", "main")
+	for name, damage := range map[string]func(*node){
+		"another file's offset": func(n *node) { gittest.Misdirect(n.t, n.glob("packs/*/*.idx")[0], text, decoy) },
+		"other bytes":           func(n *node) { flip(n.t, n.glob("packs/*/*.pack")[0], at("right\n")) },
+		"another size":          func(n *node) { alterEntry(n, text, func(entry []byte) { entry[0] ^= 1 }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNode(t, Options{})
+			n.create(demo, git.SHA1)
+			n.stage(demo, tip, wholePack(client)).commit()
+			require.NoError(t, patch(n.view(demo)))
+			require.Empty(t, n.glob(disk.TempDir+"/*/HEAD"), "Git was not needed")
+			n.restart() // The cache has the sound file.
+			damage(n)
+			require.ErrorIs(t, patch(n.view(demo)), git.ErrDamaged)
 		})
 	}
 }
