@@ -65,3 +65,6 @@ After a round's pause the loop is thrifty, and a node's answer may wait 1.5 ms b
 
 Runners by the queue's length gain nothing. The other two together gain 9 to 19% in the clean runs, which might reach the target. They are not in the product, as neither was timed by itself or under a flood:
 an idle fleet cannot afford to be always eager, and messages that go first make smaller batches.
+
+[A narrower form](experiments/capacity/ending-a-rest.patch), on `001c2206`, makes a resting process eager once 16 tasks queue, and puts messages first only while it is eager. It was not timed on a quiet machine.
+On four cores, which the generator shared and so left nothing idle, the p99 was 31.6 and 39.3 ms with it, against 35.6 and 34.2.
