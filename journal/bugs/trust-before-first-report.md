@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** It refuses a node that has no report.
 
-**Cost.** The command may need to be run again. If control still has a report of the node's previous start, the word is for that start, and must be given again too.
+**Cost.** The command may need to be run again. If control still has a report of the node's previous start, the word is for that start, and must be given again too. [A later fix](trust-succeeds-without-a-majority.md) waits for the report.
 
 **Tests.** `TestANodeThatHasNotReportedIsNotTrusted`, and `TestABackupKeepsAndRestoresPushesThatWereLostBeforeAHandover`, which meets this only now and then.

@@ -127,6 +127,9 @@ func (c *Connection) heard(node string, watermark *pb.Watermark, first bool) {
 	}
 }
 
+// HeardOf returns the watermark that a node last sent, or nil.
+func (c *Connection) HeardOf(node string) *pb.Watermark { return c.network.HeardOf(node) }
+
 // Survey has a node compare itself with its peers now.
 func (c *Connection) Survey(ctx context.Context, node string, survey *pb.Survey) (Survey, error) {
 	found, err := eventloop.Await(ctx, c.loop, func(done func(Survey, error)) { c.client.Survey(node, survey, done) })

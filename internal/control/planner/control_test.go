@@ -400,6 +400,30 @@ func TestAGroupWithNoSurvivorIsNotGivenAwayWhileACopyIsUnlisted(t *testing.T) {
 	require.Equal(t, "node2", a.View().Configs()[a.Map().Group("repo")].Members[0].Node)
 }
 
+func TestAWordWaitsForTheReportOfANodesPresentStart(t *testing.T) {
+	t.Parallel()
+	tc := newCluster(t, 1, 3, testGroups)
+	a, n := tc.admin(), tc.nodes[0]
+	names, asked := []string{"node1"}, 0
+	later := &pb.Watermark{Disk: n.watermark.Disk, Starts: n.watermark.Starts + 1}
+	reportsLater := func() bool {
+		reports, err := a.ReportsOf(t.Context(), names)
+		return err == nil && reports["node1"].GetWatermark().GetStarts() == later.Starts
+	}
+	tc.eventually("waited for the report", func() bool {
+		a.AwaitReports(t.Context(), names, func(string) *pb.Watermark {
+			if asked++; asked == 2 { // Only a wait asks again.
+				n.stop()
+				n.watermark = later
+				n.start()
+			}
+			return later
+		})
+		require.Greater(t, asked, 1)
+		return reportsLater()
+	})
+}
+
 func TestANodeThatHasNotReportedIsNotTrusted(t *testing.T) {
 	t.Parallel()
 	tc := newCluster(t, 1, 3, testGroups)

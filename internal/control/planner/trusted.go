@@ -19,8 +19,23 @@ import (
 const (
 	// trustWorksWithin is several times what a node takes to read the word, and a gateway to ask the nodes again.
 	trustWorksWithin = 15 * time.Second
+	reportsWithin    = 5 * time.Second
 	trustCheckGap    = 250 * time.Millisecond
 )
+
+// AwaitReports gives nodes that have just started time to report to control. Trust's word is for the start in the last report, and would miss them.
+func (a *Admin) AwaitReports(ctx context.Context, names []string, heardOf func(node string) *pb.Watermark) {
+	left := slices.Collect(maps.Keys(a.running(ctx, names)))
+	ctx, cancel := context.WithTimeout(ctx, reportsWithin)
+	defer cancel()
+	for gap := time.Duration(0); len(left) > 0 && wake.After(ctx, gap) == nil; gap = trustCheckGap {
+		reports, _ := a.ReportsOf(ctx, left) // Trust meets that failure too.
+		left = slices.DeleteFunc(left, func(name string) bool {
+			reported, heard := reports[name].GetWatermark(), heardOf(name)
+			return reported != nil && (heard == nil || reported.Disk == heard.Disk && reported.Starts >= heard.Starts)
+		})
+	}
+}
 
 // AwaitTrusted returns nil once the word that Trust stored has done its job: the nodes count, and this gateway accepts tokens.
 // A word makes up for no missing majority, so the error says what the operator has yet to do.

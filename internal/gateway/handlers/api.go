@@ -81,6 +81,8 @@ type Options struct {
 	Names      *gateway.Names
 	// Survey has a node compare itself with its peers now.
 	Survey func(ctx context.Context, node string, survey *pb.Survey) (router.Survey, error)
+	// HeardOf returns the watermark that a node last sent, or nil.
+	HeardOf func(node string) *pb.Watermark
 }
 
 // Server is the API's http.Handler. It authenticates each request itself.

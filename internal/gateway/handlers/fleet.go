@@ -80,6 +80,9 @@ func (s *Server) trustNodes(c *call) error {
 	if len(request.Nodes) == 0 {
 		return errNoNode
 	}
+	if request.AcceptLoss {
+		s.Admin().AwaitReports(c.Context(), request.Nodes, s.HeardOf)
+	}
 	if err := s.Admin().Trust(c.Context(), request); err != nil {
 		return err
 	}

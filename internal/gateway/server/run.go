@@ -153,7 +153,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	rest := handlers.New(handlers.Options{
 		Access: access, Cluster: g.cluster, Repos: g, Memory: g.memory, Region: own, Tenants: registry, Limits: limits, Names: g.names,
 		Inspect: inspector, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey, Feed: hooks.Feed, Hooks: hooks, Signing: commitKeys,
-		PruneFiles: g.pruneFiles,
+		PruneFiles: g.pruneFiles, HeardOf: cluster.HeardOf,
 	})
 	g.lfs.EachFork, g.lfs.Store.Cluster = rest.EachFork, fmt.Sprintf("%016x", ctl.View().Cluster().GetId())
 	g.join(own, cluster, hooks, rest)

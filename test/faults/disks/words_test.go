@@ -1,7 +1,6 @@
 package disks_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/test/faults/trial"
-	"quorate/test/harness"
 )
 
 func TestAWordForADiskDoesNotEndItsNextWait(t *testing.T) {
@@ -21,12 +19,7 @@ func TestAWordForADiskDoesNotEndItsNextWait(t *testing.T) {
 	awaitProblem(c, "restarted nodes that wait for node2")
 	awaitLog(c, "node1", "msg=serving")
 	awaitLog(c, "node3", "msg=serving")
-	harness.Eventually(t, func() error { // Control may still have the reports of their last start.
-		if said := c.Try("nodes", "trust", "--waiting", "--accept-loss"); said.Code != 0 {
-			return errors.New(said.Stderr)
-		}
-		return nil
-	})
+	c.Quorate("nodes", "trust", "--waiting", "--accept-loss")
 	c.Up()
 	c.AwaitHealth()
 
