@@ -30,6 +30,7 @@ func (n *node) repairSlots() int {
 // That rises by up to spareFactor while pushes need not wait, but by no more than risePerSecond times that rate in each second.
 // When a zone returns, all of its nodes begin together, and none has yet seen a push that it could give way to. By the time
 // that one waited they would have filled their machines, and those of their sources.
+// After a few seconds the rate doubles in each, or a machine with few cores would take long over a large backlog.
 const leastRate, spareFactor, risePerSecond = 25, 200, 3
 
 // A node that has had no push to give way to for unhinderedAfter need not go on slowly.
@@ -54,5 +55,6 @@ func speedUp(spare float64, heldBack time.Duration) float64 {
 	if spare == 1 && heldBack >= unhinderedAfter {
 		return spareFactor
 	}
-	return min(math.Pow(spareFactor, spare), 1+risePerSecond*heldBack.Seconds())
+	seconds := heldBack.Seconds()
+	return min(math.Pow(spareFactor, spare), max(1+risePerSecond*seconds, math.Exp2(seconds)))
 }
