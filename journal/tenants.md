@@ -123,10 +123,22 @@ None of their pushes failed. Three more runs at 750 were cut off by the measurem
 The guess that the API's requests pass the shares was mostly wrong. They take turns at the gate, and a slow push had spent 24 of its 34 ms in the commit and none at the gate.
 The processors are simply full, and with the data in memory it is little better, so it is not the disk. Checkouts do give way, but nothing slows the forks, and each brings a checkout and pushes. Linking was 16% of a node's profile.
 
-Two cures are written, and neither has been timed by itself, so neither is in the product. They are in `experiments/forking/`.
+### Two cures
 
-- `turns.patch` lets a tenant make two forks at once through each gateway, so its rate falls as the nodes slow down. Two may be too few for 250 a second on a slow disk.
-- `no-sync-of-links.patch` leaves out the sync of each file that a fork links to, and keeps those of its two folders. It needs the tests of power cuts first.
+One lets a tenant make only a few forks at once through each gateway, so that its rate falls as the nodes slow down. The other leaves out the sync of each file that a fork links to.
+They were run in turn on a 32-core machine, with 750 forks a second offered through two gateways, beside 500 pushes a second for 6 s.
+
+| Cure | Others' p99 in ms: calm; beside | Times calm | Forks made; failed | Stolen |
+|---|---|---|---|---|
+| No sync of links | 7.1; 46.6 | 6.6 | 7,500; 0 | 0.6% |
+| Two at once | 10.1; 9.1 | 0.9 | 2,769; 4,731 | 1.2% |
+| Two at once | 6.8; 13.4 | 2.0 | 2,384; 5,116 | 15.5% |
+
+Five more runs were cut off by a time limit of 55 s before they printed: both with neither cure, both with the two together, and one without the syncs. So the comparison with no cure is the 6.0 above.
+
+Leaving out the syncs gains nothing, as the processors are what is full. It is in `experiments/forking/`. Turns meet the target, and do so by refusing forks.
+Two at once served only 230 to 280 a second, which would fail a tenant at 250, where the others wait just 1.6 times as long. So the product allows three, which should serve about 400.
+**Three has not been timed.** A fixed number also holds a tenant back on idle nodes. A limit that follows the nodes' spare time would not.
 
 ## A client that skips Git's first request
 

@@ -88,6 +88,7 @@ type Options struct {
 // Server is the API's http.Handler. It authenticates each request itself.
 type Server struct {
 	Options
+	forking forkTurns
 	// routes maps a path, as openapi.yaml writes it, and a method to what answers them.
 	routes map[string]map[string]route
 	// level is Control.Level.

@@ -77,6 +77,13 @@ func (s *Server) createRepo(c *call) error {
 	if meta.Format, err = parseFormat(request.ObjectFormat); err != nil {
 		return err
 	}
+	if request.ForkOf != "" {
+		end, err := s.forking.take(c.Context(), c.route.Name, s.Repos.Limits().QueueTime.Duration)
+		if err != nil {
+			return err
+		}
+		defer end()
+	}
 	// The replicas check this too. Asking first spares a fork the reading of its parent.
 	before, _, err := s.stateOf(c)
 	if err != nil || undeletable(before) {

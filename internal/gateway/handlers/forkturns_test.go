@@ -1,0 +1,34 @@
+package handlers
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/base/admission"
+)
+
+func TestATenantsForksWaitOnlyForEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var turns forkTurns
+		began := time.Now()
+		take := func(name string) (end func()) {
+			end, err := turns.take(t.Context(), name, time.Second)
+			require.NoError(t, err)
+			return end
+		}
+		for range forksAtOnce {
+			take("acme/app~stuck")
+		}
+		take("other/app~1")()
+		require.Zero(t, time.Since(began))
+		_, err := turns.take(t.Context(), "acme/lib~1", forkTurn/2)
+		require.ErrorIs(t, err, admission.ErrBusy)
+		take("acme/lib~1")()
+		require.Equal(t, forkTurn, time.Since(began), "forks that hang must not stop their tenant's others")
+		synctest.Wait()
+		require.Empty(t, turns.lines)
+	})
+}
