@@ -823,6 +823,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Voting before the lock](pre-lock-voting.md)
 - [What a busy process lost its time to](lean-requests.md)
 - [What a flood costs](what-a-flood-costs.md)
+- [Quiet repositories pass a flood at the nodes too](quiet-passes-the-flood.md)
 - [What a push waits for during a refill or a drain](moves-beside-pushes.md)
 - [What a reader may reach, from the indexes](what-a-reader-may-reach.md)
 - [What an idle fleet costs control](idle-control.md)

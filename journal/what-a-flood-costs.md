@@ -92,6 +92,8 @@ A node that was killed at twice the capacity broke no promise and failed no quie
 
 ## What stands in the way
 
+[A later page](quiet-passes-the-flood.md) has what became of the first and the last of these.
+
 - Small batches in a flood. Starting waiters in groups is the next thing to finish.
 - The kernel's cost of a connection. Only a filter in front of the accept, or a proxy that keeps its connections, avoids it.
 - The nodes do not know which requests are quiet. A mark in the gateway's messages would let them pass there too, and the places could then stay at 512.
