@@ -791,6 +791,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [Sharing a gateway and a node](admission.md)
 - [Silence closes nothing, and a node reports its own trouble](silence-and-trouble.md)
 - [Slow nodes](slow-nodes.md)
+- [Small reads that paid for Git, or for a cold replica](small-reads-without-git.md)
 - [Streaming large pushes](streaming-pushes.md)
 - [Tenants: limits and usage without a stored total](tenants.md)
 - [Terms by ancestry](terms-by-ancestry.md)

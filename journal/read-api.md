@@ -74,3 +74,56 @@ and body, as an `ANSWERED` outcome. It does so too after a verdict that replicas
 - A forge's yes covers one action, and `merge` is routed as a read for its dry runs, so no user of a forge could merge.
 - Go's `URL.Query` drops a malformed parameter, so `rev=v1;2` read `HEAD`.
 - For up to 200 ms after a node returned, `verify` called it down.
+
+## The figures of `7eb7592`
+
+The manual had these until 0.8.0. They were not measured again.
+
+### Clones
+
+`scripts/real-git BINARY REPOSITORY herd` times real `git` clients on Git's own history while its tip moves. These are medians of three, with 16 vCPUs for the servers and 16 for the clients.
+
+| Until the last one ends | Quorate | Stock Git |
+|---|---|---|
+| 200 shallow clones at once | 9.2 s | 39 s |
+| 40 fetches of different commits at depth 20 | 6.7 s | 21 s |
+
+Such a herd slows other repositories. Beside the 200 clones, in one run, the p99 of 200 pushes a second rose from 10 to 344 ms. None failed.
+
+### The read API
+
+These runs were on Git's own history (82,000 commits, repacked), with three nodes and two gateways on 16 vCPUs and the load on the other 16.
+
+```sh
+quorate import git git.git
+quorate bench browse git git.git --clients 512                 # as many reads as possible
+quorate bench browse git git.git --rate 20000 --clients 256
+quorate bench browse git git.git --stock --clients 16          # on the servers' cores
+quorate bench browse git git.git --history 100
+```
+
+| Files, folders, commits and logs of 20 | Measured |
+|---|---|
+| Reads a second, saturated, in three runs of 8 s | 42,300 (31,700) |
+| One `git` process a read, with no HTTP, in one run | 3,900 |
+| p99 of a folder's listing at 20,000 reads a second | 4.2 ms (4.2) |
+
+A read takes about 0.3 ms of processor time in all, a little over half of it in the gateway.
+
+Each of the next questions was asked once, of Quorate over HTTP and of Git 2.39 on a clone that has a commit-graph with changed paths. The times are means of 100. Other work was keeping the machine busy from here on, so the ratios are more reliable than the times.
+
+| Question | Git | Quorate | Ratio |
+|---|---|---|---|
+| The merge base of `HEAD` and any commit | 72 ms | 31 ms | 0.4 |
+| The merge base and counts of any two commits | 123 ms | 23 ms | 0.2 |
+| Comparing the two sides of a merge | 31 ms | 13 ms | 0.4 |
+| The same with patches | 33 ms | 24 ms | 0.7 |
+| One commit's patches | 11 ms | 17 ms | 1.5 |
+| A path's log of 20 | 69 ms | 37 ms | 0.5 |
+| Blame | 74 ms | 82 ms | 1.1 |
+
+One commit's patches take longer than locally because Git is so quick there: the quorum read and the stream add 3 to 5 ms. A repository without a commit-graph file, such as one just imported,
+takes about a second more for each replica's first walk, and its paths' logs are several times slower than Git's until its first commit-graph is written.
+
+The last commits of a folder take 0.5 s for Git's root folder and 1.2 s for `t/`, the first time on each replica, and 14 ms after that. The newest 100 of 30,000 references take 15 ms,
+where `git for-each-ref` takes 208. Beside about 7,000 reads a second and eight blames at a time, the p99 of 300 pushes a second to other repositories rose from 21 to 38 ms, and none failed.

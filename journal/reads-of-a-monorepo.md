@@ -30,8 +30,8 @@ Each cell is the range of the three runs' medians, in milliseconds, without each
 | A dry merge | 157 to 187 | 14 to 18 | |
 | `last_commits` | 119 to 207 | 85 to 124 | |
 
-A reader's small fetches there took two to three times an admin's, and old files took longer than before. That was seconds after the nodes started, and was not seen at scale 1 once every replica was warm. It is unexplained.
-Our guess is that a replica which cannot answer a small read at once stays cold, as the stream that follows goes to another.
+A reader's small fetches there took two to three times an admin's, and old files took longer than before. That was seconds after the nodes started, and was not seen at scale 1 once every replica was warm.
+Our guess was that a replica which cannot answer a small read at once stays cold, as the stream that follows goes to another. [It was right](small-reads-without-git.md).
 
 ## A patch hashed every index
 
@@ -73,7 +73,7 @@ That was not confirmed. The figure above is with a graph that stock Git wrote.
 Git loads the whole tree for its attributes, and the node measured it first. With `--worktree-attributes` Git reads only the files that it is given.
 A folder with a `.gitattributes` inside it, or under `export-subst`, still takes the long way.
 
-## What stands in the way
+## What stood in the way
 
 - A patch and a small merge take about twice Git's 5 ms: one process, a folder for it, and two hops.
 - A blame is 1.7 to 2 times Git's. It needs the commit-graph, so all the indexes are hashed, and it checks thousands of entries.
