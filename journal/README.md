@@ -764,6 +764,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [One record for each request at the gateway](gateway-records.md)
 - [One rule for typed lists](typed-lists.md)
 - [Only the member that was away compares](who-compares.md)
+- [A node that returns compares what is recent, and begins slowly](catching-up-gently.md)
 - [Placement, and what control stores](placement.md)
 - [Positions are stored, and a reset is an entry](stored-positions.md)
 - [Post-receive webhooks, import and backup](webhooks-and-backup.md)

@@ -167,7 +167,7 @@ a surviving machine then did 1.2 processor seconds more, of which listing groups
 Two things then make it worse, and neither is the cause. Ballots that are 100 ms old are sent again with their packs, which doubled the messages. The excuse for a backlog did not hold them back, since it goes by a majority, and the stale replica has none.
 And each task that loses its processor is taken for one that blocks.
 
-So the cure is to [do less at a return, and to begin slowly](who-compares.md). These are single runs, with the median and the 97th percentile of that repository's pushes in the worst second, in ms. Calm was 45 and 100.
+So the cure is to [do less at a return, and to begin slowly](catching-up-gently.md). These are single runs, with the median and the 97th percentile of that repository's pushes in the worst second, in ms. Calm was 45 and 100.
 
 | | `2d568ce2` | `e7c5f416` | With holdings by recent changes too |
 |---|---|---|---|

@@ -15,3 +15,5 @@ In the simulator a member's return now takes one comparison. It was not timed by
 - The simulator has no heartbeats, and its witnesses first heard of a node through these comparisons. Nine scenarios failed without them. It now sends a greeting of its own.
 
 **What it gives up.** A member whose only broken link was to a node that took the group over meanwhile compares nothing. The repository's next push or read, `status`, or the routine comparison within 45 s finds what it missed.
+
+[catching-up-gently.md](catching-up-gently.md) goes on from here: such a comparison now begins with the recent changes, and the repairs begin slowly.
