@@ -66,3 +66,18 @@ A node that restarts asks both of its peers for their holdings, and each of the 
 The survivors' cores were full for a second and a half either way. That is no clear gain for a change to rule 20, and one of its three mutants, which counts an unexplained group as answered, outlived the scenarios and twelve minutes of seeds.
 On the real machines, listings were 40% of a survivor's extra time and handshakes 25%. About half of those handshakes are for streams, such as each node's first comparison of clocks, which could wait.
 What else fills that time was not profiled. The next thing to try is to spread a zone's questions over a few seconds, in groups whose other members are all up.
+
+## The scripts
+
+Five scripts lay out a small fleet in network namespaces. These are all their runs on `3d7a75e3`. Only the first run of each had its cores nearly to itself, and that of the zone's return did not.
+
+| Fault | Passed; failed; not calm beforehand | The p99, ms |
+|---|---|---|
+| A machine is cut off from the other nodes | 4; 0; 0 | 20, 10, 56, 19. The slowest push took 101 |
+| Slow marks pile up | 2; 0; 0 | |
+| A machine loses 5% of its packets | 3; 0; 2 | 35, 39, 35. The slowest push took 87 |
+| A zone of 30 nodes returns | 2; 2; 0 | 198, 45, the timeout, 50 |
+| One node of three restarts empty | 1; 3; 0 | 63, 145, 1,742, 303, where the limit is mostly 100. A build just before had 86 |
+
+In the return that reached the timeout, 466 pushes were told `busy`. Its cores had a fifth of their usual capacity, and the nodes got less processor time during the return than in the calm.
+So other work probably starved them, but no profile shows it. An earlier build's lossy machine had a p99 of 404 ms in one run of two, in two bursts 15 and 30 s into the loss. Their cause was not found.

@@ -60,3 +60,22 @@ The refill's own garbage is about 55 MB on a survivor, so it is not what starts 
 - Have the planner begin a new disk's groups in waves, as it does a drain's. That would spread the first seconds' claims, and keep most pushes out of joint groups, where they take two rounds and ask three replicas.
 - Share the moves evenly. The new disk's groups all go to the next member, which then coordinates two thirds of them and ends last.
 - Gathering uses the same moves as a drain. Its one p99 of 1,008 ms has not been reproduced or explained.
+
+## Waves lost, and the collector was the cause
+
+These are single runs of the three nodes on two cores, at about 520 pushes a second, on cores that had nothing else to do.
+
+| | Full after | p99 meanwhile, ms |
+|---|---|---|
+| All 2,048 groups at once, twice | 17; 16 s | 261; 366 |
+| [In waves](experiments/refill-in-waves.patch) of 128 | 17 s | 408 |
+| In waves of 32, twice. Another program shared the cores in the second | 31; 35 s | 232; 493 |
+| All at once, with the collector off | 14 s | 138 |
+| All at once, once a large heap may gather 30 s of garbage and a listing decodes no rows | See [the scripts' runs](catching-up-gently.md#the-scripts) | |
+
+**Wrong guess:** that the first seconds' claims set the p99. A profile by the half second showed that the bad seconds were those in which a survivor collected. Both did so together, 2 s into the refill and again 4 s later,
+as a calm cycle had left them little room. Each collection then took 40% of a core for a second, and the two cores were full. Between those the p99 was 25 to 100 ms.
+Counting a batch as three or six repairs was tried too, but other work spoiled those runs. With six the refill took 37 s.
+
+**The failed pushes were an overload of the machine.** Two more such runs failed pushes, one of them while a compiler had all the cores, and seconds after its refill had ended.
+With no fault at all, four busy processes on each core for 10 s had 2,296 pushes told `busy`. None was unknown, and the p99 was 10 ms a second after they had stopped.
