@@ -58,3 +58,6 @@ In one trace 2.3 s went to the old bundles' checksums, 4.5 to listing the refere
   The importer's search for odd objects could read a first import's trees once, in the pack's order. We estimate that at an eighth of the total.
 - **A checkout that goes round a slow node finds no pool.** Two of nine in new forks cost 27 s and not 2. For the one that we traced, the gateway had just marked a node as slow, on an overloaded machine.
 - **A prune** of the monorepo took 195 s and 284 processor seconds on each node, with all three on eight busy cores. It kept the commit-graph.
+- **A refill** takes 67 to 79 processor seconds on the new node. On eight cores that other work shared it took 27 to 56 s, mostly less as the load fell. In one run the node used one core for the first few seconds, and then 1.5 to 2.6. No quiet machine was tried.
+
+The reads and checkouts were timed on clusters that had not been finalized, so that both builds could use one copy of the data. The scrub was timed with its pauses taken out.
