@@ -1,7 +1,7 @@
 # An outside check of the speed work
 
 This checks the changes from `db2a2700` to `d8e3cee8` against [the guarantees](../docs/guarantees.md). Its checkers share no code with the product.
-The [second check](#the-second-check) covers the later changes.
+The [second check](#the-second-check) covers the later changes, and the [third](#the-third-check) the release.
 The first found one bug, [a crash of two nodes at every start](bugs/empty-row-crashes-a-move.md), which is fixed. It found no lost push and no wrong answer.
 
 ## What was recorded
@@ -137,3 +137,102 @@ The test of metrics' names now reads the runbooks in place of `operations.md`, w
 - Renames under a forge, and renames under load during a switch of regions.
 - The other six of those scripts. Two need an S3 server, one needs more disk, and one rests on a race. The set-up of two, on a listing by an old map and on a failed fsync, fails before these changes too.
 - The scripts on regions, zones, other clients and public servers, which were not run.
+
+## The third check
+
+This covers what the first two had not judged, and then the changes from `2d568ce2` to the release of 0.8.0. It found no lost push and no wrong answer.
+
+### The promises that it added
+
+| Promise | Judged by |
+|---|---|
+| None of the six guarantees depends on a clock. One wrong clock does not change when a token or a repository expires | A build whose `time.Now` adds an offset from a file, so that each machine's date can jump while it runs. Tokens of 6 s are tried at both gateways until 5 s after their end |
+| A quota holds for pushes that arrive together, and a prune makes room | Sixteen pushes, four at a time through any gateway, to a repository that has room for seven. Each must have applied just if it was told so |
+| A sweep of Git LFS deletes no file that a reference leads to | Families whose pointers are forced away, pruned, pushed again, forked, renamed and purged. After each step, that repository's files are downloaded and compared |
+| A forge's answer with an old name gives access to nothing | The second check's transfers, with a forge that knows nothing of renames. Both names are read at all four gateways of two regions |
+| The node's own patches and merges are Git's | The same requests to `2d568ce2`, which has Git make them all: 1,870 of this project's commits, and 2,500 random pairs with moved folders, links, submodules and attributes. All 6,870 answers were equal |
+
+To show that the checkers can fail, one record was spoiled in 19 ways, and each was caught. The checks of quotas and of files failed when their models were made wrong by one push or one byte.
+
+### What was recorded on `2d568ce2`
+
+| Cluster and faults | Faults | Requests | Failed, and why |
+|---|---|---|---|
+| 4 nodes and SeaweedFS. One machine's clock off by 100 s to 80 days, beside kills, cuts, power, old and empty disks, and a paused bucket | 34 | 50,351 | 546 without a quorum or a gateway. 432 of Git LFS, since the bucket refuses a gateway whose clock is wrong |
+| 3 nodes. The same clocks, beside power cuts of machines and the site | 23 | 33,004 | 1,294 without a quorum or a gateway |
+| 4 nodes. Every machine's clock jumps on its own by up to 3 hours, beside kills, put-backs and crashes of all | 30 | 51,652 | 99 without a quorum or a gateway |
+| Two regions, a forge and a bucket. Planned switches, kills and pauses, beside 284 transfers | 55 | 13,003 | 211 at killed gateways, or `busy` in a switch |
+| The same, with 176 transfers and 31 days of sweeps, made by dating the ledgers back. They deleted 314 files | 47 | 16,908 | 214, likewise |
+| The same with a folder as the store, 148 transfers, and every clock moved on by 25 hours 43 times. Sweeps deleted 421 files | 61 | 13,444 | 210, likewise |
+
+With real Git LFS, a forge's user pushed and cloned 150 MB through the bucket, over HTTP and SSH. After a transfer, its password, its key and the token that it had got over SSH all got 404. A backup and a restore to another cluster kept the file, and `erase` deleted another.
+
+### What was recorded on the release
+
+The machine's load average was mostly about 100, so no wait was judged. In the first rows the load also had forks, transfers, Git LFS, tenants and quotas.
+A `+` gives the pushes and listings that `quorate bench` checked beside the record.
+
+| Build | Cluster and faults | Faults | Requests | Failed, and why |
+|---|---|---|---|---|
+| `72f27181` | 4 nodes and a bucket. Kills, pauses, one-way cuts, frozen, old and empty disks, drains, and power cuts of the site | 28 | 64,007 | 1,613 without a quorum or a gateway |
+| `72f27181` | Bursts of 3,000 clients, with nodes killed, paused and emptied | 29 | 182,258 | 84,321: `busy`, or the client left. 17 were in repositories outside the burst |
+| `72f27181` | 9 nodes in three zones. A zone is cut off or loses power, and returns | 10 | 43,974 + 87,609 | None |
+| `72f27181` | Nodes added, drained and removed, and replicas resized, beside faults | 32 | 98,226 | None |
+| `72f27181` | One machine's clock wrong, beside faults | 18 | 27,551 | 114 at a gateway that lost power |
+| `72f27181` | Two regions, a forge and a bucket, with 22 switches and 16 days of sweeps | 57 | 18,270 | 229 at killed gateways, or `busy` in a switch |
+| `72f27181` | 40 checkouts a second for CI, with nodes killed, paused, cut off and emptied | 11 | 28,445 + 6,989 | None |
+| `72f27181` | Two busy repositories, one of them with 100 landings a second, beside faults | 11 | 6,736 + 172,399 | Four landings timed out in the generator, before they were sent |
+| `72f27181` | The same once the machine was quiet, with 1,300 pushes a second to the other | 13 | 7,598 + 1,290,527 | None |
+| `6adb15dc` to `72f27181` | 14 rolls forth and back, and then finalized, beside faults | 40 | 31,115 | 40 at stopped gateways |
+
+Every run ended healthy and passed `verify`. Apart from the regions', each also had a sample of replicas exported, which equalled what was served and passed `git fsck`.
+
+Three alarms were the checkers' own:
+
+- A purge got 404 when it was sent again after its gateway had been killed. The first had applied.
+- After six forced promotions, an old primary listed two names that the new one did not. They were the purged records of empty repositories whose creation had been lost.
+- A busy repository filled the rig's disks of 1.5 GB, so its maintenance was overdue, as `status` said.
+
+### What it found
+
+| Finding | State |
+|---|---|
+| With one gateway's clock two days fast, a pruned file of Git LFS was deleted after 15 hours, and not two weeks. Each gateway took the other's last sweep for a day old | Fixed, and tried again |
+| `promote --over` said that a removed region would keep its pushes in unsent forks. It makes none, and `regions unsent` there printed nothing, so an operator could delete the only copy | Fixed, and tried again |
+| A failing bucket's error showed clients the bucket and the stored name, which may be an earlier owner's | Fixed, and tried again |
+| A gateway logged no warning if its clock was set while it ran | Fixed, and tried again |
+
+### The runbook for a removed region
+
+It was followed on real clusters for each choice, with two regions and with three. Its commands worked, but it left out three risks:
+
+- The region that is given up takes pushes and says `Healthy` whenever it is started again.
+- The region that did the removing shows nothing in its `status`.
+- Nothing says which repositories differ, and `export` takes one repository from one stopped node.
+
+It is now a list of steps, which fetches the pushes with Git. The first rewrite was wrong too: with a third region, removing east at west made that region forget east. Only following the new text showed that.
+
+The README's two ways to start worked on a clean clone, with the lines that `up` prints.
+
+### Replaced tests
+
+No test was removed since `2d568ce2`. These lost lines:
+
+| Test | Verdict |
+|---|---|
+| Two tests of damage in `internal/store` now give their files a `diff` attribute, so that Git makes the patch | **Weaker at first,** as no damage met the node's own patches. The old test failed on the new code, but only because its first read had filled the cache with the sound file. `TestDamageMisleadsNoPatchThatTheNodeMakes` closes the gap |
+| `TestAWordForADiskDoesNotEndItsNextWait` repeated `nodes trust` until it worked | **Weaker at first,** and it hid a real race. The command now waits for the node's report, and the test has its single call again |
+| `TestATrustedMajorityConfirmsRights…` expects `nodes trust` to name the disks that are still awaited, where it expected success | A behaviour that was changed on purpose. It still requires that each survivor gets the rights |
+| The known issue on files that a fork keeps | Now requires the right counts, in more cases |
+| A mutant of rule 15, and two scenarios of far landings | The mutant moved with its code and has a sibling. The scenarios became subtests, unchanged |
+| The default budget, and the collector's room | They follow limits that were changed on purpose, and have more cases |
+
+The rest follow a changed signature.
+
+### What the third check did not judge
+
+- Any wait or rate, more than nine nodes, and five replicas other than during a resize.
+- Clocks that run at the wrong rate, on which the read lease depends. Only dates were wrong.
+- Any bucket but SeaweedFS, and one that loses data.
+- Renames during a forced promotion. Those under load met only planned switches.
+- A fork that is told `busy` for its tenant's turn, the backup of a very large repository, and the new counts of inherited files of Git LFS.
