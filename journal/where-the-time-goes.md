@@ -169,7 +169,7 @@ And each task that loses its processor is taken for one that blocks.
 
 So the cure is to [do less at a return, and to begin slowly](catching-up-gently.md). These are single runs, with the median and the 97th percentile of that repository's pushes in the worst second, in ms. Calm was 45 and 100.
 
-| | `2d568ce2` | `e7c5f416` | With holdings by recent changes too |
+| | `2d568ce2` | `e7c5f416` | With a cheaper listing, and [holdings by recent changes](who-compares.md), which did not land |
 |---|---|---|---|
 | The cut heals | 1,352 and 1,876; 1,064 and 1,466 | 46 and 109 | |
 | The killed zone starts | 1,102 and 1,439 | 924 and 1,263 | 289 and 499; 574 and 837 |
