@@ -81,3 +81,15 @@ We had expected the budget alone to do it. But the caches grow with it, and 10 s
 
 The default is larger only for a process that is told of no sharers, and is still at most a quarter of the machine. So `up`, and 15 nodes with `--sharers 15`, keep their budgets.
 We did not lift the limit altogether: the systemd units pass no `--sharers`, and an operator with a node for each disk may have overlooked it.
+
+## The release
+
+`20242534` ran on 9, 27 and 54 such nodes, with 7, 14 and 17 generators. [The manual](../docs/fleet.md#capacity) has the table.
+
+**25,000 pushes a second are met, with a p99 of 105 ms, but not at 0.8 of linear growth.** Nine nodes took 11,000, so that needs 27 to take 26,400. At 25,000 their p99 was 376 and 851, and 130 and 218 without the busiest repository.
+In the first of those runs, the hosts stole 17 to 34% of the three busiest nodes' machines. The rehearsal above, on sounder ones, had 155 for that repository's generator.
+
+At 50,000 the 54 nodes' machines were about 35% busy, and the busiest repository's 66%. Sixteen generators sent 44,000 pushes a second with no failure, which is 0.67 of linear, with room to spare. The first ran out of its 16,000 connections, with 28% of its processors idle.
+We took no profile there, so we do not know whether the repository or its generator gave out first. Its bare round trip had a p99 of 213 ms, where the others' had 16 to 37.
+
+A run at 50,000 with a flatter Zipf of 0.8 counts for nothing: we stopped the servers before the generators had ended, so its history was never checked.

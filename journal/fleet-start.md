@@ -37,7 +37,7 @@ Requests were still failing when the zone returned 70 s later, and the run was s
 
 ## Stub nodes
 
-[docs/fleet.md](../docs/fleet.md#with-stub-nodes) has the run on a quiet machine. It was stopped before 9,900 nodes were healthy again after a restart of all controls, which they had been given under a minute for.
+[The table below](#on-a-quiet-machine) has the run on a quiet machine. It was stopped before 9,900 nodes were healthy again after a restart of all controls, which they had been given under a minute for.
 On a busy machine an idle node took 0.0043 core against 0.0033, and control made 151 and 141 writes a second. There one start was not healthy after ten minutes, and a drain cost control its leader.
 Both came before the last changes, to `status` and to a bystander's pause. A bystander still costs 2.4 times as much at the larger size. We did not profile it; its map is eight times as large.
 
@@ -49,3 +49,21 @@ Both came before the last changes, to `status` and to a bystander's pause. A bys
 - Comparing only with peers that are up would save a start one comparison in two. A scenario of a hung disk failed with it, so we left it out.
 
 We never found why nodes that had a map loaded it again in these runs. The small model did not show it.
+
+## On a quiet machine
+
+The real processes had four threads each. These are single runs, side by side on 32 cores.
+
+| Measured | 1,000 nodes | 9,900 nodes |
+|---|---|---|
+| Healthy after | 9 s | 36 s |
+| An idle node: cores; memory | 0.0030; 45 MB | 0.0023; 139 MB |
+| A bystander while 20 nodes are drained: cores | 0.011, for 10 s | 0.026, for 34 s |
+| Each control's cores: idle; in that drain | 0.14; 0.8 | 0.38; 1.6 |
+| Control's writes a second: idle; while every stub reports writes | 52; 52 | 159; 89 |
+| `quorate status` | 0.9 s | 2.3 s |
+| A page of 20,000 names: the first; later ones | 0.5; 0.2 s | 4.3; 1.1 s |
+
+By calculation, listing 20 million repositories takes 18 minutes. A gateway that lists needs two open files for each node.
+
+Under `scripts/fleet`, 1,100 real nodes were healthy after 37 and 40 s. They bore the loss of a machine. That of a zone overloaded them for minutes, and the script has not run to its end at that size.

@@ -117,8 +117,22 @@ In that run a machine that lost 5% of the packets that it sent had 233 on its re
 The question is whether taking over a silent node's groups ahead of need, and a gate that tells waiting from working, bring a paused machine and a zone's cut near calm at full size, with the busiest repository in the load.
 A drain, a zone's restart, a slow disk and a machine that is cut off from the other nodes have never been run at this size.
 
-A new fleet ran `c384f7fb`: 1,080 nodes on 72 machines of four processors, which their hosts robbed less, by 6%. It had 16 gateways and 13 generators, chosen from 17 by their stolen time. [The manual](../docs/fleet.md) has every fault's p99.
+A new fleet ran `c384f7fb`: 1,080 nodes on 72 machines of four processors, which their hosts robbed less, by 6%. It had 16 gateways and 13 generators, chosen from 17 by their stolen time. The first table has each machine's fault.
 The checker found no broken promise in 1.9 million pushes, and no fault failed one. **Every fault of one machine now stays within twice the calm,** and most within 1.4 times. A zone's return does not.
+
+| Fault | Calm, in the same run | On the repositories that it touches | On the others |
+|---|---|---|---|
+| A machine is killed | 162 | 162 | 189 |
+| It starts again | 162 | 263 | 224 |
+| A machine is paused | 162 | 191 | 155 |
+| It resumes | 162 | 158 | 160 |
+| A machine restarts with empty disks. Its 75,000 replicas are back after 33 s | 138 | 188 | 131 |
+| A machine is drained, which takes 61 s | 138 | 113 | 116 |
+| A machine loses 5% of the packets that it sends | 138 | 182 | 188 |
+| A machine's disk does only 100 operations a second | 138 | 107 | 106 |
+| A machine is cut off from the other zones' nodes, but not from gateways | 138 | 165 | 109 |
+
+The slowest push to those repositories took 515 ms with the lost packets, 195 with the slow disk, and 775 with the cut. The slowest in the calm took 760.
 
 Under this load the bare round trip was 7.7 ms, so five of them, a synced write and the computing make **39 ms**. Between idle machines the limit is 8.8, as above.
 
@@ -180,3 +194,21 @@ What is left at a start is mostly handshakes. Here half of the nodes are voters 
 Pushes then waited for it for 16 s, and 5,504 failed. None was lost. On the sound machines of the other runs it took 7 or 8 s. A copy of the packs would be quicker than a replay there, and was not tried.
 
 The generator of that repository needs eight processors. With four it fell behind at once, and then ran out of memory as it checked its history.
+
+## The release
+
+The question is whether the cheaper return holds at full size. `20242534` ran on a fleet of the same shape, and [the manual](../docs/fleet.md) has its figures.
+
+| p99 over calm, all repositories | `c384f7fb` | `20242534` |
+|---|---|---|
+| A zone is cut off | 2.2 | 1.8 |
+| It returns | 12 | 1.6 |
+| A zone is killed | 7.7 | 3.6 |
+| It starts again | 16 | 1.4 |
+
+These were other hosts, and the calm was 178 where it had been 125, so the ratios flatter the later build by up to 1.4. The start had not been cured on six machines, where the voters' calls are concentrated.
+
+- **The kill is now the worst.** Without the busiest repository it is 1.4 times calm. That repository then has two replicas, so every push needs both, and it stays slower for as long as the zone is away.
+- **The drain began by mistake at the first second,** as its machine had no record of the load's start. So five faults fell within it, and the run's calm is from its end.
+  Its first 25 s were at 2.3 times calm on repositories that it did not touch. The zone's run began as slowly, with no fault, so we cannot say how much of that is the drain's.
+- **The first of the zone's two runs lost its first generator,** whose host stole half of it from the second of the cut. We do not know why those came together. The other generators saw 459 and 572 in the cut and the kill, which is worse than in the second run.
