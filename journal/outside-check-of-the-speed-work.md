@@ -184,8 +184,16 @@ A `+` gives the pushes and listings that `quorate bench` checked beside the reco
 | `72f27181` | Two busy repositories, one of them with 100 landings a second, beside faults | 11 | 6,736 + 172,399 | Four landings timed out in the generator, before they were sent |
 | `72f27181` | The same once the machine was quiet, with 1,300 pushes a second to the other | 13 | 7,598 + 1,290,527 | None |
 | `6adb15dc` to `72f27181` | 14 rolls forth and back, and then finalized, beside faults | 40 | 31,115 | 40 at stopped gateways |
+| `72f27181` | Five replicas on 6 nodes, two faults at once | 34 | 64,121 | None |
+| `8521ad28`, which has the same code | The last check: the first three rows again, and those of regions, CI and busy repositories | 123 | 502,499 + 290,227 | 152,845 in bursts: `busy`, or the client left. 1,328 without a quorum or a gateway, or `busy` in a switch |
 
 Every run ended healthy and passed `verify`. Apart from the regions', each also had a sample of replicas exported, which equalled what was served and passed `git fsck`.
+
+Three more checks of `72f27181` found nothing wrong:
+
+- A flood over HTTP/2 and SSH, with a node killed. Of 73,828 pushes, each acknowledged one applied and no refused one did, and each tenant's `pushes` was exact.
+- Three regions and a cache, through seven forced and seven planned switches. Each of 5,875 acknowledged commits was at the primary or in an unsent fork.
+- A hundred clients at a time forked a repository while it was transferred. No fork had the new owner's push, and no refused fork existed.
 
 Three alarms were the checkers' own:
 
@@ -231,7 +239,7 @@ The rest follow a changed signature.
 
 ### What the third check did not judge
 
-- Any wait or rate, more than nine nodes, and five replicas other than during a resize.
+- Any wait or rate, and more than nine nodes.
 - Clocks that run at the wrong rate, on which the read lease depends. Only dates were wrong.
 - Any bucket but SeaweedFS, and one that loses data.
 - Renames during a forced promotion. Those under load met only planned switches.
