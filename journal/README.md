@@ -803,12 +803,14 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [The cost of a change of the map](cost-of-a-map-change.md)
 - [The disk's probe and the space meter believed the filesystem](filesystems-answer-from-memory.md)
 - [The feed at a fleet's scale](feed-at-scale.md)
+- [The figures of 0.8.0](figures-of-0.8.0.md)
 - [The first version's published figures](first-figures.md)
 - [The fleet as first measured](fleet-first-figures.md)
 - [The fleet at `7eb7592`](fleet-second-figures.md)
 - [The fleet under change](fleet-under-change.md)
 - [The gate counts its places at each node](places-at-each-node.md)
 - [The gateway on the loop](gateway-on-the-loop.md)
+- [The manual's figures before 0.8.0](figures-before-0.8.0.md)
 - [The monorepo under load](monorepo-workload.md)
 - [The node's calm path](node-calm-path.md)
 - [The peak on one machine](the-peak.md)
