@@ -17,10 +17,12 @@ const (
 	Level12 = 12
 	// Level13 is that of release 0.8.0.
 	Level13 = 13
+	// Level14 is that of release 0.9.0.
+	Level14 = 14
 
 	// OldestLevel and NewestLevel bound the levels at which this build works with other processes.
 	OldestLevel = Level12
-	NewestLevel = Level13
+	NewestLevel = Level14
 )
 
 // UpgradeStep tells an operator what to do with a cluster that is at a level before OldestLevel.
