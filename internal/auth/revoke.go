@@ -100,11 +100,8 @@ func (a *Access) dateFor(expires time.Time) string {
 	return digitsOf(max(expires.Unix(), floor+1))
 }
 
-// newID returns the id of a token that maker makes, or nothing while a gateway of an earlier release could not revoke a token by such an id.
+// newID returns the id of a token that maker makes.
 func (a *Access) newID(maker *Token, expires time.Time) string {
-	if !a.DatesIDs() {
-		return ""
-	}
 	return sealed(datedMark+a.dateFor(expires)+"-"+rand.Text()[:randomLength], maker)
 }
 

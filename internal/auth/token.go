@@ -78,8 +78,6 @@ type Access struct {
 	AwaitChanges func()
 	// InDoubt reports whether too few could be asked for AwaitChanges to have found every change. It never blocks. Set it before the first request.
 	InDoubt func() bool
-	// DatesIDs reports whether every gateway knows ids that have a time in them. Set it before the first request.
-	DatesIDs func() bool
 	// AuthorityFile has the certificates by which Proven checks a process's. Set it before the first request.
 	AuthorityFile string
 	// IsRegion reports whether a secret is a follower's. Refresh copies the primary's rights, and reports whether it did.
@@ -112,7 +110,7 @@ func NewAccess(keyFile string, tables Tables) (*Access, error) {
 		Size: func(text string, _ verifiedToken) int64 { return 2 * int64(len(text)) },
 	})
 	return &Access{
-		AwaitChanges: func() {}, InDoubt: func() bool { return false }, DatesIDs: func() bool { return true },
+		AwaitChanges: func() {}, InDoubt: func() bool { return false },
 		tables: tables, first: first, firstID: keyID(first), verified: verified, now: time.Now,
 	}, nil
 }

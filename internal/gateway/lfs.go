@@ -3,19 +3,14 @@ package gateway
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"strings"
 
-	"quorate/internal/auth"
 	"quorate/internal/consensus/router"
 )
 
 // ErrNoLFS is for a repository whose large files are kept nowhere.
 var ErrNoLFS = errors.New("this server does not store Git LFS files, and names no LFS server for this repository: " +
 	"set lfs.url in .lfsconfig, or ask an admin to set the gateways' lfs_store or the repository's lfs_url")
-
-// ErrLFSNotFinalized is for a cluster that may yet be rolled back to a release which does not serve them.
-var ErrLFSNotFinalized = fmt.Errorf("%w: this server stores Git LFS files only once an admin has run `quorate control finalize`", auth.ErrForbidden)
 
 // LFSServer returns the URL of the Git LFS server that the session's repository names, or else the one that usual makes of its name.
 // It is empty if there is neither.

@@ -13,20 +13,18 @@ const (
 	// Level9 began to record, at a switch of regions, how much of the earlier history a copy includes.
 	// Stored entries name their level, so their readers can tell.
 	Level9 = 9
-	// Level12 is that of release 0.7.0.
-	Level12 = 12
 	// Level13 is that of release 0.8.0.
 	Level13 = 13
 	// Level14 is that of release 0.9.0.
 	Level14 = 14
 
 	// OldestLevel and NewestLevel bound the levels at which this build works with other processes.
-	OldestLevel = Level12
+	OldestLevel = Level13
 	NewestLevel = Level14
 )
 
 // UpgradeStep tells an operator what to do with a cluster that is at a level before OldestLevel.
-const UpgradeStep = "an upgrade to this release rolls only from 0.7.0 (6adb15dc): " +
+const UpgradeStep = "an upgrade to this release rolls only from 0.8.0: " +
 	"roll to that and run `quorate control finalize`, or stop every process and start them all with this release"
 
 // HasEarlierRules reports whether a push names rules from before OldestLevel, by which this build cannot decide (rule 24).

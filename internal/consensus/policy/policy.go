@@ -116,7 +116,7 @@ func forbidden(meta *pb.Meta, push *pb.Push) *pb.Outcome {
 	for _, u := range push.Updates {
 		deletes := len(u.New) == 0 && len(u.Old) > 0
 		switch {
-		case protocol.IsTable(u.Ref) && push.Rules.GetVersion() >= protocol.Level13: // A protection of refs/* is not meant for it.
+		case protocol.IsTable(u.Ref): // A protection of refs/* is not meant for it.
 		case push.Op != pb.Op_OP_UPDATE && protocol.Hides(settings, u.Ref):
 			return reject(pb.Verdict_DENIED, u.Ref, "deny updating a hidden ref")
 		case len(u.New) > 0 && len(u.Old) == 0 && protocol.HidesObjectsFrom(meta, push) && isFolderOfAny(u.Ref, settings.HiddenFromFetch):

@@ -11,7 +11,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"quorate/internal/base/wake"
-	"quorate/internal/protocol"
 )
 
 // A change of the tables goes to more than half of the voters, and half of them confirm a gateway's copy, so the two always meet.
@@ -44,7 +43,7 @@ func (v *View) FirstVoters() *Row {
 }
 
 // wantedVoters chooses among the nodes that hold a group. Nobody misses another that is switched off or dead, so after a
-// power cut the gateways must not wait for it. A gateway from before level 13 wants all, and would put the others back.
+// power cut the gateways must not wait for it.
 // The choice is by a hash of the names, so that it spreads over the zones, and a new node seldom changes it.
 func (v *View) wantedVoters() (names []string) {
 	for name, row := range v.Under(NodeRows) {
@@ -53,7 +52,7 @@ func (v *View) wantedVoters() (names []string) {
 		}
 	}
 	holders := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !v.holds(name) })
-	if len(holders) > 0 && v.Cluster().GetLevel() >= protocol.Level13 {
+	if len(holders) > 0 {
 		names = holders
 	}
 	slices.SortFunc(names, func(a, b string) int {

@@ -177,15 +177,17 @@ func TestANodeThatHoldsNoGroupLeavesTheVotersAndItsRevocationsStay(t *testing.T)
 	setNode(t, writer, "node4", State_ACTIVE)
 	setNode(t, writer, "node5", State_ACTIVE)
 	relay := nodes.relay(writer, "node1", "node2", "node3")
-	eventually(t, "five voters", func() bool { return relay.settleVoters(t.Context()) })
-	require.Len(t, writer.View().voters().nodes(), 5, "an earlier gateway would put them back")
+	require.NoError(t, writer.Amend(t.Context(), func(v *View) ([]*Row, error) { // As when all five held groups.
+		row := Revise(votersRow, v.Row(votersRow))
+		row.Value = []byte(`[["node1", "node2", "node3", "node4", "node5"]]`)
+		return []*Row{row}, nil
+	}))
 	gateway.publish(writer.View().all()...)
 	revocation := &Row{Key: valueRows + "revoked/token", Version: 1, Value: []byte("{}")}
 	for _, node := range []string{"node1", "node4", "node5"} {
 		nodes[node].publish(revocation)
 	}
 
-	require.NoError(t, writer.Amend(t.Context(), func(v *View) ([]*Row, error) { return []*Row{v.Finalize(protocol.Level13)}, nil }))
 	require.False(t, nodes.relay(writer, "node2", "node3").settleVoters(t.Context()), "without a majority of the five")
 	eventually(t, "three voters", func() bool { return relay.settleVoters(t.Context()) })
 	require.Equal(t, []string{"node1", "node2", "node3"}, writer.View().voters().nodes())

@@ -83,12 +83,8 @@ func (f *fleet) pursueGoals(places []placement.Node, groups []placement.Group) (
 	return steps
 }
 
-// nextGoals returns those of a new round, for a fleet in which nothing else has to move. A gateway from before
-// level 13 would report the uneven loads that gathering leaves as moves that never begin.
+// nextGoals returns those of a new round, for a fleet in which nothing else has to move.
 func (f *fleet) nextGoals() goals {
-	if f.view.Cluster().Level < protocol.Level13 {
-		return nil
-	}
 	places, groups, _ := f.layOut()
 	moves, next := placement.Gather(places, groups, int(f.view.Cluster().Replicas)), goals{}
 	for _, g := range slices.Sorted(maps.Keys(moves))[:min(len(moves), mostGoals)] {

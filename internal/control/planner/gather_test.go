@@ -34,7 +34,7 @@ func scatteredRows(view *clustermap.View) (rows []*clustermap.Row) {
 
 func scatteredPaper(t *testing.T, nodes int, groups, replicas uint32) *paper {
 	p := newPaper(t, nodes, groups)
-	p.write(p.view.EditCluster(func(c *clustermap.Cluster) { c.Replicas, c.Level = replicas, protocol.Level13 }))
+	p.write(p.view.EditCluster(func(c *clustermap.Cluster) { c.Replicas = replicas }))
 	p.write(scatteredRows(p.view)...)
 	p.settle()
 	return p
@@ -114,11 +114,8 @@ func (p *paper) finishMoves() (found bool) {
 	return found
 }
 
-func TestGatheringWaitsForTheUpgradeToBeFinalizedAndForOtherMoves(t *testing.T) {
+func TestGatheringWaitsForOtherMoves(t *testing.T) {
 	p := scatteredPaper(t, 60, 600, 3)
-	p.write(p.view.EditCluster(func(c *clustermap.Cluster) { c.Level = protocol.Level13 - 1 }))
-	require.False(t, p.turnRound())
-	p.write(p.view.EditCluster(func(c *clustermap.Cluster) { c.Level = protocol.Level13 }))
 	p.add()
 	require.False(t, p.turnRound())
 	p.settle()

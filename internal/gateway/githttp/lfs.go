@@ -44,7 +44,7 @@ func (h *Handler) serveLFS(ctx context.Context, c *httpConn, token *auth.Token, 
 		server, err = h.Services.LFSServer(s)
 	}
 	switch {
-	case s.Transfer && (server != "" || errors.Is(err, gateway.ErrLFSNotFinalized)):
+	case s.Transfer && server != "":
 		err = gateway.ErrNoLFS
 	case err != nil:
 	case server != "":

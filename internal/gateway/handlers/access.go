@@ -95,11 +95,6 @@ func (s *Server) createToken(c *call) error {
 			return invalid(`ttl must be a positive duration, such as "90m", "24h" or "30d"`)
 		}
 	}
-	if slices.ContainsFunc(request.Permissions(), func(p auth.Permission) bool { return p.Scope == auth.Create }) {
-		if err := s.needLevel13("the create scope"); err != nil {
-			return err
-		}
-	}
 	request.Subject = cmp.Or(request.Subject, c.token.Subject)
 	issued, err := s.Access.Issue(c.token, request.Grant, ttl)
 	if err != nil {

@@ -90,9 +90,7 @@ type Server struct {
 	Options
 	forking forkTurns
 	// routes maps a path, as openapi.yaml writes it, and a method to what answers them.
-	routes map[string]map[string]route
-	// level is Control.Level.
-	level    func() uint32
+	routes   map[string]map[string]route
 	searches nameSearches
 }
 
@@ -111,7 +109,7 @@ const repoPath = "repos/{name}"
 
 // New returns the API.
 func New(o Options) *Server {
-	s := &Server{Options: o, routes: map[string]map[string]route{}, level: o.Control.Level}
+	s := &Server{Options: o, routes: map[string]map[string]route{}}
 	for _, r := range s.operations() {
 		if s.routes[r.path] == nil {
 			s.routes[r.path] = map[string]route{}

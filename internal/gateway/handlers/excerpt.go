@@ -1,10 +1,7 @@
 package handlers
 
 import (
-	"net/http"
-
 	"quorate/internal/api/types"
-	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
@@ -17,8 +14,6 @@ func (s *Server) readExcerpt(c *call) error {
 		return invalid("depth and max_refs must be from 0 to %d", types.MaxExcerptItems)
 	case c.token.InspectsPush && len(request.Updates) > 0:
 		return invalid("a pre-receive webhook's token is for its own push, so give no updates")
-	case s.Control.Level() < protocol.Level13: // A node that is yet to be upgraded would not know the question.
-		return problem(http.StatusConflict, "this needs the upgrade to be finished: run `quorate control finalize`")
 	}
 	q := &pb.Browse_Excerpt{Depth: uint32(request.Depth), MaxRefs: uint32(request.MaxRefs)}
 	if len(request.Updates) > 0 {

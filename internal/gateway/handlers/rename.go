@@ -88,7 +88,7 @@ func (s *Server) newName(c *call, asked string) (string, error) {
 	case token.Allows(name, auth.Admin) && !c.admin():
 		return "", fmt.Errorf("%w: this would make the caller the repository's admin, so it needs admin scope over %s too", auth.ErrForbidden, c.route.Name)
 	}
-	return name, s.needLevel13("a rename")
+	return name, nil
 }
 
 func checkNewName(name string) error {
@@ -212,8 +212,6 @@ func (s *Server) nameFork(c *call, before *pb.Meta, push *pb.Push) error {
 	name, parent := c.route.Name, push.Meta.ForkOf
 	if protocol.MayBeForkOf(name, parent) {
 		return nil
-	} else if err := s.needLevel13(fmt.Sprintf("a fork whose name does not start with %s~", protocol.FamilyOf(parent))); err != nil {
-		return err
 	}
 	start := protocol.FamilyOf(parent) + drawnMark
 	stored, row := start+strings.ToLower(rand.Text()[:drawnBytes]), (*pb.Meta)(nil)

@@ -16,7 +16,6 @@ import (
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
-	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
@@ -59,7 +58,6 @@ func (w namesWorld) call(line, body string, status int) string {
 		Access: access, Cluster: w, Repos: w, Map: w.groups, Memory: gateway.NewBudget("test", 1<<30),
 		Names: gateway.NewNames(gateway.Cluster{Cluster: w, Gate: gate}),
 	})
-	s.level = func() uint32 { return protocol.Level13 }
 	s.ServeHTTP(recorder, request)
 	require.Equal(w, status, recorder.Code, recorder.Body.String())
 	return recorder.Body.String()

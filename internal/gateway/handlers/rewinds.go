@@ -79,9 +79,6 @@ func (s *Server) addRewinds(c *call) error {
 // resumeLandings lowers to the present every date in the future up to which a branch doubts commits.
 // No rule can do that unasked: the commits that the date stands for have no names, and may have any date before it.
 func (s *Server) resumeLandings(c *call) error {
-	if s.Control.Level() < protocol.Level13 {
-		return problem(http.StatusConflict, "this needs level %d: run quorate control finalize", protocol.Level13)
-	}
 	stored := protocol.RewindsPages(func(after string) ([]*pb.Rewinds, error) {
 		state, page, err := router.ReadRewinds(c.Context(), s.Cluster, c.repo, &pb.ReadRewinds{After: after})
 		err = c.checked(state, err)

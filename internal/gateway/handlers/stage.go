@@ -95,8 +95,6 @@ func (s *Server) startFromRelative(c *call, request types.StageRequest, target *
 		return invalid("fork_of must name another repository of the same family")
 	case err != nil:
 		return err
-	case s.Control.Level() < protocol.Level13: // A node of 0.7.0 links a stage only to its target's packs.
-		return s.needLevel13("fork_of")
 	case target.GetMeta().GetStorageId() != 0 && !protocol.IsFork(target.Meta):
 		return errNoFork
 	}

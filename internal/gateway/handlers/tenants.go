@@ -23,8 +23,6 @@ func (s *Server) setTenant(c *call) error {
 		return err
 	} else if err := asked.Check(); err != nil {
 		return invalid("%v", err)
-	} else if err := s.needLevel13("a tenant"); err != nil {
-		return err
 	}
 	limits, err := s.Tenants.Set(c.Context(), asked)
 	if err != nil {
@@ -32,14 +30,6 @@ func (s *Server) setTenant(c *call) error {
 	}
 	c.audit("tenant set", "limits", limits)
 	return reply(c, http.StatusOK, limits)
-}
-
-// needLevel13 refuses what a process of 0.7.0 would not heed.
-func (s *Server) needLevel13(what string) error {
-	if s.level() < protocol.Level13 {
-		return problem(http.StatusConflict, "%s needs level %d: run quorate control finalize", what, protocol.Level13)
-	}
-	return nil
 }
 
 func (s *Server) removeTenant(c *call) error {

@@ -63,11 +63,6 @@ func (s *Server) submit(c *call, push *pb.Push, pack []byte) (router.Answer, err
 			return router.Answer{}, err
 		}
 	}
-	if push.Meta.GetSettings().GetExpireAfterSeconds() != 0 {
-		if err := s.needLevel13("expire_after"); err != nil {
-			return router.Answer{}, err
-		}
-	}
 	claim, err := s.claimRoom(c, push)
 	if err != nil {
 		return router.Answer{}, err

@@ -28,9 +28,6 @@ var noSettings = &pb.Settings{}
 // administer submits a write that is no update of references, such as a creation or a change of settings.
 func (w *write) administer() progress {
 	w.push.Rules, w.push.TimeMs = w.rules(nil), w.nowMs()
-	if w.push.Name == protocol.AnyName && w.push.Rules.Version < protocol.Level13 { // Nothing has been renamed yet.
-		w.push.Name = ""
-	}
 	op := w.push.Op
 	if op == pb.Op_OP_PUSH || op == pb.Op_OP_UPDATE {
 		return nextStep
@@ -155,11 +152,11 @@ func (w *write) submission() *pb.Push {
 	p := w.push
 	rules := w.rules(w.pack.about)
 	// History that is imported or restored cannot be put right afterwards.
-	rules.Lenient = w.transfer && w.pack.about != nil && rules.Version >= 2
+	rules.Lenient = w.transfer && w.pack.about != nil
 	return &pb.Push{
 		Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, TimeMs: w.nowMs(), Updates: p.Updates, Key: p.Key, ComputedFrom: p.ComputedFrom,
 		OnBehalfOf: p.OnBehalfOf, Options: w.options, Pack: w.pack.about, Rules: rules, Staging: p.Staging, Name: p.Name,
-		Restores: w.restores && rules.Version >= protocol.Level13,
+		Restores: w.restores,
 	}
 }
 

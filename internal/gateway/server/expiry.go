@@ -32,7 +32,7 @@ const (
 // so that it is an ordinary delete: only the primary makes it, the access log has it, and readers' leases are waited out.
 func (g *parts) keepExpiring(ctx context.Context, control *clustermap.Client, own *region.Region) {
 	for gap := expiryGap; wake.After(ctx, wake.OnBeat(gap)) == nil; {
-		if gap = expiryGap; control.Level() < protocol.Level13 || !own.Leads() {
+		if gap = expiryGap; !own.Leads() {
 			continue
 		}
 		// The node offers again whatever is not deleted, so no failure here needs more than that.
@@ -58,7 +58,7 @@ func (g *parts) keepExpiring(ctx context.Context, control *clustermap.Client, ow
 // keepDroppingRevocations runs until ctx ends. A follower gets its floors from its primary.
 func keepDroppingRevocations(ctx context.Context, access *auth.Access, own *region.Region) {
 	for wake.After(ctx, wake.OnBeat(dropGap)) == nil {
-		if access.DatesIDs() && own.Leads() && !access.InDoubt() {
+		if own.Leads() && !access.InDoubt() {
 			if err := access.DropExpired(ctx); err != nil {
 				slog.Debug("the revocations of expired tokens are not dropped yet", "error", err)
 			}

@@ -16,7 +16,6 @@ import (
 	"quorate/internal/gateway/lfs"
 	"quorate/internal/gateway/region"
 	"quorate/internal/gateway/request"
-	"quorate/internal/protocol"
 )
 
 // checkLFSStore says why the store cannot be opened, if the gateway has one.
@@ -39,17 +38,12 @@ func (g *parts) lfsServer(s *gateway.Session) (string, error) {
 		return server, err
 	case g.Config.LFSStore == "":
 		return "", gateway.ErrNoLFS
-	case g.Rules() < protocol.Level13: // Until then another gateway may show the tables to clients.
-		return "", gateway.ErrLFSNotFinalized
 	}
 	return "", nil
 }
 
 // pruneFiles is handlers.Options.PruneFiles. Its failure is no refusal, as the prune has applied.
 func (g *parts) pruneFiles(ctx context.Context, route gateway.Route) error {
-	if g.Rules() < protocol.Level13 {
-		return nil
-	}
 	if err := g.lfs.Prune(ctx, route); err != nil {
 		return types.Errorf(http.StatusServiceUnavailable, "its objects are pruned, but not its files of Git LFS, so try again: %v", err)
 	}

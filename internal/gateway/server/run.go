@@ -118,11 +118,10 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	go relay.Run(ctx)
 	ctl.AnnounceThrough(relay)
 	access.UseClock(relay.Now)
-	access.DatesIDs = func() bool { return ctl.Level() >= protocol.Level13 }
 	access.AwaitChanges, access.InDoubt, access.AuthorityFile = relay.Await, relay.InDoubt, cfg.TLS.CA
 
 	hooks.Feed = &feed.Reader{
-		Cluster: cluster, Level: ctl.Level, Nodes: feed.Remote(nodes), Disks: func() []protocol.Peer { return ctl.View().Disks() },
+		Cluster: cluster, Nodes: feed.Remote(nodes), Disks: func() []protocol.Peer { return ctl.View().Disks() },
 		Up: func(node string) bool { return ctl.View().Node(node) != nil && up(node) }, // The name may come from a cursor, and up dials.
 	}
 

@@ -10,12 +10,9 @@ import (
 	"quorate/internal/git/pack"
 )
 
-// Difference is the function of that name for two commits. Beyond nearReads its answer is exact, unless r.WalksFar is set,
+// Difference is the function of that name for two commits. Beyond nearReads its answer is exact,
 // and those of one date are then in the order of their ids. So it is the same with and without r.Only.
 func (r Repo) Difference(tip, other git.ID, limit int) (commits []*Node, whole bool, err error) {
-	if r.WalksFar {
-		return Difference(r.Source, []git.ID{tip}, []git.ID{other}, limit)
-	}
 	commits, whole, err = Difference(Near(r.Source), []git.ID{tip}, []git.ID{other}, limit)
 	if !errors.Is(err, ErrFar) {
 		return commits, whole, err

@@ -82,11 +82,6 @@ func TestARebaseFromFarBehindDoesNotReadTheCommitsInBetween(t *testing.T) {
 		require.Equal(t, want, reached)
 	}
 	require.Less(t, reads, 15_000)
-
-	repo.WalksFar, repo.Only = true, func(_, _ git.ID) ([]git.ID, error) { panic("level 12 votes by its walk") }
-	earlier, err := repo.Losses(move, present)
-	require.NoError(t, err)
-	require.Equal(t, losses, earlier)
 }
 
 func TestARewrittenHistoryIsNotListedOnceForEachBranch(t *testing.T) {

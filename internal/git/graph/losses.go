@@ -57,8 +57,6 @@ type Repo struct {
 	// Only, unless nil, returns exactly the commits that tip reaches and other does not, without reading those
 	// between the two. It may fail with git.ErrLarge. It changes what is read, and never what is learned.
 	Only func(tip, other git.ID) ([]git.ID, error)
-	// WalksFar asks for the answers of level 12, which walks by date however far apart two commits are.
-	WalksFar bool
 }
 
 // Losses returns the loss of each move, which is nil for a fast-forward. Now is in seconds.
@@ -81,10 +79,7 @@ func (r Repo) Losses(moves []Move, now int64) (_ []*Loss, err error) {
 		err = r.lossesOfDeletes(moves, deletes, now, losses)
 	}
 	if len(others) > 0 && err == nil {
-		g := movesGraph{subgraph: newSubgraph(r), now: now, only: r.Only, maxReads: nearReads}
-		if r.WalksFar {
-			g.maxReads = 0
-		}
+		g := movesGraph{subgraph: newSubgraph(r), now: now, only: r.Only}
 		defer g.free()
 		err = g.losses(moves, others, losses)
 	}
@@ -106,9 +101,8 @@ type movesGraph struct {
 	reads int
 	// unread has the commits whose whole history is still to be added.
 	unread []git.ID
-	// maxReads bounds each walk by date, unless it is zero, and only is Repo.Only.
-	maxReads int
-	only     func(tip, other git.ID) ([]git.ID, error)
+	// only is Repo.Only.
+	only func(tip, other git.ID) ([]git.ID, error)
 }
 
 // losses sets the losses of some of the moves.
@@ -152,12 +146,12 @@ func (g *movesGraph) readMove(m Move) (forward bool, _ error) {
 		g.unread = append(g.unread, m.From, m.To)
 		return false, nil
 	}
-	s := search{source: g.source, maxReads: g.maxReads}
+	s := search{source: g.source, maxReads: nearReads}
 	forward, err := s.reaches(m.To, m.From)
 	if g.reads += s.reads; forward || err != nil {
 		return forward, err
 	}
-	w := tableWalk{subgraph: g.subgraph, now: g.now, maxMet: g.maxReads}
+	w := tableWalk{subgraph: g.subgraph, now: g.now, maxMet: nearReads}
 	err = w.run(m.From, m.To)
 	g.reads += w.met
 	if w.future > m.Future { // The lowest must then stand for others, and a walk by dates may have gone on below it.

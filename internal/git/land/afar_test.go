@@ -88,7 +88,7 @@ func TestAFarMergeIsDecidedAlikeWithAndWithoutTheIndexes(t *testing.T) {
 	lately := b.commit(base, files{"d": "1\n"})
 	b.tip = b.naming(lately, b.commit(b.tip, files{"d": "1\n"}))
 	for _, l := range []land.Landing{
-		{}, {Only: only}, {Origins: index{}.Origins}, {Origins: b.index.Origins, Only: only, MayDefer: true}, {WalksFar: true},
+		{}, {Only: only}, {Origins: index{}.Origins}, {Origins: b.index.Origins, Only: only, MayDefer: true},
 	} {
 		b.rewinds = nil
 		require.ErrorContains(t, try(replayed, l), "is on the branch already as "+replay.String())

@@ -68,10 +68,9 @@ type Landing struct {
 	Index  graph.Index
 	// Origins, unless nil, opens the other stored index.
 	Origins func() Origins
-	// Only, Scratch and WalksFar are as in a graph.Repo.
-	Only     func(tip, other git.ID) ([]git.ID, error)
-	Scratch  pack.Scratch
-	WalksFar bool
+	// Only and Scratch are as in a graph.Repo.
+	Only    func(tip, other git.ID) ([]git.ID, error)
+	Scratch pack.Scratch
 	// MayDefer makes a landing fail with git.ErrUnindexed, rather than read a long history that an index lacks.
 	MayDefer     bool
 	Pusher       string
@@ -133,7 +132,7 @@ func (c commit) signed() bool {
 }
 
 func (l *Landing) history() graph.Repo {
-	return graph.Repo{Source: l.Objects, Scratch: l.Scratch, Only: l.Only, WalksFar: l.WalksFar}
+	return graph.Repo{Source: l.Objects, Scratch: l.Scratch, Only: l.Only}
 }
 
 func (l *Landing) newReader() reader { return reader{objects: l.Objects, maxDepth: l.MaxTreeDepth} }

@@ -48,11 +48,8 @@ type suspects struct {
 	pushed map[git.ID]string
 }
 
-// find gives the same answer with and without the index, as it tests exactly what either way turns up. Level 12 takes the walks' word.
+// find gives the same answer with and without the index, as it tests exactly what either way turns up.
 func (s suspects) find(headers git.Source) ([]git.ID, error) {
-	if s.WalksFar {
-		return s.byWalks(headers)
-	}
 	found, err := s.byWalks(graph.Near(headers))
 	if errors.Is(err, graph.ErrFar) && s.Origins != nil {
 		if found, err = s.byIndex(); errors.Is(err, graph.ErrFar) {
@@ -99,9 +96,6 @@ func (s suspects) namesPushed(header git.CommitHeader) bool {
 func (s suspects) byWalks(source git.Source) (found []git.ID, _ error) {
 	seen, walked := map[git.ID]bool{}, 0
 	for _, base := range s.bases {
-		if seen[base.id] && s.WalksFar { // What has come since is seen too, if the dates are right.
-			continue
-		}
 		hidden := []git.ID{base.id}
 		// Wrong dates can make each base start a longer walk than the last. One walk of everything ends that.
 		if walked-len(seen) > MaxBehind {
@@ -115,9 +109,6 @@ func (s suspects) byWalks(source git.Source) (found []git.ID, _ error) {
 		for _, node := range gained {
 			if seen[node.ID] = true; s.namesPushed(node.CommitHeader) || s.isSkipsWholeFrom(node.ID) {
 				found = append(found, node.ID)
-			}
-			if s.WalksFar && s.isSkipsWholeFrom(node.ID) {
-				return found, nil
 			}
 		}
 		if hidden == nil {

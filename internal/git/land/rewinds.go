@@ -51,6 +51,5 @@ func lossesOf(repo graph.Repo, push *pb.Push, moves []protocol.Move) ([]*graph.L
 	for i, m := range moves {
 		asked[i] = graph.Move{From: git.IDOf(m.Old), To: git.IDOf(m.New), Past: m.Past, Future: m.Future, Whole: m.Whole}
 	}
-	repo.WalksFar = push.Rules.GetVersion() < protocol.Level13
 	return repo.Losses(asked, push.TimeMs/1000)
 }

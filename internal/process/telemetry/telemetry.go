@@ -28,9 +28,9 @@ var buildInfo = promauto.NewGaugeVec(prometheus.GaugeOpts{
 }, []string{"name", "role", "version"})
 
 // release is the number of the release that this source is, or is to become.
-const release = "0.8.0"
+const release = "0.9.0"
 
-// Version returns the release's number and, if the Go toolchain stamped it on the binary, the commit: "0.8.0 (6adb15dc)".
+// Version returns the release's number and, if the Go toolchain stamped it on the binary, the commit: "0.8.0 (32f0088c)".
 func Version() string {
 	stamp := map[string]string{}
 	if info, ok := debug.ReadBuildInfo(); ok {

@@ -23,7 +23,7 @@ var errPutBack = fmt.Errorf("%w: the cluster no longer has an event that you hav
 // checkNewest returns a node's page with a cursor that names the newest entry, or fails if the one that the reader had is gone.
 func (r *Reader) checkNewest(ctx context.Context, had *feedpb.Newest, page *feedpb.Page) (*feedpb.Page, error) {
 	at, err := parseCursor(page.Cursor)
-	if err != nil || len(at.Links) == 0 || r.Cluster == nil || r.Level() < protocol.Level13 {
+	if err != nil || len(at.Links) == 0 || r.Cluster == nil {
 		return page, nil //nolint:nilerr // The next request is told of a bad cursor.
 	}
 	session := at.Links[0].Id

@@ -77,9 +77,7 @@ func Remote(client *streams.Client) Nodes {
 type Reader struct {
 	Nodes Nodes
 	// Cluster is asked whether it still has what the reader has had. If it is nil, cursors do not name that.
-	// Nor do they before level 13, as a gateway of release 0.7.0 would start a new session for each such cursor.
 	Cluster router.Cluster
-	Level   func() uint32
 	// Disks returns every node's present disk.
 	Disks func() []protocol.Peer
 	// Up reports whether a node is answering.

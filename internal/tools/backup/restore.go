@@ -236,7 +236,7 @@ func (r restorer) replace(ctx context.Context, goal refs, there types.Descriptio
 func (r restorer) stage(ctx context.Context, goal refs, there types.Description) (_ remote, release func(), _ error) {
 	keepsStorage := there.Generation != 0 && !there.Purged && !there.Uncrossed
 	staysFork := protocol.MayBeForkOf(r.to.name, r.saved.ForkOf) && (!keepsStorage || there.ForkOf != "")
-	if staysFork && len(missing(goal.ids(""), r.present.ids(""))) > 0 && r.to.isAt(ctx, protocol.Level13) {
+	if staysFork && len(missing(goal.ids(""), r.present.ids(""))) > 0 {
 		return r.stageFork(ctx, goal)
 	}
 	stage, err := r.to.fillStage(ctx, r.source(), goal, r.unbundler(ctx))

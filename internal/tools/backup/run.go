@@ -51,10 +51,6 @@ type Transfer struct {
 
 	moved atomic.Int64
 
-	levelMu    sync.Mutex
-	level      uint32
-	levelAsked time.Time
-
 	mu    sync.Mutex
 	notes []Note
 }
@@ -64,20 +60,6 @@ func (t *Transfer) wrap(b bucket.Bucket) bucket.Bucket {
 		return b
 	}
 	return t.WrapBucket(b)
-}
-
-// isAt reports whether the cluster is known to have reached a level.
-func (t *Transfer) isAt(ctx context.Context, level uint32) bool {
-	t.levelMu.Lock()
-	defer t.levelMu.Unlock()
-	if t.level < level && time.Since(t.levelAsked) > time.Minute {
-		_ = retry(ctx, func() error { // Without an answer, the earlier form is right.
-			status, err := t.Client.GetStatus(ctx)
-			t.level, t.levelAsked = max(t.level, status.Level), time.Now()
-			return err
-		})
-	}
-	return t.level >= level
 }
 
 // refuseEarlier fails if the cluster is at a level before protocol.OldestLevel. Its own release could not read

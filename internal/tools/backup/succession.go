@@ -87,8 +87,6 @@ func (t *Transfer) lookUp(ctx context.Context, last *manifest, now types.Descrip
 	case refused && e.Status == http.StatusGone:
 		last.undone, last.forgotten = e.Undone, !e.Undone
 		return nil
-	case refused && e.Status == http.StatusBadRequest: // A gateway of release 0.7.0 takes no cursor.
-		return nil
 	case absent(err):
 		return fmt.Errorf("it was deleted meanwhile: %w", errTransient)
 	}

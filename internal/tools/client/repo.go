@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"iter"
-	"net/http"
 
 	"quorate/internal/api/types"
 )
@@ -19,15 +18,12 @@ func (c *Client) Events(ctx context.Context, repo string, after uint64, all bool
 }
 
 // NextEvents returns the page that follows one. It goes on from that very state, or fails with 410.
-// While a cluster is upgraded from release 0.7.0, a gateway may give or take no cursor. The position then has to do.
-func (c *Client) NextEvents(ctx context.Context, repo string, last types.EventPage) (page types.EventPage, err error) {
+// A page that names no state, such as the start of the history, is followed by its position.
+func (c *Client) NextEvents(ctx context.Context, repo string, last types.EventPage) (types.EventPage, error) {
 	params := types.ListEventsParams{Cursor: last.Cursor, Generation: last.Generation, All: true, Limit: types.MaxPage}
-	if last.Cursor != "" {
-		if page, err = c.ListEvents(ctx, repo, params); Status(err) != http.StatusBadRequest || last.Next == 0 {
-			return page, err
-		}
+	if last.Cursor == "" {
+		params.After = last.Next
 	}
-	params.Cursor, params.After = "", last.Next
 	return c.ListEvents(ctx, repo, params)
 }
 

@@ -177,9 +177,6 @@ func (c *attempt) aheadOfRefs() *pb.Push {
 	if c.voidThrough != push.Meta.Origin.GetVoidThrough() { // If this attempt fails, the next must void the earlier entries too.
 		push.Replace, leadsTo = &pb.Replace{AwaitsVoidThrough: c.voidThrough}, unfindable
 	}
-	if c.control.Level() < protocol.Level13 {
-		return push
-	}
 	if c.source.Summary.Shown > c.carriedTo.GetPosition() { // An earlier attempt may have carried more of the same history.
 		c.carriedTo = cmp.Or(leadsTo, unfindable)
 	}

@@ -84,9 +84,7 @@ func (c *attempt) keepUnsent() error {
 		push := &pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: fork.local.GetMeta()}
 		if push.Meta.GetStorageId() == 0 {
 			push.Op, push.Meta = pb.Op_OP_CREATE, c.unsentMeta(push.Meta.GetGeneration(), crossed)
-			if c.control.Level() >= protocol.Level13 {
-				push.Meta.Naming = &pb.Naming{KeptFor: protocol.PresentName(c.repo, c.local.Meta)}
-			}
+			push.Meta.Naming = &pb.Naming{KeptFor: protocol.PresentName(c.repo, c.local.Meta)}
 		}
 		push.Updates, _ = gateway.OneEntryOf(&c.config.Limits, updates)
 		if err := fork.commit(push, nil); err != nil {
