@@ -140,6 +140,19 @@ func (r release) requireAdditions(c *harness.Cluster) {
 	}
 }
 
+// requireFilesAndNames checks what release 0.8.0 added: Git LFS, renames, forks under any name, and tenants.
+func (r release) requireFilesAndNames(c *harness.Cluster) {
+	if _, has := r.repositories()["studio/art"]; !has {
+		require.NotContains(r, r.Name(), earlierBuilds[0].commit[:8], "the archive of the previous release lacks them")
+		return
+	}
+	for _, name := range []string{"first/art", "studio/art", "fan/art"} {
+		require.True(r, c.LFS(c.Token, 0, name).Has("a large file"), name)
+	}
+	c.Try("repo", "create", "first/art").Fails(r, "studio/art")
+	require.Contains(r, c.Quorate("tenant", "list"), "studio/")
+}
+
 func TestAReleasedClusterOpensWhole(t *testing.T) {
 	t.Parallel()
 	eachRelease(t, func(t *testing.T, archive string) {
@@ -154,6 +167,11 @@ func TestAReleasedClusterOpensWhole(t *testing.T) {
 		}
 		if filepath.Base(archive) != firstRelease {
 			r.requireAdditions(c)
+		}
+		r.requireFilesAndNames(c)
+		if _, has := r.repositories()["studio/art"]; has {
+			c.LFS(c.Token, 0, "studio/art").Call("GET locks", "").Is(http.StatusOK, "cover.psd")
+			c.LFS(c.Token, 0, "fan/art").Upload("a file from after the upgrade")
 		}
 		c.Quorate("verify")
 		quarantined, err := filepath.Glob(filepath.Join(c.Dir, "node?", "aside", "*"))
@@ -219,6 +237,7 @@ func TestAReleasedBackupRestoresWhole(t *testing.T) {
 			require.Contains(t, answers, path)
 			requireCovers(t, answers[path]["settings"], got["settings"], path)
 		}
+		r.requireFilesAndNames(c)
 		c.Quorate("restore", filepath.Join(r.dir, "backup"), "--deleted")
 		requireWhole(t, c, "gone", read[[]types.Ref](r, "gone.json"))
 	})

@@ -59,6 +59,18 @@ jq -n --arg request "$keyed" --argjson answer "$(api repos/team/app/-/refs -H 'I
 q repo protect team/app refs/heads/main --no-force --no-delete >/dev/null
 QUORATE_WEBHOOK_SECRET=secret q repo settings wide --hidden refs/pull/ --read-only --pre-receive https://hooks.invalid/pre >/dev/null
 q repo create empty --default-branch dev >/dev/null
+
+# A repository with a file of Git LFS and a lock goes to a tenant, and another customer forks it.
+begin first/art
+file=$(printf %s "a large file" | sha256sum | head -c 64)
+curl -sS --fail-with-body -X PUT -d "a large file" "$url/first/art.git/info/lfs/objects/$file"
+curl -sS --fail-with-body -o /dev/null -d '{"path": "cover.psd"}' "$url/first/art.git/info/lfs/locks"
+printf 'version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize 12\n' "$file" >cover.psd
+commit file "a pointer" && git push -q origin main
+cd "$top"
+q tenant set studio/ --max-repos 1 >/dev/null
+q repo rename first/art studio/art >/dev/null
+q repo fork studio/art fan/art >/dev/null
 q backup backup >/dev/null
 api repos/gone/-/refs | jq .refs >gone.json
 q repo delete gone && q repo purge purged --yes && q backup backup
@@ -80,7 +92,7 @@ rotated=$(QUORATE_URL=http://127.0.0.1:$port QUORATE_TOKEN=$admin "$binary" toke
 jq -n --arg writer "$writer" --arg revoked "$revoked" --arg rotated "$rotated" '$ARGS.named' >tokens.json
 
 for path in repos 'repos?deleted=true' ssh-keys signing-keys webhooks \
-	repos/{team/app{,~ada,~late},wide,empty,thin}/-/{refs,'events?all=true','description?secrets=true'}; do
+	repos/{team/app{,~ada,~late},wide,empty,thin,studio/art,fan/art}/-/{refs,'events?all=true','description?secrets=true'}; do
 	api "$path" | jq --arg path "$path" '{($path): .}'
 done | jq -s add >answers.json
 jq -n --arg cursor "$cursor" --arg limited "$limited" --arg landed "$(api repos/team/app/-/refs?prefix=refs/heads/main | jq -r '.refs[0].id')" \
