@@ -46,7 +46,7 @@ func build(commit string) (string, error) {
 	dir := filepath.Join(filepath.Dir(harness.Binary), commit)
 	out, err := exec.Command("bash", "-euo", "pipefail", "-c", `
 		mkdir -p "$0/source"
-		git -C ../.. archive "$1" go.mod go.sum cmd internal | tar --extract --directory "$0/source"
+		git -C ../.. archive "$1" go.mod go.sum cmd docs internal | tar --extract --directory "$0/source"
 		cp -r testdata/schema "$0/source/cmd"
 		CGO_ENABLED=0 go build -C "$0/source" -buildvcs=false -ldflags=-w -o "$0" ./cmd/quorate ./cmd/schema`, dir, commit).CombinedOutput()
 	if err != nil {

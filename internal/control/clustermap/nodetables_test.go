@@ -2,6 +2,7 @@ package clustermap
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -86,6 +87,10 @@ func TestARestartedNodeWaitsWhileItsPeersMayAllHaveMissedAChange(t *testing.T) {
 			for _, row := range placed(3+c.drained, 6).Under(NodeRows) {
 				node.publish(row)
 			}
+			// The drained nodes are voters until a gateway has settled the list.
+			lists, err := json.Marshal(voters{[]string{"node1", "node2", "node3", "node4", "node5"}[:3+c.drained]})
+			require.NoError(t, err)
+			node.publish(&Row{Key: votersRow, Version: 1, Value: lists})
 			require.Len(t, node.View().voters().nodes(), 3+c.drained)
 			self := plainVoter(protocol.Peer{Node: "node1", Disk: node.View().Node("node1").GetDisk()})
 			self.Trusted = func() bool { return c.trusted }

@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
 )
 
 // reaching returns a relay that only these nodes answer. They say that they have the gateway's tables.
@@ -26,11 +27,17 @@ func reaching(c *Client, nodes ...string) *Relay {
 	}}
 }
 
+// setNode gives an active node a place in a group too, as only those that hold one are voters.
 func setNode(t *testing.T, c *Client, name string, state State) {
 	require.NoError(t, c.Amend(t.Context(), func(v *View) ([]*Row, error) {
 		row := Revise(NodeRows+name, v.Row(NodeRows+name))
 		row.Node = &Node{Info: &Info{Name: name}, State: state}
-		return []*Row{row}, nil
+		if state != State_ACTIVE {
+			return []*Row{row}, nil
+		}
+		group := v.Configs()[0]
+		members := append(slices.Clone(group.Members), &pb.Member{Node: name})
+		return []*Row{row, GroupRow(v.Successor(group, members, nil))}, nil
 	}))
 }
 
@@ -153,6 +160,7 @@ func TestAListOfWhichHalfWasRemovedHoldsUpNoChange(t *testing.T) {
 func TestAFleetTakesAChangeWithAThirdOfItsNodesDownAndThoseConfirmNothing(t *testing.T) {
 	t.Parallel()
 	c := withoutControl(t, 1100)
+	c.publish(placed(1100, 1100).all()...)
 	require.Len(t, c.View().voters().nodes(), maxVoters)
 	var up, down []string
 	for i, node := range c.View().Nodes() {
@@ -177,17 +185,17 @@ func TestANodeThatHoldsNoGroupLeavesTheVotersAndItsRevocationsStay(t *testing.T)
 	setNode(t, writer, "node4", State_ACTIVE)
 	setNode(t, writer, "node5", State_ACTIVE)
 	relay := nodes.relay(writer, "node1", "node2", "node3")
-	require.NoError(t, writer.Amend(t.Context(), func(v *View) ([]*Row, error) { // As when all five held groups.
-		row := Revise(votersRow, v.Row(votersRow))
-		row.Value = []byte(`[["node1", "node2", "node3", "node4", "node5"]]`)
-		return []*Row{row}, nil
-	}))
+	eventually(t, "five voters", func() bool { return relay.settleVoters(t.Context()) })
+	require.Len(t, writer.View().voters().nodes(), 5)
 	gateway.publish(writer.View().all()...)
 	revocation := &Row{Key: valueRows + "revoked/token", Version: 1, Value: []byte("{}")}
 	for _, node := range []string{"node1", "node4", "node5"} {
 		nodes[node].publish(revocation)
 	}
 
+	require.NoError(t, writer.Amend(t.Context(), func(v *View) ([]*Row, error) {
+		return []*Row{GroupRow(v.Successor(v.Configs()[0], v.Configs()[0].Members[:3], nil))}, nil
+	}))
 	require.False(t, nodes.relay(writer, "node2", "node3").settleVoters(t.Context()), "without a majority of the five")
 	eventually(t, "three voters", func() bool { return relay.settleVoters(t.Context()) })
 	require.Equal(t, []string{"node1", "node2", "node3"}, writer.View().voters().nodes())
