@@ -100,10 +100,12 @@ func (h *Handler) origin(r *http.Request) *url.URL {
 		value, _, _ := strings.Cut(r.Header.Get(name), ",")
 		return strings.TrimSpace(value)
 	}
-	origin := &url.URL{Scheme: "http", Host: cmp.Or(first("X-Forwarded-Host"), r.Host)}
-	// The client sends its credentials there, so a proxy that does not say is taken to end TLS.
-	if scheme := first("X-Forwarded-Proto"); scheme == "https" || scheme == "" && (r.TLS != nil || h.BehindProxy) {
-		origin.Scheme = "https"
+	origin := &url.URL{Scheme: "https", Host: cmp.Or(first("X-Forwarded-Host"), r.Host)}
+	// The client sends its credentials there, so the address is plain only if the request is known to have been.
+	// A proxy that does not say is taken to end TLS.
+	isDirect := !h.BehindProxy && r.Header["X-Forwarded-For"] == nil && r.Header["Forwarded"] == nil
+	if scheme := first("X-Forwarded-Proto"); scheme == "http" || scheme == "" && isDirect && r.TLS == nil {
+		origin.Scheme = "http"
 	}
 	return origin
 }

@@ -32,6 +32,8 @@ type conn struct {
 	// stream is the socket, or TLS over it.
 	stream net.Conn
 	remote string
+	// secured is each request's TLS, and nil without that.
+	secured *tls.ConnectionState
 	// task is serve, bound once.
 	task func()
 	// base has the values that the server gives the connection. It is nil until HTTP/1 has begun.
@@ -117,7 +119,8 @@ func (c *conn) open() bool {
 			c.server.noteFailedHandshake(c.remote, err)
 			return false
 		}
-		if c.handedOver = secure.ConnectionState().NegotiatedProtocol == "h2"; c.handedOver {
+		c.secured = new(secure.ConnectionState())
+		if c.handedOver = c.secured.NegotiatedProtocol == "h2"; c.handedOver {
 			c.server.http2.give(secure)
 			return false
 		}
@@ -259,7 +262,7 @@ func (c *conn) readRequest(w *response) (*http.Request, error) {
 		c.ctx, c.cancel = context.WithCancel(c.base)
 		c.mu.Unlock()
 	}
-	w.request = *(&http.Request{Header: w.fields, RemoteAddr: c.remote}).WithContext(c.ctx)
+	w.request = *(&http.Request{Header: w.fields, RemoteAddr: c.remote, TLS: c.secured}).WithContext(c.ctx)
 	// Like net/http, it allows a buffer more than the limit.
 	head := headReader{in: c.in, left: c.server.settings.MaxHeaderBytes + c.in.Size(), room: w.values[:]}
 	return &w.request, head.read(&w.request)

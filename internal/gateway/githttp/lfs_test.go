@@ -1,0 +1,31 @@
+package githttp
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestAnAddressIsPlainOnlyIfTheRequestIsKnownToHaveBeen(t *testing.T) {
+	for _, c := range []struct {
+		asked, header, value string
+		behindProxy          bool
+		want                 string
+	}{
+		{asked: "http", want: "http"},
+		{asked: "https", want: "https"},
+		{asked: "http", behindProxy: true, want: "https"},
+		{asked: "http", header: "X-Forwarded-For", value: "192.0.2.1", want: "https"},
+		{asked: "http", header: "Forwarded", value: "proto=https", want: "https"},
+		{asked: "http", header: "X-Forwarded-Proto", value: "HTTPS", want: "https"},
+		{asked: "http", header: "X-Forwarded-Proto", value: "http", behindProxy: true, want: "http"},
+	} {
+		r, h := httptest.NewRequest(http.MethodPost, c.asked+"://git.example.com/", nil), new(Handler)
+		if h.BehindProxy = c.behindProxy; c.header != "" {
+			r.Header.Set(c.header, c.value)
+		}
+		assert.Equal(t, c.want+"://git.example.com", h.origin(r).String(), "%+v", c)
+	}
+}
