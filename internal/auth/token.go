@@ -41,6 +41,8 @@ type Token struct {
 	ancestors []string
 	// makersKeys are the other keys that signed those. Retiring one of them ends it, or a leaked token could make one that outlives its key.
 	makersKeys []string
+	// makersAdmin has, for each of those that gave it create scope where that maker was no admin, the globs of which it was one.
+	makersAdmin [][]string
 }
 
 // keys returns the ids of the keys whose retirement ends the token.
@@ -60,14 +62,15 @@ type Issued struct {
 
 type claims struct {
 	jwt.RegisteredClaims
-	Repo      string       `json:"repo"`
-	Scope     Scope        `json:"scope"`
-	Ancestors []string     `json:"via,omitempty"`
-	Keys      []string     `json:"keys,omitempty"`
-	Refs      Writable     `json:"refs,omitzero"`
-	Also      []Permission `json:"also,omitempty"`
-	Issuers   []string     `json:"by,omitempty"`
-	Push      bool         `json:"push,omitempty"`
+	Repo        string       `json:"repo"`
+	Scope       Scope        `json:"scope"`
+	Ancestors   []string     `json:"via,omitempty"`
+	Keys        []string     `json:"keys,omitempty"`
+	Refs        Writable     `json:"refs,omitzero"`
+	Also        []Permission `json:"also,omitempty"`
+	Issuers     []string     `json:"by,omitempty"`
+	Push        bool         `json:"push,omitempty"`
+	MakersAdmin [][]string   `json:"makers_admin,omitempty"`
 }
 
 // Access checks and issues a cluster's tokens and SSH keys. It is safe for concurrent use.
@@ -196,7 +199,10 @@ func (a *Access) parse(secret string) (*Token, error) {
 			grant.Issuers = append(grant.Issuers, "token "+id)
 		}
 	}
-	return &Token{Grant: grant, ID: c.ID, Expires: c.ExpiresAt.UTC(), Key: id, InspectsPush: c.Push, ancestors: c.Ancestors, makersKeys: c.Keys}, nil
+	return &Token{
+		Grant: grant, ID: c.ID, Expires: c.ExpiresAt.UTC(), Key: id, InspectsPush: c.Push,
+		ancestors: c.Ancestors, makersKeys: c.Keys, makersAdmin: c.MakersAdmin,
+	}, nil
 }
 
 // parseSigned fills in the claims of a text that one of the cluster's keys has signed, and returns that key's id.
@@ -250,6 +256,7 @@ func (a *Access) Issue(parent *Token, grant Grant, ttl time.Duration) (*Issued, 
 		return nil, err
 	}
 	child := Token{Grant: grant, ID: a.newID(parent, expires), Expires: expires, ancestors: append(slices.Clip(parent.ancestors), parent.ID), makersKeys: parent.makersKeys}
+	child.makersAdmin = parent.adminGlobsFor(&grant)
 	if keyID(key) != parent.Key {
 		child.makersKeys = parent.keys()
 	}
@@ -330,6 +337,7 @@ func sign(key ed25519.PrivateKey, t Token) (*Issued, error) {
 	unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims{
 		RegisteredClaims: jwt.RegisteredClaims{ID: t.ID, Subject: t.Subject, ExpiresAt: jwt.NewNumericDate(t.Expires)},
 		Repo:             t.Repo, Scope: t.Scope, Refs: t.Refs, Also: t.Also, Ancestors: t.ancestors, Keys: t.makersKeys, Push: t.InspectsPush, Issuers: t.Issuers,
+		MakersAdmin: t.makersAdmin,
 	})
 	unsigned.Header = map[string]any{"alg": jwt.SigningMethodEdDSA.Alg(), "kid": t.Key}
 	secret, err := unsigned.SignedString(key)

@@ -106,6 +106,9 @@ func FeedEventsOf(repo string, entry *pb.Entry) []FeedEvent {
 		switch {
 		case v.Push.Op == pb.Op_OP_NAME:
 			event.Op, event.RenamedFrom = Rename, cmp.Or(v.Push.Name, repo)
+			if settings := v.Push.Meta.GetSettings(); settings != nil {
+				event.Settings = changeOf(v.Push.OldSettings, settings)
+			}
 		case v.Push.Op == pb.Op_OP_UPDATE && len(v.Push.Updates) == 1 && protocol.IsTable(v.Push.Updates[0].Ref):
 			event.Op = Table
 		case protocol.IsVerbatim(v.Push) && v.Push.NewTimeline.GetPromotion(): // The history before it is this cluster's own.

@@ -848,6 +848,7 @@ components:
       required: [name]
       properties:
         name: {type: string, description: The new name.}
+        same_owner: {type: boolean, description: "Keeps the webhooks and lfs_url, which a rename into another folder or tenant removes. It needs one grant that covers both names."}
     ReplaceRequest:
       type: object
       additionalProperties: false
@@ -880,6 +881,7 @@ components:
         fork_of: {type: string, description: "The repository that this one was forked from, which may no longer exist. If that has been renamed, only those who may read it are told."}
         stored_name: {type: string, description: "The name under which nodes and backups keep it, if that is another. Only its admins are told."}
         names: {type: array, items: {type: string}, description: "Only with Quorate-Stored-Names, if it was ever renamed. Its former names, oldest first, and then its present one."}
+        removed_settings: {type: array, items: {type: string}, description: "Only in the answer to a transfer. The settings that it removed, as they led to the old owner's servers."}
         deleted: {$ref: "#/components/schemas/Time"}
         purged: {type: boolean, description: "It is deleted, its contents are destroyed, and its name is free."}
     LandingsPage:

@@ -970,6 +970,9 @@ type RemoveRequest struct {
 type RenameRequest struct {
 	// Name The new name.
 	Name string `json:"name"`
+
+	// SameOwner Keeps the webhooks and lfs_url, which a rename into another folder or tenant removes. It needs one grant that covers both names.
+	SameOwner bool `json:"same_owner,omitempty"`
 }
 
 // ReopenRequest defines model for ReopenRequest.
@@ -1295,6 +1298,9 @@ type Summary struct {
 
 	// Purged It is deleted, its contents are destroyed, and its name is free.
 	Purged bool `json:"purged,omitempty"`
+
+	// RemovedSettings Only in the answer to a transfer. The settings that it removed, as they led to the old owner's servers.
+	RemovedSettings []string `json:"removed_settings,omitempty"`
 
 	// StoredName The name under which nodes and backups keep it, if that is another. Only its admins are told.
 	StoredName string `json:"stored_name,omitempty"`

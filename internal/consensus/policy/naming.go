@@ -48,6 +48,11 @@ func setNaming(state *pb.State, push *pb.Push, generation uint64) *pb.Outcome {
 			meta.Origin = &pb.Origin{Term: push.Term}
 		}
 	}
+	// A transfer removes the old owner's webhooks in its own entry, so no later push can call them.
+	if settings := push.Meta.Settings; settings != nil && push.Rules.GetVersion() >= protocol.Level14 {
+		meta.Owed = meta.Owed || meta.Settings.GetPostReceive() != nil // The entry takes that back if no event is waiting.
+		meta.Settings = settings
+	}
 	meta.Naming = asked
 	return &pb.Outcome{Verdict: pb.Verdict_ACCEPTED, Meta: meta}
 }

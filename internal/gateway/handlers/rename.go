@@ -54,21 +54,27 @@ func (s *Server) renameRepo(c *call) error {
 		return err
 	}
 	old := protocol.PresentName(c.repo, state.Meta)
+	removed, err := s.removedByRename(c, state, name, asked.SameOwner)
+	if err != nil {
+		return err
+	}
 	if name == old { // An earlier try may have died before the lease was over, or the alias may have been lost since.
 		err = s.claim(c, protocol.Claimant{Stored: c.repo, Meta: state.Meta}, name)
 		time.Sleep(gateway.ReadLease)
 	} else {
-		state, err = s.rename(c, state, name)
+		state, err = s.rename(c, state, name, len(removed) > 0)
 	}
 	if errors.Is(err, errTaken) {
 		return errNameTaken(name)
 	} else if err != nil {
 		return err
 	}
-	c.audit("repository renamed", "from", old, "to", name)
+	c.audit("repository renamed", "from", old, "to", name, "removed_settings", removed)
 	c.route.Name = name
 	c.tag(state)
-	return reply(c, http.StatusOK, s.describeWhole(c, state, head.Name))
+	summary := s.describeWhole(c, state, head.Name)
+	summary.RemovedSettings = removed
+	return reply(c, http.StatusOK, summary)
 }
 
 // newName returns the name that a rename asks for, if the caller may make a repository of it.
@@ -85,8 +91,9 @@ func (s *Server) newName(c *call, asked string) (string, error) {
 		return "", invalid("a fork of unsent pushes keeps its name")
 	case !token.Allows(name, auth.Create):
 		return "", fmt.Errorf("%w: this needs a token with create scope over %s too", auth.ErrForbidden, name)
-	case token.Allows(name, auth.Admin) && !c.admin():
-		return "", fmt.Errorf("%w: this would make the caller the repository's admin, so it needs admin scope over %s too", auth.ErrForbidden, c.route.Name)
+	case token.GainsAdmin(c.route.Name, name) && !c.admin():
+		return "", fmt.Errorf("%w: this would make the caller, or the maker of its token, the repository's admin, so it needs admin scope over %s too",
+			auth.ErrForbidden, c.route.Name)
 	}
 	return name, nil
 }
@@ -125,11 +132,12 @@ func (s *Server) checkRename(c *call, state *pb.State, name string) error {
 }
 
 // rename returns the state that it leads to.
-func (s *Server) rename(c *call, state *pb.State, name string) (*pb.State, error) {
+func (s *Server) rename(c *call, state *pb.State, name string, removesServers bool) (*pb.State, error) {
 	push := protocol.NamePush(state.Meta, protocol.Renamed(c.repo, state.Meta, name))
-	push.Generation = state.Meta.Generation
-	if !c.admin() {
-		push.OldSettings = cmp.Or(state.Meta.Settings, &pb.Settings{})
+	// The old owner may add a webhook, or an admin a block, while the name is claimed.
+	push.Generation, push.OldSettings = state.Meta.Generation, cmp.Or(state.Meta.Settings, &pb.Settings{})
+	if removesServers {
+		push.Meta.Settings = withoutServers(state.Meta.Settings)
 	}
 	room, err := s.claimRoomForTransfer(c, protocol.PresentName(c.repo, state.Meta), name)
 	if err != nil {

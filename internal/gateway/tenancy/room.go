@@ -117,6 +117,11 @@ func (l *Limits) TakeOver(ctx context.Context, from, repo string, want Amount) (
 	return claim, nil
 }
 
+// SameTenants reports whether every tenant that has one of two names has the other too.
+func (l *Limits) SameTenants(one, other string) bool {
+	return l == nil || slices.Equal(slices.Collect(l.Tenants().Matching(one)), slices.Collect(l.Tenants().Matching(other)))
+}
+
 // End says that the write is over, and whether it may have applied.
 func (c Claim) End(mayHaveApplied bool) {
 	for _, a := range c.accounts {
