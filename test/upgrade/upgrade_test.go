@@ -107,7 +107,9 @@ func requireWhole(t *testing.T, c *harness.Cluster, name string, want []types.Re
 	for _, ref := range want {
 		lines = append(lines, ref.ID+" "+ref.Ref)
 	}
-	require.Equal(t, strings.Join(lines, "\n"), work.Git("-C", mirror, "for-each-ref", "--format=%(objectname) %(refname)"), name)
+	cloned := strings.Split(work.Git("-C", mirror, "for-each-ref", "--format=%(objectname) %(refname)"), "\n")
+	isTable := func(line string) bool { return strings.Contains(line, " refs/quorate/tables/") } // The API lists none.
+	require.Equal(t, strings.Join(lines, "\n"), strings.Join(slices.DeleteFunc(cloned, isTable), "\n"), name)
 }
 
 // repositories returns the references of each repository that the release served.
