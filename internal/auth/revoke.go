@@ -148,8 +148,12 @@ func (a *Access) Revoke(ctx context.Context, by *Token, idOrSecret string) (stri
 }
 
 // DropExpired puts a floor over the revocations whose tokens have expired, if there are any. Gateways that do so at about the same time choose the same floor.
-func (a *Access) DropExpired(ctx context.Context) error {
-	cutoff := floorMark + digitsOf(a.now().Add(-dropAfter).Truncate(dropStep).Unix())
+// That ends every token which expires earlier, for good. So past must be a time that has surely come, or zero.
+func (a *Access) DropExpired(ctx context.Context, past time.Time) error {
+	if past.IsZero() {
+		return nil
+	}
+	cutoff := floorMark + digitsOf(past.Add(-dropAfter).Truncate(dropStep).Unix())
 	last := a.tables.Revoked.Before(RangesUnder(cutoff)[1][1])
 	if !datedID.MatchString(last) {
 		return nil

@@ -59,11 +59,11 @@ func TestNoClockRevivesATokenWhoseRevocationWasDropped(t *testing.T) {
 		require.NoError(t, err)
 	}
 	before := access.Rights()
-	require.NoError(t, access.DropExpired(t.Context()))
+	require.NoError(t, access.DropExpired(t.Context(), access.Now()))
 	require.Equal(t, before, access.Rights())
 
 	access.Advance(24 * time.Hour)
-	require.NoError(t, access.DropExpired(t.Context()))
+	require.NoError(t, access.DropExpired(t.Context(), access.Now()))
 	after := access.Rights()
 	require.Len(t, after.Revoked, 2)
 	require.True(t, auth.IsFloor(after.Revoked[0]))

@@ -19,6 +19,8 @@ type watched[T any] struct {
 
 	mu    sync.Mutex
 	stamp string
+	// failure is the last read's, so that it is logged once.
+	failure string
 }
 
 func watch[T any](read func() (*T, error), paths ...string) (*watched[T], error) {
@@ -31,9 +33,11 @@ func (w *watched[T]) get() *T {
 	// If the disk stalls, only one handshake waits for it.
 	if w.mu.TryLock() {
 		defer w.mu.Unlock()
-		if err := w.refresh(); err != nil {
+		err := w.refresh()
+		if err != nil && err.Error() != w.failure {
 			slog.Warn("keeping the previous certificates", "error", err)
 		}
+		w.failure = fmt.Sprint(err)
 	}
 	return w.value.Load()
 }
@@ -48,12 +52,13 @@ func (w *watched[T]) refresh() error {
 	if stamp == w.stamp {
 		return nil
 	}
-	w.stamp = stamp
 	loop.Detach()
 	value, err := w.read()
 	if err != nil {
+		// The stamp stays, as a read can succeed later with no change that it shows: after a chown, or once descriptors are free.
 		return fmt.Errorf("%s: %w", strings.Join(w.paths, " and "), err)
 	}
+	w.stamp = stamp
 	w.value.Store(value)
 	return nil
 }

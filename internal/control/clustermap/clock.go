@@ -18,6 +18,8 @@ type clock struct {
 	last atomic.Pointer[comparison]
 	// wasWrong is what the last comparison found. A clock that is set is wrong before the next.
 	wasWrong atomic.Bool
+	// slowest is the earliest time that a node told in the last comparison.
+	slowest atomic.Pointer[comparison]
 }
 
 // comparison is the others' time at a moment of this process's monotonic clock.
@@ -40,6 +42,17 @@ func (c *clock) now() (_ time.Time, own bool) {
 	return agreed, false
 }
 
+// earliest returns a time that has come unless every clock is ahead, or zero before the first comparison. The median will
+// not do for what cannot be undone: with one of three nodes down, a gateway and the node on its machine outvote the other.
+func (c *clock) earliest() time.Time {
+	slowest := c.slowest.Load()
+	if slowest == nil {
+		return time.Time{}
+	}
+	now, _ := c.now()
+	return slices.MinFunc([]time.Time{now.Round(0), slowest.agreed.Add(time.Since(slowest.at))}, time.Time.Compare)
+}
+
 // due reports whether the clocks should be compared again.
 func (c *clock) due() bool {
 	last := c.last.Load()
@@ -53,6 +66,9 @@ func (c *clock) due() bool {
 func (c *clock) compare(others []time.Time, asked int) (turnedWrong bool) {
 	next := &comparison{at: time.Now()}
 	next.agreed = next.at.Round(0) // Without its monotonic reading, it is compared as a date.
+	if len(others) > 0 {
+		c.slowest.Store(&comparison{at: next.at, agreed: slices.MinFunc(others, time.Time.Compare).Round(0)})
+	}
 	if votes := slices.Clone(others); len(votes) >= 2 {
 		if len(votes)%2 == 0 { // Otherwise this machine's vote could only make a tie.
 			votes = append(votes, next.agreed)

@@ -84,6 +84,9 @@ func (r *Relay) InDoubt() bool {
 	return r.unconfirmed.Load() && !r.Client.confirmed.within(tablesLease)
 }
 
+// Earliest returns a time that has come by every clock that was compared, or zero if none has been.
+func (r *Relay) Earliest() time.Time { return r.clock.earliest() }
+
 // Now returns the time by which credentials expire.
 func (r *Relay) Now() time.Time {
 	now, _ := r.clock.now()

@@ -56,10 +56,10 @@ func (g *parts) keepExpiring(ctx context.Context, control *clustermap.Client, ow
 }
 
 // keepDroppingRevocations runs until ctx ends. A follower gets its floors from its primary.
-func keepDroppingRevocations(ctx context.Context, access *auth.Access, own *region.Region) {
+func keepDroppingRevocations(ctx context.Context, access *auth.Access, relay *clustermap.Relay, own *region.Region) {
 	for wake.After(ctx, wake.OnBeat(dropGap)) == nil {
 		if own.Leads() && !access.InDoubt() {
-			if err := access.DropExpired(ctx); err != nil {
+			if err := access.DropExpired(ctx, relay.Earliest()); err != nil {
 				slog.Debug("the revocations of expired tokens are not dropped yet", "error", err)
 			}
 		}

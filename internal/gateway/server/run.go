@@ -160,7 +160,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	go ctl.KeepDiscarding(ctx)
 	go g.keepExpiring(ctx, ctl, own)
 	go g.lfs.KeepSweeping(ctx, own.Leads)
-	go keepDroppingRevocations(ctx, access, own)
+	go keepDroppingRevocations(ctx, access, relay, own)
 	closeSSH, err := g.listenSSH()
 	if err != nil {
 		return err
