@@ -180,6 +180,8 @@ func (s *Session) Grant(grant *auth.Grant, service, address string) error {
 	}
 	if err = cmp.Or(err, Authorize(grant, service, route.Name)); err == nil && hidden {
 		return ErrNoRepository
+	} else if err == nil && s.Transfer && service == ReceivePack {
+		return route.RefuseFormer()
 	}
 	return err
 }

@@ -17,6 +17,7 @@ import (
 	"quorate/internal/base/cache"
 	"quorate/internal/base/tenant"
 	"quorate/internal/consensus/router"
+	"quorate/internal/git/wire"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -64,6 +65,18 @@ func (r Route) Moved() bool { return r.Address != r.Name }
 func (r Route) Redirects() bool {
 	_, suffix := cutDependent(r.Address)
 	return r.Moved() && suffix == ""
+}
+
+// RefuseFormer is for a write by an operator's tool. Such a write overwrites, and whoever typed an old name may take it
+// for a free one, or not know that the repository has another owner now. So it fails, and tells the present name.
+// An unsent fork has no other address than the one that it was made under.
+func (r Route) RefuseFormer() error {
+	address, _ := protocol.CutStage(r.Address)
+	name, _ := protocol.CutStage(r.Name)
+	if _, unsent := protocol.CutUnsent(address); unsent || !r.Moved() {
+		return nil
+	}
+	return wire.Error(address + " is now named " + name)
 }
 
 // Outdated returns a route that is to be looked up.

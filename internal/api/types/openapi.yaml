@@ -858,6 +858,7 @@ components:
         stage: {type: integer, format: int64, minimum: 0, x-go-type: uint64, description: "The stage's generation. Without it, the repository must have the references already."}
         version: {type: string, description: "Unless the repository's is this, the answer is 412. That of a name never used is empty."}
         force: {type: boolean, description: Takes the place of version for a repository that exists.}
+        keeps_tables: {type: boolean, description: "The repository keeps its tables with or without it. A gateway of 0.8.0, which would overwrite them, refuses this field."}
         settings: {$ref: "#/components/schemas/Settings"}
         object_format: {$ref: "#/components/schemas/Format"}
         fork_of: {type: string, description: The parent of a fork that this creates. It need not exist.}

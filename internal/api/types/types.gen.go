@@ -1028,6 +1028,9 @@ type ReplaceRequest struct {
 	// ForkOf The parent of a fork that this creates. It need not exist.
 	ForkOf string `json:"fork_of,omitempty"`
 
+	// KeepsTables The repository keeps its tables with or without it. A gateway of 0.8.0, which would overwrite them, refuses this field.
+	KeepsTables bool `json:"keeps_tables,omitempty"`
+
 	// Names Only with Quorate-Stored-Names. The names, as in a Summary, of a repository that this creates.
 	Names        []string `json:"names,omitempty"`
 	ObjectFormat Format   `json:"object_format,omitempty"`

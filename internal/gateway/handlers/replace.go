@@ -134,6 +134,29 @@ func (s *Server) parentOfReplacement(c *call, name string) (string, error) {
 	return parent.Stored, nil
 }
 
+// keepingTables returns the replacement of a repository that has the present references. Each table that it has stays as it is,
+// whatever the caller has staged: users upload files and take locks while a stage is filled, and every row was confirmed.
+// The entry applies only to the state that was listed, so no row comes between. Only a table that it lacks is the stage's.
+func (r replacement) keepingTables(present []*pb.Ref) replacement {
+	if r.stage == nil {
+		return r
+	}
+	digest, staged := protocol.ParseDigest(r.digest), slices.Clone(r.refs)
+	for _, table := range present {
+		if !protocol.IsTable(table.Name) {
+			continue
+		}
+		at, found := slices.BinarySearchFunc(staged, table.Name, func(ref *pb.Ref, name string) int { return strings.Compare(ref.Name, name) })
+		if !found {
+			staged = slices.Insert(staged, at, nil)
+		}
+		digest.Change(table.Name, staged[at].GetId(), table.Id)
+		staged[at] = table
+	}
+	r.digest, r.refs = digest.Bytes(), staged
+	return r
+}
+
 // versionOf is empty for a name never used, which may have entries that changed nothing.
 func versionOf(state *pb.State) string {
 	if state.GetMeta().GetGeneration() == 0 || protocol.IsBare(state.Meta) {
@@ -148,6 +171,7 @@ func (s *Server) replacing(c *call, r replacement) (*pb.Push, error) {
 	if err != nil {
 		return nil, err
 	}
+	r = r.keepingTables(present)
 	generation, err := c.generation()
 	switch forced := r.Force && protocol.Exists(state); {
 	case err != nil:

@@ -62,7 +62,7 @@ func (s *Server) follow(c *call, address string, r route) error {
 		return errNameTaken(address)
 	case hidden:
 		return errNoRepo
-	case !found.Redirects() || c.transfer() && !creates || r.path == renamePath:
+	case !found.Redirects() || r.path == renamePath:
 		return nil
 	case creates:
 		return problem(http.StatusConflict, "the name %s is taken, as it still leads to %s", address, found.Name)

@@ -78,12 +78,20 @@ func (w *write) checkRights() progress {
 		if err := w.writable.Check(u.Ref); err != nil {
 			return w.end(decided(reject(pb.Verdict_DENIED, u.Ref, err.Error()), 0))
 		}
-		reserved := len(u.New) > 0 && protocol.IsReserved(u.Ref) || protocol.IsTable(u.Ref)
-		if reserved && !w.transfer && !w.table {
+		if !w.mayWriteReserved(u) {
 			return w.end(decided(reject(pb.Verdict_DENIED, u.Ref, protocol.ReservedRefs+" is reserved for the server's own use"), 0))
 		}
 	}
 	return nextStep
+}
+
+// mayWriteReserved keeps clients out of the server's own references. No tool writes a repository's tables: one that mirrors
+// a source would delete them. A restore puts saved tables in a stage, and a replacement decides which of those to take.
+func (w *write) mayWriteReserved(u *pb.Update) bool {
+	if protocol.IsTable(u.Ref) {
+		return w.table || w.transfer && protocol.IsStage(w.repo)
+	}
+	return w.transfer || len(u.New) == 0 || !protocol.IsReserved(u.Ref)
 }
 
 // readView gives the first attempt the cached view if that may let it go on, and any other a current one.
