@@ -72,6 +72,10 @@ func TestRecipesReadFilesAsPeopleSaveThem(t *testing.T) {
 		hash := fmt.Sprintf("%x", sha256.Sum256([]byte(id)))
 		work.Git("clone", "--quiet", "--bare", ".", filepath.Join(storage, "@hashed", hash[:2], hash[2:4], hash+".git"))
 	}
+	dir := cook(t, "{ "+recipe(t, "moving.md", "@hashed")+"\n} 2>refusal || touch failed", map[string]string{"projects": "7 twice/a\n42 twice/a\n"},
+		append(cluster, "STORAGE="+storage)...)
+	require.FileExists(t, filepath.Join(dir, "failed"), "two projects have one name")
+	c.Try("repo", "show", "twice/a").Fails(t, "no such repository")
 	for way, saved := range savings {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()

@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"reflect"
 	"regexp"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -70,6 +71,29 @@ func decodeDuration(ctx *kong.DecodeContext, target reflect.Value) error {
 	return err
 }
 
+// decimal has a kind of number read in base 10. Kong would read it as Go does, so that --position 010 would mean 8.
+func decimal(kind reflect.Kind) kong.Option {
+	return kong.KindMapper(kind, kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+		token, err := ctx.Scan.PopValue("number")
+		if err != nil {
+			return err
+		}
+		if target.CanInt() {
+			n, failed := strconv.ParseInt(token.String(), 10, target.Type().Bits())
+			target.SetInt(n)
+			err = failed
+		} else {
+			n, failed := strconv.ParseUint(token.String(), 10, target.Type().Bits())
+			target.SetUint(n)
+			err = failed
+		}
+		if err != nil {
+			return fmt.Errorf("expected a whole number in its range, but got %q", token)
+		}
+		return nil
+	}))
+}
+
 var looksLikeURL = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://`)
 
 // refuseURLs wraps one of kong's kinds of path. It would take s3://bucket for a local folder named "s3:".
@@ -92,6 +116,7 @@ func main() {
 		kong.Description("A replicated Git store. To see it work, run: quorate demo"),
 		kong.Vars{"version": "quorate " + telemetry.Version(), "dir": defaultDir},
 		kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(decodeDuration)),
+		decimal(reflect.Int), decimal(reflect.Int64), decimal(reflect.Uint32), decimal(reflect.Uint64),
 		refuseURLs("path"), refuseURLs("existingdir"),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),

@@ -46,6 +46,9 @@ func (f *transferFlags) run(s *session, t *backup.Transfer, verb string, do func
 	}
 	return errors.Join(err, output(s.json, report, func(w io.Writer) {
 		fmt.Fprintf(w, "%s: %d. Up to date already: %d. Transferred: %s.\n", verb, report.Changed, report.Unchanged, humanize.IBytes(uint64(report.Bytes)))
+		if report.Elsewhere > 0 {
+			fmt.Fprintf(w, "In the backup but not saved, as this cluster does not have them by their names: %d.\n", report.Elsewhere)
+		}
 	}))
 }
 
@@ -142,7 +145,9 @@ func (c *backupCommand) Run(s *session) error {
 	if c.Keep != nil {
 		options.Keep = &c.Keep.Duration
 	}
-	if c.KeepDeleted != nil {
+	if c.KeepDeleted != nil && c.KeepDeleted.Duration == 0 { // To --expire-after and others, 0 means never.
+		return errors.New("--keep-deleted 0 would remove every deleted repository now: give 1ms if you mean that, or leave the flag out to keep them all")
+	} else if c.KeepDeleted != nil {
 		options.KeepDeleted = &c.KeepDeleted.Duration
 	}
 	save := t.Backup

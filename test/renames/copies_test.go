@@ -64,14 +64,20 @@ func TestNamesComeThroughABackup(t *testing.T) {
 	require.NoError(t, push(parent, old.Remote(0, "newco/app")))
 	old.Quorate("repo", "rename", "newco/app", "acme/final")
 	old.Try("restore", folder, "--prefix=newco/", "--force").Fails(t, "renamed to acme/final")
-	old.Quorate("restore", folder, "newco/app", "--force")
+	old.Try("restore", folder, "newco/app", "--force").Fails(t, "newco/app is now named acme/final")
+	old.Quorate("restore", folder, "acme/final", "--force")
 	parent.Git("reset", "--hard", "HEAD~")
 	old.serves(old.acme, "acme/final", parent)
 	old.hides(old.newco, "newco/app")
 
-	// A standby is told of a transfer that it lacks.
+	// A standby repeats a transfer that it lacks, unless its copy has other work, which may be another owner's.
 	old.Quorate("backup", part, "--prefix=acme/final")
+	parent.Git("push", h.Remote(0, "newco/app"), "HEAD:refs/heads/other")
 	h.Try("restore", part, "acme/final", "--force").Fails(t, "quorate repo rename newco/app acme/final")
+	parent.Git("push", h.Remote(0, "newco/app"), ":refs/heads/other")
+	h.Quorate("restore", part, "acme/final", "--force")
+	h.hides(h.newco, "newco/app")
+	h.Quorate("repo", "rename", "acme/final", "newco/app")
 
 	// A point in time is found in the history, and in the backup once the history does not reach it.
 	for _, c := range []struct {
@@ -97,7 +103,7 @@ func TestARestoreSparesAnotherOwnersRepositoryOfTheSameStoredName(t *testing.T) 
 	h.Quorate("repo", "purge", "--yes", "acme/given")
 	others := map[string]*gittest.Repo{"acme/gone": h.seed("acme/gone"), "newco/given": h.seed("acme/given")}
 	h.Quorate("repo", "rename", "acme/given", "newco/given")
-	for _, names := range [][]string{nil, {"newco/gone"}, {"acme/given"}} {
+	for _, names := range [][]string{nil, {"newco/gone"}, {"acme/gone"}, {"newco/given"}} {
 		h.Try(append([]string{"restore", folder, "--force"}, names...)...).Fails(t, "may be another repository")
 	}
 	for name, work := range others {

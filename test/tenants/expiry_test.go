@@ -115,7 +115,7 @@ func TestABackupRemovesWhatWasDeletedLongAgo(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(bundles[0]), "as by a run that was killed while it removed them")
 	c.Quorate("repo", "undelete", "lib")
-	require.Contains(t, c.Quorate("backup", folder, "--keep-deleted=0s", "--json"), "ago: 2 repositories")
+	require.Contains(t, c.Quorate("backup", folder, "--keep-deleted=1ms", "--json"), "ago: 2 repositories")
 	require.Equal(t, []string{"app~2.git", "lib.git"}, matching("*.git"))
 
 	c.Quorate("repo", "purge", "app~2", "--yes")
@@ -124,7 +124,7 @@ func TestABackupRemovesWhatWasDeletedLongAgo(t *testing.T) {
 	require.True(t, c.LFS(c.Token, 0, "app~2").Has(file))
 
 	c.Quorate("repo", "delete", "app~2")
-	c.Quorate("backup", folder, "--keep-deleted=0s")
+	c.Quorate("backup", folder, "--keep-deleted=1ms")
 	require.Empty(t, slices.Concat(matching("app*"), matching("@lfs/*")))
 	c.Quorate("backup", folder)
 }

@@ -178,6 +178,10 @@ func (s *Service) here(c *Call, scope auth.Scope, answer func() error) error {
 	if err := s.open(c); err != nil {
 		return err
 	}
+	// The files of a long import or restore must not go to a repository that has taken the name meanwhile.
+	if meant, _ := types.GenerationIn(c.Request.Header); c.Transfer && meant != 0 && meant != c.meta.Generation {
+		return gateway.ErrNoRepository
+	}
 	return answer()
 }
 

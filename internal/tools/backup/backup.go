@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -34,7 +34,7 @@ func (m Mode) verifies() bool { return m == Checked || m == Full }
 
 // Options say what a backup saves, and how.
 type Options struct {
-	// Prefix is what the names of the repositories start with.
+	// Prefix is what the present names of the repositories start with.
 	Prefix string
 	Mode   Mode
 	// Keep, unless nil, is how long the backup keeps earlier states from now on.
@@ -71,7 +71,13 @@ func (t *Transfer) Backup(ctx context.Context, location string, options Options)
 		return Report{}, err
 	}
 	defer s.folder.Close()
-	return s.saveAll(ctx, listed)
+	report, err := s.saveAll(ctx, listed)
+	if isEmpty := len(listed.live)+len(listed.deleted) == 0 && listed.incomplete == nil; isEmpty && options.Prefix != "" {
+		report.Failed = append(report.Failed, Failure{wholeCluster, "nothing was saved, as no name here starts with " + options.Prefix})
+	} else if isEmpty && report.Elsewhere > 0 {
+		report.Failed = append(report.Failed, Failure{wholeCluster, "nothing was saved, as it has no repository: check that it is the one that this backup is of"})
+	}
+	return report, err
 }
 
 func (t *Transfer) newSaver(ctx context.Context, location string, options Options) (*saver, error) {
@@ -133,10 +139,15 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 	all := enlisted.Repos
 	s.addMembers(all.names("")...)
 	amended := catalog{}
+	// A killed run's bundle stops this for its family until the visits have adopted it, so failures are left to the second try.
 	gone, unforgotten := s.forgetDeleted(ctx, all, listed)
 	for _, name := range gone {
 		amended[name] = all[name]
 		delete(all, name)
+	}
+	var rebuilt []Failure
+	if enlisted.Rebuilt {
+		rebuilt = append(rebuilt, reportRebuilt(all, listed))
 	}
 	names := all.names(s.Prefix)
 	accessErr := retry(ctx, func() error { // Its failure must not cost the repositories their backup.
@@ -147,6 +158,7 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 		s.note(wholeCluster, "the bucket may keep unfinished uploads: %v", err)
 	}
 	var mu sync.Mutex
+	elsewhere := map[string]bool{}
 	report, err := s.inTurns(ctx, listed.lendersFirst(names), func(ctx context.Context, name string) (bool, error) {
 		if listed.incomplete != nil && !listed.has(name) {
 			return false, errors.New("the cluster could not list it, so its backup is left as it is")
@@ -162,8 +174,12 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		if !errors.Is(err, errNoFolder) {
-			if entry := all[name]; (err == nil || v.marked) && (entry.Unsaved || entry.Deleted != v.marked) {
-				amended[name] = catalogEntry{Deleted: v.marked}
+			entry := all[name]
+			if (err == nil || v.marked) && (entry.Unsaved || entry.Deleted != v.marked || cmp.Or(entry.Name, name) != v.name) {
+				amended[name] = catalogEntry{Deleted: v.marked, Name: v.name}
+			}
+			if err == nil && v.elsewhere && !v.changed {
+				elsewhere[name] = true
 			}
 			return v.changed, err
 		}
@@ -176,26 +192,32 @@ func (s *saver) saveAll(ctx context.Context, listed listing) (Report, error) {
 	if err != nil {
 		return report, err
 	}
+	report.Failed = append(report.Failed, s.retireMisfiled(ctx, elsewhere, listed, amended)...)
+	report.Unchanged, report.Elsewhere = report.Unchanged-len(elsewhere), len(elsewhere)
 	report.Failed = append(report.Failed, s.tidyFamilies(ctx, names)...)
-	_, failed := s.forgetDeleted(ctx, amended, listed) // Those that this run has marked.
-	report.Failed = slices.Concat(report.Failed, unforgotten, failed)
+	if s.KeepDeleted != nil { // If the catalog still expected their files, a run that is killed now would have the next report them as lost.
+		if err := s.amendCatalog(amended, false); err != nil {
+			return report, err
+		}
+	}
+	report.Failed = append(report.Failed, s.forgetAgain(ctx, all, amended, unforgotten, listed)...)
 	report.Notes = append(report.Notes, s.takeNotes()...)
 	for _, failure := range []error{accessErr, listed.incomplete} {
 		if failure != nil {
 			report.Failed = append(report.Failed, Failure{wholeCluster, failure.Error()})
 		}
 	}
-	if enlisted.Rebuilt {
-		report.Failed = append(report.Failed, reportRebuilt(all, listed))
-	}
+	report.Failed = append(report.Failed, rebuilt...)
 	return report, s.amendCatalog(amended, enlisted.Rebuilt)
 }
 
 // visited is what became of one repository.
 type visited struct {
 	changed, deleted bool
-	// name is its present one, if it was renamed.
+	// name is the present one in its manifest, if it has one.
 	name string
+	// elsewhere says that the backup has it as existing, and that the cluster does not have it under this run's prefix.
+	elsewhere bool
 	// marked says that its manifest has it as deleted.
 	marked bool
 	// untidy says that there is work for tidyFamily.
@@ -240,18 +262,23 @@ func (s *saver) update(ctx context.Context, f folder, name string, mode Mode, fa
 		}
 		now.Summary = tombstone
 	}
-	v.name = renamedTo(now.Summary)
+	left := err == nil && !strings.HasPrefix(presentName(now.Summary), s.Prefix)
 	switch v.deleted = absent(err) || !now.Deleted.IsZero(); {
-	case v.deleted && mode == trusting:
+	case (v.deleted || left) && mode == trusting:
 		err = errNoIncrement
+	case left && !v.deleted:
+		v.marked, err = s.leave(ctx, f, name, mode)
 	case now.Uncrossed:
-		v.changed, v.marked, err = s.keep(f, name, types.Summary{}, mode)
+		v.changed, v.marked, err = s.keep(ctx, f, name, types.Summary{}, mode)
 	case v.deleted: // Only a tombstone marks a repository as deleted: an empty cluster must not empty its backup.
-		v.changed, v.marked, err = s.keep(f, name, now.Summary, mode)
+		v.changed, v.marked, err = s.keep(ctx, f, name, now.Summary, mode)
 	case err == nil:
 		if v.changed, err = s.save(ctx, f, now, mode, family); absent(err) {
 			err = fmt.Errorf("it was deleted meanwhile: %w", errTransient)
 		}
+	}
+	if m, unread := f.manifest(name); unread == nil {
+		v.name, v.elsewhere = presentName(m.Summary), (v.deleted || left) && !v.marked
 	}
 	if err != nil || mode == trusting { // The earlier states may be all that is sound.
 		return v, err

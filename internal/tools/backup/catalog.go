@@ -12,9 +12,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 
-	"quorate/internal/base/bucket"
 	"quorate/internal/base/report"
 	"quorate/internal/protocol"
 )
@@ -37,7 +35,7 @@ type catalogEntry struct {
 	Deleted bool `json:"deleted,omitempty"`
 	// Unsaved says that no run is known to have saved it. Earlier releases did not record that.
 	Unsaved bool `json:"unsaved,omitempty"`
-	// Name is the present one of a repository that was renamed.
+	// Name is the present one of a repository that was renamed. It may be out of date, so a restore goes by the manifest.
 	Name string `json:"name,omitempty"`
 	// hasFolder is set by folder.catalog.
 	hasFolder bool
@@ -50,7 +48,9 @@ func (e catalogEntry) expectsFiles() bool { return !e.Deleted && !e.Unsaved && !
 
 func (c catalog) amend(name string, entry catalogEntry) {
 	if before, listed := c[name]; !listed || !entry.tentative || !before.expectsFiles() {
-		entry.Name = cmp.Or(entry.Name, before.Name)
+		if entry.Name = cmp.Or(entry.Name, before.Name); entry.Name == name {
+			entry.Name = ""
+		}
 		c[name] = entry
 	}
 }
@@ -165,13 +165,13 @@ func (s *saver) putCatalog(f folder, all catalog, rebuilt bool) error {
 	return putJSON(f, catalogName, &catalogFile{Repos: all, KeepSeconds: int64(s.retention.Seconds()), Rebuilt: rebuilt})
 }
 
-// names returns the stored names of those whose stored or present name starts with a prefix.
+// names returns the stored names of those whose present name starts with a prefix.
 func (c catalog) names(prefix string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(c)), func(name string) bool { return !c[name].isUnder(name, prefix) })
 }
 
 func (e catalogEntry) isUnder(stored, prefix string) bool {
-	return strings.HasPrefix(stored, prefix) || strings.HasPrefix(e.Name, prefix)
+	return strings.HasPrefix(cmp.Or(e.Name, stored), prefix)
 }
 
 // enlist brings the catalog up to date with a cluster's repositories.
@@ -236,58 +236,4 @@ func (f folder) latest(repo string) (manifest, error) {
 		return m, fmt.Errorf("%s is missing: put it back from a copy, or remove the folder to give the repository up", fileOf(repo, manifestName))
 	}
 	return m, errNoFolder
-}
-
-// selected includes the repositories that cannot be read, so that each fails by its name. Whoever reads one again must ask Selection.takes.
-// It also returns the names that it leaves out because they are marked as deleted.
-func (f folder) selected(s Selection) (names, deleted []string, _ error) {
-	renamed := sync.OnceValue(func() catalog {
-		saved, _ := f.catalogFile() // Without it, a repository is found by its stored name.
-		return saved.Repos
-	})
-	for _, name := range s.Names {
-		if err := protocol.ValidRepoName(name); err != nil {
-			return nil, nil, err
-		}
-		m, err := f.latest(name)
-		stored := name
-		if errors.Is(err, errNoFolder) || !m.Deleted.IsZero() {
-			stored = renamed().storedAs(name)
-		}
-		if names = append(names, stored); stored == name && errors.Is(err, errNoFolder) {
-			return nil, nil, fmt.Errorf("%s: %w", name, errNotSaved)
-		}
-	}
-	if len(s.Names) > 0 {
-		return slices.Compact(slices.Sorted(slices.Values(names))), nil, nil
-	}
-	all, err := f.catalog()
-	listed := all.names(s.Prefix)
-	type verdict struct{ leftOut, marked bool }
-	verdicts, readErr := readAll(listed, func(name string) (verdict, error) {
-		var m manifest
-		err := retry(f.ctx, func() (err error) {
-			m, err = f.latest(name)
-			return err
-		})
-		if errors.Is(err, bucket.ErrUnreachable) {
-			return verdict{}, err
-		}
-		if err == nil && !strings.HasPrefix(presentName(m.Summary), s.Prefix) {
-			return verdict{leftOut: true}, nil
-		}
-		leftOut := err == nil && !s.takes(m) || errors.Is(err, errNoFolder) && all[name].Deleted != s.Deleted
-		return verdict{leftOut, !m.Deleted.IsZero()}, nil
-	})
-	for i, v := range verdicts {
-		if !v.leftOut {
-			names = append(names, listed[i])
-		} else if v.marked {
-			deleted = append(deleted, listed[i])
-		}
-	}
-	if err == nil && len(names)+len(deleted) == 0 {
-		err = errNotSaved
-	}
-	return names, deleted, cmp.Or(readErr, err)
 }

@@ -47,7 +47,9 @@ func (m manifest) endsWith(tombstone types.Summary) bool {
 
 // checkDeleted fails if the cluster has the repository.
 func checkDeleted(ctx context.Context, r restorer) (changed bool, _ error) {
-	if there, err := r.to.Client.Describe(ctx, r.to.name, types.DescribeRepoParams{}); absent(err) || err == nil && !r.saved.isOf(there.Summary) {
+	if r.saved.SavedAs != "" {
+		return false, nil
+	} else if there, err := r.to.Client.Describe(ctx, r.to.name, types.DescribeRepoParams{}); absent(err) || err == nil && !r.saved.isOf(there.Summary) {
 		return false, nil
 	} else if err != nil {
 		return false, err

@@ -27,6 +27,10 @@ func (t *Transfer) checkEarlier(f folder, repo string, mode Mode) error {
 			return damage
 		} else if damage = t.checkPast(check, name, kept[name]); damage != nil {
 			return damage
+		} else if mode.verifies() && !expires(name) { // It is of another history, whose files the cluster does not list.
+			if damage = f.checkSavedLFS(f.ctx, kept[name]); damage != nil {
+				err = errors.Join(err, fmt.Errorf("the state of %s cannot be restored whole: %w", name, damage))
+			}
 		}
 	}
 	return err

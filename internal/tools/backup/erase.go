@@ -69,24 +69,46 @@ func (t *Transfer) Erase(ctx context.Context, e Erasure) ([]Copy, error) {
 	if err != nil && !absent(err) {
 		return nil, err
 	}
+	if e.family, err = t.Client.ListRelatives(ctx, e.Repo); err != nil {
+		return nil, err
+	}
+	orphaned, err := t.eraseOrphanedStage(ctx, e)
+	if err != nil {
+		return nil, err
+	}
 	// No replica names a pack from before the prune any more, so those that gateways keep find no new reader, and lose those that they have.
 	if err := wake.After(ctx, 2*types.GatewayRecheck+types.GatewayPackIdle+erasePoll); err != nil {
 		return nil, err
 	}
-	if e.family, err = t.relatives(ctx, e.Repo); err != nil {
-		return nil, err
-	}
 	copies, err := t.inRelatives(ctx, e)
-	for _, n := range append(remains.Nodes, staged.Nodes...) {
+	for _, n := range slices.Concat(remains.Nodes, staged.Nodes, orphaned.Nodes) {
 		copies = append(copies, slices.DeleteFunc(onNode(n), func(c Copy) bool { return slices.Contains(copies, c) })...)
 	}
+	var saved []types.LFSStored
 	for _, dir := range e.Backups {
-		found, failure := t.inBackup(ctx, dir, Erasure{Repo: e.family.StoredName, Objects: e.Objects})
-		copies, err = append(copies, found...), errors.Join(err, failure)
+		found, files, failure := t.inBackup(ctx, dir, e)
+		copies, saved, err = append(copies, found...), append(saved, files...), errors.Join(err, failure)
 	}
 	err = errors.Join(err, t.eraseLFS(ctx, e))
-	files, failure := t.lfsCopies(ctx, e)
+	files, failure := t.lfsCopies(ctx, e, saved)
 	return append(copies, files...), errors.Join(err, failure)
+}
+
+// eraseOrphanedStage destroys what a failed import has left under a name that another repository has since been renamed to.
+// The name then leads to that one's stage, so only stored names reach it.
+func (t *Transfer) eraseOrphanedStage(ctx context.Context, e Erasure) (types.Remains, error) {
+	if e.family.StoredName == e.Repo {
+		return types.Remains{}, nil
+	}
+	ctx = client.WithStoredNames(ctx, true)
+	if err := t.Client.DropStage(ctx, e.Repo); err != nil && !absent(err) {
+		return types.Remains{}, err
+	}
+	remains, err := t.awaitErasure(ctx, Erasure{Repo: protocol.StageOf(e.Repo), Timeout: e.Timeout})
+	if absent(err) {
+		err = nil
+	}
+	return remains, err
 }
 
 // prune leaves a purged repository as it is.

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"path"
@@ -25,7 +24,7 @@ func (t *Transfer) eraseLFS(ctx context.Context, e Erasure) error {
 
 // lfsCopies returns the family's files, in the store and in some backups, that no reference of the family leads to. A leaked file
 // is one of those once its pointers are erased. So is any other whose commits are gone, and only the operator can tell them apart.
-func (t *Transfer) lfsCopies(ctx context.Context, e Erasure) (copies []Copy, _ error) {
+func (t *Transfer) lfsCopies(ctx context.Context, e Erasure, saved []types.LFSStored) (copies []Copy, _ error) {
 	var stored []types.LFSStored
 	err := remote{Transfer: t, name: e.Repo}.callLFS(ctx, types.LFSStoredCall, nil, &stored)
 	switch client.Status(err) {
@@ -34,10 +33,7 @@ func (t *Transfer) lfsCopies(ctx context.Context, e Erasure) (copies []Copy, _ e
 	case http.StatusNotImplemented, http.StatusTemporaryRedirect: // The gateway is yet to be upgraded, so the cluster has no files.
 		err = nil
 	}
-	for _, location := range e.Backups {
-		saved, failed := t.savedLFS(ctx, location, e.family.StoredName)
-		stored, err = append(stored, saved...), errors.Join(err, failed)
-	}
+	stored = append(stored, saved...)
 	if err != nil || len(stored) == 0 {
 		return nil, err
 	}
@@ -66,12 +62,7 @@ func (t *Transfer) lfsCopies(ctx context.Context, e Erasure) (copies []Copy, _ e
 }
 
 // savedLFS lists a family's files in a backup.
-func (t *Transfer) savedLFS(ctx context.Context, location, repo string) (saved []types.LFSStored, _ error) {
-	f, err := t.openFolder(ctx, location)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
+func (f folder) savedLFS(ctx context.Context, repo string) (saved []types.LFSStored, _ error) {
 	keys, err := bucket.Contents(ctx, f, path.Join(lfsFolder, protocol.LFSFolder(repo)))
 	for _, key := range keys {
 		saved = append(saved, types.LFSStored{ID: path.Base(key.Key), Location: key.Location})

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,7 +18,6 @@ import (
 	"slices"
 
 	"quorate/internal/api/types"
-	"quorate/internal/base/bucket"
 	"quorate/internal/git"
 	"quorate/internal/tools/client"
 )
@@ -28,50 +28,27 @@ const lfsRoundBytes = 1 << 30
 var namesLFSServer = regexp.MustCompile(`(?mi)^\s*(lfs)?url\s*=`)
 
 // fetchLFS gives a repository that was imported from a URL the files that its pointers name.
-func (i *importer) fetchLFS(ctx context.Context, o origin) error {
-	if uses, err := i.seemsToUseLFS(ctx); !uses || err != nil {
-		return err
+func (i *importer) fetchLFS(ctx context.Context, o origin) (err error) {
+	if !i.cloned {
+		if i.pointers, err = i.namedLFS(ctx); err != nil {
+			return fmt.Errorf("its references are imported, but its files of Git LFS cannot be listed: %w", err)
+		}
 	}
-	// The import must not send the operator's credentials to a server that the source's own files name.
-	if settings, err := i.rootFile(ctx, ".lfsconfig"); err != nil {
-		return err
-	} else if namesLFSServer.Match(settings) {
-		i.note(i.name, "its files of Git LFS stay on the server that its .lfsconfig names: to move them, run `git lfs fetch --all` in a mirror clone and import that")
-		return nil
-	}
-	var named types.LFSPage
-	err := i.callLFS(ctx, types.LFSNamedCall, nil, &named)
-	if client.Status(err) == http.StatusNotImplemented {
-		i.note(i.name, noLFSStore)
-		return nil
-	}
-	var lost []lostFile
-	for unasked := named.Files; len(unasked) > 0 && err == nil; unasked = unasked[min(lfsBatch, len(unasked)):] {
-		var lacked []git.LFSPointer
-		lacked, err = i.lacksLFS(ctx, unasked[:min(lfsBatch, len(unasked))])
+	const advice = "run `git lfs fetch --all` in a mirror clone, and import that"
+	return i.completeLFS(ctx, i.pointers, advice, func(lacked []git.LFSPointer) (lost []lostFile, _ error) {
+		// The import must not send the operator's credentials to a server that the source's own files name.
+		settings, err := i.rootFile(ctx, ".lfsconfig")
+		if namesLFSServer.Match(settings) {
+			return slices.Repeat([]lostFile{{why: errors.New("they are on the server that its .lfsconfig names")}}, len(lacked)), nil
+		}
 		for len(lacked) > 0 && err == nil {
 			var losses []lostFile
 			round := firstRound(lacked)
 			losses, err = i.copyLFSRound(ctx, o, round)
 			lost, lacked = append(lost, losses...), lacked[len(round):]
 		}
-	}
-	if err == nil && len(lost) > 0 {
-		err = fmt.Errorf("the source has not given %d of them (%s). To leave them on their server, name that in the setting lfs_url", len(lost), lost[0].why.Error())
-	}
-	if err != nil {
-		return fmt.Errorf("its references are imported, but not all its files of Git LFS: %w", err)
-	}
-	return nil
-}
-
-// seemsToUseLFS spares other repositories a walk of their whole history at each run.
-func (i *importer) seemsToUseLFS(ctx context.Context) (bool, error) {
-	if i.usesLFS || i.hasLFS {
-		return true, nil
-	}
-	attributes, err := i.rootFile(ctx, ".gitattributes")
-	return usesLFS.Match(attributes), err
+		return lost, err
+	})
 }
 
 // rootFile returns the start of a file of the default branch in the cluster, or nothing if there is no such file.
@@ -106,14 +83,8 @@ func (i *importer) copyLFSRound(ctx context.Context, o origin, files []git.LFSPo
 		}
 		// It goes on past a file that the source lacks, and then fails.
 		_, failure := o.git(ctx, nil, "-C", scratch.Dir, "-c", "remote.origin.url="+o.url, "-c", "lfs.storage="+storage, "lfs", "fetch", "--all", "origin", "main")
-		fetched, err := bucket.Open(filepath.Join(storage, "objects"))
-		if err != nil {
-			return err
-		}
-		defer fetched.Close()
-		var sent int
-		sent, lost, err = i.uploadLFS(ctx, files, fetched, lfsPath)
-		if i.changed = i.changed || sent > 0; len(lost) > 0 && failure != nil {
+		var err error
+		if lost, err = i.uploadLFSFrom(ctx, filepath.Join(storage, "objects"), files); len(lost) > 0 && failure != nil {
 			lost = slices.Repeat([]lostFile{{why: failure}}, len(lost))
 		}
 		return err

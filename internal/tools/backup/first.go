@@ -5,6 +5,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -28,7 +29,7 @@ func (f folder) finishFirstSave(ctx context.Context, repo string) error {
 	listing = slices.DeleteFunc(listing, func(file bucket.Info) bool { return !holdsStates(file) })
 	if len(listing) == 1 && len(draft.Bundles) > 0 && listing[0].Name == draft.lastBundle().File {
 		err = f.finishDraft(ctx, draft)
-	} else if isLoss(err) {
+	} else if isLoss(err) || errors.As(err, new(misplacedError)) { // Release 0.7.0 left such a draft for a renamed repository.
 		err = nil
 	}
 	if err != nil {

@@ -199,7 +199,7 @@ func (f *follower) saveOne(ctx context.Context, name string) error {
 	if err != nil && !v.deleted { // So that a restore fails for it by name.
 		f.entries.amend(name, catalogEntry{Unsaved: true, tentative: true})
 		f.urgent = f.urgent || !listed
-	} else if renamed := v.name != "" && v.name != before.Name; err == nil && (closely || renamed) {
+	} else if renamed := v.name != "" && v.name != cmp.Or(before.Name, name); err == nil && (closely || renamed) {
 		f.urgent = f.urgent || renamed
 		f.entries.amend(name, catalogEntry{Name: v.name, Deleted: v.marked, forgotten: unsaved, tentative: unsaved})
 	}

@@ -55,6 +55,24 @@ func (s *saver) forgetDeleted(ctx context.Context, entries catalog, listed listi
 	return gone, failed
 }
 
+// forgetAgain is forgetDeleted for the entries that a run has amended, and for the families in which it failed at the run's start.
+func (s *saver) forgetAgain(ctx context.Context, all, amended catalog, failed []Failure, listed listing) []Failure {
+	entries, again := maps.Clone(amended), map[string]bool{}
+	for _, failure := range failed {
+		again[failure.Name] = true
+	}
+	for name, entry := range all {
+		if _, has := entries[name]; !has && again[protocol.FamilyOf(name)] {
+			entries[name] = entry
+		}
+	}
+	gone, failed := s.forgetDeleted(ctx, entries, listed)
+	for _, name := range gone {
+		amended[name] = entries[name]
+	}
+	return failed
+}
+
 func (s *saver) forgetInFamily(ctx context.Context, name string, deleted []string) (gone []string, _ error) {
 	defer s.lockFamily(ctx, name, exclusive)()
 	all, err := s.readFamily(name)

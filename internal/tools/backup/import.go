@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"quorate/internal/api/types"
+	"quorate/internal/git"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/tools/client"
@@ -51,10 +52,9 @@ type importer struct {
 	// clones says that a source which is a URL is to be cloned whole.
 	clones  bool
 	changed bool
-	// usesLFS says that the attributes among the objects that were sent give some files to Git LFS.
-	usesLFS bool
-	// hasLFS says that the cluster's repository has some such files already.
-	hasLFS bool
+	// pointers are those of a whole clone of a URL, if cloned is set.
+	pointers []git.LFSPointer
+	cloned   bool
 }
 
 // errNeedsClone says that an import of only what is new has failed, where one with the whole history may not.
@@ -89,6 +89,9 @@ func (i *importer) run(ctx context.Context, source string) error {
 
 // copy makes the repository like one that has the whole history.
 func (i *importer) copy(ctx context.Context, from local, goal contents) error {
+	if err := goal.refs.checkImportable(); err != nil {
+		return err
+	}
 	if goal.refs = goal.refs.withoutSlices().withoutTables(); i.head == "" {
 		return i.create(ctx, from, goal)
 	}
@@ -103,10 +106,13 @@ func (i *importer) fetch(ctx context.Context, o origin) error {
 			if err == nil && len(goal.refs) == 0 {
 				goal.format, err = o.format(ctx)
 			}
-			if err != nil {
-				return err
+			if err == nil {
+				err = i.copy(ctx, from, goal)
 			}
-			return i.copy(ctx, from, goal)
+			if i.cloned = err == nil; i.cloned {
+				i.pointers, err = from.lfsPointers(ctx, goal.refs.withoutSlices().ids(""))
+			}
+			return err
 		})
 	}
 	listed, err := o.list(ctx)
@@ -116,6 +122,9 @@ func (i *importer) fetch(ctx context.Context, o origin) error {
 		return err
 	} else if listed.head == i.head && maps.Equal(listed.refs, i.present) {
 		return nil
+	}
+	if err := listed.refs.checkImportable(); err != nil {
+		return err
 	}
 	listed.format = i.format
 	// This fails if the source is shallow or of another format, or was forced since it was listed. A clone says which, or succeeds.
@@ -129,7 +138,7 @@ func (i *importer) fetch(ctx context.Context, o origin) error {
 
 // look reads the cluster's repository.
 func (i *importer) look(ctx context.Context) (err error) {
-	i.there, err = i.Client.Describe(ctx, i.name, types.DescribeRepoParams{Deleted: true})
+	i.there, err = i.resolve(ctx, i.name)
 	i.generation = i.there.Generation
 	switch {
 	case absent(err), i.there.Purged:
@@ -148,7 +157,7 @@ func (i *importer) look(ctx context.Context) (err error) {
 	i.head = branches + types.UnescapeRef(*i.there.Settings.DefaultBranch)
 	if i.format, err = parseFormat(i.there.ObjectFormat); err == nil {
 		i.present, err = i.refs(ctx)
-		i.hasLFS, i.present = i.present[protocol.LFSFilesRef] != "", i.present.withoutTables()
+		i.present = i.present.withoutTables()
 	}
 	return err
 }
@@ -168,7 +177,9 @@ func (i *importer) create(ctx context.Context, from local, goal contents) error 
 	defer stop()
 	stage, err := i.fillStage(ctx, anySource, goal.refs, from.filler(ctx))
 	if err == nil {
-		err = i.replace(ctx, goal.refs, types.ReplaceRequest{Stage: stage.generation, Version: i.there.Version, Settings: settings})
+		request := types.ReplaceRequest{Stage: stage.generation, Version: i.there.Version, Settings: settings}
+		request.KeepsTables = i.there.Head == protocol.RestoringHead
+		err = i.replace(ctx, goal.refs, request)
 	}
 	if err != nil {
 		return err
@@ -183,6 +194,9 @@ func (i *importer) mirror(ctx context.Context, from local, goal contents) error 
 		return fmt.Errorf("the source is %s, but the cluster's repository is %s", goal.format, i.format)
 	}
 	updates := i.present.changes(goal.refs)
+	if err := i.requireRelated(ctx, from, goal.refs, updates); err != nil {
+		return err
+	}
 	refusal := i.spareOthers(ctx, from, updates, goal.head)
 	if err := errors.Join(refusal, i.hide(ctx, from, goal.refs, refusal != nil)); err != nil {
 		return err

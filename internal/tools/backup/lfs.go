@@ -34,13 +34,13 @@ func lfsKey(repo, id string) string {
 }
 
 // callLFS makes a call under the repository's info/lfs/, and decodes its answer. It sends a request unless that is nil.
-func (r remote) callLFS(ctx context.Context, call string, request, answer any) error {
+func (r remote) callLFS(ctx context.Context, call string, request, answer any, headers ...client.Header) error {
 	method, text := http.MethodGet, []byte(nil)
 	if request != nil {
 		method = http.MethodPost
 		text, _ = json.Marshal(request) // It has only strings and numbers.
 	}
-	body, err := r.Client.LFS(ctx, method, r.name, call, bytes.NewReader(text), int64(len(text)))
+	body, err := r.Client.LFS(ctx, method, r.name, call, bytes.NewReader(text), int64(len(text)), append(headers, r.sameGeneration())...)
 	if err != nil {
 		return orBusy(err)
 	}
@@ -81,6 +81,10 @@ func (s *saver) saveLFS(ctx context.Context, m manifest, since string, mode Mode
 	var lost []lostFile
 	r := remote{Transfer: s.Transfer, name: m.Name}
 	err := r.eachLFSPage(ctx, url.Values{"since": {since}, "stored": {"true"}}, func(files []git.LFSPointer) error {
+		// The page is of the table as it is now. After a transfer it would have the new owner's files.
+		if err := r.requireSame(ctx, m.Summary); err != nil {
+			return err
+		}
 		losses, err := eachButLost(files, func(file git.LFSPointer) error {
 			if err := s.folder.checkLFS(r.name, file, mode); !isLoss(err) {
 				return err
@@ -94,6 +98,27 @@ func (s *saver) saveLFS(ctx context.Context, m manifest, since string, mode Mode
 		return err
 	}
 	return r.requireNamed(ctx, lost, "saved")
+}
+
+// saveUnchangedLFS is saveLFS for a repository whose references are saved already. Its manifest may be of a release that knew no LFS.
+func (s *saver) saveUnchangedLFS(ctx context.Context, m manifest, mode Mode) error {
+	since := m.lfsSaved()
+	if m.LFS == "" {
+		r, err := s.remote(m.Name, m.ObjectFormat)
+		if err == nil {
+			m.LFS, err = r.lfsTable(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.saveLFS(ctx, m, since, mode)
+}
+
+// lfsTable returns the commit of the repository's table of files, or nothing if it has never been given one.
+func (r remote) lfsTable(ctx context.Context) (string, error) {
+	tables, err := r.refs(ctx, protocol.LFSFilesRef)
+	return tables[protocol.LFSFilesRef], err
 }
 
 // lfsSaved returns a commit of the table whose files are all in the backup, or nothing.
@@ -113,8 +138,10 @@ func (s *saver) fetchLFS(ctx context.Context, r remote, id string) error {
 		return fmt.Errorf("%s: %w", what, orBusy(err))
 	}
 	defer contents.Close()
-	// It needs no claim: whoever writes under that name writes the same bytes.
-	return s.folder.Put(ctx, path.Dir(lfsKey(r.name, id)), func(w io.Writer) (string, error) {
+	// It needs no claim: whoever writes under that name writes the same bytes. It only keeps dropLFSParts off its unfinished file.
+	dir := path.Dir(lfsKey(r.name, id))
+	defer s.claims.lock(context.Background(), dir, shared)()
+	return s.folder.Put(ctx, dir, func(w io.Writer) (string, error) {
 		return id, copyLFS(io.MultiWriter(w, counter{&r.moved}), contents, id, what)
 	})
 }
@@ -185,11 +212,23 @@ func (r remote) requireNamed(ctx context.Context, lost []lostFile, done string) 
 	return fmt.Errorf("its references are %s, but %d of its LFS files are not, such as: %s", done, len(lost), lost[0].why.Error())
 }
 
-// addNamed adds the ids of the files that the repository's references lead to.
+// namedLFS lists the files that the repository's references lead to, even if its clients are sent to another server.
+func (r remote) namedLFS(ctx context.Context) (files []git.LFSPointer, _ error) {
+	asSelf := func(h http.Header) { h.Set(types.TransferHeader, types.TransferAsSelf) }
+	for query := ""; ; {
+		var page types.LFSPage
+		err := r.callLFS(ctx, types.LFSNamedCall+query, nil, &page, asSelf)
+		if files = append(files, page.Files...); err != nil || page.Next == "" {
+			return files, err
+		}
+		query = "?after=" + url.QueryEscape(page.Next)
+	}
+}
+
+// addNamed adds the ids of those files.
 func (r remote) addNamed(ctx context.Context, named map[string]bool) error {
-	var page types.LFSPage
-	err := r.callLFS(ctx, types.LFSNamedCall, nil, &page)
-	for _, file := range page.Files {
+	files, err := r.namedLFS(ctx)
+	for _, file := range files {
 		named[file.ID] = true
 	}
 	return err
@@ -242,7 +281,8 @@ func (r remote) putLFS(ctx context.Context, file git.LFSPointer, source bucket.B
 		return err
 	}
 	defer contents.Close()
-	answer, err := r.Client.LFS(ctx, http.MethodPut, r.name, "objects/"+file.ID, io.TeeReader(contents, counter{&r.moved}), file.Size)
+	counted := io.TeeReader(contents, counter{&r.moved})
+	answer, err := r.Client.LFS(ctx, http.MethodPut, r.name, "objects/"+file.ID, counted, file.Size, r.sameGeneration())
 	if client.Status(err) == http.StatusUnprocessableEntity {
 		return damaged
 	} else if err != nil {

@@ -26,9 +26,14 @@ type manifest struct {
 	// Landings have the rows of the last state or later.
 	Landings []landingsFile `json:"landings,omitempty"`
 	// LFS is the commit of the table of Git LFS's files in the last state, if that has one.
-	// The backup has all the files that it names, unless LFSLacking is set.
+	// The backup has all the files that it names, unless LFSLacking is set. They only spare a following run some work:
+	// release 0.7.0 saved the table and wrote neither, so whether there are files is always read from the references.
 	LFS        string `json:"lfs,omitempty"`
 	LFSLacking bool   `json:"lfs_lacking,omitempty"`
+	// LeftPrefix says that a run has found the repository renamed out of its prefix, and so has stopped saving it.
+	LeftPrefix bool `json:"left_prefix,omitempty"`
+	// SavedAs is set, with Deleted, in a folder that release 0.7.0 made under a present name. It is the repository's true folder.
+	SavedAs string `json:"saved_as,omitempty"`
 	// Empty is set if the chain began with a state that had no reference.
 	Empty stamp `json:"empty,omitzero"`
 	// Replaced is set in the manifest of a chain that a new one has replaced.
@@ -106,7 +111,7 @@ func (f folder) readManifest(repo, name string) (m manifest, _ error) {
 	case m.Bundles == nil:
 		return manifest{}, fmt.Errorf("%s is %w: it has no list of bundles", file, errDamaged)
 	case m.Name != repo:
-		return manifest{}, fmt.Errorf("%s is that of %q", file, m.Name)
+		return manifest{}, misplacedError{file, m.Summary}
 	}
 	m.Expired = m.Expired && expires(name) // It may have been renamed, to restore it.
 	// A setting that is newer than the manifest was off.
@@ -124,6 +129,14 @@ func (f folder) readManifest(repo, name string) (m manifest, _ error) {
 	}
 	return m, nil
 }
+
+// misplacedError is for a manifest that names another repository than its folder does.
+type misplacedError struct {
+	file string
+	of   types.Summary
+}
+
+func (e misplacedError) Error() string { return fmt.Sprintf("%s is that of %q", e.file, e.of.Name) }
 
 func (f folder) putManifest(m manifest, name string) error {
 	return putJSON(f, name, &m)

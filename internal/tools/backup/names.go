@@ -1,14 +1,13 @@
 package backup
 
-// A backup keeps each repository under its stored name, as the nodes do, so a rename moves no file.
-// Its manifest has the names that clients know, and the catalog has the present one too, so that a restore can find it by that.
+// A repository is its stored name and its generation. A backup keeps each under its stored name, as the nodes do, so a rename moves
+// no file. A name that an operator types is resolved once, as the command begins, and nothing is written through a former one.
 
 import (
 	"cmp"
 	"context"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
 
@@ -26,11 +25,35 @@ func renamedTo(repo types.Summary) string {
 
 func presentName(repo types.Summary) string { return cmp.Or(renamedTo(repo), repo.Name) }
 
-// addRenamed adds to a listing by stored names those whose present names start with the prefix.
+// resolve returns the repository that a command is to write, by a name that the operator has typed. It may be deleted or purged.
+func (t *Transfer) resolve(ctx context.Context, name string) (types.Description, error) {
+	there, err := t.Client.Describe(client.WithStoredNames(ctx, false), name, types.DescribeRepoParams{Deleted: true})
+	if err == nil && there.Name != name && !isUnsent(name) {
+		return there, formerNameError{name, there.Name}
+	}
+	return there, err
+}
+
+// formerNameError refuses a write at an old address. The repository may have another owner by now.
+type formerNameError struct{ former, present string }
+
+func (e formerNameError) Error() string { return e.former + " is now named " + e.present }
+
+// requireSame fails if the repository is no longer in the generation, or no longer has the names, of a summary by stored names.
+func (r remote) requireSame(ctx context.Context, was types.Summary) error {
+	now, err := r.Client.Describe(ctx, r.name, types.DescribeRepoParams{})
+	if err == nil && (now.Generation != was.Generation || !slices.Equal(now.Names, was.Names)) {
+		err = fmt.Errorf("it was renamed or made anew meanwhile: %w", errTransient)
+	}
+	return err
+}
+
+// addRenamed makes a listing by stored names that of the repositories whose present names start with the prefix.
 func (t *Transfer) addRenamed(ctx context.Context, params types.ListReposParams, found map[string]types.Summary) error {
 	if params.Prefix == "" {
 		return nil
 	}
+	maps.DeleteFunc(found, func(_ string, repo types.Summary) bool { return !strings.HasPrefix(presentName(repo), params.Prefix) })
 	for repo, err := range t.Client.ReposBy(client.WithStoredNames(ctx, false), params, atPrimary(true)) {
 		if err != nil {
 			return err
@@ -40,17 +63,6 @@ func (t *Transfer) addRenamed(ctx context.Context, params types.ListReposParams,
 		}
 	}
 	return nil
-}
-
-// storedAs returns the folder for a name that an operator gives. A repository that exists comes before a deleted one.
-func (c catalog) storedAs(name string) string {
-	best := name
-	for _, stored := range slices.Sorted(maps.Keys(c)) {
-		if had, listed := c[best]; c[stored].Name == name && (!listed || had.Deleted && !c[stored].Deleted) {
-			best = stored
-		}
-	}
-	return best
 }
 
 // isOf reports whether a saved state may be put into the repository that has its stored name now. A purge frees that name, so the two
@@ -67,17 +79,57 @@ func (r restorer) checkOwner(there types.Summary) error {
 	case !r.saved.isOf(there):
 		return fmt.Errorf("the backup's %s was stored under this name, but so is the cluster's %s, which may be another repository. "+
 			"If they are the same, run `quorate repo rename %[2]s %[1]s` and restore again. Otherwise restore into another cluster, and import from there", saved, name)
-	case !strings.HasPrefix(name, r.prefix):
-		return fmt.Errorf("it has been renamed to %s since the backup: to restore it all the same, give its name %s", name, r.saved.Name)
+	case r.asked != "" && r.asked != name:
+		return formerNameError{r.asked, name}
+	case r.asked == "" && (!strings.HasPrefix(name, r.prefix) || r.saved.LeftPrefix && name != saved):
+		return fmt.Errorf("it has been renamed to %s since the backup: to restore it all the same, give that name", name)
 	}
 	return nil
 }
 
-// relatives returns what only the cluster can tell of a family that renames have touched.
-func (t *Transfer) relatives(ctx context.Context, repo string) (types.Relatives, error) {
-	relatives, err := t.Client.ListRelatives(ctx, repo)
-	if client.Status(err) == http.StatusNotFound && !absent(err) { // The gateway is yet to be upgraded, so nothing has been renamed.
-		return types.Relatives{StoredName: repo}, nil
+// repeatRename gives a standby's repository the name that it has been given since the last restore, and returns it as it is then.
+// Any other repository stays as it is.
+func (r restorer) repeatRename(ctx context.Context, there types.Description) (types.Description, error) {
+	name, old := presentName(r.saved.Summary), presentName(there.Summary)
+	wasRestored := there.PositionOffset != 0 && there.Deleted.IsZero()
+	lacksRename := old != name && r.saved.hadName(old) && !slices.Contains(there.Names, name) && r.saved.Deleted.IsZero()
+	if !wasRestored || !lacksRename || there.Generation == r.saved.Generation || r.asked != "" && r.asked != name {
+		return there, nil
 	}
-	return relatives, err
+	if isCopy, err := r.hasSavedState(ctx, there); !isCopy || err != nil {
+		return there, err
+	}
+	if r.to.DryRun {
+		r.to.note(r.to.name, "would rename %s to %s", old, name)
+		there.Names = r.saved.Names
+		return there, nil
+	}
+	if _, err := r.to.Client.Rename(client.WithStoredNames(ctx, false), old, types.RenameRequest{Name: name}, r.to.sameGeneration()); err != nil {
+		return there, fmt.Errorf("renaming %s to %s: %w", old, name, err)
+	}
+	r.to.note(r.to.name, "renamed %s to %s, as in the backup", old, name)
+	return r.to.Client.Describe(ctx, r.to.name, types.DescribeRepoParams{Secrets: true, Deleted: true})
+}
+
+// hasSavedState reports whether the cluster's repository has references, and exactly those of a state of the saved generation.
+// A restore gives its copy a new generation, so only that shows that the copy is of this repository, and has nobody else's work.
+func (r restorer) hasSavedState(ctx context.Context, there types.Description) (bool, error) {
+	if there.ObjectFormat != r.saved.ObjectFormat {
+		return false, nil
+	}
+	present, err := r.to.refs(ctx)
+	if present = present.withoutTables(); err != nil || len(present) == 0 {
+		return false, err
+	}
+	states, err := r.from.states(r.saved.Name)
+	slices.SortFunc(states, func(a, b manifest) int { return b.stamp().Saved.Compare(a.stamp().Saved) })
+	for _, state := range states {
+		if state.Generation != r.saved.Generation {
+			continue
+		}
+		if saved, err := r.from.refs(state); err != nil && !isLoss(err) || maps.Equal(saved.withoutTables(), present) {
+			return err == nil, err
+		}
+	}
+	return false, err
 }

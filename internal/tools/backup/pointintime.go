@@ -56,10 +56,10 @@ func (t *Transfer) RestoreTo(ctx context.Context, name string, at Point, dir str
 		}
 		f.Close()
 	}
-	there, err := t.Client.Describe(ctx, name, types.DescribeRepoParams{})
+	there, err := t.resolve(ctx, name)
 	switch {
-	case absent(err):
-		return Rollback{}, fmt.Errorf("%w: first bring it back with `quorate repo undelete` or `quorate restore`", err)
+	case absent(err), err == nil && !there.Deleted.IsZero():
+		return Rollback{}, errors.New("no such repository: first bring it back with `quorate repo undelete` or `quorate restore`")
 	case err != nil:
 		return Rollback{}, err
 	case there.Head == protocol.RestoringHead:
@@ -119,8 +119,15 @@ func (r *rollback) fromBackup(ctx context.Context, at Point, dir string, why err
 		return err
 	}
 	defer f.Close()
-	state, err := f.stateAt(r.there.Summary, at)
+	states, doubt, err := r.ownStates(ctx, f)
 	if err != nil {
+		return fmt.Errorf("%w, and %w", why, err)
+	}
+	state, err := stateAt(states, r.there.Summary, at)
+	if err != nil && doubt != "" {
+		return fmt.Errorf("%w, and %w, apart from the states of %s, which may be another repository's: "+
+			"if it is the same, rename it back for the restore", why, err, doubt)
+	} else if err != nil {
 		return fmt.Errorf("%w, and %w", why, err)
 	}
 	if gap, ok := errors.AsType[*gapError](why); ok && state.stamp().Saved.Before(gap.since) {
@@ -145,9 +152,8 @@ func (r *rollback) fromBackup(ctx context.Context, at Point, dir string, why err
 	if err != nil {
 		return err
 	}
-	state.LFS = goal[protocol.LFSFilesRef]              // The manifest names that of its chain's last state.
-	goal = goal.withoutSlices().withTablesOf(r.present) // Files that were uploaded since must be there if this is undone.
-	updates := r.present.changes(goal)
+	goal = goal.withoutSlices().withoutTables() // Files that were uploaded since must be there if this is undone.
+	updates := r.present.withoutTables().changes(goal)
 	if !r.DryRun { // These come first, so that no landing finds the branches without them.
 		if err := r.addPast(ctx, f, state, r.there); err != nil {
 			return fmt.Errorf("nothing was restored: %w", err)
@@ -162,14 +168,48 @@ func (r *rollback) fromBackup(ctx context.Context, at Point, dir string, why err
 	return err
 }
 
-// stateAt returns the last state that was saved at a point or before it.
-func (f folder) stateAt(there types.Summary, at Point) (manifest, error) {
-	states, err := f.states(cmp.Or(there.StoredName, there.Name))
+// ownStates returns the saved states of the repository. A purge frees a stored name, so its folder may have another owner's too.
+// A generation with another name counts only if the repository still has all the branches that it ended with, as after an undelete
+// or a restore. Doubt is the name of one that is left out, if any.
+func (r *rollback) ownStates(ctx context.Context, f folder) (states []manifest, doubt string, _ error) {
+	states, err := f.states(cmp.Or(r.there.StoredName, r.there.Name))
 	if err != nil {
-		return manifest{}, err
+		return nil, "", err
 	}
-	// A purge frees a stored name, so the folder may have states of another owner's repository too.
-	states = slices.DeleteFunc(states, func(m manifest) bool { return m.Generation != there.Generation && presentName(m.Summary) != there.Name })
+	own, last := map[uint64]bool{r.there.Generation: true}, map[uint64]manifest{}
+	for _, m := range states {
+		own[m.Generation] = own[m.Generation] || presentName(m.Summary) == r.there.Name
+		if !m.stamp().Saved.Before(last[m.Generation].stamp().Saved) {
+			last[m.Generation] = m
+		}
+	}
+	for generation, m := range last {
+		if !own[generation] {
+			if own[generation], err = r.continues(ctx, f, m); err != nil {
+				return nil, "", err
+			} else if !own[generation] {
+				doubt = presentName(m.Summary)
+			}
+		}
+	}
+	return slices.DeleteFunc(states, func(m manifest) bool { return !own[m.Generation] }), doubt, nil
+}
+
+// continues reports whether a saved state has branches, and the repository has the commits of them all.
+func (r *rollback) continues(ctx context.Context, f folder, m manifest) (bool, error) {
+	saved, err := f.refs(m)
+	tips := saved.ids(branches)
+	if isLoss(err) || m.ObjectFormat != r.there.ObjectFormat || err == nil && len(tips) == 0 {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	held, err := r.common(ctx, tips)
+	return len(missing(tips, held)) == 0, err
+}
+
+// stateAt returns the last of a repository's states that was saved at a point or before it.
+func stateAt(states []manifest, there types.Summary, at Point) (manifest, error) {
 	all := states
 	states = slices.DeleteFunc(slices.Clone(all), func(m manifest) bool {
 		return m.ObjectFormat != there.ObjectFormat || at.Position != 0 && (m.Generation != there.Generation || m.stamp().Position == 0)

@@ -24,8 +24,13 @@ func TestAPositionWhoseStateHasExpiredIsNotGivenAnOlderOne(t *testing.T) {
 		}
 		require.NoError(t, f.claim("app"+repoSuffix, func(f folder) error { return f.putManifest(m, name) }))
 	}
+	find := func(position uint64) (manifest, error) {
+		states, err := f.states("app")
+		require.NoError(t, err)
+		return stateAt(states, there, Point{Position: position})
+	}
 	chosen := func(position uint64) uint64 {
-		m, err := f.stateAt(there, Point{Position: position})
+		m, err := find(position)
 		require.NoError(t, err)
 		return m.stamp().Position
 	}
@@ -36,6 +41,6 @@ func TestAPositionWhoseStateHasExpiredIsNotGivenAnOlderOne(t *testing.T) {
 
 	require.NoError(t, f.Remove(t.Context(), fileOf("app", "manifest-1-until-20.json")))
 	require.Equal(t, []uint64{2, 4, 20}, []uint64{chosen(3), chosen(4), chosen(25)})
-	_, err = f.stateAt(there, Point{Position: 15})
+	_, err = find(15)
 	require.ErrorContains(t, err, "no longer has the states")
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -44,14 +45,10 @@ func cutField(text string) (field, rest string) {
 
 func (r refs) names() []string { return slices.Sorted(maps.Keys(r)) }
 
-// withTablesOf returns r with the tables of other, wherever that has them.
-func (r refs) withTablesOf(other refs) refs {
+// withoutTablesOf returns r without the tables that other has. The gateway keeps those through a replacement.
+func (r refs) withoutTablesOf(other refs) refs {
 	r = maps.Clone(r)
-	for name, id := range other {
-		if protocol.IsTable(name) {
-			r[name] = id
-		}
-	}
+	maps.DeleteFunc(r, func(name, _ string) bool { return protocol.IsTable(name) && other[name] != "" })
 	return r
 }
 
@@ -60,6 +57,16 @@ func (r refs) withoutTables() refs {
 	r = maps.Clone(r)
 	maps.DeleteFunc(r, func(name, _ string) bool { return protocol.IsTable(name) })
 	return r
+}
+
+// checkImportable refuses a reference that has the name of a folder of tables, as no table could then be written.
+func (r refs) checkImportable() error {
+	for dir := path.Clean(protocol.TableRefs); dir != "refs"; dir = path.Dir(dir) {
+		if r[dir] != "" {
+			return fmt.Errorf("the cluster needs the name %s for Git LFS: rename that reference in the source", dir)
+		}
+	}
+	return nil
 }
 
 // ids returns, each once, the values of the references that start with prefix.

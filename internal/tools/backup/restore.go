@@ -25,22 +25,29 @@ type Selection struct {
 	Prefix string
 	// Deleted has Prefix select the repositories that were deleted, in place of those that existed.
 	Deleted bool
+
+	// asked has the one of Names that has led to each folder.
+	asked map[string]string
 }
 
 // takes reports whether a repository whose name is selected is to be restored.
-func (s Selection) takes(m manifest) bool { return len(s.Names) > 0 || m.Deleted.IsZero() != s.Deleted }
+func (s Selection) takes(m manifest) bool {
+	return len(s.Names) > 0 || m.Deleted.IsZero() != s.Deleted && m.SavedAs == ""
+}
 
 // step decides by the very manifest that it would restore. An earlier read may have failed, or a backup may have come between.
 func (s Selection) step(ctx context.Context, r restorer) (changed bool, _ error) {
 	switch {
 	case s.takes(r.saved):
-		r.prefix = s.Prefix
+		r.prefix, r.asked = s.Prefix, s.asked[r.saved.Name]
 		changed, err := r.run(ctx)
-		if err != nil {
-			return changed, err
+		uploaded, lfsErr := false, error(nil)
+		if err == nil || r.replaced {
+			uploaded, lfsErr = r.restoreLFS(ctx)
+		} else if errors.Is(err, errDiffers) {
+			uploaded, lfsErr = r.finishLFS(ctx)
 		}
-		uploaded, err := r.restoreLFS(ctx)
-		return changed || uploaded, err
+		return changed || uploaded, errors.Join(err, lfsErr)
 	case s.Deleted:
 		return false, nil
 	}
@@ -61,7 +68,7 @@ func (t *Transfer) Restore(ctx context.Context, dir string, selection Selection)
 		return Report{}, err
 	}
 	defer f.Close()
-	names, deleted, err := f.selected(selection)
+	names, deleted, err := t.selected(ctx, f, &selection)
 	if err != nil {
 		return Report{}, fmt.Errorf("%s: %w", dir, err)
 	} else if len(names) == 0 {
@@ -124,8 +131,10 @@ type restorer struct {
 	from    folder
 	saved   manifest
 	senders *senders
-	// prefix is that by which it was selected, if any.
-	prefix string
+	// prefix or asked is that by which it was selected, if any.
+	prefix, asked string
+	// replaced says that the cluster's repository has the saved references by now.
+	replaced bool
 	// present has the references of the cluster's repository, once run has found that it exists.
 	present refs
 }
@@ -134,25 +143,30 @@ type restorer struct {
 func (r restorer) source() string { return fmt.Sprint(r.saved.Generation, r.saved.Version) }
 
 // run makes the cluster's repository like the saved one.
-func (r restorer) run(ctx context.Context) (changed bool, _ error) {
+func (r *restorer) run(ctx context.Context) (changed bool, _ error) {
 	goal, err := r.from.refs(r.saved)
 	if err != nil {
 		return false, err
 	}
 	goal = goal.withoutSlices()
 	there, err := r.to.Client.Describe(ctx, r.to.name, types.DescribeRepoParams{Secrets: true, Deleted: true})
-	r.to.generation = there.Generation
+	if r.to.generation = there.Generation; err == nil && r.to.Force {
+		there, err = r.repeatRename(ctx, there)
+	}
 	switch {
 	case absent(err), there.Uncrossed, there.Purged && r.to.Force:
+		if name := presentName(r.saved.Summary); r.asked != "" && r.asked != name { // A backup has come since the name was looked up.
+			return false, errRenamedInBackup(r.asked, name)
+		}
 		return r.replace(ctx, goal, types.Description{Version: there.Version}, fmt.Sprintf("create it, with %d references", len(goal)))
 	case err != nil:
 		return false, err
 	case r.checkOwner(there.Summary) != nil:
 		return false, r.checkOwner(there.Summary)
 	case there.Purged:
-		return false, r.needsForce("it was purged in this cluster")
+		return false, r.needsForce(errors.New("it was purged in this cluster"), r.saved.Summary)
 	case !there.Deleted.IsZero() && !r.to.Force:
-		return false, r.needsForce("it was deleted in this cluster, where undelete may bring back more")
+		return false, r.needsForce(errors.New("it was deleted in this cluster, where undelete may bring back more"), there.Summary)
 	case there.ObjectFormat != r.saved.ObjectFormat:
 		return false, fmt.Errorf("the backup is %s, but the cluster's repository is %s: purge that first", r.saved.ObjectFormat, there.ObjectFormat)
 	}
@@ -168,7 +182,7 @@ func (r restorer) run(ctx context.Context) (changed bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	r.present, goal = present, goal.withTablesOf(present) // What it overwrites stays in its history, and needs its files.
+	r.present, goal, present = present, goal.withoutTablesOf(present), present.withoutTables()
 	updates, sameSettings := present.changes(goal), settings.EqualVT(had) && *there.Settings.DefaultBranch == *r.saved.Settings.DefaultBranch
 	overwrites := slices.ContainsFunc(present.withoutSlices().changes(goal), func(u update) bool { return u.old != "" })
 	switch {
@@ -177,12 +191,12 @@ func (r restorer) run(ctx context.Context) (changed bool, _ error) {
 	case r.to.Force, there.Head == protocol.RestoringHead && !overwrites:
 		return r.replace(ctx, goal, there, "overwrite "+difference(updates, sameSettings))
 	}
-	return false, r.needsForce("it exists, and differs from the backup in " + difference(updates, sameSettings))
+	return false, r.needsForce(fmt.Errorf("%w in %s", errDiffers, difference(updates, sameSettings)), there.Summary)
 }
 
 // replace builds the saved repository aside, and has it take the place of there in one write, which is also a reset.
 // What says what that changes. It is empty if there has the references and the settings already.
-func (r restorer) replace(ctx context.Context, goal refs, there types.Description, what string) (changed bool, _ error) {
+func (r *restorer) replace(ctx context.Context, goal refs, there types.Description, what string) (changed bool, _ error) {
 	there.Settings = r.saved.Settings // It ends with their default branch and landing.
 	past, err := r.to.lackedPast(ctx, r.from, r.saved, there)
 	if err != nil {
@@ -210,7 +224,11 @@ func (r restorer) replace(ctx context.Context, goal refs, there types.Descriptio
 	if protocol.MayBeForkOf(r.to.name, r.saved.ForkOf) {
 		request.ForkOf = r.saved.ForkOf
 	}
-	if needsStage {
+	// A deleted repository cannot be listed, so it may have tables too.
+	request.KeepsTables = !there.Deleted.IsZero() || len(r.present) > len(r.present.withoutTables())
+	if !needsStage {
+		goal = r.present
+	} else {
 		stage, release, err := r.stage(ctx, goal, there)
 		defer release()
 		if err == nil && lacksRewinds {
@@ -226,6 +244,7 @@ func (r restorer) replace(ctx context.Context, goal refs, there types.Descriptio
 	if err = r.to.replace(ctx, goal, request); err != nil {
 		return changed && transient(err), err
 	}
+	r.replaced = true
 	if err = r.to.addLandings(ctx, r.from, past); err == nil && past.lost != nil { // There may be too many rows for one write.
 		err = fmt.Errorf("its references and settings are restored, but %s, as %v", doubtsAll, past.lost) //nolint:errorlint // A retry would not help.
 	}
@@ -259,8 +278,10 @@ func (m manifest) pastEveryPosition(now time.Time) uint64 {
 	return m.Position + perSecond*uint64((age+clocksDiffer)/time.Second)
 }
 
-func (r restorer) needsForce(why string) error {
-	return fmt.Errorf("%s: to overwrite this one alone, give --force and its name, as in `quorate restore SRC %s --force`", why, r.to.name)
+var errDiffers = errors.New("it exists, and differs from the backup")
+
+func (r restorer) needsForce(why error, repo types.Summary) error {
+	return fmt.Errorf("%w: to overwrite this one alone, give --force and its name, as in `quorate restore SRC %s --force`", why, presentName(repo))
 }
 
 func difference(updates []update, sameSettings bool) string {

@@ -76,6 +76,8 @@ func (t *Transfer) refuseEarlier(ctx context.Context) error {
 type Report struct {
 	Changed   int `json:"changed"`
 	Unchanged int `json:"unchanged"`
+	// Elsewhere counts the repositories of a backup that the cluster does not have, or has under another prefix.
+	Elsewhere int `json:"elsewhere,omitempty"`
 	// Bytes counts the packs sent to and taken from the cluster.
 	Bytes  int64     `json:"bytes"`
 	Failed []Failure `json:"failed"`

@@ -15,8 +15,8 @@ import (
 	"quorate/internal/protocol"
 )
 
-// keep checks the bundles of a repository that the cluster does not have. If it was deleted, they stay, but out of a restore.
-func (t *Transfer) keep(f folder, name string, tombstone types.Summary, mode Mode) (changed, marked bool, _ error) {
+// keep checks the files of a repository that the cluster does not have. If it was deleted, they stay, but out of a restore.
+func (t *Transfer) keep(ctx context.Context, f folder, name string, tombstone types.Summary, mode Mode) (changed, marked bool, _ error) {
 	m, err := f.latest(name)
 	if err == nil {
 		changed, err = t.markDeleted(f, m, tombstone)
@@ -25,10 +25,25 @@ func (t *Transfer) keep(f folder, name string, tombstone types.Summary, mode Mod
 		return false, false, err
 	}
 	marked = changed || !m.Deleted.IsZero()
-	if err := f.check(m.withoutPast(), mode); err != nil {
+	if err = f.check(m.withoutPast(), mode); err == nil && mode.verifies() && m.SavedAs == "" {
+		err = f.checkSavedLFS(ctx, m)
+	}
+	if err != nil {
 		return changed, marked, fmt.Errorf("%w, and the cluster no longer has the repository", err)
 	}
 	return changed, marked, t.checkPast(f.checker(name, mode), manifestName, m)
+}
+
+// leave is keep for a repository that has been renamed out of the run's prefix. What is pushed to it now is another owner's.
+func (t *Transfer) leave(ctx context.Context, f folder, name string, mode Mode) (marked bool, _ error) {
+	if m, err := f.manifest(name); err == nil && !m.LeftPrefix {
+		m.LeftPrefix = true
+		if err := f.putManifest(m, manifestName); err != nil {
+			return false, err
+		}
+	}
+	_, marked, err := t.keep(ctx, f, name, types.Summary{}, mode)
+	return marked, err
 }
 
 // save brings one repository's backup up to now or later. Family is how its family is locked.
@@ -47,7 +62,7 @@ func (s *saver) save(ctx context.Context, f folder, now types.Description, mode 
 	if mode == trusting && !goesOn {
 		return false, errNoIncrement
 	}
-	if errors.Is(err, errDamaged) {
+	if errors.Is(err, errDamaged) || isMisfiled(err, now.Summary) {
 		s.note(now.Name, "%v, so the repository is saved afresh", err)
 		err = f.keepDamaged(now.Name)
 	}
@@ -79,7 +94,7 @@ func (s *saver) save(ctx context.Context, f folder, now types.Description, mode 
 		case last.firstWith(misordered) >= 0 && mode == Checked:
 			s.note(now.Name, "stock Git cannot read one of its bundles, so the repository is saved afresh")
 		case last.Version == now.Version && !s.isOutdated(last) && last.hasRewinds() && last.Deleted.IsZero():
-			return false, s.saveLFS(ctx, last, last.lfsSaved(), mode)
+			return false, s.saveUnchangedLFS(ctx, last, mode)
 		case last.forgotten: // Bundles can build on any state, but what landing remembers may be of another history.
 			m.Bundles, m.Empty = last.Bundles, last.Empty
 		default:

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/api/types"
 	"quorate/internal/protocol"
 )
 
@@ -35,17 +36,33 @@ func (t *Transfer) requireBackup(ctx context.Context, dir string) error {
 }
 
 // inBackup returns the files that have, or may have, any of the objects. It goes by the folder for a repository's relatives,
-// as the cluster no longer has the objects of one that was purged or rewritten.
-func (t *Transfer) inBackup(ctx context.Context, dir string, e Erasure) (copies []Copy, _ error) {
+// as the cluster no longer has the objects of one that was purged or rewritten. It searches the family of every repository
+// that has had the name, since the leak may be in one that was purged to make way. It returns their files of Git LFS too.
+func (t *Transfer) inBackup(ctx context.Context, dir string, e Erasure) (copies []Copy, files []types.LFSStored, _ error) {
 	f, err := t.openFolder(ctx, dir)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer f.Close()
 	repos, err := f.catalog()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	namesakes, err := f.foldersOnceNamed(e.Repo)
+	searched := map[string]bool{}
+	for _, stored := range append([]string{e.family.StoredName}, namesakes...) {
+		if family := protocol.FamilyOf(stored); !searched[family] {
+			searched[family] = true
+			found, searchErr := f.searchFamily(ctx, repos, Erasure{Repo: stored, Objects: e.Objects})
+			saved, listErr := f.savedLFS(ctx, stored)
+			copies, files, err = append(copies, found...), append(files, saved...), errors.Join(err, searchErr, listErr)
+		}
+	}
+	return copies, files, err
+}
+
+// searchFamily is inBackup for the family of one stored name.
+func (f folder) searchFamily(ctx context.Context, repos catalog, e Erasure) (copies []Copy, err error) {
 	family := protocol.FamilyOf(e.Repo)
 	for _, repo := range repos.names("") {
 		found := map[string]string{}

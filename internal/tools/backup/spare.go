@@ -45,6 +45,24 @@ func (i *importer) spareOthers(ctx context.Context, from local, updates []update
 	return nil
 }
 
+// requireRelated refuses updates that would put another project in the repository's place, as from a mistyped path.
+// A source is the same project if it has the value of any reference, or starts from a commit that the repository has.
+func (i *importer) requireRelated(ctx context.Context, from local, goal refs, updates []update) error {
+	overwrites := slices.IndexFunc(updates, func(u update) bool { return u.old != "" })
+	had := i.present.ids("")
+	if i.Force || overwrites < 0 || len(missing(had, goal.ids(""))) < len(had) || from.forward(ctx, updates[overwrites]) {
+		return nil
+	}
+	roots, err := from.Output(ctx, revisions(goal.ids(""), nil), "rev-list", "--max-parents=0", "--stdin")
+	if err != nil {
+		return err
+	}
+	if held, err := i.common(ctx, strings.Fields(string(roots))); err != nil || len(held) > 0 {
+		return err
+	}
+	return fmt.Errorf("the source has no commit in common with it: check that it is the right one, and then %w it", errUndoes)
+}
+
 // writes is what was done to a repository by others than imports.
 type writes struct {
 	// updates has each reference's changes since an import last wrote it, in order.

@@ -62,6 +62,8 @@ func (r *remote) replace(ctx context.Context, goal refs, request types.ReplaceRe
 		request.Force, request.AfterPosition = true, 0
 	}
 	switch {
+	case client.Status(err) == http.StatusBadRequest && strings.Contains(err.Error(), "keeps_tables"):
+		return errors.New("a gateway of 0.8.0 would drop its files of Git LFS and its locks: upgrade the gateways, and run this again")
 	case client.Status(err) != http.StatusPreconditionFailed:
 		return err
 	case strings.Contains(err.Error(), types.ErrGeneration.Message):

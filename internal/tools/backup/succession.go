@@ -139,7 +139,7 @@ func (t *Transfer) reachesAll(ctx context.Context, f folder, next, last manifest
 	return true, nil
 }
 
-// refsUnder returns references that held together with an earlier description's generation, timeline and settings, and their stamp.
+// refsUnder returns references that held together with an earlier description's generation, timeline, names and settings, and their stamp.
 // A reset in between, as by a planned switch of regions, would leave a manifest whose stamp is of a timeline that its description lacks.
 // The next run would take that position for one that was lost.
 func (r remote) refsUnder(ctx context.Context, was types.Description) (refs, stamp, error) {
@@ -155,8 +155,9 @@ func (r remote) refsUnder(ctx context.Context, was types.Description) (refs, sta
 	if err := r.lookUp(ctx, &before, now); err != nil {
 		return nil, stamp{}, err
 	}
-	if !after.follows(before) || now.PositionOffset != was.PositionOffset || !reflect.DeepEqual(now.Settings, was.Settings) {
-		return nil, stamp{}, fmt.Errorf("it was deleted or reset, or its settings changed, meanwhile: %w", errTransient)
+	if !after.follows(before) || now.PositionOffset != was.PositionOffset || !reflect.DeepEqual(now.Settings, was.Settings) ||
+		!slices.Equal(now.Names, was.Names) {
+		return nil, stamp{}, fmt.Errorf("it was deleted, renamed or reset, or its settings changed, meanwhile: %w", errTransient)
 	}
 	listed := stamp{Saved: time.Now().UTC(), Position: now.Position}
 	if now.Version != was.Version {

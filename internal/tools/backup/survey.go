@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,23 +22,19 @@ import (
 // maxOddities is how many odd objects of one repository are named.
 const maxOddities = 10
 
-var usesLFS = regexp.MustCompile(`(?m)^[^#\n]*\sfilter=lfs(\s|$)`)
-
 // beginSurvey looks, while they are being sent, at the objects that wants reach and haves do not.
 // Tell waits for that, and tells the user what it found. Stop must be called in any case.
 func (i *importer) beginSurvey(ctx context.Context, from local, wants, haves []string) (tell func() error, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running errgroup.Group
 	var notes []string
-	var lfs bool
 	format := i.format
 	running.Go(func() (err error) {
-		notes, lfs, err = from.survey(ctx, format, wants, haves)
+		notes, err = from.survey(ctx, format, wants, haves)
 		return err
 	})
 	tell = func() error {
 		err := running.Wait()
-		i.usesLFS = i.usesLFS || lfs
 		for _, note := range notes {
 			i.note(i.name, "%s", note)
 		}
@@ -48,14 +43,14 @@ func (i *importer) beginSurvey(ctx context.Context, from local, wants, haves []s
 	return tell, func() { cancel(); _ = running.Wait() }
 }
 
-// survey says what is odd about those objects, and whether they use LFS.
-func (l local) survey(ctx context.Context, format git.Format, wants, haves []string) (notes []string, lfs bool, _ error) {
+// survey says what is odd about those objects.
+func (l local) survey(ctx context.Context, format git.Format, wants, haves []string) (notes []string, _ error) {
 	if len(wants) == 0 {
-		return nil, false, nil
+		return nil, nil
 	}
 	haves, err := l.holds(ctx, haves)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	listing, endListing := l.stream(ctx, bytes.NewReader(revisions(wants, haves)),
 		"rev-list", "--stdin", "--objects", "--no-object-names", "--filter=blob:none", "--missing=allow-any")
@@ -79,13 +74,12 @@ func (l local) survey(ctx context.Context, format git.Format, wants, haves []str
 	if err = errors.Join(err, endListing()); err == nil && len(roles) > 0 {
 		err = l.read(ctx, bytes.NewReader(revisions(slices.Sorted(maps.Keys(roles)), nil)), func(id string, blob git.Object) {
 			report(git.Blob, id, fsck.Blob(roles[id], blob.Data))
-			lfs = lfs || roles[id]&fsck.Attributes != 0 && usesLFS.Match(blob.Data)
 		})
 	}
 	if odd > maxOddities {
 		notes = append(notes, fmt.Sprintf("there are %d more such objects; git fsck lists them", odd-maxOddities))
 	}
-	return notes, lfs, err
+	return notes, err
 }
 
 // read calls each for the objects whose ids are the lines of a text. An object's data lasts until each returns.

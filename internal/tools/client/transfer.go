@@ -21,11 +21,11 @@ func (c *Client) Transfer(ctx context.Context, repo, service string, body io.Rea
 }
 
 // LFS is Transfer for a call under a repository's info/lfs/.
-func (c *Client) LFS(ctx context.Context, method, repo, call string, body io.Reader, size int64) (io.ReadCloser, error) {
+func (c *Client) LFS(ctx context.Context, method, repo, call string, body io.Reader, size int64, headers ...Header) (io.ReadCloser, error) {
 	if size == 0 {
 		body = nil
 	}
-	return c.transfer(ctx, method, repo+".git/info/lfs/"+call, body, size)
+	return c.transfer(ctx, method, repo+".git/info/lfs/"+call, body, size, headers...)
 }
 
 func (c *Client) transfer(ctx context.Context, method, path string, body io.Reader, size int64, headers ...Header) (io.ReadCloser, error) {

@@ -1,0 +1,108 @@
+package backup_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/git"
+	"quorate/internal/git/gittest"
+	"quorate/internal/tools/backup"
+	"quorate/test/harness"
+)
+
+func TestOrdinaryMistakesDestroyNothing(t *testing.T) {
+	t.Parallel()
+	runAll(t, map[string]func(family){
+		"keep-zero":  keepingDeletedRepositoriesForZeroIsRefused,
+		"typo":       aPrefixThatMatchesNothingFails,
+		"no-cluster": aBackupOfAnEmptyClusterIntoAnothersFails,
+		"wrong-path": anImportOfAnotherProjectNeedsForce,
+		"octal":      aLeadingZeroChangesNoNumber,
+		"reserved":   anImportBringsNoNameThatTablesNeed,
+		"removing":   aRunThatIsKilledAfterARemovalLosesNothing,
+		"killed":     aKilledRunFailsNoRunThatRemovesDeletedRepositories,
+	})
+}
+
+func keepingDeletedRepositoriesForZeroIsRefused(f family) {
+	f.push(parent, "only")
+	f.save()
+	f.destroy("purge", parent)
+	f.c.Try("backup", f.dir, "--prefix", f.name, "--keep-deleted=0").Fails(f, "leave the flag out")
+	require.NotEmpty(f, f.states())
+}
+
+func aPrefixThatMatchesNothingFails(f family) {
+	f.c.Try("backup", f.dir, "--prefix", "tpyo/").Fails(f, "no name here starts with tpyo/")
+}
+
+func aBackupOfAnEmptyClusterIntoAnothersFails(f family) {
+	f.save()
+	wrong := harness.Start(f, "--nodes=1", "--replicas=1", "--gateways=1", "--controls=1").Try("backup", f.dir)
+	wrong.Fails(f, "it has no repository")
+	require.Contains(f, wrong.Stdout, "Up to date already: 0")
+}
+
+func anImportOfAnotherProjectNeedsForce(f family) {
+	right, wrong, empty := gittest.New(f, git.SHA1), gittest.New(f, git.SHA1), gittest.New(f, git.SHA1)
+	right.Commit("root")
+	right.Commit("to be rewritten")
+	f.c.Quorate("import", f.name, right.Dir)
+	right.Git("reset", "--hard", "HEAD~")
+	rewritten := right.Commit("rewritten").String()
+	f.c.Quorate("import", f.name, right.Dir)
+	other := wrong.Commit("another project").String()
+	for _, source := range []string{wrong.Dir, "file://" + wrong.Dir, empty.Dir} {
+		f.c.Try("import", f.name, source).Fails(f, "no commit in common")
+		require.Equal(f, rewritten, f.mainOf(f.name))
+	}
+	f.c.Quorate("import", f.name, wrong.Dir, "--force")
+	require.Equal(f, other, f.mainOf(f.name))
+}
+
+func aLeadingZeroChangesNoNumber(f family) {
+	var tenth string
+	for i := 0; f.c.Show(f.name).Position < 11; i++ {
+		if id := f.push(parent, fmt.Sprint(i)); f.c.Show(f.name).Position <= 10 {
+			tenth = id
+		}
+	}
+	f.c.Quorate("repo", "restore", f.name, "--position=010")
+	require.Equal(f, tenth, f.mainOf(f.name))
+}
+
+func anImportBringsNoNameThatTablesNeed(f family) {
+	source := gittest.New(f, git.SHA1)
+	source.Git("update-ref", "refs/quorate/tables", source.Commit("first").String())
+	f.c.Try("import", f.name, source.Dir).Fails(f, "rename that reference")
+	f.lfs(parent).Upload("file")
+}
+
+func aKilledRunFailsNoRunThatRemovesDeletedRepositories(f family) {
+	options := backup.Options{KeepDeleted: new(time.Hour)}
+	f.push(parent, "first")
+	f.fork(fork)
+	f.save()
+	f.c.Quorate("repo", "delete", f.name+fork)
+	f.save()
+	f.push(parent, "second")
+	require.Error(f, f.run(options, killAt(matching("^PUT .*app.git/manifest.json"))))
+	require.Len(f, f.glob(filepath.Join(f.file(parent, ""), "*.bundle")), 2)
+	require.NoError(f, f.run(options, nil))
+}
+
+func aRunThatIsKilledAfterARemovalLosesNothing(f family) {
+	options := backup.Options{KeepDeleted: new(time.Duration(0))}
+	f.push(parent, "only")
+	f.save()
+	f.destroy("purge", parent)
+	require.Error(f, f.run(options, killAt(func(request string) bool {
+		return strings.Contains(request, "@repositories.json") && len(f.glob(f.file(parent, "*"))) == 0
+	})))
+	require.NoError(f, f.run(options, nil))
+}
