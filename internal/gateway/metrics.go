@@ -29,7 +29,7 @@ func NewBudget(kind string, limit int64) *admission.Budget {
 // NewMemoryBudget returns the budget of all requests' memory.
 func NewMemoryBudget(limit int64) *admission.Budget {
 	budget := NewBudget("memory", limit)
-	budget.TooLarge = fmt.Errorf("%w: %w", ErrNeverFits, OverLimit("the request's memory in bytes is", "request_memory_bytes", limit))
+	budget.TooLarge = fmt.Errorf("%w: %w", ErrNeverFits, OverLimit("the request's memory in bytes is", "request_memory_bytes", budget.Limit()))
 	return budget
 }
 

@@ -6,12 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/base/admission"
 	"quorate/internal/protocol/pb"
 )
 
 func TestAPollKeepsOnePackHoweverManyReplicasAnswer(t *testing.T) {
 	const packBytes = 1 << 20
-	held := NewMemoryBudget(3*packBytes + 1<<10).For("app")
+	held := NewMemoryBudget(admission.LimitToFit(3*packBytes + 1<<10)).For("app")
 	kept := newPolled(&held)
 	answer := func(current bool, made string, fill byte) ([]byte, error) {
 		reading, err := kept.read(current, func(take func(int64) error) (*pb.Reading, error) {

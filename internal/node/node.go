@@ -348,7 +348,7 @@ func (n *node) serveStreams(port net.Listener) (_ *streams.Server, stop func()) 
 		groups, _ := n.listed()
 		return groups
 	}
-	server := streams.NewServer(reader, &staging.Service{Views: opener, Jobs: n.jobs}, &copier.Service{Views: opener, Jobs: n.jobs},
+	server := streams.NewServer(reader, staging.NewService(opener, n.jobs), &copier.Service{Views: opener, Jobs: n.jobs},
 		&inspect.Service{
 			Views: opener, Jobs: n.jobs, Groups: n.listed, Doublings: n.control.Map().Doublings(), ControlTables: n.tables, NodesVersion: n.nodesVersion,
 			HeldGroups: n.heldGroups, IsCatchingUp: n.isCatchingUp,

@@ -7,7 +7,8 @@
 //	usage.go     what each tenant and repository has had lately, which gives a request its rank
 //	overload.go  telling an overload from a burst or a stall
 //	starved.go   noticing that the process lacks processors
-//	budget.go    sharing out bytes
+//	budget.go    sharing out bytes, at gateways and nodes
+//	await.go     waiting for bytes
 //
 // docs/scheduling.md shows how they fit with the loop's queue and with long work.
 package admission

@@ -77,6 +77,8 @@ type GateOptions struct {
 	Nodes func(repo string) []string
 	// HasIdleProcessors reports whether the gateway's machine has time to spare. It must not block.
 	HasIdleProcessors func() bool
+	// GetsItsProcessors, unless nil, reports whether the process has had much of its processors since the last call. It must not block.
+	GetsItsProcessors func() bool
 	// MaxWaiting is how many requests the gateway has the connections and the memory to keep waiting.
 	MaxWaiting int
 	// MaxWait is how long a new command may wait in an overload.
@@ -386,7 +388,7 @@ func (g *Gate) look(now time.Duration) {
 	}
 	long := g.line.len() >= min(largestCrowd, g.MaxWaiting/2+1) || now-g.briskAt > g.MaxWait/2
 	g.detector.look(now, g.line.len(), long, g.held.working.Len()+g.unplaced)
-	g.lateness.look()
+	g.lateness.look(g.GetsItsProcessors != nil && g.GetsItsProcessors())
 	g.usage.fade(now)
 	if g.detector.overloaded {
 		g.shed(now, long || g.line.len() > 4*shortLine)

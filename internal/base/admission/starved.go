@@ -2,8 +2,9 @@ package admission
 
 import "time"
 
-// The line keeps the loop's queue short, so even an overloaded gateway runs its timers within a few milliseconds.
-// One that cannot is kept from its processors: by other processes, a quota, or its host. Each step of a request is then as late.
+// A gateway whose timers are late, although it does not get its processors, is kept from them: by other processes, a quota, or
+// its host. Each step of a request is then as late. Lateness alone shows nothing, as the gateway's own work may be the cause:
+// SSH and HTTP/2 run on goroutines, whose packets and ciphers come before the gate.
 const (
 	// A process is starved if its ticks were starvedAfter late on average, before each of the last starvedLooks.
 	starvedAfter, starvedLooks = 40 * time.Millisecond, 8
@@ -19,7 +20,9 @@ type lateness struct {
 
 func (l *lateness) add(late time.Duration) { l.sum, l.ticks = l.sum+late, l.ticks+1 }
 
-func (l *lateness) look() { *l = lateness{looks: streak(l.looks, l.sum > starvedAfter*l.ticks)} }
+func (l *lateness) look(getsItsProcessors bool) {
+	*l = lateness{looks: streak(l.looks, !getsItsProcessors && l.sum > starvedAfter*l.ticks)}
+}
 
 // Starved reports whether the process has kept losing its processors for the last few seconds.
 func (g *Gate) Starved() bool {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/base/admission"
 	"quorate/internal/base/tenant"
 )
 
@@ -44,6 +45,8 @@ type Spec struct {
 	MemoryBytes int64
 	// DiskPart is about how much of the disk's spare room the job fills, from 0 to 1.
 	DiskPart float64
+	// MayRefuse says that a client waits for the job, who should rather be told busy than join a queue that only grows.
+	MayRefuse bool
 }
 
 const (
@@ -82,6 +85,19 @@ func newClass(kind Class, o Options) class {
 func (c *class) add(j *job) {
 	j.path = c.accounts.openPath(j.Spec, j.arrived)
 	c.jobs = append(c.jobs, j)
+}
+
+// isStanding reports whether the jobs that would go before a new one, in order of arrival, are too many and too late.
+func (c *class) isStanding(spec Spec, now time.Time) bool {
+	waiters, first := 0, now
+	for _, j := range c.jobs {
+		if !j.started && j.Repo == spec.Repo && j.Subject == spec.Subject && j.Kind == spec.Kind {
+			if waiters++; j.arrived.Before(first) {
+				first = j.arrived
+			}
+		}
+	}
+	return admission.IsStanding(waiters, now.Sub(first))
 }
 
 func (c *class) remove(j *job) {
@@ -173,9 +189,10 @@ func (c *class) start(j *job) bool {
 }
 
 // hasMemoryFor has each tenant leave some for the others. Its forks start a job each, which keep their memory while they are paused.
+// Jobs whose clients are slow keep it for any length of time, so what a tenant leaves must be enough for a whole job.
 func (c *class) hasMemoryFor(j *job) bool {
-	left := c.memoryBytes - c.reservedBytes - j.MemoryBytes
-	return left >= j.path.tenant().reservedBytes/heldPerLeft
+	left, held := c.memoryBytes-c.reservedBytes-j.MemoryBytes, j.path.tenant().reservedBytes
+	return left >= max(held/heldPerLeft, min(held, j.MemoryBytes))
 }
 
 func (c *class) unreserve(j *job) {

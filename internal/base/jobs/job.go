@@ -91,6 +91,7 @@ func Join(ctx context.Context) (leave func()) {
 }
 
 // Unreserve lets other jobs start in place of one that will wait for a client from now on, which may take any time.
+// The job keeps its memory, so the caller must have charged that to a budget of its own.
 func Unreserve(ctx context.Context) {
 	if j := jobOf(ctx); j != nil {
 		j.scheduler.mu.Lock()

@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/base/admission"
 	"quorate/internal/base/loop"
 	"quorate/internal/base/memory"
 )
@@ -87,10 +88,13 @@ func New(o Options) *Scheduler {
 	return s
 }
 
-// Run calls work once the job may start, or returns the error of ctx if that ends first.
+// Run calls work once the job may start, or returns the error of ctx if that ends first. See also Spec.MayRefuse.
 // Work must pass on the context that it is given, which is how Yield and Adopt find the job.
 func (s *Scheduler) Run(ctx context.Context, spec Spec, work func(context.Context) error) error {
 	loop.Detach()
+	if spec.MayRefuse && s.isStanding(spec) {
+		return admission.ErrOverloaded
+	}
 	j := s.add(spec)
 	defer s.remove(j)
 	if err := j.await(ctx); err != nil {
@@ -119,6 +123,12 @@ func (s *Scheduler) Spare() float64 {
 	s.askedAt = time.Now()
 	s.startTicking(s.askedAt)
 	return s.limit / float64(s.options.Cores)
+}
+
+func (s *Scheduler) isStanding(spec Spec) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.classes[spec.Class].isStanding(spec, time.Now())
 }
 
 func (s *Scheduler) add(spec Spec) *job {

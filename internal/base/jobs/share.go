@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/base/panics"
 )
 
 // Share lets the job of ctx use the cores that are idle. It calls work in that job, and in up to so many others like it, which each
@@ -19,7 +21,7 @@ func Share(ctx context.Context, helpers int, memoryBytes int64, work func(job co
 		return work(ctx, false)
 	}
 	spec := j.Spec
-	spec.MemoryBytes, spec.DiskPart = memoryBytes, 0
+	spec.MemoryBytes, spec.DiskPart, spec.MayRefuse = memoryBytes, 0, false
 	var all errgroup.Group
 	var giveUps []func()
 	for range min(helpers, j.scheduler.options.Cores-1) {
@@ -32,6 +34,9 @@ func Share(ctx context.Context, helpers int, memoryBytes int64, work func(job co
 			}
 		})
 		all.Go(func() (err error) {
+			if j.MayRefuse { // The job is a client's read.
+				defer panics.Recover(&err)
+			}
 			_ = j.scheduler.Run(helping, spec, func(job context.Context) error { // It fails only if it has not started.
 				if decided.CompareAndSwap(false, true) {
 					err = work(job, true)

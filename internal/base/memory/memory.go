@@ -21,7 +21,8 @@ const (
 // Share is a part of the budget, in thousandths.
 type Share int64
 
-// The shares of a node. Those of a role add up to no more than 700, which leaves the rest for garbage and stacks.
+// The shares of a node. Those of a role add up to no more than 900. They are never all full at once,
+// which leaves room for jobs, garbage and stacks.
 const (
 	// Database is Pebble's cache of blocks, and Memtables its writes that are not yet in tables.
 	Database  Share = 100
@@ -39,11 +40,15 @@ const (
 	// Coordinating is the pushes that wait at a coordinator, and Voting those that wait at a replica.
 	Coordinating Share = 75
 	Voting       Share = 75
+	// OpenStreams is the streams that a node has open, most of which only wait.
+	OpenStreams Share = 50
 	// LogQueue is the writes that wait for the log.
 	LogQueue Share = 30
 	// FullDisk is what reads use in place of a full disk, and the tables of a large push's check in place of
 	// a disk that could stall. It is not in the sum: a full node takes no pushes, and such checks are rare and short.
 	FullDisk Share = 250
+	// SlowClients is for jobs that go at a client's speed, once for pushers and once for readers. Like other jobs, they are not in the sum.
+	SlowClients Share = 100
 )
 
 // The shares of a gateway.
@@ -54,6 +59,8 @@ const (
 	References Share = 300
 	// Answers is the small packs that equal fetches share.
 	Answers Share = 40
+	// Buffers is the large buffers through which long answers go to clients.
+	Buffers Share = 20
 	// Racers is how each subject has fared in races for branches.
 	Racers Share = 10
 )
@@ -62,6 +69,10 @@ const (
 const (
 	// SendQueues is the messages that wait for a peer.
 	SendQueues Share = 30
+	// Transfers is the windows and buffers of long answers, at the node that sends them and at the gateway that receives them.
+	Transfers Share = 100
+	// Events is the entries that are on their way to readers of the feed, and to webhooks.
+	Events Share = 50
 	// Table is for each small lookup table, such as verified tokens or repositories' coordinators. Four are allowed for.
 	Table Share = 5
 )

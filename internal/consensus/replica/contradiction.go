@@ -118,7 +118,7 @@ func entryAt(v View, position uint64) *pb.Publish {
 	at := &pb.Publish{Position: position}
 	if state := v.Row().State; position == state.GetPosition() {
 		at.Id = state.GetId()
-	} else if next, err := page(v, position, 1); err == nil && len(next) > 0 {
+	} else if next, err := page(v, position, 1, true); err == nil && len(next) > 0 {
 		at.Id = next[0].Parent
 	}
 	return at

@@ -3,7 +3,11 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"math"
+	"slices"
 
+	"quorate/internal/base/panics"
+	"quorate/internal/base/tenant"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -12,9 +16,14 @@ import (
 const (
 	// maxReads bounds the reads being served. One repository may have maxRepoReads of them, and leaves the rest to its neighbours.
 	maxReads, maxRepoReads = 1024, 256
-	// A page of entries ends once it is this large.
-	maxPageBytes = 4 << 20
+	// A page of entries ends once it is this large. An entry that is larger by itself is a page of its own.
+	maxReadPageBytes = 512 << 10
+	// maxLargeReads bounds the reads of such entries, which take up to 100 MB each. A tenant may have only one of them.
+	maxLargeReads = 2
 )
+
+// errLargeEntry says that a page would begin with an entry of over maxReadPageBytes.
+var errLargeEntry = errors.New("the entry is larger than a page")
 
 // query is a probe or a read that cannot be answered at once. It is also the task that serves it.
 type query struct {
@@ -23,6 +32,8 @@ type query struct {
 	// read is nil in a probe that only waits for a position.
 	read    *pb.Read
 	reading *pb.Reading
+	// largeFor, unless empty, is the tenant in whose name it reads a large entry.
+	largeFor string
 }
 
 // probe says how far the replica has published and recorded. Without a piggybacked read it
@@ -134,14 +145,30 @@ func (q *query) serve() {
 	case p.replica.reads >= maxReads || p.reads >= maxRepoReads:
 		q.decline(pb.Why_BUSY)
 	default:
-		p.replica.reads++
-		p.reads++
-		p.replica.start(p.name, q)
+		q.start()
 	}
 }
 
+// serveLarge starts the query again, and lets it read a large entry. A gateway that is told busy asks again for a while.
+func (q *query) serveLarge() {
+	r, owner := q.repo.replica, tenant.Of(q.repo.name).Name
+	if len(r.largeReads) >= maxLargeReads || slices.Contains(r.largeReads, owner) {
+		q.decline(pb.Why_BUSY)
+		return
+	}
+	q.largeFor, r.largeReads = owner, append(r.largeReads, owner)
+	q.start()
+}
+
+func (q *query) start() {
+	q.repo.replica.reads++
+	q.repo.reads++
+	q.repo.replica.start(q.repo.name, q)
+}
+
 func (q *query) work() (err error) {
-	q.reading, err = inView(q.repo, func(v View) (*pb.Reading, error) { return serveFrom(v, q.read) })
+	defer panics.Recover(&err)
+	q.reading, err = inView(q.repo, func(v View) (*pb.Reading, error) { return serveFrom(v, q.read, q.largeFor != "") })
 	return err
 }
 
@@ -150,7 +177,14 @@ func (q *query) done(err error) {
 	p.noteDamage(err)
 	p.replica.reads--
 	p.reads--
+	if q.largeFor != "" {
+		p.replica.largeReads = slices.DeleteFunc(p.replica.largeReads, func(owner string) bool { return owner == q.largeFor })
+	}
 	switch {
+	case errors.Is(err, errLargeEntry):
+		q.serveLarge()
+	case errors.Is(err, panics.ErrRecovered): // That says nothing of the replica's data.
+		q.decline(pb.Why_ABSTAIN)
 	case errors.Is(err, ErrTrimmed):
 		q.decline(pb.Why_TRIMMED)
 	case err != nil || p.row.Diverged:
@@ -162,7 +196,7 @@ func (q *query) done(err error) {
 }
 
 // serveFrom answers a read from one snapshot.
-func serveFrom(v View, read *pb.Read) (*pb.Reading, error) {
+func serveFrom(v View, read *pb.Read, mayBeLarge bool) (*pb.Reading, error) {
 	r := &pb.Reading{State: v.Row().State}
 	if v.Row().Diverged || r.State.GetPosition() < read.Min {
 		return nil, errMarkedDiverged
@@ -172,7 +206,7 @@ func serveFrom(v View, read *pb.Read) (*pb.Reading, error) {
 	case *pb.Read_Refs:
 		err = readRefs(v, what.Refs, r)
 	case *pb.Read_Entries:
-		r.Entries, err = page(v, what.Entries.After, int(what.Entries.Limit))
+		r.Entries, err = page(v, what.Entries.After, int(what.Entries.Limit), mayBeLarge)
 		r.HistoryMs = v.Retention().Milliseconds()
 		if err == nil && what.Entries.Forced {
 			r.Entries = v.MarkForced(r.Entries)
@@ -202,16 +236,31 @@ func serveFrom(v View, read *pb.Read) (*pb.Reading, error) {
 	return r, err
 }
 
-func page(v View, after uint64, limit int) (entries []*pb.Entry, err error) {
+// page returns errLargeEntry if the first entry is large, unless that is allowed.
+func page(v View, after uint64, limit int, mayBeLarge bool) (entries []*pb.Entry, err error) {
 	if after >= v.Row().State.GetPosition() {
 		return nil, nil
 	}
-	size := 0
-	err = v.Entries(after, func(e *pb.Entry) bool {
-		entries, size = append(entries, protocol.WithOffset(v.Row().State, e)), size+e.SizeVT()
-		return len(entries) < limit && size < maxPageBytes
+	maxEntryBytes := maxReadPageBytes
+	if mayBeLarge {
+		maxEntryBytes, limit = math.MaxInt, 1
+	}
+	size, metLarge := 0, false
+	err = v.SmallEntries(after, maxEntryBytes, func(e *pb.Entry) bool {
+		entryBytes := e.SizeVT() // SmallEntries passes on an entry of any size that is in memory already.
+		if metLarge = entryBytes > maxEntryBytes; metLarge {
+			return false
+		}
+		entries, size = append(entries, protocol.WithOffset(v.Row().State, e)), size+entryBytes
+		return len(entries) < limit && size < maxReadPageBytes
 	})
-	return entries, err
+	switch {
+	case !metLarge && !errors.Is(err, git.ErrLarge):
+		return entries, err
+	case len(entries) == 0:
+		return nil, errLargeEntry
+	}
+	return entries, nil
 }
 
 func lookUpKey(v View, push *pb.Push) (*pb.Result, error) {

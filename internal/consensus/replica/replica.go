@@ -94,7 +94,9 @@ type Replica struct {
 	heldBytes int
 	// reads counts those being served.
 	reads int
-	pulls sourcing
+	// largeReads has the tenant of each of those that reads a large entry.
+	largeReads []string
+	pulls      sourcing
 	// selfChecks counts the diverged repositories that are being verified.
 	selfChecks int
 	departures departures

@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// An answer to a pull ends once it has maxPageBytes.
+	maxPageBytes = 4 << 20
 	// maxPulledEntries bounds one answer to a pull, as maxPageBytes does.
 	maxPulledEntries = 512
 	// maxWaitingPulls is several peers' worth.

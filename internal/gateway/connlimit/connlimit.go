@@ -8,12 +8,14 @@ package connlimit
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"maps"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -51,6 +53,9 @@ func Listen(inner net.Listener, limit int) net.Listener {
 
 func (l *listener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
+	for errors.Is(err, syscall.EMFILE) && l.makeRoom(0, graceTime) { // Files have taken the descriptors that were meant for connections.
+		socket, err = l.Listener.Accept()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +65,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		if l.admit(&c.place) {
 			return c, nil
 		}
-		if !l.makeRoom(graceTime) {
+		if !l.makeRoom(l.limit, graceTime) {
 			time.Sleep(retryTime)
 		}
 	}
@@ -73,14 +78,15 @@ func (l *listener) Close() error {
 	return l.Listener.Close()
 }
 
-// makeRoom closes a connection or a stream, and reports false if none may be closed. One that is younger than grace is spared.
-func (l *listener) makeRoom(grace time.Duration) bool {
+// makeRoom closes a connection or a stream unless there are fewer than limit, and reports false if none may be closed.
+// One that is younger than grace is spared.
+func (l *listener) makeRoom(limit int, grace time.Duration) bool {
 	loop.Detach()
 	l.mu.Lock()
 	// The search is long, and closing a connection on the loop takes the lock.
 	open := slices.Collect(maps.Keys(l.open))
 	l.mu.Unlock()
-	if len(open) < l.limit {
+	if len(open) < limit {
 		return true
 	}
 	victim := l.victim(open, time.Since(start), grace)
@@ -146,7 +152,7 @@ func (l *listener) victim(open []*place, now, grace time.Duration) (chosen *plac
 	var best [3]int64
 	for _, p := range open {
 		count, quiet, age := counts[p.holderName()], now-time.Duration(p.conn.moved.Load()), now-p.opened
-		hoards := count == most && count > max(1, l.limit/largeShare) && age >= grace
+		hoards := count == most && count > max(1, len(open)/largeShare) && age >= grace
 		if rank := [3]int64{int64(count), int64(quiet), int64(age)}; (hoards || quiet >= stallTime) && slices.Compare(rank[:], best[:]) > 0 {
 			chosen, best = p, rank
 		}

@@ -40,7 +40,7 @@ func Streams(next http.Handler) http.Handler {
 // admitStream counts s, in the place of another if need be. It reports false if there is no room and none may be closed.
 func (l *listener) admitStream(s *stream) bool {
 	for !l.admit(&s.place) {
-		if !l.makeRoom(0) { // A stream says who it is as it begins, so it needs no grace.
+		if !l.makeRoom(l.limit, 0) { // A stream says who it is as it begins, so it needs no grace.
 			return false
 		}
 	}

@@ -34,6 +34,8 @@ const (
 	maxMessageIDs = 8192
 	// pieceBytes of a pack fit one packet, and that one write.
 	pieceBytes = wire.MaxPayloadBytes - 1
+	// packetHeadBytes is a packet's length and its band.
+	packetHeadBytes = 5
 	// maxHeldBytes is the largest pack that stays in memory while its client reads, if there is memory to spare.
 	maxHeldBytes = 256 << 10
 )
@@ -162,6 +164,14 @@ func (svc *Service) answer(s *gateway.Session, q *wire.Request, fetched *pb.Fetc
 	if refused, err := refuse(s, fetched); refused {
 		return err
 	}
+	if sent, err := sendStart(s, q, fetched); sent || err != nil {
+		return err
+	}
+	return offloop.Do(func() error { return svc.sendLong(s, q, fetched.Pack, rest) })
+}
+
+// sendStart sends the whole answer, or else what comes before a long pack.
+func sendStart(s *gateway.Session, q *wire.Request, fetched *pb.Fetched) (whole bool, _ error) {
 	buffer := gateway.WriteBuffers.Get().(*[gateway.WriteBytes]byte)
 	defer gateway.WriteBuffers.Put(buffer)
 	opening, packFollows := q.AppendOpening(buffer[:0], fetched)
@@ -171,14 +181,12 @@ func (svc *Service) answer(s *gateway.Session, q *wire.Request, fetched *pb.Fetc
 	}
 	switch {
 	case !packFollows:
-		return s.Answer(opening)
+		return true, s.Answer(opening)
 	case fetched.Rest == nil && mayHold(s, len(fetched.Pack)):
-		return sendHeld(s, q, opening, fetched.Pack)
+		return true, sendHeld(s, q, opening, fetched.Pack)
 	}
-	if _, err := s.Write(opening); err != nil {
-		return err
-	}
-	return offloop.Do(func() error { return svc.sendLong(s, q, fetched.Pack, rest, buffer[:0]) })
+	_, err := s.Write(opening)
+	return false, err
 }
 
 // mayHold reserves memory for a pack and its buffer, unless the session's own covers them. The spool would cost a file and two threads.
@@ -197,8 +205,8 @@ func sendHeld(s *gateway.Session, q *wire.Request, opening, pack []byte) error {
 	return s.Answer(q.AppendEnd(q.AppendPack(opening, pack)))
 }
 
-// sendLong sends a pack that is too long to hold while its client reads, and ends the answer. It makes its packets in buffer.
-func (svc *Service) sendLong(s *gateway.Session, q *wire.Request, made []byte, rest reads.Fetch, buffer []byte) error {
+// sendLong sends a pack that is too long to hold while its client reads, and ends the answer.
+func (svc *Service) sendLong(s *gateway.Session, q *wire.Request, made []byte, rest reads.Fetch) error {
 	pack, err := svc.spool(s, q, made, rest)
 	if err == nil {
 		defer pack.Close()
@@ -209,11 +217,13 @@ func (svc *Service) sendLong(s *gateway.Session, q *wire.Request, made []byte, r
 			contents.TagsFrom = min(rest.From.Min, cmp.Or(pack.Since(), rest.From.Min))
 		}
 		svc.Erasures.Watch(sending, contents, pack.Close)
-		piece := gateway.WriteBuffers.Get().(*[gateway.WriteBytes]byte)
-		defer gateway.WriteBuffers.Put(piece)
+		piece, releasePiece := gateway.LongBuffer()
+		defer releasePiece()
+		buffer, releaseBuffer := gateway.LongBuffer()
+		defer releaseBuffer()
 		transfer := jobs.SharedTransfers().Begin(s.Repo, s.Subject)
 		defer transfer.End()
-		err = pack.Each(s.Ctx, piece[:pieceBytes], func(data []byte) error {
+		err = pack.Each(s.Ctx, piece[:min(len(piece), len(buffer)-packetHeadBytes, pieceBytes)], func(data []byte) error {
 			if _, err := s.Write(q.AppendPack(buffer[:0], data)); err != nil {
 				return err
 			}
@@ -221,10 +231,10 @@ func (svc *Service) sendLong(s *gateway.Session, q *wire.Request, made []byte, r
 		})
 	}
 	if err == nil {
-		return s.Answer(q.AppendEnd(buffer[:0]))
+		return s.Answer(q.AppendEnd(nil))
 	}
 	record := request.From(s.Ctx)
-	failure, told := q.AppendFailure(buffer[:0], gateway.Explain(record, err))
+	failure, told := q.AppendFailure(nil, gateway.Explain(record, err))
 	if !told {
 		return err
 	}

@@ -171,12 +171,14 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 	s := &c.session
 	*s = gateway.Session{
 		Ctx: ctx, V2: wire.WantsV2(strings.Join(header["Git-Protocol"], ":")),
-		SizeHint: max(c.r.ContentLength, 0), Memory: h.Memory.ForHolder(repo, token.Holder()), Conn: c,
+		SizeHint: max(c.r.ContentLength, 0), Memory: h.Memory.ForHolder(repo, token.Holder()).AsRead(service == gateway.UploadPack), Conn: c,
 		Names: h.Names, Route: c.asStored(repo), Transfer: header[types.TransferHeader] != nil,
 	}
 	defer s.Memory.Release()
 	if c.record.TurnedAway { // Each service knows how to tell its client that there is no room, before it has read much.
 		s.Memory.Refuse(admission.ErrOverloaded)
+	} else if err := gateway.TakeWindow(&s.Memory, c.r); err != nil {
+		s.Memory.Refuse(err)
 	}
 	var badStale error
 	s.Stale, badStale = c.staleReads()

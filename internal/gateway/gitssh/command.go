@@ -12,6 +12,7 @@ import (
 	"golang.org/x/crypto/ssh"
 
 	"quorate/internal/auth"
+	"quorate/internal/base/panics"
 	"quorate/internal/base/wake"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
@@ -68,7 +69,8 @@ func (s *Server) serveChannel(ctx context.Context, client *ssh.ServerConn, c *ss
 	}
 }
 
-func (c *command) run(ctx context.Context, line string) error {
+func (c *command) run(ctx context.Context, line string) (err error) {
+	defer panics.Recover(&err)
 	if words := lfsCommand.FindStringSubmatch(line); words != nil {
 		return c.authenticateLFS(ctx, words[1], words[2])
 	}
@@ -114,14 +116,14 @@ func (c *command) step(ctx context.Context, operation request.Operation, serve f
 	if err == nil {
 		err = c.Reauthorize(s)
 	}
-	s.Memory, record.Repo = c.server.Memory.ForHolder(s.Repo, s.Subject), cmp.Or(s.Name(), c.name)
+	s.Memory, record.Repo = c.server.Memory.ForHolder(s.Repo, s.Subject).AsRead(!operation.Writes()), cmp.Or(s.Name(), c.name)
 	defer s.Memory.Release()
 	record.Subject = s.Subject
 	if err == nil {
 		err = record.Admit(!operation.Continues(), s.Repo == "")
 	}
 	if err == nil {
-		err = serve()
+		err = panics.Call(serve)
 		record.Repo = cmp.Or(s.Name(), c.name)
 	}
 	switch {

@@ -106,16 +106,38 @@ func (s *Server) accept() {
 	}
 }
 
+// refuseCommand tells a client why its first command is not run. OpenSSH prints the reason.
+func refuseCommand(channels <-chan ssh.NewChannel, why error) {
+	timeout := time.After(lastWordTime)
+	for {
+		select {
+		case offer, ok := <-channels:
+			if !ok {
+				return
+			}
+			_ = offer.Reject(ssh.ResourceShortage, why.Error())
+		case <-timeout:
+			return
+		}
+	}
+}
+
 func (s *Server) serve(socket net.Conn) {
 	ctx, cancel := context.WithCancel(s.closed)
 	defer cancel()
 	context.AfterFunc(ctx, func() { socket.Close() })
-	conn, channels, requests, err := s.logIn(ctx, socket)
+	metered := &meteredConn{Conn: socket, ctx: ctx}
+	conn, channels, requests, err := s.logIn(ctx, metered)
 	if err != nil {
 		return
 	}
-	connlimit.Identify(connlimit.Context(ctx, socket), conn.Permissions.Extensions[subjectExtension])
+	subject := conn.Permissions.Extensions[subjectExtension]
+	connlimit.Identify(connlimit.Context(ctx, socket), subject)
 	go ssh.DiscardRequests(requests)
+	if err := metered.charge(s.Memory.ForConnection(subject)); err != nil {
+		refuseCommand(channels, err)
+		return
+	}
 
 	idle := s.IdleTime
 	open := make(chan struct{}, maxChannels)
@@ -133,13 +155,15 @@ func (s *Server) serve(socket net.Conn) {
 				_ = offer.Reject(ssh.Prohibited, "this server forwards nothing, and runs only a few commands at a time")
 				continue
 			}
+			closed := metered.open()
 			channel, requests, err := offer.Accept()
 			if err != nil {
 				return
 			}
 			open <- struct{}{}
 			go func() {
-				s.serveChannel(ctx, conn, &sshConn{channel: channel, idle: idle, hangUp: cancel}, requests)
+				s.serveChannel(ctx, conn, &sshConn{channel: meteredChannel{channel, metered}, idle: idle, hangUp: cancel}, requests)
+				closed()
 				<-open
 			}()
 		}

@@ -178,10 +178,10 @@ func (s *Server) download(c *call, mediaType, name string, body io.Reader) error
 
 // stream sends the body of an answer as it is read.
 func (c *call) stream(body io.Reader) {
-	piece := gateway.WriteBuffers.Get().(*[gateway.WriteBytes]byte)
-	defer gateway.WriteBuffers.Put(piece)
+	piece, release := gateway.LongBuffer()
+	defer release()
 	for {
-		n, reading := body.Read(piece[:])
+		n, reading := body.Read(piece)
 		_, writing := c.w.Write(piece[:n])
 		switch {
 		case writing != nil:

@@ -29,7 +29,7 @@ func (s *Server) memoryFor(c *call, r route) admission.Reservation {
 	if c.administers(r) {
 		return s.Memory.ForHolder("admins of "+c.repo, c.token.Holder())
 	}
-	return s.Memory.ForHolder(c.repo, c.token.Holder())
+	return s.Memory.ForHolder(c.repo, c.token.Holder()).AsRead(c.Method == http.MethodGet)
 }
 
 // receive reads the body into c.body, and counts it in c.held. It then checks the caller's rights again.

@@ -85,7 +85,7 @@ func TestABodyIsToldBusyOnlyIfItCouldFitLater(t *testing.T) {
 	}
 
 	storm := memory.For("app")
-	require.NoError(t, storm.Take(memory.Limit()/2))
+	require.NoError(t, storm.Take(1<<19))
 	require.Equal(t, http.StatusServiceUnavailable, upload(commit, strings.NewReader(`{"x": 1}`), -1).Code)
 	require.Contains(t, upload("PATCH repos/app/-/settings", strings.NewReader(`{"x": 1}`), -1).Body.String(), "unknown field", "admins get through")
 }

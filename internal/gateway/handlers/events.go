@@ -45,7 +45,7 @@ func (s *Server) listEvents(c *call) error {
 	// Reading stops at state's position, so a delete meanwhile lets no later generation in.
 	page := types.EventPage{Generation: state.Meta.Generation, Position: shown(state), Events: []types.Event{}}
 	page.Next, page.Cursor = page.Position, types.CursorOf(state) // Any entry that follows the cursor is read.
-	updates := 0
+	first, updates := next, 0
 	hidden := func(u types.Update) bool {
 		// A slice names a commit that only a hidden reference may reach, and its event outlives it.
 		return strings.HasPrefix(u.Ref, types.SliceRefs) || protocol.HidesFromReaders(state.Meta.Settings, types.UnescapeRef(u.Ref))
@@ -62,6 +62,13 @@ func (s *Server) listEvents(c *call) error {
 		}
 		for _, entry := range reading.Entries {
 			if !room() {
+				break
+			}
+			if err := c.held.TakeUpTo(types.EventBytes(entry)); err != nil {
+				if next == first || place.Timelines.InDoubt(next) {
+					return err
+				}
+				limit = 0 // The page ends early.
 				break
 			}
 			if from.mark == nil && from.position > 0 { // The reader gave only a position, and this entry follows it.

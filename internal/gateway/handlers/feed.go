@@ -51,6 +51,9 @@ func (s *Server) feedPage(c *call, cursor string) error {
 	case err != nil:
 		return err
 	}
+	if err := c.held.TakeUpTo(types.BytesOfEvents(page.Events)); err != nil {
+		return err
+	}
 	return reply(c, http.StatusOK, page)
 }
 

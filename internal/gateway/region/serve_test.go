@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"testing"
 	"testing/synctest"
 
@@ -26,8 +27,10 @@ func TestALongCallOfTheLinkCountsAgainstTheMemoryOfRequests(t *testing.T) {
 		return answer.Code
 	}
 	require.Equal(t, http.StatusUnauthorized, status())
-	others := r.Memory.For("app")
-	require.NoError(t, others.Take(r.Memory.Limit()))
+	for i := range 1 << 10 { // No single tenant can take everything.
+		others := r.Memory.For(strconv.Itoa(i))
+		_ = others.Take(1 << 10)
+	}
 	require.Equal(t, http.StatusServiceUnavailable, status())
 }
 

@@ -118,9 +118,9 @@ func assemble(o options) *parts {
 	limits := &o.Config.Limits
 	requestBytes := cmp.Or(int64(limits.RequestMemoryBytes), memory.Requests.Bytes())
 	// Waiters must not use up the connections or the memory.
-	maxWaiting := max(min(limits.MaxConnections, int(requestBytes/gateway.SessionBytes))*3/4, 1)
+	maxWaiting := max(min(maxConnections(limits, descriptorsPerHTTP), int(requestBytes/gateway.SessionBytes))*3/4, 1)
 	gate := gateway.NewGate(admission.GateOptions{
-		Backlog: o.backlog, Nodes: o.nodesOf, HasIdleProcessors: loop.HasIdleProcessors,
+		Backlog: o.backlog, Nodes: o.nodesOf, HasIdleProcessors: loop.HasIdleProcessors, GetsItsProcessors: new(loop.Usage).GetsItsProcessors,
 		MaxWait: limits.QueueTime.Duration, MaxWaiting: maxWaiting,
 	})
 	cluster := gateway.Cluster{Cluster: o.Cluster, Gate: gate, Reachable: func(repo string) bool {
@@ -142,7 +142,7 @@ func assemble(o options) *parts {
 			RequestTime: limits.RequestTime.Duration,
 		},
 		memory:     gateway.NewMemoryBudget(requestBytes),
-		spool:      gateway.NewBudget("spool", int64(limits.SpoolBytes)),
+		spool:      gateway.NewBudget("spool", max(int64(limits.SpoolBytes), admission.LimitToFit(int64(limits.MaxPackBytes)))),
 		advertiser: advertise.New(repos, limits.RaceWait.Duration),
 	}
 	g.pushes = push.New(push.Options{

@@ -30,6 +30,7 @@ import (
 	"quorate/internal/gateway/statuspage"
 	"quorate/internal/gateway/tenancy"
 	"quorate/internal/git/signing"
+	"quorate/internal/process"
 	"quorate/internal/process/telemetry"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -43,6 +44,10 @@ import (
 
 // Run serves clients until ctx ends, and then lets their requests finish.
 func Run(ctx context.Context, cfg *config.Gateway) error {
+	if most := maxConnections(&cfg.Limits, descriptorsPerHTTP); most < cfg.Limits.MaxConnections {
+		slog.Warn("the limit on open files allows fewer connections than limits.max_connections: raise it with ulimit -n or LimitNOFILE",
+			"open_files", process.DescriptorLimit(), "connections", most)
+	}
 	routes := newRoutes()
 	server, err := serveHTTP(cfg, routes)
 	if err != nil {
@@ -134,7 +139,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	go limits.Run(limiting)
 
 	g := assemble(options{
-		Config: cfg, Cluster: own.Fenced(cluster), Reads: reads.NewClient(nodes), Stager: staging.NewClient(nodes, slog.Default()), Map: ctl.Map(), Access: access, Rules: ctl.Level,
+		Config: cfg, Cluster: own.Fenced(cluster), Reads: reads.NewClient(nodes), Stager: staging.NewClient(nodes, slog.Default(), ctl.Level), Map: ctl.Map(), Access: access, Rules: ctl.Level,
 		WatchedFrom: ctl.WatchedFrom, Log: slog.Default(), LogLater: telemetry.Later, Tracer: tracer, Signing: commitKeys,
 		Up: up, Condition: inspector.Condition, Backlog: cluster.Backlog, PreReceive: func() *pb.Webhook { return hooks.Get().PreReceive },
 		PostReceive: func() *pb.Webhook { return hooks.Get().PostReceive },
@@ -199,6 +204,14 @@ func Check(cfg *config.Gateway) error {
 	return errors.Join(badToken, badHTTPS, badForge, badFollow, checkLFSStore(cfg), badSSH)
 }
 
+// HTTP may have half of the process's descriptors, and SSH a quarter. The rest are for nodes, control, webhooks and spooled packs.
+const descriptorsPerHTTP, descriptorsPerSSH = 2, 4
+
+// maxConnections is limits.max_connections, or less if the process has too few descriptors.
+func maxConnections(limits *config.Limits, descriptorsEach int) int {
+	return min(limits.MaxConnections, max(process.DescriptorLimit()/descriptorsEach, 1))
+}
+
 func listen(address string) (*net.TCPListener, error) {
 	options := net.ListenConfig{Control: boundUnsent}
 	options.SetMultipathTCP(false) // With it, connections do not inherit the bound.
@@ -238,11 +251,12 @@ func (rs *routes) serve(listener *net.TCPListener, https *tls.Config, limits *co
 	onLoop.Screen = rs.door.Screen(https != nil)
 	settings := &http.Server{
 		Handler: connlimit.Streams(rs), TLSConfig: https, MaxHeaderBytes: 64 << 10,
+		HTTP2:             &http.HTTP2Config{MaxReceiveBufferPerStream: int(gateway.BodyWindow())},
 		ReadHeaderTimeout: limits.GreetingTime.Duration, ReadTimeout: limits.IdleTime.Duration, IdleTimeout: limits.KeepAliveTime.Duration,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
 	rs.connections.Attach(settings)
-	return httploop.Serve(connlimit.Listen(onLoop, limits.MaxConnections), settings, &rs.door), nil
+	return httploop.Serve(connlimit.Listen(onLoop, maxConnections(limits, descriptorsPerHTTP)), settings, &rs.door), nil
 }
 
 func (g *parts) listenSSH() (stop func(), err error) {
@@ -257,7 +271,8 @@ func (g *parts) listenSSH() (stop func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	return gitssh.Serve(connlimit.Listen(gitssh.AcknowledgePromptly(listener), g.Config.Limits.MaxConnections), gitssh.Options{
+	limited := connlimit.Listen(gitssh.AcknowledgePromptly(listener), maxConnections(&g.Config.Limits, descriptorsPerSSH))
+	return gitssh.Serve(limited, gitssh.Options{
 		Services: g.services, Names: g.names, Access: g.Access, HostKeys: hostKeys, HTTPURL: g.Config.SSH.HTTPURL,
 		Memory: g.memory, IdleTime: g.Config.Limits.IdleTime.Duration, GreetingTime: g.Config.Limits.GreetingTime.Duration,
 		Requests: g.requests, Drain: &g.drain, Gate: g.cluster.Gate, Log: g.Log,

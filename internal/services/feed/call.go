@@ -74,6 +74,11 @@ func (e *engine) call(ctx context.Context, repo string, d debt) (_ protocol.Posi
 			return 0, err
 		}
 	}
+	held := eventMemory().For(repo)
+	defer held.Release()
+	if err := held.TakeUpTo(types.BytesOfEvents(d.events)); err != nil {
+		return 0, err
+	}
 	delivery, through := d.firstCall()
 	if delivery == nil {
 		return through, nil

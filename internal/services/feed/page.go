@@ -7,22 +7,25 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/base/memory"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/feedpb"
 	"quorate/internal/protocol/pb"
 )
 
 const (
-	// maxPageBytes of entries end a page early, so that a run of huge pushes cannot fill memory.
-	maxPageBytes = 16 << 20
 	// changesPerEvent bounds the changes that a page looks at. Each replica logs each event.
 	changesPerEvent = 5
 )
+
+// maxPageBytes of entries end a page early, so that a run of huge pushes cannot fill memory. They take several times as much once decoded.
+func maxPageBytes() int { return int(min(memory.Budget()/128, 16<<20)) }
 
 // page turns the changes that a session has received into entries, and finds how far that takes each disk.
 type page struct {
 	session *session
 	limit   int
+	memory  *pageMemory
 
 	changes []logged
 	repos   map[string]*repoProgress
@@ -152,6 +155,8 @@ func (p *page) addRepo(name string) *repoProgress {
 }
 
 func (p *page) fill(ctx context.Context) {
+	p.memory = newPageMemory()
+	defer p.memory.release()
 	silent := p.askReplicas(ctx)
 	p.readEntries(ctx, p.plan(silent))
 	for _, change := range p.changes {
@@ -245,7 +250,7 @@ func (p *page) readEntries(ctx context.Context, reading map[*source][]*repoProgr
 		request := &feedpb.EntriesRequest{Chain: p.session.chain}
 		for _, r := range repos {
 			request.Spans = append(request.Spans, &feedpb.Span{Repo: r.name, After: r.delivered, Through: r.wanted})
-			request.MaxBytes += (r.wanted - r.delivered) * maxPageBytes / uint64(p.limit)
+			request.MaxBytes += (r.wanted - r.delivered) * uint64(maxPageBytes()) / uint64(p.limit)
 		}
 		calls.Go(func() {
 			list, err := ask(ctx, p.session.Nodes, src.Node, readTimeout+nodeTimeout, feedpb.FeedClient.Entries, request)
@@ -254,7 +259,7 @@ func (p *page) readEntries(ctx context.Context, reading map[*source][]*repoProgr
 				list = &feedpb.HistoryList{Histories: slices.Repeat([]*feedpb.History{{Failed: true}}, len(repos))}
 			}
 			for i, h := range list.GetHistories() {
-				repos[i].read = h
+				repos[i].read = p.memory.keep(h)
 			}
 		})
 	}
@@ -296,4 +301,4 @@ func (p *page) add(h *feedpb.History) {
 	p.histories, p.events, p.bytes = append(p.histories, h), p.events+len(eventsOf(h)), p.bytes+h.SizeVT()
 }
 
-func (p *page) hasRoom() bool { return p.events < p.limit && p.bytes < maxPageBytes }
+func (p *page) hasRoom() bool { return p.events < p.limit && p.bytes < maxPageBytes() }

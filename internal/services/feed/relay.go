@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth/webhook"
+	"quorate/internal/base/memory"
 	"quorate/internal/base/wake"
 	"quorate/internal/consensus/router"
 	"quorate/internal/protocol"
@@ -27,8 +28,9 @@ const (
 	maxLagging = 256
 	// failingReads bounds the reads of histories a second for calls that are tried again, as in an outage all repositories may have one.
 	failingReads = 200
-	// maxHeld bounds the events that are kept for one repository. One that is further behind is read from its history.
-	maxHeld = 2000
+	// One repository's events are kept while they take under one part in heldPart of the memory budget. If it is further behind,
+	// they are read from its history.
+	heldPart = 1024
 )
 
 var errTurnedOff = errors.New("it has been turned off")
@@ -188,7 +190,10 @@ func (r *relay) add(lags map[string]lag) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for repo, l := range lags {
-		r.lags[repo] = r.lags[repo].followedBy(l)
+		if l = r.lags[repo].followedBy(l); types.BytesOfEvents(l.events) > memory.Budget()/heldPart {
+			l.events = nil
+		}
+		r.lags[repo] = l
 		r.note(repo, false)
 	}
 }
@@ -201,7 +206,7 @@ func (l lag) followedBy(later lag) lag {
 	joined := lag{After: l.After, Through: max(l.Through, later.Through), SinceMs: l.SinceMs}
 	// A reset that seems to be a repeat may be that of a reopening under a wrong clock. Reading the history again shows which.
 	mayHaveFallen := slices.ContainsFunc(later.events, func(e types.FeedEvent) bool { return e.IsReset() && e.Position <= uint64(l.Through) })
-	if len(l.events) > 0 && len(l.events) < maxHeld && len(later.events) > 0 && !mayHaveFallen {
+	if len(l.events) > 0 && len(later.events) > 0 && !mayHaveFallen {
 		joined.events = slices.Concat(l.events, later.past(l.Through).events)
 	}
 	return joined

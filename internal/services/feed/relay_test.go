@@ -58,7 +58,7 @@ func TestTheClustersWebhookGoesOnFromAReleasedCheckpointAndFromItsOwn(t *testing
 		running.Go(func() {
 			relayFeed(ctx, f.reader(), f, client, func() *pb.Webhook { return &pb.Webhook{Url: server.URL} }, f.list, &checkpoint)
 		})
-		for i := range 2 * maxHeld {
+		for i := range 4000 { // That is more than the relay keeps for one repository.
 			f.push([]string{"hot", "hot", fmt.Sprint("r", i%(2*maxLagging))}[i%3])
 		}
 		require.Eventually(t, func() bool {

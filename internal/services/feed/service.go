@@ -22,8 +22,6 @@ import (
 const (
 	// parallelReads bounds the repositories whose entries a node reads at one time for one page.
 	parallelReads = 16
-	// maxFollowers leaves most of a node's streams to clones and repairs.
-	maxFollowers = 1024
 	// readTimeout is how long it reads. One entry may have 250,000 updates.
 	readTimeout = 4 * time.Second
 )
@@ -66,10 +64,9 @@ type Options struct {
 type Service struct {
 	feedpb.UnimplementedFeedServer
 	Options
-	run       uint64
-	followers atomic.Int32
-	idle      idleSessions
-	end       awaitedEnd
+	run  uint64
+	idle idleSessions
+	end  awaitedEnd
 }
 
 // NewService returns a service that must be closed.
@@ -77,6 +74,9 @@ func NewService(options Options) *Service { return &Service{Options: options, ru
 
 // Register implements streams.Service.
 func (s *Service) Register(r grpc.ServiceRegistrar) { feedpb.RegisterFeedServer(r, s) }
+
+// OnlyReads implements streams.Reader.
+func (*Service) OnlyReads() {}
 
 // End implements feedpb.FeedServer.
 func (s *Service) End(ctx context.Context, request *feedpb.Place) (*feedpb.Place, error) {
@@ -96,10 +96,6 @@ func (s *Service) End(ctx context.Context, request *feedpb.Place) (*feedpb.Place
 
 // Follow implements feedpb.FeedServer. A stream lasts no longer than the run, so its marks are about the log that it has shown.
 func (s *Service) Follow(stream feedpb.Feed_FollowServer) error {
-	defer s.followers.Add(-1)
-	if s.followers.Add(1) > maxFollowers {
-		return streams.ErrBusy
-	}
 	request, err := stream.Recv()
 	if err != nil {
 		return err
@@ -195,12 +191,14 @@ func (s *Service) Entries(ctx context.Context, request *feedpb.EntriesRequest) (
 	var reads errgroup.Group
 	reads.SetLimit(parallelReads)
 	var read atomic.Uint64
+	kept := newPageMemory()
+	defer kept.release()
 	for i, span := range request.Spans {
 		if i > 0 && (read.Load() >= request.MaxBytes || ctx.Err() != nil) {
 			break
 		}
 		reads.Go(func() error {
-			histories[i] = s.readSpan(ctx, span, request.Chain)
+			histories[i] = kept.keep(s.readSpan(ctx, span, request.Chain))
 			read.Add(uint64(histories[i].SizeVT()))
 			return nil
 		})

@@ -11,6 +11,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"quorate/internal/base/admission"
+	"quorate/internal/base/memory"
 	"quorate/internal/git/stock"
 	"quorate/internal/services/streams"
 	"quorate/internal/services/streams/streamspb"
@@ -45,7 +47,11 @@ type Client struct {
 	streams *streams.Client
 	// hurry is hurriedTimeout, but in tests of what a replica answers.
 	hurry time.Duration
+	// receiving is the memory of the open streams.
+	receiving *admission.Budget
 }
 
 // NewClient returns a client whose reads end when s is closed.
-func NewClient(s *streams.Client) *Client { return &Client{s, hurriedTimeout} }
+func NewClient(s *streams.Client) *Client {
+	return &Client{streams: s, hurry: hurriedTimeout, receiving: streams.NewBudget("receiving", memory.Transfers.Bytes())}
+}

@@ -33,7 +33,7 @@ type Question struct {
 // Service.Answer counts as the replica's failure, so a refusal belongs in the answer.
 func (c *Client) Compute(ctx context.Context, q Question, answers *spool.Spool) (*spool.Reader, error) {
 	request := &readspb.ComputeRequest{At: q.From.request(), Generation: q.Generation, Subject: q.Subject, Question: q.Body, Deleted: q.Deleted}
-	return c.spoolFromAny(ctx, q.From.Nodes, func(a *attempt) (*spool.Reader, error) {
+	return c.spoolFromAny(ctx, asker{q.From.Repo, q.Subject}, q.From.Nodes, func(a *attempt) (*spool.Reader, error) {
 		stream, err := a.stub.Compute(a.ctx, request)
 		if err != nil {
 			return nil, err
@@ -53,7 +53,7 @@ func (s *Service) Compute(request *readspb.ComputeRequest, stream grpc.ServerStr
 	r, w := s.packs.Open(request.At.Repo, spool.Key{})
 	defer r.Close()
 	s.produce(jobFor(request), w, func(ctx context.Context) error { return s.compute(ctx, request, w) })
-	return send(stream.Context(), r, stream.Send)
+	return s.send(stream.Context(), request, r, stream.Send)
 }
 
 func (s *Service) compute(ctx context.Context, request *readspb.ComputeRequest, w io.Writer) error {

@@ -49,7 +49,7 @@ func TestAReplicaWhoseGitHasGivenUpIsNotAskedAgain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			asked := ""
-			err := c.client.fromAny(t.Context(), []string{"a", "b", "c"}, func(a *attempt) error {
+			err := c.client.fromAny(t.Context(), asker{}, []string{"a", "b", "c"}, func(a *attempt) error {
 				a.explain = func(err error) error { return err } // So no timeout takes the place of an answer.
 				asked += a.node
 				require.True(t, strings.HasPrefix(want.asked, asked), "it asked %s", asked)
@@ -70,7 +70,7 @@ func TestAReadThatFailsOnReplicasWhichAnswerIsNotNoQuorum(t *testing.T) {
 	}{"all answer": {"", errFailed}, "one is silent": {"c", errFailed}, "two are silent": {"bc", streams.ErrUnavailable}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			err := c.client.fromAny(t.Context(), []string{"a", "b", "c"}, func(a *attempt) error {
+			err := c.client.fromAny(t.Context(), asker{}, []string{"a", "b", "c"}, func(a *attempt) error {
 				a.explain, a.takenUp = func(err error) error { return err }, true
 				if strings.Contains(want.silent, a.node) {
 					return streams.ErrSilent

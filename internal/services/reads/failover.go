@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
 	"google.golang.org/grpc"
 
+	"quorate/internal/base/admission"
 	"quorate/internal/base/jobs"
 	"quorate/internal/base/wake"
 	"quorate/internal/services/reads/readspb"
@@ -26,12 +28,19 @@ const (
 	maxPasses = 12
 	// maxTakenUp bounds the attempts that cost a node any work.
 	maxTakenUp = 6
+	// receivingBytes is what an attempt holds beside its stream's window: a chunk as it came and decoded, the answer's head, and stacks.
+	receivingBytes = 2*streams.ChunkBytes + 48<<10
 )
 
 var (
-	errSlow   = errors.New("slow to take up the read, or its disk has stalled")
-	errFailed = errors.New("this repository's replicas are answering, but the read failed on them")
+	errSlow = errors.New("slow to take up the read, or its disk has stalled")
+	// errNoMemory is the gateway's own refusal, so no other node would help.
+	errNoMemory = fmt.Errorf("%w: this gateway has too many transfers, try again shortly", admission.ErrBusy)
+	errFailed   = errors.New("this repository's replicas are answering, but the read failed on them")
 )
+
+// asker says whose share of the memory a read takes.
+type asker struct{ repo, subject string }
 
 // attempt is one node's try at a read. Its context ends if the node goes silent, and with the attempt.
 type attempt struct {
@@ -78,10 +87,10 @@ func (a *attempt) handOver(stream grpc.ClientStream, w *spool.Writer, repo, subj
 // Replicas pack differently, so one cannot go on from another's bytes. The
 // reader is therefore returned only when the answer is whole, and until then any
 // failure starts it again elsewhere. If it does not fit, it is returned when the spool is full.
-func (c *Client) spoolFromAny(ctx context.Context, nodes []string, open func(*attempt) (*spool.Reader, error)) (*spool.Reader, error) {
+func (c *Client) spoolFromAny(ctx context.Context, who asker, nodes []string, open func(*attempt) (*spool.Reader, error)) (*spool.Reader, error) {
 	var whole *spool.Reader
 	var taken error
-	err := c.fromAny(ctx, nodes, func(a *attempt) error {
+	err := c.fromAny(ctx, who, nodes, func(a *attempt) error {
 		r, err := open(a)
 		if err != nil {
 			return err
@@ -100,7 +109,7 @@ func (c *Client) spoolFromAny(ctx context.Context, nodes []string, open func(*at
 }
 
 // fromAny has one node after another try a read until one succeeds.
-func (c *Client) fromAny(ctx context.Context, nodes []string, read func(*attempt) error) error {
+func (c *Client) fromAny(ctx context.Context, who asker, nodes []string, read func(*attempt) error) error {
 	pauses := backoff.ExponentialBackOff{InitialInterval: 50 * time.Millisecond, Multiplier: 2, MaxInterval: time.Second}
 	var failures []error
 	// A node whose Git has given up is not asked again, as that may take as long and end the same way.
@@ -114,9 +123,9 @@ func (c *Client) fromAny(ctx context.Context, nodes []string, read func(*attempt
 				failures = append(failures, err)
 				continue
 			}
-			taken, err := c.try(ctx, node, pass == 0, read)
+			taken, err := c.try(ctx, who, node, pass == 0, read)
 			switch {
-			case err == nil || ctx.Err() != nil:
+			case err == nil || ctx.Err() != nil || errors.Is(err, errNoMemory):
 				return err
 			case errors.Is(err, ErrGeneration):
 				return ErrGeneration
@@ -147,18 +156,40 @@ func (c *Client) fromAny(ctx context.Context, nodes []string, read func(*attempt
 	return streams.Unavailable(failures)
 }
 
-func (c *Client) try(ctx context.Context, node string, hurried bool, read func(*attempt) error) (takenUp bool, _ error) {
-	session, err := c.streams.Open(c.streams.Context(), node, streams.Wide)
+// reserve waits until there is memory for a stream, and returns the window that it has paid for. A node fills the whole window
+// whenever the client is slow and the spool is full. A wide one only makes a single stream faster, so a crowd does without.
+func reserve(ctx context.Context, held *admission.Reservation) (streams.Window, error) {
+	if err := held.Await(ctx, receivingBytes+int64(streams.Least)); err != nil {
+		return 0, cmp.Or(ctx.Err(), errNoMemory)
+	}
+	if held.TakeSpare(int64(streams.Wide - streams.Least)) {
+		return streams.Wide, nil
+	}
+	return streams.Least, nil
+}
+
+func (c *Client) try(ctx context.Context, who asker, node string, hurried bool, read func(*attempt) error) (takenUp bool, _ error) {
+	held := c.receiving.ForHolder(who.repo, who.subject)
+	window, err := reserve(ctx, &held)
 	if err != nil {
 		return false, err
 	}
+	session, err := c.streams.Open(c.streams.Context(), node, window)
+	if err != nil {
+		held.Release()
+		return false, err
+	}
+	end := sync.OnceFunc(func() {
+		session.Cancel(nil)
+		held.Release()
+	})
 	stub := readspb.NewReadsClient(session.Conn)
 	giveUp, timeout := func() { session.Cancel(errSlow) }, views.AwaitFor+streams.PingTimeout
 	if hurried {
 		timeout = c.hurry
 		streams.Watch(session.Ctx, stub.PingDisk, 2*timeout, giveUp)
 	}
-	a := &attempt{node: node, ctx: session.Ctx, stub: stub, end: func() { session.Cancel(nil) }, explain: session.Explain, untaken: time.AfterFunc(timeout, giveUp)}
+	a := &attempt{node: node, ctx: session.Ctx, stub: stub, end: end, explain: session.Explain, untaken: time.AfterFunc(timeout, giveUp)}
 	a.detach = context.AfterFunc(ctx, a.end)
 	defer a.untaken.Stop()
 	err = read(a)

@@ -29,6 +29,8 @@ func (f Fetch) request() *readspb.FetchRequest {
 	return &readspb.FetchRequest{At: f.From.request(), Generation: f.Generation, Subject: f.Subject, Fetch: f.Request}
 }
 
+func (f Fetch) asker() asker { return asker{f.From.Repo, f.Subject} }
+
 // order sends equal requests to one replica, through any gateway of a zone, and spreads different ones.
 // A family's shallow clones all go to one, whose pool then has most of each.
 func (f Fetch) order() []string {
@@ -50,7 +52,7 @@ func (f Fetch) order() []string {
 // One replica's history may have a gap, so a want is unknown only if no other that answers knows it.
 func (c *Client) Round(ctx context.Context, f Fetch) (fetched *pb.Fetched, err error) {
 	var answered string
-	if err := c.fromAny(ctx, f.From.Nodes, func(a *attempt) (err error) {
+	if err := c.fromAny(ctx, f.asker(), f.From.Nodes, func(a *attempt) (err error) {
 		answered = a.node
 		fetched, err = f.round(a)
 		return err
@@ -67,7 +69,7 @@ func (c *Client) Round(ctx context.Context, f Fetch) (fetched *pb.Fetched, err e
 	for _, node := range others {
 		go func() {
 			var answer *pb.Fetched
-			_, _ = c.try(asking, node, false, func(a *attempt) (err error) { // If it fails, the refusal stands. So it is not hurried.
+			_, _ = c.try(asking, f.asker(), node, false, func(a *attempt) (err error) { // If it fails, the refusal stands. So it is not hurried.
 				answer, err = f.round(a)
 				return err
 			})
@@ -95,7 +97,7 @@ func (f Fetch) round(a *attempt) (*pb.Fetched, error) {
 // Pack brings into packs the pack that an answer's Rest asks for, and returns a reader of it.
 func (c *Client) Pack(ctx context.Context, f Fetch, packs *spool.Spool) (*spool.Reader, error) {
 	bring := func(shares bool) (*spool.Reader, error) {
-		return c.spoolFromAny(ctx, f.order(), func(a *attempt) (*spool.Reader, error) { return openPack(a, f, packs, shares) })
+		return c.spoolFromAny(ctx, f.asker(), f.order(), func(a *attempt) (*spool.Reader, error) { return openPack(a, f, packs, shares) })
 	}
 	r, err := bring(true)
 	if errors.Is(err, spool.ErrTaken) {

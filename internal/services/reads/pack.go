@@ -97,14 +97,14 @@ func (s *Service) Pack(stream grpc.BidiStreamingServer[readspb.FetchRequest, str
 		defer r.Close()
 		if w != nil {
 			s.produce(spec, w, func(ctx context.Context) error { return s.makePack(ctx, request, w) })
-			return send(stream.Context(), r, stream.Send)
+			return s.send(stream.Context(), request, r, stream.Send)
 		}
 		// Another's pack is sent only once it is whole. One that overflows goes at that other's speed, and no second pack could go on from its bytes.
 		if err := r.AwaitWhole(stream.Context()); err != nil {
 			return err
 		}
 		cacheHits.Inc()
-		return send(stream.Context(), r, stream.Send)
+		return s.send(stream.Context(), request, r, stream.Send)
 	}
 	if err := serve(key); !errors.Is(err, spool.ErrTaken) {
 		return err

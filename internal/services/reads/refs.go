@@ -17,7 +17,7 @@ const refsPerPart = 2048
 
 // Refs returns a repository's state with all its references, in order.
 func (c *Client) Refs(ctx context.Context, from Source) (state *pb.State, refs []*pb.Ref, err error) {
-	err = c.fromAny(ctx, from.Nodes, func(a *attempt) error {
+	err = c.fromAny(ctx, asker{repo: from.Repo}, from.Nodes, func(a *attempt) error {
 		stream, err := a.stub.Refs(a.ctx, from.request())
 		if err != nil {
 			return err

@@ -11,8 +11,10 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"quorate/internal/base/admission"
 	"quorate/internal/base/jobs"
 	"quorate/internal/base/memory"
+	"quorate/internal/base/panics"
 	"quorate/internal/protocol"
 	"quorate/internal/services/reads/readspb"
 	"quorate/internal/services/reads/spool"
@@ -41,9 +43,13 @@ type Service struct {
 	// Answer writes the answer to a question of Client.Compute.
 	Answer func(ctx context.Context, view *store.View, question []byte, w io.Writer) error
 
-	packs   *spool.Spool
-	pools   *pools
-	touches singleflight.Group
+	packs *spool.Spool
+	pools *pools
+	// sending is the memory of the streams whose answers have begun.
+	sending *admission.Budget
+	// slowClients is that of the jobs which wait for their clients.
+	slowClients *admission.Budget
+	touches     singleflight.Group
 	// touched is when the last touch ended. Only the one in progress uses it.
 	touched time.Time
 	// background is work that outlives a stream.
@@ -55,11 +61,17 @@ func NewService(v *views.Opener, scheduler *jobs.Scheduler, cacheBytes int64) *S
 	packs := spool.InDir(v.Store.TempDir(), keepPacksFor, cacheBytes)
 	packs.Take, packs.Created = v.Store.TakeSpare, v.Store.WatchScratch
 	pools := &pools{disk: v.Store, maxMemoryBytes: memory.Checkouts.Bytes(), ofFamily: map[string]*pool{}}
-	return &Service{Views: v, Jobs: scheduler, packs: packs, pools: pools}
+	return &Service{
+		Views: v, Jobs: scheduler, packs: packs, pools: pools,
+		sending: streams.NewBudget("sending", memory.Transfers.Bytes()), slowClients: streams.NewBudget("slow_clients", memory.SlowClients.Bytes()),
+	}
 }
 
 // Register implements streams.Service.
 func (s *Service) Register(r grpc.ServiceRegistrar) { readspb.RegisterReadsServer(r, s) }
+
+// OnlyReads implements streams.Reader.
+func (*Service) OnlyReads() {}
 
 // Forget drops the cached packs of a repository, and what its checkouts have added to a pool.
 func (s *Service) Forget(repo string) {
@@ -119,7 +131,9 @@ type request interface {
 const answerBytes = 32 << 20
 
 func jobFor(r request) jobs.Spec {
-	return jobs.Spec{Class: jobs.Request, Repo: r.GetAt().GetRepo(), Subject: r.GetSubject(), Kind: kindOf(r), MemoryBytes: answerBytes}
+	return jobs.Spec{
+		Class: jobs.Request, Repo: r.GetAt().GetRepo(), Subject: r.GetSubject(), Kind: kindOf(r), MemoryBytes: answerBytes, MayRefuse: true,
+	}
 }
 
 const fetchKind = "fetch"
@@ -147,15 +161,34 @@ func suits(r request, view *store.View) error {
 }
 
 // produce writes an answer in a job, which outlives the stream that asked for it and ends when the last reader leaves.
+//
+// If the spool has no room, the job goes at its client's speed, and keeps its memory all that time. It lets another job start
+// in its place only if the budget for slow clients can take over that memory.
 func (s *Service) produce(spec jobs.Spec, w *spool.Writer, write func(context.Context) error) {
 	s.background.Go(func() {
-		w.End(s.Jobs.Run(w.Context(), spec, func(ctx context.Context) error {
-			w.OnOverflow = func() { jobs.Unreserve(ctx) }
+		w.End(s.Jobs.Run(w.Context(), spec, func(ctx context.Context) (err error) {
+			defer panics.Recover(&err)
+			held := s.slowClients.ForHolder(spec.Repo, spec.Subject)
+			defer held.Release()
+			w.OnOverflow = func() {
+				if held.Take(spec.MemoryBytes) == nil {
+					jobs.Unreserve(ctx)
+				}
+			}
 			return write(ctx)
 		}))
 	})
 }
 
-func send(ctx context.Context, r *spool.Reader, to func(*streamspb.Chunk) error) error {
+// send takes its memory only once there is something to send, as thousands of reads may be waiting for their jobs.
+func (s *Service) send(ctx context.Context, asked request, r *spool.Reader, to func(*streamspb.Chunk) error) error {
+	if err := r.AwaitStart(ctx); err != nil {
+		return err
+	}
+	held := s.sending.ForHolder(asked.GetAt().GetRepo(), asked.GetSubject())
+	defer held.Release()
+	if err := held.Await(ctx, streams.SendingBytes); err != nil {
+		return err
+	}
 	return r.Each(ctx, make([]byte, streams.ChunkBytes), func(data []byte) error { return to(&streamspb.Chunk{Data: data}) })
 }

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/reads/readspb"
 	"quorate/internal/services/staging/stagingpb"
@@ -39,10 +40,14 @@ type Spool interface {
 type Client struct {
 	streams *streams.Client
 	log     *slog.Logger
+	// level returns the cluster's level.
+	level func() uint32
 }
 
 // NewClient returns a client whose work ends when s is closed.
-func NewClient(s *streams.Client, log *slog.Logger) *Client { return &Client{s, log} }
+func NewClient(s *streams.Client, log *slog.Logger, level func() uint32) *Client {
+	return &Client{s, log, level}
+}
 
 // Stage streams the pack that push.Pack describes to all of a group's nodes,
 // and returns once a majority has checked and staged it under push.Rules. The
@@ -89,7 +94,7 @@ func (d *delivery) stage(ctx context.Context, least uint64, push *pb.Push, uploa
 			r, done := uploaded()
 			if !done {
 				r = d.callAt(node, func(ctx context.Context, stub stagingpb.StagingClient) (*stagingpb.Staged, error) {
-					return sendPack(ctx, stub, request, d.pack)
+					return d.sendPack(ctx, stub, request, d.pack)
 				})
 			}
 			if r.err != nil && d.sending.Err() == nil {
@@ -135,20 +140,26 @@ func (d *delivery) callAt(node string, send func(context.Context, stagingpb.Stag
 	return result{node, staged, session.Explain(err)}
 }
 
-func sendPack(ctx context.Context, stub stagingpb.StagingClient, first *stagingpb.StageRequest, pack io.ReaderAt) (*stagingpb.Staged, error) {
+func (c *Client) sendPack(ctx context.Context, stub stagingpb.StagingClient, first *stagingpb.StageRequest, pack io.ReaderAt) (*stagingpb.Staged, error) {
 	stream, err := stub.Stage(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return sendAll(stream, first, io.NewSectionReader(pack, 0, int64(first.Push.GetPack().GetSize())), nil)
+	return c.sendAll(stream, first, io.NewSectionReader(pack, 0, int64(first.Push.GetPack().GetSize())), nil)
 }
 
-// sendAll sends first and all of data. It then sends what last returns, unless that is nil, and waits for the answer.
-func sendAll(
+// sendAll sends first and, once the node asks for it, all of data.
+// It then sends what last returns, unless that is nil, and waits for the answer.
+func (c *Client) sendAll(
 	stream grpc.ClientStreamingClient[stagingpb.StageRequest, stagingpb.Staged],
 	first *stagingpb.StageRequest, data io.Reader, last func() *stagingpb.StageRequest,
 ) (*stagingpb.Staged, error) {
 	err := stream.Send(first)
+	if err == nil && c.level() >= protocol.Level14 { // A node of release 0.8.0 invites no pack.
+		if header, _ := stream.Header(); header == nil { // The node has answered instead.
+			err = io.EOF
+		}
+	}
 	if err == nil {
 		err = streams.ChunkWriter(func(data []byte) error { return stream.Send(&stagingpb.StageRequest{Data: data}) }).CopyFrom(data)
 	}

@@ -38,10 +38,10 @@ func TestAHoldThatANodeHasLostIsRenewed(t *testing.T) {
 	t.Parallel()
 	var renewed atomic.Int32
 	c := nodetest.New(t, git.SHA1, func(n *nodetest.Node) streams.Service {
-		return &restarting{Service: &Service{Views: n.Views, Jobs: n.Jobs}, renewed: &renewed}
+		return &restarting{Service: NewService(n.Views, n.Jobs), renewed: &renewed}
 	})
 	c.Commit(100)
 	pack := c.Work.Pack("main")
-	require.NoError(t, NewClient(c.Gateway, nodetest.Quiet).Hold(t.Context(), c.Config, nodetest.Repo, nodetest.PushOf(pack), pack))
+	require.NoError(t, newClient(c).Hold(t.Context(), c.Config, nodetest.Repo, nodetest.PushOf(pack), pack))
 	require.Eventually(t, func() bool { return renewed.Load() >= 3 }, time.Minute, 10*time.Millisecond)
 }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
+	"quorate/internal/base/admission"
 	"quorate/internal/base/jobs"
+	"quorate/internal/base/memory"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -21,8 +23,8 @@ import (
 const (
 	// stageAwait is short, as a replica that is behind can still keep the pack and check it later.
 	stageAwait = time.Second
-	// maxUploads bounds what slow pushers can hold of a node, which is up to 14 MB and 8 threads each.
-	maxUploads = 8
+	// uploadBytes is the most that a slow pusher holds of a node: the check of its pack, and its stream's window.
+	uploadBytes = 14<<20 + int64(streams.Wide)
 )
 
 // Service is a node's side of staging.
@@ -31,7 +33,13 @@ type Service struct {
 	Views *views.Opener
 	Jobs  *jobs.Scheduler
 
-	uploads atomic.Int32
+	uploads *admission.Budget
+}
+
+// NewService returns a service.
+func NewService(v *views.Opener, scheduler *jobs.Scheduler) *Service {
+	limit := max(memory.SlowClients.Bytes(), admission.LimitToFit(uploadBytes))
+	return &Service{Views: v, Jobs: scheduler, uploads: streams.NewBudget("uploads", limit)}
 }
 
 // Register implements streams.Service.
@@ -50,7 +58,7 @@ func (s *Service) Stage(stream packStream) error {
 	}
 	_ = s.Views.Await(stream.Context(), first.At, stageAwait) // See stageAwait.
 	pack := streams.ReadChunks(nil, receiver(stream))
-	err = s.Jobs.Run(stream.Context(), specOf(first), func(ctx context.Context) error {
+	err = s.runJob(stream, first, func(ctx context.Context) error {
 		return Outcome(pack, s.Views.Store.Stage(ctx, first.At.Repo, first.Push, pack))
 	})
 	return s.answer(stream, first.At.Repo, first.Push.Pack, err)
@@ -58,12 +66,13 @@ func (s *Service) Stage(stream packStream) error {
 
 // Upload answers Client.Upload.
 func (s *Service) Upload(stream packStream) error {
-	defer s.uploads.Add(-1)
-	if s.uploads.Add(1) > maxUploads {
-		return streams.ErrBusy
-	}
 	first, err := receiveFirst(stream)
 	if err != nil {
+		return err
+	}
+	held := s.uploads.For(first.At.Repo)
+	defer held.Release()
+	if err := held.Take(uploadBytes); err != nil {
 		return err
 	}
 	var last *stagingpb.StageRequest
@@ -75,7 +84,7 @@ func (s *Service) Upload(stream packStream) error {
 		}
 		return request, err
 	})
-	err = s.Jobs.Run(stream.Context(), specOf(first), func(ctx context.Context) error {
+	err = s.runJob(stream, first, func(ctx context.Context) error {
 		jobs.Unreserve(ctx) // The pusher may take any time, and packs that are whole must not wait for that.
 		return Outcome(pack, s.Views.Store.Upload(ctx, first.At.Repo, first.Push.Rules, pack, func() *pb.Push {
 			if last != nil {
@@ -107,8 +116,16 @@ func receiver(stream packStream) func() (*stagingpb.StageRequest, error) {
 	}
 }
 
-func specOf(first *stagingpb.StageRequest) jobs.Spec {
-	return jobs.Spec{Class: jobs.Staging, Repo: first.At.Repo, Subject: first.Push.Pusher}
+// runJob invites the pack, by the stream's header, once its job has started. The job's memory covers the stream's window,
+// which a gateway that sent at once would fill for every push that waits.
+func (s *Service) runJob(stream packStream, first *stagingpb.StageRequest, work func(context.Context) error) error {
+	spec := jobs.Spec{Class: jobs.Staging, Repo: first.At.Repo, Subject: first.Push.Pusher}
+	return s.Jobs.Run(stream.Context(), spec, func(ctx context.Context) error {
+		if err := stream.SendHeader(metadata.MD{}); err != nil {
+			return err
+		}
+		return work(ctx)
+	})
 }
 
 // answer says how the staging of a pack has ended.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/git"
+	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/streams"
 	"quorate/internal/tools/nodetest"
@@ -21,8 +22,8 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := nodetest.New(t, git.SHA1, func(n *nodetest.Node) streams.Service { return &Service{Views: n.Views, Jobs: n.Jobs} })
-	return &cluster{c, NewClient(c.Gateway, nodetest.Quiet)}
+	c := nodetest.New(t, git.SHA1, func(n *nodetest.Node) streams.Service { return NewService(n.Views, n.Jobs) })
+	return &cluster{c, newClient(c)}
 }
 
 type testSpool struct {
@@ -98,4 +99,8 @@ func TestReplicaThatLacksTheEdgeStillCounts(t *testing.T) {
 	c.Work.Commit("delta", "file", text+"more\n")
 	c.C.Server.Close()
 	require.NoError(t, c.stage(c.Work.Pack("main", "^main~")))
+}
+
+func newClient(c *nodetest.Cluster) *Client {
+	return NewClient(c.Gateway, nodetest.Quiet, func() uint32 { return protocol.NewestLevel })
 }

@@ -47,7 +47,7 @@ func (c *Client) Upload(config *pb.Config, repo string, push *pb.Push, pack Spoo
 				if err != nil {
 					return nil, err
 				}
-				return sendAll(stream, first, &follower{Upload: u, ctx: ctx}, u.last.Load)
+				return u.sendAll(stream, first, &follower{Upload: u, ctx: ctx}, u.last.Load)
 			})
 			ended <- failure{r, time.Now()}
 		})

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"quorate/internal/base/memory"
 	"quorate/internal/git"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/staging/stagingpb"
@@ -51,10 +52,10 @@ func newUploading(t *testing.T, earlier ...string) *uploading {
 	t.Parallel()
 	u := &uploading{}
 	c := nodetest.New(t, git.SHA1, func(n *nodetest.Node) streams.Service {
-		return counted{&Service{Views: n.Views, Jobs: n.Jobs}, &u.wholePacks, slices.Contains(earlier, n.Name)}
+		return counted{NewService(n.Views, n.Jobs), &u.wholePacks, slices.Contains(earlier, n.Name)}
 	})
 	c.Commit(2 << 20)
-	u.cluster, u.pack = &cluster{c, NewClient(c.Gateway, nodetest.Quiet)}, c.Work.Pack("main")
+	u.cluster, u.pack = &cluster{c, newClient(c)}, c.Work.Pack("main")
 	return u
 }
 
@@ -158,7 +159,7 @@ func TestNodesOfAnEarlierReleaseAreSentTheWholePack(t *testing.T) {
 
 func TestSlowPushersHoldOnlyAFewPlacesAndKeepNobodyWaiting(t *testing.T) {
 	u := newUploading(t)
-	for range maxUploads {
+	for range memory.SlowClients.Bytes() / uploadBytes / 2 {
 		defer u.begin(u.Nodes...).Abandon()
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -38,6 +38,8 @@ const (
 type Window int32
 
 const (
+	// Least is for packs while memory is short. It is the least that gRPC allows.
+	Least Window = 64 << 10
 	// Narrow is for short answers.
 	Narrow Window = 256 << 10
 	// Wide is for packs.

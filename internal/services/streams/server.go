@@ -12,15 +12,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
 	"quorate/internal/base/admission"
+	"quorate/internal/base/memory"
+	"quorate/internal/base/panics"
 	"quorate/internal/services/streams/streamspb"
 )
-
-const maxStreams = 4096
 
 var errStopping = errors.New("the node is stopping")
 
@@ -37,14 +36,14 @@ type Service interface{ Register(grpc.ServiceRegistrar) }
 // Server answers streams on a node.
 type Server struct {
 	grpc *grpc.Server
-	open *semaphore.Weighted
+	open *admission.Budget
 	// serving has a lock for each service, which its streams share and Drain takes for good.
 	serving map[string]*sync.RWMutex
 }
 
 // NewServer returns a server that has yet to Serve.
 func NewServer(services ...Service) *Server {
-	s := &Server{open: semaphore.NewWeighted(maxStreams), serving: map[string]*sync.RWMutex{}}
+	s := &Server{open: NewBudget("open", memory.OpenStreams.Bytes()), serving: map[string]*sync.RWMutex{}}
 	s.grpc = grpc.NewServer(
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(maxMessageBytes),
@@ -53,8 +52,11 @@ func NewServer(services ...Service) *Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 5 * time.Second, Timeout: 10 * time.Second}),
 		grpc.WaitForHandlers(true),
 		grpc.StreamInterceptor(s.admit),
-		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-			answer, err := handle(ctx, request)
+		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (answer any, err error) {
+			if _, isRead := info.Server.(Reader); isRead {
+				defer panics.Recover(&err)
+			}
+			answer, err = handle(ctx, request)
 			return answer, toStatus(err)
 		}),
 	)
@@ -99,11 +101,7 @@ func (s *Server) admit(srv any, stream grpc.ServerStream, info *grpc.StreamServe
 		return errStopping
 	}
 	defer serving.RUnlock()
-	err := ErrBusy
-	if s.open.TryAcquire(1) {
-		defer s.open.Release(1)
-		err = handle(srv, stream)
-	}
+	err := s.run(srv, stream, handle)
 	result := "ok"
 	if errors.Is(err, admission.ErrBusy) {
 		result = "busy"
@@ -112,6 +110,15 @@ func (s *Server) admit(srv any, stream grpc.ServerStream, info *grpc.StreamServe
 	}
 	answered.WithLabelValues(path.Base(info.FullMethod), result).Inc()
 	return toStatus(err)
+}
+
+func (s *Server) run(service any, stream grpc.ServerStream, handle grpc.StreamHandler) (err error) {
+	charged := &chargedStream{ServerStream: stream, budget: s.open}
+	defer charged.release()
+	if _, charged.isRead = service.(Reader); charged.isRead {
+		defer panics.Recover(&err)
+	}
+	return handle(service, charged)
 }
 
 type liveness struct {

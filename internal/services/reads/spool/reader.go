@@ -24,6 +24,17 @@ var ErrTaken = errors.New("the answer does not fit in the spool, and goes to ano
 // Since returns the position with which the answer was begun, or zero.
 func (r *Reader) Since() uint64 { return r.answer.since }
 
+// AwaitStart waits until the answer has its first bytes or has ended, and returns its writer's error.
+func (r *Reader) AwaitStart(ctx context.Context) error {
+	a := r.answer
+	a.spool.mu.Lock()
+	defer a.spool.mu.Unlock()
+	if err := a.wait(ctx, func() bool { return a.ended || a.size > 0 }); err != nil {
+		return err
+	}
+	return a.err
+}
+
 // Await waits until the answer is whole or has overflowed, and returns its writer's error or ErrTaken.
 func (r *Reader) Await(ctx context.Context) error {
 	a := r.answer
