@@ -21,3 +21,10 @@ func (v *View) IsAtFollower(state *pb.State) bool {
 	}
 	return own.Primary != own.Self
 }
+
+// RegionTerm returns the number of the primary region's term, or zero if the cluster has stored no record.
+func (v *View) RegionTerm() uint64 {
+	var own struct{ Term uint64 }
+	_ = json.Unmarshal(v.TableRow(RegionTable, RegionRow).GetValue(), &own) // It stays zero.
+	return own.Term
+}

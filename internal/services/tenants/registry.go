@@ -18,6 +18,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
@@ -33,9 +34,14 @@ const (
 )
 
 // change is a row of the table: all of a tenant's limits, or its removal. A row never changes, so copies of the table merge by union,
-// as rights do. Of a prefix's rows the one with the highest number holds, and their keys break a tie between two regions.
+// as rights do. Of a prefix's rows the one of the latest term holds, and of those the one with the highest number.
+// So what an old primary took and never sent does not undo a change at its successor, however many there were.
 type change struct {
 	types.TenantLimits
+	// Term is that of the primary region which made the change. Release 0.8.0 and a cluster with no other region leave it out.
+	Term uint64 `json:"term,omitempty"`
+	// Number is above those of all the rows that the change's gateway knew, and at least the time in milliseconds.
+	// A primary that is put back to a snapshot keeps its term, and a count alone would then fall behind rows that its followers have.
 	Number uint64 `json:"number"`
 	// ID is drawn when the tenant is first set, and again after a removal. Its meters go by that.
 	ID      string `json:"id,omitempty"`
@@ -80,10 +86,19 @@ func (r *Registry) reload() {
 
 // latest returns the change that holds for each prefix, of those whose rows' keys start alike.
 func (r *Registry) latest(start string) map[string]change {
-	all := map[string]change{}
+	all, termless := map[string]change{}, map[string]change{}
 	for _, c := range r.table.Under(start) {
-		if c.Prefix != "" && c.Number >= all[c.Prefix].Number {
-			all[c.Prefix] = c
+		among := all
+		if c.Term == 0 {
+			among = termless
+		}
+		if last := among[c.Prefix]; c.Prefix != "" && cmp.Or(cmp.Compare(c.Term, last.Term), cmp.Compare(c.Number, last.Number)) >= 0 {
+			among[c.Prefix] = c
+		}
+	}
+	for prefix, c := range termless { // During an upgrade, a gateway of 0.8.0 may have made the last change.
+		if c.Number > all[prefix].Number {
+			all[prefix] = c
 		}
 	}
 	return all
@@ -143,16 +158,21 @@ func (r *Registry) Remove(ctx context.Context, prefix string) error {
 
 const idLength = 12
 
-// change adds a row for what edit makes of a prefix's last one, unless that is the same.
+// change adds a row for what edit makes of a prefix's last one, unless that is the same and of this term.
+// An operator who sets a limit to the value that it has also means to overrule what an old primary may bring.
 func (r *Registry) change(ctx context.Context, prefix string, edit func(*change) error) error {
 	start := prefix + " " // No name has a space.
 	return r.table.Extend(ctx, start, func() (map[string]change, error) {
 		last := r.latest(start)[prefix]
 		next := last
+		next.Term = r.control.View().RegionTerm()
 		if err := edit(&next); err != nil || next == last {
 			return nil, err
 		}
-		next.Number++
+		next.Number = uint64(time.Now().UnixMilli())
+		for _, c := range r.table.Under(start) {
+			next.Number = max(next.Number, c.Number+1)
+		}
 		return map[string]change{strings.Join([]string{prefix, strconv.FormatUint(next.Number, 10), rand.Text()[:idLength]}, " "): next}, nil
 	})
 }
