@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -119,11 +120,11 @@ func (c *regionsRemoveCommand) Run(s *session) error {
 type regionsUnsentCommand struct{}
 
 func (*regionsUnsentCommand) Run(s *session) error {
-	list, err := s.ListUnsent(s.ctx)
+	status, err := s.GetStatus(s.ctx) // A list is whole only if the comparison had ended before it began.
 	if err != nil {
 		return err
 	}
-	status, err := s.GetStatus(s.ctx)
+	list, err := s.ListUnsent(s.ctx)
 	if err != nil {
 		return err
 	}
@@ -135,11 +136,23 @@ func (*regionsUnsentCommand) Run(s *session) error {
 			}
 		}
 	})
-	if err == nil && slices.ContainsFunc(status.Regions, func(r types.RegionStatus) bool { return r.Removed }) {
-		return errors.New("this region has been removed, so it cannot tell which of its pushes the primary lacks. " +
-			"If it has been the primary, get them with `quorate export` before you delete its data")
+	return cmp.Or(err, whyUnsentMayLack(status.Regions))
+}
+
+// whyUnsentMayLack fails for a region that may have pushes of its own which are in no fork. An empty list would invite deleting its data.
+func whyUnsentMayLack(regions []types.RegionStatus) error {
+	for _, r := range regions {
+		switch {
+		case !r.Self:
+		case r.Removed:
+			return errors.New("this region has been removed, so it cannot tell which of its pushes the primary lacks. " +
+				"If it has been the primary, get them with `quorate export` before you delete its data")
+		case r.Progress != nil && r.Progress.IsBehind(), r.Progress == nil && r.Refuses == types.RefusesAll:
+			return errors.New("the list may be incomplete, as this region is not in step with a primary, and so cannot tell which of its " +
+				"pushes that lacks. Keep its data, and run this again once `quorate status` is healthy")
+		}
 	}
-	return err
+	return nil
 }
 
 func printRegions(w io.Writer, s *types.Status) {

@@ -125,7 +125,7 @@ func cutDependent(name string) (repo, suffix string) {
 // Names finds routes. It is safe for concurrent use. A nil Names takes every name for a stored one.
 type Names struct {
 	// AtPrimary, unless nil, returns a row as a follower's primary has it, or false if this region must answer.
-	AtPrimary func(ctx context.Context, row string) (*pb.Meta, bool)
+	AtPrimary func(ctx context.Context, row string) (_ *pb.Meta, asked bool, _ error)
 	// Era, unless nil, changes when a row may have lost writes, as in a reopening or a promotion. The name of a lost alias may go
 	// to another repository while the first still holds it, and a gateway that remembered the route would never notice.
 	Era func(row string) uint64
@@ -192,6 +192,9 @@ func (n *Names) Follow(a Asker, route Route, scope auth.Scope) (_ Route, hidden 
 // Find looks a name up.
 func (n *Names) Find(a Asker, address string) (Route, error) {
 	name, suffix := cutDependent(strings.Clone(address))
+	if fork, _ := protocol.CutStage(name + suffix); fork != name {
+		return n.findUnsent(a, name, suffix)
+	}
 	era := n.eraOf(name)
 	route, err := n.find(a, name, suffix)
 	if err != nil {
@@ -200,12 +203,22 @@ func (n *Names) Find(a Asker, address string) (Route, error) {
 		n.remember(name, route, era)
 	}
 	route.Address, route.Stored, route.Name, route.Found = address, route.Stored+suffix, route.Name+suffix, true
-	fork, _ := protocol.CutStage(route.Stored)
-	if _, unsent := protocol.CutUnsent(fork); !unsent {
-		return route, nil
+	return route, nil
+}
+
+// findUnsent looks up an unsent fork, or its stage. That is always the row at the very address. The name of its repository may be
+// an alias of another by now, whose fork an operator would then fetch and purge. Only the rights go by the repository's present name.
+func (n *Names) findUnsent(a Asker, stored, suffix string) (Route, error) {
+	address := stored + suffix
+	fork, _ := protocol.CutStage(address)
+	kept, err := n.ownRow(a, stored, fork)
+	if err != nil {
+		return Route{}, err
 	}
-	meta, err := n.ownRow(a, name, fork)
-	if keptFor := meta.GetNaming().GetKeptFor(); keptFor != "" {
+	repo, err := n.row(a, stored, stored)
+	route := Route{Address: address, Stored: address, Found: true, Unused: repo.GetStorageId() == 0}
+	route.Name = cmp.Or(repo.GetNaming().GetName(), stored) + suffix // It outlasts its repository's purge.
+	if keptFor := kept.GetNaming().GetKeptFor(); keptFor != "" {
 		if route.keptFor = keptFor + suffix; route.Unused { // Its repository is gone, so nobody else has a claim.
 			route.Name = route.keptFor
 		}
@@ -220,9 +233,7 @@ func (n *Names) find(a Asker, name, suffix string) (Route, error) {
 		}
 	}
 	row, err := n.row(a, name, name)
-	if _, unsent := protocol.CutUnsent(name + suffix); unsent && !protocol.IsAlias(row) { // It outlasts its repository's purge.
-		return Route{Stored: name, Name: cmp.Or(row.GetNaming().GetName(), name), Unused: row.GetStorageId() == 0}, err
-	} else if !protocol.IsAlias(row) {
+	if !protocol.IsAlias(row) {
 		return Route{Stored: name, Name: protocol.PresentName(name, row), Unused: row.GetStorageId() == 0}, err
 	}
 	stored := row.Naming.AliasOf
@@ -239,8 +250,8 @@ func (n *Names) find(a Asker, name, suffix string) (Route, error) {
 
 func (n *Names) row(a Asker, address, row string) (*pb.Meta, error) {
 	if n.AtPrimary != nil {
-		if meta, asked := n.AtPrimary(a.Ctx, row); asked {
-			return meta, nil
+		if meta, asked, err := n.AtPrimary(a.Ctx, row); asked || err != nil {
+			return meta, err
 		}
 	}
 	return n.ownRow(a, address, row)

@@ -134,9 +134,14 @@ func TestARemovedRegionThatIsForcedStopsNoPrimaryThatIsServing(t *testing.T) {
 
 // isSplit reports whether a cluster has stored that it no longer asks a region.
 func isSplit(t *testing.T, c *harness.Cluster, name string) bool {
+	return strings.Contains(storedRow(t, c, "regions", name), `"urls":[]`)
+}
+
+// storedRow returns a row of one of control's tables, as a node has last saved it.
+func storedRow(t *testing.T, c *harness.Cluster, table, key string) string {
 	view, err := node.LastView(c.Process("node1").Data)
 	require.NoError(t, err)
-	return strings.Contains(string(view.TableRow("regions", name).GetValue()), `"urls":[]`)
+	return string(view.TableRow(table, key).GetValue())
 }
 
 func TestAPrimaryThatIsPutBackToBeforeItWasForcedTakesOverAgain(t *testing.T) {

@@ -16,7 +16,6 @@ import (
 	"quorate/test/harness"
 )
 
-// Release 0.7.0 orders terms by their numbers, and drops an ancestry from any record that it rewrites.
 func TestRegionsSwitchAtEveryStepOfAnUpgrade(t *testing.T) {
 	t.Parallel()
 	withEachRelease(t, func(t *testing.T, r earlierBuild) {
@@ -69,7 +68,6 @@ func TestRegionsSwitchAtEveryStepOfAnUpgrade(t *testing.T) {
 
 		upgrade(west, "gateway1")
 		switchTo(west)
-		require.NotContains(t, recordOf(west), "ancestry")
 		upgrade(west, processes...)
 		finalize(west)
 		switchTo(east)
@@ -83,9 +81,7 @@ func TestRegionsSwitchAtEveryStepOfAnUpgrade(t *testing.T) {
 		upgrade(east, "gateway1")
 		switchTo(west)
 		switchTo(east)
-		require.NotContains(t, recordOf(east), "ancestry")
 		upgrade(east, processes...)
-		east.Try("promote", "--over", "west").Fails(t, "control finalize")
 		finalize(east)
 		switchTo(west)
 		switchTo(east)

@@ -77,6 +77,9 @@ func resetOf(repo string, entry *pb.Entry) (events []FeedEvent) {
 		if protocol.Resets(v) && v.Push.Op != pb.Op_OP_CREATE && !protocol.IsBare(v.Outcome.Meta) {
 			reset, e.Generation, e.Time = v.Push.NewTimeline, generationOf(v), time.UnixMilli(v.Push.TimeMs).UTC()
 			e.Pusher, e.IssuedBy = v.Push.Pusher, v.Push.Issuers
+			if v.Outcome.Meta.GetUncrossed() { // It has no present name, and was last heard of by this one.
+				e = e.Named(nameAfter(v))
+			}
 		}
 	}
 	if e.Generation == 0 {

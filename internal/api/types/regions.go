@@ -69,6 +69,9 @@ const (
 	RefusesAll  = "all"
 )
 
+// RegionCannotServe is in the refusal of /readyz?all if another region is the cause. That may need an operator.
+const RegionCannotServe = "this region cannot serve"
+
 // RegionRefuses returns the Refuses of the cluster that answers.
 func (s *Status) RegionRefuses() string {
 	for _, r := range s.Regions {

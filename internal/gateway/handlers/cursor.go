@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/api/types"
+	"quorate/internal/auth"
 	"quorate/internal/consensus/router"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -102,6 +103,17 @@ func (s *Server) eventsAfter(ctx context.Context, place router.Place, state *pb.
 	default:
 		return max(after, first-1), nil
 	}
+}
+
+// checkNotVoid keeps all but the operator from the entries of a history that this region gave up for its primary's.
+// Those are no longer the repository's, and may be another owner's: a forced promotion can lose a transfer, and the pushes after it.
+func (c *call) checkNotVoid(state *pb.State, after uint64) error {
+	if after >= state.Meta.Origin.GetVoidThrough() || c.token.Allows(auth.Everything, auth.Admin) {
+		return nil
+	}
+	e := problem(http.StatusGone, "this region cannot go on from there, as some of those events were undone in a switch: %s", listAgain)
+	e.Resume = new(shown(state))
+	return e
 }
 
 // trimmed tells a reader where history begins, which is past gone.

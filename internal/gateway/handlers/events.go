@@ -38,7 +38,7 @@ func (s *Server) listEvents(c *call) error {
 		return err
 	}
 	next, err := s.eventsAfter(c.Context(), place, state, after)
-	if err != nil {
+	if err = cmp.Or(err, c.checkNotVoid(state, next)); err != nil {
 		return err
 	}
 

@@ -13,6 +13,7 @@ import (
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/githttp"
 	"quorate/internal/gateway/region"
+	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/request"
 )
 
@@ -23,9 +24,10 @@ func handlingOf(r route) region.Handling {
 	area, _, _ := strings.Cut(r.path, "/")
 	switch r.method + " " + strings.TrimPrefix(r.path, repoPath) {
 	case "GET /-/archive", "GET /-/blame", "GET /-/commits", "GET /-/compare", "GET /-/raw", "GET /-/refs", "GET /-/tree", "POST /-/objects",
-		"POST /-/excerpt",
-		"GET /-/settings", "GET /-/remains", "GET /-/relatives":
+		"POST /-/excerpt", "GET /-/settings":
 		return region.Read
+	case "GET /-/remains", "GET /-/relatives":
+		return region.Search
 	case "GET ", "POST /-/verify":
 		return region.Inspect
 	case "GET status", "GET ok-to-stop", "GET openapi.yaml", "GET repos", "POST verify", "POST tokens", "GET tokens/self",
@@ -52,7 +54,13 @@ func (s *Server) inRegion(c *call, chosen route) (answered bool, err error) {
 	}
 	if !s.Region.Leads() && how != region.Own {
 		reads := c.Method == http.MethodGet || handlingOf(chosen) == region.Read || chosen.path == "events"
-		answer, failure := s.Region.Intercept(region.Call{Request: c.Request, Content: c.body, Repo: c.repo, Reads: reads}, how)
+		repo := c.repo
+		if how == region.Search {
+			if repo, err = s.searchedRow(c); err != nil {
+				return true, err
+			}
+		}
+		answer, failure := s.Region.Intercept(region.Call{Request: c.Request, Content: c.body, Repo: repo, Reads: reads}, how)
 		if answer != nil {
 			defer answer.Body.Close()
 			c.relay(answer, chosen)
@@ -68,6 +76,23 @@ func (s *Server) inRegion(c *call, chosen route) (answered bool, err error) {
 		err = s.Region.Copier().Adopt(c.Context(), c.repo)
 	}
 	return err != nil, err
+}
+
+// searchedRow returns the row whose copy an erasure means at a follower. No guess will do: a follower of a prefix would take a name
+// outside it for a repository that it has never had, and report the primary's replicas as its own.
+func (s *Server) searchedRow(c *call) (string, error) {
+	switch route := c.route; {
+	case !route.Found && !c.rerouted:
+		return "", gateway.ErrRenamed
+	case !route.Found:
+		return "", link.ErrCutOff
+	case route.Purged != "":
+		return route.Purged, nil
+	case !s.Region.Holds(route.Name): // What is left here is a tombstone, which has no name to check.
+		route.AsStored = true
+		c.take(route)
+	}
+	return c.repo, nil
 }
 
 // relay gives the client the primary's answer, and records the call as that says it ended.

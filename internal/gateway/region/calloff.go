@@ -33,14 +33,14 @@ func (r *Region) callOff(ctx context.Context, s *standing) error {
 	}
 	slog.Warn("the switch is called off, and this region is the primary again", "successor", s.Primary)
 	defer r.peers.Hurry()
-	return r.changeSoon(ctx, s.Term, func(own *terms.Record) { *own = own.Under(r.termIn(declined.Term, own.Self, declined.Lineage)) })
+	return r.changeSoon(ctx, s.Term, func(own *terms.Record) { own.Resume(termIn(declined.Term, own.Self, declined.Lineage)) })
 }
 
 // decline is the successor's side of that. It may be repeated.
 func (r *Region) decline(ctx context.Context, from string, next uint64, q *regionpb.Yield) (*regionpb.Yield, error) {
 	declined := new(regionpb.Yield)
 	err := r.change(ctx, func(own *terms.Record) error {
-		if !own.Decline(from, q.Term, r.termIn(next, own.Self, q.Lineage), r.draw()) {
+		if !own.Decline(from, q.Term, termIn(next, own.Self, q.Lineage), r.draw()) {
 			return link.ErrSwitching
 		}
 		declined.Term, declined.Lineage = own.Term, lineage{Ancestry: own.Ancestry}.encode()

@@ -1,6 +1,7 @@
 package region
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,13 +85,18 @@ func (r *Region) intercept(session *gateway.Session, service string, relay relay
 		}
 		switch {
 		case err != nil, s.leads(), !copying.IsShared(session.Repo):
-		case service == gateway.ReceivePack || !s.members[s.Self].Holds(session.Repo) || protocol.IsStage(session.Repo):
+		case service == gateway.ReceivePack || !s.holds(session) || protocol.IsStage(session.Repo):
 			served, err = true, relay(s, session)
 		default:
 			session.Follows = true
 		}
 	})
 	return served || err != nil, err
+}
+
+// holds reports whether this region keeps a session's repository. Both its stored and its present name must have one of the prefixes.
+func (s *standing) holds(session *gateway.Session) bool {
+	return s.members[s.Self].Holds(session.Repo) && s.members[s.Self].Holds(cmp.Or(session.Route.Name, session.Repo))
 }
 
 // findHolder has a follower of some prefixes look a name up, unless it has just served it. An alias that it holds may lead
@@ -106,15 +112,25 @@ func (r *Region) findHolder(s *standing, session *gateway.Session) error {
 }
 
 // RowAtPrimary is gateway.Names.AtPrimary. While the link is cut a name means what it did, and a read then fails or is stale as any other.
-func (r *Region) RowAtPrimary(ctx context.Context, row string) (meta *pb.Meta, asked bool) {
-	if s := r.standing.Load(); s == nil || s.leads() || r.peers.Failure(s.Primary) != nil {
-		return nil, false
+// During a switch it waits, as this region's own row may be missing, and the client would be told that there is no such repository.
+func (r *Region) RowAtPrimary(ctx context.Context, row string) (meta *pb.Meta, asked bool, err error) {
+	isOwn := func(s *standing) bool { return s.leads() || s.Phase == "" && r.peers.Failure(s.Primary) != nil }
+	if isOwn(r.standing.Load()) {
+		return nil, false, nil
 	}
-	offloop.Run(func() {
-		theirs, err := r.copier.Peek(ctx, strings.Clone(row))
-		meta, asked = &pb.Meta{StorageId: theirs.GetStorageId(), Naming: theirs.GetNaming()}, err == nil
+	err = offloop.Do(func() error {
+		return r.acrossSwitch(ctx, func(s *standing) error {
+			if isOwn(s) {
+				return nil
+			}
+			theirs, err := r.copier.Peek(ctx, strings.Clone(row))
+			if meta, asked = (&pb.Meta{StorageId: theirs.GetStorageId(), Naming: theirs.GetNaming()}), err == nil; errors.Is(err, link.ErrSwitching) {
+				return err
+			}
+			return nil
+		})
 	})
-	return meta, asked
+	return meta, asked, err
 }
 
 // PrepareRead is gateway.Repos.PrepareRead. The region may have stopped being the primary while the request was arriving.
@@ -123,13 +139,19 @@ func (r *Region) PrepareRead(session *gateway.Session) error {
 		return nil
 	}
 	return offloop.Do(func() error {
-		switch s, err := r.settled(session.Ctx); {
-		case err != nil, s.leads(), !copying.IsShared(session.Repo):
-			return err
-		case protocol.IsStage(session.Repo), !s.members[s.Self].Holds(session.Repo):
-			return link.ErrSwitching
-		default:
-			return r.catchUpFor(s, session)
+		for {
+			switch s, err := r.settled(session.Ctx); {
+			case err != nil, s.leads(), !copying.IsShared(session.Repo):
+				return err
+			case protocol.IsStage(session.Repo), !s.holds(session):
+				return link.ErrSwitching
+			default:
+				if err = r.catchUpFor(s, session); !errors.Is(err, gateway.ErrRenamed) {
+					return err
+				} else if err = session.Reroute(err); err != nil { // It gives up after a few.
+					return err
+				}
+			}
 		}
 	})
 }

@@ -63,7 +63,7 @@ func (r *Region) greet(ctx context.Context, a *link.Address) error {
 	s, theirs, asked := r.standing.Load(), new(regionpb.Hello), time.Now()
 	ours := r.hello(s, a.Region)
 	ours.To, ours.Refuses = a.Region, a.Removed
-	ours.Macs = r.sign(s.members[a.Region], ours)
+	ours.Macs = append(r.Access.MACs(signedPart(s.members[a.Region], ours)), r.reminderFor(a.Region, ours)...)
 	if err := a.Hello(ctx, &s.Record, ours, theirs); err != nil {
 		return err
 	}
@@ -74,6 +74,8 @@ func (r *Region) greet(ctx context.Context, a *link.Address) error {
 		return nil
 	}
 	a.GroupsDown.Store(theirs.GroupsDown)
+	a.Stopping.Store(theirs.Stopping)
+	r.takeSecret(a.Region, theirs.SecretHash)
 	switch response := r.takeHello(a.Region, theirs, asked); {
 	case response.Wait && (theirs.Refuses || response.Bar.By != ""):
 		return link.ErrRefused
@@ -89,8 +91,11 @@ func (r *Region) greet(ctx context.Context, a *link.Address) error {
 	return nil
 }
 
-// isOutdated reports whether a region is at a level that this release does not work with. Release 0.7.0 names none.
-func isOutdated(h *regionpb.Hello) bool { return h.Level != 0 && h.Level < protocol.OldestLevel }
+// isOutdated reports whether a greeting comes from a region that would not understand today's repositories: it would ignore a transfer,
+// and let a push delete the table of LFS files. Release 0.7.0 and earlier ones name no level, and nor does a refusal.
+func isOutdated(h *regionpb.Hello) bool {
+	return h != nil && !h.Refuses && h.Level < protocol.OldestLevel
+}
 
 // answerHello answers the caller who has a secret, which may be no member's.
 func (r *Region) answerHello(secret string, theirs *regionpb.Hello) (*regionpb.Hello, error) {
@@ -110,30 +115,24 @@ func (r *Region) answerHello(secret string, theirs *regionpb.Hello) (*regionpb.H
 	if from := r.memberWith(secret); from != "" {
 		r.takeHello(from, theirs, time.Now())
 		r.takeAuthorities(from, theirs.Authorities)
-		if isOutdated(theirs) {
+		now := r.standing.Load()
+		if isOutdated(theirs) && theirs.Term == now.Term { // Otherwise it must hear of this term, or it might serve in its own.
 			return nil, link.ErrOutdated
 		}
-		return r.hello(r.standing.Load(), from), nil
+		ours := r.hello(now, from)
+		ours.SecretHash, ours.Stopping = hashOf(now.Secret), r.stopping.Load()
+		return ours, nil
 	}
 	ours := r.hello(r.standing.Load(), "")
 	refusal.Term, refusal.Primary, refusal.Lineage = ours.Term, ours.Primary, ours.Lineage
 	return refusal, nil
 }
 
-// sign returns a greeting's MACs. Release 0.7.0 knows no lineage, and looks for one that leaves it out.
-func (r *Region) sign(to types.Member, h *regionpb.Hello) [][]byte {
-	macs := r.Access.MACs(signedPart(to, &regionpb.Hello{Term: h.Term, Primary: h.Primary}))
-	if len(h.Lineage) > 0 {
-		macs = append(macs, r.Access.MACs(signedPart(to, h))...)
-	}
-	return macs
-}
-
 func signedPart(to types.Member, h *regionpb.Hello) []byte {
 	return fmt.Appendf(nil, "quorate region greeting\n%s\n%d\n%s%s", to.SecretHash, h.Term, h.Primary, h.Lineage)
 }
 
-// lineage is the part of a terms.Greeting that release 0.7.0 lacks.
+// lineage is the part of a terms.Greeting that travels as JSON.
 type lineage struct {
 	Ancestry terms.Ancestry `json:"ancestry,omitzero"`
 	Role     terms.Role     `json:"role,omitempty"`
@@ -165,7 +164,7 @@ func greetingIn(from string, h *regionpb.Hello) terms.Greeting {
 	l := decodeLineage(h.Lineage)
 	return terms.Greeting{
 		From: from, Term: terms.Term{Number: h.Term, Primary: primaryIn(h).Name, Ancestry: l.Ancestry},
-		Yielded: h.Yielded, Role: l.Role, Contests: l.Contests, Refuses: h.Refuses, Bar: l.Bar,
+		Yielded: h.Yielded, Role: l.Role, Contests: l.Contests, Refuses: h.Refuses, Removed: h.Removed, Bar: l.Bar,
 	}
 }
 
@@ -203,7 +202,7 @@ func (r *Region) meet(from string, theirs *regionpb.Hello) terms.Response {
 		r.start("taking over", func(ctx context.Context) error { return r.takeOver(ctx, s, g.Term.Number) })
 	case response.Absorb:
 		r.start("beginning a term that all regions follow", func(ctx context.Context) error {
-			return r.change(ctx, during(s.Term, func(own *terms.Record) { own.Absorb([]terms.Term{view.Readable(g.Term)}, r.draw()) }))
+			return r.change(ctx, during(s.Term, func(own *terms.Record) { own.Absorb([]terms.Term{g.Term}, r.draw()) }))
 		})
 	case response.Sidestep:
 		r.start("beginning a term apart from a removed region's", func(ctx context.Context) error {
@@ -262,4 +261,20 @@ func (r *Region) heardBar(s *standing) terms.Bar {
 		}
 	}
 	return terms.Bar{}
+}
+
+// GiveNotice has the gateway say in its greetings that it is about to stop. It returns how long a primary's must then serve on,
+// so that the followers which call it directly have greeted it again, and have passed on the pushes that they had begun.
+func (r *Region) GiveNotice() time.Duration {
+	if !r.HasOthers() {
+		return 0
+	}
+	r.stopping.Store(true)
+	s := r.standing.Load()
+	for name := range s.members {
+		if s.leads() && link.Age(r.lastWordOf(name).at) < link.LookLasts {
+			return 3 * link.HelloEvery
+		}
+	}
+	return 0
 }

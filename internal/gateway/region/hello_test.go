@@ -50,8 +50,18 @@ func TestWhoseGreetingCounts(t *testing.T) {
 	require.True(t, answer.EqualVT(&regionpb.Hello{Refuses: true}), "a lineage counts only under a MAC")
 
 	r.standing.Load().members["north"] = types.Member{Name: "north", SecretHash: hashOf("north's")}
-	_, err = r.answerHello("north's", &regionpb.Hello{Level: protocol.OldestLevel - 1})
-	require.ErrorContains(t, err, "upgrade it to that release")
+	for _, level := range []uint32{0, protocol.OldestLevel - 1} { // Release 0.7.0 names none.
+		_, err = r.answerHello("north's", &regionpb.Hello{Term: 5, Level: level})
+		require.ErrorContains(t, err, "upgrade it to 0.8.0")
+		answer, err = r.answerHello("north's", &regionpb.Hello{Term: 4, Level: level})
+		require.NoError(t, err)
+		require.EqualValues(t, 5, answer.Term, "an old primary must hear that it has been replaced")
+	}
+
+	require.Positive(t, r.GiveNotice())
+	answer, err = r.answerHello("north's", &regionpb.Hello{Term: 5, Level: protocol.OldestLevel})
+	require.NoError(t, err)
+	require.True(t, answer.Stopping)
 }
 
 func TestOnlyAnAnswerThatAcceptsAFollowerEndsItsRemoval(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/router"
 )
 
@@ -15,7 +16,7 @@ func (r *Region) hasLease(s *standing) bool {
 
 // isServing reports whether this gateway may answer clients as the primary.
 func (r *Region) isServing(s *standing) bool {
-	mayServe := func(s *standing) bool { return s.leads() && s.Phase == "" && !s.stopped }
+	mayServe := func(s *standing) bool { return s.leads() && s.Phase == "" && !s.stopped && !s.refused }
 	return mayServe(s) && r.hasLease(s) && mayServe(r.standing.Load()) // The last look may have brought news.
 }
 
@@ -27,13 +28,16 @@ func (r *Region) obstacles() (speaker, refuser string) {
 
 // rivalOf names the region whose promotion keeps a primary from serving, or else is empty.
 func (r *Region) rivalOf(s *standing) string {
-	speaker, refuser := r.obstacles()                                                            // The speaker may be a follower of the rival's.
-	if s == nil || !s.leads() || s.Phase != "" || s.stopped && s.Stop.Rival.Primary == refuser { // A refusal is the later news.
+	speaker, refuser := r.obstacles()
+	switch {
+	case s == nil || !s.leads() || s.Phase != "":
 		return ""
-	} else if s.stopped {
-		return s.Stop.Rival.Primary
+	case !s.stopped: // The speaker may be a follower of the rival's.
+		return cmp.Or(r.lastWordOf(speaker).term.Primary, speaker)
+	case s.Stop.Rival.Primary == refuser || s.Stop.Rival.Primary == s.RefusedBy: // A refusal is the later news.
+		return ""
 	}
-	return cmp.Or(r.lastWordOf(speaker).term.Primary, speaker)
+	return s.Stop.Rival.Primary
 }
 
 // refusal returns why a primary does not serve, if another region is the cause.
@@ -41,8 +45,22 @@ func (r *Region) refusal(s *standing) error {
 	if rival := r.rivalOf(s); rival != "" {
 		return fmt.Errorf("%w: this region and %s were each made the primary without knowing of the other", router.ErrNoQuorum, rival)
 	}
-	if _, refuser := r.obstacles(); refuser != "" && s.leads() {
+	_, refuser := r.obstacles()
+	if s != nil && s.refused {
+		refuser = s.RefusedBy
+	}
+	if refuser != "" && s.leads() {
 		return fmt.Errorf("%w: the region %s refuses this one, and may be the primary", router.ErrNoQuorum, refuser)
+	}
+	return nil
+}
+
+// Unready returns why some push would fail at this gateway, if another region is the cause.
+func (r *Region) Unready() error {
+	if r.HasOthers() {
+		if refuses, problem := r.trouble(r.standing.Load()); refuses != "" {
+			return fmt.Errorf("%w: %s: %s", router.ErrNoQuorum, types.RegionCannotServe, problem.What)
+		}
 	}
 	return nil
 }

@@ -117,7 +117,7 @@ func (r *Region) Remove(ctx context.Context, name string) error {
 	} else if !s.leads() {
 		return link.ErrCutOff
 	}
-	if _, refuses := r.peers.RefusedFor(name); refuses || name == r.rivalOf(s) {
+	if _, refuses := r.peers.RefusedFor(name); refuses || name == r.rivalOf(s) || s != nil && name == s.RefusedBy {
 		return r.editMember(ctx, name, split)
 	}
 	return r.editMember(ctx, name, func(m *types.Member) { m.Removed = true })

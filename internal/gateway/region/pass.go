@@ -9,11 +9,13 @@ import (
 	"strings"
 
 	"quorate/internal/api/types"
+	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/githttp"
 	"quorate/internal/gateway/region/copying"
 	"quorate/internal/gateway/region/link"
 	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
 )
 
 // Handling is what a follower does with a request to the API.
@@ -26,6 +28,8 @@ const (
 	Read
 	// Inspect answers it from this region's replicas, which are current if the primary can be reached.
 	Inspect
+	// Search looks on this region's disks once they are current, if it has ever had a copy. Otherwise the primary answers.
+	Search
 	// Own answers it at once, as it is about this cluster.
 	Own
 )
@@ -57,11 +61,20 @@ func (r *Region) Intercept(call Call, how Handling) (*http.Response, error) {
 		return nil, nil
 	}
 	err := r.Current(call.Context(), call.Repo)
+	if errors.Is(err, copying.ErrOutside) {
+		var state *pb.State
+		if state, _, err = router.Current(call.Context(), r.Cluster, call.Repo); how != Search || err == nil && state.GetPosition() == 0 {
+			return r.pass(r.standing.Load(), call)
+		}
+	}
 	if how == Inspect || err == nil {
 		return nil, nil
 	}
 	return nil, types.Errorf(http.StatusServiceUnavailable, "%v", err) // The status of the primary's answer is not the client's.
 }
+
+// Holds reports whether a name has one of this region's prefixes, if it has any.
+func (r *Region) Holds(name string) bool { return r.Self().Holds(name) }
 
 // pass builds a request that shares nothing with the client's. The transport may go on using it after the server has given that one's memory to another client.
 func (r *Region) pass(s *standing, call Call) (*http.Response, error) {

@@ -48,13 +48,15 @@ func (r *Region) Promote(ctx context.Context, request types.PromoteRequest) (don
 	if err != nil {
 		return done, err
 	}
-	return done, r.checkServes(ctx, done.Former == "" || request.Over != "")
+	return done, r.checkServes(ctx)
 }
 
 // takeLead makes a follower the primary. If it cannot do so without loss, it does so only if that is accepted.
 func (r *Region) takeLead(ctx context.Context, acceptLoss bool) (types.Promotion, error) {
 	s := r.standing.Load()
 	switch {
+	case s.leads() && acceptLoss:
+		return types.Promotion{}, r.renew(ctx, s)
 	case s.leads():
 		return types.Promotion{}, nil
 	case !s.members[s.Self].MayLead() || r.isRemoved(s):
@@ -66,16 +68,35 @@ func (r *Region) takeLead(ctx context.Context, acceptLoss bool) (types.Promotion
 	if acceptLoss {
 		patience = lossTimeout
 	}
-	done := types.Promotion{Former: s.Primary}
+	done, progress := types.Promotion{Former: s.Primary}, r.progress(s)
 	err := r.switchOver(ctx, s, patience)
-	if err == nil || ctx.Err() != nil {
+	switch now := r.standing.Load(); {
+	case now.leads() && now.Seized == s.Term && acceptLoss: // Another command has forced it, before this one or meanwhile.
+		done.Forced, done.Progress = true, progress
+		return done, nil
+	case now.leads() && now.Seized == s.Term:
+		return done, conflict("this cluster is the primary, but by a forced promotion, so it may lack the last pushes of %s. "+
+			"That region keeps them once it follows: run `quorate regions unsent` there", s.Primary)
+	case err == nil || ctx.Err() != nil:
 		return done, err
-	} else if !acceptLoss {
+	case !acceptLoss:
 		return done, conflict("%v. To promote this follower all the same, and lose what it has not copied, give --accept-loss", err)
 	}
 	done.Forced, done.Progress = true, r.progress(s)
 	slog.Warn("promoting this region without its primary", "reason", err)
 	return done, r.openForced(ctx, s.Term)
+}
+
+// renew is a forced promotion of a region that takes itself for the primary already. One that it cannot reach may have been forced
+// without its knowing, and then been lost in turn. That older promotion must not undo the operator's choice when it returns.
+func (r *Region) renew(ctx context.Context, s *standing) error {
+	for name, m := range s.members {
+		if name != s.Self && m.MayLead() && r.peers.Reach(ctx, name) != nil {
+			defer r.peers.Hurry()
+			return r.change(ctx, during(s.Term, func(own *terms.Record) { own.Renew(r.draw()) }))
+		}
+	}
+	return nil
 }
 
 func (r *Region) switchOver(ctx context.Context, s *standing, patience time.Duration) error {
@@ -152,7 +173,7 @@ func (r *Region) checkGroups(whose string) error {
 
 // isRemoved reports whether the primary no longer counts this follower as a member.
 func (r *Region) isRemoved(s *standing) bool {
-	return s.members[s.Self].Removed || s.Refused || r.lastWordOf(s.Primary).hello.GetRefuses()
+	return s.members[s.Self].Removed || s.Refused || !s.leads() && r.isRefusedNow(s) || r.lastWordOf(s.Primary).hello.GetRefuses()
 }
 
 // takeOver has the primary yield, and begins to drain it. Unless next is zero, it only goes on with a switch to that term.
@@ -165,15 +186,15 @@ func (r *Region) takeOver(ctx context.Context, s *standing, next uint64) error {
 		return err
 	}
 	return r.changeSoon(ctx, s.Term, func(own *terms.Record) {
-		if own.Drain(r.termIn(yielded.Term, s.Self, yielded.Lineage)); yielded.OwesResets {
+		if own.Drain(termIn(yielded.Term, s.Self, yielded.Lineage)); yielded.OwesResets {
 			own.Forced = s.Term
 		}
 	})
 }
 
 // termIn returns a term that another region has drawn.
-func (r *Region) termIn(number uint64, primary string, lineage []byte) terms.Term {
-	return r.view(r.standing.Load()).Readable(terms.Term{Number: number, Primary: primary, Ancestry: decodeLineage(lineage).Ancestry})
+func termIn(number uint64, primary string, lineage []byte) terms.Term {
+	return terms.Term{Number: number, Primary: primary, Ancestry: decodeLineage(lineage).Ancestry}
 }
 
 // yield is the primary's side of takeOver. It may be repeated.
@@ -229,12 +250,12 @@ func (r *Region) hearEveryGateway(ctx context.Context) error {
 	return err
 }
 
-// open ends a term in which this region follows, or is stopped, and begins its own.
-func (r *Region) open(ctx context.Context, term uint64) error {
+// open ends a term in which this region follows, or is stopped, and begins its own. Its first step is Record.Open or Record.Force.
+func (r *Region) open(ctx context.Context, term uint64, first func(*terms.Record)) error {
 	var yielded bool
 	err := r.change(ctx, during(term, func(own *terms.Record) {
 		yielded = own.Phase == terms.Draining
-		own.Open(r.draw())
+		first(own)
 	}))
 	if err == nil && !yielded {
 		err = wake.After(ctx, link.LeaseLasts+link.HelloEvery) // The margin is for clocks that run at different rates.

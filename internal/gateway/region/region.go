@@ -11,7 +11,7 @@
 // The files:
 //
 //	standing.go   stores who is the primary, and lease.go says whether it may serve; members.go and rights.go are the shared tables
-//	hello.go      greets the other regions, and serve.go answers them
+//	hello.go      greets the other regions, and serve.go answers them; rejoin.go brings back one that has forgotten them
 //	promote.go    changes the primary; calloff.go gives up on that, rivals.go chooses between two, and webhooks.go hands over calls
 //	clients.go    decides who answers Git; current.go makes a read current, relay.go passes the rest on, and pass.go the API's calls
 //	writes.go     fences writes
@@ -65,9 +65,13 @@ type Region struct {
 	// standing is nil in a cluster that has never had another region.
 	standing atomic.Pointer[standing]
 	changed  wake.Broadcast
-	// mu guards news, and orders the changes of standing.
+	// mu guards news and rejoined, and orders the changes of standing.
 	mu   sync.Mutex
 	news terms.News
+	// rejoined is set if another region has reminded this one of who it is. It stands in until control has a record.
+	rejoined terms.Record
+	// stopping is set once the gateway has been asked to stop. Its greetings then send followers to its peers.
+	stopping atomic.Bool
 	// level returns the cluster's.
 	level func() uint32
 

@@ -15,9 +15,6 @@ import (
 
 // rivalTerms returns the rivals of this region's term that a region leads or follows, as far as this gateway has heard.
 func (r *Region) rivalTerms(s *standing, region string) (rivals []terms.Term, _ error) {
-	if !r.keepsAncestry() {
-		return nil, conflict("--over works only once this cluster's upgrade is finished: run `quorate control finalize`")
-	}
 	if _, refuser := r.obstacles(); refuser != "" {
 		return nil, conflict("nothing has changed, as %s has removed this region or the primary that it follows, or does not know it, "+
 			"and so would not follow it: see `quorate status`", refuser)
@@ -52,18 +49,18 @@ func (r *Region) overrule(ctx context.Context, region string) error {
 		r.peers.Hurry()
 		return err
 	}
-	return r.open(ctx, s.Term)
+	return r.open(ctx, s.Term, (*terms.Record).Open)
 }
 
-// checkServes fails if a rival has stopped a region that has become the primary, or, if it must serve, if anything has.
-func (r *Region) checkServes(ctx context.Context, mustServe bool) error {
+// checkServes fails if another region keeps one that has become the primary from serving.
+func (r *Region) checkServes(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*link.OutOfReachAfter) // A rival that is not serving either has yet to be heard again.
 	defer cancel()
 	s, _ := r.await(ctx, func(s *standing) bool { return s.stopped || r.rivalOf(s) == "" })
 	if rival := r.rivalOf(s); rival != "" {
 		problem := r.rivalProblem(s, rival)
 		return conflict("%s. %s", problem.What, problem.Do)
-	} else if refusal := r.refusal(s); refusal != nil && mustServe { // The promotion is stored, so its outcome is known.
+	} else if refusal := r.refusal(s); refusal != nil { // The promotion is stored, so its outcome is known.
 		return conflict("this region is the primary of its own term, but it refuses clients: %v. See `quorate status`", refusal)
 	}
 	return nil

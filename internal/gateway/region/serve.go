@@ -38,9 +38,12 @@ func (r *Region) serve(w http.ResponseWriter, call *http.Request) error {
 	defer held.Release()
 	link.Charge(call, &held, r.Memory.Limit()/2)
 	switch {
-	case verb == "hello" && s != nil:
+	case verb == "hello":
 		call.Body = http.MaxBytesReader(nil, call.Body, maxHelloBytes)
 		err := link.Reply(w, call, func(_ context.Context, theirs *regionpb.Hello) (*regionpb.Hello, error) {
+			if s == nil && !r.rejoin(theirs) {
+				return nil, errNoMember
+			}
 			return r.answerHello(secret, theirs)
 		})
 		if err != nil && from == "" && !errors.Is(err, admission.ErrBusy) {
@@ -49,6 +52,8 @@ func (r *Region) serve(w http.ResponseWriter, call *http.Request) error {
 		return err
 	case from == "":
 		return errNoMember
+	case isOutdated(r.lastWordOf(from).hello):
+		return link.ErrOutdated
 	case verb == "decline":
 		return link.Reply(w, call, func(ctx context.Context, q *regionpb.Yield) (*regionpb.Yield, error) {
 			return r.decline(ctx, from, term, q)

@@ -14,7 +14,6 @@ import (
 	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/gateway/region/terms"
-	"quorate/internal/protocol"
 )
 
 const (
@@ -31,8 +30,8 @@ type standing struct {
 	members map[string]types.Member
 	// needsLease says that another region could be promoted, even if only because it has not heard of its removal.
 	needsLease bool
-	// stopped says that a rival keeps this primary from serving.
-	stopped bool
+	// stopped says that a rival keeps this primary from serving, and refused that a removal does.
+	stopped, refused bool
 }
 
 func (s *standing) membership(region string) terms.Membership {
@@ -57,6 +56,9 @@ func (r *Region) restate() {
 func (r *Region) restateLocked() {
 	own := r.storedRecord()
 	if own.Self == "" {
+		own = r.rejoined
+	}
+	if own.Self == "" {
 		return
 	}
 	s := &standing{Record: own.After(r.news), members: r.members.All()}
@@ -68,7 +70,8 @@ func (r *Region) restateLocked() {
 	for name, m := range s.members {
 		s.needsLease = s.needsLease || name != s.Self && len(m.Prefixes) == 0 && (!m.Removed || len(m.URLs) > 0)
 	}
-	s.stopped = terms.View{Record: s.Record, Membership: s.membership}.IsStopped()
+	view := terms.View{Record: s.Record, Membership: s.membership}
+	s.stopped, s.refused = view.IsStopped(), view.IsRefused()
 	r.standing.Store(s)
 	r.changed.Fire()
 }
@@ -83,6 +86,9 @@ func (r *Region) hear(news terms.News) {
 		return
 	case after.Term != s.Term:
 		slog.Warn("another region has been promoted, and this one follows it", "primary", after.Primary)
+	case after.RefusedBy != "" && after.RefusedBy != s.RefusedBy:
+		slog.Error("another region has removed this one, or the one that it took over from, so this one refuses clients",
+			"region", after.RefusedBy)
 	case after.Stop.Rival.Primary != "":
 		slog.Error("another region was promoted without knowing of this one's promotion, so this one refuses clients",
 			"rival", after.Stop.Rival.Primary)
@@ -105,6 +111,20 @@ func (s *standing) isRefusedAfter(answer *regionpb.Hello) bool {
 	return answer.GetRemoved() || s.Refused && answer.GetRefuses()
 }
 
+// isRefusedNow is Record.Refused as of the last greetings. While the primary is silent, its other followers speak for it.
+func (r *Region) isRefusedNow(s *standing) bool {
+	if said := r.lastWordOf(s.Primary); link.Age(said.at) < link.LookLasts {
+		return s.isRefusedAfter(said.hello)
+	}
+	for name, m := range s.members {
+		if said := r.lastWordOf(name); !m.Removed && said.hello.GetRemoved() && said.term.Primary == s.Primary &&
+			link.Age(said.at) < link.LookLasts {
+			return true
+		}
+	}
+	return s.Refused
+}
+
 // maintain starts the work that the standing calls for, until the gateway's life ends.
 func (r *Region) maintain() {
 	for unfinishedSince := time.Now(); wake.After(r.life, link.HelloEvery/5) == nil; {
@@ -113,10 +133,9 @@ func (r *Region) maintain() {
 			r.start("storing the primary", r.storePrimary)
 		}
 		if s.leads() && s.Phase == terms.Opening { // The gateway that took `promote --over` may have stopped.
-			r.start("opening", func(ctx context.Context) error { return r.open(ctx, s.Term) })
+			r.start("opening", func(ctx context.Context) error { return r.open(ctx, s.Term, (*terms.Record).Open) })
 		}
-		said := r.lastWordOf(s.Primary)
-		if refused := s.isRefusedAfter(said.hello); !s.leads() && link.Age(said.at) < link.LookLasts && refused != s.Refused {
+		if refused := r.isRefusedNow(s); !s.leads() && refused != s.Refused {
 			r.start("storing a removal", func(ctx context.Context) error {
 				return r.change(ctx, during(s.Term, func(own *terms.Record) { own.Refused = refused }))
 			})
@@ -135,8 +154,16 @@ func (r *Region) maintain() {
 // storePrimary puts what this gateway has heard in force at all of them. Only then does the fencing end.
 func (r *Region) storePrimary(ctx context.Context) error {
 	var inForce terms.Record
-	if err := r.change(ctx, func(own *terms.Record) error { inForce = *own; return nil }); err != nil || !inForce.Fencing {
+	if err := r.change(ctx, func(own *terms.Record) error { inForce = *own; return nil }); err != nil {
 		return err
+	}
+	r.mu.Lock()
+	if r.news.Refusal.By == inForce.RefusedBy {
+		r.news.Refusal = terms.Refusal{}
+	}
+	r.mu.Unlock()
+	if !inForce.Fencing {
+		return nil
 	}
 	return r.changeSoon(ctx, inForce.Term, func(own *terms.Record) { own.Fencing = false })
 }
@@ -244,22 +271,15 @@ func (r *Region) confirmed() (*standing, error) {
 	return r.standing.Load(), nil
 }
 
-// keepsAncestry is false while a gateway of release 0.7.0 may rewrite the record, and so drop what it does not know.
-func (r *Region) keepsAncestry() bool { return r.level() >= protocol.Level13 }
-
 // draw returns what a new term needs.
 func (r *Region) draw() terms.Draw {
-	d := terms.Draw{NowMs: uint64(time.Now().UnixMilli())}
-	if r.keepsAncestry() {
-		d.ID = rand.Uint64() | 1<<63 // It is never zero.
-	}
-	return d
+	return terms.Draw{NowMs: uint64(time.Now().UnixMilli()), ID: rand.Uint64() | 1<<63} // The id is never zero.
 }
 
 // view returns what this gateway goes by in a standing.
 func (r *Region) view(s *standing) terms.View {
 	return terms.View{
-		Record: s.Record, Membership: s.membership, KeepsAncestry: r.keepsAncestry(),
+		Record: s.Record, Membership: s.membership,
 		LastTerm: func(region string) terms.Term { return r.lastWordOf(region).term }, HeardBar: r.heardBar(s),
 		HasLease: r.hasLease(s) && !r.Access.InDoubt(), PrimaryServes: r.roleOfPrimary(s) == terms.Serving,
 	}

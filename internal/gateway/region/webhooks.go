@@ -78,7 +78,7 @@ func (r *Region) openDrained(ctx context.Context, term uint64) error {
 			return err
 		}
 	}
-	return r.openWith(ctx, term, backlog.Checkpoint)
+	return r.openWith(ctx, term, backlog.Checkpoint, (*terms.Record).Open)
 }
 
 // openForced is open for a region that goes on without its primary.
@@ -86,11 +86,11 @@ func (r *Region) openForced(ctx context.Context, term uint64) error {
 	if err := r.changeSoon(ctx, term, func(own *terms.Record) { own.Forced = term }); err != nil {
 		return err
 	}
-	return r.openWith(ctx, term, "")
+	return r.openWith(ctx, term, "", func(own *terms.Record) { own.Force(r.draw()) })
 }
 
 // openWith is open, after which the cluster's webhook hears of a backlog and of what follows.
-func (r *Region) openWith(ctx context.Context, term uint64, backlog string) error {
+func (r *Region) openWith(ctx context.Context, term uint64, backlog string, first func(*terms.Record)) error {
 	s := r.standing.Load()
 	if neverStopped := r.callsWebhook(s) && backlog == ""; !neverStopped && s.Phase != terms.Opening {
 		stillFollows := func() error {
@@ -104,7 +104,7 @@ func (r *Region) openWith(ctx context.Context, term uint64, backlog string) erro
 			return err
 		}
 	}
-	return r.open(ctx, term)
+	return r.open(ctx, term, first)
 }
 
 // BacklogTerm is feed.ClusterHooks.BacklogTerm.

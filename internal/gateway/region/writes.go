@@ -107,7 +107,7 @@ func isOwnBusiness(repo string, push *pb.Push) bool {
 // confirm returns nil if a write that has been committed at a position may be acknowledged.
 // The next primary copies to the feed's end only once every gateway knows of it. So if this one does not, the write will cross.
 func (r *Region) confirm(before *standing, repo string, shown uint64) error {
-	goesOn := func(now *standing) bool { return now.leads() && (before == nil || now.Term == before.Term) }
+	goesOn := func(now *standing) bool { return now.leads() && (before == nil || now.HasLedSince(before.Term)) }
 	if now, err := r.confirmed(); err != nil || goesOn(now) && r.isServing(now) {
 		return err
 	}

@@ -15,7 +15,9 @@ import (
 	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/request"
 	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
 	"quorate/internal/services/feed"
+	"quorate/internal/services/inspect"
 )
 
 // join gives a region the gateway's parts, and puts it in front of Git's services.
@@ -24,6 +26,7 @@ func (g *parts) join(r *region.Region, cluster router.Cluster, hooks *feed.Clust
 		Parts: copying.Parts{
 			Cluster: cluster, Transfers: g.Transfers, Lister: g.Reads, Pushes: g.pushes, Memory: g.memory,
 			Feed: hooks.Feed, Hooks: hooks, Catalog: rest,
+			Nodes: copying.Nodes{Runs: g.askRuns, WithoutMajority: g.withoutMajority},
 		},
 		Access:        g.Access,
 		Outage:        func() (uint32, uint32) { return g.outage(math.MaxUint32, g.answers) },
@@ -37,6 +40,22 @@ func (g *parts) join(r *region.Region, cluster router.Cluster, hooks *feed.Clust
 	g.lfs.PassOn = func(c *lfs.Call, writes bool) (bool, error) { return g.passOnLFS(r, c, writes) }
 	g.services = r.Services(g.services)
 	g.http.Services = g.services
+}
+
+// askRuns is copying.Nodes.Runs.
+func (g *parts) askRuns() map[string]uint64 {
+	asked, runs := &round{said: map[string]inspect.Condition{}}, map[string]uint64{}
+	g.ask(asked)
+	for node, condition := range asked.said {
+		runs[node] = condition.Run
+	}
+	return runs
+}
+
+// withoutMajority is copying.Nodes.WithoutMajority.
+func (g *parts) withoutMajority(has func(node string) bool) uint32 {
+	down, _ := g.outage(math.MaxUint32, func(_ uint32, m *pb.Member) bool { return has(m.Node) })
+	return down
 }
 
 // serveLink answers another region.

@@ -192,5 +192,9 @@ func (rs *routes) unready(h *endpoints, all bool, quorums func(all bool) error) 
 	if h.parts.Access.InDoubt() {
 		return gateway.ErrRightsInDoubt.Error()
 	}
+	// A load balancer must keep such a region's gateways, as the other regions' greetings and the operator's commands go through it.
+	if err := h.region.Unready(); all && err != nil {
+		return err.Error()
+	}
 	return ""
 }

@@ -24,11 +24,12 @@ const (
 // stop gives load balancers notice, then refuses new conversations, and returns once the others have ended or had their time.
 func (rs *routes) stop(server *httploop.Server, times config.Stop) {
 	rs.stopping.Store(true)
-	g := rs.endpoints.Load().parts
+	g, notice := rs.endpoints.Load().parts, rs.endpoints.Load().region.GiveNotice()
 	if probed := rs.probedAt.Load(); g.Config.BehindProxy || probed != nil && time.Since(*probed) < probeMemory {
 		slog.Info("stopping: /readyz fails, and requests are still served", "for", times.Notice)
-		time.Sleep(times.Notice.Duration)
+		notice = max(notice, times.Notice.Duration)
 	}
+	time.Sleep(notice)
 	// These fetches may have ended long ago, so the wait for them refuses nobody.
 	for end := time.Now().Add(min(githttp.RequestGap, times.Drain.Duration)); rs.connections.MayBeFetching() && time.Now().Before(end); {
 		time.Sleep(drainPoll)

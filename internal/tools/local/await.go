@@ -79,7 +79,8 @@ func (l *launch) ready(ctx context.Context) error {
 // nodesAnswer waits only briefly for groups that may need an operator, whose commands need the cluster to be running.
 func (l *launch) nodesAnswer(ctx context.Context, gateway *client.Client) error {
 	err := gateway.Ready(ctx)
-	if err == nil || !strings.Contains(err.Error(), types.NodesCannotServe) && !strings.Contains(err.Error(), types.RightsInDoubt) {
+	says := func(reason string) bool { return strings.Contains(err.Error(), reason) }
+	if err == nil || !slices.ContainsFunc([]string{types.NodesCannotServe, types.RightsInDoubt, types.RegionCannotServe}, says) {
 		l.refusing = nil
 		return err
 	}

@@ -89,6 +89,9 @@ func (cp *Copier) resetPast(ctx context.Context, theirs *regionpb.Summary) error
 	}
 	tombstone := uncrossed(theirs.Generation, time.Now().UnixMilli())
 	tombstone.Origin = &pb.Origin{Follows: true}
+	if name := nameIn(theirs); name != repo { // Webhooks have heard of it by that name. A tombstone holds none, so it stays free.
+		tombstone.Naming = &pb.Naming{Count: 1, Name: name}
+	}
 	if err = c.commit(&pb.Push{Op: pb.Op_OP_CONFIGURE, Meta: tombstone}, nil); err == nil || errors.Is(err, errMoved) {
 		_, err = cp.adopt(ctx, repo, least)
 	}

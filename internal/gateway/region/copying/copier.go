@@ -8,9 +8,11 @@
 // The files:
 //
 //	shards.go     shares the feed among a follower's gateways; sweep.go compares everything, and current.go makes one read current
+//	restarts.go   notices that the follower's own nodes may have lost what it has copied
 //	copy.go       copies one repository; fork.go starts one from a relative
 //	meta.go       what a copy stores; pack.go brings its objects, replaced.go its former values, and carried.go its keys and events
 //	crossed.go    proves that the primary has what a follower has, by marks.go; unsent.go keeps what never crossed
+//	owners.go     discards a copy that has what is another owner's
 //	source.go     answers a follower, with delta.go if little has changed
 //	adopt.go      keeps positions rising after a switch
 package copying
@@ -71,6 +73,7 @@ type Parts struct {
 	Feed      *feed.Reader
 	Hooks     *feed.ClusterHooks
 	Catalog   Catalog
+	Nodes     Nodes
 }
 
 // Copier is one gateway's part in copying. It is safe for concurrent use.
@@ -87,13 +90,15 @@ type Copier struct {
 	// changed is fired when crew changes.
 	changed *wake.Broadcast
 	crew    atomic.Pointer[crew]
+	epochs  epochs
 	// wanted has the repositories that readers await, and bringing the families whose large packs are on their way.
 	wanted, bringing tally
 	// claimed has the next post made early.
 	claimed, largePacks chan struct{}
 
-	peeks  flights.Group[*regionpb.Summary]
-	copies flights.Group[struct{}]
+	peeks    flights.Group[*regionpb.Summary]
+	copies   flights.Group[struct{}]
+	searches flights.Group[[]string]
 }
 
 // New returns a Copier that works until life ends. It fires the peers' Changed whenever its progress may have changed.

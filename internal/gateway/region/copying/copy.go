@@ -33,8 +33,16 @@ const (
 	pusher = types.RegionPusher
 )
 
-// Sync brings a repository to a state that the primary had after the call.
+// Sync brings a repository to a state that the primary had after the call, or discards it if it has left this follower's prefixes.
 func (cp *Copier) Sync(ctx context.Context, repo string) error {
+	if err := cp.sync(ctx, repo); !errors.Is(err, ErrOutside) {
+		return err
+	}
+	return nil
+}
+
+// sync is Sync for a reader, who must learn of ErrOutside.
+func (cp *Copier) sync(ctx context.Context, repo string) error {
 	repo = strings.Clone(repo) // The work outlasts its request.
 	_, err := cp.copies.Do(ctx, repo, func() (_ struct{}, err error) {
 		for range maxTries {
@@ -101,12 +109,17 @@ func (cp *Copier) copyOnce(ctx context.Context, repo string) (err error) {
 	if err := c.askSource(); err != nil {
 		return err
 	}
-	if err := cp.Region.MatchRights(ctx, c.source.Rights); err != nil || c.source.State == nil {
+	if err := cp.Region.MatchRights(ctx, c.source.Rights); err != nil {
 		return err
 	}
 	c.past, c.owedFrom = protocol.PastOf(c.source.State).Moved(c.own.Primary, c.own.Self), uint64(protocol.OwedFrom(c.source.State))
+	if isOutside(cp.Region.Self().Prefixes, c.source.Summary) {
+		return cmp.Or(c.letGo(), ErrOutside)
+	} else if c.source.State == nil {
+		return nil
+	}
 	c.inherit()
-	for _, step := range []func() error{c.copyAlias, c.fetchRewinds, c.keepUnsent, c.purge, c.create, c.copyEarlier, c.copyRows, c.copyState} {
+	for _, step := range []func() error{c.copyAlias, c.fetchRewinds, c.setAside, c.purge, c.create, c.copyEarlier, c.copyRows, c.copyState} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -180,7 +193,7 @@ func (c *attempt) askChanges(since *pb.State, answer *regionpb.Changes) error {
 }
 
 func (c *attempt) askChangesWith(have *regionpb.Summary, past protocol.Past, answer *regionpb.Changes) error {
-	q := &regionpb.ChangesRequest{Have: have, Past: past, PagesRewinds: true}
+	q := &regionpb.ChangesRequest{Have: have, Past: past, PagesRewinds: true, Prefixes: c.Region.Self().Prefixes}
 	return c.Peers.Ask(c.ctx, c.own, "changes", c.repo, q, answer)
 }
 

@@ -142,7 +142,7 @@ func TestAnUnsentForkIsTakenUpOnlyForItsOwnReferences(t *testing.T) {
 		c.Copier, c.ctx, c.place.Repo, cluster.of[c.repo] = &Copier{Parts: &Parts{Cluster: cluster}}, t.Context(), c.repo, c.local
 		fork, err := c.unsentFork()
 		require.NoError(t, err)
-		cluster.of[fork.repo] = &pb.State{Position: 1, Meta: c.unsentMeta(0, 0)}
+		cluster.of[fork.repo] = &pb.State{Position: 1, Meta: c.unsentMeta(0)}
 		return fork.repo
 	}
 	require.Equal(t, []string{"app~unsent@2", "app~unsent@3", "app~unsent@2"}, []string{begin("one"), begin("other"), begin("one")})

@@ -3,6 +3,7 @@ package copying
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"quorate/internal/base/wake"
@@ -20,25 +21,35 @@ const (
 )
 
 // CatchUp leaves the copying to one gateway, so that the objects cross once however many have readers.
+// It fails with ErrOutside for a repository that this follower may not have.
 func (cp *Copier) CatchUp(ctx context.Context, s *terms.Record, repo string) error {
 	owner := cp.crew.Load().ownerOf(repo)
 	owns := owner == "" || owner == cp.config.Name
 	if owns && !cp.bringing.has(protocol.FamilyOf(repo)) { // A large pack outwaits a broken link, which a reader must not.
-		return cp.Sync(ctx, repo)
+		return cp.sync(ctx, repo)
 	}
 	source, err := cp.Peek(ctx, repo)
 	if err != nil {
 		return err
-	} else if owns {
-		return cp.Sync(ctx, repo)
+	} else if owns || isOutside(cp.Region.Self().Prefixes, source) {
+		return cp.sync(ctx, repo)
 	}
 	for began, pause := time.Now(), firstLook; ; pause = min(pause*3/2, lastLook) {
-		state, _, err := router.Current(ctx, cp.Cluster, repo)
-		if copied := summarize(repo, state); err != nil || isSame(copied, source) || HasCrossed(copied, s.Term, source.Shown) && source.Generation != 0 {
+		state, place, err := router.Current(ctx, cp.Cluster, repo)
+		copied := summarize(repo, state)
+		if err != nil || isSame(copied, source) {
 			return err
 		}
+		// A copy that is further on may have passed that state, or may be of a history that a snapshot of the primary has undone.
+		if HasCrossed(copied, s.Term, source.Shown) && source.Generation != 0 {
+			wanted := markOf(source)
+			if marks, err := cp.marksBeside(ctx, contents{state: state, place: place}, wanted); err == nil && slices.ContainsFunc(marks, wanted.EqualVT) {
+				return nil
+			}
+			return cp.sync(ctx, repo)
+		}
 		if c := cp.crew.Load(); c == nil || time.Since(began) > ownersTurn && !c.isCopying(protocol.FamilyOf(repo)) {
-			return cp.Sync(ctx, repo)
+			return cp.sync(ctx, repo)
 		}
 		done := cp.wanted.add(repo)
 		err = wake.After(ctx, pause)

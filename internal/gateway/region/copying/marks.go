@@ -75,7 +75,6 @@ func marksIn(state *pb.State, entry *pb.Entry) (marks []*pb.Mark) {
 
 // findCopy says whether this region's history has a follower's state, or another at that position of that timeline. It may be unable to tell.
 func (cp *Copier) findCopy(ctx context.Context, answer *regionpb.Changes, now contents, q *regionpb.ChangesRequest) error {
-	answer.KeepsMarks = true
 	wanted := markOf(q.Have)
 	marks, err := cp.marksBeside(ctx, now, wanted)
 	answer.Found = slices.ContainsFunc(marks, wanted.EqualVT)
@@ -169,7 +168,7 @@ func (cp *Copier) lastMarks(ctx context.Context, now contents, through, since ui
 
 // takeMarks returns those for a write of a Meta. They go with the one that reaches the primary's references, as none may come early.
 func (c *attempt) takeMarks(meta *pb.Meta) (marks []*pb.Mark) {
-	if len(c.source.GetMarks()) > 0 && len(meta.Origin.GetDigest()) > 0 && c.Region.Self().MayLead() {
+	if len(c.source.GetMarks()) > 0 && len(meta.Origin.GetDigest()) > 0 {
 		marks, c.source.Marks = c.source.Marks, nil
 	}
 	return marks

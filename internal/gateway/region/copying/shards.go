@@ -47,7 +47,7 @@ type gatewayPost struct {
 // shardPost is how far a shard has come.
 type shardPost struct {
 	Term uint64 `json:"term"`
-	// Reopenings changes when this region goes on without some of its own entries. All must then be compared again.
+	// Reopenings changes when this region goes on without some of its own entries, or may have lost some. All must then be compared again.
 	Reopenings uint64 `json:"reopenings,omitempty"`
 	changes.Progress
 	// Drained says that it has all that a primary which has yielded ever acknowledged.
@@ -64,6 +64,8 @@ type crew struct {
 	shards []shardPost
 	// copying has the families whose large packs are on their way to other gateways.
 	copying map[string]bool
+	// unconfirmed says that the nodes have yet to show that the shards' checkpoints still hold.
+	unconfirmed bool
 	// posted is when this gateway made the post that went with this reading.
 	posted time.Time
 }
@@ -83,6 +85,8 @@ type following struct {
 	own        *terms.Record
 	since      time.Time
 	reopenings uint64
+	// drainedAt is when this gateway first saw that every shard was drained.
+	drainedAt time.Time
 	// seen has each gateway's last post, and when this one first saw it.
 	seen   map[string]sighting
 	shards map[string]*shard
@@ -93,7 +97,7 @@ type sighting struct {
 	at       time.Time
 }
 
-// Follow copies until ctx ends, or one of this region's groups is reopened.
+// Follow copies until ctx ends, or this region may have lost some of its copies.
 // While control is down, the gateway goes on with the shards that it has. One gateway calls drained, again and again, once
 // the region may open.
 func (cp *Copier) Follow(ctx context.Context, s *terms.Record, drained func()) {
@@ -101,7 +105,9 @@ func (cp *Copier) Follow(ctx context.Context, s *terms.Record, drained func()) {
 	defer cp.changed.Fire()
 	defer cp.crew.Store(nil)
 	var posted map[string]clustermap.Post
-	for f.reopenings = cp.control.View().ReopeningRanks(); ctx.Err() == nil && f.reopenings == cp.control.View().ReopeningRanks(); f.rest(ctx) {
+	lookNow := make(chan struct{}, 1)
+	go cp.watchNodes(ctx, cp.lookAtNodes(ctx), lookNow)
+	for f.reopenings = cp.losses(); ctx.Err() == nil && f.reopenings == cp.losses(); f.rest(ctx) {
 		began, posts := time.Now(), f.posts()
 		if now, err := cp.control.Board(ctx, board, posts); err == nil {
 			posted = now
@@ -112,14 +118,35 @@ func (cp *Copier) Follow(ctx context.Context, s *terms.Record, drained func()) {
 			posted[key] = clustermap.Post{Value: value, Revision: time.Now().UnixNano()}
 		}
 		c := f.read(ctx, posted)
-		c.posted = began
+		_, confirmed := cp.epochs.present()
+		c.posted, c.unconfirmed = began, confirmed.Before(f.since)
 		f.takeShards(ctx, c)
 		cp.crew.Store(c)
 		cp.changed.Fire()
-		if now := cp.Region.Own(); c.owners[0] == cp.config.Name && (now.Phase == terms.Opening || now.Phase == terms.Draining && c.isDrained()) {
+		if now := cp.Region.Own(); c.owners[0] == cp.config.Name && f.mayOpen(now.Phase, c, lookNow) {
 			drained()
 		}
 	}
+}
+
+// losses changes whenever this region may have lost some of its own entries.
+func (cp *Copier) losses() uint64 {
+	id, _ := cp.epochs.present()
+	return cp.control.View().ReopeningRanks() + id
+}
+
+// mayOpen reports whether the region is opening already, or has drained its primary and its nodes have since shown that they lost nothing.
+func (f *following) mayOpen(phase terms.Phase, c *crew, lookNow chan struct{}) bool {
+	if phase != terms.Draining || !c.isDrained() {
+		f.drainedAt = time.Time{}
+		return phase == terms.Opening
+	}
+	if f.drainedAt.IsZero() {
+		f.drainedAt = time.Now()
+		wake.Signal(lookNow)
+	}
+	_, confirmed := f.epochs.present()
+	return confirmed.After(f.drainedAt) && f.reopenings == f.losses()
 }
 
 func (f *following) rest(ctx context.Context) {
@@ -302,7 +329,7 @@ func (cp *Copier) Progress(term uint64) *types.CopyProgress {
 	if c == nil || c.term != term {
 		return &types.CopyProgress{Comparing: true, LagUnknown: true}
 	}
-	p, now := new(types.CopyProgress), time.Now()
+	p, now := &types.CopyProgress{LagUnknown: c.unconfirmed}, time.Now()
 	for _, shard := range c.shards {
 		p.LagUnknown = p.LagUnknown || shard.Comparing || shard.AsOf.IsZero()
 		if shard.AsOf.IsZero() {

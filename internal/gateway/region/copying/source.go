@@ -51,15 +51,13 @@ func (cp *Copier) answerFeed(ctx context.Context, q *regionpb.FeedRequest) (_ *r
 
 func (cp *Copier) answerChanges(ctx context.Context, q *regionpb.ChangesRequest) (*regionpb.Changes, error) {
 	have, repo := q.Have, q.Have.GetRepo()
-	if !q.Peek && !q.PagesRewinds { // No greeting tells release 0.7.0 from earlier ones, but this does.
-		return nil, link.ErrOutdated
-	}
 	if err := protocol.ValidRepoName(repo); err != nil {
 		return nil, err
 	}
 	state, place, err := router.Current(ctx, cp.Cluster, repo)
 	answer := &regionpb.Changes{Summary: summarize(repo, state), Rights: cp.Region.RightsSum()}
-	if err != nil || q.Peek || isSame(have, answer.Summary) {
+	outside := isOutside(q.Prefixes, answer.Summary)
+	if err != nil || q.Peek || isSame(have, answer.Summary) || outside && have.StorageId == 0 {
 		return answer, err
 	}
 	if have.Shown > answer.Summary.Shown && cp.Region.Leads() && (!protocol.SameDigest(have.Digest, state.GetDigest()) || hasAdopted(cp.Region.Own(), repo, state)) {
@@ -75,6 +73,9 @@ func (cp *Copier) answerChanges(ctx context.Context, q *regionpb.ChangesRequest)
 	answer.State, answer.Summary = cmp.Or(now.state, &pb.State{}), summarize(repo, now.state)
 	if err := cp.findCarried(ctx, answer, now, have.Origin.GetCarriedTo()); err != nil {
 		return nil, err
+	}
+	if isOutside(q.Prefixes, answer.Summary) { // The follower must only learn whether it may discard its copy.
+		return answer, cp.findCopy(ctx, answer, now, q)
 	}
 	if have.StorageId != answer.Summary.StorageId {
 		have = &regionpb.Summary{}

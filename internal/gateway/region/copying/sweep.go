@@ -3,6 +3,7 @@ package copying
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 
 	"quorate/internal/api/types"
@@ -52,7 +53,9 @@ func (cp *Copier) sweep(ctx context.Context, s *terms.Record, scope *regionpb.Sc
 	ours := func(q *regionpb.ListRequest) (*regionpb.ListPage, error) { return cp.listPage(ctx, q) }
 	theirs := func(q *regionpb.ListRequest) (*regionpb.ListPage, error) {
 		page := new(regionpb.ListPage)
-		return page, cp.Peers.Ask(ctx, s, "list", q.After, q, page)
+		err := cp.Peers.Ask(ctx, s, "list", q.After, q, page)
+		page.Repos = slices.DeleteFunc(page.Repos, func(source *regionpb.Summary) bool { return isOutside(scope.Prefixes, source) })
+		return page, err
 	}
 	prefixes := scope.Prefixes
 	if len(prefixes) == 0 {

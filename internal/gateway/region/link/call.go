@@ -47,7 +47,8 @@ var ErrCutOff = fmt.Errorf("%w: this follower cannot reach its primary region", 
 
 // ErrOutdated refuses a region that this release does not work with.
 var ErrOutdated error = types.Errorf(http.StatusConflict,
-	"one of the two regions is older than release 0.7.0: upgrade it to that release, and run `quorate control finalize` there")
+	"one of the two regions runs a release before 0.8.0, or has not finished its upgrade to that: "+
+		"upgrade it to 0.8.0 (32f0088c), and run `quorate control finalize` there")
 
 // ErrSwitching refuses what was meant for a term that has ended, or has not begun.
 var ErrSwitching = fmt.Errorf("%w: the primary region is changing, try again shortly", admission.ErrBusy)

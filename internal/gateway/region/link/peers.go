@@ -60,6 +60,8 @@ type Address struct {
 	hurry chan struct{}
 	// GroupsDown is how many of its own groups the gateway there last said that it cannot reach.
 	GroupsDown atomic.Uint32
+	// Stopping says that it has given notice, and will soon turn requests away.
+	Stopping atomic.Bool
 	// err is why the last greeting, or a call since, failed.
 	err error
 	// began and ended are the times of the last greeting, and worked that of the last one that succeeded.
@@ -172,13 +174,18 @@ func (ps *Peers) note(a *Address, began time.Time, err error) {
 
 // choose returns an address of a region that works, or nil. A key keeps to one, whose caches then serve it.
 // A gateway answers greetings even when it is cut off from its nodes, so only those count that reach the most groups.
+// Among those, one that is stopping is the last resort.
 func (ps *Peers) choose(region, key string) *Address {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	var working []*Address
 	fewest := uint32(math.MaxUint32)
 	for _, a := range ps.all {
-		switch down := a.GroupsDown.Load(); {
+		down := 2 * a.GroupsDown.Load()
+		if a.Stopping.Load() {
+			down++
+		}
+		switch {
 		case a.Region != region || a.err != nil:
 		case down < fewest:
 			working, fewest = append(working[:0], a), down

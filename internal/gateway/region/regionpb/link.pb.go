@@ -52,7 +52,11 @@ type Hello struct {
 	// The term's ancestry and, if the sender is its primary, whether that is serving, as JSON.
 	Lineage []byte `protobuf:"bytes,14,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The authorities that a follower's gateway trusts, in PEM, if its row of the table of members is behind them.
-	Authorities   []byte `protobuf:"bytes,20,opt,name=authorities,proto3" json:"authorities,omitempty"`
+	Authorities []byte `protobuf:"bytes,20,opt,name=authorities,proto3" json:"authorities,omitempty"`
+	// In an answer to a member, the hash of the sender's secret. It differs from its row's if the sender has had to draw a new one.
+	SecretHash string `protobuf:"bytes,21,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
+	// In an answer, that this gateway is about to stop.
+	Stopping      bool `protobuf:"varint,22,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +194,20 @@ func (x *Hello) GetAuthorities() []byte {
 		return x.Authorities
 	}
 	return nil
+}
+
+func (x *Hello) GetSecretHash() string {
+	if x != nil {
+		return x.SecretHash
+	}
+	return ""
+}
+
+func (x *Hello) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
 }
 
 // Yield has the term that the successor is to begin. In a question, zero asks the primary to give up its term, and any other only whether it has.
@@ -487,8 +505,10 @@ type ChangesRequest struct {
 	Peek bool `protobuf:"varint,2,opt,name=peek,proto3" json:"peek,omitempty"`
 	// The past of what the follower has, as the primary names it.
 	Past []*pb.Ancestor `protobuf:"bytes,3,rep,name=past,proto3" json:"past,omitempty"`
-	// Always set. Without it, 0.7.0 sends a long list of rewinds in one answer.
-	PagesRewinds  bool `protobuf:"varint,4,opt,name=pages_rewinds,json=pagesRewinds,proto3" json:"pages_rewinds,omitempty"`
+	// Always set, as 0.8.0 takes a question without it for one of an earlier release.
+	PagesRewinds bool `protobuf:"varint,4,opt,name=pages_rewinds,json=pagesRewinds,proto3" json:"pages_rewinds,omitempty"`
+	// Those of a follower that has some. If the repository's present name has none of them, the answer has none of its contents.
+	Prefixes      []string `protobuf:"bytes,5,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +571,13 @@ func (x *ChangesRequest) GetPagesRewinds() bool {
 	return false
 }
 
+func (x *ChangesRequest) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
 // Changes takes a copy to the primary's state.
 type Changes struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -582,8 +609,6 @@ type Changes struct {
 	Found bool `protobuf:"varint,15,opt,name=found,proto3" json:"found,omitempty"`
 	// The states that the copy passes over, or the last of them.
 	Marks []*pb.Mark `protobuf:"bytes,16,rep,name=marks,proto3" json:"marks,omitempty"`
-	// Set whenever the copy's state was looked for. Without it, 0.7.0 settles for a weaker proof than a mark.
-	KeepsMarks bool `protobuf:"varint,17,opt,name=keeps_marks,json=keepsMarks,proto3" json:"keeps_marks,omitempty"`
 	// Rewinds has only the first of them, and a RewindsPage asks for the others.
 	MoreRewinds bool `protobuf:"varint,18,opt,name=more_rewinds,json=moreRewinds,proto3" json:"more_rewinds,omitempty"`
 	// Its history has the state that the copy's Origin.carried_to names.
@@ -732,13 +757,6 @@ func (x *Changes) GetMarks() []*pb.Mark {
 		return x.Marks
 	}
 	return nil
-}
-
-func (x *Changes) GetKeepsMarks() bool {
-	if x != nil {
-		return x.KeepsMarks
-	}
-	return false
 }
 
 func (x *Changes) GetMoreRewinds() bool {
@@ -1428,7 +1446,7 @@ var File_internal_gateway_region_regionpb_link_proto protoreflect.FileDescriptor
 
 const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\n" +
-	"+internal/gateway/region/regionpb/link.proto\x12\x0equorate.region\x1a internal/protocol/pb/state.proto\"\x81\x03\n" +
+	"+internal/gateway/region/regionpb/link.proto\x12\x0equorate.region\x1a internal/protocol/pb/state.proto\"\xbe\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1a\n" +
@@ -1446,7 +1464,10 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\aremoved\x18\f \x01(\bR\aremoved\x12\x14\n" +
 	"\x05level\x18\r \x01(\rR\x05level\x12\x18\n" +
 	"\alineage\x18\x0e \x01(\fR\alineage\x12 \n" +
-	"\vauthorities\x18\x14 \x01(\fR\vauthorities\"V\n" +
+	"\vauthorities\x18\x14 \x01(\fR\vauthorities\x12\x1f\n" +
+	"\vsecret_hash\x18\x15 \x01(\tR\n" +
+	"secretHash\x12\x1a\n" +
+	"\bstopping\x18\x16 \x01(\bR\bstopping\"V\n" +
 	"\x05Yield\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vowes_resets\x18\x02 \x01(\bR\n" +
@@ -1471,12 +1492,13 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x06digest\x18\a \x01(\fR\x06digest\x12%\n" +
 	"\x0erewinds_digest\x18\b \x01(\fR\rrewindsDigest\x120\n" +
 	"\x06origin\x18\t \x01(\v2\x18.quorate.protocol.OriginR\x06origin\x120\n" +
-	"\x06naming\x18\x14 \x01(\v2\x18.quorate.protocol.NamingR\x06naming\"\xa6\x01\n" +
+	"\x06naming\x18\x14 \x01(\v2\x18.quorate.protocol.NamingR\x06naming\"\xc2\x01\n" +
 	"\x0eChangesRequest\x12+\n" +
 	"\x04have\x18\x01 \x01(\v2\x17.quorate.region.SummaryR\x04have\x12\x12\n" +
 	"\x04peek\x18\x02 \x01(\bR\x04peek\x12.\n" +
 	"\x04past\x18\x03 \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\x12#\n" +
-	"\rpages_rewinds\x18\x04 \x01(\bR\fpagesRewinds\"\xf0\x05\n" +
+	"\rpages_rewinds\x18\x04 \x01(\bR\fpagesRewinds\x12\x1a\n" +
+	"\bprefixes\x18\x05 \x03(\tR\bprefixes\"\xd5\x05\n" +
 	"\aChanges\x121\n" +
 	"\asummary\x18\x01 \x01(\v2\x17.quorate.region.SummaryR\asummary\x12\x16\n" +
 	"\x06rights\x18\x02 \x01(\x06R\x06rights\x12-\n" +
@@ -1494,11 +1516,9 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\acarried\x18\r \x01(\v2\x17.quorate.region.EntriesR\acarried\x12\x1a\n" +
 	"\bdisowned\x18\x0e \x01(\bR\bdisowned\x12\x14\n" +
 	"\x05found\x18\x0f \x01(\bR\x05found\x12,\n" +
-	"\x05marks\x18\x10 \x03(\v2\x16.quorate.protocol.MarkR\x05marks\x12\x1f\n" +
-	"\vkeeps_marks\x18\x11 \x01(\bR\n" +
-	"keepsMarks\x12!\n" +
+	"\x05marks\x18\x10 \x03(\v2\x16.quorate.protocol.MarkR\x05marks\x12!\n" +
 	"\fmore_rewinds\x18\x12 \x01(\bR\vmoreRewinds\x12#\n" +
-	"\rfound_carried\x18\x13 \x01(\bR\ffoundCarried\"\xd5\x01\n" +
+	"\rfound_carried\x18\x13 \x01(\bR\ffoundCarriedJ\x04\b\x11\x10\x12\"\xd5\x01\n" +
 	"\aEntries\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +

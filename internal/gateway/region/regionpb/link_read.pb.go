@@ -46,6 +46,10 @@ func (m *Hello) ReadFields(r *protoread.Reader) {
 			m.Lineage = r.Bytes()
 		case 20:
 			m.Authorities = r.Bytes()
+		case 21:
+			m.SecretHash = r.Text()
+		case 22:
+			m.Stopping = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -192,6 +196,8 @@ func (m *ChangesRequest) ReadFields(r *protoread.Reader) {
 			r.Leave(outer)
 		case 4:
 			m.PagesRewinds = r.Varint() != 0
+		case 5:
+			m.Prefixes = append(protoread.Room(r, m.Prefixes), r.Text())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -287,8 +293,6 @@ func (m *Changes) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			item.ReadFields(r)
 			r.Leave(outer)
-		case 17:
-			m.KeepsMarks = r.Varint() != 0
 		case 18:
 			m.MoreRewinds = r.Varint() != 0
 		case 19:

@@ -34,6 +34,8 @@ func (m *Hello) CloneVT() *Hello {
 	r.GroupsDown = m.GroupsDown
 	r.Removed = m.Removed
 	r.Level = m.Level
+	r.SecretHash = m.SecretHash
+	r.Stopping = m.Stopping
 	if rhs := m.Primary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -216,6 +218,11 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 		}
 		r.Past = tmpContainer
 	}
+	if rhs := m.Prefixes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Prefixes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -238,7 +245,6 @@ func (m *Changes) CloneVT() *Changes {
 	r.Carried = m.Carried.CloneVT()
 	r.Disowned = m.Disowned
 	r.Found = m.Found
-	r.KeepsMarks = m.KeepsMarks
 	r.MoreRewinds = m.MoreRewinds
 	r.FoundCarried = m.FoundCarried
 	if rhs := m.State; rhs != nil {
@@ -688,6 +694,12 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if string(this.Authorities) != string(that.Authorities) {
 		return false
 	}
+	if this.SecretHash != that.SecretHash {
+		return false
+	}
+	if this.Stopping != that.Stopping {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -876,6 +888,15 @@ func (this *ChangesRequest) EqualVT(that *ChangesRequest) bool {
 	}
 	if this.PagesRewinds != that.PagesRewinds {
 		return false
+	}
+	if len(this.Prefixes) != len(that.Prefixes) {
+		return false
+	}
+	for i, vx := range this.Prefixes {
+		vy := that.Prefixes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1072,9 +1093,6 @@ func (this *Changes) EqualVT(that *Changes) bool {
 				return false
 			}
 		}
-	}
-	if this.KeepsMarks != that.KeepsMarks {
-		return false
 	}
 	if this.MoreRewinds != that.MoreRewinds {
 		return false
@@ -1513,6 +1531,27 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stopping {
+		i--
+		if m.Stopping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if len(m.SecretHash) > 0 {
+		i -= len(m.SecretHash)
+		copy(dAtA[i:], m.SecretHash)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SecretHash)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
 	if len(m.Authorities) > 0 {
 		i -= len(m.Authorities)
 		copy(dAtA[i:], m.Authorities)
@@ -1936,6 +1975,15 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Prefixes) > 0 {
+		for iNdEx := len(m.Prefixes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Prefixes[iNdEx])
+			copy(dAtA[i:], m.Prefixes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Prefixes[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.PagesRewinds {
 		i--
 		if m.PagesRewinds {
@@ -2046,18 +2094,6 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x90
-	}
-	if m.KeepsMarks {
-		i--
-		if m.KeepsMarks {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x88
 	}
 	if len(m.Marks) > 0 {
 		for iNdEx := len(m.Marks) - 1; iNdEx >= 0; iNdEx-- {
@@ -3074,6 +3110,13 @@ func (m *Hello) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.SecretHash)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Stopping {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3221,6 +3264,12 @@ func (m *ChangesRequest) SizeVT() (n int) {
 	if m.PagesRewinds {
 		n += 2
 	}
+	if len(m.Prefixes) > 0 {
+		for _, s := range m.Prefixes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3348,9 +3397,6 @@ func (m *Changes) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.KeepsMarks {
-		n += 3
 	}
 	if m.MoreRewinds {
 		n += 3

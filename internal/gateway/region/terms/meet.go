@@ -5,7 +5,7 @@ import "slices"
 // Role is what a greeting says of the primary that it names.
 type Role string
 
-// The roles. A region below level 13 has no rivals, and release 0.7.0 names no role.
+// The roles.
 const (
 	// Serving is said by a gateway that has a primary's lease, and by a follower that has just heard so from its primary.
 	Serving Role = "serving"
@@ -25,8 +25,8 @@ type Greeting struct {
 	Role    Role
 	// Contests is the rival of a Stop that is mutual.
 	Contests Ancestor
-	// Refuses says that the speaker does not count the listener as a member.
-	Refuses bool
+	// Refuses says that the speaker does not count the listener as a member, and Removed that it once did.
+	Refuses, Removed bool
 	// Bar is set if the speaker, or a region that it has just heard, will not follow the listener's term.
 	Bar Bar
 }
@@ -55,8 +55,6 @@ type View struct {
 	HasWaited bool
 	// PrimaryServes says that this follower's primary has just said that it is serving.
 	PrimaryServes bool
-	// KeepsAncestry says that the region is at level 13.
-	KeepsAncestry bool
 }
 
 // IsStopped reports whether a rival keeps the region from serving. Removing the rival ends that.
@@ -65,7 +63,9 @@ func (v View) IsStopped() bool {
 }
 
 // IsServing reports whether the gateway may answer clients as the primary.
-func (v View) IsServing() bool { return v.Leads() && v.Phase == "" && v.HasLease && !v.IsStopped() }
+func (v View) IsServing() bool {
+	return v.Leads() && v.Phase == "" && v.HasLease && !v.IsStopped() && !v.IsRefused()
+}
 
 // Greeting returns what the gateway says to a region. An answer must be made after the question has been met.
 func (v View) Greeting(to string) Greeting {
@@ -93,16 +93,8 @@ func (v View) Conflicts(t Term) bool {
 	return order == Rival || order == Later && (v.bars(t) || v.mayBeRival(t))
 }
 
-// mayBeRival is for a term that is later only by its number. A region below level 13 passes a rival's on without its ancestry.
+// mayBeRival is for a term that is later only by its number. A region that stored a rival's before level 13 has it without its ancestry.
 func (v View) mayBeRival(t Term) bool { return !t.hasAncestry() && v.Claimed().hasAncestry() }
-
-// Readable returns another region's term as this one may store it.
-func (v View) Readable(t Term) Term {
-	if !v.KeepsAncestry {
-		t.Ancestry = Ancestry{}
-	}
-	return t
-}
 
 // News is what a gateway has heard. It counts from that moment, even while control is down and cannot store it.
 type News struct {
@@ -113,17 +105,21 @@ type News struct {
 	Stop   Stop
 	StopIn uint64
 	// Ended is the rival of the stop before, if that has been removed.
-	Ended Ancestor
+	Ended   Ancestor
+	Refusal Refusal
 }
 
 // IsEmpty reports whether nothing was heard.
-func (n News) IsEmpty() bool { return len(n.Terms) == 0 && !n.Stop.isSet() }
+func (n News) IsEmpty() bool { return len(n.Terms) == 0 && !n.Stop.isSet() && n.Refusal.In == 0 }
 
 // With adds newer news.
 func (n News) With(newer News) News {
 	n.Terms = slices.Concat(n.Terms[max(0, len(n.Terms)-MaxAncestors):], newer.Terms)
 	if newer.Stop.isSet() {
 		n.Stop, n.StopIn, n.Ended = newer.Stop, newer.StopIn, newer.Ended
+	}
+	if newer.Refusal.In != 0 {
+		n.Refusal = newer.Refusal
 	}
 	return n
 }
@@ -140,6 +136,9 @@ func (own Record) After(n News) Record {
 	}
 	if n.Stop.isSet() && n.StopIn == own.Claimed().Number && (n.Stop.replaces(own.Stop) || own.Stop.Rival.asAncestor() == n.Ended) {
 		own.Stop = n.Stop
+	}
+	if n.Refusal.In == own.Claimed().Number {
+		own.RefusedBy = n.Refusal.By
 	}
 	return own
 }
@@ -172,7 +171,6 @@ type Response struct {
 
 // Meet decides what follows from a greeting.
 func (v View) Meet(g Greeting) (r Response) {
-	g.Term = v.Readable(g.Term)
 	order, membership := g.Term.Compare(v.Claimed()), v.Membership(g.Term.Primary)
 	switch {
 	case g.Term.Primary == "":
@@ -202,6 +200,7 @@ func (v View) Meet(g Greeting) (r Response) {
 	} else if !r.Wait { // A rival that bars this region has stopped it as any rival does, and an operator can choose either.
 		r.Bar, r.Wait = bar, bar.By != ""
 	}
+	r.News.Refusal = v.refusalIn(g, r.Bar)
 	r.Wait = r.Wait || g.Refuses && v.Membership(g.From) == Member
 	return r
 }
@@ -250,7 +249,7 @@ func (v View) meetRival(g Greeting) Response {
 			return stop(false)
 		}
 		return Response{}
-	case !own.hasAncestry() || !g.Term.hasAncestry(): // The numbers are equal. Release 0.7.0 lets the first name win.
+	case !own.hasAncestry() || !g.Term.hasAncestry(): // The numbers are equal. The first name wins, as it did before level 13.
 		return Response{Absorb: v.Leads() && v.Phase == "" && v.Self < g.From}
 	case g.Role == Serving:
 		return stop(v.IsServing() && v.barIn(g).By == "") // One that bars this term goes on.

@@ -1,6 +1,9 @@
 package terms
 
-import "reflect"
+import (
+	"cmp"
+	"reflect"
+)
 
 // Phase is how far a region has come in taking over.
 type Phase string
@@ -17,7 +20,7 @@ type Record struct {
 	Self string `json:"self"`
 	// Secret proves it to the others.
 	Secret string `json:"secret"`
-	// Term, Primary and Ancestry are the parts of Current, laid out so that release 0.7.0 reads the first two.
+	// Term, Primary and Ancestry are the parts of Current, laid out as release 0.7.0 stored the first two.
 	Term     uint64   `json:"term"`
 	Primary  string   `json:"primary"`
 	Ancestry Ancestry `json:"ancestry,omitzero"`
@@ -25,6 +28,10 @@ type Record struct {
 	Promoted uint64 `json:"promoted,omitempty"`
 	// Forced is the last term that it ended without that term's primary, or whose primary left it the resets of such a switch.
 	Forced uint64 `json:"forced,omitempty"`
+	// Seized is the last term that it ended by force. Unlike Forced, it says that pushes may be missing from that very switch.
+	Seized uint64 `json:"seized,omitempty"`
+	// LeadsSince is the first of the terms that this primary has led on end, if it has had several.
+	LeadsSince uint64 `json:"leads_since,omitempty"`
 	// Backlog is the last term whose primary handed it calls that the cluster's webhook may be owed.
 	Backlog uint64 `json:"backlog,omitempty"`
 	// Yielded is the term that this region gave up to Primary, which may still copy from it under that term.
@@ -43,6 +50,8 @@ type Record struct {
 	// Refused says that a primary has answered that it has removed this region, and that none has accepted it since.
 	// A removed region gets no rows, so it must remember that here, through restarts and switches.
 	Refused bool `json:"refused,omitempty"`
+	// RefusedBy names a region that has told this primary that it will not follow it, because of a removal. See View.IsRefused.
+	RefusedBy string `json:"refused_by,omitempty"`
 	// Stop is set while a rival keeps this primary from serving.
 	Stop Stop `json:"stop,omitzero"`
 }
@@ -69,20 +78,32 @@ func (own Record) Current() Term { return Term{own.Term, own.Primary, own.Ancest
 // so that none of its answers lets the last primary go on.
 func (own Record) Claimed() Term {
 	if own.Phase == Opening {
-		return Term{own.Next, own.Self, own.NextAncestry}
+		return own.next()
 	}
 	return own.Current()
+}
+
+func (own Record) next() Term { return Term{own.Next, own.Self, own.NextAncestry} }
+
+// HasLedSince reports whether the region has been the primary in a term and in all that followed, so that it has every write of that term.
+func (own Record) HasLedSince(term uint64) bool {
+	return own.Leads() && cmp.Or(own.LeadsSince, own.Term) <= term && term <= own.Term
 }
 
 // Under returns the record for a new term, whose primary may be the region itself.
 func (own Record) Under(t Term) Record {
 	next := Record{
 		Self: own.Self, Secret: own.Secret, Term: t.Number, Primary: t.Primary, Ancestry: t.Ancestry,
-		Promoted: own.Promoted, Forced: own.Forced, Backlog: own.Backlog,
+		Promoted: own.Promoted, Forced: own.Forced, Seized: own.Seized, Backlog: own.Backlog,
 	}
 	if !next.Leads() {
 		next.Fencing, next.Refused = own.Fencing || own.Leads(), own.Refused
-	} else if own.Stop.isSet() && t.Compare(own.Stop.Rival) != Later {
+		return next
+	}
+	if next.RefusedBy = own.RefusedBy; own.Leads() {
+		next.LeadsSince = cmp.Or(own.LeadsSince, own.Term)
+	}
+	if own.Stop.isSet() && t.Compare(own.Stop.Rival) != Later {
 		next.Stop = own.Stop
 	}
 	return next
@@ -123,16 +144,32 @@ func (own *Record) Drain(next Term) {
 	}
 }
 
-// Open is its second, and the first of a forced promotion.
-func (own *Record) Open(d Draw) {
-	if own.Phase == "" {
-		own.Drain(d.Child(own.Self, own.Current()))
+// Open is its second, once it has copied everything.
+func (own *Record) Open() {
+	if own.Phase == Draining {
+		own.Phase = Opening
 	}
-	own.Phase = Opening
+}
+
+// Force is the first step of a forced promotion. It always draws a new term, even halfway through a planned switch.
+// The region that yielded knows the term of that switch, and may have been forced into a child of it and then been lost.
+// That promotion is the older one, and must meet this one as a rival and not as its successor.
+func (own *Record) Force(d Draw) {
+	parents := []Term{own.Current()}
+	if own.Phase != "" {
+		parents = append(parents, own.next())
+	}
+	next := d.Child(own.Self, parents...)
+	own.Phase, own.Next, own.NextAncestry = Opening, next.Number, next.Ancestry
+	own.Seized = own.Term
 }
 
 // Begin makes a region that is opening the primary.
-func (own *Record) Begin() { own.takeOver(own.Claimed()) }
+func (own *Record) Begin() {
+	if own.Phase == Opening {
+		own.takeOver(own.Claimed())
+	}
+}
 
 // takeOver is for a term before which another region may have used the next positions of any repository.
 func (own *Record) takeOver(t Term) {
@@ -147,7 +184,15 @@ func (own *Record) Decline(from string, yielded uint64, next Term, d Draw) bool 
 		*own = own.Under(d.Child(from, next))
 		own.Declined = next.Number
 	}
-	return own.Primary == from && own.Declined == next.Number
+	return own.Primary == from && own.Declined == next.Number && own.Phase != Opening
+}
+
+// Resume is the other side of that: the region that yielded leads the term which its successor has drawn for it.
+// If an operator has forced it meanwhile, it keeps that promotion.
+func (own *Record) Resume(t Term) {
+	if own.Phase == "" {
+		*own = own.Under(t)
+	}
 }
 
 // Absorb has a primary go on in a child of its own term and of others, so that the regions in all of them follow it.
@@ -157,13 +202,19 @@ func (own *Record) Absorb(others []Term, d Draw) {
 	}
 }
 
-// Sidestep has a primary go on in a child of its own term alone, which is a rival of a term that it will not follow. So the two stay apart
-// when this one restarts. Its number is above that term's, by which View.bars later knows an operator's choice between them.
-func (own *Record) Sidestep(barred Term, d Draw) {
+// Renew has a primary go on in a child of its own term alone, which is a rival of any promotion that it has missed.
+// So no region that was forced earlier, and then lost, can return and depose it.
+func (own *Record) Renew(d Draw) {
 	if own.Leads() && own.Phase == "" {
-		d.NowMs = max(d.NowMs, barred.Number+1)
 		*own = own.Under(d.Child(own.Self, own.Current()))
 	}
+}
+
+// Sidestep is Renew beside a term that this primary will not follow, so that the two stay apart when it restarts.
+// The new number is above that term's, by which View.bars later knows an operator's choice between them.
+func (own *Record) Sidestep(barred Term, d Draw) {
+	d.NowMs = max(d.NowMs, barred.Number+1)
+	own.Renew(d)
 }
 
 // Overrule is an operator's choice of this primary over some rivals. Unless it is serving, one of them may be, so it opens as a forced
@@ -171,7 +222,7 @@ func (own *Record) Sidestep(barred Term, d Draw) {
 func (own *Record) Overrule(rivals []Term, serving bool, d Draw) {
 	next := d.Child(own.Self, append([]Term{own.Claimed()}, rivals...)...)
 	own.Phase, own.Next, own.NextAncestry = Opening, next.Number, next.Ancestry
-	own.Forced = next.Number // Webhooks may have heard from both.
+	own.Forced, own.RefusedBy = next.Number, "" // Webhooks may have heard from both.
 	if serving {
 		own.Begin()
 	}

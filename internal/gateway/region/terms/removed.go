@@ -4,12 +4,38 @@ import "slices"
 
 // A region that is cut off does not hear of its removal, so it can still be forced, and others that have not heard either may follow it.
 // A region that knows of the removal bars that term. It says so to those followers, which tell their primary, and that one stops.
-// So a removed region serves only while neither it nor any of its followers reaches a region that knows.
+// So a removed region serves only until it, or one of its followers, reaches a region that knows. It stores that, so that no cut link ends it.
 
 // Bar says that a region will not follow a term, as that comes from the promotion of one that it has removed.
 type Bar struct {
 	Term Ancestor `json:"term"`
 	By   string   `json:"by"`
+}
+
+// Refusal is news of Record.RefusedBy, for the term with the number In. Without By, it says that a refusal has ended.
+// A gateway forgets it once control has stored it, or two that had heard different things would overwrite each other for ever.
+type Refusal struct {
+	By string
+	In uint64
+}
+
+// IsRefused reports whether a removal keeps this primary from serving. Removing the region that refuses it ends that.
+func (v View) IsRefused() bool { return v.RefusedBy != "" && v.Membership(v.RefusedBy) == Member }
+
+// refusalIn returns what a greeting, and its Bar if that counts, change about that.
+func (v View) refusalIn(g Greeting, bar Bar) Refusal {
+	own, by := v.Claimed(), bar.By
+	if g.Removed {
+		by = g.From
+	}
+	switch {
+	case own.Primary != v.Self:
+	case !v.IsRefused() && v.Membership(by) == Member:
+		return Refusal{by, own.Number}
+	case v.IsRefused() && g.From == v.RefusedBy && by == "" && !g.Refuses: // It has been put back, or has become a plain rival.
+		return Refusal{In: own.Number}
+	}
+	return Refusal{}
 }
 
 // bars reports whether this region will not follow a term. Nobody follows a removed region. A member that has taken over from one is barred

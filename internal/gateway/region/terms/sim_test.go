@@ -28,6 +28,7 @@ func (w *world) step(removals bool) {
 		}
 		r.servedIn = 0
 		w.require(!wasStopped || !r.serves(), "a cut link ends no stop")
+		w.require(r.members[r.refusedBy] != Member || !r.serves(), "a primary that has learnt of its removal does not serve again")
 	case n < 58:
 		w.store(r)
 		w.change(r, func(own *Record) { own.Fencing = false })
@@ -41,7 +42,9 @@ func (w *world) step(removals bool) {
 		w.yield(r, answered)
 	case n < 76:
 		w.callOff(r, answered)
-	case n < 81 && r.own().Phase == Draining, n < 79:
+	case n < 78 && (!r.own().Leads() || w.IntN(4) == 0):
+		w.choose(r)
+	case n < 81:
 		w.open(r)
 	case n < 89:
 		w.begin(r)
@@ -74,9 +77,7 @@ func (w *world) settle() {
 			for _, other := range w.regions {
 				w.greet(r, other, true)
 			}
-			if r.own().Phase == Draining {
-				w.open(r)
-			}
+			w.open(r)
 			w.begin(r)
 			w.store(r)
 		}
@@ -94,13 +95,15 @@ func (w *world) requireOnePrimary() {
 	leaders := slices.DeleteFunc(slices.Clone(w.regions), func(r *region) bool { return !r.own().Leads() })
 	if len(leaders) == 0 { // The primary has been put back to when it was a follower.
 		leaders = w.regions[:1]
-		w.open(leaders[0])
+		w.choose(leaders[0])
 		w.begin(leaders[0])
 		w.settle()
 	}
 	chosen := leaders[w.IntN(len(leaders))]
-	for _, other := range w.regions {
-		if w.overrule(chosen, other.name) {
+	named := map[string]bool{}
+	for _, other := range slices.Concat(w.regions, w.regions) { // After a snapshot, it may learn of one rival only from another.
+		if !named[other.name] && w.overrule(chosen, other.name) {
+			named[other.name] = true
 			w.settle()
 		}
 	}
@@ -156,12 +159,17 @@ func TestSeeds(t *testing.T) {
 		}
 	}
 	t.Log(seen)
-	require.Len(t, slices.Collect(maps.Keys(seen)), 10, "every kind of event has happened")
+	require.Len(t, slices.Collect(maps.Keys(seen)), 11, "every kind of event has happened")
 }
 
 // force promotes a region while it is cut off.
 func (w *world) force(r *region) {
-	w.open(r)
+	w.choose(r)
+	w.beginAlone(r)
+}
+
+// beginAlone ends any opening of a region that finds every other out of reach.
+func (w *world) beginAlone(r *region) {
 	w.begin(r)
 	for name := range r.members {
 		r.looks[name] = true
@@ -170,7 +178,11 @@ func (w *world) force(r *region) {
 
 func (w *world) switchTo(r *region) {
 	w.yield(r, true)
-	w.force(r)
+	if r.own().Phase != Draining {
+		w.choose(r)
+	}
+	w.open(r)
+	w.beginAlone(r)
 }
 
 // meetAround has a region greet some others, and them greet it. Those do not reach each other.
@@ -210,6 +222,68 @@ var scenarios = map[string]func(w *world, east, west, north *region){
 		east.restart()
 		w.settle()
 		w.require(east.serves() && !west.serves(), "only the primary serves")
+	},
+	"both ends of a switch that was cut off are forced in turn": func(w *world, east, west, _ *region) {
+		w.yield(west, true)
+		w.force(east)
+		w.force(west)
+		east.restart()
+		w.settle()
+		w.require(west.serves() && east.view().IsStopped(), "the serving region goes on")
+	},
+	"a switch is called off while the region that yielded is being forced": func(w *world, east, west, _ *region) {
+		w.yield(west, true)
+		w.choose(east)
+		forced := east.own().Next
+		w.callOff(east, true)
+		w.require(east.own().Claimed().Number == forced, "a region keeps the term that it has told others of")
+	},
+	"a successor that was already opening is forced": func(w *world, east, west, _ *region) {
+		w.yield(west, true)
+		w.open(west)
+		w.force(east)
+		w.force(west)
+		east.restart()
+		w.settle()
+		w.require(west.serves() && east.view().IsStopped(), "the serving region goes on")
+	},
+	"a primary that never heard of its successor is chosen again": func(w *world, east, west, _ *region) {
+		w.force(west)
+		w.force(east)
+		west.restart()
+		w.settle()
+		w.require(east.serves() && west.view().IsStopped(), "the serving region goes on")
+	},
+	"a region that was forced halfway through a switch and is put back takes over again": func(w *world, east, west, _ *region) {
+		west.snapshot = west.clone()
+		w.yield(west, true)
+		w.force(west)
+		w.settle()
+		w.change(east, func(own *Record) { own.Fencing = false })
+		west.disk = west.snapshot.clone()
+		west.restart()
+		w.settle()
+		w.require(west.serves() && east.own().Primary == west.name, "one region serves")
+	},
+	"a removed region that was forced stays stopped when it is cut off again": func(w *world, east, west, north *region) {
+		east.snapshot = east.clone()
+		east.members[west.name] = Removed
+		w.force(west)
+		w.greet(west, east, true)
+		west.restart()
+		w.force(west)
+		w.require(!west.serves(), "a primary that has learnt of its removal does not serve again")
+		east.disk = east.snapshot.clone()
+		east.restart()
+		w.meetAround(west, east, north)
+		w.require(!west.view().IsRefused(), "it is refused no longer once the other has forgotten that")
+	},
+	"so does one that has heard of that only from its follower": func(w *world, east, west, north *region) {
+		w.forceRemoved(east, west, north)
+		w.meetAround(north, east, west)
+		west.restart()
+		w.beginAlone(west)
+		w.require(!west.serves(), "a primary that has learnt of its removal does not serve again")
 	},
 	"a term that repeats a number after a snapshot is no ancestor": func(w *world, east, west, north *region) {
 		west.skewMs, west.snapshot = -1e9, west.clone()
@@ -331,7 +405,7 @@ var scenarios = map[string]func(w *world, east, west, north *region){
 		w.meetAround(east, west)
 		w.store(west)
 		west.restart()
-		w.force(west)
+		w.beginAlone(west)
 		w.require(!west.serves(), "a primary does not serve beside one that may have replaced it")
 		w.settle()
 		w.require(north.serves() && west.own().Primary == north.name, "it follows that one on its own word")
@@ -366,7 +440,7 @@ var scenarios = map[string]func(w *world, east, west, north *region){
 		w.greet(east, north, true)
 		w.greet(west, east, true)
 		w.require(west.own().Leads() && !west.serves(), "a primary waits for the word of one that may have replaced it")
-		w.force(west)
+		w.beginAlone(west)
 		w.greet(west, north, true)
 		w.settle()
 		w.require(west.serves(), "it then goes on beside a rival that has stopped")
@@ -457,7 +531,7 @@ func TestTheLargestRecordFitsARowOfControl(t *testing.T) {
 	}
 	own := Record{Self: name, Secret: name, Stop: Stop{Rival: term}}.Under(term)
 	own.Stop.Rival = term
-	own.Open(d)
+	own.Force(d)
 	data, err := json.Marshal(own)
 	require.NoError(t, err)
 	require.Less(t, len(data), 15<<10)

@@ -8,6 +8,8 @@
 //   - A region moves only to a descendant of its term, and never leads because of what it hears.
 //   - A term's number is higher than those of its ancestors. Repositories record the number, and refuse a lower one.
 //   - A primary that meets a rival which is serving stops, until an operator chooses between them.
+//   - A region that an operator has forced is deposed only by a term that was drawn later.
+//   - A primary that has heard of its own removal does not serve again, until an operator has removed the other or chosen this one.
 //   - A removed region never stops a primary that is serving, and nor does a term that comes from its promotion.
 //
 // term.go orders terms, record.go has the steps of a switch, meet.go what a region makes of another's greeting,
@@ -35,8 +37,8 @@ type Term struct {
 	Ancestry Ancestry `json:"ancestry,omitzero"`
 }
 
-// Ancestry places a term among the others. It is empty for a cluster's first term, and for any that a region below level 13 has
-// begun or tells of. Only its number then orders that term, as in release 0.7.0.
+// Ancestry places a term among the others. It is empty for a cluster's first term, and for any that was stored
+// before level 13. Only its number then orders that term.
 type Ancestry struct {
 	// ID is random. A region that is put back to a snapshot and promoted again may well repeat a number.
 	ID uint64 `json:"id"`
@@ -99,7 +101,8 @@ func (t Term) includes(a Ancestor) bool { return t.is(a) || t.descendsFrom(a) }
 func (t Term) parent(number uint64, primary string) Term {
 	parent := Term{Number: number, Primary: primary}
 	if all := t.Ancestry.Ancestors; len(all) > 0 && all[0].ID != 0 {
-		parent.Ancestry = Ancestry{ID: all[0].ID, Ancestors: all[1:], Root: t.Ancestry.Root}
+		older := slices.DeleteFunc(slices.Clone(all), func(a Ancestor) bool { return a.Number >= number })
+		parent.Ancestry = Ancestry{ID: all[0].ID, Ancestors: older, Root: t.Ancestry.Root}
 	}
 	return parent
 }
@@ -108,7 +111,7 @@ func (t Term) parent(number uint64, primary string) Term {
 type Draw struct {
 	// NowMs may be wrong by any amount.
 	NowMs uint64
-	// ID is random, or zero in a region below level 13. There a gateway of release 0.7.0 would drop an ancestry from the record.
+	// ID is random, and was zero before level 13.
 	ID uint64
 }
 

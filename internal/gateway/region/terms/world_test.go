@@ -17,9 +17,17 @@ type disk struct {
 	members map[string]Membership
 	// split has the removed regions that are no longer asked.
 	split map[string]bool
+	// chosenAt, refusedBy and lossy are the truth, which a snapshot undoes with the rest. The first is the step at which an operator
+	// last forced the region, the second a region that has said that it removed this primary, and the last a term that it took by force.
+	chosenAt  int
+	refusedBy string
+	lossy     uint64
 }
 
-func (d disk) clone() disk { return disk{d.record, maps.Clone(d.members), maps.Clone(d.split)} }
+func (d disk) clone() disk {
+	d.members, d.split = maps.Clone(d.members), maps.Clone(d.split)
+	return d
+}
 
 type region struct {
 	disk
@@ -33,7 +41,8 @@ type region struct {
 	// bar is the last that another region gave in its own name.
 	bar Bar
 	// skewMs is how wrong its clock is.
-	skewMs    int64
+	skewMs int64
+	// finalized is false while it runs as release 0.7.0 did, which left terms without an ancestry in the records of today.
 	finalized bool
 	// servedIn is the term in which its primary last answered that it was serving.
 	servedIn uint64
@@ -47,7 +56,7 @@ func (r *region) asks(other string) bool {
 }
 
 func (r *region) view() View {
-	v := View{Record: r.own(), HasLease: true, KeepsAncestry: r.finalized}
+	v := View{Record: r.own(), HasLease: true}
 	v.Membership = func(name string) Membership { return r.members[name] }
 	v.LastTerm, v.HeardBar = func(name string) Term { return r.heard[name] }, r.bar
 	v.PrimaryServes = r.servedIn == v.Term
@@ -55,6 +64,14 @@ func (r *region) view() View {
 		v.HasLease = v.HasLease && (r.looks[name] || !r.asks(name))
 	}
 	return v
+}
+
+// readable returns another region's term as this one stores it.
+func (r *region) readable(t Term) Term {
+	if !r.finalized {
+		t.Ancestry = Ancestry{}
+	}
+	return t
 }
 
 func (r *region) serves() bool { return r.view().IsServing() }
@@ -74,6 +91,8 @@ type world struct {
 	nowMs   int64
 	// ancestors is the truth. It is complete only if every region has been finalized from the start.
 	ancestors map[Ancestor]map[Ancestor]bool
+	// bornAt has the step at which each term was drawn.
+	bornAt    map[Ancestor]int
 	upgrading bool
 	seen      map[string]int
 	log       []string
@@ -82,7 +101,7 @@ type world struct {
 func newWorld(seed uint64, upgrading bool) *world {
 	w := &world{
 		Rand: rand.New(rand.NewPCG(seed, 0)), nowMs: 1e12, upgrading: upgrading,
-		ancestors: map[Ancestor]map[Ancestor]bool{}, seen: map[string]int{},
+		ancestors: map[Ancestor]map[Ancestor]bool{}, bornAt: map[Ancestor]int{}, seen: map[string]int{},
 	}
 	first := w.add("r0", Term{Number: uint64(w.nowMs), Primary: "r0"}, map[string]Membership{})
 	w.enrol(first)
@@ -93,7 +112,7 @@ func newWorld(seed uint64, upgrading bool) *world {
 func (w *world) add(name string, t Term, members map[string]Membership) *region {
 	members[name] = Member
 	r := &region{name: name, finalized: !w.upgrading || w.IntN(2) == 0, skewMs: []int64{0, 0, -1e9, 1e9}[w.IntN(4)]}
-	r.disk = disk{Record{Self: name, Term: t.Number, Primary: t.Primary, Ancestry: t.Ancestry}, maps.Clone(members), map[string]bool{}}
+	r.disk = disk{record: Record{Self: name}.Under(t), members: maps.Clone(members), split: map[string]bool{}}
 	r.snapshot = r.clone()
 	r.restart()
 	w.regions = append(w.regions, r)
@@ -134,7 +153,7 @@ func (w *world) born(t Term, parents ...Term) {
 		maps.Copy(all, w.ancestors[parent.asAncestor()])
 		w.require(t.Number > parent.Number, "a term's number is above its parents'")
 	}
-	w.ancestors[t.asAncestor()] = all
+	w.ancestors[t.asAncestor()], w.bornAt[t.asAncestor()] = all, len(w.log)
 	w.require(len(t.Ancestry.Ancestors) <= MaxAncestors, "an ancestry is bounded")
 }
 
@@ -151,8 +170,7 @@ func (w *world) change(r *region, edit func(*Record)) {
 	data, err := json.Marshal(own)
 	r.record = Record{}
 	w.require(err == nil && json.Unmarshal(data, &r.record) == nil && r.record.Equal(own), "a record is read as it was stored")
-	w.require(r.finalized || !own.Current().hasAncestry() && !own.Claimed().hasAncestry() && !own.Stop.isSet() && !own.Deposed,
-		"below level 13 nothing is stored that release 0.7.0 would drop")
+	r.news.Refusal = Refusal{}
 }
 
 func (w *world) store(r *region) { w.change(r, func(*Record) {}) }
@@ -161,6 +179,7 @@ func (w *world) store(r *region) { w.change(r, func(*Record) {}) }
 func (w *world) meet(r *region, g Greeting) Response {
 	before := r.view()
 	before.HasWaited = r.waits[g.From] >= 3
+	g.Term = r.readable(g.Term)
 	response := before.Meet(g)
 	if response.Admit {
 		r.members[g.Term.Primary], r.looks[g.Term.Primary] = Member, true
@@ -182,14 +201,18 @@ func (w *world) meet(r *region, g Greeting) Response {
 		w.require(before.Membership(now.Primary) != Removed, "nobody follows a removed region")
 		w.require(!before.IsServing() || !w.promotedSince(now.Current(), before),
 			"a removed region's promotion deposes no primary that is serving")
+		w.require(w.upgrading || before.Claimed().Primary != r.name || w.bornAt[now.Current().asAncestor()] > r.chosenAt,
+			"no earlier promotion deposes a region that an operator has forced")
+		r.refusedBy = ""
 		w.require(now.Fencing || !before.Leads() && !before.Fencing, "a former primary copies nothing until it is fenced")
 	}
+	w.noteRefusal(r, g, response)
 	switch {
 	case response.TakeOver:
-		w.change(r, func(own *Record) { own.Drain(before.Readable(g.Term)) })
+		w.change(r, func(own *Record) { own.Drain(g.Term) })
 	case response.Absorb:
 		w.seen["a primary absorbs a term"]++
-		w.change(r, func(own *Record) { own.Absorb([]Term{before.Readable(g.Term)}, w.draw(r)) })
+		w.change(r, func(own *Record) { own.Absorb([]Term{g.Term}, w.draw(r)) })
 		w.born(r.own().Current(), before.Current(), g.Term)
 	case response.Sidestep:
 		w.seen["a primary sidesteps a term"]++
@@ -205,6 +228,24 @@ func (w *world) meet(r *region, g Greeting) Response {
 		r.split[g.From] = true
 	}
 	return response
+}
+
+// noteRefusal keeps the truth of refusedBy. Control is taken to be up, so that no restart loses a refusal.
+func (w *world) noteRefusal(r *region, g Greeting, response Response) {
+	by := response.Bar.By
+	if g.Removed && r.members[g.Term.Primary] != Removed {
+		by = g.From
+	}
+	switch {
+	case r.own().Claimed().Primary != r.name:
+	case r.members[by] == Member && r.members[r.refusedBy] != Member:
+		w.seen["a primary learns that it was removed"]++
+		r.refusedBy = by
+		w.store(r)
+	case g.From == r.refusedBy && by == "" && !g.Refuses:
+		r.refusedBy = ""
+		w.store(r)
+	}
 }
 
 // removedIn returns the promotions of removed regions that a term comes from, and that a region's own does not.
@@ -248,7 +289,7 @@ func (w *world) greet(a, b *region, answered bool) {
 	}
 	answer := b.view().Greeting(a.name)
 	if answer.Refuses = !accepted; !accepted {
-		answer.Yielded, answer.Bar = 0, Bar{}
+		answer.Yielded, answer.Bar, answer.Removed = 0, Bar{}, !removed && b.members[a.name] == Removed
 	}
 	if removed && answer.Term.Primary != b.name {
 		a.looks[b.name] = true
@@ -344,7 +385,7 @@ func (w *world) yield(follower *region, answered bool) {
 	w.born(primary.own().Current(), given)
 	w.require(!primary.serves(), "a primary that has yielded does not serve")
 	if answered {
-		w.change(follower, func(own *Record) { own.Drain(follower.view().Readable(primary.own().Current())) })
+		w.change(follower, func(own *Record) { own.Drain(follower.readable(primary.own().Current())) })
 	}
 }
 
@@ -357,7 +398,7 @@ func (w *world) callOff(former *region, answered bool) {
 	w.note("%s calls off its switch to %s, answered: %v", former.name, successor.name, answered)
 	before, off := successor.own(), false
 	w.change(successor, func(own *Record) {
-		off = own.Decline(former.name, was.Yielded, successor.view().Readable(was.Current()), w.draw(successor))
+		off = own.Decline(former.name, was.Yielded, successor.readable(was.Current()), w.draw(successor))
 	})
 	if !off {
 		return
@@ -368,27 +409,49 @@ func (w *world) callOff(former *region, answered bool) {
 		w.require(before.Phase != Opening, "a successor that may have been heard as the primary does not decline")
 	}
 	if answered {
-		w.change(former, func(own *Record) { *own = own.Under(former.view().Readable(successor.own().Current())) })
+		w.change(former, func(own *Record) { own.Resume(former.readable(successor.own().Current())) })
 	}
 }
 
-// open is a step of a planned switch or, for a region that is not draining, begins a forced one.
+// open is the step of a planned switch after the successor has copied everything.
 func (w *world) open(r *region) {
-	if was := r.own(); !was.Leads() && was.Phase != Opening {
-		w.note("%s opens from %q", r.name, was.Phase)
-		w.change(r, func(own *Record) { own.Open(w.draw(r)) })
-		if was.Phase == "" {
-			w.born(r.own().Claimed(), was.Current())
-		}
+	if r.own().Phase == Draining {
+		w.note("%s opens", r.name)
+		w.change(r, (*Record).Open)
 		w.require(r.view().Greeting("").Term.Primary == r.name, "a region that is opening names itself")
 	}
+}
+
+// choose is `promote --accept-loss`, at any step of a switch, or at a primary.
+func (w *world) choose(r *region) {
+	was := r.own()
+	if was.Leads() && was.Phase != "" {
+		return
+	}
+	w.note("%s is forced from %q", r.name, was.Phase)
+	r.chosenAt = len(w.log)
+	if was.Leads() {
+		w.change(r, func(own *Record) { own.Renew(w.draw(r)) })
+		w.require(r.own().HasLedSince(was.Term), "a write is not in doubt because its primary has begun another term")
+	} else {
+		w.change(r, func(own *Record) { own.Force(w.draw(r)) })
+		r.lossy = was.Term
+	}
+	if now := r.own().Claimed(); was.Phase == "" {
+		w.born(now, was.Current())
+	} else if now.Number != was.Next {
+		w.born(now, was.Current(), was.next())
+	}
+	w.require(r.view().Greeting("").Term.Primary == r.name, "a region that is opening names itself")
 }
 
 func (w *world) begin(r *region) {
 	if r.own().Phase == Opening {
 		w.note("%s begins", r.name)
 		wasStopped := r.view().IsStopped() && w.areRivals(r.own().Claimed(), r.own().Stop.Rival)
+		ended := r.own().Term
 		w.change(r, (*Record).Begin)
+		w.require(r.lossy != ended || r.own().Seized == ended, "a forced switch does not pass for one that lost nothing")
 		w.require(r.view().IsStopped() || !wasStopped, "a new term of its own ends no stop but by the rival that it overrules")
 		w.require(r.own().Promoted == r.own().Term, "a region that takes over resets its positions")
 	}
@@ -415,6 +478,7 @@ func (w *world) overrule(r *region, name string) bool {
 	}
 	w.note("%s is chosen over %s", r.name, name)
 	w.seen["an operator chooses"]++
+	r.refusedBy = ""
 	w.change(r, func(own *Record) { own.Overrule(rivals, was.IsServing(), w.draw(r)) })
 	w.born(r.own().Claimed(), append(rivals, was.Claimed())...)
 	w.require(r.serves() == was.IsServing(), "a choice neither interrupts a primary, nor lets one serve before its rival's lease has ended")

@@ -685,6 +685,7 @@ type NodeCondition struct {
 	HeldGroups    []uint32               `protobuf:"varint,2,rep,packed,name=held_groups,json=heldGroups,proto3" json:"held_groups,omitempty"`
 	Doublings     uint32                 `protobuf:"varint,3,opt,name=doublings,proto3" json:"doublings,omitempty"`
 	ReadOnly      bool                   `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	Run           uint64                 `protobuf:"fixed64,10,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,6 +748,13 @@ func (x *NodeCondition) GetReadOnly() bool {
 	return false
 }
 
+func (x *NodeCondition) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
 var File_internal_services_inspect_inspectpb_inspect_proto protoreflect.FileDescriptor
 
 const file_internal_services_inspect_inspectpb_inspect_proto_rawDesc = "" +
@@ -796,13 +804,15 @@ const file_internal_services_inspect_inspectpb_inspect_proto_rawDesc = "" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\"G\n" +
 	"\bNamedRow\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12'\n" +
-	"\x03row\x18\x02 \x01(\v2\x15.quorate.protocol.RowR\x03row\"\x7f\n" +
+	"\x03row\x18\x02 \x01(\v2\x15.quorate.protocol.RowR\x03row\"\x91\x01\n" +
 	"\rNodeCondition\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x1f\n" +
 	"\vheld_groups\x18\x02 \x03(\rR\n" +
 	"heldGroups\x12\x1c\n" +
 	"\tdoublings\x18\x03 \x01(\rR\tdoublings\x12\x1b\n" +
-	"\tread_only\x18\x04 \x01(\bR\breadOnly2\x9e\x03\n" +
+	"\tread_only\x18\x04 \x01(\bR\breadOnly\x12\x10\n" +
+	"\x03run\x18\n" +
+	" \x01(\x06R\x03run2\x9e\x03\n" +
 	"\aInspect\x12B\n" +
 	"\x06Verify\x12\x1e.quorate.inspect.VerifyRequest\x1a\x16.quorate.inspect.Repos0\x01\x12<\n" +
 	"\x04List\x12\x1c.quorate.inspect.ListRequest\x1a\x16.quorate.inspect.Repos\x12B\n" +

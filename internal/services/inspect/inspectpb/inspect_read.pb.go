@@ -295,6 +295,8 @@ func (m *NodeCondition) ReadFields(r *protoread.Reader) {
 			m.Doublings = uint32(r.Varint())
 		case 4:
 			m.ReadOnly = r.Varint() != 0
+		case 10:
+			m.Run = r.Fixed64()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -299,6 +299,7 @@ func (m *NodeCondition) CloneVT() *NodeCondition {
 	r.Disk = m.Disk
 	r.Doublings = m.Doublings
 	r.ReadOnly = m.ReadOnly
+	r.Run = m.Run
 	if rhs := m.HeldGroups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -686,6 +687,9 @@ func (this *NodeCondition) EqualVT(that *NodeCondition) bool {
 		return false
 	}
 	if this.ReadOnly != that.ReadOnly {
+		return false
+	}
+	if this.Run != that.Run {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1448,6 +1452,12 @@ func (m *NodeCondition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Run != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
+		i--
+		dAtA[i] = 0x51
+	}
 	if m.ReadOnly {
 		i--
 		if m.ReadOnly {
@@ -1786,6 +1796,9 @@ func (m *NodeCondition) SizeVT() (n int) {
 	}
 	if m.ReadOnly {
 		n += 2
+	}
+	if m.Run != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
