@@ -10,6 +10,7 @@ import (
 	"quorate/internal/base/list"
 	"quorate/internal/base/visible"
 	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
 )
 
 // Scope is how much may be done. Read, Write, Create and Admin each include those before them.
@@ -55,7 +56,12 @@ type Grant struct {
 	// Issuers are the subjects of the tokens by which the grant was made, from the first admin's down.
 	// An admin may name any subject, so these say whose word it is. Access sets them.
 	Issuers []string `json:"issued_by,omitempty"`
+	// credential is set once a client's token or key has been verified. A forge's user has none.
+	credential *pb.Credential
 }
+
+// Credential returns what the replicas need to tell that the grant has been revoked, or nil.
+func (g *Grant) Credential() *pb.Credential { return g.credential }
 
 // Permission is a scope over the repositories that a glob matches.
 type Permission struct {

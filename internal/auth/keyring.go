@@ -39,7 +39,10 @@ func keyID(key ed25519.PrivateKey) string {
 
 const retiredSuffix = " retired"
 
-func (a *Access) retired(id string) bool { return a.retiredBy(id, id+retiredSuffix) }
+// RetirementOf returns the key of the row that retires a signing key.
+func RetirementOf(id string) string { return id + retiredSuffix }
+
+func (a *Access) retired(id string) bool { return a.retiredBy(id, RetirementOf(id)) }
 
 // retiredBy is retired for a caller that has kept the name of the row.
 func (a *Access) retiredBy(id, row string) bool {

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"golang.org/x/crypto/ssh"
+
+	"quorate/internal/protocol/pb"
 )
 
 // SSHKey is a registered key, with all that it may do.
@@ -31,13 +33,16 @@ func (a *Access) VerifySSH(key ssh.PublicKey) (*Grant, error) {
 	if certified {
 		key = cert.SignatureKey
 	}
-	row := allowedByAll(a.lastChanges(ssh.FingerprintSHA256(key)))
+	fingerprint := ssh.FingerprintSHA256(key)
+	changes := a.keyChanges(fingerprint)
+	row := allowedByAll(unreplaced(changes)[fingerprint])
 	if row == nil || row.Authority != certified {
 		if a.InDoubt() {
 			return nil, ErrMayBeNew
 		}
 		return nil, foreign{fmt.Errorf("%w: the key is not registered", ErrUnauthenticated)}
 	}
+	row.credential = &pb.Credential{SshKey: fingerprint, SshKeyChanges: uint32(len(changes))}
 	if !certified {
 		return &row.Grant, nil
 	}
@@ -52,6 +57,7 @@ func (a *Access) VerifySSH(key ssh.PublicKey) (*Grant, error) {
 		if a.revoked(names.String()) {
 			return nil, fmt.Errorf("%w: the certificate was revoked", ErrUnauthenticated)
 		}
+		row.credential.Names = append(row.credential.Names, names.String())
 	}
 	row.Subject, row.Issuers = cert.ValidPrincipals[0], append(slices.Clip(row.Issuers), row.Subject)
 	if err := (&ssh.CertChecker{Clock: a.now}).CheckCert(row.Subject, cert); err != nil {

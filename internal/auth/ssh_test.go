@@ -45,7 +45,7 @@ func TestSSHKeyWorksUntilItIsRemoved(t *testing.T) {
 	signer, row := register(t, access, false)
 	got, err := access.VerifySSH(signer.PublicKey())
 	require.NoError(t, err)
-	require.Equal(t, row.Grant, *got)
+	require.EqualExportedValues(t, row.Grant, *got)
 
 	require.NoError(t, access.RemoveSSHKey(t.Context(), row.Fingerprint))
 	_, err = access.VerifySSH(signer.PublicKey())
@@ -60,7 +60,7 @@ func TestSSHCertificateGetsItsAuthoritysGrant(t *testing.T) {
 	asIs := func(*ssh.Certificate) {}
 	got, err := access.VerifySSH(certificate(t, authority, asIs))
 	require.NoError(t, err)
-	require.Equal(t, auth.Grant{Subject: "grace", Repo: "team/*", Scope: auth.Write, Issuers: []string{"admin", "ada"}}, *got)
+	require.EqualExportedValues(t, auth.Grant{Subject: "grace", Repo: "team/*", Scope: auth.Write, Issuers: []string{"admin", "ada"}}, *got)
 
 	altered := certificate(t, authority, asIs)
 	altered.ValidPrincipals = []string{"admin"}

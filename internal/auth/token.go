@@ -16,6 +16,7 @@ import (
 
 	"quorate/internal/base/cache"
 	"quorate/internal/base/memory"
+	"quorate/internal/protocol/pb"
 )
 
 const (
@@ -47,6 +48,10 @@ type Token struct {
 
 // keys returns the ids of the keys whose retirement ends the token.
 func (t *Token) keys() []string { return append(slices.Clip(t.makersKeys), t.Key) }
+
+func (t *Token) setCredential() {
+	t.credential = &pb.Credential{Names: append(slices.Clip(t.ancestors), t.ID), SigningKeys: t.keys()}
+}
 
 // Holder names the token where a gateway shares out its room. A forge's user has no token, and goes by its subject.
 func (t *Token) Holder() string { return cmp.Or(t.ID, t.Subject) }
@@ -145,7 +150,7 @@ func (a *Access) verifyHeader(authorization string) (*Token, error) {
 		case err != nil:
 			return nil, foreign{fmt.Errorf("%w: %w", ErrUnauthenticated, err)}
 		}
-		t.retirementRow = t.Key + retiredSuffix
+		t.retirementRow = RetirementOf(t.Key)
 		if len(authorization) <= 2*len(secret) { // Long user names must not crowd out the tokens.
 			a.verified.Add(strings.Clone(authorization), t)
 		}
@@ -199,10 +204,12 @@ func (a *Access) parse(secret string) (*Token, error) {
 			grant.Issuers = append(grant.Issuers, "token "+id)
 		}
 	}
-	return &Token{
+	t := &Token{
 		Grant: grant, ID: c.ID, Expires: c.ExpiresAt.UTC(), Key: id, InspectsPush: c.Push,
 		ancestors: c.Ancestors, makersKeys: c.Keys, makersAdmin: c.MakersAdmin,
-	}, nil
+	}
+	t.setCredential()
+	return t, nil
 }
 
 // parseSigned fills in the claims of a text that one of the cluster's keys has signed, and returns that key's id.
@@ -334,6 +341,7 @@ func holdsToken(text string) bool {
 // sign gives a token its key, and an id if it has none, and returns it with its text.
 func sign(key ed25519.PrivateKey, t Token) (*Issued, error) {
 	t.ID, t.Expires, t.Key = cmp.Or(t.ID, rand.Text()), t.Expires.UTC().Truncate(time.Second), keyID(key)
+	t.setCredential()
 	unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims{
 		RegisteredClaims: jwt.RegisteredClaims{ID: t.ID, Subject: t.Subject, ExpiresAt: jwt.NewNumericDate(t.Expires)},
 		Repo:             t.Repo, Scope: t.Scope, Refs: t.Refs, Also: t.Also, Ancestors: t.ancestors, Keys: t.makersKeys, Push: t.InspectsPush, Issuers: t.Issuers,

@@ -2,10 +2,14 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"quorate/internal/base/admission"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/offloop"
 	"quorate/internal/gateway/request"
+	"quorate/internal/gateway/sender"
 	"quorate/internal/process/telemetry"
 	"quorate/internal/protocol/pb"
 )
@@ -59,14 +63,33 @@ func (c Cluster) Read(ctx context.Context, place router.Place, read *pb.Read) (*
 	return c.Cluster.Read(ctx, place, read)
 }
 
-// Submit is Push for a request. Only the wait at the gate ends with ctx.
-func (c Cluster) Submit(ctx context.Context, repo string, push *pb.Push, pack []byte) router.Answer {
+// maxRightsChecks bounds how often a write is submitted while the replicas know of a change to its credential that this gateway does not.
+const maxRightsChecks = 5
+
+// Submit is Push for a request, whose client must still be waiting, and still have its rights. Only the wait at the gate ends with ctx.
+func (c Cluster) Submit(ctx context.Context, from *sender.Sender, repo string, push *pb.Push, pack []byte) router.Answer {
 	r := request.From(ctx)
 	permit, err := c.enter(ctx, r, repo, true)
 	if err != nil {
 		return router.Answer{Status: router.Refused, Err: err}
 	}
 	defer permit.Release()
+	for checks := 1; ; checks++ {
+		credentials, err := from.Stands()
+		if err != nil {
+			return router.Answer{Status: router.Refused, Err: err}
+		} else if credentials != nil {
+			push.Credentials = credentials
+		}
+		answer := c.commit(r, repo, push, pack)
+		if !errors.Is(answer.Err, router.ErrRevoked) || credentials == nil || checks == maxRightsChecks {
+			return answer
+		}
+		offloop.Run(func() { time.Sleep(RightsHoldFor) }) // An SSH key that has only gained a right then passes.
+	}
+}
+
+func (c Cluster) commit(r *request.Request, repo string, push *pb.Push, pack []byte) router.Answer {
 	commit := r.Start(request.Commit)
 	defer commit.Stop()
 	push.Trace = telemetry.EncodeSpan(commit.Span())

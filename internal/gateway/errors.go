@@ -12,6 +12,7 @@ import (
 	"quorate/internal/base/admission"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/request"
+	"quorate/internal/gateway/sender"
 	"quorate/internal/git/wire"
 	"quorate/internal/services/reads"
 )
@@ -58,9 +59,9 @@ func OutcomeOf(err error) request.Outcome {
 		return request.Rejected
 	case is(ErrUnknown):
 		return request.Unknown
-	case is(ErrClientGone, context.Canceled):
+	case is(ErrClientGone, sender.ErrGone, context.Canceled):
 		return request.Abandoned
-	case is(auth.ErrUnauthenticated):
+	case is(auth.ErrUnauthenticated, router.ErrRevoked):
 		return request.Unauthenticated
 	case is(ErrWebhookFailed, auth.ErrForgeFailed):
 		return request.WebhookFailed

@@ -76,7 +76,9 @@ type Session struct {
 	Subject string
 	// Issuers made that token or key.
 	Issuers []string
-	V2      bool
+	// credential is that of its Grant.
+	credential *pb.Credential
+	V2         bool
 	// Transfer says that an admin is importing or backing up, and Imports that its pushes are marked as an import's.
 	Transfer, Imports bool
 	// Restores says that they fill a stage for an admin of the whole cluster's restore, and Staged that their objects are in the stage.
@@ -174,7 +176,7 @@ func (s *Session) Grant(grant *auth.Grant, service, address string) error {
 	}
 	route, hidden, err := s.Names.Follow(Asker{s.Ctx, grant, s.Stale != nil}, s.Route, ScopeOf(service))
 	s.Route, s.Repo, s.Subject, s.Issuers, s.Authorized = route, route.Stored, grant.Subject, grant.Issuers, time.Now()
-	s.MayWrite = grant.Allows(route.Name, auth.Write)
+	s.MayWrite, s.credential = grant.Allows(route.Name, auth.Write), grant.Credential()
 	if service == ReceivePack {
 		s.Writable = grant.Writable(route.Name)
 	}
@@ -185,6 +187,9 @@ func (s *Session) Grant(grant *auth.Grant, service, address string) error {
 	}
 	return err
 }
+
+// Credential returns that of the grant by which the client's rights were last checked.
+func (s *Session) Credential() *pb.Credential { return s.credential }
 
 // Name returns the repository's present name.
 func (s *Session) Name() string { return cmp.Or(s.Route.Name, s.Repo) }

@@ -148,15 +148,17 @@ func Changes(v *pb.Voted) []*pb.Update {
 	})
 }
 
-// JoinsEntry reports whether the push belongs in an entry: it was accepted, or its
-// key obliges the repository to remember the rejection.
+// JoinsEntry reports whether the push belongs in an entry: it was accepted, its key obliges the repository
+// to remember the rejection, or the rejection is a fence against an earlier send (rule 26).
 func JoinsEntry(v *pb.Voted) bool {
 	switch v.Outcome.Verdict {
 	case pb.Verdict_ACCEPTED:
 		return true
 	case pb.Verdict_REPEATED, pb.Verdict_NO_REPOSITORY, pb.Verdict_WRONG_GENERATION, pb.Verdict_INVALID, pb.Verdict_MISSING_OBJECT,
-		pb.Verdict_OVER_QUOTA, pb.Verdict_FOLLOWS, pb.Verdict_RENAMED:
+		pb.Verdict_OVER_QUOTA, pb.Verdict_FOLLOWS, pb.Verdict_RENAMED, pb.Verdict_OVERTAKEN:
 		return false
+	case pb.Verdict_DENIED, pb.Verdict_CONFLICT, pb.Verdict_NAME_CLASH:
+		return v.Push.Key != "" || v.Push.Seen != nil
 	case pb.Verdict_STALE:
 		return v.Push.Key != "" && len(v.Outcome.Seen) > 0
 	default:
@@ -224,7 +226,7 @@ type PushID []byte
 // LogValue implements slog.LogValuer.
 func (id PushID) LogValue() slog.Value { return slog.StringValue(hex.EncodeToString(id)) }
 
-// WithID returns a copy of p for one submission, made at the given time unless p has its own.
+// WithID returns a copy of p for one submission, made at the given time unless p has its own. It has no credentials.
 func WithID(p *pb.Push, id []byte, at time.Time) *pb.Push {
 	return &pb.Push{
 		Id: id, Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, TimeMs: cmp.Or(p.TimeMs, at.UnixMilli()), Generation: p.Generation,
@@ -232,6 +234,6 @@ func WithID(p *pb.Push, id []byte, at time.Time) *pb.Push {
 		ReceivedMs: p.ReceivedMs, Rejected: p.Rejected, ExpiryQuorum: p.ExpiryQuorum, ComputedFrom: p.ComputedFrom, Trace: p.Trace,
 		Options: p.Options, Allowance: p.Allowance, OnBehalfOf: p.OnBehalfOf, SigningKey: p.SigningKey, Rewinds: p.Rewinds, Lineage: p.Lineage,
 		NewTimeline: p.NewTimeline, Staging: p.Staging, Replace: p.Replace, Consumed: p.Consumed, Term: p.Term, ResumesLandings: p.ResumesLandings,
-		IfLastEntry: p.IfLastEntry, Restores: p.Restores, Name: p.Name,
+		Seen: p.Seen, IfLastEntry: p.IfLastEntry, Restores: p.Restores, Name: p.Name,
 	}
 }

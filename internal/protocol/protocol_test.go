@@ -132,10 +132,12 @@ func TestWithIDCopiesEveryField(t *testing.T) {
 		ReceivedMs: 3, Rejected: &pb.Outcome{}, ExpiryQuorum: 2, Issuers: []string{"admin"}, Trace: []byte("trace"), ComputedFrom: []byte("body"),
 		Options: []string{"ci.skip"}, Allowance: &pb.Allowance{}, SigningKey: []byte{1}, OnBehalfOf: "ada", Rewinds: []*pb.Rewinds{{}}, NewTimeline: &pb.Reset{Id: 1}, Term: 1, Restores: true, Lineage: 1,
 		Staging: &pb.Staging{}, Replace: &pb.Replace{}, Consumed: []*pb.Consumed{{}}, ResumesLandings: true,
-		IfLastEntry: []byte("last"), Name: "name",
+		IfLastEntry: []byte("last"), Name: "name", Seen: new(uint64(4)), Credentials: []*pb.Credential{{}},
 	}
 	for field, value := range reflect.ValueOf(push).Elem().Fields() {
 		require.False(t, field.IsExported() && value.IsZero(), "this test must set %s", field.Name)
 	}
-	require.True(t, push.EqualVT(protocol.WithID(push, push.Id, time.Now())))
+	submitted := protocol.WithID(push, push.Id, time.Now())
+	push.Credentials = nil // They travel beside it, and are never stored.
+	require.True(t, push.EqualVT(submitted))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"quorate/internal/consensus/policy"
 	"quorate/internal/git/pack"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/store/disk"
@@ -52,7 +53,7 @@ func (s *Store) admit(st *repoState, push *pb.Push) error {
 		floor = space.Maintenance
 	case len(push.Updates) == 0:
 		floor = space.Last
-	case push.Pack == nil && !slices.ContainsFunc(push.Updates, func(u *pb.Update) bool { return len(u.New) > 0 }):
+	case policy.IsFence(push), push.Pack == nil && !slices.ContainsFunc(push.Updates, func(u *pb.Update) bool { return len(u.New) > 0 }):
 		floor = space.Purge
 	}
 	return s.space.Allows(floor, 0)

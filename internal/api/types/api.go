@@ -63,6 +63,8 @@ var Specification string
 // Error is an answer that is not a success.
 type Error struct {
 	Status int `json:"-"`
+	// Version is the answer's VersionHeader.
+	Version string `json:"-"`
 	ErrorBody
 }
 

@@ -94,6 +94,7 @@ paths:
       x-go-name: Purge
       summary: Delete a repository if it is not yet deleted, and destroy its contents.
       x-scope: admin
+      parameters: [{$ref: "#/components/parameters/writeVersion"}]
       responses: *done
   /repos/{name}/-/prune:
     parameters: *write
@@ -102,6 +103,9 @@ paths:
       x-go-name: Prune
       summary: Have every replica destroy the objects that no reference reaches.
       x-scope: admin
+      parameters:
+        - {name: Quorate-Erase, in: header, description: "Ids of objects that no push may bring again, with commas between.", schema: {type: string}}
+        - {$ref: "#/components/parameters/writeVersion"}
       responses: *done
   /repos/{name}/-/resume-landings:
     parameters: *write
@@ -764,6 +768,7 @@ components:
     after: {name: after, in: query, description: The next of the page before., schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     ifMatch: {name: If-Match, in: header, description: The generation that the write is meant for., schema: {type: string}}
+    writeVersion: {name: Quorate-Version, in: header, description: "With the value ask, nothing is done, and the answer is 428 with a version in this header. With that version, the answer is 412 if a later write has overtaken this one. The writes to nodes/*, control/reopen, control/settings, ssh-keys, tenants and webhooks take it too.", schema: {type: string}}
     onBehalfOf: {name: Quorate-On-Behalf-Of, in: header, description: "The user for whom an admin writes. It is recorded, and changes no rights.", schema: {type: string, maxLength: 200}}
     idempotencyKey: {name: Idempotency-Key, in: header, description: "For 24 hours, a request by the same subject with this key gets the first answer.", schema: {type: string, maxLength: 255}}
     rev: {name: rev, in: query, description: "A reference, a short branch or tag name, or a full object id. The default is HEAD.", schema: {type: string}}

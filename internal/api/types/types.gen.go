@@ -1534,6 +1534,9 @@ type Path = string
 // Rev defines model for rev.
 type Rev = string
 
+// WriteVersion defines model for writeVersion.
+type WriteVersion = string
+
 // ErrorResponse defines model for Error.
 type ErrorResponse = ErrorBody
 
@@ -1765,6 +1768,12 @@ type ProtectParams struct {
 
 // PruneRepoParams defines parameters for PruneRepo.
 type PruneRepoParams struct {
+	// QuorateErase Ids of objects that no push may bring again, with commas between.
+	QuorateErase string `json:"Quorate-Erase,omitempty"`
+
+	// QuorateVersion With the value ask, nothing is done, and the answer is 428 with a version in this header. With that version, the answer is 412 if a later write has overtaken this one. The writes to nodes/*, control/reopen, control/settings, ssh-keys, tenants and webhooks take it too.
+	QuorateVersion WriteVersion `json:"Quorate-Version,omitempty"`
+
 	// IfMatch The generation that the write is meant for.
 	IfMatch IfMatch `json:"If-Match,omitempty"`
 
@@ -1774,6 +1783,9 @@ type PruneRepoParams struct {
 
 // PurgeRepoParams defines parameters for PurgeRepo.
 type PurgeRepoParams struct {
+	// QuorateVersion With the value ask, nothing is done, and the answer is 428 with a version in this header. With that version, the answer is 412 if a later write has overtaken this one. The writes to nodes/*, control/reopen, control/settings, ssh-keys, tenants and webhooks take it too.
+	QuorateVersion WriteVersion `json:"Quorate-Version,omitempty"`
+
 	// IfMatch The generation that the write is meant for.
 	IfMatch IfMatch `json:"If-Match,omitempty"`
 

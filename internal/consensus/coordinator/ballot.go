@@ -87,6 +87,7 @@ func (b *ballot) question(string) protocol.Body {
 		packs  [1][]byte
 	}{run: pb.Run{Position: b.repo.state.Position, Id: b.repo.state.Id, ObjectSource: b.objectSource, MayDefer: b.mayDefer()}}
 	all.body.Run, all.run.Pushes, all.run.Packs = &all.run, all.pushes[:0], all.packs[:0]
+	all.run.Credentials = b.credentials()
 	for _, p := range b.pushes {
 		all.run.Pushes, all.run.Packs = append(all.run.Pushes, p.Push), append(all.run.Packs, p.pack)
 	}
@@ -110,6 +111,10 @@ func (b *ballot) heard(from protocol.Peer, m *pb.Message) bool {
 	if ids := m.GetRefusal().GetUnindexed(); ids != nil && b.lacksIndex(from, ids) {
 		return true
 	}
+	if revoked := m.GetRefusal().GetRevoked(); revoked != nil {
+		b.refuseRevoked(revoked)
+		return true
+	}
 	b.crowded = b.crowded || m.GetRefusal().GetWhy() == pb.Why_BUSY
 	if vote.Vote == nil || len(vote.Votes) != len(b.pushes) {
 		return false
@@ -130,6 +135,31 @@ func (b *ballot) heard(from protocol.Peer, m *pb.Message) bool {
 		return false
 	}
 	return true
+}
+
+func (b *ballot) credentials() []*pb.Credential {
+	all := slices.Clip(b.pushes[0].credentials())
+	for _, p := range b.pushes[1:] {
+		all = append(all, p.credentials()...)
+	}
+	return all
+}
+
+// refuseRevoked ends the ballot, and refuses its pushes that have a credential (rule 27). The rest of a chain is run again.
+// One replica's word is enough, as a revocation is never taken back.
+func (b *ballot) refuseRevoked(revoked *pb.Credential) {
+	r := b.repo
+	b.poll.close()
+	r.turns.again(b.pushes)
+	for _, p := range b.pushes {
+		if slices.ContainsFunc(p.credentials(), revoked.EqualVT) {
+			r.finish(p, protocol.Refuse(pb.Why_REVOKED, ""))
+		}
+	}
+	if r.phase == presumed {
+		r.settle()
+	}
+	r.proceed()
 }
 
 // lacksPack cuts the ballot short if too few can find its staged pack, as when a move

@@ -92,6 +92,9 @@ func (e *proposal) question(node string) protocol.Body {
 	if e.origin != adopted && !slices.Contains(e.needPacks, node) {
 		all.record.EntryWithPacks = &pb.EntryWithPacks{Entry: e.packed.Entry}
 	}
+	if e.origin == unvoted {
+		all.record.Credentials = e.ballots[0].credentials()
+	}
 	all.body.Record = &all.record
 	return &all.body
 }

@@ -45,6 +45,8 @@ type push struct {
 	ballot *ballot
 }
 
+func (p *push) credentials() []*pb.Credential { return p.asker.GetSubmit().Credentials }
+
 // stage is how far a push has come.
 type stage int
 

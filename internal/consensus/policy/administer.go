@@ -73,7 +73,7 @@ func Administer(state *pb.State, push *pb.Push) *pb.Outcome {
 			PositionOffset: meta.PositionOffset, EarlierOffsets: meta.EarlierOffsets, Origin: meta.Origin,
 		}
 	case op == pb.Op_OP_PRUNE:
-		meta.PurgedMs = max(meta.PurgedMs+1, now)
+		meta.PurgedMs, meta.Erased = max(meta.PurgedMs+1, now), withErased(meta.Erased, asked.GetErased())
 	case op == pb.Op_OP_CONFIGURE:
 		if asked.GetHead() != "" {
 			meta.Head = asked.Head

@@ -59,7 +59,7 @@ func AsLanding(push *pb.Push) *pb.Update {
 
 // Permit applies every rule that needs neither references nor objects.
 func Permit(state *pb.State, push *pb.Push) *pb.Outcome {
-	if o := preconditions(state, push); o != nil || !protocol.ChangesRefs(push) {
+	if o := preconditions(state, push); o != nil || !protocol.ChangesRefs(push) && !IsFence(push) {
 		return o
 	}
 	if o := push.Rejected; o != nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -67,6 +68,9 @@ func evaluate(view View, repo string, pushes []*pb.Push, packs [][]byte, won []*
 			e.won = won[i]
 		}
 		outcome, err := e.decide(push, packs[i], v)
+		if err == nil && outcome.Verdict == pb.Verdict_ACCEPTED {
+			outcome, err = e.unlessLate(push, outcome, v.checked)
+		}
 		if errors.Is(err, git.ErrUnindexed) {
 			deferred = append(deferred, push.Id)
 			continue
@@ -153,6 +157,22 @@ func (e *evaluator) decide(push *pb.Push, pack []byte, v *verdict) (*pb.Outcome,
 	}
 	outcome.Rewound, err = e.rewound(push, v.checked)
 	return outcome, err
+}
+
+// unlessLate returns the outcome of a push that has passed every other rule, unless rule 26 refuses it.
+// A majority's acceptance stands, as a replica that replays an entry may no longer have the history before it.
+func (e *evaluator) unlessLate(push *pb.Push, accepted *pb.Outcome, objects Checked) (*pb.Outcome, error) {
+	if e.won != nil {
+		return accepted, nil
+	}
+	if o, err := policy.CheckErased(e.meta, push, objects); o != nil || err != nil {
+		return o, err
+	}
+	o, err := policy.CheckOvertaken(e.state, e.view, push, accepted)
+	if errors.Is(err, ErrTrimmed) { // Another replica may have more, so this one abstains.
+		err = ErrShortHistory
+	}
+	return cmp.Or(o, accepted), err
 }
 
 func (e *evaluator) administer(push *pb.Push, pack []byte, v *verdict) (outcome *pb.Outcome, err error) {

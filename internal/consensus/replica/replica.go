@@ -67,6 +67,8 @@ type Options struct {
 	Advance func(repo string, position uint64)
 	// Undecided is coordinator.Undecided.Position.
 	Undecided func(repo string, epoch *pb.Epoch) uint64
+	// IsRevoked reports whether the node's copy of the rights has ended a credential. It must not block.
+	IsRevoked func(*pb.Credential) bool
 	// Damaged says that the disk as a whole cannot be trusted. It must not block.
 	Damaged func(error)
 }

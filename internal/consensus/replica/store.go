@@ -139,6 +139,8 @@ type View interface {
 type Checked interface {
 	// Target describes an object that a reference is to name.
 	Target(id []byte) (isCommit bool, peeled []byte, err error)
+	// Brings reports whether the push's pack has an object, whether or not that was stored already.
+	Brings(id []byte) (bool, error)
 	// Reaches reports whether ancestor is the commit tip or one of its ancestors.
 	Reaches(tip, ancestor []byte) (bool, error)
 	// Land replays on tip the commits of the push that tip does not reach, adds
@@ -179,8 +181,8 @@ type Peers interface {
 var (
 	// ErrTrimmed says that history does not reach back that far.
 	ErrTrimmed = errors.New("history does not reach that position")
-	// ErrShortHistory says that a key may be in an entry which the replica has yet to copy.
-	ErrShortHistory = errors.New("the history is too short to show that a key is unused")
+	// ErrShortHistory says that a key, or what has overtaken a push, may be in an entry which the replica lacks.
+	ErrShortHistory = errors.New("the history is too short to show that the push was not sent before")
 	// ErrNoPack says that the store does not have a push's pack.
 	ErrNoPack = errors.New("pack is not here")
 	// ErrRecheck says that Record or Publish found objects pruned since the check.

@@ -53,6 +53,8 @@ func (p *repo) offer(req request, packed *pb.EntryWithPacks) {
 	switch {
 	case o == nil:
 		p.acknowledge(req, false)
+	case req.from.Node != p.replica.Self && p.replica.revokedAmong(req.GetRecord().Credentials) != nil:
+		p.acknowledge(req, false)
 	case !req.GetRecord().Unvoted || req.from.Node != p.replica.Self:
 		if askedAgain := o.asker.GetId() == req.Id; askedAgain && o.checked == nil && e.Position == p.published()+1 && len(e.Pushes) > 0 {
 			p.reportRunning(req)

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"time"
 
 	"quorate/internal/protocol"
@@ -43,6 +44,10 @@ func (p *repo) vote(req request, asked *pb.Run) {
 	p.learn(asked.Position, asked.Id, req.from.Node)
 	p.want()
 	p.reportCatchingUp(req, asked.Position)
+	if revoked := p.replica.revokedAmong(asked.Credentials); revoked != nil {
+		p.replica.answer(req, &pb.Message_Refusal{Refusal: &pb.Refusal{Why: pb.Why_REVOKED, Revoked: revoked}})
+		return
+	}
 	// A ballot that asks again waits for the run in progress. Another ballot of the same push may differ in position and in company.
 	if same := p.runs[string(asked.Pushes[0].Id)]; same != nil && same.verdicts == nil && same.asker.Id == req.Id {
 		same.asker = req
@@ -79,6 +84,15 @@ func (p *repo) vote(req request, asked *pb.Run) {
 			p.replica.abstain(n.asker)
 		}
 	}})
+}
+
+// revokedAmong returns the first of some credentials that this node knows to be revoked, or nil (rule 27).
+// Nodes hear of a revocation at different times, so this is a reason to give no vote, and never part of one.
+func (r *Replica) revokedAmong(credentials []*pb.Credential) *pb.Credential {
+	if i := slices.IndexFunc(credentials, r.IsRevoked); i >= 0 {
+		return credentials[i]
+	}
+	return nil
 }
 
 func (p *repo) start(n *run) {

@@ -48,7 +48,8 @@ type Options struct {
 	Recovery recovery.Options
 	// AwaitedVoters, if set, names nodes that are down and may have rights which this one has lost. It runs on the replica's loop.
 	AwaitedVoters func(*recovery.Recovery) []string
-	// NotePush, RepairSlots and BackgroundGap are those of replica.Options.
+	// IsRevoked, NotePush, RepairSlots and BackgroundGap are those of replica.Options.
+	IsRevoked     func(*pb.Credential) bool
 	NotePush      func()
 	RepairSlots   func() int
 	BackgroundGap protocol.Gap
@@ -88,7 +89,7 @@ func Start(o Options) *Set {
 		s.Replica = replica.New(replica.Options{
 			Env: o.ReplicaLoop, Self: o.Self, Map: o.Map, Log: o.Log, Store: o.Disk, Peers: o.Peers, NotePush: o.NotePush, RepairSlots: o.RepairSlots,
 			Promises: o.Disk.Promises(), UnfinishedAtStart: o.Disk.Unfinished(), Damaged: o.Damaged, Recovery: s.Recovery, BackgroundGap: o.BackgroundGap,
-			Undecided: s.Coordinator.Undecided.Position,
+			Undecided: s.Coordinator.Undecided.Position, IsRevoked: o.IsRevoked,
 			Advance: func(repo string, position uint64) {
 				o.ClientLoop.Do(func() { s.Client.Advance(repo, position, func() {}) })
 			},

@@ -195,6 +195,7 @@ func (p *pendingPush) submit(r *route, timeout time.Duration) {
 	}
 	m := p.client.message(pb.Role_COORDINATOR, p.repo, &pb.Message_Submit{Submit: &pb.Submit{
 		Push: protocol.WithID(p.push, id, p.began), Pack: p.pack, TimeoutMs: uint32(timeout.Milliseconds()), SeenAt: seenAt,
+		Credentials: p.push.Credentials,
 	}})
 	m.Id = p.client.calls.Open(&s.call, p.client.slowAfter(suspectAfter))
 	p.group.send(r, m)
@@ -209,6 +210,9 @@ func (s *submission) heard(m *pb.Message) {
 		s.decided(m.GetResult())
 	case pb.Why_UNCERTAIN:
 		s.suspect()
+	case pb.Why_REVOKED:
+		s.close()
+		s.push.refuse(ErrRevoked)
 	case pb.Why_BUSY:
 		s.refused(fmt.Errorf("%w: %s; try again shortly", admission.ErrBusy, refusal.Detail))
 	case pb.Why_EXPIRED:

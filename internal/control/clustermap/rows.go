@@ -88,7 +88,7 @@ func (l *Link) Swap(ctx context.Context, base *View, rows []*Row, conditions ...
 			for _, row := range batch {
 				ops = append(ops, etcd.OpTxn([]etcd.Cmp{Holds(row.Key, base.Like(row))}, []etcd.Op{Put(row)}, nil))
 			}
-			reply, err := l.Txn(ctx, conditions, append(ops, TouchHead())...)
+			reply, err := l.txnOfCall(ctx, conditions, append(ops, TouchHead())...)
 			if err != nil {
 				return err
 			}

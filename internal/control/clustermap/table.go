@@ -225,6 +225,9 @@ func (t *Table[T]) write(ctx context.Context, propose func(*View) ([]*Row, []etc
 		if err := t.store(ctx, condition.guard(propose)); err != nil {
 			return err
 		}
+		if r := t.client.relay.Load(); r != nil && holdsRights(t.name) {
+			r.tellGroups(ctx)
+		}
 		return t.client.announce(ctx)
 	}
 	if fence := t.client.fence.Load(); fence != nil {

@@ -17,6 +17,8 @@ import (
 	"quorate/internal/gateway/lfs"
 	"quorate/internal/gateway/offloop"
 	"quorate/internal/gateway/request"
+	"quorate/internal/gateway/sender"
+	"quorate/internal/protocol/pb"
 )
 
 // lfsPath is what Git LFS puts between a repository's URL and its own calls.
@@ -72,6 +74,13 @@ func (h *Handler) answerLFS(s *gateway.Session, c *httpConn, holder, call string
 	if err := memory.Take(gateway.SessionBytes); err != nil {
 		return err
 	}
+	record.Sender = &sender.Sender{Conn: s.Ctx, Recheck: func() (*pb.Credential, error) {
+		token, _, err := h.Access.AsOf(c.began).AdmitLFS(c.r, c.name, auth.Read) // Each call checks its own scope.
+		if err != nil {
+			return nil, err
+		}
+		return token.Credential(), nil
+	}}
 	base := h.origin(c.r)
 	base.Path = "/" + c.name + strings.TrimSuffix(lfsPath, "/")
 	return h.LFS.Serve(&lfs.Call{

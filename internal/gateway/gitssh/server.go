@@ -132,7 +132,8 @@ func (s *Server) serve(socket net.Conn) {
 		return
 	}
 	subject := conn.Permissions.Extensions[subjectExtension]
-	connlimit.Identify(connlimit.Context(ctx, socket), subject)
+	ctx = connlimit.Context(ctx, socket)
+	connlimit.Identify(ctx, subject)
 	go ssh.DiscardRequests(requests)
 	if err := metered.charge(s.Memory.ForConnection(subject)); err != nil {
 		refuseCommand(channels, err)

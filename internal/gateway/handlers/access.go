@@ -14,6 +14,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/gateway"
+	"quorate/internal/protocol/pb"
 )
 
 // rightsCheck is what it takes to check a call's credentials again.
@@ -76,6 +77,13 @@ func (c *call) checkRights() error {
 	}
 	c.token = token
 	return c.need(c.route.Name, was.scope)
+}
+
+// recheck is the Recheck of the call's Sender. It leaves the call the token that it has, which may be for a higher scope than its route's.
+func (c *call) recheck() (*pb.Credential, error) {
+	again := *c
+	err := again.checkRights()
+	return again.token.Credential(), err
 }
 
 // audit logs a change of access, which no repository's feed records.

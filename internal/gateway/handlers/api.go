@@ -23,6 +23,7 @@ import (
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/region"
 	"quorate/internal/gateway/request"
+	"quorate/internal/gateway/sender"
 	"quorate/internal/gateway/tenancy"
 	"quorate/internal/git/signing"
 	"quorate/internal/protocol"
@@ -130,6 +131,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		r = r.WithContext(clustermap.TrackWrites(r.Context()))
 	}
 	c := &call{Request: r, w: w}
+	if types.ControlTopic(r.Method, strings.TrimPrefix(r.URL.Path, types.Prefix)) != "" {
+		c.unread = connlimit.SilentFor(r.Context())
+	}
 	if err := s.serve(c); err != nil {
 		c.discardBody()
 		c.fail(err)
@@ -182,6 +186,9 @@ func (s *Server) serve(c *call) (err error) {
 	}
 	request.From(c.Context()).Admin = c.administers(chosen)
 	c.admitted = rightsCheck{s.Access, chosen.scope, time.Now()}
+	if c.Method != http.MethodGet {
+		request.From(c.Context()).Sender = &sender.Sender{Conn: c.Context(), Recheck: c.recheck}
+	}
 	held := s.memoryFor(c, chosen)
 	defer held.Release()
 	c.held = &held

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	jsonv1 "github.com/go-json-experiment/json/v1"
@@ -14,6 +15,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/base/admission"
+	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/refs"
@@ -36,6 +38,8 @@ type call struct {
 	// body is the JSON text, once it has arrived. Invited says that reading it has begun.
 	body    []byte
 	invited bool
+	// unread is how long a call to control had been on this machine when it began.
+	unread time.Duration
 	// held is all the memory that the call counts for. A second reservation would compete with it.
 	held *admission.Reservation
 }
@@ -75,7 +79,7 @@ func (c *call) fail(err error) {
 	e := problem(http.StatusServiceUnavailable, "%v", err)
 	switch {
 	case errors.As(err, &e):
-	case errors.Is(err, auth.ErrUnauthenticated):
+	case errors.Is(err, auth.ErrUnauthenticated), errors.Is(err, router.ErrRevoked):
 		e.Status = http.StatusUnauthorized
 		c.w.Header().Set("WWW-Authenticate", `Basic realm="Quorate"`)
 	case errors.Is(err, auth.ErrForbidden):

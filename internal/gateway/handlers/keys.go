@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 
@@ -46,6 +47,12 @@ func (c *call) idempotencyKey() (string, error) {
 // bodyHash tells a request that is sent again from another.
 func (c *call) bodyHash() []byte {
 	sum := sha256.Sum256(c.body)
+	return sum[:]
+}
+
+// requestHash is bodyHash for a request whose path and query say what it does, too.
+func (c *call) requestHash() []byte {
+	sum := sha256.Sum256(fmt.Append(c.bodyHash(), c.Method, " ", c.URL.RequestURI()))
 	return sum[:]
 }
 

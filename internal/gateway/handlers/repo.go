@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"quorate/internal/api/types"
+	"quorate/internal/base/list"
 	"quorate/internal/base/visible"
+	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/git"
@@ -91,7 +93,9 @@ func (s *Server) createRepo(c *call) error {
 	}
 	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta}
 	if request.ForkOf != "" || request.ForkRefs != "" {
-		if err := s.startFromParent(c, request, push); err != nil {
+		if err := s.startFromParent(c, request, push); err != nil && !protocol.Exists(before) {
+			return s.fence(c, push.Op, err)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -215,11 +219,27 @@ func (s *Server) deleteRepo(c *call) error {
 }
 
 func (s *Server) undeleteRepo(c *call) error { return s.perform(c, pb.Op_OP_UNDELETE) }
-func (s *Server) purgeRepo(c *call) error    { return s.destroy(c, pb.Op_OP_PURGE) }
-func (s *Server) pruneRepo(c *call) error    { return s.destroy(c, pb.Op_OP_PRUNE) }
+func (s *Server) purgeRepo(c *call) error    { return s.destroy(c, &pb.Push{Op: pb.Op_OP_PURGE}) }
+
+func (s *Server) pruneRepo(c *call) error {
+	push, erased := &pb.Push{Op: pb.Op_OP_PRUNE}, list.Split(c.Header.Get(types.EraseHeader))
+	if len(erased) > policy.MaxErased {
+		return invalid("%s may name at most %d objects", types.EraseHeader, policy.MaxErased)
+	}
+	for _, text := range erased {
+		id, _ := parseID(text)
+		if len(id) == 0 {
+			return invalid("%.100q is not a full id of an object", text)
+		}
+		if s.Control.Level() >= protocol.Level14 {
+			push.Meta = &pb.Meta{Erased: append(push.Meta.GetErased(), id)}
+		}
+	}
+	return s.destroy(c, push)
+}
 
 // destroy carries out a purge or a prune. The stage goes first, as it may have any of the repository's objects.
-func (s *Server) destroy(c *call, op pb.Op) error {
+func (s *Server) destroy(c *call, push *pb.Push) error {
 	meant, err := c.generation()
 	var state *pb.State
 	if err == nil && meant != 0 {
@@ -229,9 +249,14 @@ func (s *Server) destroy(c *call, op pb.Op) error {
 		err = s.destroyStage(c, 0)
 	}
 	if err == nil {
-		_, err = s.write(c, &pb.Push{Op: op})
+		var answer router.Answer
+		answer, err = s.decide(c, push, nil)
+		if answer.Outcome.GetVerdict() == pb.Verdict_OVERTAKEN && c.Header.Get(types.VersionHeader) != "" {
+			return errOvertaken
+		}
+		_, err = written(push, answer, err)
 	}
-	if err == nil && op == pb.Op_OP_PRUNE && s.PruneFiles != nil {
+	if err == nil && push.Op == pb.Op_OP_PRUNE && s.PruneFiles != nil {
 		err = s.PruneFiles(c.Context(), c.route)
 	}
 	return c.done(err)

@@ -84,7 +84,7 @@ func (s *Server) answer(c *call, address string, r route) error {
 		answered, err := s.inRegion(c, r)
 		if !answered {
 			if err = c.accept(r.takes); err == nil {
-				err = r.handle(c)
+				err = s.handleBound(c, r)
 			}
 		}
 		if !errors.Is(err, gateway.ErrRenamed) || reroutes == gateway.MaxReroutes || c.rerouted && s.Names == nil {
@@ -115,6 +115,9 @@ func (s *Server) reach(c *call, name string, scope auth.Scope) (gateway.Route, e
 // stateOf returns a current state of the call's repository.
 func (s *Server) stateOf(c *call) (*pb.State, router.Place, error) {
 	state, place, err := s.state(c.Context(), c.repo)
+	if from := request.From(c.Context()).Sender; from != nil && err == nil {
+		from.Saw(c.repo, place.Position)
+	}
 	return state, place, c.checked(state, err)
 }
 

@@ -128,7 +128,7 @@ func (s *Server) configure(c *call, edit func(change *pb.Meta) error) error {
 			return err
 		}
 		generation = cmp.Or(generation, state.Meta.Generation)
-		push := &pb.Push{Op: pb.Op_OP_CONFIGURE, Generation: generation, Meta: change, OldSettings: old, Rewinds: rewinds}
+		push := &pb.Push{Op: pb.Op_OP_CONFIGURE, Generation: generation, Meta: change, OldSettings: old, Rewinds: rewinds, ComputedFrom: c.requestHash()}
 		answer, err := s.submit(c, push, nil)
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
+	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/request"
 	"quorate/internal/gateway/tenancy"
@@ -72,7 +73,7 @@ func (s *Server) admit(c *call, r route) error {
 
 // claimRoom is for a write that may bring a repository into being. Package push claims room for packs.
 func (s *Server) claimRoom(c *call, push *pb.Push) (claim tenancy.Claim, err error) {
-	if push.Op != pb.Op_OP_CREATE && push.Op != pb.Op_OP_UNDELETE || protocol.IsStage(c.repo) || !s.Limits.Applies(c.route.Name) {
+	if push.Op != pb.Op_OP_CREATE && push.Op != pb.Op_OP_UNDELETE || policy.IsFence(push) || protocol.IsStage(c.repo) || !s.Limits.Applies(c.route.Name) {
 		return claim, nil
 	}
 	want := tenancy.Amount{Repos: 1}

@@ -65,7 +65,7 @@ func (s *Server) submit(c *call, push *pb.Push, pack []byte) (router.Answer, err
 	}
 	claim, err := s.claimRoom(c, push)
 	if err != nil {
-		return router.Answer{}, err
+		return router.Answer{}, s.fence(c, push.Op, err)
 	}
 	if err := s.claimNames(c, push); err != nil {
 		claim.End(false)
@@ -130,7 +130,7 @@ func rejection(push *pb.Push, o *pb.Outcome) error {
 		return e
 	case pb.Verdict_EXISTS:
 		return problem(http.StatusConflict, "%s", reason("the repository exists"))
-	case pb.Verdict_NAME_CLASH, pb.Verdict_CONFLICT:
+	case pb.Verdict_NAME_CLASH, pb.Verdict_CONFLICT, pb.Verdict_OVERTAKEN:
 		return problem(http.StatusConflict, "%s", reason("it conflicts with what is there"))
 	case pb.Verdict_DENIED:
 		return problem(http.StatusForbidden, "%s", reason("a setting forbids it"))

@@ -83,7 +83,7 @@ func (w *write) askWebhooks() progress {
 		}
 		err := offloop.Do(func() error { return w.ask(hook) })
 		if no, ok := errors.AsType[*git.Rejection](err); ok && no.Verdict == pb.Verdict_DENIED {
-			return w.reject(reject(no.Verdict, "", no.Reason), w.view.State)
+			return w.refuse(reject(no.Verdict, "", no.Reason), w.view.State)
 		} else if err != nil {
 			return w.fail(err)
 		}

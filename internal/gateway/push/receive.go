@@ -47,6 +47,7 @@ func (svc *Service) Receive(s *gateway.Session) error {
 		transfer: s.Transfer, restores: s.Restores, staged: s.Staged,
 		push: &pb.Push{Pusher: s.Subject, Issuers: s.Issuers, Updates: p.Updates},
 	}
+	w.own.Conn, w.own.Recheck, w.sender = s.Ctx, w.recheck, &w.own
 	if w.follow(); s.Transfer {
 		w.push.Op, w.push.Generation = pb.Op_OP_UPDATE, s.Generation
 	}
@@ -76,6 +77,19 @@ func (svc *Service) Receive(s *gateway.Session) error {
 		return offloop.Do(func() error { return svc.apply(s, p, w) })
 	}
 	return svc.apply(s, p, w)
+}
+
+// recheck is the Recheck of a Git client.
+func (w *write) recheck() (*pb.Credential, error) {
+	if err := w.session.CheckRights(); err != nil {
+		return nil, err
+	}
+	for _, u := range w.push.Updates {
+		if err := w.session.Writable.Check(u.Ref); err != nil {
+			return nil, err
+		}
+	}
+	return w.session.Credential(), nil
 }
 
 // apply submits a push that has been read, and reports what became of it.

@@ -57,7 +57,7 @@ func outcomeOf(answer router.Answer) request.Outcome {
 	switch answer.Outcome.Verdict {
 	case pb.Verdict_ACCEPTED, pb.Verdict_ANSWERED:
 		return request.OK
-	case pb.Verdict_STALE, pb.Verdict_CONFLICT:
+	case pb.Verdict_STALE, pb.Verdict_CONFLICT, pb.Verdict_OVERTAKEN:
 		return request.Lost
 	}
 	return request.Rejected

@@ -11,7 +11,9 @@ import (
 	"quorate/internal/base/admission"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/connlimit"
 	"quorate/internal/gateway/request"
+	"quorate/internal/gateway/sender"
 	"quorate/internal/git/wire"
 	"quorate/internal/protocol/pb"
 )
@@ -47,6 +49,9 @@ func (svc *Service) Relay(s *gateway.Session, send func(body io.Reader, size int
 	}
 	if err == nil { // The primary goes by what the name means once it hears of the push.
 		err = s.CheckRights()
+	}
+	if err == nil && connlimit.HasLeft(s.Ctx) { // The primary cannot see the client.
+		err = sender.ErrGone
 	}
 	var answer []byte
 	if err == nil {

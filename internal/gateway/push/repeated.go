@@ -16,7 +16,7 @@ import (
 func (w *write) rejectForRoom(reason string, at *pb.State) progress {
 	rejection := reject(pb.Verdict_DENIED, "", reason)
 	if w.cached || w.push.Op != pb.Op_OP_LAND || w.push.Key != "" {
-		return w.reject(rejection, at)
+		return w.refuse(rejection, at)
 	}
 	asked := &pb.ReadConsumed{Which: &pb.ReadConsumed_AnswerTo{AnswerTo: w.push.Updates[0]}}
 	state, rows, err := router.ReadConsumed(w.ctx, w.Repos.Cluster, w.repo, asked)
@@ -32,7 +32,7 @@ func (w *write) rejectForRoom(reason string, at *pb.State) progress {
 	} else if outcome.Landed, err = w.landedWithoutRow(); err != nil {
 		return w.fail(err)
 	} else if outcome.Landed == nil {
-		return w.reject(rejection, at)
+		return w.refuse(rejection, at)
 	}
 	outcome.LandedBefore = outcome.Landed
 	repeat := decided(outcome, state.Position)

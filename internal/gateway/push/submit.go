@@ -32,7 +32,13 @@ func (w *write) administer() progress {
 	if op == pb.Op_OP_PUSH || op == pb.Op_OP_UPDATE {
 		return nextStep
 	}
-	answer := w.Repos.Cluster.Submit(w.ctx, w.repo, w.push, nil)
+	answer := w.send(w.push, nil)
+	for w.mayRenew(answer) {
+		if err := w.look(); err != nil {
+			return w.fail(err)
+		}
+		answer = w.send(w.push, nil)
+	}
 	if outcomeOf(answer) != request.OK {
 		return w.end(answer)
 	}
@@ -70,6 +76,7 @@ func (w *write) stranded() bool {
 // submit has the replicas vote. It asks for another attempt if the view no longer holds, or if the pack may fare better staged, or staged anew.
 func (w *write) submit() progress {
 	w.cached = false // From here on no answer rests on the view.
+	w.sender.Saw(w.repo, w.view.State.Position)
 	push, meta := w.submission(), w.view.State.Meta
 	push.Generation, push.OldSettings, push.Allowance = meta.Generation, cmp.Or(meta.Settings, noSettings), w.allowance
 	if push.Op == pb.Op_OP_LAND {
@@ -93,14 +100,14 @@ func (w *write) submit() progress {
 	}
 	// Unless its answer has begun, Git may send the push again, and the pusher would be told only what became of the copy.
 	w.keepAlive.Begin()
-	answer = w.Repos.Cluster.Submit(w.ctx, w.repo, push, w.pack.inline)
+	answer = w.send(push, w.pack.inline)
 	switch o := answer.Outcome; {
 	case o.GetVerdict() == pb.Verdict_OVER_QUOTA:
 		return w.rejectForRoom(w.overQuota(), &pb.State{Meta: meta, Position: answer.Position})
 	case o.GetVerdict() == pb.Verdict_INVALID && o.Ref == "" && protocol.IsInline(push.Pack):
 		w.pack.demote()
 		return nextAttempt
-	case needsNewView(push, o), answer.Status == router.Refused && w.stranded():
+	case needsNewView(push, o), w.mayRenew(answer), answer.Status == router.Refused && w.stranded():
 		return nextAttempt
 	}
 	return w.end(answer)
@@ -155,7 +162,7 @@ func (w *write) submission() *pb.Push {
 	rules.Lenient = w.transfer && w.pack.about != nil
 	return &pb.Push{
 		Op: p.Op, Pusher: p.Pusher, Issuers: p.Issuers, TimeMs: w.nowMs(), Updates: p.Updates, Key: p.Key, ComputedFrom: p.ComputedFrom,
-		OnBehalfOf: p.OnBehalfOf, Options: w.options, Pack: w.pack.about, Rules: rules, Staging: p.Staging, Name: p.Name,
+		OnBehalfOf: p.OnBehalfOf, Options: w.options, Pack: w.pack.about, Rules: rules, Staging: p.Staging, Name: p.Name, Credentials: p.Credentials,
 		Restores: w.restores,
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/auth"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/sender"
 	"quorate/internal/protocol/pb"
 )
 
@@ -29,7 +30,7 @@ func (w *write) beginUpload(writable auth.Writable) {
 	defer cancel()
 	trial := &write{
 		Service: w.Service, ctx: ctx, repo: w.repo, push: w.push, prefixes: w.prefixes, writable: writable, transfer: w.transfer,
-		pack: pack{about: &pb.Pack{Staged: true}},
+		pack: pack{about: &pb.Pack{Staged: true}}, sender: &sender.Sender{},
 	}
 	if w.staged || w.push.Key != "" || trial.take(trialSteps) != nextStep { // A rejection is submitted, to be kept under its key.
 		return

@@ -2,6 +2,7 @@ package push
 
 import (
 	"slices"
+	"time"
 
 	"quorate/internal/consensus/policy"
 	"quorate/internal/gateway"
@@ -97,7 +98,7 @@ func (w *write) mayWriteReserved(u *pb.Update) bool {
 // readView gives the first attempt the cached view if that may let it go on, and any other a current one.
 func (w *write) readView() progress {
 	if w.attempts == 0 && !w.pack.about.GetStaged() && !w.needsCurrentView() {
-		if view := w.Repos.Refs.Peek(w.repo); view != nil && w.preReceive(view) == nil {
+		if _, view := w.Repos.Refs.Recent(w.repo, cachedViewAge); view != nil && w.preReceive(view) == nil && w.isComparableTo(view) {
 			w.attempt = attempt{view: view, cached: true}
 			return nextStep
 		}
@@ -106,11 +107,26 @@ func (w *write) readView() progress {
 	if w.attempt = (attempt{view: view, place: place}); err != nil {
 		return w.fail(err)
 	}
+	w.sender.Saw(w.repo, view.State.GetPosition())
 	return nextStep
+}
+
+// cachedViewAge bounds the age of a view whose position a push may name, and so the entries that the replicas search for it.
+// After so long the router would locate the repository anyway.
+const cachedViewAge = 500 * time.Millisecond
+
+// isComparableTo reports false if a view cannot show that the references held the values which w expects. Rule 26 needs that to be so at
+// the position that w names, unless a key or the creation of a reference gives it another hold.
+func (w *write) isComparableTo(view *refs.View) bool {
+	expectsValue := func(u *pb.Update) bool { return len(u.Old) > 0 }
+	return w.push.Key != "" || !slices.ContainsFunc(w.push.Updates, expectsValue) || view.Covers(w.names())
 }
 
 func (w *write) checkPolicy() progress {
 	if rejection := w.check(w.view); rejection != nil {
+		if w.keepsHead(w.view) != nil && policy.Permit(w.view.State, w.push) == nil { // Another branch may become HEAD.
+			return w.refuse(rejection, w.view.State)
+		}
 		w.rejectedAtPlace = !w.cached && rejection.Verdict == pb.Verdict_STALE && w.view.State.Position == w.place.Position
 		return w.reject(rejection, w.view.State)
 	}
@@ -125,7 +141,7 @@ func (w *write) check(view *refs.View) *pb.Outcome {
 	if rejection := w.checkSession(view); rejection != nil {
 		return rejection
 	}
-	if rejection := policy.KeepHead(view.State.Meta, view.Head().Name, w.push); rejection != nil && !w.transfer {
+	if rejection := w.keepsHead(view); rejection != nil {
 		return rejection
 	}
 	// The replicas must see a keyed push lose, to remember that it did. A cached view may lack the names.
@@ -134,6 +150,13 @@ func (w *write) check(view *refs.View) *pb.Outcome {
 	}
 	stale, _ := policy.Compare(func(ref string) ([]byte, error) { return view.Lookup(ref), nil }, w.push) // Only the lookup could fail.
 	return stale
+}
+
+func (w *write) keepsHead(view *refs.View) *pb.Outcome {
+	if w.transfer || !protocol.Exists(view.State) {
+		return nil
+	}
+	return policy.KeepHead(view.State.Meta, view.Head().Name, w.push)
 }
 
 // needsCurrentView reports whether a cached view may not let w go on. The replicas would not notice that it is out of date.

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
+	"quorate/internal/gateway/sender"
 	"quorate/internal/gateway/tenancy"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
@@ -74,6 +75,9 @@ type write struct {
 	table bool
 	// session, unless nil, is asked for another route if the repository turns out to have been renamed.
 	session *gateway.Session
+	// sender is the request's, or else own.
+	sender *sender.Sender
+	own    sender.Sender
 	// keepAlive, unless nil, begins the client's answer before the push can apply.
 	keepAlive *gateway.KeepAlive
 
@@ -91,6 +95,8 @@ type write struct {
 	declined bool
 	message  string
 	answer   router.Answer
+	// unfenced says that the gateway has refused it for a reason that may pass, and that the repository has no record of that.
+	unfenced bool
 }
 
 // attempt is what one pass over attemptSteps has found.
@@ -131,6 +137,9 @@ func (w *write) runWith(pack []byte) router.Answer {
 	w.ctx, r = w.Requests.BeginPart(w.ctx, request.Write, w.presentName())
 	defer r.Finish()
 	defer w.pack.discard()
+	if w.sender = r.Sender; w.sender == nil || w.table { // A table's write is for many clients, each of which has been checked.
+		w.sender = &w.own
+	}
 	if int64(len(pack)) > int64(w.limits.MaxPackBytes) {
 		return failed(w.packTooLarge())
 	}
@@ -155,6 +164,7 @@ func (w *write) run() router.Answer {
 			progress = w.reroute()
 		}
 	}
+	w.fence()
 	w.record()
 	w.chargeTenants()
 	return w.answer
@@ -212,7 +222,13 @@ func (w *write) reject(rejection *pb.Outcome, state *pb.State) progress {
 	}
 	push := w.submission()
 	push.Generation, push.Pack, push.Rejected = state.GetMeta().GetGeneration(), nil, rejection
-	return w.end(w.Repos.Cluster.Submit(w.ctx, w.repo, push, nil))
+	return w.end(w.send(push, nil))
+}
+
+// refuse is reject for a reason that may pass while the repository stays as it is. A key's stored answer is a fence too.
+func (w *write) refuse(rejection *pb.Outcome, state *pb.State) progress {
+	w.unfenced = !w.cached && w.push.Key == ""
+	return w.reject(rejection, state)
 }
 
 func decided(outcome *pb.Outcome, position uint64) router.Answer {

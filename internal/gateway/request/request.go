@@ -11,6 +11,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"quorate/internal/base/admission"
+	"quorate/internal/gateway/sender"
 )
 
 // Operation is what a request asks for.
@@ -127,12 +128,16 @@ type Request struct {
 	SendsPack bool
 	// Pushed is set once a write has its answer.
 	Pushed *Pushed
+	// Sender is nil unless the request is a client's, and may write. Its parts have the same.
+	Sender *sender.Sender
 
 	lifetime
 	log *Log
 	// shownID holds ID.
 	shownID [1]string
 	began   time.Time
+	// queuedBefore is how long the request of which it is a part had waited at the gate.
+	queuedBefore time.Duration
 	// early is how long it had waited by then.
 	early time.Duration
 	// took is set by Finish. After that only Log uses the request.
@@ -190,6 +195,9 @@ func (r *Request) Add(phase Phase, took time.Duration) { r.spent[phase].Add(int6
 
 // Spent returns the time that has been counted toward a phase.
 func (r *Request) Spent(phase Phase) time.Duration { return time.Duration(r.spent[phase].Load()) }
+
+// Queued returns how long the client has waited for its turns.
+func (r *Request) Queued() time.Duration { return r.queuedBefore + r.Spent(Queue) }
 
 // Timer is a phase in progress.
 type Timer struct {

@@ -45,7 +45,7 @@ func (g *parts) lfsServer(s *gateway.Session) (string, error) {
 // pruneFiles is handlers.Options.PruneFiles. Its failure is no refusal, as the prune has applied.
 func (g *parts) pruneFiles(ctx context.Context, route gateway.Route) error {
 	if err := g.lfs.Prune(ctx, route); err != nil {
-		return types.Errorf(http.StatusServiceUnavailable, "its objects are pruned, but not its files of Git LFS, so try again: %v", err)
+		return types.Errorf(http.StatusGatewayTimeout, "its objects are pruned, but its files of Git LFS may not be, so send it again: %v", err)
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/base/loop"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/connlimit"
 	"quorate/internal/gateway/githttp"
 	"quorate/internal/gateway/handlers"
 	"quorate/internal/gateway/httploop"
@@ -19,6 +20,7 @@ import (
 	"quorate/internal/gateway/region"
 	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/request"
+	"quorate/internal/gateway/sender"
 	"quorate/internal/gateway/statuspage"
 	"quorate/internal/protocol"
 )
@@ -80,6 +82,9 @@ func (h *endpoints) admits(w http.ResponseWriter, r *http.Request) bool {
 	h.parts.Access.AwaitChanges()
 	path, ofAPI := strings.CutPrefix(r.URL.Path, types.Prefix)
 	err := h.region.Admit(r)
+	if r.Method != http.MethodGet && !strings.HasSuffix(r.URL.Path, gateway.UploadPack) && connlimit.HasLeft(r.Context()) {
+		err = sender.ErrGone // A follower would pass it on, and the primary cannot see the client.
+	}
 	if err == nil && ofAPI && path != "status" && path != "link/hello" { // Git's sessions ask for themselves.
 		err = handlers.Doubt(h.parts.Access, r)
 	}

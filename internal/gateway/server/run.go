@@ -78,9 +78,9 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	}
 	go ctl.LearnControlNames(ctx)
 	access, err := auth.NewAccess(cfg.TokenKey, auth.Tables{
-		Keys:    clustermap.NewTable[auth.SigningKey](ctl, "keys"),
+		Keys:    clustermap.NewTable[auth.SigningKey](ctl, clustermap.KeysTable),
 		Revoked: clustermap.NewTable[auth.Revocation](ctl, clustermap.RevokedTable),
-		SSHKeys: clustermap.NewTable[auth.KeyChange](ctl, "ssh"),
+		SSHKeys: clustermap.NewTable[auth.KeyChange](ctl, clustermap.SSHKeysTable),
 	})
 	if err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 	"quorate/internal/base/admission"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/request"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -45,6 +46,14 @@ type update struct {
 	// err and done are guarded by the writer's turn.
 	err  error
 	done bool
+}
+
+// stands returns the credentials of the update's client, if that is still waiting and still has its rights.
+func (u *update) stands() ([]*pb.Credential, error) {
+	if from := request.From(u.ctx).Sender; from != nil && u.ctx.Err() == nil {
+		return from.Stands()
+	}
+	return nil, u.ctx.Err()
 }
 
 // writer has the updates that wait for one table.
@@ -136,13 +145,16 @@ func (ts *Tables) attempt(ctx context.Context, t Table, batch []*update) error {
 		return err
 	}
 	after := maps.Clone(before)
+	var credentials []*pb.Credential
 	for _, u := range batch {
 		var changed Rows
-		if u.err = u.ctx.Err(); u.err == nil {
+		var own []*pb.Credential
+		if own, u.err = u.stands(); u.err == nil {
 			changed, u.err = u.edit(after)
 		}
 		if u.err == nil {
 			maps.Copy(after, changed)
+			credentials = append(credentials, own...)
 		}
 	}
 	var changes []*pb.Browse_Change
@@ -154,11 +166,11 @@ func (ts *Tables) attempt(ctx context.Context, t Table, batch []*update) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	return ts.write(ctx, t, parent, changes)
+	return ts.write(ctx, t, parent, changes, credentials)
 }
 
 // write has the replicas agree on a commit with some changes, and pushes that.
-func (ts *Tables) write(ctx context.Context, t Table, parent []byte, changes []*pb.Browse_Change) error {
+func (ts *Tables) write(ctx context.Context, t Table, parent []byte, changes []*pb.Browse_Change, credentials []*pb.Credential) error {
 	person := fmt.Appendf(nil, "%s <%[1]s> %d +0000", Pusher, time.Now().Unix())
 	authorship := &pb.Browse_Authorship{Author: person, Committer: person, Message: []byte("Update rows\n")}
 	q := &pb.Browse{What: &pb.Browse_Commit_{Commit: &pb.Browse_Commit{Authorship: authorship, Changes: changes}}}
@@ -171,16 +183,19 @@ func (ts *Tables) write(ctx context.Context, t Table, parent []byte, changes []*
 	}
 	push := &pb.Push{
 		Op: pb.Op_OP_UPDATE, Pusher: Pusher, Generation: t.Generation, Name: t.Name, Updates: []*pb.Update{{Ref: t.Ref, Old: parent, New: made.Made}},
+		Credentials: credentials,
 	}
 	answer := ts.Repos.WriteTable(ctx, t.Repo, push, made.Pack)
 	switch verdict := answer.Outcome.GetVerdict(); {
+	case errors.Is(answer.Err, router.ErrRevoked): // The next attempt leaves that client's edit out.
+		return errContended
 	case answer.Status == router.Refused:
 		return answer.Err
 	case answer.Status != router.Decided:
 		return gateway.ErrUnknown
 	case verdict == pb.Verdict_ACCEPTED:
 		return nil
-	case verdict == pb.Verdict_STALE, verdict == pb.Verdict_MISSING_OBJECT:
+	case verdict == pb.Verdict_STALE, verdict == pb.Verdict_OVERTAKEN, verdict == pb.Verdict_MISSING_OBJECT:
 		return errContended
 	case verdict == pb.Verdict_RENAMED:
 		return gateway.ErrRenamed

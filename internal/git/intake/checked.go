@@ -249,6 +249,9 @@ func (c *Checked) InPack(id git.ID) (bool, error) {
 	return own || slices.Contains(c.resent, id), nil
 }
 
+// Brings is InPack for replica.Checked.
+func (c *Checked) Brings(id []byte) (bool, error) { return c.InPack(git.IDOf(id)) }
+
 // Source reads the push's objects, and all that they may refer to.
 func (c *Checked) Source() *pack.Source { return &c.all }
 

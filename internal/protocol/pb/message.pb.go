@@ -112,6 +112,8 @@ const (
 	// From version 3 of the rules: the replica is still running the pushes, and has got
 	// further since it was last asked. Its answer will follow.
 	Why_RUNNING Why = 40
+	// The push's token or key has been revoked (rule 27). Only a request that names credentials gets this.
+	Why_REVOKED Why = 50
 )
 
 // Enum value maps for Why.
@@ -131,6 +133,7 @@ var (
 		11: "DISAGREES",
 		30: "UNSUPPORTED",
 		40: "RUNNING",
+		50: "REVOKED",
 	}
 	Why_value = map[string]int32{
 		"WHY_NONE":        0,
@@ -147,6 +150,7 @@ var (
 		"DISAGREES":       11,
 		"UNSUPPORTED":     30,
 		"RUNNING":         40,
+		"REVOKED":         50,
 	}
 )
 
@@ -1076,7 +1080,9 @@ type Refusal struct {
 	// With BUSY, to a resolve: replicas say that the run which it waits for is getting further.
 	Running bool `protobuf:"varint,7,opt,name=running,proto3" json:"running,omitempty"`
 	// With RUNNING: what the replica is running is entries that it has missed.
-	CatchingUp    bool `protobuf:"varint,8,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	CatchingUp bool `protobuf:"varint,8,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	// With REVOKED, in a replica's answer: which of the credentials.
+	Revoked       *Credential `protobuf:"bytes,9,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1165,6 +1171,13 @@ func (x *Refusal) GetCatchingUp() bool {
 		return x.CatchingUp
 	}
 	return false
+}
+
+func (x *Refusal) GetRevoked() *Credential {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
 }
 
 // Done is a plain yes.
@@ -1398,7 +1411,9 @@ type Submit struct {
 	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Set in a push's first submission if a sound majority has just been seen at
 	// this position. The push may then take one round. Safety does not rest on it.
-	SeenAt        *uint64 `protobuf:"varint,4,opt,name=seen_at,json=seenAt,proto3,oneof" json:"seen_at,omitempty"`
+	SeenAt *uint64 `protobuf:"varint,4,opt,name=seen_at,json=seenAt,proto3,oneof" json:"seen_at,omitempty"`
+	// Those of the clients for whom the push is made.
+	Credentials   []*Credential `protobuf:"bytes,5,rep,name=credentials,proto3" json:"credentials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1459,6 +1474,13 @@ func (x *Submit) GetSeenAt() uint64 {
 		return *x.SeenAt
 	}
 	return 0
+}
+
+func (x *Submit) GetCredentials() []*Credential {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
 }
 
 // Result is a push's final outcome, and a position that shows it.
@@ -1543,7 +1565,9 @@ type Run struct {
 	// A node that has objects which this replica found missing.
 	ObjectSource string `protobuf:"bytes,5,opt,name=object_source,json=objectSource,proto3" json:"object_source,omitempty"`
 	// The replica may abstain from landings for which its index is not ready, and name them.
-	MayDefer      bool `protobuf:"varint,6,opt,name=may_defer,json=mayDefer,proto3" json:"may_defer,omitempty"`
+	MayDefer bool `protobuf:"varint,6,opt,name=may_defer,json=mayDefer,proto3" json:"may_defer,omitempty"`
+	// Those of the pushes. A replica gives no vote if it knows that one has been revoked.
+	Credentials   []*Credential `protobuf:"bytes,7,rep,name=credentials,proto3" json:"credentials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1618,6 +1642,13 @@ func (x *Run) GetMayDefer() bool {
 		return x.MayDefer
 	}
 	return false
+}
+
+func (x *Run) GetCredentials() []*Credential {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
 }
 
 type Vote struct {
@@ -1733,7 +1764,9 @@ type Record struct {
 	Unvoted bool `protobuf:"varint,2,opt,name=unvoted,proto3" json:"unvoted,omitempty"`
 	// Only the coordinator's own replica has said that it holds nothing past the
 	// entry's parent. Another records the entry only if it holds nothing either.
-	Unsettled     bool `protobuf:"varint,3,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	Unsettled bool `protobuf:"varint,3,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	// As in Run, if the entry is unvoted.
+	Credentials   []*Credential `protobuf:"bytes,4,rep,name=credentials,proto3" json:"credentials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1787,6 +1820,13 @@ func (x *Record) GetUnsettled() bool {
 		return x.Unsettled
 	}
 	return false
+}
+
+func (x *Record) GetCredentials() []*Credential {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
 }
 
 // Publish says that an entry is committed.
@@ -5181,7 +5221,7 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\x06untold\x18l \x01(\v2\x18.quorate.protocol.UntoldH\x00R\x06untold\x123\n" +
 	"\x06silent\x18\x8e\x01 \x01(\v2\x18.quorate.protocol.MemberH\x00R\x06silent\x12\x15\n" +
 	"\x05quiet\x18\xa0\x01 \x01(\bR\x05quietB\x06\n" +
-	"\x04body\"\x8f\x02\n" +
+	"\x04body\"\xc7\x02\n" +
 	"\aRefusal\x12'\n" +
 	"\x03why\x18\x01 \x01(\x0e2\x15.quorate.protocol.WhyR\x03why\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x120\n" +
@@ -5191,7 +5231,8 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\tdoublings\x18\x06 \x01(\rR\tdoublings\x12\x18\n" +
 	"\arunning\x18\a \x01(\bR\arunning\x12\x1f\n" +
 	"\vcatching_up\x18\b \x01(\bR\n" +
-	"catchingUp\"\"\n" +
+	"catchingUp\x126\n" +
+	"\arevoked\x18\t \x01(\v2\x1c.quorate.protocol.CredentialR\arevoked\"\"\n" +
 	"\x04Done\x12\x1a\n" +
 	"\bexcluded\x18\x01 \x03(\tR\bexcluded\"p\n" +
 	"\x05Probe\x12\x1f\n" +
@@ -5211,37 +5252,40 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\rmay_have_held\x18\x06 \x01(\x04R\vmayHaveHeld\x12\x0e\n" +
 	"\x02id\x18\a \x01(\x06R\x02id\x12\x1c\n" +
 	"\treopening\x18\x1e \x01(\x06R\treopening\x12\x1c\n" +
-	"\tundecided\x18\x1f \x01(\x04R\tundecided\"\x91\x01\n" +
+	"\tundecided\x18\x1f \x01(\x04R\tundecided\"\xd1\x01\n" +
 	"\x06Submit\x12*\n" +
 	"\x04push\x18\x01 \x01(\v2\x16.quorate.protocol.PushR\x04push\x12\x12\n" +
 	"\x04pack\x18\x02 \x01(\fR\x04pack\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x1c\n" +
-	"\aseen_at\x18\x04 \x01(\x04H\x00R\x06seenAt\x88\x01\x01B\n" +
+	"\aseen_at\x18\x04 \x01(\x04H\x00R\x06seenAt\x88\x01\x01\x12>\n" +
+	"\vcredentials\x18\x05 \x03(\v2\x1c.quorate.protocol.CredentialR\vcredentialsB\n" +
 	"\n" +
 	"\b_seen_at\"\xa6\x01\n" +
 	"\x06Result\x123\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x19.quorate.protocol.OutcomeR\aoutcome\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x125\n" +
 	"\aholders\x18\x0f \x03(\v2\x1b.quorate.protocol.WatermarkR\aholders\x12\x14\n" +
-	"\x05shown\x18\x1e \x01(\x04R\x05shown\"\xb9\x01\n" +
+	"\x05shown\x18\x1e \x01(\x04R\x05shown\"\xf9\x01\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12.\n" +
 	"\x06pushes\x18\x03 \x03(\v2\x16.quorate.protocol.PushR\x06pushes\x12\x14\n" +
 	"\x05packs\x18\x04 \x03(\fR\x05packs\x12#\n" +
 	"\robject_source\x18\x05 \x01(\tR\fobjectSource\x12\x1b\n" +
-	"\tmay_defer\x18\x06 \x01(\bR\bmayDefer\"I\n" +
+	"\tmay_defer\x18\x06 \x01(\bR\bmayDefer\x12>\n" +
+	"\vcredentials\x18\a \x03(\v2\x1c.quorate.protocol.CredentialR\vcredentials\"I\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12-\n" +
 	"\x05votes\x18\x02 \x03(\v2\x17.quorate.protocol.VotedR\x05votes\"U\n" +
 	"\x0eEntryWithPacks\x12-\n" +
 	"\x05entry\x18\x01 \x01(\v2\x17.quorate.protocol.EntryR\x05entry\x12\x14\n" +
-	"\x05packs\x18\x02 \x03(\fR\x05packs\"\x8c\x01\n" +
+	"\x05packs\x18\x02 \x03(\fR\x05packs\"\xcc\x01\n" +
 	"\x06Record\x12J\n" +
 	"\x10entry_with_packs\x18\x01 \x01(\v2 .quorate.protocol.EntryWithPacksR\x0eentryWithPacks\x12\x18\n" +
 	"\aunvoted\x18\x02 \x01(\bR\aunvoted\x12\x1c\n" +
-	"\tunsettled\x18\x03 \x01(\bR\tunsettled\"5\n" +
+	"\tunsettled\x18\x03 \x01(\bR\tunsettled\x12>\n" +
+	"\vcredentials\x18\x04 \x03(\v2\x1c.quorate.protocol.CredentialR\vcredentials\"5\n" +
 	"\aPublish\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\"\xb6\x04\n" +
@@ -5484,7 +5528,7 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\n" +
 	"\x06REPAIR\x10\x03\x12\v\n" +
 	"\aWITNESS\x10\x04\x12\f\n" +
-	"\bRECOVERY\x10\x05*\xcd\x01\n" +
+	"\bRECOVERY\x10\x05*\xda\x01\n" +
 	"\x03Why\x12\f\n" +
 	"\bWHY_NONE\x10\x00\x12\f\n" +
 	"\bOUTDATED\x10\x01\x12\x13\n" +
@@ -5501,7 +5545,8 @@ const file_internal_protocol_pb_message_proto_rawDesc = "" +
 	"\x12\r\n" +
 	"\tDISAGREES\x10\v\x12\x0f\n" +
 	"\vUNSUPPORTED\x10\x1e\x12\v\n" +
-	"\aRUNNING\x10(B\x1eZ\x1cquorate/internal/protocol/pbb\x06proto3"
+	"\aRUNNING\x10(\x12\v\n" +
+	"\aREVOKED\x102B\x1eZ\x1cquorate/internal/protocol/pbb\x06proto3"
 
 var (
 	file_internal_protocol_pb_message_proto_rawDescOnce sync.Once
@@ -5586,18 +5631,19 @@ var file_internal_protocol_pb_message_proto_goTypes = []any{
 	(*Untold)(nil),         // 65: quorate.protocol.Untold
 	(*Member)(nil),         // 66: quorate.protocol.Member
 	(*Config)(nil),         // 67: quorate.protocol.Config
-	(*Outcome)(nil),        // 68: quorate.protocol.Outcome
-	(*Watermark)(nil),      // 69: quorate.protocol.Watermark
-	(*Voted)(nil),          // 70: quorate.protocol.Voted
-	(*Entry)(nil),          // 71: quorate.protocol.Entry
-	(*Browse)(nil),         // 72: quorate.protocol.Browse
-	(*Ref)(nil),            // 73: quorate.protocol.Ref
-	(*Update)(nil),         // 74: quorate.protocol.Update
-	(*Consumed)(nil),       // 75: quorate.protocol.Consumed
-	(*State)(nil),          // 76: quorate.protocol.State
-	(*Browsed)(nil),        // 77: quorate.protocol.Browsed
-	(*Rewinds)(nil),        // 78: quorate.protocol.Rewinds
-	(*Row)(nil),            // 79: quorate.protocol.Row
+	(*Credential)(nil),     // 68: quorate.protocol.Credential
+	(*Outcome)(nil),        // 69: quorate.protocol.Outcome
+	(*Watermark)(nil),      // 70: quorate.protocol.Watermark
+	(*Voted)(nil),          // 71: quorate.protocol.Voted
+	(*Entry)(nil),          // 72: quorate.protocol.Entry
+	(*Browse)(nil),         // 73: quorate.protocol.Browse
+	(*Ref)(nil),            // 74: quorate.protocol.Ref
+	(*Update)(nil),         // 75: quorate.protocol.Update
+	(*Consumed)(nil),       // 76: quorate.protocol.Consumed
+	(*State)(nil),          // 77: quorate.protocol.State
+	(*Browsed)(nil),        // 78: quorate.protocol.Browsed
+	(*Rewinds)(nil),        // 79: quorate.protocol.Rewinds
+	(*Row)(nil),            // 80: quorate.protocol.Row
 }
 var file_internal_protocol_pb_message_proto_depIdxs = []int32{
 	0,   // 0: quorate.protocol.Message.to:type_name -> quorate.protocol.Role
@@ -5653,75 +5699,79 @@ var file_internal_protocol_pb_message_proto_depIdxs = []int32{
 	66,  // 50: quorate.protocol.Message.silent:type_name -> quorate.protocol.Member
 	1,   // 51: quorate.protocol.Refusal.why:type_name -> quorate.protocol.Why
 	67,  // 52: quorate.protocol.Refusal.config:type_name -> quorate.protocol.Config
-	14,  // 53: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
-	25,  // 54: quorate.protocol.ProbeReply.reading:type_name -> quorate.protocol.Reading
-	61,  // 55: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
-	68,  // 56: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
-	69,  // 57: quorate.protocol.Result.holders:type_name -> quorate.protocol.Watermark
-	61,  // 58: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
-	70,  // 59: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
-	71,  // 60: quorate.protocol.EntryWithPacks.entry:type_name -> quorate.protocol.Entry
-	11,  // 61: quorate.protocol.Record.entry_with_packs:type_name -> quorate.protocol.EntryWithPacks
-	15,  // 62: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
-	20,  // 63: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
-	21,  // 64: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
-	22,  // 65: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
-	4,   // 66: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
-	72,  // 67: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
-	4,   // 68: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
-	18,  // 69: quorate.protocol.Read.rewinds:type_name -> quorate.protocol.ReadRewinds
-	19,  // 70: quorate.protocol.Read.consumed:type_name -> quorate.protocol.ReadConsumed
-	61,  // 71: quorate.protocol.Read.key_of:type_name -> quorate.protocol.Push
-	16,  // 72: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
-	73,  // 73: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
-	74,  // 74: quorate.protocol.ReadConsumed.answer_to:type_name -> quorate.protocol.Update
-	75,  // 75: quorate.protocol.ReadConsumed.like:type_name -> quorate.protocol.Consumed
-	23,  // 76: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
-	22,  // 77: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
-	76,  // 78: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
-	73,  // 79: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
-	16,  // 80: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
-	17,  // 81: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
-	71,  // 82: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
-	8,   // 83: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
-	24,  // 84: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
-	77,  // 85: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
-	78,  // 86: quorate.protocol.Reading.rewinds:type_name -> quorate.protocol.Rewinds
-	75,  // 87: quorate.protocol.Reading.consumed:type_name -> quorate.protocol.Consumed
-	67,  // 88: quorate.protocol.Campaign.config:type_name -> quorate.protocol.Config
-	27,  // 89: quorate.protocol.Campaign.stuck:type_name -> quorate.protocol.Stuck
-	60,  // 90: quorate.protocol.Stuck.epoch:type_name -> quorate.protocol.Epoch
-	60,  // 91: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
-	60,  // 92: quorate.protocol.PreVote.offered:type_name -> quorate.protocol.Epoch
-	67,  // 93: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
-	79,  // 94: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
-	56,  // 95: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
-	38,  // 96: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
-	49,  // 97: quorate.protocol.Listed.claimed:type_name -> quorate.protocol.Claimed
-	40,  // 98: quorate.protocol.Listed.partly:type_name -> quorate.protocol.PartlyListed
-	38,  // 99: quorate.protocol.SecureAll.repos:type_name -> quorate.protocol.Summary
-	38,  // 100: quorate.protocol.Leaving.repos:type_name -> quorate.protocol.Summary
-	13,  // 101: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
-	11,  // 102: quorate.protocol.Pulled.entries:type_name -> quorate.protocol.EntryWithPacks
-	13,  // 103: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
-	60,  // 104: quorate.protocol.Claimed.epoch:type_name -> quorate.protocol.Epoch
-	52,  // 105: quorate.protocol.Surveyed.overruled:type_name -> quorate.protocol.AsideCopy
-	69,  // 106: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
-	67,  // 107: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
-	65,  // 108: quorate.protocol.AskHoldings.restarted:type_name -> quorate.protocol.Untold
-	63,  // 109: quorate.protocol.AskHoldings.notes:type_name -> quorate.protocol.Note
-	60,  // 110: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
-	60,  // 111: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
-	56,  // 112: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
-	57,  // 113: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
-	67,  // 114: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
-	63,  // 115: quorate.protocol.Holdings.notes:type_name -> quorate.protocol.Note
-	2,   // 116: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
-	117, // [117:117] is the sub-list for method output_type
-	117, // [117:117] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	68,  // 53: quorate.protocol.Refusal.revoked:type_name -> quorate.protocol.Credential
+	14,  // 54: quorate.protocol.Probe.piggyback:type_name -> quorate.protocol.Read
+	25,  // 55: quorate.protocol.ProbeReply.reading:type_name -> quorate.protocol.Reading
+	61,  // 56: quorate.protocol.Submit.push:type_name -> quorate.protocol.Push
+	68,  // 57: quorate.protocol.Submit.credentials:type_name -> quorate.protocol.Credential
+	69,  // 58: quorate.protocol.Result.outcome:type_name -> quorate.protocol.Outcome
+	70,  // 59: quorate.protocol.Result.holders:type_name -> quorate.protocol.Watermark
+	61,  // 60: quorate.protocol.Run.pushes:type_name -> quorate.protocol.Push
+	68,  // 61: quorate.protocol.Run.credentials:type_name -> quorate.protocol.Credential
+	71,  // 62: quorate.protocol.Vote.votes:type_name -> quorate.protocol.Voted
+	72,  // 63: quorate.protocol.EntryWithPacks.entry:type_name -> quorate.protocol.Entry
+	11,  // 64: quorate.protocol.Record.entry_with_packs:type_name -> quorate.protocol.EntryWithPacks
+	68,  // 65: quorate.protocol.Record.credentials:type_name -> quorate.protocol.Credential
+	15,  // 66: quorate.protocol.Read.refs:type_name -> quorate.protocol.ReadRefs
+	20,  // 67: quorate.protocol.Read.entries:type_name -> quorate.protocol.ReadEntries
+	21,  // 68: quorate.protocol.Read.find:type_name -> quorate.protocol.FindPush
+	22,  // 69: quorate.protocol.Read.fetch:type_name -> quorate.protocol.Fetch
+	4,   // 70: quorate.protocol.Read.inspect:type_name -> quorate.protocol.Done
+	73,  // 71: quorate.protocol.Read.browse:type_name -> quorate.protocol.Browse
+	4,   // 72: quorate.protocol.Read.size:type_name -> quorate.protocol.Done
+	18,  // 73: quorate.protocol.Read.rewinds:type_name -> quorate.protocol.ReadRewinds
+	19,  // 74: quorate.protocol.Read.consumed:type_name -> quorate.protocol.ReadConsumed
+	61,  // 75: quorate.protocol.Read.key_of:type_name -> quorate.protocol.Push
+	16,  // 76: quorate.protocol.ReadRefs.spans:type_name -> quorate.protocol.Span
+	74,  // 77: quorate.protocol.RefChange.ref:type_name -> quorate.protocol.Ref
+	75,  // 78: quorate.protocol.ReadConsumed.answer_to:type_name -> quorate.protocol.Update
+	76,  // 79: quorate.protocol.ReadConsumed.like:type_name -> quorate.protocol.Consumed
+	23,  // 80: quorate.protocol.Fetch.deepen:type_name -> quorate.protocol.Deepen
+	22,  // 81: quorate.protocol.Fetched.rest:type_name -> quorate.protocol.Fetch
+	77,  // 82: quorate.protocol.Reading.state:type_name -> quorate.protocol.State
+	74,  // 83: quorate.protocol.Reading.refs:type_name -> quorate.protocol.Ref
+	16,  // 84: quorate.protocol.Reading.spans:type_name -> quorate.protocol.Span
+	17,  // 85: quorate.protocol.Reading.changes:type_name -> quorate.protocol.RefChange
+	72,  // 86: quorate.protocol.Reading.entries:type_name -> quorate.protocol.Entry
+	8,   // 87: quorate.protocol.Reading.found:type_name -> quorate.protocol.Result
+	24,  // 88: quorate.protocol.Reading.fetched:type_name -> quorate.protocol.Fetched
+	78,  // 89: quorate.protocol.Reading.browsed:type_name -> quorate.protocol.Browsed
+	79,  // 90: quorate.protocol.Reading.rewinds:type_name -> quorate.protocol.Rewinds
+	76,  // 91: quorate.protocol.Reading.consumed:type_name -> quorate.protocol.Consumed
+	67,  // 92: quorate.protocol.Campaign.config:type_name -> quorate.protocol.Config
+	27,  // 93: quorate.protocol.Campaign.stuck:type_name -> quorate.protocol.Stuck
+	60,  // 94: quorate.protocol.Stuck.epoch:type_name -> quorate.protocol.Epoch
+	60,  // 95: quorate.protocol.Resolve.epoch:type_name -> quorate.protocol.Epoch
+	60,  // 96: quorate.protocol.PreVote.offered:type_name -> quorate.protocol.Epoch
+	67,  // 97: quorate.protocol.Claim.config:type_name -> quorate.protocol.Config
+	80,  // 98: quorate.protocol.Settled.row:type_name -> quorate.protocol.Row
+	56,  // 99: quorate.protocol.Settled.may_have_held:type_name -> quorate.protocol.Held
+	38,  // 100: quorate.protocol.Listed.repos:type_name -> quorate.protocol.Summary
+	49,  // 101: quorate.protocol.Listed.claimed:type_name -> quorate.protocol.Claimed
+	40,  // 102: quorate.protocol.Listed.partly:type_name -> quorate.protocol.PartlyListed
+	38,  // 103: quorate.protocol.SecureAll.repos:type_name -> quorate.protocol.Summary
+	38,  // 104: quorate.protocol.Leaving.repos:type_name -> quorate.protocol.Summary
+	13,  // 105: quorate.protocol.Pull.known:type_name -> quorate.protocol.Publish
+	11,  // 106: quorate.protocol.Pulled.entries:type_name -> quorate.protocol.EntryWithPacks
+	13,  // 107: quorate.protocol.Pulled.published:type_name -> quorate.protocol.Publish
+	60,  // 108: quorate.protocol.Claimed.epoch:type_name -> quorate.protocol.Epoch
+	52,  // 109: quorate.protocol.Surveyed.overruled:type_name -> quorate.protocol.AsideCopy
+	70,  // 110: quorate.protocol.Recalled.watermark:type_name -> quorate.protocol.Watermark
+	67,  // 111: quorate.protocol.AskHoldings.configs:type_name -> quorate.protocol.Config
+	65,  // 112: quorate.protocol.AskHoldings.restarted:type_name -> quorate.protocol.Untold
+	63,  // 113: quorate.protocol.AskHoldings.notes:type_name -> quorate.protocol.Note
+	60,  // 114: quorate.protocol.Held.recorded_in:type_name -> quorate.protocol.Epoch
+	60,  // 115: quorate.protocol.GroupPromise.epoch:type_name -> quorate.protocol.Epoch
+	56,  // 116: quorate.protocol.Holdings.entries:type_name -> quorate.protocol.Held
+	57,  // 117: quorate.protocol.Holdings.promises:type_name -> quorate.protocol.GroupPromise
+	67,  // 118: quorate.protocol.Holdings.configs:type_name -> quorate.protocol.Config
+	63,  // 119: quorate.protocol.Holdings.notes:type_name -> quorate.protocol.Note
+	2,   // 120: quorate.protocol.Relay.message:type_name -> quorate.protocol.Message
+	121, // [121:121] is the sub-list for method output_type
+	121, // [121:121] is the sub-list for method input_type
+	121, // [121:121] is the sub-list for extension type_name
+	121, // [121:121] is the sub-list for extension extendee
+	0,   // [0:121] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_message_proto_init() }

@@ -694,6 +694,13 @@ func (m *Refusal) ReadFields(r *protoread.Reader) {
 			m.Running = r.Varint() != 0
 		case 8:
 			m.CatchingUp = r.Varint() != 0
+		case 9:
+			if m.Revoked == nil {
+				m.Revoked = new(Credential)
+			}
+			outer := r.Enter()
+			m.Revoked.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -788,6 +795,7 @@ func (m *Submit) UnmarshalVT(data []byte) error {
 }
 
 func (m *Submit) ReadFields(r *protoread.Reader) {
+	var blockCredentials []Credential
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -803,6 +811,12 @@ func (m *Submit) ReadFields(r *protoread.Reader) {
 			m.TimeoutMs = uint32(r.Varint())
 		case 4:
 			m.SeenAt = new(r.Varint())
+		case 5:
+			item := protoread.Take(r, &blockCredentials)
+			m.Credentials = append(protoread.Room(r, m.Credentials), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -849,6 +863,7 @@ func (m *Run) UnmarshalVT(data []byte) error {
 }
 
 func (m *Run) ReadFields(r *protoread.Reader) {
+	var blockCredentials []Credential
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -867,6 +882,12 @@ func (m *Run) ReadFields(r *protoread.Reader) {
 			m.ObjectSource = r.Text()
 		case 6:
 			m.MayDefer = r.Varint() != 0
+		case 7:
+			item := protoread.Take(r, &blockCredentials)
+			m.Credentials = append(protoread.Room(r, m.Credentials), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -927,6 +948,7 @@ func (m *Record) UnmarshalVT(data []byte) error {
 }
 
 func (m *Record) ReadFields(r *protoread.Reader) {
+	var blockCredentials []Credential
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -940,6 +962,12 @@ func (m *Record) ReadFields(r *protoread.Reader) {
 			m.Unvoted = r.Varint() != 0
 		case 3:
 			m.Unsettled = r.Varint() != 0
+		case 4:
+			item := protoread.Take(r, &blockCredentials)
+			m.Credentials = append(protoread.Room(r, m.Credentials), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

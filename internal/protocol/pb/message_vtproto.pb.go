@@ -488,6 +488,7 @@ func (m *Refusal) CloneVT() *Refusal {
 	r.Doublings = m.Doublings
 	r.Running = m.Running
 	r.CatchingUp = m.CatchingUp
+	r.Revoked = m.Revoked.CloneVT()
 	if rhs := m.Unindexed; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -589,6 +590,13 @@ func (m *Submit) CloneVT() *Submit {
 		tmpVal := *rhs
 		r.SeenAt = &tmpVal
 	}
+	if rhs := m.Credentials; rhs != nil {
+		tmpContainer := make([]*Credential, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Credentials = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -654,6 +662,13 @@ func (m *Run) CloneVT() *Run {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Packs = tmpContainer
+	}
+	if rhs := m.Credentials; rhs != nil {
+		tmpContainer := make([]*Credential, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Credentials = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -728,6 +743,13 @@ func (m *Record) CloneVT() *Record {
 	r.EntryWithPacks = m.EntryWithPacks.CloneVT()
 	r.Unvoted = m.Unvoted
 	r.Unsettled = m.Unsettled
+	if rhs := m.Credentials; rhs != nil {
+		tmpContainer := make([]*Credential, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Credentials = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3387,6 +3409,9 @@ func (this *Refusal) EqualVT(that *Refusal) bool {
 	if this.CatchingUp != that.CatchingUp {
 		return false
 	}
+	if !this.Revoked.EqualVT(that.Revoked) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3508,6 +3533,23 @@ func (this *Submit) EqualVT(that *Submit) bool {
 	if p, q := this.SeenAt, that.SeenAt; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if len(this.Credentials) != len(that.Credentials) {
+		return false
+	}
+	for i, vx := range this.Credentials {
+		vy := that.Credentials[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Credential{}
+			}
+			if q == nil {
+				q = &Credential{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3604,6 +3646,23 @@ func (this *Run) EqualVT(that *Run) bool {
 	if this.MayDefer != that.MayDefer {
 		return false
 	}
+	if len(this.Credentials) != len(that.Credentials) {
+		return false
+	}
+	for i, vx := range this.Credentials {
+		vy := that.Credentials[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Credential{}
+			}
+			if q == nil {
+				q = &Credential{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3692,6 +3751,23 @@ func (this *Record) EqualVT(that *Record) bool {
 	}
 	if this.Unsettled != that.Unsettled {
 		return false
+	}
+	if len(this.Credentials) != len(that.Credentials) {
+		return false
+	}
+	for i, vx := range this.Credentials {
+		vy := that.Credentials[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Credential{}
+			}
+			if q == nil {
+				q = &Credential{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6852,6 +6928,16 @@ func (m *Refusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Revoked != nil {
+		size, err := m.Revoked.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.CatchingUp {
 		i--
 		if m.CatchingUp {
@@ -7150,6 +7236,18 @@ func (m *Submit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Credentials) > 0 {
+		for iNdEx := len(m.Credentials) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Credentials[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.SeenAt != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SeenAt))
 		i--
@@ -7276,6 +7374,18 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Credentials) > 0 {
+		for iNdEx := len(m.Credentials) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Credentials[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if m.MayDefer {
 		i--
@@ -7463,6 +7573,18 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Credentials) > 0 {
+		for iNdEx := len(m.Credentials) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Credentials[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if m.Unsettled {
 		i--
@@ -11440,6 +11562,10 @@ func (m *Refusal) SizeVT() (n int) {
 	if m.CatchingUp {
 		n += 2
 	}
+	if m.Revoked != nil {
+		l = m.Revoked.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11538,6 +11664,12 @@ func (m *Submit) SizeVT() (n int) {
 	if m.SeenAt != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SeenAt))
 	}
+	if len(m.Credentials) > 0 {
+		for _, e := range m.Credentials {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11600,6 +11732,12 @@ func (m *Run) SizeVT() (n int) {
 	if m.MayDefer {
 		n += 2
 	}
+	if len(m.Credentials) > 0 {
+		for _, e := range m.Credentials {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11659,6 +11797,12 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if m.Unsettled {
 		n += 2
+	}
+	if len(m.Credentials) > 0 {
+		for _, e := range m.Credentials {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n

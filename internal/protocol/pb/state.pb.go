@@ -187,6 +187,8 @@ const (
 	Verdict_FOLLOWS Verdict = 42
 	// The row's names are not those that the push was made for (rule 25).
 	Verdict_RENAMED Verdict = 60
+	// An entry since Push.seen may have settled the push, or has changed what it depends on (rule 26).
+	Verdict_OVERTAKEN Verdict = 70
 )
 
 // Enum value maps for Verdict.
@@ -208,6 +210,7 @@ var (
 		41: "OVER_QUOTA",
 		42: "FOLLOWS",
 		60: "RENAMED",
+		70: "OVERTAKEN",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_NONE":     0,
@@ -226,6 +229,7 @@ var (
 		"OVER_QUOTA":       41,
 		"FOLLOWS":          42,
 		"RENAMED":          60,
+		"OVERTAKEN":        70,
 	}
 )
 
@@ -1035,7 +1039,9 @@ type Meta struct {
 	// In a fork that was restored, the relative whose objects it shares. Fork_position is then of that one. From level 13.
 	ForkDonor string `protobuf:"bytes,290,opt,name=fork_donor,json=forkDonor,proto3" json:"fork_donor,omitempty"`
 	// From level 13. It is unset in a row that no rename has touched.
-	Naming        *Naming `protobuf:"bytes,400,opt,name=naming,proto3" json:"naming,omitempty"`
+	Naming *Naming `protobuf:"bytes,400,opt,name=naming,proto3" json:"naming,omitempty"`
+	// From level 14: the objects that were erased, which no push may bring again, oldest first. In a prune, those to add.
+	Erased        [][]byte `protobuf:"bytes,450,rep,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1199,6 +1205,13 @@ func (x *Meta) GetForkDonor() string {
 func (x *Meta) GetNaming() *Naming {
 	if x != nil {
 		return x.Naming
+	}
+	return nil
+}
+
+func (x *Meta) GetErased() [][]byte {
+	if x != nil {
+		return x.Erased
 	}
 	return nil
 }
@@ -2697,7 +2710,11 @@ type Push struct {
 	// From level 13, in OP_DELETE: the id of the entry that must still be the last at its turn. Only the coordinator reads it (rule 5).
 	IfLastEntry []byte `protobuf:"bytes,320,opt,name=if_last_entry,json=ifLastEntry,proto3" json:"if_last_entry,omitempty"`
 	// From level 13: the name under which the pusher's rights were checked, unless that is the stored name. It may be protocol.AnyName.
-	Name          string `protobuf:"bytes,400,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,400,opt,name=name,proto3" json:"name,omitempty"`
+	// From level 14: the number of the entry at which its gateway saw the repository. Later entries may overtake it (rule 26).
+	Seen *uint64 `protobuf:"varint,450,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	// They are never stored or voted on. The router sends them beside the push (rule 27).
+	Credentials   []*Credential `protobuf:"bytes,451,rep,name=credentials,proto3" json:"credentials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2956,6 +2973,91 @@ func (x *Push) GetName() string {
 	return ""
 }
 
+func (x *Push) GetSeen() uint64 {
+	if x != nil && x.Seen != nil {
+		return *x.Seen
+	}
+	return 0
+}
+
+func (x *Push) GetCredentials() []*Credential {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
+// Credential names the rows of rights that would end the token or the SSH key by which a write is made.
+type Credential struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The names whose revocation ends it, and the signing keys whose retirement does.
+	Names       []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	SigningKeys []string `protobuf:"bytes,2,rep,name=signing_keys,json=signingKeys,proto3" json:"signing_keys,omitempty"`
+	// The fingerprint of an SSH key, and how often that had been changed when the gateway checked it.
+	SshKey        string `protobuf:"bytes,3,opt,name=ssh_key,json=sshKey,proto3" json:"ssh_key,omitempty"`
+	SshKeyChanges uint32 `protobuf:"varint,4,opt,name=ssh_key_changes,json=sshKeyChanges,proto3" json:"ssh_key_changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Credential) Reset() {
+	*x = Credential{}
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Credential) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Credential) ProtoMessage() {}
+
+func (x *Credential) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Credential.ProtoReflect.Descriptor instead.
+func (*Credential) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Credential) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Credential) GetSigningKeys() []string {
+	if x != nil {
+		return x.SigningKeys
+	}
+	return nil
+}
+
+func (x *Credential) GetSshKey() string {
+	if x != nil {
+		return x.SshKey
+	}
+	return ""
+}
+
+func (x *Credential) GetSshKeyChanges() uint32 {
+	if x != nil {
+		return x.SshKeyChanges
+	}
+	return 0
+}
+
 // Staging names a stage that has been filled.
 type Staging struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2967,7 +3069,7 @@ type Staging struct {
 
 func (x *Staging) Reset() {
 	*x = Staging{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3081,7 @@ func (x *Staging) String() string {
 func (*Staging) ProtoMessage() {}
 
 func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3094,7 @@ func (x *Staging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staging.ProtoReflect.Descriptor instead.
 func (*Staging) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Staging) GetGeneration() uint64 {
@@ -3036,7 +3138,7 @@ type Replace struct {
 
 func (x *Replace) Reset() {
 	*x = Replace{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3150,7 @@ func (x *Replace) String() string {
 func (*Replace) ProtoMessage() {}
 
 func (x *Replace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3163,7 @@ func (x *Replace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replace.ProtoReflect.Descriptor instead.
 func (*Replace) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Replace) GetAt() []byte {
@@ -3143,7 +3245,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3257,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3270,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Allowance) GetBytes() uint64 {
@@ -3230,7 +3332,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3344,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3357,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Outcome) GetVerdict() Verdict {
@@ -3364,7 +3466,7 @@ type Voted struct {
 
 func (x *Voted) Reset() {
 	*x = Voted{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3478,7 @@ func (x *Voted) String() string {
 func (*Voted) ProtoMessage() {}
 
 func (x *Voted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[31]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3491,7 @@ func (x *Voted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voted.ProtoReflect.Descriptor instead.
 func (*Voted) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Voted) GetPush() *Push {
@@ -3448,7 +3550,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[32]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3460,7 +3562,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[32]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3473,7 +3575,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -3550,7 +3652,7 @@ type Recorded struct {
 
 func (x *Recorded) Reset() {
 	*x = Recorded{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[33]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3562,7 +3664,7 @@ func (x *Recorded) String() string {
 func (*Recorded) ProtoMessage() {}
 
 func (x *Recorded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[33]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3575,7 +3677,7 @@ func (x *Recorded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recorded.ProtoReflect.Descriptor instead.
 func (*Recorded) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Recorded) GetEpoch() *Epoch {
@@ -3606,7 +3708,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[34]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3720,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[34]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +3733,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Row) GetState() *State {
@@ -3680,7 +3782,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[35]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3692,7 +3794,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_state_proto_msgTypes[35]
+	mi := &file_internal_protocol_pb_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3705,7 +3807,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_protocol_pb_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Snapshot) GetState() *State {
@@ -3833,7 +3935,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"quotaBytes\x128\n" +
 	"\tsuspended\x18< \x01(\v2\x1a.quorate.protocol.SettingsR\tsuspended\x12\x1b\n" +
 	"\traised_to\x18= \x01(\x04R\braisedTo\x120\n" +
-	"\x14expire_after_seconds\x18F \x01(\x04R\x12expireAfterSeconds\"\xc3\x05\n" +
+	"\x14expire_after_seconds\x18F \x01(\x04R\x12expireAfterSeconds\"\xdc\x05\n" +
 	"\x04Meta\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -3859,7 +3961,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\tuncrossed\x18\xaa\x01 \x01(\bR\tuncrossed\x12\x1e\n" +
 	"\n" +
 	"fork_donor\x18\xa2\x02 \x01(\tR\tforkDonor\x121\n" +
-	"\x06naming\x18\x90\x03 \x01(\v2\x18.quorate.protocol.NamingR\x06naming\"\xb7\x01\n" +
+	"\x06naming\x18\x90\x03 \x01(\v2\x18.quorate.protocol.NamingR\x06naming\x12\x17\n" +
+	"\x06erased\x18\xc2\x03 \x03(\fR\x06erased\"\xb7\x01\n" +
 	"\x06Naming\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -3980,7 +4083,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\x0fmax_delta_depth\x18\x04 \x01(\rR\rmaxDeltaDepth\x12,\n" +
 	"\x12max_expanded_bytes\x18\x05 \x01(\x04R\x10maxExpandedBytes\x12$\n" +
 	"\x0emax_tree_depth\x18\x06 \x01(\rR\fmaxTreeDepth\x12\x18\n" +
-	"\alenient\x18\a \x01(\bR\alenient\"\xcc\t\n" +
+	"\alenient\x18\a \x01(\bR\alenient\"\xb0\n" +
+	"\n" +
 	"\x04Push\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x14.quorate.protocol.OpR\x02op\x12\x16\n" +
@@ -4019,7 +4123,16 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\brestores\x18\xa2\x02 \x01(\bR\brestores\x12*\n" +
 	"\x10resumes_landings\x18\xac\x02 \x01(\bR\x0fresumesLandings\x12#\n" +
 	"\rif_last_entry\x18\xc0\x02 \x01(\fR\vifLastEntry\x12\x13\n" +
-	"\x04name\x18\x90\x03 \x01(\tR\x04name\"E\n" +
+	"\x04name\x18\x90\x03 \x01(\tR\x04name\x12\x18\n" +
+	"\x04seen\x18\xc2\x03 \x01(\x04H\x00R\x04seen\x88\x01\x01\x12?\n" +
+	"\vcredentials\x18\xc3\x03 \x03(\v2\x1c.quorate.protocol.CredentialR\vcredentialsB\a\n" +
+	"\x05_seen\"\x86\x01\n" +
+	"\n" +
+	"Credential\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
+	"\fsigning_keys\x18\x02 \x03(\tR\vsigningKeys\x12\x17\n" +
+	"\assh_key\x18\x03 \x01(\tR\x06sshKey\x12&\n" +
+	"\x0fssh_key_changes\x18\x04 \x01(\rR\rsshKeyChanges\"E\n" +
 	"\aStaging\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -4113,7 +4226,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\fOP_DELIVERED\x10\t\x12\r\n" +
 	"\tOP_EXPIRE\x10\n" +
 	"\x12\v\n" +
-	"\aOP_NAME\x10\x14*\xfa\x01\n" +
+	"\aOP_NAME\x10\x14*\x89\x02\n" +
 	"\aVerdict\x12\x10\n" +
 	"\fVERDICT_NONE\x10\x00\x12\f\n" +
 	"\bACCEPTED\x10\x01\x12\t\n" +
@@ -4135,7 +4248,8 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"OVER_QUOTA\x10)\x12\v\n" +
 	"\aFOLLOWS\x10*\x12\v\n" +
-	"\aRENAMED\x10<*;\n" +
+	"\aRENAMED\x10<\x12\r\n" +
+	"\tOVERTAKEN\x10F*;\n" +
 	"\x06Forced\x12\x12\n" +
 	"\x0eFORCED_UNKNOWN\x10\x00\x12\r\n" +
 	"\tFORCED_NO\x10\x01\x12\x0e\n" +
@@ -4155,7 +4269,7 @@ func file_internal_protocol_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_protocol_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_protocol_pb_state_proto_goTypes = []any{
 	(ObjectFormat)(0),     // 0: quorate.protocol.ObjectFormat
 	(Op)(0),               // 1: quorate.protocol.Op
@@ -4188,16 +4302,17 @@ var file_internal_protocol_pb_state_proto_goTypes = []any{
 	(*Pack)(nil),          // 28: quorate.protocol.Pack
 	(*Rules)(nil),         // 29: quorate.protocol.Rules
 	(*Push)(nil),          // 30: quorate.protocol.Push
-	(*Staging)(nil),       // 31: quorate.protocol.Staging
-	(*Replace)(nil),       // 32: quorate.protocol.Replace
-	(*Allowance)(nil),     // 33: quorate.protocol.Allowance
-	(*Outcome)(nil),       // 34: quorate.protocol.Outcome
-	(*Voted)(nil),         // 35: quorate.protocol.Voted
-	(*Entry)(nil),         // 36: quorate.protocol.Entry
-	(*Recorded)(nil),      // 37: quorate.protocol.Recorded
-	(*Row)(nil),           // 38: quorate.protocol.Row
-	(*Snapshot)(nil),      // 39: quorate.protocol.Snapshot
-	nil,                   // 40: quorate.protocol.Snapshot.ConsumedEntry
+	(*Credential)(nil),    // 31: quorate.protocol.Credential
+	(*Staging)(nil),       // 32: quorate.protocol.Staging
+	(*Replace)(nil),       // 33: quorate.protocol.Replace
+	(*Allowance)(nil),     // 34: quorate.protocol.Allowance
+	(*Outcome)(nil),       // 35: quorate.protocol.Outcome
+	(*Voted)(nil),         // 36: quorate.protocol.Voted
+	(*Entry)(nil),         // 37: quorate.protocol.Entry
+	(*Recorded)(nil),      // 38: quorate.protocol.Recorded
+	(*Row)(nil),           // 39: quorate.protocol.Row
+	(*Snapshot)(nil),      // 40: quorate.protocol.Snapshot
+	nil,                   // 41: quorate.protocol.Snapshot.ConsumedEntry
 }
 var file_internal_protocol_pb_state_proto_depIdxs = []int32{
 	4,  // 0: quorate.protocol.Config.members:type_name -> quorate.protocol.Member
@@ -4229,46 +4344,47 @@ var file_internal_protocol_pb_state_proto_depIdxs = []int32{
 	29, // 26: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
 	12, // 27: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
 	11, // 28: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
-	34, // 29: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
-	33, // 30: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
+	35, // 29: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
+	34, // 30: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
 	22, // 31: quorate.protocol.Push.rewinds:type_name -> quorate.protocol.Rewinds
 	24, // 32: quorate.protocol.Push.consumed:type_name -> quorate.protocol.Consumed
 	20, // 33: quorate.protocol.Push.new_timeline:type_name -> quorate.protocol.Reset
-	31, // 34: quorate.protocol.Push.staging:type_name -> quorate.protocol.Staging
-	32, // 35: quorate.protocol.Push.replace:type_name -> quorate.protocol.Replace
-	36, // 36: quorate.protocol.Replace.carried:type_name -> quorate.protocol.Entry
-	15, // 37: quorate.protocol.Replace.marks:type_name -> quorate.protocol.Mark
-	2,  // 38: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
-	21, // 39: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
-	21, // 40: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
-	27, // 41: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
-	12, // 42: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
-	34, // 43: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
-	27, // 44: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
-	26, // 45: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
-	24, // 46: quorate.protocol.Outcome.consumed:type_name -> quorate.protocol.Consumed
-	30, // 47: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
-	34, // 48: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
-	3,  // 49: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
-	16, // 50: quorate.protocol.Voted.carried_from:type_name -> quorate.protocol.Ancestor
-	35, // 51: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
-	20, // 52: quorate.protocol.Entry.new_timeline:type_name -> quorate.protocol.Reset
-	7,  // 53: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
-	36, // 54: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
-	18, // 55: quorate.protocol.Row.state:type_name -> quorate.protocol.State
-	37, // 56: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
-	18, // 57: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
-	21, // 58: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
-	36, // 59: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
-	22, // 60: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
-	40, // 61: quorate.protocol.Snapshot.consumed:type_name -> quorate.protocol.Snapshot.ConsumedEntry
-	36, // 62: quorate.protocol.Snapshot.successor:type_name -> quorate.protocol.Entry
-	24, // 63: quorate.protocol.Snapshot.ConsumedEntry.value:type_name -> quorate.protocol.Consumed
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	32, // 34: quorate.protocol.Push.staging:type_name -> quorate.protocol.Staging
+	33, // 35: quorate.protocol.Push.replace:type_name -> quorate.protocol.Replace
+	31, // 36: quorate.protocol.Push.credentials:type_name -> quorate.protocol.Credential
+	37, // 37: quorate.protocol.Replace.carried:type_name -> quorate.protocol.Entry
+	15, // 38: quorate.protocol.Replace.marks:type_name -> quorate.protocol.Mark
+	2,  // 39: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
+	21, // 40: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
+	21, // 41: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
+	27, // 42: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
+	12, // 43: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
+	35, // 44: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
+	27, // 45: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
+	26, // 46: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
+	24, // 47: quorate.protocol.Outcome.consumed:type_name -> quorate.protocol.Consumed
+	30, // 48: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
+	35, // 49: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
+	3,  // 50: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
+	16, // 51: quorate.protocol.Voted.carried_from:type_name -> quorate.protocol.Ancestor
+	36, // 52: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
+	20, // 53: quorate.protocol.Entry.new_timeline:type_name -> quorate.protocol.Reset
+	7,  // 54: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
+	37, // 55: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
+	18, // 56: quorate.protocol.Row.state:type_name -> quorate.protocol.State
+	38, // 57: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
+	18, // 58: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
+	21, // 59: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
+	37, // 60: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
+	22, // 61: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
+	41, // 62: quorate.protocol.Snapshot.consumed:type_name -> quorate.protocol.Snapshot.ConsumedEntry
+	37, // 63: quorate.protocol.Snapshot.successor:type_name -> quorate.protocol.Entry
+	24, // 64: quorate.protocol.Snapshot.ConsumedEntry.value:type_name -> quorate.protocol.Consumed
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_state_proto_init() }
@@ -4276,13 +4392,14 @@ func file_internal_protocol_pb_state_proto_init() {
 	if File_internal_protocol_pb_state_proto != nil {
 		return
 	}
+	file_internal_protocol_pb_state_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_state_proto_rawDesc), len(file_internal_protocol_pb_state_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -337,6 +337,8 @@ func (m *Meta) ReadFields(r *protoread.Reader) {
 			outer := r.Enter()
 			m.Naming.ReadFields(r)
 			r.Leave(outer)
+		case 450:
+			m.Erased = append(protoread.Room(r, m.Erased), r.Bytes())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -858,6 +860,7 @@ func (m *Push) UnmarshalVT(data []byte) error {
 func (m *Push) ReadFields(r *protoread.Reader) {
 	var blockUpdates []Update
 	var blockConsumed []Consumed
+	var blockCredentials []Credential
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -981,6 +984,37 @@ func (m *Push) ReadFields(r *protoread.Reader) {
 			m.IfLastEntry = r.Bytes()
 		case 400:
 			m.Name = r.Text()
+		case 450:
+			m.Seen = new(r.Varint())
+		case 451:
+			item := protoread.Take(r, &blockCredentials)
+			m.Credentials = append(protoread.Room(r, m.Credentials), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Credential) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Credential) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Names = append(protoread.Room(r, m.Names), r.Text())
+		case 2:
+			m.SigningKeys = append(protoread.Room(r, m.SigningKeys), r.Text())
+		case 3:
+			m.SshKey = r.Text()
+		case 4:
+			m.SshKeyChanges = uint32(r.Varint())
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -284,6 +284,15 @@ func (m *Meta) CloneVT() *Meta {
 		copy(tmpContainer, rhs)
 		r.ExpiredBy = tmpContainer
 	}
+	if rhs := m.Erased; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Erased = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -867,6 +876,17 @@ func (m *Push) CloneVT() *Push {
 		copy(tmpBytes, rhs)
 		r.IfLastEntry = tmpBytes
 	}
+	if rhs := m.Seen; rhs != nil {
+		tmpVal := *rhs
+		r.Seen = &tmpVal
+	}
+	if rhs := m.Credentials; rhs != nil {
+		tmpContainer := make([]*Credential, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Credentials = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -875,6 +895,34 @@ func (m *Push) CloneVT() *Push {
 }
 
 func (m *Push) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Credential) CloneVT() *Credential {
+	if m == nil {
+		return (*Credential)(nil)
+	}
+	r := new(Credential)
+	r.SshKey = m.SshKey
+	r.SshKeyChanges = m.SshKeyChanges
+	if rhs := m.Names; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Names = tmpContainer
+	}
+	if rhs := m.SigningKeys; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SigningKeys = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Credential) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1634,6 +1682,15 @@ func (this *Meta) EqualVT(that *Meta) bool {
 	}
 	if !this.Naming.EqualVT(that.Naming) {
 		return false
+	}
+	if len(this.Erased) != len(that.Erased) {
+		return false
+	}
+	for i, vx := range this.Erased {
+		vy := that.Erased[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2444,11 +2501,71 @@ func (this *Push) EqualVT(that *Push) bool {
 	if this.Name != that.Name {
 		return false
 	}
+	if p, q := this.Seen, that.Seen; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if len(this.Credentials) != len(that.Credentials) {
+		return false
+	}
+	for i, vx := range this.Credentials {
+		vy := that.Credentials[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Credential{}
+			}
+			if q == nil {
+				q = &Credential{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Push) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Push)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Credential) EqualVT(that *Credential) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Names) != len(that.Names) {
+		return false
+	}
+	for i, vx := range this.Names {
+		vy := that.Names[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.SigningKeys) != len(that.SigningKeys) {
+		return false
+	}
+	for i, vx := range this.SigningKeys {
+		vy := that.SigningKeys[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.SshKey != that.SshKey {
+		return false
+	}
+	if this.SshKeyChanges != that.SshKeyChanges {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Credential) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Credential)
 	if !ok {
 		return false
 	}
@@ -3629,6 +3746,17 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Erased) > 0 {
+		for iNdEx := len(m.Erased) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Erased[iNdEx])
+			copy(dAtA[i:], m.Erased[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Erased[iNdEx])))
+			i--
+			dAtA[i] = 0x1c
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if m.Naming != nil {
 		size, err := m.Naming.MarshalToSizedBufferVT(dAtA[:i])
@@ -5099,6 +5227,27 @@ func (m *Push) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Credentials) > 0 {
+		for iNdEx := len(m.Credentials) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Credentials[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1c
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
+	if m.Seen != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Seen))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Name) > 0 {
 		i -= len(m.Name)
 		copy(dAtA[i:], m.Name)
@@ -5400,6 +5549,69 @@ func (m *Push) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Id)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Credential) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Credential) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Credential) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SshKeyChanges != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SshKeyChanges))
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.SshKey) > 0 {
+		i -= len(m.SshKey)
+		copy(dAtA[i:], m.SshKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SshKey)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.SigningKeys) > 0 {
+		for iNdEx := len(m.SigningKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SigningKeys[iNdEx])
+			copy(dAtA[i:], m.SigningKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SigningKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if len(m.Names) > 0 {
+		for iNdEx := len(m.Names) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Names[iNdEx])
+			copy(dAtA[i:], m.Names[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Names[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -6568,6 +6780,12 @@ func (m *Meta) SizeVT() (n int) {
 		l = m.Naming.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Erased) > 0 {
+		for _, b := range m.Erased {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7214,6 +7432,44 @@ func (m *Push) SizeVT() (n int) {
 	l = len(m.Name)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Seen != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Seen))
+	}
+	if len(m.Credentials) > 0 {
+		for _, e := range m.Credentials {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Credential) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Names) > 0 {
+		for _, s := range m.Names {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.SigningKeys) > 0 {
+		for _, s := range m.SigningKeys {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	l = len(m.SshKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SshKeyChanges != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SshKeyChanges))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -57,7 +57,7 @@ func (t *Transfer) Erase(ctx context.Context, e Erasure) ([]Copy, error) {
 			fmt.Fprintf(t.Progress, "No replica serves %s. Unless it was pruned before, check the id.\n", id)
 		}
 	}
-	if err := t.prune(ctx, e.Repo); err != nil {
+	if err := t.prune(ctx, e.Repo, e.Objects); err != nil {
 		return nil, err
 	}
 	remains, err := t.awaitErasure(ctx, e)
@@ -112,8 +112,8 @@ func (t *Transfer) eraseOrphanedStage(ctx context.Context, e Erasure) (types.Rem
 }
 
 // prune leaves a purged repository as it is.
-func (t *Transfer) prune(ctx context.Context, repo string) error {
-	if err := t.Client.Prune(ctx, repo); !absent(err) {
+func (t *Transfer) prune(ctx context.Context, repo string, erased []string) error {
+	if err := t.Client.Prune(ctx, repo, client.Erasing(erased)); !absent(err) {
 		return err
 	}
 	deleted, err := t.list(ctx, repo, true)

@@ -27,6 +27,11 @@ func IfGeneration(generation uint64) Header {
 	}
 }
 
+// Erasing has a prune keep some objects from ever being pushed to the repository again.
+func Erasing(ids []string) Header {
+	return func(h http.Header) { h.Set(types.EraseHeader, strings.Join(ids, ",")) }
+}
+
 // IdempotencyKey makes a write that is sent again get its first answer. An empty key does nothing.
 func IdempotencyKey(key string) Header {
 	return func(h http.Header) {
@@ -64,8 +69,8 @@ func add[T comparable](query url.Values, name string, value T) {
 
 func addAll(query url.Values, name string, values []string) { query[name] = values }
 
-// stream makes a call and returns the body of its answer.
-func (c *Client) stream(ctx context.Context, r call) (io.ReadCloser, error) {
+// request sends a call once, and returns the body of its answer.
+func (c *Client) request(ctx context.Context, r call) (io.ReadCloser, error) {
 	gateway, err := c.URL(ctx)
 	if err != nil {
 		return nil, err

@@ -176,7 +176,7 @@ func (c *Client) send(request *http.Request) (io.ReadCloser, error) {
 	}
 	defer response.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-	e := &types.Error{Status: response.StatusCode}
+	e := &types.Error{Status: response.StatusCode, Version: response.Header.Get(types.VersionHeader)}
 	var ofLFS struct{ Message string }
 	if json.Unmarshal(text, &ofLFS) == nil {
 		e.Message = ofLFS.Message

@@ -24,7 +24,7 @@ func (o *op) checkAnswer(a router.Answer) {
 	case a.Status == router.Refused && o.entered != 0:
 		o.w.failf("promise 5: %s was refused, but is in entry %d", o.name, o.entered)
 	case a.Status == router.Refused:
-		o.excused = o.excused || o.stranded
+		o.excused = o.excused || o.stranded || o.revoked && errors.Is(a.Err, router.ErrRevoked)
 		o.failed("pushes refused", a.Err.Error())
 	case !o.truthful(a):
 		o.w.failf("promise 2: %s was told %s, which was true at no moment from position %d to %d", o.name, answerText{&a}, o.floor, o.head().Position)
@@ -61,7 +61,7 @@ func (o *op) truthful(a router.Answer) bool {
 		return outcome.Verdict == a.Outcome.Verdict && outcome.Landed.EqualVT(a.Outcome.Landed) && a.Position == v.Position && a.Shown == protocol.Shown(v.State)
 	}
 	if o.entered != 0 {
-		return says(o.versions[o.entered], func(p *pb.Push) bool { return p.Pusher == o.name })
+		return says(o.versions[o.entered], func(p *pb.Push) bool { return nameOf(p) == o.name })
 	}
 	return slices.ContainsFunc(o.window(), func(v *version) bool {
 		if o.push.Key != "" && protocol.Exists(v.State) {
@@ -81,6 +81,8 @@ func (o *op) justified(v *version, outcome *pb.Outcome) bool {
 	found := protocol.Exists(v.State) || push.Op == pb.Op_OP_CREATE || v.Meta.GetStorageId() != 0 && (revives || push.Op == pb.Op_OP_PURGE)
 	sameGeneration := push.Generation == 0 || push.Generation == v.Meta.GetGeneration()
 	holds := func(ref string, id []byte) bool { return bytes.Equal(v.refs[refIndex(ref)].ID(), id) }
+	readOnly := protocol.ChangesRefs(push) && v.Meta.GetSettings().GetReadOnly()
+	otherSettings := push.OldSettings != nil && !push.OldSettings.EqualVT(v.Meta.GetSettings())
 	unexpected := func(u *pb.Update) bool { return !holds(u.Ref, u.Old) }
 
 	if protocol.Follows(v.State) && !protocol.IsVerbatim(push) {
@@ -103,12 +105,19 @@ func (o *op) justified(v *version, outcome *pb.Outcome) bool {
 	case pb.Verdict_WRONG_GENERATION:
 		return !sameGeneration
 	case pb.Verdict_INVALID:
-		return string(o.pack) == badPack
+		return string(o.pack) == badPack || o.bringsErased(v)
+	case pb.Verdict_DENIED:
+		return push.Rejected != nil || readOnly
+	case pb.Verdict_OVERTAKEN:
+		return o.wasOvertaken(v)
 	case pb.Verdict_NAME_CLASH:
 		return o.updated(v.refs, push.Updates).clash()
 	case pb.Verdict_STALE:
 		if push.IfLastEntry != nil {
 			return !bytes.Equal(push.IfLastEntry, v.Id)
+		}
+		if otherSettings {
+			return true
 		}
 		if push.Replace != nil {
 			return !bytes.Equal(push.Replace.At, protocol.ContentsID(v.State))
@@ -126,6 +135,9 @@ func (o *op) justified(v *version, outcome *pb.Outcome) bool {
 		return v.refs[refMain] == nil || objects.conflict(v.refs[refMain], objects.find(push.Updates[0].New))
 	}
 	if outcome.Verdict != pb.Verdict_ACCEPTED || !found || !sameGeneration || revives && taken || string(o.pack) == badPack {
+		return false
+	}
+	if readOnly || otherSettings || push.Rejected != nil || o.bringsErased(v) {
 		return false
 	}
 	if push.Op == pb.Op_OP_LAND {

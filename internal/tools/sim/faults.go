@@ -63,6 +63,7 @@ func allFaults() []fault {
 		{"machine down", blow.dieWithControl}, {"long death", blow.dieForLong}, {"long death", blow.dieForLong}, {"site loses power", blow.cutSitesPower},
 		{"power cut", blow.powerCut}, {"storm", blow.storm}, {"storm", blow.storm}, {"split", blow.split}, {"lie", blow.lie}, {"throttle", blow.throttle},
 		{"false alarm", blow.falseAlarm}, {"clock jump", blow.jump}, {"prune", blow.prune}, {"trim", blow.trim}, {"expired packs", blow.expirePacks},
+		{"late messages", blow.straggle}, {"late messages", blow.straggle},
 	}...)
 }
 

@@ -17,6 +17,10 @@ const healTimeout = 2 * time.Minute
 // help but repeatPurges, take a push and a read on every repository, and come to rest.
 func (w *world) heal() {
 	w.calm = true
+	if w.now < w.lateUntil {
+		w.after(w.lateUntil-w.now, w.heal)
+		return
+	}
 	if w.roughness > 0 {
 		w.roughness = 0
 		w.turmoil--

@@ -119,10 +119,11 @@ func (r *repo) apply(e *pb.Entry) {
 	r.w.tracef("ledger", "COMMIT %s %s", r.name, entryText{e})
 	v := &version{State: &pb.State{Meta: r.head().Meta}, refs: r.head().refs}
 	for _, voted := range e.Pushes {
-		o := r.w.ops[voted.Push.Pusher]
+		o := r.w.ops[nameOf(voted.Push)]
 		o.enter(e.Position)
 		o.checkConfined(voted)
 		o.checkReplaced(voted)
+		o.checkNotLate(v, voted.Outcome)
 		if !o.justified(v, voted.Outcome) {
 			r.w.failf("promise 2: entry %d of %s holds %s as %s, which is wrong on %v", e.Position, r.name, o.name, outcomeText{voted.Outcome}, v.refs)
 		}

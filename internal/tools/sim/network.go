@@ -96,6 +96,7 @@ func (p *process) send(name string, m *pb.Message) {
 		p.counts["messages"]++
 	}
 	p.countRounds(m)
+	p.noteRun(m.GetRun())
 	p.awaitAcrossACut(to, m)
 	p.tempt(p.machine, to, m)
 	delay, lost := p.route(to, m)

@@ -27,6 +27,7 @@
 //	control.go   configurations and moves
 //	workload.go  what clients ask
 //	faults.go    what goes wrong
+//	late.go      writes and messages that arrive minutes late
 //	alarms.go    suspicions of sound replicas
 //	ledger.go    what has committed, checked against a plain model
 //	answers.go   whether clients were told the truth
@@ -68,7 +69,7 @@ func Run(seed uint64, trace io.Writer) (Counts, error) {
 		} else if len(w.repos) > 1 && seed%2 == 0 {
 			w.repos[1].becomeStageOf(w.repos[0])
 		}
-		w.twoRounds = w.chance(0.2)
+		w.twoRounds, w.namesPositions = w.chance(0.2), w.chance(0.9)
 		w.chooseFaults()
 		w.offerLoad(25 + w.rng.IntN(60))
 	})
@@ -110,6 +111,7 @@ type world struct {
 	open []*op
 	faults
 	alarms
+	lateness
 	// clockless is set if the clock of every reopening and handover is wrong.
 	clockless bool
 	// runsTake is how long a replica needs to run a push.
@@ -123,7 +125,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	return &world{
 		rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: Counts{},
 		named: map[string]*machine{}, durable: map[protocol.Peer]*image{}, ops: map[string]*op{},
-		undone: map[protocol.Peer][]*image{}, passing: map[uint64]bool{},
+		undone: map[protocol.Peer][]*image{}, passing: map[uint64]bool{}, lateness: lateness{knowsRevoked: map[string][]string{}},
 	}
 }
 

@@ -49,7 +49,7 @@ func TestSeeds(t *testing.T) {
 		"replacements", "stages adopted", "forks linked", "foreign objects refused", "objects copied", "packs copied", "replicas marked diverged", "suspicions cleared",
 		"unvoted records", "unsettled records", "records not confirmed", "moves finished", "moves abandoned",
 		"foreign disks refused", "former disks that returned", "old disks that a restarted witness remembered", "reopenings that lost pushes", "disks set aside",
-		"handovers", "resets",
+		"handovers", "resets", "writes settled", "pushes OVERTAKEN", "pushes DENIED", "gateways paused in a write", "times that messages were held back",
 		"old disks noticed", "old disks that nobody could notice", "ops that had to succeed after a fault",
 		"notes saved", "notes voided", "state folders put back", "controls put back", "nodes trusted", "checks that nobody waits",
 		"checks that nobody waits for the dead",

@@ -241,6 +241,10 @@ func (c *checked) Target(id []byte) (isCommit bool, peeled []byte, err error) {
 	return c.w.misjudging == 0, nil, c.need(c.w.objects.find(id))
 }
 
+func (c *checked) Brings(id []byte) (bool, error) {
+	return c.w.objects.unpack(c.pack).has(c.w.objects.find(id)), nil
+}
+
 func (c *checked) Reaches(tip, ancestor []byte) (bool, error) {
 	return c.w.objects.find(tip).history.has(c.w.objects.find(ancestor)), nil
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -13,7 +14,7 @@ import (
 // op is one push or read by a client.
 type op struct {
 	*repo
-	// name is also a push's Pusher, which stays the same through its submissions.
+	// name is also nameOf its push, which stays the same through its submissions.
 	name    string
 	gateway *process
 	// floor is the position that had committed when the op began.
@@ -30,6 +31,11 @@ type op struct {
 	revivable bool
 	// stranded is set if its staged pack was out of reach meanwhile. It may be refused, but not end as unknown.
 	stranded bool
+	// settled is set once a second send has had an answer that settles it. SettledIn is the group's ReopeningID when it was sent.
+	settled   bool
+	settledIn uint64
+	// asked is set once replicas have been asked to vote on it, revoked once its token's revocation has returned, and votedInTime if in that order.
+	asked, revoked, votedInTime bool
 
 	// push is nil in a read.
 	push *pb.Push
@@ -45,7 +51,7 @@ func (w *world) offerLoad(ops int) {
 	kinds := []func(*repo){(*repo).chain, (*repo).read}
 	for range 1 + w.rng.IntN(5) {
 		kinds = append(kinds, pick(w, (*repo).race, (*repo).race, (*repo).cross, (*repo).force, (*repo).force, (*repo).nest,
-			(*repo).land, (*repo).repeat, (*repo).administer, (*repo).read, (*repo).reset))
+			(*repo).land, (*repo).repeat, (*repo).administer, (*repo).read, (*repo).reset, (*repo).resend, (*repo).resend, (*repo).revoke, (*repo).erase))
 	}
 	longestGap, crowd := w.between(5*time.Millisecond, 2*time.Second), pick(w, 0, 3, 10)
 	var burst func()
@@ -63,7 +69,9 @@ func (w *world) offerLoad(ops int) {
 		r := w.repos[min(w.rng.IntN(len(w.repos)), w.rng.IntN(len(w.repos)))]
 		if r.aside != nil && protocol.Exists(r.aside.head().State) && w.chance(0.4) {
 			r.restore()
-		} else if head := r.head(); !protocol.Exists(head.State) && w.chance(0.9) {
+		} else if head := r.head(); !protocol.Exists(head.State) && w.chance(0.03) {
+			r.resend()
+		} else if !protocol.Exists(head.State) && w.chance(0.9) {
 			r.submit(pick(w, r.creation(), r.creation(), &pb.Push{Op: pb.Op_OP_UNDELETE}))
 		} else {
 			pick(w, kinds...)(r)
@@ -226,6 +234,9 @@ func (r *repo) submit(push *pb.Push, commits ...*commit) {
 		if push.Pack.GetStaged() && !r.stage(gateway, push.Pack, pack) {
 			return
 		}
+		if w.namesPositions {
+			push.Seen = new(r.head().GetPosition())
+		}
 		r.push(gateway, push, pack, func(router.Answer) {
 			if w.chance(0.2) && !w.calm { // A client expects to see its own push.
 				r.read()
@@ -269,9 +280,17 @@ func (o *op) end() {
 	o.w.open = slices.Delete(o.w.open, i, i+1)
 }
 
-func (r *repo) push(gateway *process, push *pb.Push, pack []byte, done func(router.Answer)) {
+// nameOf returns the name of a push's op. That is its pusher, unless it is a second send.
+func nameOf(push *pb.Push) string { return cmp.Or(push.OnBehalfOf, push.Pusher) }
+
+func (r *repo) push(gateway *process, push *pb.Push, pack []byte, done func(router.Answer)) *op {
 	o := r.begin(gateway, push)
-	o.pack, push.Pusher, push.Rules = pack, o.name, &pb.Rules{Version: protocol.RulesVersion}
+	o.pack, push.Rules = pack, &pb.Rules{Version: protocol.RulesVersion}
+	if push.Pusher != "" && r.w.namesPositions {
+		push.OnBehalfOf = o.name
+	} else {
+		push.Pusher = o.name
+	}
 	if r.w.earlierRelease {
 		push.Rules.Version = protocol.OldestLevel - 1
 	}
@@ -286,6 +305,7 @@ func (r *repo) push(gateway *process, push *pb.Push, pack []byte, done func(rout
 			gateway.after(0, func() { done(answer) })
 		})
 	})
+	return o
 }
 
 // read lists the references, in full or since a position, or reads entries or objects.

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"bytes"
 	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
@@ -30,6 +31,14 @@ type Network struct {
 	// stopped, unless nil, is told who has sent stopAfter bytes on one connection.
 	stopped   chan<- string
 	stopAfter int
+	// trap, unless nil, cuts off the process that sends its text.
+	trap *trap
+}
+
+type trap struct {
+	text   []byte
+	sender string
+	sprung chan struct{}
 }
 
 // Slowness is what is wrong with a link that still carries everything.
@@ -136,6 +145,13 @@ func (n *Network) carry(l link, from, to net.Conn) {
 			}
 			return
 		}
+		if t := n.trap; t != nil && t.sender == l.from && bytes.Contains(p.data, t.text) {
+			for node := range n.keys {
+				n.cut[link{l.from, node}] = true
+			}
+			close(t.sprung)
+			n.trap = nil
+		}
 		for n.cut[l] {
 			n.changed.Wait()
 		}
@@ -194,6 +210,14 @@ func (n *Network) StopFirstLongAnswer(bytes int) (sender <-chan string) {
 	stopped := make(chan string, 1)
 	n.stopped, n.stopAfter = stopped, bytes
 	return stopped
+}
+
+// BlockAt stops all that a process sends to the nodes, beginning with the first message that has a text. It closes the channel then.
+func (n *Network) BlockAt(sender, text string) <-chan struct{} {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.trap = &trap{[]byte(text), sender, make(chan struct{})}
+	return n.trap.sprung
 }
 
 // Block stops what the first processes send to the second.

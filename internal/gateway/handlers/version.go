@@ -1,0 +1,145 @@
+package handlers
+
+// This file binds a purge, a prune and a call to control to the version that its client names (types.VersionHeader).
+// Only the client can do that for a request that no gateway has read yet.
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/crypto/ssh"
+
+	"quorate/internal/api/types"
+	"quorate/internal/auth"
+	"quorate/internal/base/admission"
+	"quorate/internal/consensus/policy"
+	"quorate/internal/control/clustermap"
+	"quorate/internal/gateway"
+	"quorate/internal/gateway/request"
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
+)
+
+// maxUnreadTime is how long a call to control may have waited unread. It may be a paused gateway's, whose client a proxy hides.
+const maxUnreadTime = 2 * time.Second
+
+var (
+	errOvertaken = problem(http.StatusPreconditionFailed, "nothing more was done, as a later write has overtaken the %s that this names", types.VersionHeader)
+	errUnread    = fmt.Errorf("%w: the call waited too long for this gateway to read it, so send it again", admission.ErrBusy)
+	errNoVersion = invalid("%s must be %q, or the value that the answer to that had", types.VersionHeader, types.AskVersion)
+)
+
+// handleBound runs a route's handler under the version that the call names, or else tells the client the present one.
+func (s *Server) handleBound(c *call, r route) (err error) {
+	version, topic := c.Header.Get(types.VersionHeader), types.ControlTopic(r.method, r.path)
+	switch {
+	case topic != "":
+		err = s.bindToControl(c, topic+objectOf(c), version)
+	case version == "":
+	case types.Destroys(r.method, r.path):
+		err = s.bindToRepo(c, version)
+	default:
+		err = invalid("only a purge, a prune and the calls to control take %s", types.VersionHeader)
+	}
+	if err == nil {
+		err = r.handle(c)
+	}
+	if errors.Is(err, errOvertaken) || errors.Is(err, clustermap.ErrOvertaken) {
+		c.w.Header().Set(types.VersionHeader, types.AskVersion)
+		return errOvertaken
+	}
+	return err
+}
+
+func (c *call) tell(version string) error {
+	c.w.Header().Set(types.VersionHeader, version)
+	return problem(http.StatusPreconditionRequired, "nothing was done: send it again with %s: %s", types.VersionHeader, version)
+}
+
+// objectOf returns the SSH key or the tenant that a call names, so that calls about others do not overtake it. Its handler refuses a bad one.
+func objectOf(c *call) string {
+	var body struct {
+		PublicKey string `json:"public_key"`
+		Prefix    string `json:"prefix"`
+	}
+	_ = json.Unmarshal(c.body, &body)
+	name := body.Prefix + c.query("prefix") + c.query("fingerprint")
+	if key, err := auth.ParsePublicKey(body.PublicKey); err == nil {
+		name = ssh.FingerprintSHA256(key)
+	}
+	// Marks are kept for good, so there are few. Two names that share one only make a client ask again.
+	return fmt.Sprintf("/%d", crc32.ChecksumIEEE([]byte(name))%4096)
+}
+
+func (s *Server) bindToControl(c *call, topic, version string) error {
+	ctx, record := c.Context(), request.From(c.Context())
+	call := clustermap.Call{Topic: topic, Stands: func() error {
+		_, err := record.Sender.Stands()
+		return err
+	}}
+	switch named, err := strconv.ParseInt(version, 10, 64); {
+	case version == types.AskVersion:
+		if named, err = s.Control.Link().CallVersion(ctx, topic); err != nil {
+			return err
+		}
+		return c.tell(strconv.FormatInt(named, 10))
+	case err == nil:
+		call.Version = &named
+	case version != "":
+		return errNoVersion
+	}
+	if c.unread-record.Queued() > maxUnreadTime {
+		return errUnread
+	}
+	ctx, err := s.Control.Link().Begin(ctx, call)
+	if err == nil {
+		c.Request = c.WithContext(ctx)
+	}
+	return err
+}
+
+// bindToRepo needs no state, so that a repository which is too damaged to be read can be purged. A version is a position,
+// and a sum of the stored name that it is of.
+func (s *Server) bindToRepo(c *call, version string) error {
+	place, err := s.Cluster.Locate(c.Context(), c.repo, nil)
+	if err != nil {
+		return err
+	}
+	own := crc32.ChecksumIEEE([]byte(c.repo))
+	if version == types.AskVersion {
+		return c.tell(fmt.Sprintf("%d-%d", place.Position, own))
+	}
+	var position uint64
+	var of uint32
+	if _, err := fmt.Sscanf(version, "%d-%d", &position, &of); err != nil {
+		return errNoVersion
+	}
+	if of != own {
+		return errOvertaken
+	}
+	if place.Position > position { // The replicas would refuse it too, but only once it had destroyed the next repository's stage.
+		if state, _, err := s.state(c.Context(), c.repo); err == nil && state.GetBorn() > position {
+			return errOvertaken
+		}
+	}
+	request.From(c.Context()).Sender.Fix(c.repo, position)
+	return nil
+}
+
+// fence passes on the refusal of a create or an undelete, for a reason that may pass: a tenant's limit, or a parent that is missing.
+// The client takes that to settle its earlier send, so an entry must first overtake that (rule 26).
+func (s *Server) fence(c *call, op pb.Op, refusal error) error {
+	e, own := errors.AsType[*types.Error](refusal)
+	if !own || e.Status != http.StatusForbidden && e.Status != http.StatusNotFound || s.Control.Level() < protocol.Level14 {
+		return refusal
+	}
+	if _, err := s.submit(c, policy.FenceFor(&pb.Push{Op: op}, e.Message), nil); err != nil && !errors.Is(err, gateway.ErrRenamed) {
+		return fmt.Errorf("%w: %s; an earlier send may still apply, so try again", admission.ErrBusy, e.Message)
+	}
+	return refusal
+}

@@ -1,0 +1,99 @@
+package push
+
+import (
+	"errors"
+	"time"
+
+	"quorate/internal/consensus/policy"
+	"quorate/internal/consensus/router"
+	"quorate/internal/gateway"
+	"quorate/internal/gateway/request"
+	"quorate/internal/gateway/sender"
+	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
+)
+
+// This file is the gateway's half of rule 26. It gives each submission the position that its request saw, and stores a fence for each
+// refusal that would otherwise leave an earlier send of the same write free to apply.
+
+// backdateAfter is how long a request may have been on this machine, other than at the gate, before its first look no longer stands for its arrival.
+const backdateAfter = 2 * time.Second
+
+// send submits a push that names the position which w's request has seen.
+func (w *write) send(push *pb.Push, pack []byte) router.Answer {
+	if push.Rules.Version >= protocol.Level14 && push.Rejected == nil {
+		seen, err := w.seen()
+		if err != nil {
+			return failed(err)
+		}
+		push.Seen = &seen
+	}
+	answer := w.Repos.Cluster.Submit(w.ctx, w.sender, w.repo, push, pack)
+	if answer.Outcome.GetVerdict() == pb.Verdict_ACCEPTED {
+		w.sender.Wrote(w.repo, answer.Position)
+	}
+	return answer
+}
+
+// seen returns the position that w's request has seen, and looks if it has not.
+func (w *write) seen() (uint64, error) {
+	seen, found := w.sender.Seen(w.repo)
+	if !found {
+		if err := w.look(); err != nil {
+			return 0, err
+		}
+		seen, _ = w.sender.Seen(w.repo)
+	}
+	if seen.Waited-request.From(w.ctx).Queued() >= backdateAfter {
+		// A repository that is too damaged to show its history must still take a purge.
+		if earlier, err := w.positionAtArrival(seen); err == nil {
+			w.sender.Fix(w.repo, earlier)
+			return earlier, nil
+		}
+	}
+	return seen.Position, nil
+}
+
+// positionAtArrival is for a request that has waited unread, as it does for a paused gateway. A proxy may hide that its client has
+// long since sent it again, so it names the last entry from before it came. A wrong clock at worst has it refused, or gains nothing.
+func (w *write) positionAtArrival(seen sender.Sighting) (uint64, error) {
+	place, err := w.Repos.Cluster.Locate(w.ctx, w.repo, nil)
+	if err != nil {
+		return 0, err
+	}
+	arrivedMs := w.nowMs() - time.Since(seen.Arrived).Milliseconds()
+	return router.SearchEntries(w.ctx, w.Repos.Cluster, place, min(seen.Position, place.Position), func(e *pb.Entry) bool {
+		return e.TimeMs <= arrivedMs
+	})
+}
+
+func (w *write) look() error {
+	place, err := w.Repos.Cluster.Locate(w.ctx, w.repo, nil)
+	if err == nil {
+		w.sender.Saw(w.repo, place.Position)
+	}
+	return err
+}
+
+// mayRenew reports whether a write that has been overtaken may look again. What overtook it may have come before its request did.
+func (w *write) mayRenew(answer router.Answer) bool {
+	if answer.Outcome.GetVerdict() != pb.Verdict_OVERTAKEN {
+		return false
+	}
+	seen, _ := w.sender.Seen(w.repo)
+	return seen.Renewable
+}
+
+// fence follows an answer that has refused w for a reason that may pass, such as a webhook's no. The client takes that to settle
+// its earlier send, so it is given only once an entry has overtaken that.
+func (w *write) fence() {
+	webhookFailed := errors.Is(w.answer.Err, gateway.ErrWebhookFailed)
+	unkept := w.unfenced || w.answer.Outcome.GetVerdict() == pb.Verdict_MISSING_OBJECT && w.push.Key == ""
+	if !webhookFailed && !unkept || w.table || w.Rules() < protocol.Level14 {
+		return
+	}
+	refused := w.submission()
+	if answer := w.send(policy.FenceFor(refused, reasonOf(w.answer)), nil); answer.Status != router.Decided {
+		w.answer = router.Answer{Status: router.Refused, Err: answer.Err}
+	}
+}

@@ -1,0 +1,134 @@
+package faults_test
+
+import (
+	"bufio"
+	"crypto/ed25519"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/crypto/ssh"
+
+	"quorate/internal/api/types"
+	"quorate/test/faults/trial"
+)
+
+// sendUnread leaves a request in a socket of gateway2's, which is paused.
+func sendUnread(c *trial.Trial, line, body string) net.Conn {
+	socket, err := net.Dial("tcp", strings.TrimPrefix(c.URLs[1], "http://"))
+	require.NoError(c.T, err)
+	c.T.Cleanup(func() { socket.Close() })
+	method, path, _ := strings.Cut(line, " ")
+	request, err := http.NewRequest(method, c.URLs[1]+types.Prefix+path, strings.NewReader(body))
+	require.NoError(c.T, err)
+	request.SetBasicAuth("", c.Token)
+	require.NoError(c.T, request.Write(socket))
+	return socket
+}
+
+func statusOn(t *testing.T, socket net.Conn) int {
+	response, err := http.ReadResponse(bufio.NewReader(socket), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+func TestAGatewayRunsNoWriteWhoseClientHasGone(t *testing.T) {
+	c := trial.New(t)
+	c.Pause("gateway2")
+	var sockets []net.Conn
+	for i := range 20 {
+		// Half a close looks the same to the gateway, and lets this test see that the request has ended.
+		sockets = append(sockets, sendUnread(c, fmt.Sprint("PUT repos/gone", i), ""))
+		require.NoError(t, sockets[i].(*net.TCPConn).CloseWrite())
+	}
+	c.Resume("gateway2")
+	for _, socket := range sockets {
+		require.Equal(t, http.StatusServiceUnavailable, statusOn(t, socket))
+	}
+	require.NotContains(t, c.Quorate("repo", "list"), "gone")
+}
+
+// The connections stay open, as a proxy may keep them, and no request names a version.
+func TestWhatAPausedGatewayReadsLateUndoesNothing(t *testing.T) {
+	c := trial.New(t)
+	api, work := c.REST(c.Token, 0), c.NewRepo("app")
+	tip := work.Commit("one").String()
+	work.Git("push", "origin", "main")
+	c.Quorate("repo", "create", "reused")
+	public, _, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	key, err := ssh.NewPublicKey(public)
+	require.NoError(t, err)
+	addKey := fmt.Sprintf(`{"public_key":%q,"subject":"ada","repo":"app","scope":"write"}`, ssh.MarshalAuthorizedKey(key))
+	branch := func(name string) string {
+		return fmt.Sprintf(`{"updates":[{"ref":"refs/heads/%s","old":"","new":%q}]}`, name, tip)
+	}
+
+	c.Pause("gateway2")
+	settled := []net.Conn{
+		sendUnread(c, "POST repos/reused/-/purge", ""), sendUnread(c, "POST repos/app/-/refs", branch("topic")), sendUnread(c, "POST ssh-keys", addKey),
+	}
+	onlySlow, givenUp := sendUnread(c, "POST repos/app/-/refs", branch("slow")), time.After(3*time.Second)
+	time.Sleep(50 * time.Millisecond) // The kernel tells a request's age in ticks of its own.
+	api.Call("POST repos/reused/-/purge", "").Is(http.StatusNoContent)
+	api.Call("PUT repos/reused", "{}").Is(http.StatusCreated)
+	api.Call("POST repos/app/-/refs", branch("topic")).Is(http.StatusOK)
+	work.Git("push", "origin", ":refs/heads/topic")
+	<-givenUp
+	c.Resume("gateway2")
+
+	for _, socket := range settled {
+		require.Contains(t, []int{http.StatusConflict, http.StatusServiceUnavailable}, statusOn(t, socket))
+	}
+	require.Equal(t, http.StatusOK, statusOn(t, onlySlow))
+	api.Call("GET repos/reused", "").Is(http.StatusOK)
+	require.Empty(t, work.Git("ls-remote", "origin", "refs/heads/topic"))
+	require.NotContains(t, api.Call("GET ssh-keys", "").Is(http.StatusOK).Body, "ada")
+}
+
+func TestACallThatNamesAVersionAppliesOnlyUntilItIsSentAgain(t *testing.T) {
+	c := trial.New(t)
+	api, work := c.REST(c.Token, 0), c.NewRepo("app")
+	for _, call := range []struct {
+		line, body string
+		again      func()
+	}{
+		{"POST repos/app/-/prune", "", func() { c.Quorate("repo", "prune", "app", "--yes") }},
+		{"POST repos/app/-/purge", "", func() { c.Quorate("repo", "purge", "app", "--yes"); c.Quorate("repo", "create", "app") }},
+		{"PATCH tenants", `{"prefix":"team/","max_repos":5}`, func() { api.Call("DELETE tenants?prefix=team/", "") }},
+		{"POST nodes/undrain", `{"nodes":["node1"]}`, func() { c.Try("nodes", "drain", "node1") }}, // That is refused, as there is no spare.
+	} {
+		ask := func() string {
+			return api.Call(call.line, call.body, types.VersionHeader, types.AskVersion).Is(http.StatusPreconditionRequired).Header.Get(types.VersionHeader)
+		}
+		early := ask()
+		call.again()
+		api.Call(call.line, call.body, types.VersionHeader, early).Is(http.StatusPreconditionFailed)
+		present := ask()
+		work.Commit("a push overtakes none of them")
+		work.Git("push", "origin", "main")
+		require.Less(t, api.Call(call.line, call.body, types.VersionHeader, present).Status, http.StatusMultipleChoices, call.line)
+		c.Quorate("repo", "create", "app")
+	}
+}
+
+func TestNoPushBringsBackWhatWasErased(t *testing.T) {
+	c := trial.New(t)
+	work := c.NewRepo("app")
+	clean := work.Commit("clean").String()
+	work.Commit("leak", "password", "hunter2")
+	work.Git("push", "origin", "main")
+	work.Git("push", "origin", "+"+clean+":refs/heads/main")
+	c.Quorate("repo", "erase", "app", work.ID("main:password").String(), "--yes")
+	_, err := work.Try(nil, "push", "origin", "main")
+	require.ErrorContains(t, err, "was erased from this repository")
+
+	work.Git("reset", "--hard", clean)
+	work.Commit("another", "password", "correct horse")
+	work.Git("push", "origin", "main")
+}
