@@ -40,3 +40,9 @@ With that in place, a replica that is merely behind needs no snapshot. One rule 
 | Serve nothing below 12, and finalize once no node of an earlier release has reported for 12 s | Chosen |
 
 A node that is upgraded beside running earlier ones exits before its first report. Otherwise it would look healthy, and the manual's loop would go on to the next machine and take the quorum away.
+
+## Level 12
+
+Release 0.9.0 dropped level 12 in the same way. It had 34 gates, and one rule of its own, the walk by dates in `Repo.WalksFar`. `land.Remake` needed no change, as level 12 wrote a landing's commits as level 13 does.
+
+Three tests of the voters had run at level 0, where a node that holds no group still voted. They now give their nodes groups, as a real cluster does. The archive of 0.8.0 in `test/upgrade/testdata` adds a file of Git LFS, a lock, a transfer, a fork under another name and a tenant.

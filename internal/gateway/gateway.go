@@ -83,6 +83,8 @@ type Session struct {
 	Transfer, Imports bool
 	// Restores says that they fill a stage for an admin of the whole cluster's restore, and Staged that their objects are in the stage.
 	Restores, Staged bool
+	// pushes says that its service is ReceivePack.
+	pushes bool
 	// Generation, unless zero, is the only one to which its pushes apply.
 	Generation uint64
 	// MayWrite says that the client has the write scope, even if this session only reads.
@@ -177,7 +179,7 @@ func (s *Session) Grant(grant *auth.Grant, service, address string) error {
 	route, hidden, err := s.Names.Follow(Asker{s.Ctx, grant, s.Stale != nil}, s.Route, ScopeOf(service))
 	s.Route, s.Repo, s.Subject, s.Issuers, s.Authorized = route, route.Stored, grant.Subject, grant.Issuers, time.Now()
 	s.MayWrite, s.credential = grant.Allows(route.Name, auth.Write), grant.Credential()
-	if service == ReceivePack {
+	if s.pushes = service == ReceivePack; s.pushes {
 		s.Writable = grant.Writable(route.Name)
 	}
 	if err = cmp.Or(err, Authorize(grant, service, route.Name)); err == nil && hidden {
@@ -209,7 +211,7 @@ func (s *Session) CheckServed(state *pb.State) error {
 		return ErrRightsInDoubt
 	case s.Route.Check(state) != nil:
 		return ErrRenamed
-	case !protocol.Exists(state):
+	case !protocol.Exists(state), s.pushes && s.Route.AsStored && isCustomersStage(state.Meta):
 		return ErrNoRepository
 	case protocol.IsPartlyCopied(state):
 		return ErrCopying
@@ -255,4 +257,10 @@ func SendListing(listing *refs.Listing, send func([]byte) error) error {
 		}
 	}
 	return send(buf[:used])
+}
+
+// isCustomersStage is for the operator's restore. The owner of the stored name could put a stage of its own in the place of the operator's.
+func isCustomersStage(meta *pb.Meta) bool {
+	owner := protocol.OriginOfStage(meta).Owner
+	return owner != "" && owner != protocol.OperatorsStage
 }

@@ -47,6 +47,8 @@ type Route struct {
 	// keptFor is set for an unsent fork, and is its name as it was when its pushes were made. If a transfer has been lost
 	// with them, or made since, two owners have a claim to it, and only an admin of both may read it.
 	keptFor string
+	// stagedFor is the owner that a stage was opened for, which is empty if there was no stage.
+	stagedFor string
 	// outdated says that a state has contradicted it.
 	outdated bool
 	// era is that of its address when it was found.
@@ -98,6 +100,9 @@ func (r Route) PushName() string {
 // Check returns ErrRenamed unless the row under r.Stored is still what the client means, and was authorized for.
 func (r Route) Check(state *pb.State) error {
 	meta := state.GetMeta()
+	if owner := protocol.OriginOfStage(meta).Owner; owner != "" && owner != r.stagedFor && !r.AsStored {
+		return ErrRenamed
+	}
 	if meta.GetNaming() == nil && r.Name == r.Stored || r.AsStored {
 		return nil
 	}
@@ -183,7 +188,9 @@ func (n *Names) Follow(a Asker, route Route, scope auth.Scope) (_ Route, hidden 
 			route = found
 		}
 	}
-	if route.Moved() && !a.Grant.Allows(route.Name, auth.Read) || route.keptFor != "" && !a.Grant.Allows(route.keptFor, auth.Read) {
+	// Only a webhook's token names a stage, and it is made for the push that it is asked about.
+	othersStage := route.stagedFor != "" && !a.Grant.Allows(route.stagedFor, auth.Admin) && !protocol.IsStage(a.Grant.Repo)
+	if othersStage || route.Moved() && !a.Grant.Allows(route.Name, auth.Read) || route.keptFor != "" && !a.Grant.Allows(route.keptFor, auth.Read) {
 		return Route{Address: route.Address, Stored: route.Address, Name: route.Address}, true, nil
 	}
 	return route, false, nil
@@ -191,6 +198,16 @@ func (n *Names) Follow(a Asker, route Route, scope auth.Scope) (_ Route, hidden 
 
 // Find looks a name up.
 func (n *Names) Find(a Asker, address string) (Route, error) {
+	route, err := n.findRoute(a, address)
+	if name, isStage := protocol.CutStage(address); isStage && err == nil {
+		var stage *pb.Meta
+		stage, err = n.ownRow(a, name, route.Stored)
+		route.stagedFor = protocol.OriginOfStage(stage).Owner
+	}
+	return route, err
+}
+
+func (n *Names) findRoute(a Asker, address string) (Route, error) {
 	name, suffix := cutDependent(strings.Clone(address))
 	if fork, _ := protocol.CutStage(name + suffix); fork != name {
 		return n.findUnsent(a, name, suffix)

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 	"time"
 
@@ -26,6 +27,30 @@ func CutStage(name string) (target string, isStage bool) { return strings.CutSuf
 
 // IsStage reports whether a name is a stage's.
 func IsStage(name string) bool { return strings.HasSuffix(name, stageSuffix) }
+
+// StageOrigin is what a stage was opened for. Its text is the stage's Meta.stage.
+type StageOrigin struct {
+	// Source stands for what the stage is filled from, and what it started with. It has no space.
+	Source string
+	// Storage is the storage id that the repository had. A stage links that storage's packs, so it is fit for no other.
+	Storage uint64
+	// Owner is the name that the repository had, or OperatorsStage. The stage is only for that name's admins, as the stored name
+	// may be another customer's: while a transferred repository is restored after a purge, no row says who owns it.
+	Owner string
+}
+
+// OperatorsStage is the Owner of a stage that was opened by its stored name. It is the glob of all repositories.
+const OperatorsStage = "*"
+
+func (o StageOrigin) String() string { return fmt.Sprint(o.Source, " ", o.Storage, " ", o.Owner) }
+
+// OriginOfStage returns the zero value for a repository that is no stage.
+func OriginOfStage(meta *pb.Meta) (o StageOrigin) {
+	if stage := meta.GetStage(); stage != "" {
+		_, _ = fmt.Sscan(stage, &o.Source, &o.Storage, &o.Owner) // Release 0.8.0 wrote only the first.
+	}
+	return o
+}
 
 // SharesWithRelative reports whether the stage of a repository began as a fork of another one. Only a fork may take its packs.
 func SharesWithRelative(repo string, stage *pb.Meta) bool {

@@ -838,7 +838,7 @@ components:
       properties:
         object_format: {$ref: "#/components/schemas/Format"}
         source: {type: string, description: Stands for what it will be filled from. A stage of another source is destroyed.}
-        fork_of: {type: string, description: "A relative whose objects a new stage shares. It needs admin scope over * and level 13, and the repository must be a fork or become one."}
+        fork_of: {type: string, description: "A relative whose objects a new stage shares. It needs admin scope over *, and the repository must be a fork or become one."}
         updates: {type: array, items: {$ref: "#/components/schemas/Update"}, description: "With fork_of, the references that a new stage starts with, as far as one push can hold them. The relative must have their objects."}
     Relatives:
       type: object

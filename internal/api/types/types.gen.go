@@ -1197,7 +1197,7 @@ type Snapshot struct {
 
 // StageRequest defines model for StageRequest.
 type StageRequest struct {
-	// ForkOf A relative whose objects a new stage shares. It needs admin scope over * and level 13, and the repository must be a fork or become one.
+	// ForkOf A relative whose objects a new stage shares. It needs admin scope over *, and the repository must be a fork or become one.
 	ForkOf       string `json:"fork_of,omitempty"`
 	ObjectFormat Format `json:"object_format,omitempty"`
 

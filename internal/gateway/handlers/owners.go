@@ -42,6 +42,16 @@ func withoutServers(settings *pb.Settings) *pb.Settings {
 	return settings
 }
 
+// wasTransferredSince reports whether a repository has changed its owner since it was saved with some names, which are as in a Summary.
+// A restore must not bring back the webhooks that the transfer removed.
+func (s *Server) wasTransferredSince(c *call, names []string, meta *pb.Meta) bool {
+	saved := c.route.Name
+	if len(names) > 0 {
+		saved = names[len(names)-1]
+	}
+	return meta.GetStorageId() != 0 && s.mayChangeOwner(saved, protocol.PresentName(c.repo, meta))
+}
+
 // removedByRename names the settings that a rename removes. A caller with one grant over both names may say
 // that the owner stays the same. Two grants would not do, as those are what an owner is lent for a transfer.
 func (s *Server) removedByRename(c *call, state *pb.State, name string, sameOwner bool) ([]string, error) {

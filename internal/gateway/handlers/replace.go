@@ -44,6 +44,8 @@ type replacement struct {
 	stage *pb.Staging
 	refs  []*pb.Ref
 	rows  []*pb.Consumed
+	// linked is the storage id whose packs the stage began with, if those were the repository's own.
+	linked *uint64
 }
 
 func (s *Server) replaceRepo(c *call) error {
@@ -108,6 +110,12 @@ func (s *Server) readReplacement(c *call) (r replacement, err error) {
 	}
 	if !protocol.Exists(stage) || stage.Meta.Generation != r.Stage || stage.Meta.Format != r.meta.Format || !protocol.SameDigest(stage.Digest, r.digest) {
 		return r, errStageChanged
+	}
+	origin := protocol.OriginOfStage(stage.Meta)
+	if !c.token.Allows(cmp.Or(origin.Owner, c.route.Name), auth.Admin) {
+		return r, errStageChanged
+	} else if stage.Meta.ForkOf == c.repo {
+		r.linked = &origin.Storage
 	}
 	r.stage, r.refs = &pb.Staging{Generation: r.Stage, Position: stage.Position}, staged
 	if protocol.SharesWithRelative(c.repo, stage.Meta) {
@@ -180,6 +188,9 @@ func (s *Server) replacing(c *call, r replacement) (*pb.Push, error) {
 		return nil, errGeneration
 	case !forced && r.Version != versionOf(state), r.stage == nil && !protocol.SameDigest(state.GetDigest(), r.digest):
 		return nil, errTargetChanged
+	case r.linked != nil && (*r.linked == 0 || *r.linked != state.GetMeta().GetStorageId()):
+		// A fork's stage that outlasts its purge still has the parent's packs, which a plain repository would show whole.
+		return nil, errStageChanged
 	case state.GetMeta().GetStorageId() != 0 && state.Meta.Format != r.meta.Format:
 		return nil, problem(http.StatusConflict, "the repository has another object format: purge it first")
 	}
@@ -189,6 +200,10 @@ func (s *Server) replacing(c *call, r replacement) (*pb.Push, error) {
 	}
 	if r.meta.ForkDonor != "" && !isFork { // Any other repository would show all that the donor's packs hold.
 		return nil, errNoFork
+	}
+	if s.wasTransferredSince(c, r.Names, state.GetMeta()) {
+		r.meta = r.meta.CloneVT()
+		r.meta.Settings = withoutServers(r.meta.Settings)
 	}
 	merged := policy.RestoredSettings(state.GetMeta(), r.meta.Settings)
 	if merged.SizeVT() > maxSettingsBytes || len(merged.Protections) > types.MaxPage {

@@ -48,9 +48,16 @@ func (s *Server) openStage(c *call) error {
 		return err
 	}
 	own := protocol.OwnSettings(target.GetMeta())
+	origin := protocol.StageOrigin{
+		Source:  fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, request.Source, format, target.GetMeta().GetGeneration(), target.GetDigest()))),
+		Storage: target.GetMeta().GetStorageId(), Owner: c.route.Name,
+	}
+	if c.route.AsStored {
+		origin.Owner = protocol.OperatorsStage
+	}
 	meta := &pb.Meta{
 		Format: format, Head: stageHead, Settings: &pb.Settings{PreReceive: own.PreReceive, HiddenFromFetch: own.HiddenFromFetch},
-		Stage: fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, request.Source, format, target.GetMeta().GetGeneration(), target.GetDigest()))),
+		Stage: origin.String(),
 	}
 	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta}
 	if request.ForkOf != "" || len(request.Updates) > 0 {
