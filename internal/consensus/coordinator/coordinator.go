@@ -20,6 +20,7 @@ package coordinator
 import (
 	"container/list"
 	"log/slog"
+	"time"
 
 	"quorate/internal/consensus/call"
 	"quorate/internal/protocol"
@@ -41,6 +42,8 @@ type Options struct {
 	BackgroundGap protocol.Gap
 	// Spare returns the part of the machine that background work may use now, from 0 to 1.
 	Spare func() float64
+	// Clock, unless nil, bounds the time by several machines' clocks. It must not block.
+	Clock func() (earliest, latest time.Time)
 	// Holds reports whether the node's replica has any repository of a group. It must not block.
 	Holds func(group uint32) bool
 	// Excluded returns the members that the node has declared absent. It must not block.
@@ -145,4 +148,14 @@ func (c *Coordinator) answer(req request, epoch *pb.Epoch, body protocol.Body) {
 
 func (c *Coordinator) refuse(req request, why pb.Why, detail string) {
 	c.answer(req, nil, protocol.Refuse(why, detail))
+}
+
+// latestMs returns the date from which history is kept. It is a time that has not passed, as the node's own clock and
+// the gateway's may be one machine's. If that were weeks behind, the other replicas would soon end what it had dated.
+func (c *Coordinator) latestMs() int64 {
+	if c.Clock == nil {
+		return c.Env.Now().UnixMilli()
+	}
+	_, latest := c.Clock()
+	return latest.UnixMilli()
 }

@@ -59,7 +59,7 @@ func (r *repo) nextProposal() *proposal {
 			}
 		}
 	}
-	e.packed.Entry, e.next = r.term.nextEntry(r.state, votes, r.env.Now().UnixMilli())
+	e.packed.Entry, e.next = r.term.nextEntry(r.state, votes, r.term.coordinator.latestMs())
 	return e
 }
 

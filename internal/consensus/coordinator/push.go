@@ -83,7 +83,10 @@ func (c *Coordinator) submit(req request) {
 	}
 	if policy.NeedsSecondClock(p.Push) {
 		p.Push = p.CloneVT() // The sender may still hold the message.
-		p.ReceivedMs = c.Env.Now().UnixMilli()
+		// A key also ends by this time, so another machine's fast clock must not move it.
+		if p.ReceivedMs = c.Env.Now().UnixMilli(); p.Op == pb.Op_OP_DELETE {
+			p.ReceivedMs = c.latestMs()
+		}
 	}
 	r.pending[string(p.Id)] = p
 	r.pendingBytes += size

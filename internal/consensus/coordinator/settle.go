@@ -129,7 +129,7 @@ func (r *repo) discard(published *pb.State, orphan *pb.Entry) {
 	p := t.termPoll(&pb.Message_SetAside{SetAside: &pb.SetAside{BeforeVersion: t.config.Reopening.Version}})
 	p.repo, p.deadline = r.name, r.env.Now().Add(timeoutOf(orphan))
 	t.gather(p, (*poll).isDurable, func() {
-		empty, next := t.nextEntry(published, nil, r.env.Now().UnixMilli())
+		empty, next := t.nextEntry(published, nil, t.coordinator.latestMs())
 		(&proposal{repo: r, packed: &pb.EntryWithPacks{Entry: empty}, next: next}).record()
 	})
 }

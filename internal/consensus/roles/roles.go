@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"quorate/internal/consensus/coordinator"
 	"quorate/internal/consensus/recovery"
@@ -53,8 +54,9 @@ type Options struct {
 	NotePush      func()
 	RepairSlots   func() int
 	BackgroundGap protocol.Gap
-	// Spare is that of coordinator.Options.
+	// Spare and Clock are those of coordinator.Options.
 	Spare func() float64
+	Clock func() (earliest, latest time.Time)
 	// Listening, if set, is given the set before that asks its first questions. Their answers may come before Start returns.
 	Listening func(*Set)
 	// Moved and HeardOf are those of coordinator.Options, and Damaged that of replica.Options.
@@ -82,7 +84,7 @@ func Start(o Options) *Set {
 	s.Recovery = recovery.New(o.Recovery)
 	s.Coordinator = coordinator.New(coordinator.Options{
 		Env: o.CoordinatorLoop, Self: o.Self, Disk: o.Disk.Watermark().Disk, Map: o.Map, Log: o.Log, Moved: o.Moved,
-		Excluded: s.Recovery.Excluded, HeardOf: o.HeardOf, BackgroundGap: o.BackgroundGap, Spare: o.Spare,
+		Excluded: s.Recovery.Excluded, HeardOf: o.HeardOf, BackgroundGap: o.BackgroundGap, Spare: o.Spare, Clock: o.Clock,
 		Holds: func(group uint32) bool { return o.Disk.GroupDigest(group) != 0 },
 	})
 	o.ReplicaLoop.Do(func() {
