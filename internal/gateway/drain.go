@@ -39,6 +39,9 @@ func (d *Drain) Enter(operation request.Operation) (leave func(), err error) {
 // Close refuses new conversations from now on.
 func (d *Drain) Close() { d.closed.Store(true) }
 
+// Closed reports whether Close has been called.
+func (d *Drain) Closed() bool { return d.closed.Load() }
+
 // Idle reports whether no request is in progress, and no fetch is between two.
 func (d *Drain) Idle() bool {
 	return d.inProgress.Load() == 0 && time.Since(start)-time.Duration(d.stepAt.Load()) >= stepGap

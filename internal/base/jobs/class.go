@@ -88,16 +88,17 @@ func (c *class) add(j *job) {
 }
 
 // isStanding reports whether the jobs that would go before a new one, in order of arrival, are too many and too late.
+// Those that have started count too, as on a crowded machine many run at once, and each runs slowly.
 func (c *class) isStanding(spec Spec, now time.Time) bool {
-	waiters, first := 0, now
+	ahead, first, anyWaits := 0, now, false
 	for _, j := range c.jobs {
-		if !j.started && j.Repo == spec.Repo && j.Subject == spec.Subject && j.Kind == spec.Kind {
-			if waiters++; j.arrived.Before(first) {
+		if j.Repo == spec.Repo && j.Subject == spec.Subject && j.Kind == spec.Kind {
+			if ahead, anyWaits = ahead+1, anyWaits || !j.started; j.arrived.Before(first) {
 				first = j.arrived
 			}
 		}
 	}
-	return admission.IsStanding(waiters, now.Sub(first))
+	return anyWaits && admission.IsStanding(ahead, now.Sub(first))
 }
 
 func (c *class) remove(j *job) {

@@ -140,7 +140,7 @@ func (s *Server) serve(socket net.Conn) {
 		return
 	}
 
-	idle := s.IdleTime
+	idle, cameBeforeStop := s.IdleTime, !s.Drain.Closed()
 	open := make(chan struct{}, maxChannels)
 	for {
 		select {
@@ -154,6 +154,11 @@ func (s *Server) serve(socket net.Conn) {
 			}
 			if offer.ChannelType() != "session" || len(open) == maxChannels {
 				_ = offer.Reject(ssh.Prohibited, "this server forwards nothing, and runs only a few commands at a time")
+				continue
+			}
+			// A client that shares its connection, as with ControlMaster, then connects anew, and its load balancer finds it another gateway.
+			if cameBeforeStop && s.Drain.Closed() {
+				_ = offer.Reject(ssh.ResourceShortage, gateway.ErrStopping.Error())
 				continue
 			}
 			closed := metered.open()

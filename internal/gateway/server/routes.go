@@ -114,7 +114,7 @@ func unavailable(w http.ResponseWriter, record *request.Request, err error) {
 func (rs *routes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// RFC 9112 wants the connection closed after a chunked request that also gives a length, or a proxy could be made
 	// to pass on a hidden request. net/http drops that length unseen, so this goes for all. Git's are its commands' last.
-	if len(r.TransferEncoding) > 0 {
+	if len(r.TransferEncoding) > 0 || rs.stopping.Load() && rs.endsConversation(r) {
 		w.Header().Set("Connection", "close")
 	}
 	switch h := rs.await(r); {
@@ -135,6 +135,19 @@ func (rs *routes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		rs.serveRecorded(w, r, request.Other, h.page)
 	default:
 		h.parts.http.ServeHTTP(w, r)
+	}
+}
+
+// endsConversation reports whether a stopping gateway may close the connection after a request. A client that keeps its connection
+// would otherwise stay here, whatever its load balancer knows. Git's next request is awaited only while its connection is open.
+func (rs *routes) endsConversation(r *http.Request) bool {
+	switch path := r.URL.Path; {
+	case path == "/healthz" || path == "/readyz":
+		return false
+	case strings.HasSuffix(path, "/info/refs"):
+		return rs.closed.Err() != nil // It is refused by then.
+	default:
+		return !strings.HasSuffix(path, "/"+gateway.UploadPack) && !strings.HasSuffix(path, "/"+gateway.ReceivePack)
 	}
 }
 
