@@ -1,0 +1,15 @@
+# During a switch a follower said that renamed repositories did not exist
+
+State: fixed.
+
+Found by an outside tester, with the script `regions-switch-hides-renamed`.
+
+**How it showed.** A follower of a prefix answered 404 for forks and renamed repositories, about four times in each switch.
+
+**Cause.** Any failure to ask the primary for a name was leave to trust the follower's own row, which was missing.
+
+**Fix.** The look-up waits for the switch to end, as a read does.
+
+**Cost.** None.
+
+**Test.** `TestALookUpWaitsForASwitch` in `test/regions`.
