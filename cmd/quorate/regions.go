@@ -9,11 +9,13 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/alecthomas/kong"
 
 	"quorate/internal/api/types"
 	"quorate/internal/base/pemfile"
+	"quorate/internal/base/wake"
 	"quorate/internal/tools/client"
 )
 
@@ -119,8 +121,19 @@ func (c *regionsRemoveCommand) Run(s *session) error {
 
 type regionsUnsentCommand struct{}
 
+// catchUpWait lets a small region that has only just started end its comparison.
+const catchUpWait = 10 * time.Second
+
+var errNotInStep = errors.New("the list may be incomplete, as this region is not in step with a primary, and so cannot tell which of its " +
+	"pushes that lacks. Keep its data, and run this again once `quorate status` is healthy")
+
 func (*regionsUnsentCommand) Run(s *session) error {
 	status, err := s.GetStatus(s.ctx) // A list is whole only if the comparison had ended before it began.
+	for end := time.Now().Add(catchUpWait); err == nil && errors.Is(whyUnsentMayLack(status.Regions), errNotInStep) && time.Now().Before(end); {
+		if err = wake.After(s.ctx, catchUpWait/40); err == nil {
+			status, err = s.GetStatus(s.ctx)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -148,8 +161,7 @@ func whyUnsentMayLack(regions []types.RegionStatus) error {
 			return errors.New("this region has been removed, so it cannot tell which of its pushes the primary lacks. " +
 				"If it has been the primary, get them with `quorate export` before you delete its data")
 		case r.Progress != nil && r.Progress.IsBehind(), r.Progress == nil && r.Refuses == types.RefusesAll:
-			return errors.New("the list may be incomplete, as this region is not in step with a primary, and so cannot tell which of its " +
-				"pushes that lacks. Keep its data, and run this again once `quorate status` is healthy")
+			return errNotInStep
 		}
 	}
 	return nil

@@ -60,7 +60,9 @@ func TestARemovedRegionStopsNoPrimaryThroughAThird(t *testing.T) {
 	west.Start("gateway1")
 	north.Start("gateway1")
 	awaitStatus(t, west, "cannot reach its primary")
-	west.Quorate("promote", "--accept-loss")
+	if forced := west.Try("promote", "--accept-loss"); forced.Code != 0 { // East reaches north, which may have passed its word on by now.
+		forced.Fails(t, "is the primary of its own term, but it refuses clients")
+	}
 	cutsAll.Store(false)
 	awaitStatus(t, west, "the region "+easts+" refuses this one")
 	gitFails(t, work, "refuses this one", "push", west.Remote(0, "app"), "main:other")

@@ -64,9 +64,8 @@ func filteredPair(t *testing.T, flags ...string) (east, west *harness.Cluster, t
 	return east, west, toEast, toWest, work
 }
 
-func TestASwitchThatIsCutOffAndForcedAtBothEndsMakesRivals(t *testing.T) {
-	t.Parallel()
-	east, west, toEast, toWest, work := filteredPair(t, "--gateways=1")
+// beginSwitch returns once a follower is draining its primary, which it cannot finish until the filter is changed.
+func beginSwitch(t *testing.T, west *harness.Cluster, toEast *filter) <-chan error {
 	var yielded atomic.Bool
 	toEast.drop(func(verb string) bool {
 		yielded.CompareAndSwap(false, verb == "yield")
@@ -83,6 +82,13 @@ func TestASwitchThatIsCutOffAndForcedAtBothEndsMakesRivals(t *testing.T) {
 		}
 		return nil
 	})
+	return planned
+}
+
+func TestASwitchThatIsCutOffAndForcedAtBothEndsMakesRivals(t *testing.T) {
+	t.Parallel()
+	east, west, toEast, toWest, work := filteredPair(t, "--gateways=1")
+	planned := beginSwitch(t, west, toEast)
 	toEast.cut()
 	toWest.cut()
 	east.Quorate("promote", "--accept-loss")

@@ -357,3 +357,17 @@ func TestASwitchWithinASaveIsNoLoss(t *testing.T) {
 	}
 	require.False(t, harness.Decode[types.Description](b.REST(b.Token, 0).Call("GET repos/app/-/description", "").Is(200)).Promoted.IsZero())
 }
+
+func TestAReaderThatHadCaughtUpGoesOnThoughQuietWritesFollowed(t *testing.T) {
+	t.Parallel()
+	a, b, work := pairWithApp(t, new(relay.Link))
+	b.Kill("gateway1")
+	advance(work, a)
+	pushed := listingCursor(a)
+	a.Quorate("repo", "settings", "app", "--stale-reads") // A plain reader is shown no event for it, and it crosses together with the push.
+	b.Up()
+	awaitStatus(t, b, "Healthy.")
+	promote(t, b)
+	ops, _ := opsAt(b, pushed)
+	require.Equal(t, []string{types.Reset}, ops)
+}

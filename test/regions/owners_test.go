@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
+	"quorate/internal/gateway/request"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/tools/relay"
@@ -200,4 +203,73 @@ func TestAnOldPrimaryUndoesNoChangeOfATenant(t *testing.T) {
 		return err
 	})
 	require.Equal(t, map[string]string{"changed/": "500", "confirmed/": "5", "untouched/": "3"}, limits)
+}
+
+func TestWhatAFollowerPassesOnCountsOnlyAgainstItsOwnRate(t *testing.T) {
+	t.Parallel()
+	east, west, _ := pairWithApp(t, new(relay.Link))
+	east.Quorate("repo", "create", "acme/app")
+	east.Quorate("tenant", "set", "acme/", "--max-rate", "1")
+	harness.Eventually(t, func() error {
+		if list := west.Try("tenant", "list").Stdout; !strings.Contains(list, "acme/") {
+			return fmt.Errorf("the tenant has not crossed: %s", list)
+		}
+		return nil
+	})
+	token := tokenFor(east, "acme/*", "write")
+	refuses := func(c *harness.Cluster, admittedBy string) bool {
+		call, err := http.NewRequestWithContext(t.Context(), http.MethodGet, c.URLs[0]+"/acme/app.git/info/refs?service=git-receive-pack", nil)
+		require.NoError(t, err)
+		call.SetBasicAuth("", token)
+		call.Header.Set(request.AdmittedHeader, admittedBy)
+		answer, err := http.DefaultClient.Do(call)
+		require.NoError(t, err)
+		defer answer.Body.Close()
+		require.Contains(t, []int{http.StatusOK, http.StatusTooManyRequests}, answer.StatusCode)
+		return answer.StatusCode != http.StatusOK
+	}
+	useUp := func(c *harness.Cluster) {
+		for tries := 0; !refuses(c, "a guess"); tries++ {
+			require.Less(t, tries, 1000, "a client has passed the rate")
+		}
+	}
+	useUp(east)
+	require.False(t, refuses(west, ""))
+	useUp(west)
+}
+
+func TestALookUpWaitsForASwitch(t *testing.T) {
+	t.Parallel()
+	east, west, toEast, _, work := filteredPair(t, "--gateways=1")
+	east.Quorate("repo", "fork", "app", "acme/fork")
+	cache := follow(t, east, new(relay.Link), append([]string{"--follow-prefix=acme/"}, small...)...)
+	awaitStatus(t, cache, "Healthy.")
+	planned := beginSwitch(t, west, toEast)
+	harness.Eventually(t, func() error {
+		if list := cache.Try("regions", "list").Stdout; !strings.Contains(list, "taking over") {
+			return fmt.Errorf("the follower has not heard of the switch: %s", list)
+		}
+		return nil
+	})
+	defer time.AfterFunc(2*time.Second, toEast.heal).Stop() // The read is under way by then, or else it only proves less.
+	require.Contains(t, work.Git("ls-remote", cache.Remote(0, "acme/fork")), work.ID("main").String())
+	require.NoError(t, <-planned)
+}
+
+func TestALostRepositoryIsNamedAsItWasKnown(t *testing.T) {
+	t.Parallel()
+	east, west, _ := pairWithApp(t, new(relay.Link))
+	west.Kill("gateway1")
+	east.Quorate("repo", "fork", "app", "bob/app")
+	lose(east, west)
+	east.Up()
+	keptIn(t, east)
+	harness.Eventually(t, func() error {
+		page := harness.Decode[types.FeedPage](west.REST(west.Token, 0).Call("GET events", "").Is(http.StatusOK))
+		if !slices.ContainsFunc(page.Events, func(e types.FeedEvent) bool { return e.IsReset() && e.Repository == "bob/app" }) {
+			return fmt.Errorf("no reset names the fork: %+v", page.Events)
+		}
+		return nil
+	})
+	west.Quorate("repo", "create", "bob/app")
 }

@@ -157,6 +157,7 @@ func Begin(log *request.Log, w http.ResponseWriter, r *http.Request, operation r
 	ctx, record := log.Begin(ctx, operation, "http", r.RemoteAddr)
 	record.Watch()
 	record.Forwarded(r.Header["X-Forwarded-For"])
+	record.AdmittedBy(r.Header[request.AdmittedHeader])
 	w.Header()[RequestIDHeader] = record.IDHeader()
 	return ctx, record
 }

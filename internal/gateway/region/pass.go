@@ -2,6 +2,7 @@ package region
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"quorate/internal/gateway/githttp"
 	"quorate/internal/gateway/region/copying"
 	"quorate/internal/gateway/region/link"
+	"quorate/internal/gateway/request"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -81,6 +83,7 @@ func (r *Region) pass(s *standing, call Call) (*http.Response, error) {
 	query := strings.ReplaceAll(call.URL.RawQuery, " ", "%20") // Only HTTP/2 can carry a bare one.
 	request := &http.Request{Method: call.Method, URL: &url.URL{Path: call.URL.Path, RawPath: call.URL.RawPath, RawQuery: query}, Header: call.Header.Clone()}
 	dropHopHeaders(request.Header)
+	vouchFor(call.Context(), s, request.Header)
 	request.Header.Set("X-Forwarded-For", githttp.ClientAddress(call.Context()))
 	if setBody(request, call.Content); call.Stream != nil && call.ContentLength != 0 {
 		request.Body, request.ContentLength = io.NopCloser(call.Stream), call.ContentLength
@@ -111,5 +114,12 @@ func setBody(request *http.Request, content []byte) {
 	if len(content) > 0 {
 		request.ContentLength = int64(len(content))
 		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(content)), nil }
+	}
+}
+
+// vouchFor tells the primary that a client's request has been held to its tenant's rate here, if it has.
+func vouchFor(ctx context.Context, s *standing, header http.Header) {
+	if request.From(ctx).WasAdmitted() {
+		header.Set(request.AdmittedHeader, s.Secret)
 	}
 }

@@ -116,12 +116,18 @@ func (r *Region) switchOver(ctx context.Context, s *standing, patience time.Dura
 		p := r.progress(now)
 		return now.Term != s.Term || now.Phase != "" || !p.LagUnknown && p.Error == "" && p.LagSeconds < closeEnough.Seconds()
 	}
+	const cannotEnd = "nothing has changed, as this follower could not end the switch: %w"
+	if patience == switchTimeout && !ready(r.standing.Load()) { // If its own nodes are the cause, it would only say so after a minute.
+		if err := r.checkCanLead(ctx); err != nil {
+			return fmt.Errorf(cannotEnd, err)
+		}
+	}
 	if !within(ready) {
 		return fmt.Errorf("nothing has changed, as this follower is not ready: it is %s", r.progress(s))
 	}
 	if now := r.standing.Load(); now.Term == s.Term && now.Phase == "" {
 		if err := r.checkCanLead(ctx); err != nil {
-			return fmt.Errorf("nothing has changed, as this follower could not end the switch: %w", err)
+			return fmt.Errorf(cannotEnd, err)
 		}
 		r.failures.Delete("opening")
 		err := r.takeOver(ctx, now, 0)

@@ -25,6 +25,7 @@ func requestFor(s *standing, session *gateway.Session, method, path string) *htt
 	if header.Set("Authorization", client.Authorization); client.SSHKey != nil {
 		header.Set("Authorization", auth.Relayed(s.Secret, client.SSHKey))
 	}
+	vouchFor(session.Ctx, s, header)
 	if method == http.MethodPost {
 		header.Set("Content-Type", "application/x-"+path+"-request")
 	}

@@ -77,6 +77,8 @@ type Log struct {
 	RequestTime time.Duration
 	// Admit, unless nil, refuses a request that is over its tenant's rate.
 	Admit func(repo string, first bool) error
+	// IsRegion, unless nil, reports whether a secret is that of another region.
+	IsRegion func(secret string) bool
 
 	watched watchlist
 }

@@ -145,7 +145,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 		PostReceive: func() *pb.Webhook { return hooks.Get().PostReceive },
 		Suspect:     (&gateway.Suspects{Nodes: inspector, Log: slog.Default()}).Add, Tenancy: limits,
 	})
-	g.requests.Admit = limits.Admit
+	g.requests.Admit, g.requests.IsRegion = limits.Admit, own.Vouches
 	ctl.Describe(func() types.Presence {
 		unready := routes.unready(routes.endpoints.Load(), false, g.cutOff)
 		repos, tenants := g.busiest()

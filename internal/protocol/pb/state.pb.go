@@ -1348,7 +1348,10 @@ type Origin struct {
 	Goal *Mark `protobuf:"bytes,23,opt,name=goal,proto3" json:"goal,omitempty"`
 	// From level 13, if entries have crossed ahead of their references: the state that they lead to.
 	// It has no id while they await a copy that voids this cluster's earlier entries. No rule reads it.
-	CarriedTo     *Mark `protobuf:"bytes,24,opt,name=carried_to,json=carriedTo,proto3" json:"carried_to,omitempty"`
+	CarriedTo *Mark `protobuf:"bytes,24,opt,name=carried_to,json=carriedTo,proto3" json:"carried_to,omitempty"`
+	// From level 14: the states of the last events, if the entries since have none. A reader with one as its cursor has missed nothing.
+	// No rule reads them.
+	LastEvents    []*Mark `protobuf:"bytes,30,rep,name=last_events,json=lastEvents,proto3" json:"last_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,6 +1501,13 @@ func (x *Origin) GetGoal() *Mark {
 func (x *Origin) GetCarriedTo() *Mark {
 	if x != nil {
 		return x.CarriedTo
+	}
+	return nil
+}
+
+func (x *Origin) GetLastEvents() []*Mark {
+	if x != nil {
+		return x.LastEvents
 	}
 	return nil
 }
@@ -3970,7 +3980,7 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"\balias_of\x18\x04 \x01(\tR\aaliasOf\x12!\n" +
 	"\ftarget_count\x18\x05 \x01(\x04R\vtargetCount\x12\x12\n" +
 	"\x04bare\x18\x06 \x01(\bR\x04bare\x12\x19\n" +
-	"\bkept_for\x18\a \x01(\tR\akeptFor\"\x95\x04\n" +
+	"\bkept_for\x18\a \x01(\tR\akeptFor\"\xce\x04\n" +
 	"\x06Origin\x12\x18\n" +
 	"\afollows\x18\x01 \x01(\bR\afollows\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x0e\n" +
@@ -3992,7 +4002,9 @@ const file_internal_protocol_pb_state_proto_rawDesc = "" +
 	"marks_from\x18\x16 \x01(\x04R\tmarksFrom\x12*\n" +
 	"\x04goal\x18\x17 \x01(\v2\x16.quorate.protocol.MarkR\x04goal\x125\n" +
 	"\n" +
-	"carried_to\x18\x18 \x01(\v2\x16.quorate.protocol.MarkR\tcarriedTo\"N\n" +
+	"carried_to\x18\x18 \x01(\v2\x16.quorate.protocol.MarkR\tcarriedTo\x127\n" +
+	"\vlast_events\x18\x1e \x03(\v2\x16.quorate.protocol.MarkR\n" +
+	"lastEvents\"N\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1a\n" +
@@ -4332,59 +4344,60 @@ var file_internal_protocol_pb_state_proto_depIdxs = []int32{
 	16, // 14: quorate.protocol.Origin.past:type_name -> quorate.protocol.Ancestor
 	15, // 15: quorate.protocol.Origin.goal:type_name -> quorate.protocol.Mark
 	15, // 16: quorate.protocol.Origin.carried_to:type_name -> quorate.protocol.Mark
-	12, // 17: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
-	25, // 18: quorate.protocol.State.consumed:type_name -> quorate.protocol.Tally
-	19, // 19: quorate.protocol.State.timelines:type_name -> quorate.protocol.Timeline
-	19, // 20: quorate.protocol.Reset.inherited:type_name -> quorate.protocol.Timeline
-	23, // 21: quorate.protocol.Rewinds.skips:type_name -> quorate.protocol.Skip
-	22, // 22: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
-	1,  // 23: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
-	27, // 24: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
-	28, // 25: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
-	29, // 26: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
-	12, // 27: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
-	11, // 28: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
-	35, // 29: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
-	34, // 30: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
-	22, // 31: quorate.protocol.Push.rewinds:type_name -> quorate.protocol.Rewinds
-	24, // 32: quorate.protocol.Push.consumed:type_name -> quorate.protocol.Consumed
-	20, // 33: quorate.protocol.Push.new_timeline:type_name -> quorate.protocol.Reset
-	32, // 34: quorate.protocol.Push.staging:type_name -> quorate.protocol.Staging
-	33, // 35: quorate.protocol.Push.replace:type_name -> quorate.protocol.Replace
-	31, // 36: quorate.protocol.Push.credentials:type_name -> quorate.protocol.Credential
-	37, // 37: quorate.protocol.Replace.carried:type_name -> quorate.protocol.Entry
-	15, // 38: quorate.protocol.Replace.marks:type_name -> quorate.protocol.Mark
-	2,  // 39: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
-	21, // 40: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
-	21, // 41: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
-	27, // 42: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
-	12, // 43: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
-	35, // 44: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
-	27, // 45: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
-	26, // 46: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
-	24, // 47: quorate.protocol.Outcome.consumed:type_name -> quorate.protocol.Consumed
-	30, // 48: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
-	35, // 49: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
-	3,  // 50: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
-	16, // 51: quorate.protocol.Voted.carried_from:type_name -> quorate.protocol.Ancestor
-	36, // 52: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
-	20, // 53: quorate.protocol.Entry.new_timeline:type_name -> quorate.protocol.Reset
-	7,  // 54: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
-	37, // 55: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
-	18, // 56: quorate.protocol.Row.state:type_name -> quorate.protocol.State
-	38, // 57: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
-	18, // 58: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
-	21, // 59: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
-	37, // 60: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
-	22, // 61: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
-	41, // 62: quorate.protocol.Snapshot.consumed:type_name -> quorate.protocol.Snapshot.ConsumedEntry
-	37, // 63: quorate.protocol.Snapshot.successor:type_name -> quorate.protocol.Entry
-	24, // 64: quorate.protocol.Snapshot.ConsumedEntry.value:type_name -> quorate.protocol.Consumed
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	15, // 17: quorate.protocol.Origin.last_events:type_name -> quorate.protocol.Mark
+	12, // 18: quorate.protocol.State.meta:type_name -> quorate.protocol.Meta
+	25, // 19: quorate.protocol.State.consumed:type_name -> quorate.protocol.Tally
+	19, // 20: quorate.protocol.State.timelines:type_name -> quorate.protocol.Timeline
+	19, // 21: quorate.protocol.Reset.inherited:type_name -> quorate.protocol.Timeline
+	23, // 22: quorate.protocol.Rewinds.skips:type_name -> quorate.protocol.Skip
+	22, // 23: quorate.protocol.Rewound.new:type_name -> quorate.protocol.Rewinds
+	1,  // 24: quorate.protocol.Push.op:type_name -> quorate.protocol.Op
+	27, // 25: quorate.protocol.Push.updates:type_name -> quorate.protocol.Update
+	28, // 26: quorate.protocol.Push.pack:type_name -> quorate.protocol.Pack
+	29, // 27: quorate.protocol.Push.rules:type_name -> quorate.protocol.Rules
+	12, // 28: quorate.protocol.Push.meta:type_name -> quorate.protocol.Meta
+	11, // 29: quorate.protocol.Push.old_settings:type_name -> quorate.protocol.Settings
+	35, // 30: quorate.protocol.Push.rejected:type_name -> quorate.protocol.Outcome
+	34, // 31: quorate.protocol.Push.allowance:type_name -> quorate.protocol.Allowance
+	22, // 32: quorate.protocol.Push.rewinds:type_name -> quorate.protocol.Rewinds
+	24, // 33: quorate.protocol.Push.consumed:type_name -> quorate.protocol.Consumed
+	20, // 34: quorate.protocol.Push.new_timeline:type_name -> quorate.protocol.Reset
+	32, // 35: quorate.protocol.Push.staging:type_name -> quorate.protocol.Staging
+	33, // 36: quorate.protocol.Push.replace:type_name -> quorate.protocol.Replace
+	31, // 37: quorate.protocol.Push.credentials:type_name -> quorate.protocol.Credential
+	37, // 38: quorate.protocol.Replace.carried:type_name -> quorate.protocol.Entry
+	15, // 39: quorate.protocol.Replace.marks:type_name -> quorate.protocol.Mark
+	2,  // 40: quorate.protocol.Outcome.verdict:type_name -> quorate.protocol.Verdict
+	21, // 41: quorate.protocol.Outcome.seen:type_name -> quorate.protocol.Ref
+	21, // 42: quorate.protocol.Outcome.tags:type_name -> quorate.protocol.Ref
+	27, // 43: quorate.protocol.Outcome.landed:type_name -> quorate.protocol.Update
+	12, // 44: quorate.protocol.Outcome.meta:type_name -> quorate.protocol.Meta
+	35, // 45: quorate.protocol.Outcome.first:type_name -> quorate.protocol.Outcome
+	27, // 46: quorate.protocol.Outcome.landed_before:type_name -> quorate.protocol.Update
+	26, // 47: quorate.protocol.Outcome.rewound:type_name -> quorate.protocol.Rewound
+	24, // 48: quorate.protocol.Outcome.consumed:type_name -> quorate.protocol.Consumed
+	30, // 49: quorate.protocol.Voted.push:type_name -> quorate.protocol.Push
+	35, // 50: quorate.protocol.Voted.outcome:type_name -> quorate.protocol.Outcome
+	3,  // 51: quorate.protocol.Voted.forced:type_name -> quorate.protocol.Forced
+	16, // 52: quorate.protocol.Voted.carried_from:type_name -> quorate.protocol.Ancestor
+	36, // 53: quorate.protocol.Entry.pushes:type_name -> quorate.protocol.Voted
+	20, // 54: quorate.protocol.Entry.new_timeline:type_name -> quorate.protocol.Reset
+	7,  // 55: quorate.protocol.Recorded.epoch:type_name -> quorate.protocol.Epoch
+	37, // 56: quorate.protocol.Recorded.entry:type_name -> quorate.protocol.Entry
+	18, // 57: quorate.protocol.Row.state:type_name -> quorate.protocol.State
+	38, // 58: quorate.protocol.Row.recorded:type_name -> quorate.protocol.Recorded
+	18, // 59: quorate.protocol.Snapshot.state:type_name -> quorate.protocol.State
+	21, // 60: quorate.protocol.Snapshot.refs:type_name -> quorate.protocol.Ref
+	37, // 61: quorate.protocol.Snapshot.entries:type_name -> quorate.protocol.Entry
+	22, // 62: quorate.protocol.Snapshot.rewinds:type_name -> quorate.protocol.Rewinds
+	41, // 63: quorate.protocol.Snapshot.consumed:type_name -> quorate.protocol.Snapshot.ConsumedEntry
+	37, // 64: quorate.protocol.Snapshot.successor:type_name -> quorate.protocol.Entry
+	24, // 65: quorate.protocol.Snapshot.ConsumedEntry.value:type_name -> quorate.protocol.Consumed
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_state_proto_init() }

@@ -382,6 +382,7 @@ func (m *Origin) UnmarshalVT(data []byte) error {
 
 func (m *Origin) ReadFields(r *protoread.Reader) {
 	var blockPast []Ancestor
+	var blockLastEvents []Mark
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -435,6 +436,12 @@ func (m *Origin) ReadFields(r *protoread.Reader) {
 			}
 			outer := r.Enter()
 			m.CarriedTo.ReadFields(r)
+			r.Leave(outer)
+		case 30:
+			item := protoread.Take(r, &blockLastEvents)
+			m.LastEvents = append(protoread.Room(r, m.LastEvents), item)
+			outer := r.Enter()
+			item.ReadFields(r)
 			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)

@@ -371,6 +371,13 @@ func (m *Origin) CloneVT() *Origin {
 		}
 		r.Past = tmpContainer
 	}
+	if rhs := m.LastEvents; rhs != nil {
+		tmpContainer := make([]*Mark, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LastEvents = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1821,6 +1828,23 @@ func (this *Origin) EqualVT(that *Origin) bool {
 	}
 	if !this.CarriedTo.EqualVT(that.CarriedTo) {
 		return false
+	}
+	if len(this.LastEvents) != len(that.LastEvents) {
+		return false
+	}
+	for i, vx := range this.LastEvents {
+		vy := that.LastEvents[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Mark{}
+			}
+			if q == nil {
+				q = &Mark{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4034,6 +4058,20 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LastEvents) > 0 {
+		for iNdEx := len(m.LastEvents) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LastEvents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.CarriedTo != nil {
 		size, err := m.CarriedTo.MarshalToSizedBufferVT(dAtA[:i])
@@ -6890,6 +6928,12 @@ func (m *Origin) SizeVT() (n int) {
 	if m.CarriedTo != nil {
 		l = m.CarriedTo.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.LastEvents) > 0 {
+		for _, e := range m.LastEvents {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n

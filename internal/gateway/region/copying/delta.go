@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/protocol"
@@ -157,7 +158,11 @@ func (cp *Copier) stepsFrom(ctx context.Context, now contents, have *regionpb.Su
 	if !protocol.SameDigest(digest, now.state.Digest) {
 		return nil, nil
 	}
-	return d.steps, nil
+	var err error
+	if len(types.EventsOf(d.last, false)) == 0 {
+		d.steps[len(d.steps)-1].LastEvents, err = cp.lastEvents(ctx, now)
+	}
+	return d.steps, err
 }
 
 // addPacks gives the first steps their objects, where those are few.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"quorate/internal/api/types"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/region/regionpb"
 	"quorate/internal/protocol"
@@ -100,10 +101,11 @@ func (cp *Copier) marksBeside(ctx context.Context, now contents, theirs *pb.Mark
 
 // FindCopied looks for a state from before this region took a repository over, which a client's cursor names. It is found only if
 // this region has had that very state, so that the entries past after have every later change. A copy that passed over it lacks some:
-// a branch that was made before the cursor and deleted after it is in no update.
+// a branch that was made before the cursor and deleted after it is in no update. The state of the last event counts as the copy's own.
 // Disowned says that the history has another state at that position.
 func (cp *Copier) FindCopied(ctx context.Context, place router.Place, state *pb.State, wanted *pb.Mark) (after uint64, found, disowned bool, _ error) {
-	if origin := state.Meta.Origin; wanted.EqualVT(protocol.NewMark(protocol.Position(origin.Shown), origin.Id)) {
+	origin := state.Meta.Origin
+	if wanted.EqualVT(protocol.NewMark(protocol.Position(origin.Shown), origin.Id)) || slices.ContainsFunc(origin.LastEvents, wanted.EqualVT) {
 		return origin.HeldAt, true, false, nil
 	}
 	marks, after, err := cp.marksAt(ctx, contents{state: state, place: place}, wanted.Position)
@@ -125,6 +127,25 @@ func (cp *Copier) FindCopied(ctx context.Context, place router.Place, state *pb.
 		}
 	}
 	return 0, false, false, nil
+}
+
+// lastEvents returns the cursors that readers who have caught up may hold: that of the last change of references, and those of any
+// other events since. They are behind the state if a write without an event has followed, such as the note of a webhook's progress.
+func (cp *Copier) lastEvents(ctx context.Context, now contents) (marks []*pb.Mark, _ error) {
+	origin, last := now.state.Meta.Origin, now.state.Position
+	if origin.GetFollows() {
+		return origin.LastEvents, nil
+	}
+	after := max(origin.GetHeldAt(), now.state.Born-1, last-min(last, nearEntries))
+	err := cp.eachNamedEntry(ctx, now.place, after, last, func(entry *pb.Entry) {
+		if len(types.EventsOf(entry, false)) > 0 {
+			marks = nil
+		}
+		if len(types.EventsOf(entry, true)) > 0 && entry.Position < last {
+			marks = append(marks, protocol.NewMark(protocol.ShownAt(now.state, entry.Position), entry.Id))
+		}
+	})
+	return marks, err
 }
 
 // marksAt returns the marks that the history has for a position, and the last entry that is not past it.

@@ -21,6 +21,9 @@ func (c *attempt) meta() *pb.Meta {
 	if c.carriedTo.GetPosition() > from.Shown {
 		origin.CarriedTo = c.carriedTo
 	}
+	if len(c.source.LastEvents) > 0 && c.control.Level() >= protocol.Level14 {
+		origin.LastEvents = c.source.LastEvents
+	}
 	if c.owedFrom <= from.Shown {
 		origin.OwedFrom = c.owedFrom
 	}
@@ -56,7 +59,7 @@ func uncrossed(generation uint64, deletedMs int64) *pb.Meta {
 func (c *attempt) unfinished() *pb.Meta {
 	meta := c.meta()
 	origin := meta.Origin
-	origin.Id, origin.Position, origin.Digest, origin.OwedFrom = nil, 0, nil, 0
+	origin.Id, origin.Position, origin.Digest, origin.OwedFrom, origin.LastEvents = nil, 0, nil, 0, nil
 	origin.Goal = markOf(c.source.Summary)
 	origin.Shown = min(origin.Shown, uint64(protocol.Shown(c.local)))
 	policy.Suspend(meta, protocol.OwnSettings(meta))

@@ -140,6 +140,9 @@ func (cp *Copier) addWhole(ctx context.Context, answer *regionpb.Changes, now co
 	if answer.Carried, err = cp.firstCarried(ctx, now, past); err != nil {
 		return err
 	}
+	if answer.LastEvents, err = cp.lastEvents(ctx, now); err != nil {
+		return err
+	}
 	if answer.Carried != nil { // Otherwise the copy lacks no recent entry.
 		if answer.Replaced, err = cp.justReplaced(ctx, now, past); err != nil {
 			return err

@@ -612,7 +612,9 @@ type Changes struct {
 	// Rewinds has only the first of them, and a RewindsPage asks for the others.
 	MoreRewinds bool `protobuf:"varint,18,opt,name=more_rewinds,json=moreRewinds,proto3" json:"more_rewinds,omitempty"`
 	// Its history has the state that the copy's Origin.carried_to names.
-	FoundCarried  bool `protobuf:"varint,19,opt,name=found_carried,json=foundCarried,proto3" json:"found_carried,omitempty"`
+	FoundCarried bool `protobuf:"varint,19,opt,name=found_carried,json=foundCarried,proto3" json:"found_carried,omitempty"`
+	// What the copy is to store as Origin.last_events.
+	LastEvents    []*pb.Mark `protobuf:"bytes,20,rep,name=last_events,json=lastEvents,proto3" json:"last_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,6 +773,13 @@ func (x *Changes) GetFoundCarried() bool {
 		return x.FoundCarried
 	}
 	return false
+}
+
+func (x *Changes) GetLastEvents() []*pb.Mark {
+	if x != nil {
+		return x.LastEvents
+	}
+	return nil
 }
 
 // Entries is a page of such entries, and asks for the next.
@@ -1498,7 +1507,7 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x04peek\x18\x02 \x01(\bR\x04peek\x12.\n" +
 	"\x04past\x18\x03 \x03(\v2\x1a.quorate.protocol.AncestorR\x04past\x12#\n" +
 	"\rpages_rewinds\x18\x04 \x01(\bR\fpagesRewinds\x12\x1a\n" +
-	"\bprefixes\x18\x05 \x03(\tR\bprefixes\"\xd5\x05\n" +
+	"\bprefixes\x18\x05 \x03(\tR\bprefixes\"\x8e\x06\n" +
 	"\aChanges\x121\n" +
 	"\asummary\x18\x01 \x01(\v2\x17.quorate.region.SummaryR\asummary\x12\x16\n" +
 	"\x06rights\x18\x02 \x01(\x06R\x06rights\x12-\n" +
@@ -1518,7 +1527,9 @@ const file_internal_gateway_region_regionpb_link_proto_rawDesc = "" +
 	"\x05found\x18\x0f \x01(\bR\x05found\x12,\n" +
 	"\x05marks\x18\x10 \x03(\v2\x16.quorate.protocol.MarkR\x05marks\x12!\n" +
 	"\fmore_rewinds\x18\x12 \x01(\bR\vmoreRewinds\x12#\n" +
-	"\rfound_carried\x18\x13 \x01(\bR\ffoundCarriedJ\x04\b\x11\x10\x12\"\xd5\x01\n" +
+	"\rfound_carried\x18\x13 \x01(\bR\ffoundCarried\x127\n" +
+	"\vlast_events\x18\x14 \x03(\v2\x16.quorate.protocol.MarkR\n" +
+	"lastEventsJ\x04\b\x11\x10\x12\"\xd5\x01\n" +
 	"\aEntries\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -1633,19 +1644,20 @@ var file_internal_gateway_region_regionpb_link_proto_depIdxs = []int32{
 	21, // 12: quorate.region.Changes.replaced:type_name -> quorate.protocol.Update
 	7,  // 13: quorate.region.Changes.carried:type_name -> quorate.region.Entries
 	25, // 14: quorate.region.Changes.marks:type_name -> quorate.protocol.Mark
-	19, // 15: quorate.region.Entries.past:type_name -> quorate.protocol.Ancestor
-	26, // 16: quorate.region.Entries.entries:type_name -> quorate.protocol.Entry
-	22, // 17: quorate.region.Rows.rows:type_name -> quorate.protocol.Consumed
-	27, // 18: quorate.region.RewindsPage.meta:type_name -> quorate.protocol.Meta
-	24, // 19: quorate.region.RewindsPage.rewinds:type_name -> quorate.protocol.Rewinds
-	12, // 20: quorate.region.FeedRequest.scope:type_name -> quorate.region.Scope
-	12, // 21: quorate.region.ListRequest.scope:type_name -> quorate.region.Scope
-	4,  // 22: quorate.region.ListPage.repos:type_name -> quorate.region.Summary
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	25, // 15: quorate.region.Changes.last_events:type_name -> quorate.protocol.Mark
+	19, // 16: quorate.region.Entries.past:type_name -> quorate.protocol.Ancestor
+	26, // 17: quorate.region.Entries.entries:type_name -> quorate.protocol.Entry
+	22, // 18: quorate.region.Rows.rows:type_name -> quorate.protocol.Consumed
+	27, // 19: quorate.region.RewindsPage.meta:type_name -> quorate.protocol.Meta
+	24, // 20: quorate.region.RewindsPage.rewinds:type_name -> quorate.protocol.Rewinds
+	12, // 21: quorate.region.FeedRequest.scope:type_name -> quorate.region.Scope
+	12, // 22: quorate.region.ListRequest.scope:type_name -> quorate.region.Scope
+	4,  // 23: quorate.region.ListPage.repos:type_name -> quorate.region.Summary
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_region_regionpb_link_proto_init() }

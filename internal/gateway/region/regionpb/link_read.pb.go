@@ -216,6 +216,7 @@ func (m *Changes) ReadFields(r *protoread.Reader) {
 	var blockRefs []pb.Ref
 	var blockReplaced []pb.Update
 	var blockMarks []pb.Mark
+	var blockLastEvents []pb.Mark
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -297,6 +298,12 @@ func (m *Changes) ReadFields(r *protoread.Reader) {
 			m.MoreRewinds = r.Varint() != 0
 		case 19:
 			m.FoundCarried = r.Varint() != 0
+		case 20:
+			item := protoread.Take(r, &blockLastEvents)
+			m.LastEvents = append(protoread.Room(r, m.LastEvents), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -341,6 +341,17 @@ func (m *Changes) CloneVT() *Changes {
 		}
 		r.Marks = tmpContainer
 	}
+	if rhs := m.LastEvents; rhs != nil {
+		tmpContainer := make([]*pb.Mark, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *pb.Mark }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*pb.Mark)
+			}
+		}
+		r.LastEvents = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1099,6 +1110,27 @@ func (this *Changes) EqualVT(that *Changes) bool {
 	}
 	if this.FoundCarried != that.FoundCarried {
 		return false
+	}
+	if len(this.LastEvents) != len(that.LastEvents) {
+		return false
+	}
+	for i, vx := range this.LastEvents {
+		vy := that.LastEvents[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &pb.Mark{}
+			}
+			if q == nil {
+				q = &pb.Mark{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*pb.Mark) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2070,6 +2102,32 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LastEvents) > 0 {
+		for iNdEx := len(m.LastEvents) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.LastEvents[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.LastEvents[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.FoundCarried {
 		i--
@@ -3403,6 +3461,18 @@ func (m *Changes) SizeVT() (n int) {
 	}
 	if m.FoundCarried {
 		n += 3
+	}
+	if len(m.LastEvents) > 0 {
+		for _, e := range m.LastEvents {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
