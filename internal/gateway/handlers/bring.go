@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"quorate/internal/api/types"
+	"quorate/internal/auth"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/lfs"
@@ -27,15 +28,16 @@ const (
 // writeFrom is write for updates whose new values come from another repository. Their objects travel as
 // an ordinary pack, so the target's rules, quota and webhooks apply, and the two need not be relatives.
 func (s *Server) writeFrom(c *call, from string, push *pb.Push) (types.Written, error) {
-	source, err := s.asReaderOf(c, "from", from)
-	if err != nil {
-		return types.Written{}, err
-	}
 	if len(push.Updates) > maxBroughtRefs {
 		return types.Written{}, invalid("a request with from has at most %d updates", maxBroughtRefs)
 	}
 	if push.Key != "" {
 		push.ComputedFrom = hashOfBringing(from, push.Updates)
+	}
+	source, err := s.asReaderOf(c, "from", from)
+	if err != nil { // The source may have been transferred since the key's first use.
+		answer, err := s.refuse(c, push, err)
+		return written(push, answer, err)
 	}
 	// The source has shown every new value. So an object is missing only if one of the two has just lost it, and they can negotiate again.
 	for range maxBringAttempts {
@@ -97,6 +99,8 @@ func (s *Server) packFrom(source, target *call, updates []*pb.Update) ([]byte, e
 		return nil, problem(http.StatusForbidden, "%v", err) // As for any push that is over the quota.
 	} else if ofLFS || errors.Is(err, gateway.ErrTransferTooLarge) {
 		return nil, problem(http.StatusUnprocessableEntity, "%v", err)
+	} else if errors.Is(err, gateway.ErrBlocked) || errors.Is(err, auth.ErrForbidden) { // A setting forbids the rows of its files.
+		return nil, problem(http.StatusForbidden, "%v", err)
 	}
 	return pack, err
 }

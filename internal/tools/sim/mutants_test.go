@@ -195,7 +195,7 @@ func (m mutant) apply(t *testing.T) (path, text string) {
 }
 
 func TestEveryMutantApplies(t *testing.T) {
-	for _, m := range slices.Concat(mutants, restartMutants, refillMutants, progressMutants) {
+	for _, m := range slices.Concat(mutants, restartMutants, refillMutants, progressMutants, lateMutants) {
 		t.Run(m.name, func(t *testing.T) { m.apply(t) })
 	}
 }
@@ -220,11 +220,12 @@ func TestMutants(t *testing.T) {
 	require.True(t, t.Run("and those of renames", TestScenariosOfRenames))
 	require.True(t, t.Run("and those of a failover", TestScenariosOfAFailover))
 	require.True(t, t.Run("and those of far landings", TestScenariosOfFarLandings))
+	require.True(t, t.Run("and those of late writes", TestScenariosOfLateWrites))
 	assertions, err := filepath.Abs("../../protocol/assert.go")
 	require.NoError(t, err)
 	noAssertions := filepath.Join(t.TempDir(), "assert.go")
 	require.NoError(t, os.WriteFile(noAssertions, []byte("package protocol\nfunc Assert(bool, string) {}\n"), 0o600))
-	for _, m := range slices.Concat(mutants, restartMutants, refillMutants, progressMutants) {
+	for _, m := range slices.Concat(mutants, restartMutants, refillMutants, progressMutants, lateMutants) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			original, source := m.apply(t)
