@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"crypto/rand"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -23,6 +24,8 @@ func TestANameLeadsToTheRepositoryThatHasIt(t *testing.T) {
 	runAll(t, map[string]func(family){
 		"former":       noCommandWritesThroughAFormerName,
 		"earlier-tool": theGatewayRefusesAnyToolAtAFormerName,
+		"staging":      aRestoreStopsAtATransferWhileItsStageFills,
+		"retried":      aRepeatedAttemptSparesTheNamesNextRepository,
 		"stale-hint":   aRestoreByNameBelievesOnlyManifests,
 		"reused":       aRestoreByNameTakesTheLastToHaveIt,
 		"in-turn":      aRenameDuringARunIsRestoredByItsNewName,
@@ -82,6 +85,50 @@ func theGatewayRefusesAnyToolAtAFormerName(f family) {
 	require.Equal(f, sold, f.mainOf(f.buyer()))
 	f.c.LFS(f.c.Token, 0, f.name).Call("PUT objects/"+harness.LFSID("file"), "file", types.TransferHeader, "import").Is(http.StatusBadRequest, "now named")
 	f.c.REST(f.c.Token, 0).Call("PATCH repos/"+f.name+"/-/settings", `{"default_branch": "other"}`, types.TransferHeader, "import").Is(http.StatusTemporaryRedirect)
+}
+
+func aRestoreStopsAtATransferWhileItsStageFills(f family) {
+	f.push(parent, "saved")
+	f.save()
+	sold := f.push(parent, "sold")
+	var once sync.Once
+	t := f.through(func(_ http.ResponseWriter, r *http.Request, _ string) bool {
+		if strings.HasSuffix(r.URL.Path, "/git-receive-pack") {
+			once.Do(func() { f.rename(f.name, f.buyer()) })
+		}
+		return false
+	})
+	t.Force, t.Client.TransferAs = true, types.TransferAsRestore
+	require.ErrorContains(f, outcome(t.Restore(f.Context(), f.dir, backup.Selection{Names: []string{f.name}})), "is now named "+f.buyer())
+	require.Equal(f, sold, f.mainOf(f.buyer()))
+}
+
+func aRepeatedAttemptSparesTheNamesNextRepository(f family) {
+	f.push(parent, "saved")
+	f.save()
+	source := gittest.New(f, git.SHA1)
+	source.Commit("imported")
+	for _, run := range []func(*backup.Transfer) (backup.Report, error){
+		func(t *backup.Transfer) (backup.Report, error) { return t.Import(f.Context(), f.name, source.Dir) },
+		func(t *backup.Transfer) (backup.Report, error) {
+			return t.Restore(f.Context(), f.dir, backup.Selection{})
+		},
+	} {
+		var next string
+		t := f.through(func(w http.ResponseWriter, r *http.Request, _ string) bool {
+			fails := next == "" && strings.HasSuffix(r.URL.Path, "/git-upload-pack")
+			if fails {
+				f.destroy("purge", parent)
+				f.c.Quorate("repo", "create", f.name)
+				next = f.push(parent, rand.Text())
+				http.Error(w, "a failover", http.StatusServiceUnavailable)
+			}
+			return fails
+		})
+		t.Force, t.Client.TransferAs = true, types.TransferAsImport
+		require.ErrorContains(f, outcome(run(t)), "made anew")
+		require.Equal(f, next, f.mainOf(f.name))
+	}
 }
 
 func aRestoreByNameBelievesOnlyManifests(f family) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"os"
 	"slices"
 
@@ -141,6 +140,8 @@ func (i *importer) look(ctx context.Context) (err error) {
 	i.there, err = i.resolve(ctx, i.name)
 	i.generation = i.there.Generation
 	switch {
+	case (err == nil || absent(err)) && i.pin(i.there.Summary) != nil:
+		return errMadeAnew
 	case absent(err), i.there.Purged:
 		i.there.Settings = types.SettingsOf(&pb.Meta{})
 		return nil
@@ -260,8 +261,8 @@ func (i *importer) moveHead(ctx context.Context, head string) error {
 	if others.movedHead { // Theirs came last.
 		return errHeadMoved
 	}
-	asOthers := func(h http.Header) { h.Del(types.TransferHeader) } // So that the next import spares it too.
-	if err := retry(ctx, func() error { return set(others.head, asOthers) }); err != nil {
+	// It is set as a client would, so that the next import spares it too.
+	if err := retry(ctx, func() error { return set(others.head, asClient) }); err != nil {
 		return fmt.Errorf("its default branch was set to %s meanwhile, and could not be put back: %w", types.EscapeRef(others.head), err)
 	}
 	return errHeadMoved

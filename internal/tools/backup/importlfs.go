@@ -13,7 +13,6 @@ import (
 	"slices"
 	"syscall"
 
-	"quorate/internal/api/types"
 	"quorate/internal/base/bucket"
 	"quorate/internal/git"
 	"quorate/internal/tools/client"
@@ -66,7 +65,6 @@ func (i *importer) completeLFS(ctx context.Context, pointers []git.LFSPointer, a
 
 // requireLFSServer is for a repository that takes no files. That is right only if an admin has named another server for them.
 func (i *importer) requireLFSServer(ctx context.Context) error {
-	asClient := func(h http.Header) { h.Del(types.TransferHeader) }
 	err := i.callLFS(ctx, "locks", nil, &struct{}{}, asClient)
 	if client.Status(err) == http.StatusTemporaryRedirect {
 		i.note(i.name, "its files of Git LFS were not imported, as its clients are sent to an lfs_url: check that they are there")

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -26,18 +27,25 @@ func renamedTo(repo types.Summary) string {
 func presentName(repo types.Summary) string { return cmp.Or(renamedTo(repo), repo.Name) }
 
 // resolve returns the repository that a command is to write, by a name that the operator has typed. It may be deleted or purged.
+// At an old address it fails and tells the present name, as the repository may have another owner by now.
 func (t *Transfer) resolve(ctx context.Context, name string) (types.Description, error) {
-	there, err := t.Client.Describe(client.WithStoredNames(ctx, false), name, types.DescribeRepoParams{Deleted: true})
-	if err == nil && there.Name != name && !isUnsent(name) {
-		return there, formerNameError{name, there.Name}
-	}
-	return there, err
+	return t.Client.Describe(client.AtPresentName(ctx), name, types.DescribeRepoParams{Deleted: true}, asClient)
 }
 
-// formerNameError refuses a write at an old address. The repository may have another owner by now.
-type formerNameError struct{ former, present string }
+// asClient has a call treated as anyone's, and not as a tool's.
+func asClient(h http.Header) { h.Del(types.TransferHeader) }
 
-func (e formerNameError) Error() string { return e.former + " is now named " + e.present }
+// pin fails if an earlier attempt of this run has found another repository under the name. A job is repeated after a failover,
+// and must not then overwrite one that was made meanwhile.
+func (r remote) pin(there types.Summary) error {
+	first, pinned := r.pins.Load(r.name)
+	if exists := there.Generation != 0 && there.Deleted.IsZero(); pinned && (!exists || first != there.Generation) {
+		return errMadeAnew
+	} else if exists {
+		r.pins.Store(r.name, there.Generation)
+	}
+	return nil
+}
 
 // requireSame fails if the repository is no longer in the generation, or no longer has the names, of a summary by stored names.
 func (r remote) requireSame(ctx context.Context, was types.Summary) error {
@@ -80,7 +88,7 @@ func (r restorer) checkOwner(there types.Summary) error {
 		return fmt.Errorf("the backup's %s was stored under this name, but so is the cluster's %s, which may be another repository. "+
 			"If they are the same, run `quorate repo rename %[2]s %[1]s` and restore again. Otherwise restore into another cluster, and import from there", saved, name)
 	case r.asked != "" && r.asked != name:
-		return formerNameError{r.asked, name}
+		return fmt.Errorf("%s is now named %s", r.asked, name)
 	case r.asked == "" && (!strings.HasPrefix(name, r.prefix) || r.saved.LeftPrefix && name != saved):
 		return fmt.Errorf("it has been renamed to %s since the backup: to restore it all the same, give that name", name)
 	}

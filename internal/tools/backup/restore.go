@@ -150,7 +150,9 @@ func (r *restorer) run(ctx context.Context) (changed bool, _ error) {
 	}
 	goal = goal.withoutSlices()
 	there, err := r.to.Client.Describe(ctx, r.to.name, types.DescribeRepoParams{Secrets: true, Deleted: true})
-	if r.to.generation = there.Generation; err == nil && r.to.Force {
+	if r.to.generation = there.Generation; (err == nil || absent(err)) && !there.Uncrossed && r.to.pin(there.Summary) != nil {
+		return false, errMadeAnew
+	} else if err == nil && r.to.Force {
 		there, err = r.repeatRename(ctx, there)
 	}
 	switch {
@@ -238,6 +240,11 @@ func (r *restorer) replace(ctx context.Context, goal refs, there types.Descripti
 			err = stage.addLeftOut(ctx, r.from, past)
 		}
 		if request.Stage = stage.generation; err != nil {
+			return false, err
+		}
+	}
+	if r.present != nil { // It may have been transferred in the minutes that its stage took.
+		if err := r.to.requireSame(ctx, there.Summary); err != nil {
 			return false, err
 		}
 	}

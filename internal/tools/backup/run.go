@@ -50,6 +50,8 @@ type Transfer struct {
 	WrapBucket func(bucket.Bucket) bucket.Bucket
 
 	moved atomic.Int64
+	// pins has the generation that each name had when the run first found a repository there.
+	pins sync.Map
 
 	mu    sync.Mutex
 	notes []Note

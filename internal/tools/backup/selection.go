@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +17,7 @@ import (
 
 	"quorate/internal/base/bucket"
 	"quorate/internal/protocol"
+	"quorate/internal/tools/client"
 )
 
 // selected returns stored names. It includes the repositories that cannot be read, so that each fails by its name.
@@ -46,7 +48,7 @@ func (t *Transfer) folderInCluster(ctx context.Context, f folder, name string) (
 		return "", err
 	}
 	there, err := t.resolve(ctx, name)
-	if errors.As(err, new(formerNameError)) {
+	if client.Status(err) == http.StatusTemporaryRedirect {
 		return "", err
 	} else if err != nil || there.Purged { // Its own job meets an outage, and checks the name again.
 		return "", nil //nolint:nilerr // See above.

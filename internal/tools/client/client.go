@@ -65,11 +65,18 @@ func New(urls []string, token string, roots *x509.CertPool) *Client {
 func checkRedirect(next *http.Request, via []*http.Request) error {
 	first := via[0]
 	reads := first.Method == http.MethodGet || strings.HasSuffix(first.URL.Path, "/-/excerpt") || strings.HasSuffix(first.URL.Path, "/-/objects")
-	if reads && len(via) == 1 && next.Response.StatusCode == http.StatusTemporaryRedirect &&
+	if reads && first.Context().Value(presentName{}) == nil && len(via) == 1 && next.Response.StatusCode == http.StatusTemporaryRedirect &&
 		next.URL.Host == first.URL.Host && next.URL.Scheme == first.URL.Scheme && strings.HasPrefix(next.URL.Path, types.Prefix+"repos/") {
 		return nil
 	}
 	return http.ErrUseLastResponse
+}
+
+type presentName struct{}
+
+// AtPresentName returns a context in which a read at an old address fails as a write does, with status 307 and the present name.
+func AtPresentName(ctx context.Context) context.Context {
+	return context.WithValue(WithStoredNames(ctx, false), presentName{}, true)
 }
 
 type storedNames struct{}
