@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/api/types"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/tools/backup"
@@ -25,6 +26,7 @@ func TestOrdinaryMistakesDestroyNothing(t *testing.T) {
 		"octal":      aLeadingZeroChangesNoNumber,
 		"reserved":   anImportBringsNoNameThatTablesNeed,
 		"removing":   aRunThatIsKilledAfterARemovalLosesNothing,
+		"again":      aSecondDeletionStartsTheTimeAgain,
 		"killed":     aKilledRunFailsNoRunThatRemovesDeletedRepositories,
 	})
 }
@@ -105,4 +107,36 @@ func aRunThatIsKilledAfterARemovalLosesNothing(f family) {
 		return strings.Contains(request, "@repositories.json") && len(f.glob(f.file(parent, "*"))) == 0
 	})))
 	require.NoError(f, f.run(options, nil))
+}
+
+func aSecondDeletionStartsTheTimeAgain(f family) {
+	f.push(parent, "only")
+	f.save()
+	f.destroy("purge", parent)
+	f.save()
+	f.edit(f.file(parent, "manifest.json"), func(fields map[string]any) { fields["deleted"] = time.Now().Add(-2 * time.Hour) })
+	f.c.Quorate("restore", f.dir, f.name, "--force")
+	f.destroy("purge", parent)
+	for range 2 {
+		require.NoError(f, f.run(backup.Options{KeepDeleted: new(time.Hour)}, nil))
+		require.NotEmpty(f, f.states())
+	}
+}
+
+func TestSettingOneWebhookOfANewClusterDropsNotTheOther(t *testing.T) {
+	t.Parallel()
+	small, dir := []string{"--nodes=1", "--replicas=1", "--gateways=1", "--controls=1"}, t.TempDir()
+	hook := func(path string) *types.Webhook {
+		return &types.Webhook{URL: "http://127.0.0.1:1/" + path, Secret: "a long enough secret"}
+	}
+	lost, next := harness.Start(t, small...), harness.Start(t, small...)
+	for c, hooks := range map[*harness.Cluster]types.Webhooks{lost: {PostReceive: hook("forge")}, next: {PreReceive: hook("check")}} {
+		_, err := c.API.ChangeWebhooks(t.Context(), hooks)
+		require.NoError(t, err)
+		c.Quorate("repo", "create", "app")
+	}
+	lost.Quorate("backup", dir)
+	next.Quorate("backup", dir)
+	next.Quorate("restore", dir)
+	require.Contains(t, next.Quorate("webhooks"), "/forge")
 }

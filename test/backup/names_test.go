@@ -15,6 +15,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
+	"quorate/internal/protocol"
 	"quorate/internal/tools/backup"
 	"quorate/test/harness"
 )
@@ -34,6 +35,8 @@ func TestANameLeadsToTheRepositoryThatHasIt(t *testing.T) {
 		"undeleted":    aRenameHidesNoEarlierGeneration,
 		"erased":       anErasureSearchesEveryRepositoryThatHadTheName,
 		"orphan":       anErasureDestroysTheStageOfAFailedImport,
+		"longest":      anErasureTakesTheLongestName,
+		"servers":      aRestoreBringsNoServerOfAFormerOwner,
 		"misfiled":     aBackupThatKnewNoStoredNamesIsMended,
 	})
 }
@@ -242,11 +245,34 @@ func anErasureDestroysTheStageOfAFailedImport(f family) {
 		return cut
 	})
 	t.Client.TransferAs = types.TransferAsImport
-	require.ErrorContains(f, outcome(t.Import(f.Context(), name, source.Dir)), "the run ends here")
+	for _, name := range []string{name, f.name + "~mirror"} {
+		require.ErrorContains(f, outcome(t.Import(f.Context(), name, source.Dir)), "the run ends here")
+	}
 	f.rename(f.name, name)
-	f.c.Quorate("repo", "erase", name, source.ID("HEAD:secret").String(), "--yes")
+	erased := f.c.Try("repo", "erase", name, source.ID("HEAD:secret").String(), "--yes")
+	erased.Fails(f, "copies remain")
+	require.Contains(f, erased.Stdout, f.name+"~mirror")
 	_, err := f.work.Try(nil, "-c", "http.extraHeader="+types.StoredNamesHeader+": true", "ls-remote", f.c.Remote(0, name+"~@"))
 	require.ErrorContains(f, err, "not found")
+}
+
+func anErasureTakesTheLongestName(f family) {
+	name := f.name + strings.Repeat("x", protocol.MaxRepoNameBytes-len(f.name))
+	f.c.Quorate("repo", "create", name)
+	f.c.Quorate("repo", "erase", name, strings.Repeat("a", 40), "--yes")
+}
+
+func aRestoreBringsNoServerOfAFormerOwner(f family) {
+	f.push(parent, "saved")
+	_, err := f.c.API.Configure(f.Context(), f.name, types.Settings{
+		LFSURL: new("https://lfs.example.com/seller"), PreReceive: &types.Webhook{URL: "http://127.0.0.1:1/seller", Secret: "a long enough secret"},
+	})
+	require.NoError(f, err)
+	f.save()
+	f.rename(f.name, f.buyer())
+	f.pushTo(f.buyer(), "mistake")
+	f.c.Quorate("restore", f.dir, "--force")
+	require.NotContains(f, f.c.Quorate("repo", "settings", f.buyer()), "seller")
 }
 
 // Release 0.7.0 saved a renamed repository in a second folder under its present name, and left a draft with that name in the first.

@@ -133,7 +133,9 @@ func settingsComeBackLast(b backups) {
 func deletedAndMadeAnew(b backups) {
 	first := b.imported(git.SHA1)
 	b.save()
-	require.Zero(b, report(b.T, b.to, "backup", b.dir, "--prefix", b.repo).Changed, "a cluster that never had it changed its backup")
+	wrong := b.to.Try("backup", b.dir, "--prefix", b.repo)
+	wrong.Fails(b, "nothing was saved")
+	require.Contains(b, wrong.Stdout, "Saved: 0", "a cluster that never had it changed its backup")
 	b.from.Quorate("repo", "delete", b.repo)
 	require.Equal(b, 1, b.save())
 	require.Zero(b, b.save())

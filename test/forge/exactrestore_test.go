@@ -191,7 +191,7 @@ func eraseSearchesOrNamesEveryFile(l timeline) {
 	for _, file := range []string{l.bundles()[1], l.file("partial-1")} {
 		require.Contains(l, result.Stdout, file)
 	}
-	l.from.Quorate("backup", mount, "--prefix", "none")
+	l.from.Try("backup", mount, "--prefix", "none").Fails(l, "nothing was saved")
 	require.Contains(l, erase(mount).Stdout, fmt.Sprint("give --backup ", l.dir))
 	l.save()
 	erase(l.dir).OK(l)

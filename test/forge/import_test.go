@@ -159,12 +159,12 @@ func TestImport(t *testing.T) {
 		}
 		c.Quorate("verify", "reworded")
 	})
-	t.Run("says that LFS files stay behind", func(t *testing.T) {
+	t.Run("fails for an LFS file that stays behind", func(t *testing.T) {
 		c, source := shared.For(t), varied(t, git.SHA1)
-		source.Commit("not yet", ".gitattributes", "# *.psd filter=lfs\n*.txt text\n")
+		source.Commit("not yet", ".gitattributes", "*.psd filter=lfs\n")
 		require.Empty(t, report(t, c, "import", "lfs", source.Dir).Notes)
-		source.Commit("track", "art/.gitattributes", "*.psd filter=lfs diff=lfs merge=lfs -text\n")
-		require.Contains(t, c.Try("import", "lfs", source.Dir).Stderr, "Git LFS")
+		source.Commit("track", "art/cover.psd", harness.LFSPointer("cover"))
+		c.Try("import", "lfs", source.Dir).Fails(t, "1 of its LFS files")
 	})
 	t.Run("refuses a source that has become shallow", func(t *testing.T) {
 		c, source, shallow := shared.For(t), varied(t, git.SHA1), t.TempDir()

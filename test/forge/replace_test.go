@@ -39,7 +39,7 @@ func anInterruptionChangesNothing(b backups) {
 	source := varied(b.T, git.SHA1)
 	b.stopReplacing(0, "import", b.repo, source.Dir)
 	require.Empty(b, b.to.Quorate("repo", "list", b.repo))
-	require.Zero(b, b.save())
+	b.from.Try("backup", b.dir, "--prefix", b.repo).Fails(b, "nothing was saved")
 	require.Zero(b, report(b.T, b.to, "import", b.repo, source.Dir).Bytes, "the stage had it all")
 	require.Equal(b, uint64(1), entriesOf(b.T, b.to, b.repo))
 	require.Empty(b, b.to.Quorate("repo", "list", b.repo+"~", "--deleted"))

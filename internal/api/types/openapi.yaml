@@ -846,6 +846,7 @@ components:
       properties:
         stored_name: {type: string, description: The repository's own.}
         names: {type: array, items: {type: string}, description: Those of which the caller is an admin.}
+        staged: {type: array, items: {type: string}, description: "The names in the family that no repository has, but a stage, as after a first import that failed. Only those of which the caller is an admin."}
         others: {type: boolean, description: There are more.}
     RenameRequest:
       type: object
@@ -1562,7 +1563,7 @@ components:
       properties:
         rights: {$ref: "#/components/schemas/Rights"}
         tenants: {type: array, items: {$ref: "#/components/schemas/SavedTenant"}}
-        webhooks: {allOf: [{$ref: "#/components/schemas/Webhooks"}], description: Absent if they were never set., x-go-type: Webhooks, x-go-type-skip-optional-pointer: false}
+        webhooks: {allOf: [{$ref: "#/components/schemas/Webhooks"}], description: "Absent if they were never set, and so is post_receive if only the other was.", x-go-type: Webhooks, x-go-type-skip-optional-pointer: false}
     SSHKeyPage:
       type: object
       additionalProperties: false

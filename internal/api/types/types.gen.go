@@ -13,7 +13,7 @@ type Access struct {
 	Rights  Rights        `json:"rights"`
 	Tenants []SavedTenant `json:"tenants,omitempty"`
 
-	// Webhooks Absent if they were never set.
+	// Webhooks Absent if they were never set, and so is post_receive if only the other was.
 	Webhooks *Webhooks `json:"webhooks,omitempty"`
 }
 
@@ -948,6 +948,9 @@ type Relatives struct {
 
 	// Others There are more.
 	Others bool `json:"others,omitempty"`
+
+	// Staged The names in the family that no repository has, but a stage, as after a first import that failed. Only those of which the caller is an admin.
+	Staged []string `json:"staged,omitempty"`
 
 	// StoredName The repository's own.
 	StoredName string `json:"stored_name"`

@@ -89,6 +89,7 @@ func (s *Server) changeWebhooks(c *call) error {
 		return replaceWebhook(hook, w)
 	}
 	err = s.Hooks.Change(c.Context(), func(hooks *feed.Hooks) error {
+		hooks.PostReceiveUnset = hooks.PostReceiveUnset && patch.PostReceive == nil
 		return cmp.Or(replace(&hooks.PreReceive, patch.PreReceive), replace(&hooks.PostReceive, patch.PostReceive))
 	})
 	if err != nil {

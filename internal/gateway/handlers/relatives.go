@@ -53,15 +53,45 @@ func (s *Server) listRelatives(c *call) error {
 	if err != nil {
 		return err
 	}
-	relatives := types.Relatives{StoredName: c.repo, Names: []string{}}
-	for _, name := range names {
-		if c.token.Allows(name, auth.Admin) {
-			relatives.Names = append(relatives.Names, name)
-		} else {
-			relatives.Others = true
+	staged, err := s.onlyStaged(c.Context(), c.repo, c.route.Name)
+	if err != nil {
+		return err
+	}
+	relatives := types.Relatives{StoredName: c.repo}
+	administered := func(all []string) []string {
+		own := slices.DeleteFunc(append([]string{}, all...), func(name string) bool { return !c.token.Allows(name, auth.Admin) })
+		relatives.Others = relatives.Others || len(own) < len(all)
+		return own
+	}
+	relatives.Names, relatives.Staged = administered(names), administered(staged)
+	return reply(c, http.StatusOK, relatives)
+}
+
+// onlyStaged returns the other names in the families of a repository's two names that have a stage and no repository.
+// No listing of repositories leads to those.
+func (s *Server) onlyStaged(ctx context.Context, stored, name string) (names []string, _ error) {
+	for _, family := range slices.Compact([]string{protocol.FamilyOf(stored), protocol.FamilyOf(name)}) {
+		listing := inspect.Listing{Prefix: family + "~", Limit: types.MaxRepoPage, Stages: true}
+		for more := true; more; more = listing.After != "" {
+			var targets []string
+			var err error
+			listing.After, err = s.listPage(ctx, listing, func(row string, _ *pb.State) {
+				if target, isStage := protocol.CutStage(row); isStage && target != stored && target != name {
+					targets = append(targets, target)
+				}
+			})
+			for i := 0; i < len(targets) && err == nil; i++ {
+				var state *pb.State
+				if state, _, err = s.state(ctx, targets[i]); state.GetMeta().GetStorageId() == 0 {
+					names = append(names, targets[i])
+				}
+			}
+			if err != nil {
+				return nil, err
+			}
 		}
 	}
-	return reply(c, http.StatusOK, relatives)
+	return names, nil
 }
 
 // RenamedRelatives returns the present names of a repository's relatives, even deleted or purged ones,

@@ -68,6 +68,9 @@ func (s *Server) showAccess(c *call) error {
 			return &types.Webhook{URL: hook.GetUrl(), Secret: hook.GetSecret()}
 		}
 		access.Webhooks = &types.Webhooks{PreReceive: whole(hooks.PreReceive), PostReceive: whole(hooks.PostReceive)}
+		if hooks.PostReceiveUnset {
+			access.Webhooks.PostReceive = nil
+		}
 	}
 	return reply(c, http.StatusOK, access)
 }

@@ -33,6 +33,8 @@ type Hooks struct {
 	Paused bool `json:"paused,omitempty"`
 	// Pause is new each time that PostReceive is turned off, to tell that checkpoint from an older one. Earlier releases leave it empty.
 	Pause string `json:"pause,omitempty"`
+	// PostReceiveUnset says that nobody has yet turned PostReceive on or off, so a restore may. Earlier releases leave it out.
+	PostReceiveUnset bool `json:"post_receive_unset,omitempty"`
 }
 
 // MayBeOwed reports whether events may be waiting for a post-receive webhook.
@@ -90,13 +92,14 @@ func (c *ClusterHooks) Lookup() (Hooks, bool) { return c.table.Get(hooksRow) }
 func (c *ClusterHooks) Change(ctx context.Context, edit func(*Hooks) error) error {
 	var hooks Hooks
 	var turnedOff bool
-	err := c.table.Update(ctx, hooksRow, func(old Hooks, _ bool) (Hooks, error) {
+	err := c.table.Update(ctx, hooksRow, func(old Hooks, found bool) (Hooks, error) {
 		hooks = old
+		hooks.PostReceiveUnset = old.PostReceiveUnset || !found
 		err := edit(&hooks)
 		if turnedOff = old.PostReceive != nil && hooks.PostReceive == nil; turnedOff {
 			hooks.Paused, hooks.Pause = true, rand.Text()
 		} else if hooks.PostReceive != nil {
-			hooks.Paused, hooks.Pause = false, ""
+			hooks.Paused, hooks.Pause, hooks.PostReceiveUnset = false, "", false
 		}
 		if err != nil || old.PostReceive != nil || hooks.PostReceive == nil {
 			return hooks, err

@@ -46,6 +46,8 @@ type Listing struct {
 	Sizes bool
 	// PresentNames asks for every alias too, and for no repository whose present name is not its stored one.
 	PresentNames bool
+	// Stages asks for stages in place of repositories.
+	Stages bool
 }
 
 // Size is what a repository's objects take on one node. It is secret from all but admins if it has objects that readers may not see.
@@ -117,7 +119,7 @@ func (c *Client) ListRepos(ctx context.Context, node string, listing Listing) (p
 		return page, fmt.Errorf("a listing's limit must be from 1 to %d", MaxListed)
 	}
 	request := &inspectpb.ListRequest{Prefix: listing.Prefix, After: listing.After, Limit: uint32(listing.Limit), Deleted: listing.Deleted, Sizes: listing.Sizes}
-	request.PresentNames = listing.PresentNames
+	request.PresentNames, request.Stages = listing.PresentNames, listing.Stages
 	err = streams.Call(ctx, c.streams, node, streams.Narrow, inspectpb.NewInspectClient, func(ctx context.Context, stub inspectpb.InspectClient) error {
 		answer, err := stub.List(ctx, request)
 		page.Disk, page.Groups, page.Versions, page.Doublings = answer.GetDisk(), answer.GetGroups(), answer.GetVersions(), answer.GetDoublings()

@@ -109,7 +109,7 @@ func (s *Service) List(ctx context.Context, request *inspectpb.ListRequest) (*in
 	before, _ := s.groups()
 	var failure error
 	err := s.Views.Store.LatestRepos(request.Prefix, request.After, func(name string, row *pb.Row) bool {
-		if protocol.IsStage(name) {
+		if protocol.IsStage(name) != request.Stages {
 			return ctx.Err() == nil
 		}
 		changing := slices.ContainsFunc(row.GetRecorded().GetEntry().GetPushes(), func(v *pb.Voted) bool { return v.Outcome.GetMeta() != nil })

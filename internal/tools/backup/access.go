@@ -46,6 +46,9 @@ func (s *saver) saveAccess(ctx context.Context, known *types.Access) (*types.Acc
 			return advise(err, "remove it to save it afresh")
 		}
 		saved := types.Access{Rights: now.Rights.Union(last.Rights), Webhooks: cmp.Or(now.Webhooks, last.Webhooks)}
+		if now.Webhooks != nil && now.Webhooks.PostReceive == nil && last.Webhooks != nil {
+			saved.Webhooks = &types.Webhooks{PreReceive: now.Webhooks.PreReceive, PostReceive: last.Webhooks.PostReceive}
+		}
 		saved.Tenants = types.MergeTenants(now.Tenants, last.Tenants)
 		return putJSON(f, accessName, &accessFile{Access: saved})
 	})
@@ -155,7 +158,7 @@ func hooksToRestore(present, saved *types.Webhooks) (hooks types.Webhooks) {
 	if on(saved.PreReceive) && (present == nil || !on(present.PreReceive)) {
 		hooks.PreReceive = saved.PreReceive
 	}
-	if on(saved.PostReceive) && present == nil {
+	if on(saved.PostReceive) && (present == nil || present.PostReceive == nil) {
 		hooks.PostReceive = saved.PostReceive
 	}
 	return hooks

@@ -20,6 +20,8 @@ func (t *Transfer) markDeleted(f folder, m manifest, tombstone types.Summary) (m
 	switch {
 	case tombstone.Deleted.IsZero():
 		return false, nil
+	case m.wasDeletedAgain(tombstone):
+		m.Deleted = tombstone.Deleted
 	case !m.Deleted.IsZero(), seen && tombstone.Generation != m.Generation:
 	case m.endsWith(tombstone):
 		m.Deleted, marked = tombstone.Deleted, true
@@ -32,6 +34,12 @@ func (t *Transfer) markDeleted(f folder, m manifest, tombstone types.Summary) (m
 		return false, nil
 	}
 	return marked, f.putManifest(m, manifestName)
+}
+
+// wasDeletedAgain reports whether a repository that is marked as deleted has come back and gone since, which no run has seen.
+func (m manifest) wasDeletedAgain(tombstone types.Summary) bool {
+	return !m.Deleted.IsZero() && tombstone.Deleted.After(m.Deleted) &&
+		tombstone.Generation > m.Generation && !slices.Contains(m.Tombstones, tombstone.Generation)
 }
 
 // endsWith reports whether a deletion is known to follow m's state. An earlier generation's tombstone is another cluster's.

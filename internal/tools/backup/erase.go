@@ -171,8 +171,8 @@ func (t *Transfer) inRelatives(ctx context.Context, e Erasure) (copies []Copy, _
 		copies = append(copies, Copy{"forks of other owners", "this token may not look in them"})
 	}
 	root := protocol.FamilyOf(e.Repo)
-	live, liveErr := t.list(ctx, root+"~", false)
-	relatives, err := t.list(ctx, root+"~", true)
+	live, liveErr := t.listForks(ctx, root, false)
+	relatives, err := t.listForks(ctx, root, true)
 	err = cmp.Or(liveErr, err)
 	if client.Status(err) == http.StatusForbidden {
 		return []Copy{{root + "~*", "this token may not look in forks"}}, nil
@@ -198,7 +198,23 @@ func (t *Transfer) inRelatives(ctx context.Context, e Erasure) (copies []Copy, _
 			copies = append(copies, Copy{name, holder + " has the objects too: erase them there"})
 		}
 	}
+	for _, name := range e.family.Staged {
+		found, err := t.holdsAny(client.WithStoredNames(ctx, true), protocol.StageOf(name), e.Objects)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		} else if found && !slices.ContainsFunc(copies, func(c Copy) bool { return c.Where == name }) {
+			copies = append(copies, Copy{name, "an import or a restore under this name has failed, and its stage has the objects too: erase them there"})
+		}
+	}
 	return copies, nil
+}
+
+// listForks lists the names of a family but its first. The longest name leaves room for none, and a listing would refuse that prefix.
+func (t *Transfer) listForks(ctx context.Context, family string, deleted bool) (map[string]types.Summary, error) {
+	if len(family) == protocol.MaxRepoNameBytes {
+		return map[string]types.Summary{}, nil
+	}
+	return t.list(ctx, family+"~", deleted)
 }
 
 func (t *Transfer) holdsAny(ctx context.Context, repo string, objects []string) (bool, error) {

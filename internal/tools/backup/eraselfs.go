@@ -38,7 +38,7 @@ func (t *Transfer) lfsCopies(ctx context.Context, e Erasure, saved []types.LFSSt
 		return nil, err
 	}
 	root := protocol.FamilyOf(e.Repo)
-	relatives, err := t.list(ctx, root+"~", false)
+	relatives, err := t.listForks(ctx, root, false)
 	if err != nil {
 		return nil, err
 	}

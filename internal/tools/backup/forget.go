@@ -35,7 +35,7 @@ func (s *saver) forgetDeleted(ctx context.Context, entries catalog, listed listi
 	_ = doAll(slices.Collect(maps.Keys(families)), func(family string) error { // Each failure is its family's alone.
 		var removed []string
 		err := retry(ctx, func() error {
-			more, err := s.forgetInFamily(ctx, family, families[family])
+			more, err := s.forgetInFamily(ctx, family, families[family], listed)
 			removed = append(removed, more...)
 			return err
 		})
@@ -73,7 +73,7 @@ func (s *saver) forgetAgain(ctx context.Context, all, amended catalog, failed []
 	return failed
 }
 
-func (s *saver) forgetInFamily(ctx context.Context, name string, deleted []string) (gone []string, _ error) {
+func (s *saver) forgetInFamily(ctx context.Context, name string, deleted []string, listed listing) (gone []string, _ error) {
 	defer s.lockFamily(ctx, name, exclusive)()
 	all, err := s.readFamily(name)
 	if err != nil {
@@ -87,6 +87,9 @@ func (s *saver) forgetInFamily(ctx context.Context, name string, deleted []strin
 	}
 	due := slices.DeleteFunc(slices.Clone(deleted), func(repo string) bool {
 		since := all[repo][manifestName].Deleted
+		if tombstone := listed.deleted[repo]; all[repo][manifestName].wasDeletedAgain(tombstone) {
+			since = tombstone.Deleted
+		}
 		return since.IsZero() || time.Since(since) < *s.KeepDeleted || lends[repo+repoSuffix]
 	})
 	for _, repo := range due {

@@ -110,7 +110,8 @@ func (l local) lfsFiles(ctx context.Context) (string, error) {
 // lfsPointers returns the pointers that some objects lead to, each once.
 func (l local) lfsPointers(ctx context.Context, tips []string) (pointers []git.LFSPointer, _ error) {
 	listing, endListing := l.stream(ctx, bytes.NewReader(revisions(tips, nil)), "rev-list", "--stdin", "--objects", "--no-object-names",
-		"--filter=object:type=blob", fmt.Sprint("--filter=blob:limit=", git.MaxLFSPointerBytes+1), "--filter-provided-objects")
+		"--filter=object:type=blob", fmt.Sprint("--filter=blob:limit=", git.MaxLFSPointerBytes+1), "--filter-provided-objects",
+		"--missing=allow-any") // Git takes an empty file that is stored as a delta for missing. The cluster has checked that nothing is.
 	seen := map[string]bool{}
 	err := l.read(ctx, listing, func(_ string, object git.Object) {
 		if pointer, ok := git.ParseLFSPointer(object.Data); ok && !seen[pointer.ID] {

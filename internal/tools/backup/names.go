@@ -95,6 +95,20 @@ func (r restorer) checkOwner(there types.Summary) error {
 	return nil
 }
 
+// leaveOutServers keeps the webhooks and the lfs_url that were saved under another name out of the cluster's repository.
+// They lead to the servers of whoever had that name, and a transfer has removed them.
+func (r *restorer) leaveOutServers(there types.Description) {
+	saved, name := &r.saved.Settings, presentName(r.saved.Summary)
+	if name == presentName(there.Summary) {
+		return
+	}
+	if saved.PreReceive.URL != "" && there.Settings.PreReceive.URL == "" || saved.PostReceive.URL != "" && there.Settings.PostReceive.URL == "" ||
+		*saved.LFSURL != "" && *there.Settings.LFSURL == "" {
+		r.to.note(r.to.name, "it does not get the webhooks or the lfs_url that it had as %s, as its owner may have changed", name)
+	}
+	saved.PreReceive, saved.PostReceive, saved.LFSURL = there.Settings.PreReceive, there.Settings.PostReceive, there.Settings.LFSURL
+}
+
 // repeatRename gives a standby's repository the name that it has been given since the last restore, and returns it as it is then.
 // Any other repository stays as it is.
 func (r restorer) repeatRename(ctx context.Context, there types.Description) (types.Description, error) {

@@ -172,6 +172,7 @@ func (r *restorer) run(ctx context.Context) (changed bool, _ error) {
 	case there.ObjectFormat != r.saved.ObjectFormat:
 		return false, fmt.Errorf("the backup is %s, but the cluster's repository is %s: purge that first", r.saved.ObjectFormat, there.ObjectFormat)
 	}
+	r.leaveOutServers(there)
 	had, saved := there.Settings.Stored(), r.saved.Settings.Stored()
 	settings := policy.RestoredSettings(&pb.Meta{StorageId: there.Generation, Settings: had}, saved)
 	if !settings.EqualVT(saved) {

@@ -70,13 +70,15 @@ func (x *VerifyRequest) GetRepos() []*streamspb.At {
 }
 
 type ListRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	Deleted       bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Sizes         bool                   `protobuf:"varint,5,opt,name=sizes,proto3" json:"sizes,omitempty"`
-	PresentNames  bool                   `protobuf:"varint,20,opt,name=present_names,json=presentNames,proto3" json:"present_names,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Prefix       string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	After        string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Limit        uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Deleted      bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Sizes        bool                   `protobuf:"varint,5,opt,name=sizes,proto3" json:"sizes,omitempty"`
+	PresentNames bool                   `protobuf:"varint,20,opt,name=present_names,json=presentNames,proto3" json:"present_names,omitempty"`
+	// Asks for stages in place of repositories. A node of 0.8.0 lists repositories all the same.
+	Stages        bool `protobuf:"varint,21,opt,name=stages,proto3" json:"stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +151,13 @@ func (x *ListRequest) GetSizes() bool {
 func (x *ListRequest) GetPresentNames() bool {
 	if x != nil {
 		return x.PresentNames
+	}
+	return false
+}
+
+func (x *ListRequest) GetStages() bool {
+	if x != nil {
+		return x.Stages
 	}
 	return false
 }
@@ -761,14 +770,15 @@ const file_internal_services_inspect_inspectpb_inspect_proto_rawDesc = "" +
 	"\n" +
 	"1internal/services/inspect/inspectpb/inspect.proto\x12\x0fquorate.inspect\x1a internal/protocol/pb/state.proto\x1a1internal/services/streams/streamspb/streams.proto\":\n" +
 	"\rVerifyRequest\x12)\n" +
-	"\x05repos\x18\x01 \x03(\v2\x13.quorate.streams.AtR\x05repos\"\xa6\x01\n" +
+	"\x05repos\x18\x01 \x03(\v2\x13.quorate.streams.AtR\x05repos\"\xbe\x01\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x14\n" +
 	"\x05sizes\x18\x05 \x01(\bR\x05sizes\x12#\n" +
-	"\rpresent_names\x18\x14 \x01(\bR\fpresentNames\"\xd6\x01\n" +
+	"\rpresent_names\x18\x14 \x01(\bR\fpresentNames\x12\x16\n" +
+	"\x06stages\x18\x15 \x01(\bR\x06stages\"\xd6\x01\n" +
 	"\x04Repo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05state\x18\x02 \x01(\v2\x17.quorate.protocol.StateR\x05state\x12\x14\n" +

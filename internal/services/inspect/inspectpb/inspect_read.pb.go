@@ -51,6 +51,8 @@ func (m *ListRequest) ReadFields(r *protoread.Reader) {
 			m.Sizes = r.Varint() != 0
 		case 20:
 			m.PresentNames = r.Varint() != 0
+		case 21:
+			m.Stages = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -58,6 +58,7 @@ func (m *ListRequest) CloneVT() *ListRequest {
 	r.Deleted = m.Deleted
 	r.Sizes = m.Sizes
 	r.PresentNames = m.PresentNames
+	r.Stages = m.Stages
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -375,6 +376,9 @@ func (this *ListRequest) EqualVT(that *ListRequest) bool {
 		return false
 	}
 	if this.PresentNames != that.PresentNames {
+		return false
+	}
+	if this.Stages != that.Stages {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -788,6 +792,18 @@ func (m *ListRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stages {
+		i--
+		if m.Stages {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.PresentNames {
 		i--
@@ -1547,6 +1563,9 @@ func (m *ListRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.PresentNames {
+		n += 3
+	}
+	if m.Stages {
 		n += 3
 	}
 	n += len(m.unknownFields)
