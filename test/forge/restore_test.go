@@ -112,7 +112,7 @@ func TestANewClusterGetsTheOldOnesKeysRevocationsAndWebhooks(t *testing.T) {
 	from.Quorate("restore", dir, "--force")
 	require.NotContains(t, from.Quorate("ssh-key", "list"), removed, "a restore brought back a key that was removed since")
 	from.Quorate("backup", dir)
-	to.Quorate("backup", dir) // As its timer might, before the restore.
+	to.Try("backup", dir).Fails(t, "nothing was saved") // As its timer might run, before the restore.
 
 	to.Quorate("restore", dir, "--dry-run")
 	require.NotContains(t, to.Quorate("ssh-key", "list"), kept)
