@@ -24,8 +24,8 @@ var (
 	ErrOvertaken = errors.New("another writer has come between")
 )
 
-// Bucket is a tree of files.
-type Bucket interface {
+// Files is a tree of files, for those who need no lock.
+type Files interface {
 	Streamer
 	// Location returns a key's path or URL, for messages.
 	Location(key string) string
@@ -33,10 +33,21 @@ type Bucket interface {
 	Stat(ctx context.Context, key string) (Info, error)
 	// List returns what is directly in dir, which is nothing if there is no such folder. The top is ".".
 	List(ctx context.Context, dir string) ([]Info, error)
-	// Put adds or replaces a file in dir.
-	Put(ctx context.Context, dir string, write Writer) error
 	// Remove deletes a file, if it is there.
 	Remove(ctx context.Context, key string) error
+	// OldVersions lists what is still stored of removed and replaced files whose keys start with prefix.
+	OldVersions(ctx context.Context, prefix string) ([]Remnant, error)
+	// Uploads lists the unfinished files whose keys start with prefix, if List does not show those.
+	Uploads(ctx context.Context, prefix string) ([]Remnant, error)
+
+	Close()
+}
+
+// Bucket is Files with a lock and claims, for writers that replace what they have read.
+type Bucket interface {
+	Files
+	// Put adds or replaces a file in dir.
+	Put(ctx context.Context, dir string, write Writer) error
 	// IgnoresCase reports whether keys that differ only in case name one file. It cannot tell in a folder that is empty.
 	IgnoresCase() bool
 
@@ -47,14 +58,8 @@ type Bucket interface {
 	// the view replaces nothing that a later claim has written. Open a file in the view before you replace it.
 	Claim(ctx context.Context, dir string, do func(Bucket) error) error
 
-	// OldVersions lists what is still stored of removed and replaced files whose keys start with prefix.
-	OldVersions(ctx context.Context, prefix string) ([]Remnant, error)
 	// KeepNoVersions is for a file that is rewritten all day. A claim that replaces it destroys the version that it has replaced.
 	KeepNoVersions(key string)
-	// Uploads lists the unfinished files whose keys start with prefix, if List does not show those.
-	Uploads(ctx context.Context, prefix string) ([]Remnant, error)
-
-	Close()
 }
 
 // Writer writes a file and then returns its name, which may depend on its contents.
@@ -114,7 +119,7 @@ func Create(location string) (Bucket, error) {
 }
 
 // ReadFile returns all of a file.
-func ReadFile(ctx context.Context, b Bucket, key string) ([]byte, error) {
+func ReadFile(ctx context.Context, b Files, key string) ([]byte, error) {
 	file, err := b.Open(ctx, key)
 	if err != nil {
 		return nil, err

@@ -13,7 +13,7 @@ type Content struct {
 }
 
 // Contents returns all that is stored under a folder, with old versions and unfinished uploads.
-func Contents(ctx context.Context, b Bucket, dir string) (all []Content, _ error) {
+func Contents(ctx context.Context, b Files, dir string) (all []Content, _ error) {
 	for dirs := []string{dir}; len(dirs) > 0; dirs = dirs[1:] {
 		listing, err := b.List(ctx, dirs[0])
 		if err != nil {

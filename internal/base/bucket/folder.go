@@ -61,23 +61,37 @@ func (f *folder) List(_ context.Context, dir string) (all []Info, _ error) {
 }
 
 func (f *folder) Put(_ context.Context, dir string, write Writer) error {
-	if err := f.makeDurably(dir); err != nil {
-		return err
-	}
 	partial := f.partial(dir)
-	file, err := f.root.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := f.begin(dir, partial)
 	if err != nil {
 		return err
 	}
-	buffered := bufio.NewWriterSize(file, 64<<10)
+	buffered := bufio.NewWriterSize(file, pieceBytes)
 	name, err := write(buffered)
-	if err = errors.Join(err, buffered.Flush(), file.Sync(), file.Close()); err == nil {
-		err = f.root.Rename(partial, path.Join(dir, name))
+	if err = errors.Join(err, buffered.Flush()); err != nil {
+		return errors.Join(err, file.Close(), f.root.RemoveAll(partial))
+	}
+	return f.finish(file, partial, path.Join(dir, name))
+}
+
+// begin makes a partial file that is meant for dir.
+func (f *folder) begin(dir, partial string) (*os.File, error) {
+	if err := f.makeDurably(dir); err != nil {
+		return nil, err
+	}
+	return f.root.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+}
+
+// finish closes a partial file, and either makes it durable under a key or removes it.
+func (f *folder) finish(file *os.File, partial, key string) error {
+	err := errors.Join(file.Sync(), file.Close())
+	if err == nil {
+		err = f.root.Rename(partial, key)
 	}
 	if err != nil {
 		return errors.Join(err, f.root.RemoveAll(partial))
 	}
-	return f.sync(dir)
+	return f.sync(path.Dir(key))
 }
 
 func (f *folder) Remove(_ context.Context, key string) error {
