@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 )
 
 // MaxLFSPointerBytes is the size of the largest blob that Git LFS takes for a pointer.
@@ -20,6 +21,19 @@ type LFSPointer struct {
 // Blob returns the pointer as Git LFS writes it.
 func (p LFSPointer) Blob() []byte {
 	return fmt.Appendf(nil, "version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", p.ID, p.Size)
+}
+
+// Spellings returns the blobs that stand for the file and that follow from its id and size: with each name of the format,
+// and with each way in which editors and Git's own conversions end lines.
+func (p LFSPointer) Spellings() (blobs [][]byte) {
+	for _, version := range []string{"https://git-lfs.github.com/spec/v1", "https://hawser.github.com/spec/v1", "http://git-media.io/v/2"} {
+		for _, end := range []string{"\n", "\r\n"} {
+			for last := range 3 {
+				blobs = append(blobs, fmt.Appendf(nil, "version %s%soid sha256:%s%[2]ssize %[4]d%s", version, end, p.ID, p.Size, strings.Repeat(end, last)))
+			}
+		}
+	}
+	return blobs
 }
 
 // IsLFSID reports whether text is a file's id.

@@ -16,6 +16,10 @@ type LFSUsage struct {
 	Bytes int64 `json:"bytes"`
 	// Generation is the repository's at its first upload. It tells the row from that of a purged repository of the same name.
 	Generation uint64 `json:"generation"`
+	// Dropped is the size of the files that prunes have taken off Bytes, and DroppedSum the exclusive or of their ids' hashes.
+	// Two tables that agree in both have dropped the same files, so one has all that the other has.
+	Dropped    int64  `json:"dropped,omitempty"`
+	DroppedSum uint64 `json:"dropped_sum,omitempty"`
 }
 
 // LFSPayer stands for a repository in the rows of the files that were uploaded to it.

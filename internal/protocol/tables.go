@@ -3,6 +3,8 @@ package protocol
 import (
 	"path"
 	"strings"
+
+	"quorate/internal/protocol/pb"
 )
 
 // A table is a feature's rows, kept as the files of a commit under a reserved reference. To the replicas it is a reference
@@ -29,6 +31,15 @@ func IsReserved(ref string) bool {
 
 // IsTable reports whether a reference holds a table.
 func IsTable(ref string) bool { return strings.HasPrefix(ref, TableRefs) }
+
+// UpkeepPusher makes the writes of a table that add nothing to a repository, such as a prune's.
+const UpkeepPusher = "quorate-upkeep"
+
+// IsUpkeep reports whether a push is such a write. Neither a block nor read-only stops it, or a leak could not be erased meanwhile.
+// A client may have the same name, but cannot write a table.
+func IsUpkeep(push *pb.Push) bool {
+	return push.Pusher == UpkeepPusher && push.Op == pb.Op_OP_UPDATE && len(push.Updates) == 1 && IsTable(push.Updates[0].Ref)
+}
 
 // RowDepth is how many characters of a row's key each name a folder. A key is longer than that.
 const RowDepth = 4

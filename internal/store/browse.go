@@ -66,6 +66,7 @@ func (v *View) browsable(seeHidden bool) *browse.Repo {
 		CommitGraph:  func() []byte { return v.readCommitGraph(graphFile) },
 		AwaitsGraph:  graphFile == "" && v.state.wantsGraph(),
 		Origin:       v.lendOrigin,
+		FormerValues: v.formerValues,
 		Walk:         v.walkOf,
 		WalkBytes:    v.CopyBytes(false),
 		SharedGitDir: v.sharedGitDir,
@@ -87,6 +88,20 @@ func (v *View) browsable(seeHidden bool) *browse.Repo {
 		repo.Log = refLog{v}
 	}
 	return repo
+}
+
+// formerValues is browse.Repo's FormerValues. It fails on a gap in this replica's history, as another replica may have that value.
+func (v *View) formerValues(each func(git.ID) error) (failure error) {
+	err := v.eachFormerValue(func(entry *pb.Entry, id git.ID, held bool) {
+		switch {
+		case failure != nil:
+		case held:
+			failure = each(id)
+		case !v.s.leftHistory(entry):
+			failure = fmt.Errorf("this replica has yet to get %s, which its history names", id)
+		}
+	})
+	return errors.Join(failure, err)
 }
 
 // searchJobBytes is about the most that a search takes without a permit.

@@ -2,7 +2,6 @@ package lfs
 
 import (
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -90,6 +89,34 @@ func age(t *testing.T, ledger string, sweeps int) {
 	}
 }
 
+// beginSweep has gateway1 begin the sweep of a day later, after that many others. It returns a wait for the sweep's end.
+func beginSweep(t *testing.T, c *harness.Cluster, ledger string, others int) (await func()) {
+	swept := func() int {
+		log, err := os.ReadFile(c.Process("gateway1").Log)
+		require.NoError(t, err)
+		return strings.Count(string(log), "swept the store")
+	}
+	c.Kill("gateway1")
+	age(t, ledger, others)
+	before := swept()
+	c.Start("gateway1")
+	return func() {
+		require.Eventually(t, func() bool { return swept() > before }, harness.Timeout, 20*time.Millisecond, "the sweep has not ended")
+	}
+}
+
+func sweep(t *testing.T, c *harness.Cluster, ledger string, others int) {
+	beginSweep(t, c, ledger, others)()
+}
+
+// onlyLedger returns the ledger of the one cluster that has used a local store.
+func onlyLedger(t *testing.T, c *harness.Cluster) string {
+	ledgers, err := filepath.Glob(filepath.Join(c.Dir, "lfs", "@sweeps", "*"))
+	require.NoError(t, err)
+	require.Len(t, ledgers, 1)
+	return ledgers[0]
+}
+
 func TestASweepDeletesOnlyWhatNobodyHasNeededForFifteenSweeps(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--gateways=1")
@@ -122,22 +149,8 @@ func TestASweepDeletesOnlyWhatNobodyHasNeededForFifteenSweeps(t *testing.T) {
 		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(store, key)), 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(store, key), []byte(text), 0o600))
 	}
-	ledgers, err := filepath.Glob(filepath.Join(store, "@sweeps", "*"))
-	require.NoError(t, err)
-	require.Len(t, ledgers, 1)
-	swept := 0
-	sweepAfter := func(others int) {
-		c.Kill("gateway1")
-		age(t, ledgers[0], others)
-		c.Up()
-		swept++
-		harness.Eventually(t, func() error {
-			if log, err := os.ReadFile(c.Process("gateway1").Log); strings.Count(string(log), "swept the store") < swept {
-				return fmt.Errorf("sweep %d has not ended: %w", swept, err)
-			}
-			return nil
-		})
-	}
+	ledger := onlyLedger(t, c)
+	sweepAfter := func(others int) { sweep(t, c, ledger, others) }
 	kept := []string{"named", "named after the prune", "named by a deleted fork", "named just in time", "not pruned", "deleted", "unknown", "the operator's"}
 	all := slices.Concat(kept, []string{"dropped", "purged", "cut short"})
 	sweepAfter(0)
@@ -145,7 +158,7 @@ func TestASweepDeletesOnlyWhatNobodyHasNeededForFifteenSweeps(t *testing.T) {
 	requireStored(t, c, all...)
 
 	drill := filepath.Join(store, "@sweeps", "drill")
-	require.NoError(t, os.CopyFS(drill, os.DirFS(ledgers[0])))
+	require.NoError(t, os.CopyFS(drill, os.DirFS(ledger)))
 	sweepAfter(0)
 	requireStored(t, c, all...) // The other cluster is one sweep short.
 

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,7 +28,7 @@ func token(c *harness.Cluster, subject, scope, repo string) string {
 // storedFiles returns the paths of the uploaded files in a local cluster's store.
 func storedFiles(t testing.TB, c *harness.Cluster) (paths []string) {
 	require.NoError(t, filepath.WalkDir(filepath.Join(c.Dir, "lfs"), func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Name() == "@sweeps" {
+		if err == nil && strings.HasPrefix(entry.Name(), "@") {
 			return fs.SkipDir
 		} else if err == nil && !entry.IsDir() {
 			paths = append(paths, path)

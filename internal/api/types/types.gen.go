@@ -806,6 +806,12 @@ type Presence struct {
 	// Hosts The name and the IP addresses of a gateway's machine, if it listens on every address.
 	Hosts []string `json:"hosts,omitempty"`
 
+	// LFSFault Why a gateway takes no upload of Git LFS, in words that follow its name.
+	LFSFault string `json:"lfs_fault,omitempty"`
+
+	// LFSStore The mark of the store of Git LFS that a gateway sees, or none if it has no store.
+	LFSStore string `json:"lfs_store,omitempty"`
+
 	// Traffic What a gateway has been asked in this minute and the last. Only the cluster's own failures count as failed.
 	Traffic Traffic `json:"traffic,omitempty,omitzero"`
 

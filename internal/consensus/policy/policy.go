@@ -106,6 +106,7 @@ func malformed(push *pb.Push) *pb.Outcome {
 func forbidden(meta *pb.Meta, push *pb.Push) *pb.Outcome {
 	settings := meta.Settings
 	switch {
+	case protocol.IsUpkeep(push) && push.Rules.GetVersion() >= protocol.Level14:
 	case settings.GetBlocked():
 		return reject(pb.Verdict_DENIED, "", "the repository is blocked")
 	case settings.GetReadOnly():

@@ -193,6 +193,17 @@ func (t *Table[T]) UpdateIf(ctx context.Context, condition Condition, key string
 	}))
 }
 
+// Note is Update for a row that no right depends on. It does not wait for the other gateways.
+func (t *Table[T]) Note(ctx context.Context, key string, change func(T) T) error {
+	return t.store(ctx, func(view *View) (_ []*Row, _ []etcd.Cmp, err error) {
+		old, value := view.Row(t.prefix+key), *new(T)
+		_ = json.Unmarshal(old.GetValue(), &value) // A row that is missing has the zero value.
+		row := Revise(t.prefix+key, old)
+		row.Value, err = encodeValue(key, change(value))
+		return []*Row{row}, nil, err
+	})
+}
+
 // guard adds a condition, which may be nil, to a write.
 func (c Condition) guard(propose func(*View) ([]*Row, []etcd.Cmp, error)) func(*View) ([]*Row, []etcd.Cmp, error) {
 	if c == nil {

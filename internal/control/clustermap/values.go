@@ -24,6 +24,8 @@ const (
 	// RevokedTable is the one that has floors.
 	RevokedTable = "revoked"
 	revokedRows  = valueRows + RevokedTable + "/"
+	// LFSTable has the mark of the store of Git LFS.
+	LFSTable = "lfs"
 	// With 100,000 rows, a bucket has a hundred and the sums take 8 KiB.
 	valueBuckets = 1024
 	// sumsRow goes with a question about the tables and with its answer, and is never stored. Earlier releases ignore it, and send every row.

@@ -221,6 +221,7 @@ func (s diagnosis) diagnoseProcesses(known knowledge) {
 				"Read its log. If the cause is on its own machine, send its clients to other gateways meanwhile.")
 		}
 	}
+	s.diagnoseLFS()
 	s.runbook = types.RunbookControl
 	if s.ControlUp && known.view.Recovery().GetWaiting() {
 		what := "control lost data and is taking it back from the nodes, so nothing moves"

@@ -120,8 +120,10 @@ func (svc *Service) advertiseFetch(s *gateway.Session) error {
 
 // shown returns the references that a session may be told of. To Git, an admin is a reader unless it is copying the repository.
 func shown(view *refs.View, s *gateway.Session) refs.Selection {
-	if s.Transfer {
+	if s.Transfer && s.Operator {
 		return view.Seen(refs.FullSight)
+	} else if s.Transfer {
+		return view.Seen(refs.AdminsSight)
 	}
 	return view.Seen(refs.ReadersSight)
 }

@@ -77,6 +77,8 @@ type Options struct {
 	Region  *region.Region
 	Tenants *tenants.Registry
 	Limits  *tenancy.Limits
+	// WithholdFiles is lfs.Service.Withhold.
+	WithholdFiles func(context.Context, gateway.Route, *pb.State) (changed bool, _ error)
 	// PruneFiles is lfs.Service.Prune.
 	PruneFiles func(context.Context, gateway.Route) error
 	Names      *gateway.Names

@@ -53,7 +53,7 @@ func (c *call) transfer() bool { return c.Header.Get(types.TransferHeader) != ""
 // sight returns which references the caller may be told of.
 func (c *call) sight() refs.Sight {
 	switch {
-	case c.transfer():
+	case c.transfer() && c.token.Allows(auth.Everything, auth.Admin):
 		return refs.FullSight
 	case c.admin():
 		return refs.AdminsSight

@@ -59,6 +59,12 @@ func (s *Server) startFromParent(c *call, request types.CreateRequest, push *pb.
 	meta := push.Meta
 	meta.ForkOf = parent.repo
 	state, head, forked, err := s.forkedRefs(parent, which)
+	if s.WithholdFiles != nil && slices.ContainsFunc(forked, func(ref *pb.Ref) bool { return ref.Name == protocol.LFSFilesRef }) {
+		var changed bool
+		if changed, err = s.WithholdFiles(c.Context(), parent.route, state); changed && err == nil {
+			state, head, forked, err = s.forkedRefs(parent, which)
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -2,13 +2,16 @@ package lfs
 
 import (
 	"errors"
+	"log/slog"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/auth"
+	"quorate/internal/base/bucket"
 	"quorate/internal/gateway/tables"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
@@ -79,63 +82,96 @@ func (s *Service) batch(c *Call, r batchRequest) error {
 			keys = append(keys, p.ID)
 		}
 	}
-	rows, err := s.Tables.Get(c.Ctx, c.table(protocol.LFSFilesRef), keys)
+	b := &batchState{Call: c, batchRequest: r}
+	var err error
+	if b.rows, err = s.rowsFor(c, keys); err != nil {
+		return err
+	}
+	if r.uploads() {
+		if b.room, err = s.room(c, b.rows); err == nil {
+			b.store, err = s.Store.openOwn(c.Ctx, c.restores())
+		}
+	} else {
+		b.store, err = s.Store.open(c.Ctx)
+	}
 	if err != nil {
 		return err
 	}
-	var room int64
-	if r.uploads() {
-		if room, err = s.room(c, rows); err == nil {
-			err = s.Store.enrol(c.Ctx)
-		}
-		if err != nil {
-			return err
-		}
-	}
+	defer b.store.Close()
+	b.condemned = sync.OnceValues(func() (condemned, error) { return s.Store.condemnedIn(c.Ctx, b.store, c.Repo) })
 	items := make([]batchItem, len(r.Objects))
 	var checks errgroup.Group
 	checks.SetLimit(parallelChecks)
 	for i, p := range r.Objects {
 		checks.Go(func() (err error) {
-			items[i], err = s.answerItem(c, r, p, rows, room)
+			items[i], err = s.answerItem(b, p)
 			return err
 		})
 	}
 	if err := checks.Wait(); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(items, func(item batchItem) bool { return item.Actions == nil && item.Error == nil }) {
+		if err := s.keepAlive(c); err != nil {
+			return err
+		}
+	}
 	return c.reply(http.StatusOK, map[string]any{"transfer": "basic", "hash_algo": "sha256", "objects": items})
 }
 
-func (s *Service) answerItem(c *Call, r batchRequest, p git.LFSPointer, rows tables.Rows, room int64) (batchItem, error) {
+// batchState is what all the items of a batch are answered by.
+type batchState struct {
+	*Call
+	batchRequest
+	rows      tables.Rows
+	room      int64
+	store     bucket.Files
+	condemned func() (condemned, error)
+}
+
+func (s *Service) answerItem(b *batchState, p git.LFSPointer) (batchItem, error) {
+	c, uploads := b.Call, b.uploads()
 	refused := func(why *Refusal) (batchItem, error) {
 		return batchItem{LFSPointer: p, Error: &itemError{why.Status, why.Message}}, nil
 	}
 	if !isID(p.ID) || p.Size < 0 {
 		return refused(invalid("oid must be a SHA-256 in lower-case hexadecimal, and size may not be negative"))
 	}
-	find := fileIn
-	if r.uploads() {
-		find = keptIn
+	f, found, err := fileIn(b.rows, p.ID, c.Repo)
+	if uploads {
+		f, found, err = c.keptIn(b.rows, p.ID)
 	}
-	switch f, found, err := find(rows, p.ID); {
+	switch {
 	case err != nil:
 		return batchItem{}, err
 	case found && f.Size != p.Size:
 		return refused(invalid("the file with this oid has %d bytes", f.Size))
-	case !found && !r.uploads():
+	case !found && !uploads:
 		return refused(errNoFile)
 	case !found:
-		if why := s.checkSize(c, p.Size, room); why != nil {
+		if why := s.checkSize(c, p.Size, b.room); why != nil {
 			return refused(why)
 		}
-	case r.uploads(): // With no action the client would drop its copy in time, so the row alone is not enough.
-		if err := s.checkStored(c.Ctx, c.Repo, f); !errors.Is(err, ErrLost) {
+	case uploads: // With no action the client would drop its copy in time, so the row alone is not enough.
+		doomed, err := b.condemned()
+		if err == nil {
+			err = s.checkLasting(c, b.store, doomed, f)
+		}
+		if !errors.Is(err, ErrLost) {
 			return batchItem{LFSPointer: p}, err
+		}
+	default: // Nor is it here: git lfs prune --verify-remote deletes the client's copy on this answer.
+		if err := s.checkStored(c.Ctx, b.store, c.Repo, f); errors.Is(err, ErrLost) && f.Dropped {
+			return refused(errNoFile)
+		} else if errors.Is(err, ErrLost) {
+			slog.Error("the store of Git LFS has lost a file", "file", b.store.Location(f.key(c.Repo)))
+			return refused(refuse(http.StatusGone, "%v", ErrLost))
+		} else if err != nil {
+			return batchItem{}, err
 		}
 	}
 	action := c.action(p.ID)
-	return batchItem{LFSPointer: p, Authenticated: action.Header != nil, Actions: map[string]Action{r.Operation: action}}, nil
+	return batchItem{LFSPointer: p, Authenticated: action.Header != nil, Actions: map[string]Action{b.Operation: action}}, nil
 }
 
 // action has the client transfer a file with the credentials that it has just shown. Each transfer checks them again.

@@ -8,8 +8,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/hex"
-	"maps"
-	"net/http"
 	"slices"
 
 	"quorate/internal/base/admission"
@@ -26,52 +24,19 @@ func (s *Service) Bring(ctx context.Context, t gateway.Transfer, known [][]byte,
 	if exists, err := s.Tables.Exists(ctx, source); !exists || err != nil {
 		return err
 	}
-	q := &pb.Browse{SeeHidden: t.SeeHidden, What: &pb.Browse_Pointers_{Pointers: &pb.Browse_Pointers{Known: known}}}
+	q := &pb.Browse{SeeHidden: t.SeeHidden}
 	for _, want := range t.Wants {
 		q.Revs = append(q.Revs, hex.AppendEncode(nil, want))
 	}
-	named, err := s.named(ctx, t.From, q)
-	if err != nil || len(named) == 0 {
-		return err
-	}
 	target := &Call{Ctx: ctx, Repo: t.To, Route: t.ToRoute, Memory: memory}
-	if err := s.open(target); err != nil {
-		return err
-	}
-	for ids := range slices.Chunk(slices.Sorted(maps.Keys(named)), maxBatch) {
-		if err := s.bringFiles(source, target, ids); err != nil {
-			return err
+	return s.pointers(t.From, q, &pb.Browse_Pointers{Known: known}).each(ctx, func(ids []string) error {
+		if target.meta == nil {
+			if err := s.open(target); err != nil {
+				return err
+			}
 		}
-	}
-	return nil
-}
-
-// pointers has the sizes that pointers give, by the ids of their files.
-type pointers map[string]int64
-
-func (p pointers) has(id string) bool {
-	_, found := p[id]
-	return found
-}
-
-// named returns what a question about pointers finds.
-func (s *Service) named(ctx context.Context, repo string, q *pb.Browse) (pointers, error) {
-	reading, err := s.Tables.Repos.BrowseBriefly(ctx, repo, q)
-	if err != nil {
-		return nil, err
-	} else if reading.Browsed.Failure != pb.Browsed_NONE {
-		return nil, refuse(http.StatusUnprocessableEntity, "%s", reading.Browsed.Reason)
-	}
-	named := pointers{}
-	for i, id := range reading.Browsed.LfsIds {
-		named[hex.EncodeToString(id)] = reading.Browsed.LfsSizes[i]
-	}
-	return named, nil
-}
-
-// namedByRefs returns the pointers that any of a repository's references leads to.
-func (s *Service) namedByRefs(ctx context.Context, t tables.Table) (pointers, error) {
-	return s.named(ctx, t.Repo, &pb.Browse{SeeHidden: true, Deleted: t.Deleted, What: &pb.Browse_Pointers_{Pointers: &pb.Browse_Pointers{}}})
+		return s.bringFiles(source, target, ids)
+	})
 }
 
 func (s *Service) bringFiles(source tables.Table, target *Call, ids []string) error {
@@ -89,8 +54,8 @@ func (s *Service) bringFiles(source tables.Table, target *Call, ids []string) er
 	}
 	var lacked []file
 	for _, id := range ids {
-		f, found, err := fileIn(theirs, id)
-		_, has, bad := keptIn(ours, id)
+		f, found, err := fileIn(theirs, id, source.Repo)
+		_, has, bad := target.keptIn(ours, id)
 		if err = cmp.Or(err, bad); err == nil && found && !has {
 			if protocol.FamilyOf(source.Repo) != protocol.FamilyOf(target.Repo) {
 				f, err = s.copyFile(source.Repo, target, f, room)
@@ -101,22 +66,27 @@ func (s *Service) bringFiles(source tables.Table, target *Call, ids []string) er
 			return err
 		}
 	}
-	return s.add(target, lacked...)
+	_, err = s.add(target, lacked...)
+	return err
 }
 
 // copyFile stores a file of another family's anew, as each family's files are deleted with it.
 func (s *Service) copyFile(source string, target *Call, f file, room int64) (file, error) {
-	store, err := s.Store.Open()
+	store, err := s.Store.openOwn(target.Ctx, false)
 	if err != nil {
 		return f, err
 	}
+	defer store.Close()
 	contents, err := store.Open(target.Ctx, f.key(source))
 	if err != nil {
 		return f, err
 	}
 	defer contents.Close()
 	defer target.Memory.ShrinkTo(target.Memory.Bytes())
+	if err := target.Memory.Take(store.StreamBytes(f.Size)); err != nil {
+		return f, err
+	}
 	f.Suffix, f.isNew = rand.Text(), true
-	_, err = s.store(target, f, contents, f.Size, room)
+	_, err = s.store(target, store, f, contents, f.Size, room)
 	return f, err
 }

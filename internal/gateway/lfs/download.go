@@ -5,38 +5,39 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"quorate/internal/base/bucket"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
-	"quorate/internal/protocol"
 )
 
 var errNoFile = refuse(http.StatusNotFound, "this repository has no such file: whoever committed it must upload it, with git lfs push --all")
 
-// download sends a file, or the ranges of it that a client asks for in order to resume. The client checks it against its id.
+// download sends a file, or the range of it that a client asks for in order to resume. The client checks it against its id.
 func (s *Service) download(c *Call, id string) error {
 	if !isID(id) {
 		return errBadID
 	}
-	rows, err := s.Tables.Get(c.Ctx, c.table(protocol.LFSFilesRef), []string{id})
+	rows, err := s.rowsFor(c, []string{id})
 	if err != nil {
 		return err
 	}
-	f, found, err := fileIn(rows, id)
+	f, found, err := fileIn(rows, id, c.Repo)
 	if err != nil {
 		return err
 	} else if !found {
 		return errNoFile
 	}
-	if err := s.checkStored(c.Ctx, c.Repo, f); errors.Is(err, ErrLost) && f.Dropped && !c.Transfer {
-		return errNoFile
-	} else if err != nil {
+	store, err := s.Store.open(c.Ctx)
+	if err != nil {
 		return err
 	}
-	store, err := s.Store.Open()
-	if err != nil {
+	defer store.Close()
+	if err := s.checkStored(c.Ctx, store, c.Repo, f); errors.Is(err, ErrLost) && f.Dropped && !c.Transfer {
+		return errNoFile
+	} else if err != nil {
 		return err
 	}
 	header := c.Answer.Header()
@@ -46,6 +47,9 @@ func (s *Service) download(c *Call, id string) error {
 	header.Set("ETag", `"`+id+`"`)
 	contents := &stored{ctx: c.Ctx, store: store, key: f.key(c.Repo)}
 	defer contents.close()
+	if strings.Contains(c.Request.Header.Get("Range"), ",") { // Several ranges would be read on a goroutine that can outlive this call.
+		c.Request.Header.Del("Range")
+	}
 	http.ServeContent(c.Answer, c.Request, "", time.Time{}, io.NewSectionReader(contents, 0, f.Size))
 	if contents.failure != nil {
 		gateway.End(request.From(c.Ctx), contents.failure)
@@ -57,7 +61,7 @@ func (s *Service) download(c *Call, id string) error {
 // stored reads a file of the store, with one request for as long as each read follows the one before.
 type stored struct {
 	ctx     context.Context
-	store   bucket.Bucket
+	store   bucket.Files
 	key     string
 	stream  io.ReadCloser
 	next    int64

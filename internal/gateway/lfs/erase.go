@@ -4,7 +4,11 @@ package lfs
 // So it deletes only the spare files that the admin has asked for: by a pointer, or by purging the whole family.
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -28,7 +32,7 @@ func (s *Service) erase(c *Call) error {
 	if answered, err := s.PassOn(c, true); answered || err != nil {
 		return err
 	}
-	if err := s.requireFamily(c, c.token); err != nil {
+	if err := s.requireFamily(c); err != nil {
 		return err
 	}
 	if err := s.eraseFiles(c.Ctx, protocol.FamilyOf(c.lastStored()), request.Pointers); err != nil {
@@ -37,48 +41,63 @@ func (s *Service) erase(c *Call) error {
 	return c.reply(http.StatusOK, struct{}{})
 }
 
+// eraseFiles leaves the files if another cluster uses the store: this may be a drill on the store of the one that serves.
+// The caller then names them, for a person to delete.
 func (s *Service) eraseFiles(ctx context.Context, family string, pointers []string) error {
-	store, err := s.Store.Open()
+	store, err := s.Store.open(ctx)
 	if err != nil {
 		return err
 	}
-	// This may be a drill's cluster on the store of the one that serves. The caller then names the files, for a person to delete.
-	if others, err := s.Store.others(ctx, store); len(others) > 0 || err != nil {
+	defer store.Close()
+	asked := map[string]bool{}
+	for _, id := range pointers {
+		asked[strings.ToLower(id)] = true
+	}
+	prove := func([]string) (map[string]int64, error) {
+		if others, err := s.Store.others(ctx, store); len(others) > 0 || err != nil {
+			return nil, err
+		}
+		found, err := s.takeCensus(ctx, store, family)
+		if err != nil || !found.known {
+			return nil, err
+		}
+		maps.DeleteFunc(found.spare, func(key string, size int64) bool { return found.alive && !isPointedTo(key, size, asked) })
+		return found.spare, nil
+	}
+	spare, err := prove(nil)
+	if err != nil || len(spare) == 0 {
+		return cmp.Or(err, s.Store.checkMark(ctx, store))
+	}
+	if err := s.Store.requireOwn(ctx, store, false); err != nil {
 		return err
 	}
-	found, err := s.takeCensus(ctx, store, family)
-	if err != nil || !found.known {
-		return err
+	erased, err := s.Store.deleteProven(ctx, store, family, slices.Sorted(maps.Keys(spare)), prove)
+	if copied, is := errors.AsType[copyError](err); is {
+		slog.Warn("an erase keeps the files of Git LFS", "family", family, "reason", copied)
+		err = nil
 	}
-	erased := map[string]bool{}
-	for key, size := range found.spare {
-		if found.alive && !isPointedTo(key, size, pointers) {
-			continue
-		}
-		if err := remove(ctx, store, key, size); err != nil {
-			return err
-		}
-		erased[key] = true
-	}
-	return destroyVersions(ctx, store, family, erased)
+	return errors.Join(err, destroyVersions(ctx, store, family, erased))
 }
 
-// isPointedTo reports whether the pointer to a stored file is one of some blobs. Those cannot be read, as they have been pruned.
-func isPointedTo(key string, size int64, blobs []string) bool {
+// isPointedTo reports whether a pointer to a stored file is one of some blobs. Those cannot be read, as they have been pruned.
+func isPointedTo(key string, size int64, blobs map[string]bool) bool {
 	id, whole := idOf(key)
-	return whole && slices.ContainsFunc([]git.Format{git.SHA1, git.SHA256}, func(format git.Format) bool {
-		blob, err := format.Hash(git.Blob, git.LFSPointer{ID: id, Size: size}.Blob())
-		return err == nil && slices.ContainsFunc(blobs, func(asked string) bool { return strings.EqualFold(asked, blob.String()) })
+	return whole && slices.ContainsFunc(git.LFSPointer{ID: id, Size: size}.Spellings(), func(text []byte) bool {
+		return slices.ContainsFunc([]git.Format{git.SHA1, git.SHA256}, func(format git.Format) bool {
+			blob, err := format.Hash(git.Blob, text)
+			return err == nil && blobs[blob.String()]
+		})
 	})
 }
 
-func destroyVersions(ctx context.Context, store bucket.Bucket, family string, keys map[string]bool) error {
+// destroyVersions takes keys that are in order.
+func destroyVersions(ctx context.Context, store bucket.Files, family string, keys []string) error {
 	if len(keys) == 0 {
 		return nil
 	}
 	versions, err := store.OldVersions(ctx, protocol.LFSFolder(family)+"/")
 	for i := 0; i < len(versions) && err == nil; i++ {
-		if keys[versions[i].Key] {
+		if _, erased := slices.BinarySearch(keys, versions[i].Key); erased {
 			err = versions[i].Destroy(ctx)
 		}
 	}

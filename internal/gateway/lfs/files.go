@@ -1,13 +1,20 @@
 package lfs
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/base32"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path"
 	"regexp"
 
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/base/bucket"
+	"quorate/internal/consensus/router"
 	"quorate/internal/gateway/tables"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
@@ -28,14 +35,18 @@ type file struct {
 	Payer string `json:"payer,omitempty"`
 	// Dropped says that no pointer named it at a prune. It counts against no quota, and is kept only while a pointer names it.
 	Dropped bool `json:"dropped,omitempty"`
+	// OnlyFor, unless empty, stands for the one repository that has the file. A fork that has inherited the row does not.
+	OnlyFor string `json:"only_for,omitempty"`
 	// isNew says that this request has drawn the suffix, so no other row can name it.
 	isNew bool
 	// hasRow says that the repository had the file before this request, so it takes no more room.
 	hasRow bool
+	// replaces is the suffix of that row, if its key is condemned.
+	replaces string
 }
 
-// fileIn returns the file with an id, and whether there is one.
-func fileIn(rows tables.Rows, id string) (_ file, found bool, _ error) {
+// rowIn returns the row with an id, and whether there is one.
+func rowIn(rows tables.Rows, id string) (_ file, found bool, _ error) {
 	if rows[id] == nil {
 		return file{}, false, nil
 	}
@@ -46,10 +57,25 @@ func fileIn(rows tables.Rows, id string) (_ file, found bool, _ error) {
 	return f, err == nil, err
 }
 
-// keptIn is fileIn for one who is about to rely on the file. A sweep may delete that of a dropped row at any moment.
-func keptIn(rows tables.Rows, id string) (_ file, found bool, _ error) {
-	f, found, err := fileIn(rows, id)
-	return f, found && !f.Dropped, err
+// fileIn is rowIn for the files that a repository has.
+func fileIn(rows tables.Rows, id, repo string) (_ file, found bool, _ error) {
+	f, found, err := rowIn(rows, id)
+	if parent, unsent := protocol.CutUnsent(repo); unsent { // It has its parent's hidden references too.
+		repo = parent
+	}
+	return f, found && (f.OnlyFor == "" || f.OnlyFor == protocol.LFSPayer(repo) || repo == protocol.FamilyOf(repo)), err
+}
+
+// keptIn is fileIn for one who is about to rely on the file. To all but a restore, a dropped row is none: its file is on its way out.
+func (c *Call) keptIn(rows tables.Rows, id string) (_ file, found bool, _ error) {
+	f, found, err := fileIn(rows, id, c.Repo)
+	return f, found && (!f.Dropped || c.restores()), err
+}
+
+// nextSuffix takes the place of one that is condemned. It follows from that, so the forks that are restored with one row share a file again.
+func nextSuffix(suffix string) string {
+	sum := sha256.Sum256([]byte(suffix))
+	return base32.StdEncoding.EncodeToString(sum[:])[:len(suffix)]
 }
 
 // key returns where a repository's file is in the store.
@@ -58,18 +84,42 @@ func (f file) key(repo string) string {
 }
 
 // ErrLost is the operator's to mend, and the log has its key.
-var ErrLost = errors.New("the store has lost this file, or this gateway's lfs_store is not the one that it was uploaded to; " +
-	"if you have a copy, upload it again with git lfs push --all")
+var ErrLost = errors.New("the store has lost this file; if you have a copy, upload it again with git lfs push --all")
 
-// checkStored returns ErrLost unless the store has a file that a row names.
-func (s *Service) checkStored(ctx context.Context, repo string, f file) error {
-	store, err := s.Store.Open()
-	if err != nil {
+// checkStored returns ErrLost unless the store has a file that a row names. Another store than the cluster's has lost nothing.
+func (s *Service) checkStored(ctx context.Context, store bucket.Files, repo string, f file) error {
+	info, err := store.Stat(ctx, f.key(repo))
+	if !errors.Is(err, fs.ErrNotExist) && (err != nil || info.Size == f.Size) {
 		return err
 	}
-	info, err := store.Stat(ctx, f.key(repo))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && info.Size != f.Size {
-		return fmt.Errorf("%s: %w", f.key(repo), ErrLost)
+	if _, inUse := s.Store.recordedMark(); !inUse {
+		_, err = s.Store.ensureMark(ctx, store, false)
+	} else {
+		err = s.Store.checkMark(ctx, store)
 	}
-	return err
+	return cmp.Or(err, fmt.Errorf("%s: %w", f.key(repo), ErrLost))
+}
+
+// HasFiles reports whether any repository has a table of files, by asking each.
+func (s *Service) HasFiles(ctx context.Context) (bool, error) {
+	errFound := errors.New("found")
+	looks, ctx := errgroup.WithContext(ctx)
+	looks.SetLimit(parallelChecks)
+	err := s.EachRepo(ctx, func(name string, _ protocol.Position) {
+		looks.Go(func() error {
+			state, _, err := router.Current(ctx, s.Cluster, name)
+			if err != nil || !protocol.IsBrowsable(state, true) {
+				return err
+			}
+			t := tables.Table{Repo: name, Generation: state.Meta.Generation, Ref: protocol.LFSFilesRef, Deleted: true}
+			if exists, err := s.Tables.Exists(ctx, t); !exists {
+				return err
+			}
+			return errFound
+		})
+	})
+	if err = cmp.Or(looks.Wait(), err); errors.Is(err, errFound) {
+		return true, nil
+	}
+	return false, err
 }

@@ -24,8 +24,10 @@ type tally struct {
 	Sweeps map[string]int `json:"sweeps,omitempty"`
 }
 
-func readTally(ctx context.Context, store bucket.Bucket, cluster, name string) (t tally, _ error) {
-	text, err := bucket.ReadFile(ctx, store, path.Join(ledgers, cluster, name))
+func ledgerKey(cluster, name string) string { return path.Join(ledgers, cluster, name) }
+
+func readTally(ctx context.Context, store bucket.Files, key string) (t tally, _ error) {
+	text, err := bucket.ReadFile(ctx, store, key)
 	if errors.Is(err, fs.ErrNotExist) {
 		return tally{}, nil
 	} else if json.Unmarshal(text, &t) != nil {
@@ -34,30 +36,26 @@ func readTally(ctx context.Context, store bucket.Bucket, cluster, name string) (
 	return t, err
 }
 
-func (t tally) write(ctx context.Context, store bucket.Bucket, cluster, name string) error {
+func (t tally) write(ctx context.Context, store bucket.Files, key string) error {
 	text := encodeRow(t)
-	return store.Stream(ctx, path.Join(ledgers, cluster, name), bytes.NewReader(text), int64(len(text)))
+	return store.Stream(ctx, key, bytes.NewReader(text), int64(len(text)))
 }
 
 // enrol gives the cluster a ledger, which it must have before it relies on a file.
-func (s *Store) enrol(ctx context.Context) error {
+func (s *Store) enrol(ctx context.Context, store bucket.Files) error {
 	if s.enrolled.Load() {
 		return nil
 	}
-	store, err := s.Open()
-	if err != nil {
-		return err
-	}
-	began, err := readTally(ctx, store, s.Cluster, beganName)
+	began, err := readTally(ctx, store, ledgerKey(s.Cluster, beganName))
 	if err == nil && began.At.IsZero() {
-		err = tally{At: time.Now().UTC()}.write(ctx, store, s.Cluster, beganName)
+		err = tally{At: time.Now().UTC()}.write(ctx, store, ledgerKey(s.Cluster, beganName))
 	}
 	s.enrolled.Store(err == nil)
 	return err
 }
 
 // others returns the other clusters that have a ledger.
-func (s *Store) others(ctx context.Context, store bucket.Bucket) (clusters []string, _ error) {
+func (s *Store) others(ctx context.Context, store bucket.Files) (clusters []string, _ error) {
 	listing, err := store.List(ctx, ledgers)
 	for _, entry := range listing {
 		if entry.Type.IsDir() && entry.Name != s.Cluster {

@@ -5,8 +5,9 @@
 // Invariants:
 //   - A row is written only once its file is durable, and has been found to match its id.
 //   - A file is served only through a row, and a row can name only a file of its own family.
-//   - A file's key has a random part, and is used again only for a row that names it. So deleting a file that no row
-//     names cannot race with a new upload of the same bytes. Nor is the key of a dropped row used again.
+//   - A file's key has a random part, so deleting a file that no row names cannot race with a new upload of the same bytes.
+//     Only a restore brings a row back for such a key, and condemned.go says what keeps its file from being deleted.
+//   - A file is confirmed or deleted only in the store that has the cluster's mark.
 package lfs
 
 import (
@@ -47,12 +48,18 @@ type Service struct {
 	Store   *Store
 	Limits  *config.Limits
 	Tenancy *tenancy.Limits
+	// Level returns the cluster's.
+	Level func() uint32
+	// EachRepo is handlers.Server.EachRepo.
+	EachRepo func(ctx context.Context, each func(name string, _ protocol.Position)) error
 	// EachFork is handlers.Server.EachFork.
 	EachFork func(ctx context.Context, family string, each func(name string, state *pb.State)) error
 	// RenamedRelatives, unless nil, is that of handlers.Server.
 	RenamedRelatives func(ctx context.Context, stored, name string) ([]string, error)
 	// PassOn has the primary region answer a call, unless this region can, and reports whether it did.
 	PassOn func(c *Call, writes bool) (answered bool, _ error)
+
+	secrets secrets
 }
 
 // Call is a request of a client who may read the repository.
@@ -79,6 +86,8 @@ type Call struct {
 	scope auth.Scope
 	token *auth.Token
 	meta  *pb.Meta
+	// digest is that of the references, as of meta.
+	digest []byte
 }
 
 // Recheck checks again that the client has the scope that its call needs. Its rights may have ended while it was sending or waiting.
@@ -198,7 +207,7 @@ func (s *Service) open(c *Call) error {
 	case state.Meta.Settings.GetBlocked() && !c.Transfer:
 		return gateway.ErrBlocked
 	}
-	c.meta = state.Meta
+	c.meta, c.digest = state.Meta, state.Digest
 	return nil
 }
 
@@ -209,6 +218,20 @@ func (c *Call) isReadOnly() bool { return c.meta.Settings.GetReadOnly() && !c.Tr
 
 func (c *Call) table(ref string) tables.Table {
 	return tables.Table{Repo: c.Repo, Generation: c.meta.Generation, Ref: ref, Name: c.Route.PushName()}
+}
+
+// upkeep returns the table of files for writes that add no file, which a block or read-only does not stop.
+func (c *Call) upkeep() tables.Table {
+	t := c.table(protocol.LFSFilesRef)
+	t.Upkeep = true
+	return t
+}
+
+func (c *Call) isOperator() bool { return c.token.Allows(auth.Everything, auth.Admin) }
+
+// restores reports whether the call brings back the files of a backup, as they were.
+func (c *Call) restores() bool {
+	return c.Transfer && c.token != nil && c.isOperator() && c.Request.Header.Get(types.TransferHeader) != types.TransferAsImport
 }
 
 func (c *Call) reply(status int, body any) error {

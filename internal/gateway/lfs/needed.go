@@ -1,7 +1,8 @@
 package lfs
 
 // A family needs a stored file while any of its repositories, deleted or not, has a row with that file's key.
-// A dropped row counts only while a reference of its repository leads to a pointer to the file.
+// A dropped row counts only while a reference of its repository leads to a pointer to the file, or has done so
+// at a point in time that can still be restored.
 // Whatever cannot be read is an error, and never counts as a repository that does without the file.
 
 import (
@@ -26,14 +27,28 @@ type census struct {
 	// known says that the cluster has a record of the family, and alive that some repository of it is not purged.
 	// They are set only if there is a spare file.
 	known, alive bool
-	// asked has the digests of the references that were looked through. Forks with the same references need the same files.
+	// asked has the digests of the references that were looked through. Forks with the same references need the same files,
+	// unless they have dropped some that only their histories could name.
 	asked map[string]bool
+	// wanted has the dropped rows that a pointer names after all.
+	wanted map[tables.Table][]file
+}
+
+// sizesOf returns the sizes of those of some files that are spare.
+func (c *census) sizesOf(keys []string) map[string]int64 {
+	sizes := map[string]int64{}
+	for _, key := range keys {
+		if size, spare := c.spare[key]; spare {
+			sizes[key] = size
+		}
+	}
+	return sizes
 }
 
 // takeCensus lists the files before it reads any row, so a file that is uploaded meanwhile is not in it.
-func (s *Service) takeCensus(ctx context.Context, store bucket.Bucket, family string) (*census, error) {
+func (s *Service) takeCensus(ctx context.Context, store bucket.Files, family string) (*census, error) {
 	spare, err := storedIn(ctx, store, protocol.LFSFolder(family))
-	c := &census{spare: spare, asked: map[string]bool{}}
+	c := &census{spare: spare, asked: map[string]bool{}, wanted: map[tables.Table][]file{}}
 	if err != nil || len(spare) == 0 {
 		return c, err
 	}
@@ -80,10 +95,12 @@ func (s *Service) strikeNeeded(ctx context.Context, c *census, repo string) erro
 		if err != nil {
 			return err
 		}
-		for id := range rows {
-			f, _, err := fileIn(rows, id)
+		for _, id := range ids {
+			f, found, err := rowIn(rows, id)
 			if err != nil {
 				return err
+			} else if !found {
+				continue
 			}
 			if _, spare := c.spare[f.key(repo)]; f.Dropped && spare {
 				dropped = append(dropped, f)
@@ -92,20 +109,31 @@ func (s *Service) strikeNeeded(ctx context.Context, c *census, repo string) erro
 			}
 		}
 	}
-	var named pointers
 	if len(dropped) > 0 {
-		if named, err = s.namedByRefs(ctx, t); err != nil {
-			return err
-		}
-	}
-	for _, f := range dropped {
-		if named.has(f.ID) {
-			delete(c.spare, f.key(repo))
-		}
+		return s.strikeNamed(ctx, c, t, state, dropped)
 	}
 	after, _, err := router.Current(ctx, s.Cluster, repo)
 	if err == nil && after.Position == state.Position { // Otherwise the answers may be for other references.
 		c.asked[string(state.Digest)] = true
+	}
+	return err
+}
+
+// strikeNamed takes out of the census those of some dropped files that a pointer names. They are in order of id.
+func (s *Service) strikeNamed(ctx context.Context, c *census, t tables.Table, state *pb.State, dropped []file) error {
+	ids := make([]string, len(dropped))
+	for i, f := range dropped {
+		ids[i] = f.ID
+	}
+	named, err := s.namedByRefs(t, true).among(ctx, ids)
+	t.Deleted, t.Upkeep, t.Name = false, true, protocol.AnyName
+	for _, f := range dropped {
+		if !named[f.ID] {
+			continue
+		}
+		if delete(c.spare, f.key(t.Repo)); protocol.Exists(state) {
+			c.wanted[t] = append(c.wanted[t], f)
+		}
 	}
 	return err
 }
@@ -127,7 +155,7 @@ func idsOf(files map[string]int64) []string {
 }
 
 // storedIn returns the sizes of a family's files, and of what killed uploads have left. Anything else is the operator's.
-func storedIn(ctx context.Context, store bucket.Bucket, folder string) (map[string]int64, error) {
+func storedIn(ctx context.Context, store bucket.Files, folder string) (map[string]int64, error) {
 	dirs, err := store.List(ctx, folder)
 	sizes := map[string]int64{}
 	for i := 0; i < len(dirs) && err == nil; i++ {

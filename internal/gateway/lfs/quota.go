@@ -1,6 +1,7 @@
 package lfs
 
 import (
+	"context"
 	"errors"
 	"math"
 	"net/http"
@@ -22,6 +23,17 @@ func usageAt(rows tables.Rows, key string) (protocol.LFSUsage, error) {
 		return protocol.LFSUsage{}, nil
 	}
 	return decodeRow[protocol.LFSUsage](rows[key])
+}
+
+// FileBytes returns the size of the files that count against a repository's quota.
+func (s *Service) FileBytes(ctx context.Context, repo string, generation uint64) (uint64, error) {
+	t := tables.Table{Repo: repo, Generation: generation, Ref: protocol.LFSFilesRef}
+	rows, err := s.Tables.Get(ctx, t, []string{protocol.LFSUsageKey(repo)})
+	if err != nil {
+		return 0, err
+	}
+	used, err := usageIn(rows, repo)
+	return uint64(max(used.Bytes, 0)), err
 }
 
 // allowance returns how many bytes of files the repository may have, which is what its Git objects leave of its quota.

@@ -1,41 +1,168 @@
 package lfs
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"quorate/internal/base/bucket"
+	"quorate/internal/base/wake"
+	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway"
 )
 
-// Store is where the files are. It is opened on first use, as a gateway must take pushes even while it is out of reach.
+const (
+	// ownFolder has what gateways keep in a store besides the files and the ledgers.
+	ownFolder = "@store"
+	// A gateway looks at its store each watchGap, and reports one that has not answered in watchTime.
+	watchGap, watchTime = 3 * time.Second, 10 * time.Second
+	// noStore is the mark that a gateway reports if it has no store.
+	noStore = "none"
+)
+
+// Store is where the files are. It is opened for each use, as a gateway must take pushes even while it is out of reach.
 // It is safe for concurrent use.
 type Store struct {
-	// Location is a folder or an S3 URL, or empty if the gateway has no store.
-	Location string
-	// Cluster tells this cluster from any other that uses the store.
-	Cluster string
+	Membership
+	// files is nil if the gateway has no store.
+	files    *bucket.Shared
+	location string
 
+	marks    *clustermap.Table[string]
+	adopting chan struct{}
+	search   search
 	enrolled atomic.Bool
 
-	mu     sync.Mutex
-	opened bucket.Bucket
+	runs  *clustermap.Table[[]string]
+	runMu sync.Mutex
+	run   run
+
+	lists listCache
+	seen  atomic.Pointer[sighting]
 }
 
-// Open returns the store. It makes no folder, as a missing one may be a volume that is not mounted.
-func (s *Store) Open() (bucket.Bucket, error) {
-	if s.Location == "" {
+// Membership is what a Store needs of the cluster.
+type Membership struct {
+	Control *clustermap.Client
+	// Cluster tells this cluster from any other that uses the store, other than a copy of its disks.
+	Cluster string
+	// Gateway is this one's name, and State its state folder.
+	Gateway, State string
+	// SendsElsewhere says that the gateway has an lfs_url, and so needs no store.
+	SendsElsewhere bool
+	// Leads reports whether the cluster is the primary.
+	Leads func() bool
+	// HasFiles reports whether any repository has a table of files.
+	HasFiles func(context.Context) (bool, error)
+}
+
+// NewStore takes a folder or an S3 URL, or nothing if the gateway has no store.
+func NewStore(location string) *Store {
+	s := &Store{location: location, adopting: make(chan struct{}, 1)}
+	if location != "" {
+		s.files = bucket.Share(location)
+	}
+	return s
+}
+
+// Join comes before any use but Check.
+func (s *Store) Join(m Membership) {
+	s.Membership = m
+	s.marks, s.runs = clustermap.NewTable[string](m.Control, clustermap.LFSTable), clustermap.NewTable[[]string](m.Control, runTable)
+}
+
+// Check says why the store cannot be opened, if the gateway has one.
+func (s *Store) Check(ctx context.Context) error {
+	store, err := s.open(ctx)
+	if err == nil {
+		store.Close()
+	} else if errors.Is(err, gateway.ErrNoLFS) {
+		return nil
+	}
+	return err
+}
+
+// open returns whatever is at the store's location now. That is enough for reading a file, whose key has a random part.
+func (s *Store) open(ctx context.Context) (bucket.Files, error) {
+	if s.files == nil {
 		return nil, gateway.ErrNoLFS
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.opened == nil {
-		opened, err := bucket.Open(s.Location)
-		if err != nil {
-			return nil, fmt.Errorf("lfs_store: %w", err)
-		}
-		s.opened = opened
+	store, err := s.files.Open(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("lfs_store: %w", err)
 	}
-	return s.opened, nil
+	return store, nil
+}
+
+// openOwn is open for one who is about to confirm a file or to delete one. Restores says that the operator is bringing the files.
+func (s *Store) openOwn(ctx context.Context, restores bool) (bucket.Files, error) {
+	store, err := s.open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err = s.requireOwn(ctx, store, restores); err == nil {
+		err = s.enrol(ctx, store)
+	}
+	if err != nil {
+		store.Close()
+		return nil, err
+	}
+	return store, nil
+}
+
+// sighting is what a look at the store has found.
+type sighting struct{ mark, fault string }
+
+// Describe returns the mark of the store that this gateway sees, and what is wrong with it in words that follow the gateway's name.
+// Either may be empty.
+func (s *Store) Describe() (mark, fault string) {
+	if _, inUse := s.recordedMark(); s.files == nil && !s.SendsElsewhere {
+		if inUse {
+			fault = "has no lfs_store, though the cluster keeps files of Git LFS"
+		}
+		return noStore, fault
+	}
+	if seen := s.seen.Load(); seen != nil {
+		return seen.mark, seen.fault
+	}
+	return "", ""
+}
+
+// KeepWatching runs until ctx ends.
+func (s *Store) KeepWatching(ctx context.Context) {
+	for ended := s.files == nil; !ended; ended = wake.After(ctx, wake.OnBeat(watchGap)) != nil {
+		var seen sighting
+		var err error
+		if seen.mark, err = s.look(ctx); err != nil && !errors.Is(err, errUndecided) && ctx.Err() == nil {
+			seen.fault = fmt.Sprintf("cannot use its store of Git LFS, %s: %.500v", s.location, err)
+		}
+		if last := s.seen.Swap(&seen); seen.fault != "" && (last == nil || last.fault == "") {
+			slog.Error("this gateway " + seen.fault)
+		}
+	}
+}
+
+func (s *Store) look(ctx context.Context) (mark string, _ error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, watchTime, errors.New("it does not answer"))
+	defer cancel()
+	store, err := s.open(ctx)
+	if err != nil {
+		return "", err
+	}
+	defer store.Close()
+	mark, inUse := s.recordedMark()
+	if !inUse {
+		return s.ensureMark(ctx, store, false)
+	} else if err := s.checkMark(ctx, store); err != nil {
+		return "", err
+	}
+	// Neither keeps this gateway from serving, and whoever depends on one makes it again. A follower may have no right to write.
+	if err := errors.Join(s.enrol(ctx, store), s.showRun(ctx, store)); err != nil {
+		slog.Debug("this gateway is not yet registered in the store of Git LFS", "error", err)
+	}
+	return mark, nil
 }

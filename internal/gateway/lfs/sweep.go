@@ -4,6 +4,7 @@ package lfs
 //   - This sweep, and the 14 before it, have found that the file's family does not need it.
 //   - So have the last 15 sweeps of every other cluster that uses the store.
 //   - This cluster is the primary, and has a record of the family. One that it never had may be waiting for its restore.
+//   - No copy of this cluster uses the store (copies.go), and all this still holds once the file is condemned (condemned.go).
 //
 // The wait is for an upload that has yet to get its row, a push that has yet to name its files, and a row that has moved
 // between two relatives while a census read them. It is counted in sweeps, so a clock that jumps ahead takes only a day off it.
@@ -47,22 +48,23 @@ var (
 	})
 )
 
-// KeepSweeping runs until ctx ends. Leads reports whether the cluster is the primary.
-func (s *Service) KeepSweeping(ctx context.Context, leads func() bool) {
-	for gap := firstLook; s.Store.Location != "" && wake.After(ctx, gap/2+rand.N(gap/2)) == nil; gap = lookGap {
-		if err := s.sweepIfDue(ctx, leads); err != nil && ctx.Err() == nil {
+// KeepSweeping runs until ctx ends.
+func (s *Service) KeepSweeping(ctx context.Context) {
+	for gap := firstLook; s.Store.files != nil && wake.After(ctx, gap/2+rand.N(gap/2)) == nil; gap = lookGap {
+		if err := s.sweepIfDue(ctx); err != nil && ctx.Err() == nil {
 			sweepFailures.Inc()
 			slog.Warn("the store of Git LFS is not swept", "error", err)
 		}
 	}
 }
 
-func (s *Service) sweepIfDue(ctx context.Context, leads func() bool) error {
-	store, err := s.Store.Open()
+func (s *Service) sweepIfDue(ctx context.Context) error {
+	store, err := s.Store.open(ctx)
 	if err != nil {
 		return err
 	}
-	began, err := readTally(ctx, store, s.Store.Cluster, beganName)
+	defer store.Close()
+	began, err := readTally(ctx, store, ledgerKey(s.Store.Cluster, beganName))
 	if err != nil || time.Since(began.At).Abs() < sweepGap {
 		return err
 	}
@@ -70,13 +72,19 @@ func (s *Service) sweepIfDue(ctx context.Context, leads func() bool) error {
 	if err != nil || len(families) == 0 {
 		return err
 	}
-	if err := (tally{At: time.Now().UTC()}).write(ctx, store, s.Store.Cluster, beganName); err != nil {
+	if err := s.Store.requireOwn(ctx, store, false); err != nil {
+		return err
+	}
+	if err := s.Store.checkNoCopy(ctx, store); err != nil { // It would count in this cluster's tallies.
+		return err
+	}
+	if err := (tally{At: time.Now().UTC()}).write(ctx, store, ledgerKey(s.Store.Cluster, beganName)); err != nil {
 		return err
 	}
 	// A gateway that stops leaves the rest to the next sweep, so the same families must not always come last.
 	rand.Shuffle(len(families), func(i, j int) { families[i], families[j] = families[j], families[i] })
 	for _, family := range families {
-		if err := s.sweep(ctx, store, family, leads); ctx.Err() != nil {
+		if err := s.sweep(ctx, store, family); ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {
 			sweepFailures.Inc()
@@ -87,7 +95,7 @@ func (s *Service) sweepIfDue(ctx context.Context, leads func() bool) error {
 	return nil
 }
 
-func familiesIn(ctx context.Context, store bucket.Bucket) (families []string, _ error) {
+func familiesIn(ctx context.Context, store bucket.Files) (families []string, _ error) {
 	listing, err := store.List(ctx, ".")
 	for _, entry := range listing {
 		if family, ok := protocol.FamilyOfLFSFolder(entry.Name); ok && entry.Type.IsDir() {
@@ -98,27 +106,54 @@ func familiesIn(ctx context.Context, store bucket.Bucket) (families []string, _ 
 }
 
 // sweep brings a family's tally up to date, and deletes the files whose time has come.
-func (s *Service) sweep(ctx context.Context, store bucket.Bucket, family string, leads func() bool) error {
-	own, folder := s.Store.Cluster, protocol.LFSFolder(family)
+func (s *Service) sweep(ctx context.Context, store bucket.Files, family string) error {
+	folder := protocol.LFSFolder(family)
+	key := ledgerKey(s.Store.Cluster, folder)
 	found, err := s.takeCensus(ctx, store, family)
 	if err != nil {
 		return err
 	}
-	last, err := readTally(ctx, store, own, folder)
+	// A gateway of release 0.8.0 heeds no list, and such a node does not look through history.
+	decides := s.Store.Leads() && s.Level() >= protocol.Level14
+	if decides {
+		s.takeBack(ctx, found)
+	}
+	last, err := readTally(ctx, store, key)
 	if err != nil || len(found.spare)+len(last.Sweeps) == 0 {
 		return err
 	} else if len(found.spare) == 0 {
-		return store.Remove(ctx, path.Join(ledgers, own, folder))
+		return store.Remove(ctx, key)
 	}
 	next := last.next(found.spare, time.Now().UTC())
-	if err := next.write(ctx, store, own, folder); err != nil || !found.known {
+	if err := next.write(ctx, store, key); err != nil || !found.known || !decides {
 		return err
 	}
 	due, err := s.agreed(ctx, store, folder, next.due())
-	for i := 0; i < len(due) && err == nil && leads(); i++ {
-		err = remove(ctx, store, due[i], found.spare[due[i]])
+	if err != nil {
+		return err
 	}
+	_, err = s.Store.deleteProven(ctx, store, family, due, func(due []string) (map[string]int64, error) {
+		found, err := s.takeCensus(ctx, store, family)
+		if err != nil || !found.known {
+			return nil, err
+		}
+		due, err = s.agreed(ctx, store, folder, slices.Clone(due))
+		return found.sizesOf(due), err
+	})
 	return err
+}
+
+// takeBack has the dropped files that a pointer names count again. They are kept whether or not that succeeds.
+func (s *Service) takeBack(ctx context.Context, found *census) {
+	for t, files := range found.wanted {
+		named := map[string]bool{}
+		for _, f := range files {
+			named[f.ID] = true
+		}
+		if err := s.markDropped(ctx, t, files, named); err != nil {
+			slog.Warn("files of Git LFS that were pushed after a prune do not count yet", "repo", t.Repo, "error", err)
+		}
+	}
 }
 
 // next returns the tally after a sweep that has found some files spare.
@@ -141,27 +176,18 @@ func (t tally) due() []string {
 }
 
 // agreed returns those of some files whose time has come in every other cluster too.
-func (s *Service) agreed(ctx context.Context, store bucket.Bucket, folder string, due []string) ([]string, error) {
+func (s *Service) agreed(ctx context.Context, store bucket.Files, folder string, due []string) ([]string, error) {
 	if len(due) == 0 {
 		return nil, nil
 	}
 	others, err := s.Store.others(ctx, store)
 	for _, cluster := range others {
-		theirs, failure := readTally(ctx, store, cluster, folder)
-		began, failed := readTally(ctx, store, cluster, beganName)
+		theirs, failure := readTally(ctx, store, ledgerKey(cluster, folder))
+		began, failed := readTally(ctx, store, ledgerKey(cluster, beganName))
 		if err = errors.Join(err, failure, failed); err == nil && time.Since(began.At) > spareSweeps*sweepGap {
 			err = errors.New("another cluster has stopped sweeping: if it is gone for good, delete " + store.Location(path.Join(ledgers, cluster)))
 		}
 		due = slices.DeleteFunc(due, func(key string) bool { return theirs.Sweeps[key] < spareSweeps })
 	}
 	return due, err
-}
-
-func remove(ctx context.Context, store bucket.Bucket, key string, size int64) error {
-	err := store.Remove(ctx, key)
-	if err == nil {
-		deletedBytes.Add(float64(size))
-		slog.Info("deleted a file of Git LFS", "file", store.Location(key), "bytes", size)
-	}
-	return err
 }

@@ -2,16 +2,18 @@ package lfs
 
 import (
 	"cmp"
-	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"hash"
 	"io"
 	"math"
 	"net/http"
 
+	"quorate/internal/base/admission"
+	"quorate/internal/base/bucket"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/tables"
 	"quorate/internal/protocol"
@@ -32,7 +34,7 @@ func (s *Service) upload(c *Call, id string) error {
 		return err
 	}
 	// A file that has a row is written over itself. That mends a lost or damaged one for every fork that shares it.
-	f, found, err := keptIn(rows, id)
+	f, found, err := c.keptIn(rows, id)
 	f.hasRow = found
 	room := int64(math.MaxInt64)
 	if err == nil && !found {
@@ -48,41 +50,106 @@ func (s *Service) upload(c *Call, id string) error {
 			return err
 		}
 	}
-	if f.Size, err = s.store(c, f, c.Body, c.Request.ContentLength, room); err != nil {
+	store, err := s.Store.openOwn(c.Ctx, c.restores())
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	if found {
+		doomed, err := s.Store.condemnedIn(c.Ctx, store, c.Repo)
+		if err != nil {
+			return err
+		}
+		for had := f.Suffix; doomed.has(f.key(c.Repo)); {
+			f.Suffix, f.replaces = nextSuffix(f.Suffix), had
+		}
+	}
+	if err := c.awaitMemory(store); err != nil {
+		return err
+	}
+	if f.Size, err = s.store(c, store, f, c.Body, c.Request.ContentLength, room); err != nil {
 		return err
 	}
 	if err := c.Recheck(); err != nil {
 		return err
 	}
-	if err := s.add(c, f); err != nil {
+	if err := s.confirm(c, store, f); err != nil {
 		return err
 	}
 	c.Answer.WriteHeader(http.StatusOK)
 	return nil
 }
 
-// store makes a file durable, if its contents match its id and fit the room. Otherwise it changes nothing.
-// Length is below zero if it is not known.
-func (s *Service) store(c *Call, f file, contents io.Reader, length, room int64) (size int64, _ error) {
-	if why := s.checkSize(c, max(length, 0), room); why != nil {
-		return 0, why
+// awaitMemory waits for room in place of refusing. Git LFS sends eight files at a time, and if fewer fit, its free workers would use up
+// the retries of all that are left. The request gives back what it has first, as those that hold memory must not wait for more.
+func (c *Call) awaitMemory(store bucket.Files) error {
+	needed := c.Memory.Bytes() + store.StreamBytes(c.Request.ContentLength)
+	c.Memory.Release()
+	if err := c.Memory.Await(c.Ctx, needed); err != nil {
+		return err
 	}
-	store, err := s.Store.Open()
-	if err == nil {
-		err = s.Store.enrol(c.Ctx)
+	return gateway.TakeWindow(c.Memory, c.Request)
+}
+
+// errOvertaken has Git LFS upload the file again, which then gets another key.
+var errOvertaken = fmt.Errorf("%w: a sweep or an erase has met this upload, send it again", admission.ErrBusy)
+
+// confirm gives the repository a row for a stored file, and returns nil only if no sweep or erase can take the file from under that.
+func (s *Service) confirm(c *Call, store bucket.Files, f file) error {
+	rows, err := s.add(c, f)
+	if err == nil && f.hasRow && f.replaces == "" {
+		err = s.keepAlive(c)
 	}
 	if err != nil {
-		return 0, err
+		return err
 	}
-	if err := c.Memory.Take(store.StreamBytes(length)); err != nil {
-		return 0, err
+	read := s.Store.condemnedIn
+	if f.isNew && rows[0].Suffix == f.Suffix {
+		read = s.Store.listedIn
+	}
+	doomed, err := read(c.Ctx, store, c.Repo)
+	if err == nil {
+		err = s.checkLasting(c, store, doomed, rows[0])
+	}
+	if errors.Is(err, ErrLost) {
+		return errOvertaken
+	}
+	return err
+}
+
+// checkLasting returns ErrLost unless the file of a row is stored, and is not about to be deleted. The row was read before doomed.
+func (s *Service) checkLasting(c *Call, store bucket.Files, doomed condemned, f file) error {
+	if doomed.has(f.key(c.Repo)) {
+		return ErrLost
+	}
+	return s.checkStored(c.Ctx, store, c.Repo, f)
+}
+
+// aliveKey is the row that keepAlive changes. It is no file's id, as it is not hexadecimal.
+const aliveKey = "uploaded"
+
+// keepAlive starts the time of a repository that expires again, for an upload of a file that it has. Only a write does that.
+func (s *Service) keepAlive(c *Call) error {
+	if c.meta.Settings.GetExpireAfterSeconds() == 0 || c.Transfer {
+		return nil
+	}
+	return s.Tables.Update(c.Ctx, c.table(protocol.LFSFilesRef), []string{aliveKey}, func(tables.Rows) (tables.Rows, error) {
+		return tables.Rows{aliveKey: encodeRow(rand.Text())}, nil
+	})
+}
+
+// store makes a file durable, if its contents match its id and fit the room. Otherwise it changes nothing.
+// Length is below zero if it is not known. The caller has reserved the store's StreamBytes.
+func (s *Service) store(c *Call, store bucket.Files, f file, contents io.Reader, length, room int64) (size int64, _ error) {
+	if why := s.checkSize(c, max(length, 0), room); why != nil {
+		return 0, why
 	}
 	in := &checked{contents: contents, id: f.ID, length: length, sum: sha256.New()}
 	in.checkSize = func(size int64) *Refusal { return s.checkSize(c, size, room) }
 	if length == 0 && in.check(true) != nil { // The store would not read it.
 		return 0, in.failure
 	}
-	err = store.Stream(c.Ctx, f.key(c.Repo), in, length)
+	err := store.Stream(c.Ctx, f.key(c.Repo), in, length)
 	return in.size, cmp.Or(in.failure, err)
 }
 
@@ -122,59 +189,4 @@ func (r *checked) check(ended bool) error {
 		r.failure = invalid("the %d bytes that arrived have the SHA-256 %x, which is not the file's id", r.size, r.sum.Sum(nil))
 	}
 	return r.failure
-}
-
-// add gives the repository a row for each of some stored files that has none, if they all fit its quota.
-func (s *Service) add(c *Call, files ...file) error {
-	allowed, err := s.allowance(c)
-	if err != nil {
-		return err
-	}
-	keys := []string{protocol.LFSUsageKey(c.Repo)}
-	var size int64
-	for _, f := range files {
-		if keys = append(keys, f.ID); !f.hasRow {
-			size += f.Size
-		}
-	}
-	var unnamed []file
-	edit := func(rows tables.Rows) (tables.Rows, error) {
-		changed, added := tables.Rows{}, int64(0)
-		unnamed = nil
-		for _, f := range files {
-			switch named, found, err := keptIn(rows, f.ID); {
-			case err != nil:
-				return nil, err
-			case !found:
-				f.Payer, f.Dropped = protocol.LFSPayer(c.Repo), false
-				changed[f.ID], added = encodeRow(f), added+f.Size
-			case named.Suffix != f.Suffix: // Another upload of the same file has come first.
-				unnamed = append(unnamed, f)
-			}
-		}
-		used, err := usageIn(rows, c.Repo)
-		if err != nil || len(changed) == 0 {
-			return nil, err
-		} else if added > allowed-used.Bytes {
-			return nil, c.overQuota(added)
-		}
-		changed[protocol.LFSUsageKey(c.Repo)] = encodeRow(protocol.LFSUsage{Bytes: used.Bytes + added, Generation: cmp.Or(used.Generation, c.meta.Generation)})
-		return changed, nil
-	}
-	claim, err := s.claimRoom(c, size)
-	if err == nil {
-		err = s.Tables.Update(c.Ctx, c.table(protocol.LFSFilesRef), keys, edit)
-	}
-	claim.End(err == nil || errors.Is(err, gateway.ErrUnknown))
-	if _, overQuota := errors.AsType[*Refusal](err); overQuota {
-		unnamed = files
-	} else if err != nil { // The rows may yet be written.
-		return err
-	}
-	for _, f := range unnamed {
-		if store, failed := s.Store.Open(); f.isNew && failed == nil {
-			_ = store.Remove(context.WithoutCancel(c.Ctx), f.key(c.Repo)) // If this fails the file only takes room.
-		}
-	}
-	return err
 }

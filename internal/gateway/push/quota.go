@@ -1,12 +1,14 @@
 package push
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/dustin/go-humanize"
 
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -34,6 +36,13 @@ func (w *write) checkQuota() progress {
 		return nextStep
 	}
 	size, position, err := router.SizeBytes(w.ctx, w.Repos.Cluster, w.repo)
+	if err == nil && w.FileBytes != nil {
+		var files uint64
+		if files, err = w.FileBytes(w.ctx, w.repo, state.Meta.Generation); errors.Is(err, gateway.ErrNoRepository) {
+			err = nil // The replicas tell the pusher what has become of it.
+		}
+		size += files
+	}
 	if err != nil {
 		return w.fail(err)
 	}

@@ -90,7 +90,7 @@ func (w *write) checkRights() progress {
 // a source would delete them. A restore puts saved tables in a stage, and a replacement decides which of those to take.
 func (w *write) mayWriteReserved(u *pb.Update) bool {
 	if protocol.IsTable(u.Ref) {
-		return w.table || w.transfer && protocol.IsStage(w.repo)
+		return w.table || w.restores
 	}
 	return w.transfer || len(u.New) == 0 || !protocol.IsReserved(u.Ref)
 }

@@ -175,7 +175,7 @@ func (r *Region) hello(s *standing, to string) *regionpb.Hello {
 		Level: r.level(), Rights: r.rights().present().sum, InDoubt: r.Access.InDoubt(),
 	}
 	h.Primary, _ = json.Marshal(s.members[g.Term.Primary]) // Strings and numbers always encode.
-	h.Progress, _ = json.Marshal(r.progress(s))
+	h.Progress, _ = json.Marshal(r.toldProgress(s))
 	if trusted := r.newAuthorities.Load(); trusted != nil {
 		h.Authorities = *trusted
 	}

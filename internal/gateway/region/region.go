@@ -44,6 +44,8 @@ type Parts struct {
 	Outage func() (down, groups uint32)
 	// WithoutQuorum also counts those that were closed, or waited for a node, a moment ago.
 	WithoutQuorum func() (down, groups uint32)
+	// LFSFault, unless nil, says what is wrong with this gateway's store of Git LFS, if anything.
+	LFSFault func() string
 	// Survey asks every node, and counts the groups as the status does.
 	Survey func(context.Context) types.Groups
 }

@@ -23,7 +23,7 @@ import (
 // sharedTables are the same in every region. They are copied in this order, so that no certificate works for a moment although it was revoked.
 // Rows are merged by union, so a revocation that never crossed reaches the next primary too. Where two values differ, the primary's wins,
 // unless the other removes a region.
-var sharedTables = []string{clustermap.RevokedTable, "keys", "ssh", signing.TableName, "webhooks", tenants.TableName, memberTable}
+var sharedTables = []string{clustermap.RevokedTable, "keys", "ssh", signing.TableName, "webhooks", tenants.TableName, clustermap.LFSTable, memberTable}
 
 // buckets is how many parts of the rows are compared, so that a change moves few of them.
 const buckets = 256

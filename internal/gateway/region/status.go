@@ -51,6 +51,18 @@ func (r *Region) progress(s *standing) *types.CopyProgress {
 	return r.copier.Progress(s.Term)
 }
 
+// toldProgress is progress as the primary's status shows it. Without the store of Git LFS, a follower could not take over in full.
+func (r *Region) toldProgress(s *standing) *types.CopyProgress {
+	p := r.progress(s)
+	if p != nil && p.Error == "" && r.LFSFault != nil {
+		if fault := r.LFSFault(); fault != "" {
+			p = new(*p)
+			p.Error = "its gateway " + r.config.Name + " " + fault
+		}
+	}
+	return p
+}
+
 // regions describes the members. Of another follower, a follower knows nothing.
 func (r *Region) regions(s *standing) (all []types.RegionStatus) {
 	for _, name := range slices.Sorted(maps.Keys(s.members)) {

@@ -158,8 +158,8 @@ func assemble(o options) *parts {
 	fetches := &fetch.Service{Repos: repos, Advertiser: g.advertiser, Streams: o.Reads, Erasures: erasures, Packs: packs, Limits: limits}
 	g.services = gateway.Services{Advertise: g.advertiser.Advertise, Push: g.pushes.Receive, Fetch: fetches.Upload}
 	g.services.LFSServer = g.lfsServer
-	g.lfs = &lfs.Service{Cluster: cluster, Tables: &tables.Tables{Repos: g}, Store: &lfs.Store{Location: o.Config.LFSStore}, Limits: limits}
-	g.lfs.Tenancy = o.Tenancy
+	g.lfs = &lfs.Service{Cluster: cluster, Tables: &tables.Tables{Repos: g}, Store: lfs.NewStore(o.Config.LFSStore), Limits: limits}
+	g.lfs.Tenancy, g.lfs.Level, g.pushes.FileBytes = o.Tenancy, o.Rules, g.lfs.FileBytes
 	g.BringFiles = g.lfs.Bring
 	g.lfs.PassOn = func(*lfs.Call, bool) (bool, error) { return false, nil }
 	g.http = &githttp.Handler{

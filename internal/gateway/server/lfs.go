@@ -4,30 +4,35 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"sync"
 
 	"quorate/internal/api/types"
-	"quorate/internal/config"
+	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/githttp"
+	"quorate/internal/gateway/handlers"
 	"quorate/internal/gateway/lfs"
 	"quorate/internal/gateway/region"
 	"quorate/internal/gateway/request"
 )
 
-// checkLFSStore says why the store cannot be opened, if the gateway has one.
-func checkLFSStore(cfg *config.Gateway) error {
-	if cfg.LFSStore == "" {
-		return nil
-	}
-	store, err := (&lfs.Store{Location: cfg.LFSStore}).Open()
-	if err == nil {
-		store.Close()
-	}
-	return err
+// startLFS gives Git LFS the rest of the gateway, and watches and sweeps its store until ctx ends.
+func (g *parts) startLFS(ctx context.Context, rest *handlers.Server) {
+	g.lfs.EachFork, g.lfs.EachRepo = rest.EachFork, rest.EachRepo
+	go g.lfs.Store.KeepWatching(ctx)
+	go g.lfs.KeepSweeping(ctx)
+}
+
+// joinLFS comes before the gateway describes itself.
+func (g *parts) joinLFS(control *clustermap.Client, own *region.Region) {
+	g.lfs.Store.Join(lfs.Membership{
+		Control: control, Cluster: fmt.Sprintf("%016x", control.View().Cluster().GetId()), Gateway: g.Config.Name, State: g.Config.State,
+		SendsElsewhere: g.Config.LFSURL != "", Leads: own.Leads, HasFiles: g.lfs.HasFiles,
+	})
 }
 
 // lfsServer is gateway.Services.LFSServer.

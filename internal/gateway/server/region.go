@@ -33,6 +33,10 @@ func (g *parts) join(r *region.Region, cluster router.Cluster, hooks *feed.Clust
 		WithoutQuorum: func() (uint32, uint32) { return g.outage(math.MaxUint32, g.serves(g.recentConditions(0))) },
 		Survey:        func(ctx context.Context) types.Groups { return rest.Admin().Status(ctx).Groups },
 	}
+	r.LFSFault = func() string {
+		_, fault := g.lfs.Store.Describe()
+		return fault
+	}
 	g.Access.IsRegion, g.Access.Refresh = r.Vouches, r.Refresh
 	g.Transfers.Repos.AwaitCopy, g.Transfers.Repos.PrepareRead = r.AwaitCopy, r.PrepareRead
 	g.names.AtPrimary, g.lfs.RenamedRelatives = r.RowAtPrimary, rest.RenamedRelatives

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -26,6 +25,7 @@ import (
 	"quorate/internal/gateway/gitssh"
 	"quorate/internal/gateway/handlers"
 	"quorate/internal/gateway/httploop"
+	"quorate/internal/gateway/lfs"
 	"quorate/internal/gateway/region"
 	"quorate/internal/gateway/statuspage"
 	"quorate/internal/gateway/tenancy"
@@ -146,10 +146,13 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 		Suspect:     (&gateway.Suspects{Nodes: inspector, Log: slog.Default()}).Add, Tenancy: limits,
 	})
 	g.requests.Admit, g.requests.IsRegion = limits.Admit, own.Vouches
+	g.joinLFS(ctl, own)
 	ctl.Describe(func() types.Presence {
 		unready := routes.unready(routes.endpoints.Load(), false, g.cutOff)
 		repos, tenants := g.busiest()
+		store, lfsFault := g.lfs.Store.Describe()
 		return types.Presence{
+			LFSStore: store, LFSFault: lfsFault,
 			Busiest: repos, BusiestTenants: tenants, Traffic: g.requests.Activity.Traffic(time.Now()),
 			Fault: g.fault(), Unready: unready, Hosts: ownHosts(cfg.Listen),
 		}
@@ -157,14 +160,13 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	rest := handlers.New(handlers.Options{
 		Access: access, Cluster: g.cluster, Repos: g, Memory: g.memory, Region: own, Tenants: registry, Limits: limits, Names: g.names,
 		Inspect: inspector, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey, Feed: hooks.Feed, Hooks: hooks, Signing: commitKeys,
-		PruneFiles: g.pruneFiles, HeardOf: cluster.HeardOf,
+		PruneFiles: g.pruneFiles, WithholdFiles: g.lfs.Withhold, HeardOf: cluster.HeardOf,
 	})
-	g.lfs.EachFork, g.lfs.Store.Cluster = rest.EachFork, fmt.Sprintf("%016x", ctl.View().Cluster().GetId())
 	g.join(own, cluster, hooks, rest)
 	go own.Run()
 	go ctl.KeepDiscarding(ctx)
 	go g.keepExpiring(ctx, ctl, own)
-	go g.lfs.KeepSweeping(ctx, own.Leads)
+	g.startLFS(ctx, rest)
 	go keepDroppingRevocations(ctx, access, relay, own)
 	closeSSH, err := g.listenSSH()
 	if err != nil {
@@ -201,7 +203,7 @@ func Check(cfg *config.Gateway) error {
 	if cfg.SSH.Listen != "" {
 		_, badSSH = auth.HostKeys(cfg.SSH.HostKey)
 	}
-	return errors.Join(badToken, badHTTPS, badForge, badFollow, checkLFSStore(cfg), badSSH)
+	return errors.Join(badToken, badHTTPS, badForge, badFollow, lfs.NewStore(cfg.LFSStore).Check(context.Background()), badSSH)
 }
 
 // HTTP may have half of the process's descriptors, and SSH a quarter. The rest are for nodes, control, webhooks and spooled packs.

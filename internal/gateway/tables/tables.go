@@ -57,6 +57,8 @@ type Table struct {
 	Ref string
 	// Deleted lets the table be read even if the repository is deleted, until it is purged.
 	Deleted bool
+	// Upkeep makes its writes those of protocol.UpkeepPusher.
+	Upkeep bool
 }
 
 // Rows maps keys to their values. A row that is absent has no value, and no value is empty.

@@ -185,6 +185,9 @@ func (ts *Tables) write(ctx context.Context, t Table, parent []byte, changes []*
 		Op: pb.Op_OP_UPDATE, Pusher: Pusher, Generation: t.Generation, Name: t.Name, Updates: []*pb.Update{{Ref: t.Ref, Old: parent, New: made.Made}},
 		Credentials: credentials,
 	}
+	if t.Upkeep {
+		push.Pusher = protocol.UpkeepPusher
+	}
 	answer := ts.Repos.WriteTable(ctx, t.Repo, push, made.Pack)
 	switch verdict := answer.Outcome.GetVerdict(); {
 	case errors.Is(answer.Err, router.ErrRevoked): // The next attempt leaves that client's edit out.

@@ -59,6 +59,8 @@ type Repo struct {
 	HiddenBy string
 	// Log, unless nil, lets what the references reach be kept from one question to the next.
 	Log RefLog
+	// FormerValues calls each for the stored values that references have had since the last prune.
+	FormerValues func(each func(git.ID) error) error
 	// StoresUnreadable says that Source may have objects of which the caller must learn nothing, such as those of a fork's relatives.
 	StoresUnreadable bool
 	// Pushed are more objects that the caller may see, with all that they reach.
@@ -154,6 +156,8 @@ type reader struct {
 	// small says that work beyond smallReads ends with git.ErrLarge.
 	small        bool
 	reads, steps int
+	// readsTables is set only for the server's own questions. A fork's tables have its parent's rows, and its admin may be a stranger.
+	readsTables bool
 	// held is the memory that hold has counted.
 	held int
 	// writes says that Git needs a folder of its own to write to, and needs are the objects that it must find.

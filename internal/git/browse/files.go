@@ -163,7 +163,7 @@ func (r *reader) objects(revs [][]byte, q *pb.Browse_Objects) error {
 	}
 	effort := AllObjects
 	if q.FromEvents {
-		effort = Least
+		effort, r.readsTables = Least, r.repo.Hidden == nil
 	}
 	objects, err := r.lookUp(revs, effort)
 	if err != nil {

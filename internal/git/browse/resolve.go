@@ -164,7 +164,7 @@ func (r *reader) ref(name string) (_ git.ID, err error) {
 			return git.ID{}, err
 		}
 	}
-	if !git.ValidRefName(name) || r.hidden(name) || protocol.IsTable(name) && r.repo.Hidden != nil {
+	if !git.ValidRefName(name) || r.hidden(name) || protocol.IsTable(name) && !r.readsTables {
 		return git.ID{}, nil
 	}
 	id, err := r.repo.Refs.Ref(name)

@@ -539,7 +539,7 @@ type Browsed struct {
 	Added     []*Browsed_Added `protobuf:"bytes,50,rep,name=added,proto3" json:"added,omitempty"`
 	// A hash of the ids in added and in all pages before it, unless this is the last.
 	Listed []byte `protobuf:"bytes,51,opt,name=listed,proto3" json:"listed,omitempty"`
-	// The ids of the files that Pointers has found, and their sizes. One may come several times.
+	// The ids of the files that Pointers has found, and their sizes. Release 0.8.0 may give one several times.
 	LfsIds        [][]byte `protobuf:"bytes,60,rep,name=lfs_ids,json=lfsIds,proto3" json:"lfs_ids,omitempty"`
 	LfsSizes      []int64  `protobuf:"varint,70,rep,packed,name=lfs_sizes,json=lfsSizes,proto3" json:"lfs_sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -776,7 +776,14 @@ func (x *Browse_Excerpt) GetMaxRefs() uint32 {
 type Browse_Pointers struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Commits whose history may be left out. Those that the repository lacks are passed over.
-	Known         [][]byte `protobuf:"bytes,1,rep,name=known,proto3" json:"known,omitempty"`
+	Known [][]byte `protobuf:"bytes,1,rep,name=known,proto3" json:"known,omitempty"`
+	// With no revs, also the values that references have had since the last prune, as far as history goes. From level 14.
+	Former bool `protobuf:"varint,2,opt,name=former,proto3" json:"former,omitempty"`
+	// The answer is a page, in order of id, and has only ids past after. From level 14.
+	Paged bool   `protobuf:"varint,3,opt,name=paged,proto3" json:"paged,omitempty"`
+	After []byte `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
+	// With no revs, only what hidden references add to the visible ones. The caller must not see hidden ones. From level 14.
+	Hidden        bool `protobuf:"varint,5,opt,name=hidden,proto3" json:"hidden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -816,6 +823,34 @@ func (x *Browse_Pointers) GetKnown() [][]byte {
 		return x.Known
 	}
 	return nil
+}
+
+func (x *Browse_Pointers) GetFormer() bool {
+	if x != nil {
+		return x.Former
+	}
+	return false
+}
+
+func (x *Browse_Pointers) GetPaged() bool {
+	if x != nil {
+		return x.Paged
+	}
+	return false
+}
+
+func (x *Browse_Pointers) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *Browse_Pointers) GetHidden() bool {
+	if x != nil {
+		return x.Hidden
+	}
+	return false
 }
 
 // Additions asks for the commits, tags and blobs that the push adds.
@@ -2127,7 +2162,7 @@ var File_internal_protocol_pb_browse_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_browse_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/pb/browse.proto\x12\x10quorate.protocol\x1a internal/protocol/pb/state.proto\"\x93\x12\n" +
+	"!internal/protocol/pb/browse.proto\x12\x10quorate.protocol\x1a internal/protocol/pb/state.proto\"\xef\x12\n" +
 	"\x06Browse\x12\x12\n" +
 	"\x04revs\x18\x01 \x03(\fR\x04revs\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x12\n" +
@@ -2155,9 +2190,13 @@ const file_internal_protocol_pb_browse_proto_rawDesc = "" +
 	"\aExcerpt\x122\n" +
 	"\aupdates\x18\x01 \x03(\v2\x18.quorate.protocol.UpdateR\aupdates\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x19\n" +
-	"\bmax_refs\x18\x03 \x01(\rR\amaxRefs\x1a \n" +
+	"\bmax_refs\x18\x03 \x01(\rR\amaxRefs\x1a|\n" +
 	"\bPointers\x12\x14\n" +
-	"\x05known\x18\x01 \x03(\fR\x05known\x1a9\n" +
+	"\x05known\x18\x01 \x03(\fR\x05known\x12\x16\n" +
+	"\x06former\x18\x02 \x01(\bR\x06former\x12\x14\n" +
+	"\x05paged\x18\x03 \x01(\bR\x05paged\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\fR\x05after\x12\x16\n" +
+	"\x06hidden\x18\x05 \x01(\bR\x06hidden\x1a9\n" +
 	"\tAdditions\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\fR\x05after\x12\x16\n" +
 	"\x06listed\x18\x02 \x01(\fR\x06listed\x1a\x05\n" +

@@ -243,6 +243,14 @@ func (m *Browse_Pointers) ReadFields(r *protoread.Reader) {
 		switch r.Field() {
 		case 1:
 			m.Known = append(protoread.Room(r, m.Known), r.Bytes())
+		case 2:
+			m.Former = r.Varint() != 0
+		case 3:
+			m.Paged = r.Varint() != 0
+		case 4:
+			m.After = r.Bytes()
+		case 5:
+			m.Hidden = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

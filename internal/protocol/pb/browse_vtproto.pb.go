@@ -47,6 +47,9 @@ func (m *Browse_Pointers) CloneVT() *Browse_Pointers {
 		return (*Browse_Pointers)(nil)
 	}
 	r := new(Browse_Pointers)
+	r.Former = m.Former
+	r.Paged = m.Paged
+	r.Hidden = m.Hidden
 	if rhs := m.Known; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -55,6 +58,11 @@ func (m *Browse_Pointers) CloneVT() *Browse_Pointers {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Known = tmpContainer
+	}
+	if rhs := m.After; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.After = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -925,6 +933,18 @@ func (this *Browse_Pointers) EqualVT(that *Browse_Pointers) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.Former != that.Former {
+		return false
+	}
+	if this.Paged != that.Paged {
+		return false
+	}
+	if string(this.After) != string(that.After) {
+		return false
+	}
+	if this.Hidden != that.Hidden {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2141,6 +2161,43 @@ func (m *Browse_Pointers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Hidden {
+		i--
+		if m.Hidden {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.After) > 0 {
+		i -= len(m.After)
+		copy(dAtA[i:], m.After)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.After)))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.Paged {
+		i--
+		if m.Paged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Former {
+		i--
+		if m.Former {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Known) > 0 {
 		for iNdEx := len(m.Known) - 1; iNdEx >= 0; iNdEx-- {
@@ -3952,6 +4009,19 @@ func (m *Browse_Pointers) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Former {
+		n += 2
+	}
+	if m.Paged {
+		n += 2
+	}
+	l = len(m.After)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Hidden {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

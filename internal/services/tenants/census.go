@@ -130,7 +130,7 @@ type census struct {
 	groups map[uint32]*tenantspb.Tally
 	// lenders is by stored name. Charged counts, for each size of an uploader's files, the replicas in use that answer for that much.
 	lenders map[string]*lender
-	charged map[uploader]map[uint64]uint64
+	charged map[uploader]map[share]uint64
 }
 
 // replica is one repository as it was last measured.
@@ -187,7 +187,7 @@ func (s *Service) censuses(prefixes []string) (all []*census) {
 			s.byName[prefix] = &census{
 				prefix: prefix, marked: map[string]struct{}{}, turn: make(chan struct{}, 1),
 				repos: map[string]*replica{}, groups: map[uint32]*tenantspb.Tally{},
-				lenders: map[string]*lender{}, charged: map[uploader]map[uint64]uint64{},
+				lenders: map[string]*lender{}, charged: map[uploader]map[share]uint64{},
 			}
 		}
 		s.byName[prefix].askedAt, all = time.Now(), append(all, s.byName[prefix])

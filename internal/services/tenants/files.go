@@ -2,12 +2,12 @@ package tenants
 
 // A file of Git LFS is stored once for a family, and counts for the repository that it was uploaded to. A fork's table starts
 // with its parent's rows, among them the sum of each ancestor's uploads. Once the parent is purged or pruned, the fork answers for those.
-// Its siblings have the same files, so a tenant pays each sum once, at the largest that any of its repositories has.
+// Siblings that have dropped the same files have the same ones, so a tenant pays their sum once, at the largest that any has.
+// Those that have dropped others may each keep other files. Their sums are added, up to all that was ever uploaded.
 // Nothing is written for this, so it holds from the moment of the purge, and restarts no fork's expiry.
 
 import (
 	"encoding/json"
-	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -30,9 +30,12 @@ type uploader struct {
 
 // uploads is the size of the files that a table has from one uploader.
 type uploads struct {
-	by    uploader
-	bytes uint64
+	by uploader
+	share
 }
+
+// share is a sum, and what prunes have taken off it.
+type share struct{ bytes, dropped, droppedSum uint64 }
 
 // lender is the parent of forks that have inherited files. It may be another tenant's.
 type lender struct {
@@ -119,18 +122,29 @@ func (s *Service) markHeirs(c *census) error {
 func (c *census) charge(u uploads, times uint64) uint64 {
 	sizes := c.charged[u.by]
 	if sizes == nil {
-		sizes = map[uint64]uint64{}
+		sizes = map[share]uint64{}
 		c.charged[u.by] = sizes
 	}
-	largest := func() uint64 { return slices.Max(append(slices.Collect(maps.Keys(sizes)), 0)) }
-	before := largest()
-	if sizes[u.bytes] += times; sizes[u.bytes] == 0 {
-		delete(sizes, u.bytes)
+	before := bytesOf(sizes)
+	if sizes[u.share] += times; sizes[u.share] == 0 {
+		delete(sizes, u.share)
 	}
 	if len(sizes) == 0 {
 		delete(c.charged, u.by)
 	}
-	return largest() - before
+	return bytesOf(sizes) - before
+}
+
+// bytesOf returns no less than the size of the files that some tables have between them from one uploader.
+func bytesOf(shares map[share]uint64) uint64 {
+	var sum, ever uint64
+	largest := map[[2]uint64]uint64{}
+	for s := range shares {
+		pruned := [2]uint64{s.dropped, s.droppedSum}
+		sum += s.bytes - min(s.bytes, largest[pruned])
+		largest[pruned], ever = max(largest[pruned], s.bytes), max(ever, s.bytes+s.dropped)
+	}
+	return min(sum, ever)
 }
 
 // uploadsIn reads the sums in a repository's table.
@@ -160,7 +174,8 @@ func (s *Service) uploadsIn(name string, table []byte) (all []uploads, _ error) 
 		var usage protocol.LFSUsage
 		if json.Unmarshal(row.Data, &usage) == nil {
 			key := strings.ReplaceAll(paths[i], "/", "")
-			all = append(all, uploads{uploader{protocol.FamilyOf(name), key, usage.Generation}, uint64(max(usage.Bytes, 0))})
+			has := share{uint64(max(usage.Bytes, 0)), uint64(max(usage.Dropped, 0)), usage.DroppedSum}
+			all = append(all, uploads{uploader{protocol.FamilyOf(name), key, usage.Generation}, has})
 		}
 	}
 	return all, err

@@ -1,0 +1,173 @@
+package lfs
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/protocol"
+	"quorate/test/harness"
+)
+
+// purgedAfterBackup leaves the store with the files of a purged repository, which the backup that it returns has.
+func purgedAfterBackup(t *testing.T, c *harness.Cluster, files []string) (backup string) {
+	work, backup := c.NewRepo("app"), t.TempDir()
+	var pointers []string
+	var uploads sync.WaitGroup
+	for i, file := range files {
+		pointers = append(pointers, fmt.Sprint(i, ".bin"), harness.LFSPointer(file))
+	}
+	for some := range slices.Chunk(files, 20) {
+		uploads.Go(func() {
+			for _, file := range some {
+				c.LFS(c.Token, 0, "app").Upload(file)
+			}
+		})
+	}
+	uploads.Wait()
+	work.Commit("files", pointers...)
+	work.Git("push", "origin", "main")
+	c.Quorate("backup", backup)
+	c.Quorate("repo", "purge", "app", "--yes")
+	return backup
+}
+
+func TestASweepThatWasPausedDeletesNoFileThatARestoreHasConfirmed(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	var files []string
+	for i := range 300 {
+		files = append(files, fmt.Sprint("file ", i))
+	}
+	backup, ledger := purgedAfterBackup(t, c, files), onlyLedger(t, c)
+	c.Kill("gateway2") // It might make the sweep.
+	sweep(t, c, ledger, 0)
+	first := storedFiles(t, c)[0]
+	await := beginSweep(t, c, ledger, 13)
+	pid := c.PID("gateway1")
+	for end := time.Now().Add(harness.Timeout); syscall.Access(first, syscall.F_OK) == nil; time.Sleep(100 * time.Microsecond) {
+		require.True(t, time.Now().Before(end), "the sweep deletes nothing")
+	}
+	require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+	c.Start("gateway2")
+	// Only the paused gateway's list now says what it is about to do.
+	require.NoError(t, os.Remove(filepath.Join(ledger, protocol.LFSFolder("app"))))
+	harness.Eventually(t, func() error {
+		second := []string{"QUORATE_URL=" + c.URLs[1], "QUORATE_TOKEN=" + c.Token}
+		if restore := harness.Run(t, second, "restore", backup, "app", "--force"); restore.Code != 0 {
+			return errors.New(restore.Stderr)
+		}
+		return nil
+	})
+	c.Resume("gateway1")
+	await()
+	for _, file := range files {
+		require.True(t, c.LFS(c.Token, 1, "app").Has(file))
+	}
+}
+
+func TestASweepDeletesNoFileThatAnotherClusterHasRestoredSinceItsTally(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--gateways=1")
+	backup, ledger := purgedAfterBackup(t, c, []string{"file"}), onlyLedger(t, c)
+	sweep(t, c, ledger, 0)
+	other := harness.Start(t, "--gateways=1", "--lfs-store", filepath.Join(c.Dir, "lfs"))
+	other.NewRepo("own")
+	other.LFS(other.Token, 0, "own").Upload("the other's")
+	ledgers, err := filepath.Glob(filepath.Join(filepath.Dir(ledger), "*"))
+	require.NoError(t, err)
+	theirs := slices.DeleteFunc(ledgers, func(path string) bool { return path == ledger })[0]
+	sweep(t, other, theirs, 0)
+	sweep(t, other, theirs, 13)
+
+	other.Quorate("restore", backup)
+	sweep(t, c, ledger, 13)
+	require.True(t, other.LFS(other.Token, 0, "app").Has("file"))
+	requireStored(t, c, "file", "the other's")
+}
+
+func TestASweepKeepsAndCountsAFileWhosePointerCameAfterAPruneAndWasForcedAway(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--gateways=1")
+	c.Quorate("tenant", "set", "team/")
+	work, lfs, file := c.NewRepo("team/app"), c.LFS(c.Token, 0, "team/app"), noise(1, 400<<10)
+	work.Commit("base")
+	lfs.Upload(file)
+	lfs.Upload("never named")
+	c.Quorate("repo", "prune", "team/app", "--yes")
+	work.Commit("late", "a.bin", harness.LFSPointer(file))
+	work.Git("push", "origin", "main")
+	position := c.Show("team/app").Position
+	work.Git("push", "--force", "origin", "main^:main")
+	sweep(t, c, onlyLedger(t, c), 0)
+	sweep(t, c, onlyLedger(t, c), 14)
+	c.Quorate("repo", "restore", "team/app", "--position", fmt.Sprint(position))
+	require.True(t, lfs.Has(file))
+	require.False(t, lfs.Has("never named"))
+	awaitBytes(t, c, "team/", 400<<10, 500<<10)
+}
+
+func TestAClusterOnCopiedDisksDeletesNothing(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--gateways=1")
+	c.NewRepo("app")
+	c.LFS(c.Token, 0, "app").Upload("before the copy")
+	c.NewRepo("leak")
+	c.LFS(c.Token, 0, "leak").Upload("leaked")
+	erase := func(repo string) harness.Result {
+		c.Quorate("repo", "purge", repo, "--yes")
+		return c.Try("repo", "erase", repo, strings.Repeat("1", 40), "--yes")
+	}
+	erase("leak").OK(t)
+	requireStored(t, c, "before the copy")
+
+	// The original stays stopped, so only the copy can tell what it is.
+	c.Kill("gateway1")
+	state := filepath.Join(c.Dir, "state", "gateway1")
+	require.NoError(t, os.Rename(state, state+".original"))
+	require.NoError(t, exec.Command("cp", "-a", state+".original", state).Run())
+	c.Up()
+	require.Contains(t, erase("app").Stdout, harness.LFSID("before the copy"))
+	requireStored(t, c, "before the copy")
+
+	require.NoError(t, os.RemoveAll(filepath.Join(c.Dir, "lfs", "@store", "runs")))
+	c.Quorate("repo", "erase", "app", strings.Repeat("1", 40), "--yes")
+	requireStored(t, c)
+}
+
+func TestARunningGatewayShowsItselfToACopyThatKnowsItsName(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--gateways=1")
+	c.NewRepo("app")
+	c.LFS(c.Token, 0, "app").Upload("file")
+	var known []string
+	awaitNewName := func() {
+		require.Eventually(t, func() bool {
+			names, _ := filepath.Glob(filepath.Join(c.Dir, "lfs", "@store", "runs", "*", "run-gateway1-*"))
+			isNew := len(names) == 1 && !slices.Contains(known, names[0])
+			if isNew {
+				known = append(known, names[0])
+			}
+			return isNew
+		}, harness.Timeout, 20*time.Millisecond)
+	}
+	awaitNewName()
+	require.NoError(t, os.Remove(known[0])) // The copy's gateway1 takes that for its own last run.
+	awaitNewName()
+	require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(known[0]), "run-gateway2-COPY"), nil, 0o600))
+	awaitNewName()
+
+	c.Quorate("repo", "purge", "app", "--yes")
+	require.NotZero(t, c.Try("repo", "erase", "app", strings.Repeat("1", 40), "--yes").Code)
+	requireStored(t, c, "file")
+}
