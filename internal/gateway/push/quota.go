@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
+	"quorate/internal/gateway/refs"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -36,7 +37,7 @@ func (w *write) checkQuota() progress {
 		return nextStep
 	}
 	size, position, err := router.SizeBytes(w.ctx, w.Repos.Cluster, w.repo)
-	if err == nil && w.FileBytes != nil {
+	if err == nil && w.FileBytes != nil && w.mayHaveFiles(position) {
 		var files uint64
 		if files, err = w.FileBytes(w.ctx, w.repo, state.Meta.Generation); errors.Is(err, gateway.ErrNoRepository) {
 			err = nil // The replicas tell the pusher what has become of it.
@@ -58,6 +59,11 @@ func (w *write) checkQuota() progress {
 	}
 	w.allowance = allowance
 	return nextStep
+}
+
+// mayHaveFiles spares most repositories a read of their table of Git LFS. An older view may lack an upload that has just been confirmed.
+func (w *write) mayHaveFiles(position uint64) bool {
+	return w.view.State.Position < position || !w.view.Covers(refs.Names(protocol.LFSFilesRef)) || len(w.view.Lookup(protocol.LFSFilesRef)) > 0
 }
 
 // mayShrink reports whether a push could take commits off a reference. Only the replicas can tell that it does.
