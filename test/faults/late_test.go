@@ -117,6 +117,15 @@ func TestACallThatNamesAVersionAppliesOnlyUntilItIsSentAgain(t *testing.T) {
 	}
 }
 
+func TestAVersionIsOfTheRepositoryThatItsNameLeadsTo(t *testing.T) {
+	c := trial.New(t)
+	api, other := c.REST(c.Token, 0), c.REST(c.Token, 1) // The other has never heard of the new name.
+	api.Call("PUT repos/old", "{}").Is(http.StatusCreated)
+	api.Call("POST repos/old/-/rename", `{"name":"new"}`).Is(http.StatusOK)
+	version := other.Call("POST repos/new/-/purge", "", types.VersionHeader, types.AskVersion).Is(http.StatusPreconditionRequired).Header.Get(types.VersionHeader)
+	api.Call("POST repos/new/-/purge", "", types.VersionHeader, version).Is(http.StatusNoContent)
+}
+
 func TestNoPushBringsBackWhatWasErased(t *testing.T) {
 	c := trial.New(t)
 	work := c.NewRepo("app")

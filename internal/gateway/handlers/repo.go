@@ -245,6 +245,9 @@ func (s *Server) destroy(c *call, push *pb.Push) error {
 	if err == nil && meant != 0 {
 		state, _, err = s.stateOf(c)
 	}
+	if err == nil {
+		err = s.look(c)
+	}
 	if err == nil && meant == state.GetMeta().GetGeneration() { // Otherwise the write is refused, or gets its key's first answer.
 		err = s.destroyStage(c, 0)
 	}

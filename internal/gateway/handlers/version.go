@@ -4,6 +4,7 @@ package handlers
 // Only the client can do that for a request that no gateway has read yet.
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -103,10 +104,17 @@ func (s *Server) bindToControl(c *call, topic, version string) error {
 	return err
 }
 
-// bindToRepo needs no state, so that a repository which is too damaged to be read can be purged. A version is a position,
-// and a sum of the stored name that it is of.
+// bindToRepo has the call's writes name a version, which is a position and a sum of the stored name that it is of.
 func (s *Server) bindToRepo(c *call, version string) error {
-	place, err := s.Cluster.Locate(c.Context(), c.repo, nil)
+	ctx, cancel := context.WithTimeout(c.Context(), showTimeout)
+	defer cancel()
+	// The state shows that the route is the right one. A repository that is too damaged to be read must be purged without that.
+	state, place, err := s.state(ctx, c.repo)
+	if err == nil {
+		err = c.route.Check(state)
+	} else {
+		place, err = s.Cluster.Locate(c.Context(), c.repo, nil)
+	}
 	if err != nil {
 		return err
 	}
@@ -119,16 +127,24 @@ func (s *Server) bindToRepo(c *call, version string) error {
 	if _, err := fmt.Sscanf(version, "%d-%d", &position, &of); err != nil {
 		return errNoVersion
 	}
-	if of != own {
+	if of != own || state.GetBorn() > position { // The replicas would refuse it too, but only once it had destroyed the next repository's stage.
 		return errOvertaken
-	}
-	if place.Position > position { // The replicas would refuse it too, but only once it had destroyed the next repository's stage.
-		if state, _, err := s.state(c.Context(), c.repo); err == nil && state.GetBorn() > position {
-			return errOvertaken
-		}
 	}
 	request.From(c.Context()).Sender.Fix(c.repo, position)
 	return nil
+}
+
+// look has the call's writes name the repository's present position, unless they have one. It is for a call that writes elsewhere first.
+func (s *Server) look(c *call) error {
+	from := request.From(c.Context()).Sender
+	if _, found := from.Seen(c.repo); found {
+		return nil
+	}
+	place, err := s.Cluster.Locate(c.Context(), c.repo, nil)
+	if err == nil {
+		from.Saw(c.repo, place.Position)
+	}
+	return err
 }
 
 // fence passes on the refusal of a create or an undelete, for a reason that may pass: a tenant's limit, or a parent that is missing.

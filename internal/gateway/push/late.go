@@ -17,7 +17,7 @@ import (
 // refusal that would otherwise leave an earlier send of the same write free to apply.
 
 // backdateAfter is how long a request may have been on this machine, other than at the gate, before its first look no longer stands for its arrival.
-const backdateAfter = 2 * time.Second
+const backdateAfter = time.Second
 
 // send submits a push that names the position which w's request has seen.
 func (w *write) send(push *pb.Push, pack []byte) router.Answer {
