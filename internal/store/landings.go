@@ -134,6 +134,13 @@ func (v *View) indexBranches(ctx context.Context) (next error) {
 	if err != nil {
 		return err
 	}
+	// Each walk ends at the first commit that the index has. After a prune, that must not be one whose keys are about to be deleted.
+	if drops := v.state.indexDrops; v.r.syncedDrops.Load() != drops {
+		if err := v.s.Sync(); err != nil {
+			return err
+		}
+		v.r.syncedDrops.Store(drops)
+	}
 	v.r.landed.add(head)
 	for branches := v.r.landed.take(); len(branches) > 0; branches = branches[1:] {
 		grew, err := v.indexBranch(ctx, branches[0])

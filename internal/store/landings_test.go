@@ -44,6 +44,28 @@ func TestTheLandingsIndexOutlivesARestartButNotAPrune(t *testing.T) {
 	require.True(t, n.keeper.queues[landingsTask].Has(demo))
 }
 
+func TestTheIndexThatFollowsAPruneHasNoHole(t *testing.T) {
+	n, client := started(t, Options{})
+	var script bytes.Buffer
+	fmt.Fprintf(&script, "reset refs/heads/long\nfrom %s\n", n.ref(demo, main))
+	for i := range 3000 {
+		fmt.Fprintf(&script, "commit refs/heads/long\ncommitter A <a@b> %d +0000\ndata 0\n\n", 1_700_000_000+i)
+	}
+	client.Pipe(script.Bytes(), "fast-import", "--quiet")
+	n.stage(demo, client.ID("long"), client.Pack("long", "^HEAD")).commit()
+	n.alter(demo, func(m *pb.Meta) { m.Settings = &pb.Settings{Landing: true} })
+	index := func() (keys int) {
+		require.ErrorAs(t, n.indexLandings(demo), new(maintenance.NotYet), "it has made segments, and looks again")
+		require.NoError(t, n.Sync())
+		require.NoError(t, n.db.Scan(n.view(demo).r.keys.Part(db.LandingsPart), func(_, _ []byte) error { keys++; return nil }))
+		return keys
+	}
+	whole := index()
+	// The database still has the earlier index, as a write that is not synced reaches it later.
+	require.NoError(t, n.update(demo, lazily, func(c *change) error { c.dropLandingIndex(); return nil }))
+	require.Equal(t, whole, index())
+}
+
 func TestTheDeleteOfALongBranchWaitsForItsIndex(t *testing.T) {
 	const long, firstDate, commits = "refs/heads/long", 1_600_000_000, 3000
 	n, client := started(t, Options{})

@@ -37,13 +37,6 @@ func (o *storedOrigins) Naming(origin git.ID) (commits []git.ID, _ error) {
 
 func (v *View) indexOrigins(source *pack.Source, tip git.ID) error {
 	const perWrite = 1024
-	// Otherwise the walk could end at a landmark that is about to be deleted, with the keys below it.
-	if drops := v.state.indexDrops; v.r.syncedDrops.Load() != drops {
-		if err := v.s.Sync(); err != nil {
-			return err
-		}
-		v.r.syncedDrops.Store(drops)
-	}
 	var pairs [][]byte
 	put := func(key []byte) (err error) {
 		if pairs = append(pairs, key, nil); len(pairs) == 2*perWrite {

@@ -17,7 +17,7 @@ func (r Repo) Difference(tip, other git.ID, limit int) (commits []*Node, whole b
 	if !errors.Is(err, ErrFar) {
 		return commits, whole, err
 	}
-	ids, err := r.only(tip, other)
+	ids, err := r.Exactly(tip, other)
 	if err != nil || len(ids) > limit {
 		return nil, false, err
 	}
@@ -32,8 +32,8 @@ func (r Repo) Difference(tip, other git.ID, limit int) (commits []*Node, whole b
 	return commits, true, nil
 }
 
-// only is r.Only, but reads the whole history if that cannot answer.
-func (r Repo) only(tip, other git.ID) (ids []git.ID, err error) {
+// Exactly is r.Only, but reads the whole history if that cannot answer.
+func (r Repo) Exactly(tip, other git.ID) (ids []git.ID, err error) {
 	if r.Only != nil {
 		if ids, err = r.Only(tip, other); !errors.Is(err, git.ErrLarge) {
 			return ids, err

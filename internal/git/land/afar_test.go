@@ -48,6 +48,37 @@ func TestALandingFromBeyondTheLimitDoesNotWalkToItsBase(t *testing.T) {
 	require.Less(t, reads, land.MaxBehind/2)
 }
 
+// A walk by dates stops at the old commit, and so takes all that the branch had before it for the push's own.
+func TestACommitWithAnOldDateCostsAMergeNoWalkForEachOther(t *testing.T) {
+	t.Parallel()
+	const commits = 500
+	b, _ := diverged(t)
+	tree, base := b.header(b.tip).Tree, b.tip
+	for i := range commits {
+		base = b.add(gittest.Commit(tree, 1_000_000+i, "in order", base))
+	}
+	b.tip = b.add(gittest.Commit(tree, 2_000_000, "later", b.add(gittest.Commit(tree, 1, "an old date", base))))
+	side := func(message string) git.ID { return b.add(gittest.Commit(tree, 2_000_001, message, base)) }
+	merge := b.add(gittest.Commit(tree, 2_000_002, "merge", side("one"), side("other")))
+	objects := &countedStore{stored: stored{b.store}}
+	l := land.Landing{Objects: objects, Graph: b.graph, MaxTreeDepth: 10, Settings: &pb.Settings{LandingMergeCommits: true}}
+	landed, err := l.Land(merge, b.tip)
+	require.NoError(t, err)
+	require.Equal(t, []git.ID{b.tip, merge}, slices.Collect(b.header(landed.Tip).Parents()))
+	require.Less(t, objects.reads, 60*commits)
+}
+
+// countedStore is counted for a landing that makes objects.
+type countedStore struct {
+	stored
+	reads int
+}
+
+func (c *countedStore) Read(id git.ID) (git.Object, error) {
+	c.reads++
+	return c.stored.Read(id)
+}
+
 // only is a graph.Repo's Only by a history in memory, as a node has.
 func (b *branch) only() func(tip, other git.ID) ([]git.ID, error) {
 	history := graph.NewHistory(git.SHA1, nil)

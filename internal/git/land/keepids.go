@@ -101,6 +101,7 @@ func (l *Landing) newCommits(head, tip git.ID) (commits []commit, bases []git.ID
 	for _, node := range nodes {
 		candidates[node.ID] = node
 	}
+	isOld := l.reachedBy(tip, head)
 	// A commit with a new parent is new, so only those at the bottom need a walk.
 	var decide func(id git.ID) (bool, error)
 	decide = func(id git.ID) (bool, error) {
@@ -122,7 +123,7 @@ func (l *Landing) newCommits(head, tip git.ID) (commits []commit, bases []git.ID
 			}
 		}
 		if !isNew[id] {
-			if reached, err := l.reaches(tip, id); reached || err != nil {
+			if reached, err := isOld(id); reached || err != nil {
 				return false, err
 			}
 		}
@@ -136,6 +137,34 @@ func (l *Landing) newCommits(head, tip git.ID) (commits []commit, bases []git.ID
 		err = conflict("more than %d commits land only by fast-forward", MaxCommits)
 	}
 	return commits, bases, err
+}
+
+// reachedBy returns a test of whether tip reaches one of head's commits. Each test is a walk, and one commit with an old date can make
+// a walk by dates offer thousands of the branch's own. So once a few have been, it finds all the answers together.
+func (l *Landing) reachedBy(tip, head git.ID) func(git.ID) (bool, error) {
+	const mostWalks = 16
+	var walks int
+	var unreached map[git.ID]bool
+	return func(id git.ID) (bool, error) {
+		if walks < mostWalks {
+			reached, err := l.reaches(tip, id)
+			if reached {
+				walks++
+			}
+			return reached, err
+		}
+		if unreached == nil {
+			ids, err := l.history().Exactly(head, tip)
+			if err != nil {
+				return false, err
+			}
+			unreached = map[git.ID]bool{}
+			for _, id := range ids {
+				unreached[id] = true
+			}
+		}
+		return !unreached[id], nil
+	}
 }
 
 // mergeBase returns the one of bases that reaches all the others.
