@@ -152,7 +152,11 @@ func (r *reader) useAttributesAbove(root git.ID, p path) (bool, error) {
 		}
 		at, prefix = next, prefix+string(name)+"/"
 	}
-	if substitutes, err := r.mentionsSubstitution(ids); substitutes || err != nil {
+	// Git skips a byte order mark and reads past a NUL in a file on disk, but not in the blob that an archive goes by.
+	differs := func(text []byte) bool {
+		return asksForSubstitution(text) || bytes.HasPrefix(text, []byte("\ufeff")) || bytes.IndexByte(text, 0) >= 0
+	}
+	if unfit, err := r.anyFile(ids, differs); unfit || err != nil {
 		return false, err
 	}
 	if r.layOutAttributes(files, MaxAttributesBytes) != nil {

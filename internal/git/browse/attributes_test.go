@@ -206,6 +206,18 @@ func TestPeopleAreMappedAsGitMapsThem(t *testing.T) {
 	}
 }
 
+// Git skips a byte order mark and reads past a NUL in a file on disk, but not in the blob that an archive goes by.
+func TestAFoldersArchiveReadsTheAttributesAboveItAsGitReadsABlob(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, git.SHA1)
+	for _, attributes := range []string{"\ufeff*.cs export-ignore\n", "# odd \x00\n*.cs export-ignore\n"} {
+		f.Commit("files", ".gitattributes", attributes, "src/a.cs", "class A {}\n", "src/b.txt", "notes\n")
+		f.refresh()
+		_, archive := f.try(archiveQuestion("tar", "src", "main"))
+		require.Equal(t, f.Pipe(nil, "archive", "--format=tar", "--prefix=top/", "main", "--", "src"), archive, "%q", attributes)
+	}
+}
+
 func TestAFoldersArchiveHeedsTheAttributesAboveItAndReadsNoOtherFolder(t *testing.T) {
 	t.Parallel()
 	const others = 100

@@ -18,10 +18,18 @@ import (
 )
 
 // mentionsSubstitution reports whether one of some .gitattributes files may turn export-subst on.
-func (r *reader) mentionsSubstitution(files map[git.ID]bool) (found bool, err error) {
+func (r *reader) mentionsSubstitution(files map[git.ID]bool) (bool, error) {
+	return r.anyFile(files, asksForSubstitution)
+}
+
+func asksForSubstitution(attributes []byte) bool {
+	return bytes.Contains(attributes, []byte("export-subst"))
+}
+
+func (r *reader) anyFile(files map[git.ID]bool, matches func(content []byte) bool) (found bool, err error) {
 	for id := range files {
 		err := r.visitAs(id, git.Blob, func(b pack.Buffer) error {
-			found = bytes.Contains(b.Data, []byte("export-subst"))
+			found = matches(b.Data)
 			return nil
 		})
 		if found || err != nil {

@@ -94,7 +94,12 @@ func GaveUp(err error) bool {
 	const died = 128
 	exit, exited := errors.AsType[*exec.ExitError](err)
 	lacks := func(text string) bool { return strings.Contains(err.Error(), text) }
-	return exited && exit.ExitCode() == died &&
+	if !exited {
+		return false
+	}
+	status, _ := exit.Sys().(syscall.WaitStatus)
+	aborted := status.Signaled() && status.Signal() == syscall.SIGABRT // A failed assertion, or Git's BUG.
+	return (aborted || exit.ExitCode() == died) &&
 		!slices.ContainsFunc([]string{"No space left", "quota exceeded", "Out of memory", "Cannot allocate", "Too many open files", "Input/output error"}, lacks)
 }
 

@@ -39,6 +39,15 @@ func TestGitAcceptsARepositoryFromInit(t *testing.T) {
 	})
 }
 
+// Git 2.39 fails an assertion in some ordinary merges, and would do so on every replica.
+func TestAGitThatAbortsHasGivenUp(t *testing.T) {
+	for signal, gaveUp := range map[string]bool{"ABRT": true, "KILL": false} {
+		_, err := stock.Git{Config: []string{"alias.end=!kill -" + signal + " $PPID"}}.Output(t.Context(), nil, "end")
+		require.Error(t, err)
+		require.Equal(t, gaveUp, stock.GaveUp(err), "%v", err)
+	}
+}
+
 func TestCancellingEndsGitsChildrenToo(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
