@@ -16,6 +16,7 @@ import (
 const queueCI = `
 ci() {
   git -C "$WORK" fetch --quiet origin refs/candidate/main
+  echo >>runs && (($(wc -l <runs) < 100)) || exit 1
   local files=" $(git -C "$WORK" ls-tree --name-only "$1" | xargs) "
   [[ $files != *" broken "* && $files != *" left "*"right "* ]] || return 1
   [[ $files != *" draft "* ]] || git -C "$WORK" push --quiet --force origin final:refs/queue/8
@@ -38,7 +39,11 @@ func TestTheManualsMergeQueuePublishesOnlyWhatPassed(t *testing.T) {
 	}
 	change("final", "final")
 	work.Git("branch", "final")
-	work.Git("push", "origin", first+":refs/queue/0") // It brings nothing.
+	work.Git("push", "origin", first+":refs/queue/0")    // It brings nothing.
+	work.Git("push", "origin", first+":refs/rejected/7") // So refs/rejected/7/fix cannot be made.
+	change("broken", "in the way")
+	work.Git("push", "origin", "HEAD:refs/queue/7/fix")
+	clashing := "rejected/" + work.Git("rev-parse", "HEAD")
 	for name, file := range map[string]string{"1": "a", "2": "a", "3": "broken", "4": "left", "5": "right", "6&": "b", "8": "draft"} {
 		change(file, name)
 		work.Git("push", "origin", "HEAD:refs/queue/"+name)
@@ -49,7 +54,7 @@ func TestTheManualsMergeQueuePublishesOnlyWhatPassed(t *testing.T) {
 
 	work.Git("fetch", "origin", "+refs/*:refs/server/*")
 	require.Equal(t, []string{"a", "b", "final", "left"}, strings.Fields(work.Git("ls-tree", "--name-only", "refs/server/heads/main")))
-	require.Equal(t, []string{"rejected/2", "rejected/3", "rejected/5"},
+	require.ElementsMatch(t, []string{"rejected/2", "rejected/3", "rejected/5", "rejected/7", clashing},
 		strings.Fields(work.Git("for-each-ref", "--format=%(refname:lstrip=2)", "refs/server/queue", "refs/server/rejected")))
 	passed, err := os.ReadFile(filepath.Join(dir, "passed"))
 	require.NoError(t, err)

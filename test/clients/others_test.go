@@ -41,6 +41,17 @@ func pygit2(script string) func(*stage, string) {
 	}
 }
 
+func TestOtherClientsJGitFollowsARename(t *testing.T) {
+	f := newForge(t)
+	s, dir := f.stage(t, way{version: 2}), t.TempDir()
+	s.publish(1)
+	jgit(s, dir, "clone", s.url, dir)
+	f.Quorate("repo", "rename", s.name, s.name+"-renamed")
+	s.publish(1)
+	jgit(s, dir, "fetch", "origin")
+	require.Equal(t, s.work.Git("rev-parse", "main"), s.work.Git("-C", dir, "rev-parse", "origin/main"))
+}
+
 func TestOtherClients(t *testing.T) {
 	f := newForge(t)
 	for name, c := range map[string]otherClient{

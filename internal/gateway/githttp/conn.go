@@ -63,6 +63,8 @@ type httpConn struct {
 	ended bool
 	// promised says that the status has been sent, and begun that the headers are set.
 	promised, begun bool
+	// behindProxy is Handler.BehindProxy.
+	behindProxy bool
 	// proxied is set for a push whose connection may not be its client's own.
 	proxied bool
 	// lfs is set for a call of Git LFS.
@@ -242,7 +244,12 @@ func (c *httpConn) finish(record *request.Request, err error) {
 	case c.begun || c.promised:
 		panic(http.ErrAbortHandler) // A cut-off answer must not look whole.
 	case errors.As(err, new(gateway.MovedError)):
-		c.w.Header().Set("Location", "/"+c.session.Name()+".git/info/refs?service="+c.route.service)
+		location := "/" + c.session.Name() + ".git/info/refs?service=" + c.route.service
+		// A path alone is right whatever a proxy has done to the scheme and the host. But JGit 4 follows only a whole address.
+		if strings.HasPrefix(c.r.UserAgent(), "JGit/") {
+			location = origin(c.r, c.behindProxy).String() + location
+		}
+		c.w.Header().Set("Location", location)
 		refuse(c.w, err.Error(), http.StatusMovedPermanently)
 	case c.route == &postFetch && (gateway.OutcomeOf(err).ClusterFailed() || isOverLimit(err)):
 		// Git does not print the body of an error to a POST, and these say what to do.

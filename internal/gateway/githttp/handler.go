@@ -71,7 +71,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = route.check(w, r)
 	}
 	c := conns.Get().(*httpConn)
-	*c = httpConn{w: w, r: r, route: route, record: record, name: repo, access: h.Access, body: r.Body, idle: h.IdleTime}
+	*c = httpConn{w: w, r: r, route: route, record: record, name: repo, access: h.Access, body: r.Body, idle: h.IdleTime, behindProxy: h.BehindProxy}
 	defer func() {
 		var last *step
 		if c.begun && record.Operation != request.Push {

@@ -81,7 +81,7 @@ func (h *Handler) answerLFS(s *gateway.Session, c *httpConn, holder, call string
 		}
 		return token.Credential(), nil
 	}}
-	base := h.origin(c.r)
+	base := origin(c.r, h.BehindProxy)
 	base.Path = "/" + c.name + strings.TrimSuffix(lfsPath, "/")
 	return h.LFS.Serve(&lfs.Call{
 		Ctx: s.Ctx, Request: c.r, Body: c, Answer: Paced{c.w, record, c.idle}, Repo: s.Repo, Base: base, Path: call, Memory: &memory,
@@ -104,19 +104,19 @@ func (h *Handler) answerLFS(s *gateway.Session, c *httpConn, holder, call string
 
 // origin returns the scheme and the host by which a request's client knows the server. Anyone may set a proxy's
 // headers for that, as only the answer to that same request depends on them.
-func (h *Handler) origin(r *http.Request) *url.URL {
+func origin(r *http.Request, behindProxy bool) *url.URL {
 	first := func(name string) string {
 		value, _, _ := strings.Cut(r.Header.Get(name), ",")
 		return strings.TrimSpace(value)
 	}
-	origin := &url.URL{Scheme: "https", Host: cmp.Or(first("X-Forwarded-Host"), r.Host)}
+	known := &url.URL{Scheme: "https", Host: cmp.Or(first("X-Forwarded-Host"), r.Host)}
 	// The client sends its credentials there, so the address is plain only if the request is known to have been.
 	// A proxy that does not say is taken to end TLS.
-	isDirect := !h.BehindProxy && r.Header["X-Forwarded-For"] == nil && r.Header["Forwarded"] == nil
+	isDirect := !behindProxy && r.Header["X-Forwarded-For"] == nil && r.Header["Forwarded"] == nil
 	if scheme := first("X-Forwarded-Proto"); scheme == "http" || scheme == "" && isDirect && r.TLS == nil {
-		origin.Scheme = "http"
+		known.Scheme = "http"
 	}
-	return origin
+	return known
 }
 
 func refuseLFS(w http.ResponseWriter, record *request.Request, err error) {

@@ -22,10 +22,10 @@ func TestAnAddressIsPlainOnlyIfTheRequestIsKnownToHaveBeen(t *testing.T) {
 		{asked: "http", header: "X-Forwarded-Proto", value: "HTTPS", want: "https"},
 		{asked: "http", header: "X-Forwarded-Proto", value: "http", behindProxy: true, want: "http"},
 	} {
-		r, h := httptest.NewRequest(http.MethodPost, c.asked+"://git.example.com/", nil), new(Handler)
-		if h.BehindProxy = c.behindProxy; c.header != "" {
+		r := httptest.NewRequest(http.MethodPost, c.asked+"://git.example.com/", nil)
+		if c.header != "" {
 			r.Header.Set(c.header, c.value)
 		}
-		assert.Equal(t, c.want+"://git.example.com", h.origin(r).String(), "%+v", c)
+		assert.Equal(t, c.want+"://git.example.com", origin(r, c.behindProxy).String(), "%+v", c)
 	}
 }

@@ -69,7 +69,10 @@ func (f *Folder) Init(r Request) ([]Process, error) {
 	if err := f.Fix(false, r.Fixed); err != nil {
 		return nil, err
 	}
-	f.Plan.Root, f.Plan.BehindProxy = cmp.Or(r.Root, f.Plan.Root, DefaultRoot), f.Plan.BehindProxy || f.Fresh() && r.BehindProxy
+	if r.BehindProxy && !f.Fresh() && !f.Plan.BehindProxy {
+		return nil, errors.New("this cluster was made without --behind-proxy: to change that, set behind_proxy and empty [https] in each gateway's file")
+	}
+	f.Plan.Root, f.Plan.BehindProxy = cmp.Or(r.Root, f.Plan.Root, DefaultRoot), f.Plan.BehindProxy || r.BehindProxy
 	nodes, controls, gateways := machines(r.Nodes), machines(r.Controls), machines(r.Gateways)
 	if f.Fresh() && len(controls) == 0 {
 		controls = Spread(nodes, 3)

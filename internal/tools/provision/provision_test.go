@@ -110,9 +110,10 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 		require.NoDirExists(t, filepath.Join(dir, "keys"))
 	}
 	for want, r := range map[string]provision.Request{
-		"--groups 16384":     {Fixed: provision.Fixed{Groups: 8}},
-		"at most 2340 nodes": {PlannedNodes: 10_000},
-		"already planned in": {Nodes: []string{"a@east"}},
+		"--groups 16384":         {Fixed: provision.Fixed{Groups: 8}},
+		"at most 2340 nodes":     {PlannedNodes: 10_000},
+		"without --behind-proxy": {Gateways: []string{"edge"}, BehindProxy: true},
+		"already planned in":     {Nodes: []string{"a@east"}},
 	} {
 		_, _, err := tryInit(t, existing, r)
 		require.ErrorContains(t, err, want)
