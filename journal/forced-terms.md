@@ -23,6 +23,9 @@ Seed 8870 then showed a fault of the simulator's operator, who went through the 
 We considered drawing a new term in every planned switch too. Then nobody would ever serve in a term that another drew, which is the simpler rule.
 It was not built: the region that yielded would forget that it did, and the takeover after a snapshot and the check of a racing change of rights both rest on that.
 
+A tester's lead, read and not run, was a call-off after the successor had led and been put back. The region that resumed then reset no position, and so skipped the webhook calls
+that its copies were owed. It now notes that it has heard its successor serve, and such a call-off ends as a forced promotion does.
+
 A renewed term used to put the writes in flight in doubt, as `--over` and a sidestep did. `Record.LeadsSince` now says that the region has led throughout.
 
 ## A primary that has forgotten its regions

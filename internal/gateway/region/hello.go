@@ -214,6 +214,10 @@ func (r *Region) meet(from string, theirs *regionpb.Hello) terms.Response {
 		r.start("handing over to a primary that was put back", func(ctx context.Context) error {
 			return r.change(ctx, during(s.Term, (*terms.Record).Offer))
 		})
+	case response.Succeeded:
+		r.start("noting that the switch has ended", func(ctx context.Context) error {
+			return r.change(ctx, during(s.Term, func(own *terms.Record) { own.Succeeded = true }))
+		})
 	case response.Split:
 		r.start("splitting from "+from, func(ctx context.Context) error {
 			slog.Warn("a removed region is a primary, and so a separate cluster from now on", "region", from)

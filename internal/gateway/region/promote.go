@@ -62,7 +62,10 @@ func (r *Region) takeLead(ctx context.Context, acceptLoss bool) (types.Promotion
 	case !s.members[s.Self].MayLead() || r.isRemoved(s):
 		return types.Promotion{}, conflict("this follower holds only some prefixes, or has been removed, so it cannot be the primary")
 	case s.Yielded != 0 && r.awaitsSuccessor(s) && r.callOff(ctx, s) == nil && r.standing.Load().leads():
-		return types.Promotion{Former: s.Primary}, nil
+		if r.standing.Load().Seized != s.Term {
+			return types.Promotion{Former: s.Primary}, nil
+		}
+		return types.Promotion{Former: s.Primary, Forced: true, Progress: &types.CopyProgress{LagUnknown: true}}, nil
 	}
 	patience := switchTimeout
 	if acceptLoss {

@@ -163,6 +163,8 @@ type Response struct {
 	Sidestep bool
 	// Offer says that this follower must let its primary, which has been put back, take over from it again.
 	Offer bool
+	// Succeeded says that this former primary must set Record.Succeeded.
+	Succeeded bool
 	// Bar is the greeting's, if it counts. A primary then waits, and a follower passes it on.
 	Bar Bar
 	// Split says that the speaker, a removed region, is a separate cluster from now on, and is never asked again.
@@ -195,6 +197,7 @@ func (v View) Meet(g Greeting) (r Response) {
 		r.Admit = membership == Stranger
 	}
 	r.Offer = order == Earlier && g.From == v.Primary && g.Term.Primary != g.From && v.canOffer()
+	r.Succeeded = order == Same && g.Role == Serving && v.Yielded != 0 && !v.Succeeded
 	if bar := v.barIn(g); v.Claimed().Primary != v.Self {
 		r.Bar = bar
 	} else if !r.Wait { // A rival that bars this region has stopped it as any rival does, and an operator can choose either.

@@ -38,6 +38,8 @@ type Record struct {
 	Yielded uint64 `json:"yielded,omitempty"`
 	// Deposed says that Primary once took that term by force, and so may lack its last writes. See Offer.
 	Deposed bool `json:"deposed,omitempty"`
+	// Succeeded says that Primary has been heard serving in the term that this region yielded to it. See Resume.
+	Succeeded bool `json:"succeeded,omitempty"`
 	// Phase, and the term that this region is to begin, are set while it takes over.
 	Phase        Phase    `json:"phase,omitempty"`
 	Next         uint64   `json:"next,omitempty"`
@@ -189,8 +191,16 @@ func (own *Record) Decline(from string, yielded uint64, next Term, d Draw) bool 
 
 // Resume is the other side of that: the region that yielded leads the term which its successor has drawn for it.
 // If an operator has forced it meanwhile, it keeps that promotion.
+//
+// A successor that has led and was then put back to a snapshot declines too. It has shown positions and called webhooks that this region
+// may not have copied, so that ends as a forced promotion does.
 func (own *Record) Resume(t Term) {
-	if own.Phase == "" {
+	switch {
+	case own.Phase != "":
+	case own.Deposed || own.Succeeded:
+		own.Forced, own.Seized = own.Term, own.Term
+		own.takeOver(t)
+	default:
 		*own = own.Under(t)
 	}
 }

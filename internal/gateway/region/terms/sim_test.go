@@ -234,9 +234,24 @@ var scenarios = map[string]func(w *world, east, west, north *region){
 	"a switch is called off while the region that yielded is being forced": func(w *world, east, west, _ *region) {
 		w.yield(west, true)
 		w.choose(east)
-		forced := east.own().Next
+		forced := east.own().Claimed()
 		w.callOff(east, true)
-		w.require(east.own().Claimed().Number == forced, "a region keeps the term that it has told others of")
+		w.require(east.own().Claimed().Compare(forced) == Same, "a region keeps the term that it has told others of")
+	},
+	"a switch that had ended is called off by a successor that was put back": func(w *world, east, west, _ *region) {
+		west.snapshot = west.clone()
+		w.switchTo(west)
+		w.settle()
+		west.disk = west.snapshot.clone()
+		west.restart()
+		w.callOff(east, true)
+		w.require(east.own().Leads() && east.own().Promoted == east.own().Term, "a region that takes over resets its positions")
+	},
+	"a switch that never began is called off": func(w *world, east, west, _ *region) {
+		w.yield(west, true)
+		w.meetAround(east, west)
+		w.callOff(east, true)
+		w.require(east.own().Leads() && east.own().Promoted == 0, "a switch that is called off resets nothing")
 	},
 	"a successor that was already opening is forced": func(w *world, east, west, _ *region) {
 		w.yield(west, true)
@@ -284,6 +299,12 @@ var scenarios = map[string]func(w *world, east, west, north *region){
 		west.restart()
 		w.beginAlone(west)
 		w.require(!west.serves(), "a primary that has learnt of its removal does not serve again")
+	},
+	"a bar stops a removed region though it has never heard of the one that gives it": func(w *world, east, west, north *region) {
+		delete(west.members, east.name)
+		w.forceRemoved(east, west, north)
+		w.meetAround(north, east, west)
+		w.require(east.serves() && !west.serves(), "two regions that a third links do not both take writes")
 	},
 	"a term that repeats a number after a snapshot is no ancestor": func(w *world, east, west, north *region) {
 		west.skewMs, west.snapshot = -1e9, west.clone()

@@ -223,6 +223,8 @@ func (w *world) meet(r *region, g Greeting) Response {
 		w.seen["a former primary offers its term"]++
 		w.change(r, (*Record).Offer)
 		w.require(r.own().Deposed, "a term that was taken by force does not pass for one whose writes have all crossed")
+	case response.Succeeded:
+		w.change(r, func(own *Record) { own.Succeeded = true })
 	case response.Split:
 		w.seen["clusters split"]++
 		r.split[g.From] = true
