@@ -137,7 +137,7 @@ func (s *Server) begin(c *call, a *audit) (err error) {
 		if a.route, err = s.Names.Find(c.asker(), a.route.Address); err == nil && !c.token.Allows(a.route.Name, auth.Admin) {
 			return errNoRepo
 		} else if err == nil {
-			if s.Region.HasOthers() && !(s.Region.Holds(a.route.Stored) && s.Region.Holds(a.route.Name)) {
+			if s.Region.HasOthers() && (!s.Region.Holds(a.route.Stored) || !s.Region.Holds(a.route.Name)) {
 				a.route = gateway.AsStored(a.route.Address) // All that this follower of a prefix has of it is the row under that name.
 			}
 			return s.begin(c, a)

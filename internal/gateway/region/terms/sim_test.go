@@ -301,9 +301,10 @@ var scenarios = map[string]func(w *world, east, west, north *region){
 		w.require(!west.serves(), "a primary that has learnt of its removal does not serve again")
 	},
 	"a bar stops a removed region though it has never heard of the one that gives it": func(w *world, east, west, north *region) {
-		delete(west.members, east.name)
 		w.forceRemoved(east, west, north)
-		w.meetAround(north, east, west)
+		w.meetAround(north, east)
+		delete(west.members, east.name)
+		w.greet(west, north, true)
 		w.require(east.serves() && !west.serves(), "two regions that a third links do not both take writes")
 	},
 	"a term that repeats a number after a snapshot is no ancestor": func(w *world, east, west, north *region) {
