@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 // heldPorts returns the local addresses of the connections to a URL that are in TIME_WAIT.
@@ -93,4 +94,30 @@ func TestOtherClientsCaddyKeepsItsConnectionsToGateways(t *testing.T) {
 		f.requireServed(http.MethodPost, gitPath, 100)
 	}
 	require.Less(t, int(opened.Load()), requests/4)
+}
+
+// Over HTTPS each connection costs a handshake, in which a gateway cannot tell a flood from a health check.
+func TestOtherClientsHAProxyKeepsItsConnectionsUnderLoad(t *testing.T) {
+	t.Parallel()
+	machines := []*mockMachine{newMockMachine(t), newMockMachine(t)}
+	f := newFront(t, proxyStarter(t, []string{"haproxy", "-db", "-f", "haproxy.cfg"}), machines[0].URL, machines[1].URL)
+	const clients, each = 48, 50
+	f.client.Transport.(*http.Transport).MaxIdleConnsPerHost = clients
+	var all errgroup.Group
+	for range clients {
+		all.Go(func() (err error) {
+			for i := 0; i < each && err == nil; i++ {
+				_, err = f.try(http.MethodPost, gitPath, 100)
+			}
+			return err
+		})
+	}
+	require.NoError(t, all.Wait())
+	connections := 0
+	for _, m := range machines {
+		for range m.forgotten.Range {
+			connections++
+		}
+	}
+	require.Less(t, connections, clients*each/2)
 }

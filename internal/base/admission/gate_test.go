@@ -280,3 +280,15 @@ func TestAnAddressThatAsksForLessThanItsShareIsRefusedNoHandshake(t *testing.T) 
 	require.Positive(t, flood.refused)
 	require.Zero(t, modest.failed())
 }
+
+func TestAGatewayThatItsOwnWorkMakesLateIsNotStarved(t *testing.T) {
+	m := newModel(&crowd{repos: 4, rate: capacity / 10})
+	m.GetsItsProcessors = func() bool { return true }
+	for range 30 { // As when the goroutines of SSH keep the loop waiting.
+		m.paused = true
+		m.run(190 * time.Millisecond)
+		m.paused = false
+		m.run(10 * time.Millisecond)
+	}
+	require.False(t, m.Starved())
+}

@@ -18,6 +18,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"quorate/internal/base/admission"
 )
 
 const patience = time.Minute
@@ -330,4 +332,29 @@ func TestALongAnswersReaderIsATransferUntilItIsClosed(t *testing.T) {
 		_, _ = r.Read(make([]byte, 1))
 		require.Zero(t, open())
 	}
+}
+
+func TestATenantLeavesMemoryForAWholeJob(t *testing.T) {
+	m := newModel(Options{Cores: 8, MemoryBytes: 4*leastMemoryBytes - 1})
+	for i := range 10 {
+		m.job(Spec{Class: Request, Repo: fmt.Sprint("slow/app", i)}, 0) // They wait for their clients.
+	}
+	m.run(time.Second, false, 0)
+	quiet := m.job(Spec{Class: Request, Repo: "quiet/app"}, 1)
+	m.run(10*tick, false, 0)
+	require.True(t, quiet.started)
+}
+
+func TestAClientWhoseJobsPileUpIsToldBusyAndNobodyElseIs(t *testing.T) {
+	m := newModel(Options{Cores: 1})
+	bot := Spec{Class: Request, Repo: "ci/app", Subject: "bot", MayRefuse: true}
+	for range 100 {
+		require.False(t, m.isStanding(bot), "a burst is served whole")
+		m.job(bot, 1)
+	}
+	m.classes[Request].jobs[0].arrived = time.Now().Add(-time.Minute)
+	require.ErrorIs(t, m.Run(t.Context(), bot, nil), admission.ErrBusy)
+	ada := bot
+	ada.Subject = "ada"
+	require.False(t, m.isStanding(ada))
 }

@@ -60,6 +60,8 @@ func (s *Server) serveChannel(ctx context.Context, client *ssh.ServerConn, c *ss
 	c.exit(cmd.run(ctx, line))
 	if cmd.served {
 		c.drain(closeInputTime)
+	} else {
+		c.drain(0) // Input that nobody reads would hold back the socket, and with it the client's close.
 	}
 	// Only the client's own close shows that it has all of the answer. Once the socket is closed, its next packet has the kernel drop the rest.
 	c.channel.Close()

@@ -122,7 +122,12 @@ func (ch meteredChannel) Read(p []byte) (int, error) {
 	c := ch.conn
 	c.update(func() { c.reading++ })
 	n, err := ch.Channel.Read(p)
-	c.update(func() { c.reading, c.unread = c.reading-1, c.unread-int64(n+n/framingPer) })
+	c.update(func() {
+		c.reading, c.unread = c.reading-1, c.unread-int64(n+n/framingPer)
+		if err != nil && c.channels == 1 { // The input has ended, so the rest was framing.
+			c.unread = 0
+		}
+	})
 	return n, err
 }
 

@@ -12,6 +12,9 @@ import (
 // Checkout is a fetch of no history by a reader who has nothing: one commit without its parents, or files and folders by name.
 // Those are the fetches of a CI job's shallow, sparse or blobless clone. Each is much like the last, so it is made from a Pool.
 type Checkout struct {
+	// Tenant is whose share of the processors makes it.
+	Tenant string
+
 	source *pack.Source
 	rest   *pb.Fetch
 	tags   Tags

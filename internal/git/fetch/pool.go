@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"quorate/internal/git"
@@ -26,6 +28,8 @@ type Pool struct {
 	file           PoolFile
 	maxMemoryBytes int64
 	memoryBytes    atomic.Int64
+	// user is the tenant of the checkout that has the turn, or had it last.
+	user atomic.Value
 
 	// turn has an item while one checkout uses the fields below. It is no mutex, so that a job can stop waiting when its asker leaves.
 	turn    chan struct{}
@@ -90,12 +94,10 @@ func (p *Pool) MemoryBytes() int64 { return p.memoryBytes.Load() }
 
 // Plan adds to the pool what it lacks of a checkout. It calls adding before the pool learns anything from the checkout's repository.
 func (p *Pool) Plan(ctx context.Context, c *Checkout, adding func()) (*Plan, error) {
-	select {
-	case p.turn <- struct{}{}:
-		defer func() { <-p.turn }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if err := p.awaitTurn(ctx, c.Tenant); err != nil {
+		return nil, err
 	}
+	defer func() { <-p.turn }()
 	w := &planner{Pool: p, Checkout: c, adding: adding}
 	err := w.chooseRoots(0)
 	if err == nil && IncludesTags(c.rest) {
@@ -108,6 +110,29 @@ func (p *Pool) Plan(ctx context.Context, c *Checkout, adding func()) (*Plan, err
 		return nil, err
 	}
 	return w.plan()
+}
+
+// ErrPoolTaken says that another tenant's checkout is using the pool.
+var ErrPoolTaken = errors.New("another tenant is using the pool")
+
+// othersPatience is how long a checkout waits for another tenant's. The scheduler may keep that one paused for seconds,
+// if its tenant is busy. A tenant's own checkouts wait for each other, as each then finds most of its objects in the pool.
+const othersPatience = 250 * time.Millisecond
+
+func (p *Pool) awaitTurn(ctx context.Context, tenant string) error {
+	for {
+		select {
+		case p.turn <- struct{}{}:
+			p.user.Store(tenant)
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(othersPatience):
+			if p.user.Load() != tenant {
+				return ErrPoolTaken
+			}
+		}
+	}
 }
 
 // planner makes one Plan, in the pool's turn.

@@ -2,6 +2,7 @@ package fetch_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,7 +11,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -222,4 +225,22 @@ func TestCheckoutsShareAPoolAtOnce(t *testing.T) {
 		client.Receive(packs[i].Bytes(), true)
 		require.ElementsMatch(t, listed(server, commit.String()), strings.Fields(client.Git("cat-file", "--batch-all-objects", "--batch-check=%(objectname)")))
 	}
+}
+
+func TestACheckoutDoesNotWaitOutAnotherTenants(t *testing.T) {
+	server := gittest.New(t, git.SHA1)
+	commit := server.Commit("one", "file", "text")
+	store, pool := server.Store("main"), newPool(t, 1<<20)
+	plan := func(tenant string, adding func()) error {
+		checkout, err := fetch.CheckoutOf(&store.Source, shallowClone(commit), nil)
+		require.NoError(t, err)
+		checkout.Tenant = tenant
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		_, err = pool.Plan(ctx, checkout, adding)
+		return err
+	}
+	paused := sync.OnceFunc(func() { require.ErrorIs(t, plan("quiet/", func() {}), fetch.ErrPoolTaken) })
+	require.NoError(t, plan("busy/", paused))
+	require.NoError(t, plan("quiet/", func() {}))
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/base/panics"
 	"quorate/internal/git/stock"
 	"quorate/internal/services/streams"
 	"quorate/internal/store"
@@ -80,4 +81,15 @@ func TestAReadThatFailsOnReplicasWhichAnswerIsNotNoQuorum(t *testing.T) {
 			require.ErrorIs(t, err, want.err)
 		})
 	}
+}
+
+func TestAPanicInAReadEndsNoNode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	for _, service := range c.services {
+		service.Answer = func(context.Context, *store.View, []byte, io.Writer) error { panic("a bug") }
+	}
+	_, err := c.client.Compute(t.Context(), Question{From: c.source("a", "b", "c"), Generation: 1}, c.spool(nodetest.Unlimited))
+	require.ErrorContains(t, err, panics.ErrRecovered.Error())
+	require.Eventually(t, func() bool { return c.client.receiving.Used() == 0 }, time.Minute, time.Millisecond)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"quorate/internal/base/jobs"
+	"quorate/internal/base/tenant"
 	"quorate/internal/git"
 	"quorate/internal/git/fetch"
 	"quorate/internal/protocol"
@@ -123,12 +124,15 @@ func (ps *pools) write(ctx context.Context, out *spool.Writer, p *pool, repo str
 		return errUnpooled
 	}
 	wasEmpty := p.MemoryBytes() == 0
+	checkout.Tenant = tenant.Of(repo).Name
 	plan, err := p.Plan(ctx, checkout, func() {
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
 		p.givers[repo] = true
 	})
-	if err == nil {
+	if errors.Is(err, fetch.ErrPoolTaken) {
+		return errUnpooled
+	} else if err == nil {
 		out.KeepFor = keepCheckoutsFor
 		reusedEntries.Add(float64(max(plan.Objects()-plan.Encoded, 0)))
 		encodedEntries.Add(float64(plan.Encoded))
