@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -35,7 +36,8 @@ func TestALandingThatTheAPISubmitsAgainIsCheckedAgainAndLandsOnce(t *testing.T) 
 		if calls.Add(1) == 1 {
 			_, err := work.Try(nil, "push", "origin", ":topic/first")
 			assert.NoError(t, err)
-			assert.Zero(t, c.Try("repo", "erase", "app", work.Git("rev-parse", "HEAD~"), "--yes").Code)
+			// To erase it would keep it from coming again. Erasing anything else also waits until it has been pruned.
+			assert.Zero(t, c.Try("repo", "erase", "app", strings.Repeat("1", len(head)), "--yes").Code)
 		}
 	}))
 	defer hook.Close()

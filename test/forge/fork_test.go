@@ -190,7 +190,7 @@ func TestAForkGivesAwayNothingThatOnlyItsParentHas(t *testing.T) {
 		tryAll(l)
 	}
 	// A repack links the fork to all that the parent has now.
-	require.Contains(t, c.Try("repo", "erase", "app~a", later.blob, "--yes").Stdout, "related repository")
+	require.Contains(t, c.Try("repo", "erase", "app~a", hidden.blob, "--yes").Stdout, "related repository")
 	tryAll(later)
 
 	// Whoever has such a commit may still push it.

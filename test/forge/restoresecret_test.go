@@ -67,7 +67,8 @@ func TestARestoreKeepsAWebhookThatTheClusterGotMeanwhile(t *testing.T) {
 	set(types.Webhook{})
 	newer := types.Webhook{URL: receiver.URL + "/new", Secret: hookSecret + "-new"}
 	l.runThrough(func(_ http.ResponseWriter, r *http.Request) bool {
-		if r.Method == http.MethodPatch {
+		// A change before each write with a version would overtake them all. The restore has read that the webhook is off by now.
+		if r.Method == http.MethodPatch && r.Header.Get(types.VersionHeader) == types.AskVersion {
 			set(newer)
 		}
 		return false

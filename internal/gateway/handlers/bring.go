@@ -31,9 +31,7 @@ func (s *Server) writeFrom(c *call, from string, push *pb.Push) (types.Written, 
 	if len(push.Updates) > maxBroughtRefs {
 		return types.Written{}, invalid("a request with from has at most %d updates", maxBroughtRefs)
 	}
-	if push.Key != "" {
-		push.ComputedFrom = hashOfBringing(from, push.Updates)
-	}
+	push.ComputedFrom = hashOfBringing(from, push.Updates)
 	source, err := s.asReaderOf(c, "from", from)
 	if err != nil { // The source may have been transferred since the key's first use.
 		answer, err := s.refuse(c, push, err)

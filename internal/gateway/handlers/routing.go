@@ -47,9 +47,6 @@ func (s *Server) follow(c *call, address string, r route) error {
 	if r.scope == auth.Admin && !c.token.Allows(auth.Everything, auth.Admin) { // Some of these touch a stage or a node before any state.
 		guess = guess.Outdated()
 	}
-	if c.Header.Get(types.VersionHeader) != "" { // A version is told without a state, so nothing would show that the guess is an alias.
-		guess = guess.Outdated()
-	}
 	found, hidden, err := s.Names.Follow(c.asker(), guess, r.scope)
 	// A repository that is too damaged to be read can still be purged. Its replicas then check the name.
 	if err != nil && (r.path != repoPath+"/-/purge" || !errors.Is(err, router.ErrNoQuorum) || c.rerouted) {

@@ -88,8 +88,9 @@ func (w *write) mayRenew(answer router.Answer) bool {
 // its earlier send, so it is given only once an entry has overtaken that.
 func (w *write) fence() {
 	webhookFailed := errors.Is(w.answer.Err, gateway.ErrWebhookFailed)
-	unkept := w.unfenced || w.answer.Outcome.GetVerdict() == pb.Verdict_MISSING_OBJECT && w.push.Key == ""
-	if !webhookFailed && !unkept || w.table || w.Rules() < protocol.Level14 {
+	// If the API has made the pack, it makes another, which a fence would overtake. If there is a key, it stores the answer under that.
+	lacksObject := w.answer.Outcome.GetVerdict() == pb.Verdict_MISSING_OBJECT && w.push.Key == "" && w.push.ComputedFrom == nil
+	if !webhookFailed && !lacksObject && !w.unfenced || w.table || w.Rules() < protocol.Level14 {
 		return
 	}
 	refused := w.submission()

@@ -2688,7 +2688,7 @@ type Push struct {
 	Rejected     *Outcome `protobuf:"bytes,21,opt,name=rejected,proto3" json:"rejected,omitempty"`
 	ExpiryQuorum uint32   `protobuf:"varint,22,opt,name=expiry_quorum,json=expiryQuorum,proto3" json:"expiry_quorum,omitempty"`
 	// With a key, the hash of the API's request from which the push was computed. A retry makes
-	// another commit, so this and not the updates shows that it is the same request.
+	// another commit, so this and not the updates shows that it is the same request. Settings and updates with from always have it.
 	ComputedFrom []byte `protobuf:"bytes,70,opt,name=computed_from,json=computedFrom,proto3" json:"computed_from,omitempty"`
 	// What the client gave to git push --push-option.
 	Options []string `protobuf:"bytes,60,rep,name=options,proto3" json:"options,omitempty"`
