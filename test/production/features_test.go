@@ -92,15 +92,15 @@ func (v *visit) commitFile(message string) {
 	v.work.Commit(message, ".gitattributes", "*.psd filter=lfs -text\n", "cover.psd", v.file)
 }
 
-// requireServed has a new client check a branch out, with its file.
-func (v *visit) requireServed(remote, branch string) {
+// requireServed has a new client check main out, with its file.
+func (v *visit) requireServed(remote string) {
 	v.t.Helper()
 	reader := v.newClient()
 	reader.Git("remote", "add", "origin", remote)
-	reader.Git("pull", "--depth=1", "origin", branch)
+	reader.Git("pull", "--depth=1", "origin", "main")
 	file, err := os.ReadFile(filepath.Join(reader.Dir, "cover.psd"))
 	require.NoError(v.t, err)
-	require.Equal(v.t, harness.LFSID(v.file), harness.LFSID(string(file)), "the file of %s", branch)
+	require.Equal(v.t, harness.LFSID(v.file), harness.LFSID(string(file)))
 }
 
 func (v *visit) pushAndClone() {
@@ -109,8 +109,8 @@ func (v *visit) pushAndClone() {
 		said, applied := harness.PushAloud(v.work, way.remote, "main")
 		require.True(v.t, applied, said)
 		require.Equal(v.t, way.pusher+" pushed to acme/app\n", said)
-		v.requireServed(v.remote(v.repo), "main")
-		v.requireServed(v.sshRemote(v.repo), "main")
+		v.requireServed(v.remote(v.repo))
+		v.requireServed(v.sshRemote(v.repo))
 
 		v.work.Commit("forbidden")
 		said, applied = harness.PushAloud(v.work, way.remote, "main")
@@ -157,12 +157,12 @@ func (v *visit) browseAndCommit() {
 func (v *visit) pullRequest() {
 	const fork = "acme/app~fix"
 	v.as(v.token, "repo", "fork", v.repo, fork).OK(v.t)
-	v.requireServed(v.remote(fork), "main")
+	v.requireServed(v.remote(fork))
 	v.commitFile("in the fork")
 	v.work.Git("push", v.remote(fork), "main")
 	update := map[string]string{"ref": "refs/heads/main", "old": v.work.ID("main^").String(), "new": v.work.ID("main").String()}
 	v.api(v.token, "repos/"+v.repo+"/-/refs", map[string]any{"from": fork, "updates": []any{update}})
-	v.requireServed(v.remote(v.repo), "main")
+	v.requireServed(v.remote(v.repo))
 }
 
 func (v *visit) transfer() {
@@ -176,7 +176,7 @@ func (v *visit) transfer() {
 	said, applied := harness.PushAloud(v.work, "origin", "main")
 	require.True(v.t, applied, said)
 	require.Equal(v.t, "newco pushed to newco/app\n", said)
-	v.requireServed(v.sshRemote(old), "main")
+	v.requireServed(v.sshRemote(old))
 	require.Equal(v.t, "written", v.api(v.token, "repos/"+old+"/-/raw?rev=main&path=note", nil))
 	v.work.Git("remote", "set-url", "origin", v.remote(v.repo))
 }
@@ -185,7 +185,7 @@ func (v *visit) backUpAndRestore(bucket string) {
 	v.as(v.Token, "backup", bucket).OK(v.t)
 	v.as(v.Token, "repo", "purge", v.repo, "--yes").OK(v.t)
 	v.as(v.Token, "restore", bucket, v.repo, "--force").OK(v.t)
-	v.requireServed(v.remote(v.repo), "main")
+	v.requireServed(v.remote(v.repo))
 	require.Contains(v.t, v.work.Git("lfs", "locks"), "cover.psd")
 }
 
@@ -195,7 +195,7 @@ func (v *visit) importFromItself() {
 	mirror.Git("pull", "origin", "main")
 	mirror.Git("lfs", "fetch", "--all", "origin")
 	v.as(v.Token, "import", "newco/copy", filepath.Join(mirror.Dir, ".git")).OK(v.t)
-	v.requireServed(v.remote("newco/copy"), "main")
+	v.requireServed(v.remote("newco/copy"))
 }
 
 // stopAGateway requires that no push fails while the first gateway stops, or after it has gone.
@@ -208,7 +208,7 @@ func (v *visit) stopAGateway() {
 			after++
 		}
 	}
-	v.requireServed(v.remote(v.repo), "main")
+	v.requireServed(v.remote(v.repo))
 }
 
 // hasEnded is for a child that nobody has waited for yet.
