@@ -104,7 +104,7 @@ func (f folder) folderNamed(name string, hints catalog, everything func() ([]sav
 		switch m, err := f.latest(stored); {
 		case errors.Is(err, errNoFolder):
 		case err != nil: // Its own job names the failure, or finds that it has another name.
-			return stored, nil
+			return stored, nil //nolint:nilerr // See above.
 		case presentName(m.Summary) == name && m.Deleted.IsZero():
 			candidates = append(candidates, savedChain{m, manifestName})
 		}
