@@ -29,6 +29,7 @@ func (g *parts) startLFS(ctx context.Context, rest *handlers.Server) {
 
 // joinLFS comes before the gateway describes itself.
 func (g *parts) joinLFS(control *clustermap.Client, own *region.Region) {
+	g.lfs.Tables.Board = control
 	g.lfs.Store.Join(lfs.Membership{
 		Control: control, Cluster: fmt.Sprintf("%016x", control.View().Cluster().GetId()), Gateway: g.Config.Name, State: g.Config.State,
 		SendsElsewhere: g.Config.LFSURL != "", Leads: own.Leads, HasFiles: g.lfs.HasFiles,

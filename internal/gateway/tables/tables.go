@@ -41,7 +41,10 @@ type Repos interface {
 // Tables is the tables of all repositories. It is safe for concurrent use.
 type Tables struct {
 	Repos Repos
+	// Board, unless nil, lets gateways take turns.
+	Board Board
 
+	slots   [turnSlots]slot
 	mu      sync.Mutex
 	writers map[Table]*writer
 }

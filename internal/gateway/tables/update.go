@@ -122,12 +122,20 @@ func (ts *Tables) take(w *writer) (batch []*update) {
 
 // commit applies a batch. It goes on if the caller's own client leaves, as other clients are waiting for it.
 func (ts *Tables) commit(ctx context.Context, t Table, batch []*update) error {
+	ts.giveTurn(t)
+	defer ts.noteWrite(t)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeTime)
 	defer cancel()
+	askAt, endTurn := time.Now().Add(turnGap), func() {}
+	defer func() { endTurn() }()
 	for pause := time.Millisecond; ; pause = min(2*pause, longestPause) {
 		err := ts.attempt(ctx, t, batch)
 		if deadline, _ := ctx.Deadline(); !errors.Is(err, errContended) || time.Until(deadline) < writeTime/2 {
 			return err
+		}
+		if time.Now().After(askAt) { // A turn may end before this has won.
+			endTurn()
+			askAt, endTurn = time.Now().Add(turnTime), ts.askForTurn(t)
 		}
 		time.Sleep(rand.N(pause))
 	}
