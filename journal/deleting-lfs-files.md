@@ -40,6 +40,8 @@ Listing the pointers in the clone would not have finished a run that died after 
 
 ## Still in the way
 
+This was so in 0.8.0. [Proof for deleting an LFS file](proof-for-deleting-lfs-files.md) has what proved wrong here, and [six faults](bugs/tenants-known-lfs-limits.md) what was mended.
+
 - A restore brings back the dropped files that its backup has, and they count until the next prune.
 - A second run of an import looks for files only if the repository has some, or its top `.gitattributes` names LFS, or new commits do. If the first was killed before its first file and only a subfolder uses LFS, the second misses them.
 - A family with spare files costs four listings of its forks a day, and each asks every node. That was not measured in a fleet.
