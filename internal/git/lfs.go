@@ -39,9 +39,13 @@ func (p LFSPointer) Spellings() (blobs [][]byte) {
 // IsLFSID reports whether text is a file's id.
 var IsLFSID = regexp.MustCompile(`^[0-9a-f]{64}$`).MatchString
 
-// lfsPointer also takes what Git LFS reads but no longer writes: its earlier names, CRLF, and blank lines.
-var lfsPointer = regexp.MustCompile(`^version (?:https://git-lfs\.github\.com/spec/v1|https://hawser\.github\.com/spec/v1|http://git-media\.io/v/2)` +
-	`[\r\n]+(?:ext-\S+ \S+[\r\n]+)*oid sha256:([0-9a-f]{64})[\r\n]+size ([0-9]+)$`)
+// lfsExtensions are lines that Git LFS takes anywhere before the size.
+const lfsExtensions = `(?:ext-\S+ [^\r\n]+[\r\n]+)*`
+
+// lfsPointer also takes what Git LFS reads but does not write: its earlier names, CRLF, blank lines, and a size with a sign.
+var lfsPointer = regexp.MustCompile(`^` + lfsExtensions +
+	`version (?:https://git-lfs\.github\.com/spec/v1|https://hawser\.github\.com/spec/v1|http://git-media\.io/v/2)[\r\n]+` + lfsExtensions +
+	`oid sha256:([0-9a-f]{64})[\r\n]+` + lfsExtensions + `size \+?([0-9]+)$`)
 
 // ParseLFSPointer returns the pointer that a blob is, if it is one.
 func ParseLFSPointer(blob []byte) (_ LFSPointer, ok bool) {

@@ -144,3 +144,23 @@ func TestOtherClientsLFSIsSentToANamedServer(t *testing.T) {
 	imported := harness.Run(t, []string{"QUORATE_URL=" + f.URLs[0], "QUORATE_TOKEN=" + f.Token}, "import", "team/imported", s.work.Dir)
 	require.Contains(t, imported.OK(t)+imported.Stderr, "its files of Git LFS were not imported")
 }
+
+func TestUploadsWaitForMemoryInPlaceOfUsingUpTheirRetries(t *testing.T) {
+	s3test.Start(t)
+	c := harness.Start(t, "--gateways=1", "--lfs-store=s3://"+s3test.Plain+"/lfs")
+	file := filepath.Join(c.Dir, "config", "gateway1", "config.toml")
+	settings, err := os.ReadFile(file)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(file, append([]byte("memory_bytes = '256MiB'\n"), settings...), 0o600))
+	c.Kill("gateway1")
+	c.Up()
+	c.NewRepo("app")
+	lfs := c.LFS(c.Token, 0, "app")
+	lfs.Upload("first")
+	var uploads sync.WaitGroup
+	for i := range byte(8) {
+		contents := noise(i, 9<<20)
+		uploads.Go(func() { lfs.Upload(contents) })
+	}
+	uploads.Wait()
+}

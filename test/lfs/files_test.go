@@ -174,3 +174,22 @@ func TestUploadsThroughBothGatewaysOutliveTheCoordinator(t *testing.T) {
 	}
 	require.Len(t, storedFiles(t, c), clients/2*each)
 }
+
+func TestAClientThatRepeatsItsExtraHeadersIsNotGivenASecondAuthorization(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	c.NewRepo("app")
+	lfs, id := c.LFS(c.Token, 0, "app"), harness.LFSID("file")
+	lfs.Upload("file")
+	batch := `{"operation": "download", "objects": [{"oid": "` + id + `", "size": 4}]}`
+	lfs.Call("POST objects/batch", batch, "User-Agent", "git-lfs/3.8.1 (GitHub)").Is(http.StatusOK, `"Authorization"`)
+	answer := lfs.Call("POST objects/batch", batch, "User-Agent", "git-lfs/3.3.0 (GitHub)").Is(http.StatusOK, `"Quorate-Authorization"`)
+	require.NotContains(t, answer.Body, `"Authorization"`)
+
+	download := func() harness.Answer {
+		return c.LFS("", 1, "app").Call("GET objects/"+id, "", "Authorization", "", "Quorate-Authorization", "Bearer "+c.Token)
+	}
+	download().Is(http.StatusOK, "file")
+	c.Quorate("repo", "settings", "app", "--lfs-url", "https://lfs.example.com/app")
+	download().Is(http.StatusConflict)
+}

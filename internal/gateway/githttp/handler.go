@@ -99,6 +99,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		token, repo, denied = h.Access.Admit(r, repo, gateway.ScopeOf(route.service))
 	case ofLFS:
 		c.name = gateway.RepoOf(path)
+		lfs.TakeLogin(r.Header)
 		token, repo, denied = h.Access.AdmitLFS(r, c.name, auth.Read)
 	default:
 		token, denied = h.Access.Authenticate(r)

@@ -49,6 +49,8 @@ func (h *Handler) serveLFS(ctx context.Context, c *httpConn, token *auth.Token, 
 	case s.Transfer && server != "":
 		err = gateway.ErrNoLFS
 	case err != nil:
+	case server != "" && r.Header.Get(lfs.LoginHeader) != "": // The client would show its token there. It starts again with a batch.
+		err = &lfs.Refusal{Status: http.StatusConflict, Message: "this repository's files have just moved to another server, so try again"}
 	case server != "":
 		w.Header().Set("Location", server+(&url.URL{Path: "/" + call, RawQuery: r.URL.RawQuery}).String())
 		w.WriteHeader(http.StatusTemporaryRedirect)

@@ -180,9 +180,5 @@ func (c *Call) action(id string) Action {
 	if !c.token.Expires.IsZero() {
 		life = min(life, time.Until(c.token.Expires))
 	}
-	action := Action{Href: c.Base.String() + "/objects/" + id, ExpiresIn: max(1, int(life.Seconds()))}
-	if credentials := c.Request.Header.Get("Authorization"); credentials != "" {
-		action.Header = map[string]string{"Authorization": credentials}
-	}
-	return action
+	return Action{Href: c.Base.String() + "/objects/" + id, Header: c.login(), ExpiresIn: max(1, int(life.Seconds()))}
 }

@@ -130,6 +130,7 @@ func (s *Service) Serve(c *Call) error {
 	case c.Request.Method == http.MethodPost && c.Path == types.LFSEraseCall && c.Transfer:
 		return s.erase(c)
 	case call == "POST objects" && rest == "batch":
+		s.chooseLoginHeader(c)
 		return withRequest(s, c, s.batch)
 	case call == "GET objects", call == "HEAD objects":
 		return s.here(c, auth.Read, func() error { return s.download(c, rest) })

@@ -7,7 +7,6 @@ package lfs
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"path"
 	"slices"
@@ -27,6 +26,8 @@ type census struct {
 	// known says that the cluster has a record of the family, and alive that some repository of it is not purged.
 	// They are set only if there is a spare file.
 	known, alive bool
+	// unfinished names a repository whose restore has yet to bring its rows, if there is one. Only what an admin has asked for may go then.
+	unfinished string
 	// asked has the digests of the references that were looked through. Forks with the same references need the same files,
 	// unless they have dropped some that only their histories could name.
 	asked map[string]bool
@@ -86,7 +87,7 @@ func (s *Service) strikeNeeded(ctx context.Context, c *census, repo string) erro
 	if err != nil || !c.note(state) || c.asked[string(state.Digest)] {
 		return err
 	} else if state.Meta.Head == protocol.RestoringHead {
-		return fmt.Errorf("the restore of %s has not finished", repo)
+		c.unfinished = repo
 	}
 	t := tables.Table{Repo: repo, Generation: state.Meta.Generation, Ref: protocol.LFSFilesRef, Deleted: true}
 	var dropped []file

@@ -13,6 +13,7 @@ package lfs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -109,7 +110,7 @@ func familiesIn(ctx context.Context, store bucket.Files) (families []string, _ e
 func (s *Service) sweep(ctx context.Context, store bucket.Files, family string) error {
 	folder := protocol.LFSFolder(family)
 	key := ledgerKey(s.Store.Cluster, folder)
-	found, err := s.takeCensus(ctx, store, family)
+	found, err := s.takeFullCensus(ctx, store, family)
 	if err != nil {
 		return err
 	}
@@ -133,7 +134,7 @@ func (s *Service) sweep(ctx context.Context, store bucket.Files, family string) 
 		return err
 	}
 	_, err = s.Store.deleteProven(ctx, store, family, due, func(due []string) (map[string]int64, error) {
-		found, err := s.takeCensus(ctx, store, family)
+		found, err := s.takeFullCensus(ctx, store, family)
 		if err != nil || !found.known {
 			return nil, err
 		}
@@ -141,6 +142,15 @@ func (s *Service) sweep(ctx context.Context, store bucket.Files, family string) 
 		return found.sizesOf(due), err
 	})
 	return err
+}
+
+// takeFullCensus fails if the family may yet get rows.
+func (s *Service) takeFullCensus(ctx context.Context, store bucket.Files, family string) (*census, error) {
+	found, err := s.takeCensus(ctx, store, family)
+	if err == nil && found.unfinished != "" && len(found.spare) > 0 {
+		err = fmt.Errorf("the restore of %s has not finished", found.unfinished)
+	}
+	return found, err
 }
 
 // takeBack has the dropped files that a pointer names count again. They are kept whether or not that succeeds.

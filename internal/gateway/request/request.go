@@ -246,3 +246,6 @@ func (t Timer) Span() trace.SpanContext {
 	}
 	return t.span.SpanContext()
 }
+
+// PassedOn reports whether a follower has passed the request on.
+func (r *Request) PassedOn() bool { return r.passedOn }
