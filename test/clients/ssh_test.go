@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -96,6 +97,17 @@ func TestAPersonMayBeSlowerOverAPassphraseThanAMachineOverItsGreeting(t *testing
 	})
 }
 
+func TestAPushOverSSHOutlastsAHookThatTakesLongerThanTheIdleTime(t *testing.T) {
+	t.Parallel()
+	f := newForge(t)
+	f.setLimits(t, func(l *config.Limits) { l.IdleTime.Duration = 10 * time.Second })
+	s := f.stage(t, way{ssh: true})
+	hooks := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(hooks, "pre-push"), []byte("#!/bin/sh\nsleep 12\n"), 0o700)) // As when Git LFS uploads.
+	s.commit(s.work, 1)
+	s.work.Git("-c", "core.hooksPath="+hooks, "push", "origin", "main")
+}
+
 func TestTheLimitThatEndsAnSSHConnectionIsNamed(t *testing.T) {
 	t.Parallel()
 	f := newForge(t)
@@ -105,11 +117,14 @@ func TestTheLimitThatEndsAnSSHConnectionIsNamed(t *testing.T) {
 	require.NoError(t, err)
 	session, err := client.NewSession()
 	require.NoError(t, err)
-	_, err = session.StdinPipe()
-	require.NoError(t, err)
-	said, err := session.CombinedOutput("git-receive-pack '" + s.name + "'")
-	require.Error(t, err)
-	require.Contains(t, string(said), "limits.idle_time")
+	unfinished, sender := io.Pipe()
+	defer sender.Close()
+	session.Stdin = io.MultiReader(strings.NewReader("00"), unfinished)
+	var said bytes.Buffer
+	session.Stderr = &said
+	go func() { _, _ = client.Wait(), sender.Close() }()
+	require.Error(t, session.Run("git-receive-pack '"+s.name+"'"))
+	require.Contains(t, said.String(), "limits.idle_time")
 
 	_, err = f.dial(t, pausing(20*time.Second))
 	require.Error(t, err)

@@ -31,7 +31,8 @@ type job struct {
 	// paused is the sum of the pauses that have ended. The present one began at pausedAt.
 	paused   time.Duration
 	pausedAt time.Time
-	held     []*Mutex
+	// held has the number of waiters for each lock or permit that it holds.
+	held []*atomic.Int32
 }
 
 // worker is the job's thread, or one of its child processes.
@@ -166,12 +167,30 @@ func (j *job) watch(pid int, c clock) (ended func(total time.Duration)) {
 	}
 }
 
+// hold notes that the job has taken a lock or a permit. J may be nil, as for release.
+func (j *job) hold(waiters *atomic.Int32) {
+	if j != nil {
+		j.scheduler.mu.Lock()
+		defer j.scheduler.mu.Unlock()
+		j.held = append(j.held, waiters)
+	}
+}
+
+func (j *job) release(waiters *atomic.Int32) {
+	if j != nil {
+		j.scheduler.mu.Lock()
+		defer j.scheduler.mu.Unlock()
+		at := slices.Index(j.held, waiters)
+		j.held = slices.Delete(j.held, at, at+1)
+	}
+}
+
 // The methods below need the scheduler's lock.
 
 func (j *job) running() bool { return j.resumed.Load() == nil }
 
 func (j *job) mustRun() bool {
-	return j.started && slices.ContainsFunc(j.held, func(m *Mutex) bool { return m.waiters.Load() > 0 })
+	return j.started && slices.ContainsFunc(j.held, func(waiters *atomic.Int32) bool { return waiters.Load() > 0 })
 }
 
 func (j *job) pause(now time.Time) {

@@ -358,3 +358,18 @@ func TestAClientWhoseJobsPileUpIsToldBusyAndNobodyElseIs(t *testing.T) {
 	ada.Subject = "ada"
 	require.False(t, m.isStanding(ada))
 }
+
+func TestTheHolderOfAPermitIsNotPausedWhileAnybodyWaitsForOne(t *testing.T) {
+	m := newModel(Options{Cores: 8})
+	holder, permits := m.job(Spec{Class: Maintenance}, 1), NewPermits(1)
+	inJob := context.WithValue(t.Context(), jobKey{}, holder)
+	require.NoError(t, permits.Acquire(inJob))
+	require.InDelta(t, 0.25, m.run(10*time.Second, true, time.Second, holder)[0], 0.05)
+	taken := make(chan error)
+	go func() { taken <- permits.Acquire(t.Context()) }()
+	require.Eventually(t, func() bool { return permits.waiters.Load() == 1 }, patience, time.Millisecond)
+	require.InDelta(t, 1, m.run(10*time.Second, true, time.Second, holder)[0], 0.05)
+	permits.Release(inJob)
+	require.NoError(t, <-taken)
+	require.Empty(t, holder.held)
+}

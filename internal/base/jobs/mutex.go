@@ -2,7 +2,6 @@ package jobs
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -22,11 +21,8 @@ func (m *Mutex) Lock(ctx context.Context) {
 	m.waiters.Add(1)
 	loop.Lock(&m.mu)
 	m.waiters.Add(-1)
-	if j := jobOf(ctx); j != nil {
-		j.scheduler.mu.Lock()
-		defer j.scheduler.mu.Unlock()
-		m.holder, j.held = j, append(j.held, m)
-	}
+	m.holder = jobOf(ctx)
+	m.holder.hold(&m.waiters)
 }
 
 // TryLock takes the lock if it is free. The caller must not call Yield until it unlocks.
@@ -34,10 +30,7 @@ func (m *Mutex) TryLock() bool { return m.mu.TryLock() }
 
 // Unlock frees the lock.
 func (m *Mutex) Unlock() {
-	if j := m.holder; j != nil {
-		j.scheduler.mu.Lock()
-		m.holder, j.held = nil, slices.DeleteFunc(j.held, func(other *Mutex) bool { return other == m })
-		j.scheduler.mu.Unlock()
-	}
+	m.holder.release(&m.waiters)
+	m.holder = nil
 	m.mu.Unlock()
 }

@@ -10,11 +10,12 @@
 //	job.go        what a job's own code calls
 //	transfer.go   a gateway's sending of long answers
 //	mutex.go      a lock whose holder is not paused while others wait
+//	permits.go    the same for a semaphore
 //
 // Invariants:
 //   - Jobs may use all the cores, unless pushes are arriving and short work has to wait for a processor. Requests then get there gradually.
 //   - Each class has a floor of processor time, and may start one job beyond its memory and disk space. So every job ends.
-//   - A job is never paused while it holds a Mutex for which anybody waits.
+//   - A job is never paused while it holds a Mutex or one of Permits for which anybody waits.
 package jobs
 
 import (

@@ -114,6 +114,8 @@ func (c *command) step(ctx context.Context, operation request.Operation, serve f
 	var err error
 	if operation == request.Fetch { // The end of the input is no request, and to refuse it would fail a clone that has its pack.
 		err = c.awaitRequest()
+	} else if operation == request.Push {
+		err = c.awaitPush()
 	}
 	if err == nil {
 		err = c.Reauthorize(s)

@@ -1,6 +1,7 @@
 package gitssh
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,11 +11,18 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
+	"quorate/internal/base/wake"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/refs"
 	"quorate/internal/gateway/request"
 	"quorate/internal/git/wire"
 	"quorate/internal/protocol"
+)
+
+const (
+	// keepAliveGap keeps a load balancer from taking the connection of a push that has yet to begin for idle.
+	keepAliveGap = 30 * time.Second
+	anyTime      = 365 * 24 * time.Hour
 )
 
 // sshConn is one channel.
@@ -87,13 +95,35 @@ func (c *sshConn) awaitRequest() error {
 	return err
 }
 
+// awaitPush returns once the client has sent the first byte of its push, or has ended its input. Git runs its pre-push hook after
+// the advertisement, and that may upload LFS files for long, to any gateway. So only the request's deadline limits this wait.
+func (c *sshConn) awaitPush() error {
+	waiting, stop := context.WithCancel(context.Background())
+	defer stop()
+	go func() {
+		for wake.After(waiting, keepAliveGap) == nil {
+			_, _ = c.channel.SendRequest("keepalive@openssh.com", false, nil) // The read notices a failure.
+		}
+	}()
+	first := make([]byte, 1)
+	n, err := c.read(first, func(record *request.Request, _ time.Duration) time.Duration { return record.ReadTime(anyTime) })
+	if c.ahead = first[:n]; errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
 func (c *sshConn) Read(p []byte) (int, error) {
 	if len(c.ahead) > 0 {
 		n := copy(p, c.ahead)
 		c.ahead = c.ahead[n:]
 		return n, nil
 	}
-	record, timer := c.record.Load(), c.watch(reading)
+	return c.read(p, reading)
+}
+
+func (c *sshConn) read(p []byte, allowed func(*request.Request, time.Duration) time.Duration) (int, error) {
+	record, timer := c.record.Load(), c.watch(allowed)
 	n, err := c.channel.Read(p)
 	if !timer.Stop() {
 		return n, gateway.SlowError(record, c.idle)

@@ -2,6 +2,7 @@ package push
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"quorate/internal/consensus/policy"
@@ -45,7 +46,37 @@ func (svc *Service) overLimit(push *pb.Push) *pb.Outcome {
 			return reject(pb.Verdict_INVALID, u.Ref, reason.Error())
 		}
 	}
+	if hasCostlyFolders(push.Updates, int64(svc.limits.MaxUpdateBytes)) {
+		reason := gateway.OverLimit("the length of all the folders in this push's names is", "max_update_bytes", int64(svc.limits.MaxUpdateBytes))
+		return reject(pb.Verdict_INVALID, "", reason.Error())
+	}
 	return nil
+}
+
+// hasCostlyFolders reports whether the different folders of the names are longer together than maxBytes. Nodes look up each
+// folder as they do a name, and cannot stop halfway. One name of 3 KB may have 1,500, and 4,000 such names kept nodes busy for minutes.
+func hasCostlyFolders(updates []*pb.Update, maxBytes int64) bool {
+	const bytesPerFolder = 32 // A lookup costs more than a short name's length says.
+	var most int64
+	for _, u := range updates {
+		most += int64(strings.Count(u.Ref, "/") * (len(u.Ref) + bytesPerFolder))
+	}
+	if most <= maxBytes || len(updates) == 1 {
+		return false
+	}
+	seen := map[string]bool{}
+	for _, u := range updates {
+		for folder := range protocol.Folders(u.Ref) {
+			if seen[folder] {
+				continue
+			}
+			seen[folder] = true
+			if maxBytes -= int64(len(folder) + bytesPerFolder); maxBytes < 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checkNames also turns a push to a landing's name into a landing, and passes on a rejection that the API has found.

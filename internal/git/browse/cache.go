@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"quorate/internal/base/cache"
 	"quorate/internal/base/jobs"
 	"quorate/internal/git"
@@ -35,7 +33,7 @@ type Cache struct {
 	lastCommits *cache.Cache[folderAt, []git.ID]
 	mailmaps    *cache.Cache[git.ID, mailmap.Map]
 	// holding and loading are the permits for questions that take much memory.
-	holding, loading *semaphore.Weighted
+	holding, loading *jobs.Permits
 	// oversized is the last index that was larger than all of indexBytes. Keeping one
 	// takes less memory than having each of a busy repository's requests load its own.
 	oversized  atomic.Pointer[index]
@@ -54,8 +52,8 @@ func NewCache(bytes int64) *Cache {
 	indexBytes := bytes - bytes/lastCommitsShare - bytes/mailmapsShare
 	return &Cache{
 		indexBytes: indexBytes,
-		holding:    semaphore.NewWeighted(max(1, bytes/bytesPerPermit)),
-		loading:    semaphore.NewWeighted(max(2, 2*bytes/bytesPerPermit)),
+		holding:    jobs.NewPermits(max(1, bytes/bytesPerPermit)),
+		loading:    jobs.NewPermits(max(2, 2*bytes/bytesPerPermit)),
 		mailmaps: cache.New(cache.Options[git.ID, mailmap.Map]{
 			Bytes: bytes / mailmapsShare,
 			Size:  func(_ git.ID, m mailmap.Map) int64 { return m.MemoryBytes() },

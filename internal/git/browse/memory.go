@@ -34,7 +34,7 @@ func (r *reader) hold(bytes int) error {
 	case total > MaxHeldBytes:
 		return overLimit("this would take more than %d MiB of memory: do it with git, in a clone", MaxHeldBytes>>20)
 	case total > ordinaryBytes && !r.hasPermit():
-		if err := r.repo.Cache.holding.Acquire(r.ctx, 1); err != nil {
+		if err := r.repo.Cache.holding.Acquire(r.ctx); err != nil {
 			return err
 		}
 	}
@@ -47,7 +47,7 @@ func (r *reader) drop(bytes int) {
 	had := r.hasPermit()
 	r.held -= bytes
 	if had && !r.hasPermit() {
-		r.repo.Cache.holding.Release(1)
+		r.repo.Cache.holding.Release(r.ctx)
 	}
 }
 
@@ -56,10 +56,10 @@ func (r *reader) loading(read func() error) (err error) {
 	if r.small {
 		return git.ErrLarge
 	}
-	if err := r.repo.Cache.loading.Acquire(r.ctx, 1); err != nil {
+	if err := r.repo.Cache.loading.Acquire(r.ctx); err != nil {
 		return err
 	}
-	defer r.repo.Cache.loading.Release(1)
+	defer r.repo.Cache.loading.Release(r.ctx)
 	defer pack.Guard(debug.SetPanicOnFault(true), &err)
 	return read()
 }

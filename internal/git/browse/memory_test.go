@@ -2,15 +2,18 @@ package browse
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/base/jobs"
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/protocol/pb"
@@ -94,10 +97,16 @@ func TestStacksOfTreesAreRefusedAndFreeTheirPermits(t *testing.T) {
 		}
 	}
 	askers.Wait()
-	require.True(t, s.repo.Cache.holding.TryAcquire(1) && s.repo.Cache.loading.TryAcquire(2))
+	soon, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	all := []*jobs.Permits{s.repo.Cache.holding, s.repo.Cache.loading, s.repo.Cache.loading}
+	for _, permits := range all {
+		require.NoError(t, permits.Acquire(soon), "a permit was not given back")
+	}
+	for _, permits := range all {
+		permits.Release(soon)
+	}
 
-	s.repo.Cache.holding.Release(1)
-	s.repo.Cache.loading.Release(2)
 	q := about(&pb.Browse{Limit: 9, What: &pb.Browse_Tree_{Tree: &pb.Browse_Tree{}}}, "", "heavy")
 	q.Skip = s.ask(q).MoreAfter
 	require.EqualValues(t, 1, q.Skip)
