@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -193,19 +192,20 @@ func TestAnImportFromAURLBringsItsFiles(t *testing.T) {
 	work.Git("push", "--no-verify", source, "main")
 	c.LFS(c.Token, 0, "old").Upload("third")
 	failed := c.Try("import", "new", source)
-	failed.Fails(t, "has not given 1 of them")
+	failed.Fails(t, "has not given 1 of its LFS files")
 	require.NotContains(t, failed.Stdout+failed.Stderr, c.Token)
 	require.True(t, lfs.Has("third"))
 	c.LFS(c.Token, 0, "old").Upload("late")
 	c.Quorate("import", "new", source)
 	require.True(t, lfs.Has("late"), "though no reference has changed")
 
-	// The files of a source that names another server stay there.
+	// The files of a source that names another server stay there, which passes only once an admin has said so.
 	require.NoError(t, os.WriteFile(filepath.Join(work.Dir, ".lfsconfig"), []byte("[lfs]\n\turl = "+c.URLs[0]+"/old.git/info/lfs\n"), 0o600))
 	work.Git("add", ".lfsconfig")
 	work.Commit("elsewhere")
 	work.Git("push", "--no-verify", source, "main")
-	noted := c.Try("import", "elsewhere", source)
-	require.True(t, strings.Contains(noted.OK(t)+noted.Stderr, ".lfsconfig names"), noted)
+	c.Try("import", "elsewhere", source).Fails(t, ".lfsconfig names")
 	require.False(t, c.LFS(c.Token, 0, "elsewhere").Has("first"))
+	c.Quorate("repo", "settings", "elsewhere", "--lfs-url", c.URLs[0]+"/old.git/info/lfs")
+	c.Quorate("import", "elsewhere", source)
 }
