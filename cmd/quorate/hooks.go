@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +12,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"quorate/internal/api/types"
 	"quorate/internal/tools/client"
 	"quorate/internal/tools/hooks"
 )
@@ -27,10 +27,13 @@ type hooksServeCommand struct {
 	Cert        string        `type:"existingfile" and:"tls" placeholder:"FILE" help:"The certificate for HTTPS, in PEM."`
 	Key         string        `type:"existingfile" and:"tls" placeholder:"FILE" help:"Its key."`
 	Timeout     time.Duration `default:"9s" help:"How long a push waits for its scripts. Keep it under the gateways' webhooks.timeout."`
-	PostTimeout time.Duration `default:"5m" help:"How long the scripts may take after a push."`
-	Depth       int           `default:"1000" help:"How many older commits the scripts have of the default branch, and of each pushed reference."`
-	MaxRefs     int           `default:"5000" help:"How many other references the scripts have: all the branches if they fit, then all the tags, then all the rest."`
+	PostTimeout time.Duration `default:"5m" help:"How long each script may take after a push."`
+	Cache       string        `type:"path" placeholder:"FOLDER" help:"Where to keep mirrors of the repositories. The default is a folder in $TMPDIR."`
+	CacheSize   byteSize      `default:"20GiB" placeholder:"SIZE" help:"What the mirrors may take. It should hold the repositories that get pushes."`
 	Parallel    int           `default:"32" help:"How many pushes are checked at once. As many again may run their post-receive scripts."`
+	// Scripts now have all history and all references. These are ignored, so that a command line for 0.8.0 still starts.
+	Depth   int `hidden:""`
+	MaxRefs int `hidden:""`
 }
 
 func (c *hooksServeCommand) Help() string {
@@ -44,8 +47,6 @@ func (c *hooksServeCommand) Run(ctx context.Context) error {
 		return errors.New("set QUORATE_WEBHOOK_SECRET to the secret of the webhooks, or anyone could have the scripts run")
 	case c.Timeout <= 0 || c.PostTimeout <= 0 || c.Parallel <= 0:
 		return errors.New("--timeout, --post-timeout and --parallel must be positive")
-	case min(c.Depth, c.MaxRefs) < 0 || max(c.Depth, c.MaxRefs) > types.MaxExcerptItems:
-		return fmt.Errorf("--depth and --max-refs must be from 0 to %d", types.MaxExcerptItems)
 	}
 	cluster, roots, err := c.trusted()
 	if err != nil {
@@ -61,22 +62,21 @@ func (c *hooksServeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer listener.Close()
-	// Only one server has an address, so whatever is in its folder was left by one that crashed.
-	scratch := filepath.Join(os.TempDir(), fmt.Sprintf("quorate-hooks-%d-%s", os.Getuid(), listener.Addr()))
-	if err := errors.Join(os.RemoveAll(scratch), os.Mkdir(scratch, 0o700)); err != nil {
+	cache, err := filepath.Abs(cmp.Or(c.Cache, filepath.Join(os.TempDir(), fmt.Sprint("quorate-hooks-", os.Getuid()))))
+	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(scratch)
-	scripts, endScripts := context.WithCancel(context.WithoutCancel(ctx))
-	defer endScripts()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	handler, err := hooks.New(scripts, hooks.Options{
-		Folder: c.Folder, Scratch: scratch, Secret: secret, Cluster: client.New(cluster.URLs, cluster.Token, roots), CA: cluster.CA,
-		Depth: c.Depth, MaxRefs: c.MaxRefs, PreTimeout: c.Timeout, PostTimeout: c.PostTimeout, Parallel: c.Parallel, Log: log,
+	handler, err := hooks.New(ctx, hooks.Options{
+		Folder: c.Folder, Cache: cache, CacheBytes: int64(c.CacheSize), Secret: secret, Cluster: client.New(cluster.URLs, cluster.Token, roots),
+		CA: cluster.CA, PreTimeout: c.Timeout, PostTimeout: c.PostTimeout, Parallel: c.Parallel, Log: log,
 	})
 	if err != nil {
 		return err
 	}
+	defer handler.Close()
 	server := &http.Server{Handler: handler, ReadTimeout: 30 * time.Second, IdleTimeout: time.Minute}
 	failed := make(chan error, 1)
 	go func() {
@@ -89,9 +89,9 @@ func (c *hooksServeCommand) Run(ctx context.Context) error {
 	log.Info("serving", "listen", listener.Addr(), "folder", c.Folder)
 	select {
 	case err = <-failed:
+		stop()
 	case <-ctx.Done():
-		err = server.Shutdown(scripts) // A script that is cut short would run again, so those that have begun may finish.
-		handler.Wait()
 	}
-	return err
+	// A script that is cut short would run again, so those that have begun may finish.
+	return errors.Join(err, server.Shutdown(context.WithoutCancel(ctx)))
 }

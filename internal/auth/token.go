@@ -241,7 +241,6 @@ func (a *Access) Issue(parent *Token, grant Grant, ttl time.Duration) (*Issued, 
 	if err := parent.delegate(&grant); err != nil {
 		return nil, err
 	}
-	grant.Issuers = parent.chain()
 	left := parent.Expires.Sub(a.now())
 	switch {
 	case ttl < 0:
@@ -253,6 +252,20 @@ func (a *Access) Issue(parent *Token, grant Grant, ttl time.Duration) (*Issued, 
 	case ttl == 0:
 		ttl = DefaultTTL
 	}
+	return a.issue(parent, grant, ttl)
+}
+
+// IssueReader makes a token that reads one repository as parent does, under its subject, and ends with it at the latest.
+// Any scope may make one, since it can neither write nor make another.
+func (a *Access) IssueReader(parent *Token, repo string, ttl time.Duration) (*Issued, error) {
+	if !parent.Allows(repo, Read) {
+		return nil, fmt.Errorf("%w: this token may not read %s", ErrForbidden, repo)
+	}
+	return a.issue(parent, Grant{Subject: parent.Subject, Repo: repo, Scope: Read}, ttl)
+}
+
+func (a *Access) issue(parent *Token, grant Grant, ttl time.Duration) (*Issued, error) {
+	grant.Issuers = parent.chain()
 	// Tokens count in seconds. Rounding up gives at least the time asked for.
 	expires := a.now().Add(ttl + time.Second - 1)
 	if expires.After(parent.Expires) {

@@ -51,7 +51,7 @@ git for-each-ref --format='%(refname) %(objecttype) %(subject)'
 `
 
 func TestAScriptSeesWhatItWouldUnderGit(t *testing.T) {
-	h := newHost(t, "--depth=2")
+	h := newHost(t)
 	h.Script("pre-receive", report)
 	h.Script("update", `echo "update $*"`)
 	h.Script("post-receive", `sed 's/^/applied: /' >&2; false`)
@@ -84,32 +84,10 @@ func TestAScriptSeesWhatItWouldUnderGit(t *testing.T) {
 	both("-o", "x", "topic")
 	both("-o", "x", "--force", "main~7:refs/heads/topic")
 	both("-o", "x", ":topic")
-	harness.Eventually(t, func() error {
-		if left, _ := filepath.Glob(filepath.Join(h.Scratch, "*", "*")); len(left) > 0 {
-			return fmt.Errorf("the server keeps %s", left)
-		}
-		return nil
-	})
-}
-
-func TestWhatAPushAddsIsExactWithNoOtherReferences(t *testing.T) {
-	h := newHost(t, "--depth=0", "--max-refs=0")
-	work := h.NewRepo("app")
-	work.Commit("first")
-	work.Git("checkout", "--quiet", "-b", "topic")
-	for i := range 5 {
-		work.Commit(fmt.Sprint("topic ", i))
-	}
-	work.Git("push", "origin", "main", "topic", "main:refs/heads/unrelated")
-	work.Git("reset", "--hard", "topic~2")
-	work.Commit("mine")
-	h.Script("pre-receive", `read old new ref; git log --format=%s $new --not --all; git for-each-ref --format='%(refname)'`)
-	said, _ := push(work, "origin", "topic:refs/heads/mine")
-	require.Equal(t, "mine\nrefs/heads/main\nrefs/heads/topic\n", said)
 }
 
 func TestScriptsFindWhatAServersRepositoryHas(t *testing.T) {
-	h := newHost(t, "--max-refs=2")
+	h := newHost(t)
 	work := h.NewRepo("team/app")
 	work.Commit("first", "dir/a", "text")
 	work.Git("push", "origin", "main")
@@ -120,21 +98,6 @@ func TestScriptsFindWhatAServersRepositoryHas(t *testing.T) {
 git -c protocol.allow=never grep -l text $new | cut -d: -f2`)
 	said, _ := push(work, "origin", "main")
 	require.Equal(t, "team/app\nyes\nhelped\ndir/a\n", said)
-
-	// A mirror must not lose the references that the scripts are not given.
-	h.Script("pre-receive", "exit 0")
-	mirror := filepath.Join(h.Notes, "mirror.git")
-	work.Git("init", "--quiet", "--bare", mirror)
-	for _, remote := range []string{"origin", mirror} {
-		work.Git("push", remote, "main", "main:refs/tags/1", "main:refs/tags/2", "main:refs/tags/3")
-	}
-	h.Script("pre-receive", `git push --quiet --mirror "$NOTES/mirror.git"`)
-	said, _ = push(work, "origin", "main:refs/heads/other")
-	require.Contains(t, said, "raise --max-refs")
-	h.Script("pre-receive", `git for-each-ref --format='%(refname)'`)
-	said, _ = push(work, "origin", "main:refs/heads/other")
-	require.Equal(t, "refs/heads/main\n", said, "some of the tags would pass for all")
-	require.Equal(t, "1\n2\n3", work.Git("-C", mirror, "tag"))
 }
 
 func TestAPushAppliesOnlyIfEveryScriptPasses(t *testing.T) {
@@ -170,7 +133,7 @@ func TestAPushAppliesOnlyIfEveryScriptPasses(t *testing.T) {
 	h.Script("pre-receive", `touch "$NOTES/ran"`)
 	body := `{"repository": "team/app", "token": "x", "updates": [{"ref": "refs/heads/a", "old": "", "new": "1"}]}`
 	require.Equal(t, http.StatusUnauthorized, h.call("pre-receive", "another secret", body))
-	require.Equal(t, http.StatusForbidden, h.call("pre-receive", secret, body))
+	require.Equal(t, http.StatusServiceUnavailable, h.call("pre-receive", secret, body))
 	require.Equal(t, http.StatusBadRequest, h.call("pre-receive", secret, strings.Replace(body, "team/app", "../app", 1)))
 	require.NoFileExists(t, filepath.Join(h.Notes, "ran"))
 
@@ -216,7 +179,7 @@ func TestAScriptThatRunsTooLongRefusesThePush(t *testing.T) {
 }
 
 func TestALandingIsShownAsAFastForwardOfItsOwnCommits(t *testing.T) {
-	h := newHost(t, "--depth=0")
+	h := newHost(t)
 	work := h.NewRepo("app")
 	work.Commit("root")
 	base := work.Commit("base")
@@ -235,7 +198,7 @@ func TestALandingIsShownAsAFastForwardOfItsOwnCommits(t *testing.T) {
 }
 
 func TestPostReceiveRunsOnceForEachPushInOrder(t *testing.T) {
-	h := newHost(t, "--depth=1")
+	h := newHost(t)
 	h.Script("post-receive", `read old new ref
 case $old in *[!0]*) range="$(git log --format=+%s $old..$new) $(git log --format=-%s $new..$old)";; esac
 echo $QUORATE_PUSHER $GIT_PUSH_OPTION_0 $ref $range >>"$NOTES/log"; false`)

@@ -399,13 +399,22 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /repos/{name}/-/excerpt:
     parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: showExcerptSource
+      summary: Describe the repository to a hook server, which must find its scripts and know whether a mirror of it may still be kept.
+      x-scope: read
+      parameters:
+        - {name: token, in: query, schema: {type: boolean}, description: "Add a token for the scripts, if the caller's is one of the cluster's and may write."}
+      responses:
+        "200": {description: The repository. One that is deleted is shown to those who may write it., content: {application/json: {schema: {$ref: "#/components/schemas/ExcerptSource"}}}}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: readExcerpt
       summary: Read what a hook script needs, for the push of a pre-receive webhook's token or for some updates that have applied.
       x-scope: read
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ExcerptRequest"}}}}
       responses:
-        "200": {description: "The lines 'repository NAME', 'format HASH', 'head REF', 'ref ID REF', 'omitted references' and 'shallow ID', then an empty line, and then a pack.", content: {application/octet-stream: {schema: {type: string, format: binary}}}}
+        "200": {description: "The lines 'repository NAME', 'format HASH', 'head REF', 'ref ID REF', 'omitted references', 'shallow ID' and 'needs ID', then an empty line, and then a pack.", content: {application/octet-stream: {schema: {type: string, format: binary}}}}
         default: {$ref: "#/components/responses/Error"}
   /repos/{name}/-/merge:
     parameters: [{$ref: "#/components/parameters/name"}]
@@ -1263,6 +1272,20 @@ components:
         updates: {type: array, items: {$ref: "#/components/schemas/Update"}, description: "Those of an event. A value that no reference reaches now is passed over."}
         depth: {type: integer, minimum: 0, maximum: 1000000, description: How many older commits to add behind the default branch and each value of the updates.}
         max_refs: {type: integer, minimum: 0, maximum: 1000000, description: "How many other references to add: all the branches if they fit, then all the tags, then all the rest."}
+        added_only: {type: boolean, description: "For a pre-receive webhook that has a mirror. The pack has only what the push adds, and the lines 'needs ID' name the commits that it builds on."}
+    ExcerptSource:
+      type: object
+      required: [name, names, head, object_format, first_generation, contents]
+      properties:
+        name: {type: string}
+        names: {type: array, items: {type: string}, description: "The names that lead to it and that the caller may read, oldest first. A pre-receive webhook is told all. For a stage, those of its repository."}
+        head: {type: string, description: As in a Summary.}
+        object_format: {$ref: "#/components/schemas/Format"}
+        first_generation: {type: integer, format: uint64, x-go-type: uint64, description: An event of an earlier generation is of a repository that was purged.}
+        contents: {type: string, description: "Changes when objects may have been destroyed, as by a prune. No copy that was made under another value may be kept."}
+        deleted: {type: boolean}
+        operator: {type: boolean, description: The caller is an admin of all repositories.}
+        token: {type: string, description: "May read this repository and no other, for an hour, or until the caller's token ends."}
     ObjectsRequest:
       type: object
       additionalProperties: false

@@ -427,6 +427,9 @@ type EventPage struct {
 
 // ExcerptRequest defines model for ExcerptRequest.
 type ExcerptRequest struct {
+	// AddedOnly For a pre-receive webhook that has a mirror. The pack has only what the push adds, and the lines 'needs ID' name the commits that it builds on.
+	AddedOnly bool `json:"added_only,omitempty"`
+
 	// Depth How many older commits to add behind the default branch and each value of the updates.
 	Depth int `json:"depth,omitempty"`
 
@@ -435,6 +438,30 @@ type ExcerptRequest struct {
 
 	// Updates Those of an event. A value that no reference reaches now is passed over.
 	Updates []Update `json:"updates,omitempty"`
+}
+
+// ExcerptSource defines model for ExcerptSource.
+type ExcerptSource struct {
+	// Contents Changes when objects may have been destroyed, as by a prune. No copy that was made under another value may be kept.
+	Contents string `json:"contents"`
+	Deleted  bool   `json:"deleted,omitempty"`
+
+	// FirstGeneration An event of an earlier generation is of a repository that was purged.
+	FirstGeneration uint64 `json:"first_generation"`
+
+	// Head As in a Summary.
+	Head string `json:"head"`
+	Name string `json:"name"`
+
+	// Names The names that lead to it and that the caller may read, oldest first. A pre-receive webhook is told all. For a stage, those of its repository.
+	Names        []string `json:"names"`
+	ObjectFormat Format   `json:"object_format"`
+
+	// Operator The caller is an admin of all repositories.
+	Operator bool `json:"operator,omitempty"`
+
+	// Token May read this repository and no other, for an hour, or until the caller's token ends.
+	Token string `json:"token,omitempty"`
 }
 
 // Failure defines model for Failure.
@@ -1726,6 +1753,12 @@ type ListEventsParams struct {
 	// All Include writes that change no reference.
 	All   bool  `form:"all,omitempty" json:"all,omitempty"`
 	Limit Limit `form:"limit,omitempty" json:"limit,omitempty"`
+}
+
+// ShowExcerptSourceParams defines parameters for ShowExcerptSource.
+type ShowExcerptSourceParams struct {
+	// Token Add a token for the scripts, if the caller's is one of the cluster's and may write.
+	Token bool `form:"token,omitempty" json:"token,omitempty"`
 }
 
 // ListLandingsParams defines parameters for ListLandings.

@@ -18,6 +18,7 @@ import (
 	"slices"
 	"syscall"
 	"time"
+	"unicode/utf8"
 
 	"quorate/internal/protocol/pb"
 )
@@ -34,6 +35,19 @@ const (
 	AfterHeader  = "Quorate-Call-After"
 	AppliedEvent = "push-applied"
 )
+
+// ExplainsHeader marks a pre-receive webhook's 5xx whose body is for the pusher. A proxy's error page is not.
+const ExplainsHeader = "Quorate-Explains"
+
+// RawOptions returns a push's options as bytes if any is not UTF-8, which JSON would alter. Otherwise it returns nil.
+func RawOptions(options []string) (raw [][]byte) {
+	if slices.ContainsFunc(options, func(option string) bool { return !utf8.ValidString(option) }) {
+		for _, option := range options {
+			raw = append(raw, []byte(option))
+		}
+	}
+	return raw
+}
 
 const maxReplyBytes = 16 << 10
 
@@ -91,8 +105,8 @@ type Reply struct {
 	Status int
 	// Text is the start of the body.
 	Text string
-	// CallAfter says that it has AfterHeader.
-	CallAfter bool
+	// CallAfter says that it has AfterHeader, and Explains that it has ExplainsHeader.
+	CallAfter, Explains bool
 }
 
 // OK reports whether the status is a success.
@@ -123,5 +137,8 @@ func (c *Client) Post(ctx context.Context, hook *pb.Webhook, event string, body 
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(io.LimitReader(response.Body, c.ReplyBytes))
-	return Reply{Status: response.StatusCode, Text: string(text), CallAfter: response.Header.Get(AfterHeader) != ""}, err
+	return Reply{
+		Status: response.StatusCode, Text: string(text),
+		CallAfter: response.Header.Get(AfterHeader) != "", Explains: response.Header.Get(ExplainsHeader) != "",
+	}, err
 }

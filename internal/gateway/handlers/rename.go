@@ -120,6 +120,10 @@ func (s *Server) checkRename(c *call, state *pb.State, name string) error {
 	case !c.admin() && (settings.GetPreReceive().GetUrl() != "" || s.Hooks.Get().PreReceive.GetUrl() != ""):
 		// A webhook may choose its rules by the name. The caller could rename the repository, push past them, and rename it back.
 		return problem(http.StatusForbidden, "it takes admin scope over %s to rename it while a pre-receive webhook decides on its pushes", c.route.Name)
+	case forgetsName(c.repo, state.Meta, name) && s.Hooks.Get().PreReceive.GetUrl() != "" && !c.token.Allows(auth.Everything, auth.Admin):
+		// The hook server finds a repository's own scripts under any of its names, so enough renames would shed them.
+		return problem(http.StatusForbidden, "it has %d former names, and while the cluster has a pre-receive webhook only an admin of %s may give it another",
+			protocol.MaxFormerNames, auth.Everything)
 	case !c.route.Moved() || name == c.route.Name:
 		return nil
 	}
@@ -129,6 +133,12 @@ func (s *Server) checkRename(c *call, state *pb.State, name string) error {
 		err = problem(http.StatusConflict, "%s is now named %s: rename that", c.route.Address, c.route.Name)
 	}
 	return err
+}
+
+// forgetsName reports whether a rename would free the oldest of a repository's former names.
+func forgetsName(stored string, meta *pb.Meta, name string) bool {
+	former, kept := meta.GetNaming().GetFormer(), protocol.Renamed(stored, meta, name).Former
+	return len(former) > 0 && former[0] != name && !slices.Contains(kept, former[0])
 }
 
 // rename returns the state that it leads to.

@@ -39,6 +39,7 @@ func (s *Server) operations() []route {
 		{"GET", "repos/{name}/-/compare", "read", s.compareCommits, inputs{query: map[string]arity{"base": one, "head": one, "patches": one, "direct": one, "no_files": one, "after": one, "limit": one}}},
 		{"GET", "repos/{name}/-/description", "admin", s.describeRepo, inputs{query: map[string]arity{"secrets": one, "deleted": one}}},
 		{"GET", "repos/{name}/-/events", "read", s.listEvents, inputs{query: map[string]arity{"cursor": one, "after": one, "generation": one, "all": one, "limit": one}}},
+		{"GET", "repos/{name}/-/excerpt", "read", s.showExcerptSource, inputs{query: map[string]arity{"token": one}}},
 		{"POST", "repos/{name}/-/excerpt", "read", s.readExcerpt, inputs{body: true}},
 		{"GET", "repos/{name}/-/landings", "admin", s.listLandings, inputs{query: map[string]arity{"from": one}}},
 		{"POST", "repos/{name}/-/landings", "admin", s.addLandings, inputs{body: true}},

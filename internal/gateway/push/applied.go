@@ -30,7 +30,12 @@ func (w *write) awaitOutput() (text string) {
 	}
 	call := applied{Repository: w.presentName(), Generation: meta.GetGeneration(), Position: uint64(w.answer.Shown)}
 	for _, u := range w.push.Updates {
-		call.Refs = append(call.Refs, types.EscapeRef(u.Ref))
+		if len(u.Old)+len(u.New) > 0 {
+			call.Refs = append(call.Refs, types.EscapeRef(u.Ref))
+		}
+	}
+	if call.Refs == nil { // It has only deleted what was absent, which makes no event.
+		return ""
 	}
 	body, _ := json.Marshal(call) // It has only strings and numbers.
 	offloop.Run(func() {

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"quorate/internal/api/types"
+	"quorate/internal/auth/webhook"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/offloop"
@@ -32,6 +33,8 @@ type question struct {
 	Landing bool       `json:"landing"`
 	Updates []proposal `json:"updates"`
 	Options []string   `json:"options"`
+	// RawOptions is set if JSON cannot carry Options.
+	RawOptions [][]byte `json:"options_base64,omitempty"`
 	// Token reads the repository and the push's objects through the API, until the webhook has answered.
 	Token string `json:"token"`
 }
@@ -121,6 +124,8 @@ func (w *write) ask(hook *pb.Webhook) error {
 			reason = fmt.Sprintf("%s: %.200s", reason, line)
 		}
 		return &git.Rejection{Verdict: pb.Verdict_DENIED, Reason: reason}
+	case err == nil && reply.Explains:
+		w.message += reply.Text
 	}
 	w.Log.Warn("pre-receive webhook did not answer", "repo", w.repo, "status", reply.Status, "error", err)
 	return gateway.ErrWebhookFailed
@@ -143,6 +148,7 @@ func (w *write) question(view *refs.View, token string) question {
 	q := question{
 		Repository: target, Generation: view.State.Meta.Generation, Pusher: w.push.Pusher, IssuedBy: w.push.Issuers,
 		OnBehalfOf: w.push.OnBehalfOf, Landing: w.push.Op == pb.Op_OP_LAND, Options: append([]string{}, w.options...), Token: token,
+		RawOptions: webhook.RawOptions(w.options),
 	}
 	text := func(id []byte) string {
 		if len(id) == 0 {

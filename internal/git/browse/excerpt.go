@@ -55,6 +55,8 @@ type span struct {
 func (r *reader) excerpt(q *pb.Browse_Excerpt) error {
 	if r.small {
 		return git.ErrLarge
+	} else if q.AddedOnly {
+		return r.quarantine()
 	}
 	e := &excerpt{reader: r, h: r.history().History, objects: map[git.ID]bool{}, refs: map[string]git.ID{}, applied: map[string]bool{}}
 	updates := q.Updates

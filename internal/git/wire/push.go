@@ -148,7 +148,7 @@ func (p *Push) AppendMessage(dst []byte, band Band, text string) []byte {
 	if !p.SideBand || text == "" {
 		return dst
 	}
-	return AppendBand(dst, band, append(bytes.TrimRight([]byte(Printable(text)), "\n"), '\n'))
+	return AppendBand(dst, band, append(bytes.TrimRight([]byte(forTerminal(text)), "\n"), '\n'))
 }
 
 func (p *Push) appendStatus(dst []byte, report Report) []byte {

@@ -2,8 +2,10 @@ package wire
 
 import (
 	"encoding/hex"
+	"regexp"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 )
 
 // Object ids are this long.
@@ -44,12 +46,43 @@ func parseID(text []byte) ([]byte, error) {
 
 // Printable makes text safe for a terminal: of the control characters it keeps newlines and tabs.
 func Printable(text string) string {
+	if strings.Contains(text, "\x1b") {
+		text = colours.ReplaceAllString(text, "")
+	}
 	return strings.Map(func(r rune) rune {
 		if unicode.IsControl(r) && r != '\n' && r != '\t' {
 			return -1
 		}
 		return r
 	}, text)
+}
+
+// colours matches the escape sequences that only set how text looks, and colour one at the start.
+var (
+	colours = regexp.MustCompile(`\x1b\[[0-9;:]*m`)
+	colour  = regexp.MustCompile("^" + colours.String())
+)
+
+// forTerminal is Printable for what a hook has printed. It also keeps colours, the carriage returns of progress lines,
+// and the letters of an encoding such as Latin-1. It keeps nothing that could give a terminal a command.
+func forTerminal(text string) string {
+	const firstLatinLetter = 0xa0
+	var kept strings.Builder
+	for text != "" {
+		r, size := utf8.DecodeRuneInString(text)
+		keep := !unicode.IsControl(r) || r == '\n' || r == '\t' || r == '\r'
+		if r == utf8.RuneError && size == 1 {
+			keep = text[0] >= firstLatinLetter
+		} else if r == '\x1b' {
+			n := len(colour.FindString(text))
+			keep, size = n > 0, max(n, 1)
+		}
+		if keep {
+			kept.WriteString(text[:size])
+		}
+		text = text[size:]
+	}
+	return kept.String()
 }
 
 func oneLine(text string) string {

@@ -716,7 +716,9 @@ type Browse_Excerpt struct {
 	// How many commits to add behind the default branch and behind each value of the updates.
 	Depth uint32 `protobuf:"varint,2,opt,name=depth,proto3" json:"depth,omitempty"`
 	// How many references to add besides those.
-	MaxRefs       uint32 `protobuf:"varint,3,opt,name=max_refs,json=maxRefs,proto3" json:"max_refs,omitempty"`
+	MaxRefs uint32 `protobuf:"varint,3,opt,name=max_refs,json=maxRefs,proto3" json:"max_refs,omitempty"`
+	// Answer only with what the held push adds, and the commits that it builds on. A node of 0.8.0 ignores it, and sends no line "added".
+	AddedOnly     bool `protobuf:"varint,4,opt,name=added_only,json=addedOnly,proto3" json:"added_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -770,6 +772,13 @@ func (x *Browse_Excerpt) GetMaxRefs() uint32 {
 		return x.MaxRefs
 	}
 	return 0
+}
+
+func (x *Browse_Excerpt) GetAddedOnly() bool {
+	if x != nil {
+		return x.AddedOnly
+	}
+	return false
 }
 
 // Pointers asks for the files of Git LFS that the revs lead to or, if there are none, that any reference does. From level 13.
@@ -2162,7 +2171,7 @@ var File_internal_protocol_pb_browse_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_browse_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/pb/browse.proto\x12\x10quorate.protocol\x1a internal/protocol/pb/state.proto\"\xef\x12\n" +
+	"!internal/protocol/pb/browse.proto\x12\x10quorate.protocol\x1a internal/protocol/pb/state.proto\"\x8f\x13\n" +
 	"\x06Browse\x12\x12\n" +
 	"\x04revs\x18\x01 \x03(\fR\x04revs\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x12\n" +
@@ -2186,11 +2195,13 @@ const file_internal_protocol_pb_browse_proto_rawDesc = "" +
 	"\x05merge\x18\x13 \x01(\v2\x1e.quorate.protocol.Browse.MergeH\x00R\x05merge\x12B\n" +
 	"\tadditions\x183 \x01(\v2\".quorate.protocol.Browse.AdditionsH\x00R\tadditions\x12?\n" +
 	"\bpointers\x18< \x01(\v2!.quorate.protocol.Browse.PointersH\x00R\bpointers\x12<\n" +
-	"\aexcerpt\x18= \x01(\v2 .quorate.protocol.Browse.ExcerptH\x00R\aexcerpt\x1an\n" +
+	"\aexcerpt\x18= \x01(\v2 .quorate.protocol.Browse.ExcerptH\x00R\aexcerpt\x1a\x8d\x01\n" +
 	"\aExcerpt\x122\n" +
 	"\aupdates\x18\x01 \x03(\v2\x18.quorate.protocol.UpdateR\aupdates\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x19\n" +
-	"\bmax_refs\x18\x03 \x01(\rR\amaxRefs\x1a|\n" +
+	"\bmax_refs\x18\x03 \x01(\rR\amaxRefs\x12\x1d\n" +
+	"\n" +
+	"added_only\x18\x04 \x01(\bR\taddedOnly\x1a|\n" +
 	"\bPointers\x12\x14\n" +
 	"\x05known\x18\x01 \x03(\fR\x05known\x12\x16\n" +
 	"\x06former\x18\x02 \x01(\bR\x06former\x12\x14\n" +

@@ -226,6 +226,8 @@ func (m *Browse_Excerpt) ReadFields(r *protoread.Reader) {
 			m.Depth = uint32(r.Varint())
 		case 3:
 			m.MaxRefs = uint32(r.Varint())
+		case 4:
+			m.AddedOnly = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}

@@ -24,6 +24,7 @@ func (m *Browse_Excerpt) CloneVT() *Browse_Excerpt {
 	r := new(Browse_Excerpt)
 	r.Depth = m.Depth
 	r.MaxRefs = m.MaxRefs
+	r.AddedOnly = m.AddedOnly
 	if rhs := m.Updates; rhs != nil {
 		tmpContainer := make([]*Update, len(rhs))
 		for k, v := range rhs {
@@ -907,6 +908,9 @@ func (this *Browse_Excerpt) EqualVT(that *Browse_Excerpt) bool {
 		return false
 	}
 	if this.MaxRefs != that.MaxRefs {
+		return false
+	}
+	if this.AddedOnly != that.AddedOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2106,6 +2110,16 @@ func (m *Browse_Excerpt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AddedOnly {
+		i--
+		if m.AddedOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.MaxRefs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRefs))
@@ -3993,6 +4007,9 @@ func (m *Browse_Excerpt) SizeVT() (n int) {
 	}
 	if m.MaxRefs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxRefs))
+	}
+	if m.AddedOnly {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

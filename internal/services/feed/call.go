@@ -11,14 +11,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"quorate/internal/api/types"
+	"quorate/internal/auth/webhook"
 	"quorate/internal/consensus/router"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/feedpb"
 	"quorate/internal/protocol/pb"
 )
 
-// A call has whole entries, and takes no more once it has this many updates.
-const maxUpdates = 100
+// A call has whole entries, and takes no more once it has this many updates, or this many bytes of their names and options.
+// JSON may write a byte as six, and a call that is too large for its receiver would be sent for ever.
+const maxUpdates, maxCallBytes = 100, 128 << 10
 
 var (
 	calls = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -147,7 +149,7 @@ func withPushes(entries []*pb.Entry, wanted func(*pb.Push) bool) (chosen []*pb.E
 
 // firstCall returns the first call for a lag's events, if they need any, and the position that it reaches.
 func (l lag) firstCall() (d *Delivery, through protocol.Position) {
-	updates := 0
+	updates, bytes := 0, 0
 	for _, e := range l.events {
 		switch {
 		case !isForWebhooks(e):
@@ -157,13 +159,41 @@ func (l lag) firstCall() (d *Delivery, through protocol.Position) {
 			return d, protocol.Position(e.Position)
 		case d == nil:
 			d = &Delivery{Repository: e.Repository, Generation: e.Generation, Parent: e.Parent}
-		case e.Position != uint64(through) && (updates >= maxUpdates || isLoss(e) || e.Generation != d.Generation || e.Repository != d.Repository || e.Parent != d.ID):
+		case e.Position == uint64(through):
+		case updates >= maxUpdates, bytes >= maxCallBytes, isLoss(e), e.Generation != d.Generation, e.Repository != d.Repository, e.Parent != d.ID:
 			return d, through
 		}
 		d.Events, updates, through = append(d.Events, e.Event), updates+len(e.Updates), protocol.Position(e.Position)
-		d.ID = e.ID
+		d.ID, bytes = e.ID, bytes+chosenBytes(e.Event)
 	}
 	return d, l.Through
+}
+
+// chosenBytes is the size of what a pusher has chosen in an event.
+func chosenBytes(e types.Event) (n int) {
+	for _, option := range e.Options {
+		n += len(option) + len(`"",`)
+	}
+	for _, u := range e.Updates {
+		n += len(u.Ref)
+	}
+	return n
+}
+
+// body returns the call as JSON, with the bytes of options that are not UTF-8.
+func (d *Delivery) body() ([]byte, error) {
+	type event struct {
+		types.Event
+		RawOptions [][]byte `json:"options_base64,omitempty"`
+	}
+	events := make([]event, len(d.Events))
+	for i, e := range d.Events {
+		events[i] = event{e, webhook.RawOptions(e.Options)}
+	}
+	return json.Marshal(struct {
+		*Delivery
+		Events []event `json:"events"`
+	}{d, events})
 }
 
 // isForWebhooks leaves out a copy, of whose writes the primary has told them.
@@ -175,7 +205,7 @@ func isForWebhooks(e types.FeedEvent) bool {
 func isLoss(e types.FeedEvent) bool { return e.Op == types.Gap || e.IsReset() }
 
 func (e *engine) post(ctx context.Context, hook *pb.Webhook, delivery *Delivery) error {
-	body, err := json.Marshal(delivery)
+	body, err := delivery.body()
 	if err != nil {
 		return err
 	}

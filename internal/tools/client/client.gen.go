@@ -263,6 +263,13 @@ func (c *Client) ListEvents(ctx context.Context, name string, params types.ListE
 	return fetch[types.EventPage](ctx, c, r)
 }
 
+// ShowExcerptSource calls GET /repos/{name}/-/excerpt. Describe the repository to a hook server, which must find its scripts and know whether a mirror of it may still be kept.
+func (c *Client) ShowExcerptSource(ctx context.Context, name string, params types.ShowExcerptSourceParams, headers ...Header) (types.ExcerptSource, error) {
+	r := call{method: "GET", path: expand("/repos/{name}/-/excerpt", name), headers: headers, query: url.Values{}}
+	add(r.query, "token", params.Token)
+	return fetch[types.ExcerptSource](ctx, c, r)
+}
+
 // ReadExcerpt calls POST /repos/{name}/-/excerpt. Read what a hook script needs, for the push of a pre-receive webhook's token or for some updates that have applied.
 func (c *Client) ReadExcerpt(ctx context.Context, name string, body types.ExcerptRequest, headers ...Header) (io.ReadCloser, error) {
 	r := call{method: "POST", path: expand("/repos/{name}/-/excerpt", name), headers: headers, body: body}

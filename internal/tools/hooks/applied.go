@@ -35,15 +35,7 @@ type shownRun struct {
 	*run
 	place    place
 	firstRef string
-
-	mu   sync.Mutex
-	said output
-}
-
-func (r *shownRun) Write(p []byte) (int, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.said.Write(p)
+	said     output
 }
 
 // recentRuns has the last runs to start. It is safe for concurrent use.
@@ -107,7 +99,5 @@ func (s *Server) showOutput(ctx context.Context, a applied) (status int, text st
 }
 
 func (r *shownRun) text(note string) string {
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	return strings.TrimSuffix(r.said.String(), "\n") + "\n" + note
 }

@@ -2,13 +2,14 @@
 //
 // Invariants:
 //   - A push is approved only if every script that applies to it has exited with 0. Any other end refuses it.
-//   - No object of a repository outlasts the call that it was fetched for, so there is nothing for an erase to miss.
+//   - A script runs in a whole copy of the repository, and Git fetches nothing while it runs.
+//   - A failure of the server is neither a pass nor a finished run.
+//   - The copies are only a cache, and a prune or a purge of the repository ends its copy.
 //   - Nothing of a request is acted on before its signature has been checked.
 package hooks
 
 import (
 	"context"
-	"crypto/hmac"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,30 +29,26 @@ import (
 )
 
 const (
-	// maxCallBytes holds a push of as many references as a gateway takes by default.
-	maxCallBytes = 96 << 20
-	// uncheckedBytes bounds the bodies that are in memory before their signatures have been checked.
-	uncheckedBytes = 4 * maxCallBytes
 	// rememberedBytes is for the last events that scripts have run for.
 	rememberedBytes = 16 << 20
+	// maxSilence is how long a gateway may send nothing in a call, when there is no other to turn to.
+	maxSilence = 30 * time.Second
 )
 
 // Options is what a Server is built on.
 type Options struct {
-	// Folder has the scripts, and Scratch the repositories that they run in.
-	Folder, Scratch string
+	// Folder has the scripts, and Cache the mirrors that they run in, which may take CacheBytes. Both paths are absolute.
+	Folder, Cache string
+	CacheBytes    int64
 	// Secret is the one that the webhooks are signed with.
 	Secret string
-	// Cluster has the token with which post-receive scripts read repositories. A pre-receive call brings its own.
+	// Cluster has the token with which the server fills its mirrors. It must not have been used yet.
 	Cluster *client.Client
 	// CA is the file that vouches for the gateways, if theirs is a private authority.
 	CA string
-	// Depth is how many commits a script has of the default branch, and of each reference that is pushed.
-	// MaxRefs is how many other references it has.
-	Depth, MaxRefs int
-	// PreTimeout bounds a push's wait, and PostTimeout the scripts of one event.
+	// PreTimeout bounds a push's wait, and PostTimeout each script that runs after it.
 	PreTimeout, PostTimeout time.Duration
-	// Parallel is how many pushes are worked on at once before they apply, and as many after.
+	// Parallel is how many pushes have their scripts run at once before they apply, and as many after.
 	Parallel int
 	Log      *slog.Logger
 }
@@ -60,27 +57,43 @@ type Options struct {
 type Server struct {
 	Options
 	bodies, pre, post *semaphore.Weighted
-	// ctx ends the post-receive scripts, which outlast their calls.
-	ctx     context.Context
-	running sync.WaitGroup
-	events  *cache.Cache[eventKey, *run]
-	recent  recentRuns
+	mirrors           *mirrors
+	// stopping ends when the server is told to stop. Ctx outlasts it, for the scripts that have begun.
+	stopping, ctx context.Context
+	end           context.CancelFunc
+	running       sync.WaitGroup
+	events        *cache.Cache[eventKey, *run]
+	recent        recentRuns
 }
 
-// New returns a server whose scripts end with ctx, or says why the folder will not do.
-func New(ctx context.Context, o Options) (*Server, error) {
+// New returns a server that starts no more post-receive scripts once stopping has ended, or says why a folder will not do.
+func New(stopping context.Context, o Options) (*Server, error) {
+	err := checkFolder(o.Folder)
+	if err != nil {
+		return nil, err
+	}
+	o.Cluster.LimitSilence(max(maxSilence, o.PreTimeout))
 	s := &Server{
-		Options: o, ctx: ctx, bodies: semaphore.NewWeighted(uncheckedBytes),
+		Options: o, stopping: stopping, bodies: semaphore.NewWeighted(maxCallBytes),
 		pre: semaphore.NewWeighted(int64(o.Parallel)), post: semaphore.NewWeighted(int64(o.Parallel)),
 		events: cache.New(cache.Options[eventKey, *run]{
-			Bytes: rememberedBytes, Size: func(key eventKey, _ *run) int64 { return int64(len(key.repo) + len(key.id)) }, Pinned: (*run).isRunning,
+			Bytes: rememberedBytes, Size: func(key eventKey, _ *run) int64 { return key.bytes() }, Pinned: (*run).isRunning,
 		}),
 	}
-	return s, checkFolder(o.Folder)
+	s.ctx, s.end = context.WithCancel(context.WithoutCancel(stopping))
+	if s.mirrors, err = openMirrors(s.ctx, o); err != nil {
+		s.end()
+		return nil, err
+	}
+	return s, nil
 }
 
-// Wait returns once no post-receive script is running. The calls must have ended.
-func (s *Server) Wait() { s.running.Wait() }
+// Close waits for the post-receive scripts and their background jobs, and deletes the mirrors. The calls must have ended.
+func (s *Server) Close() {
+	s.running.Wait()
+	s.end()
+	s.mirrors.close()
+}
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	status, text := s.serve(w.Header(), r)
@@ -102,15 +115,15 @@ func (s *Server) serve(header http.Header, r *http.Request) (status int, text st
 	body, err := s.readSigned(r)
 	if err != nil {
 		s.Log.Warn("refused a call", "from", r.RemoteAddr, "error", err)
-		return http.StatusUnauthorized, err.Error() + "\n"
+		if errors.Is(err, errSignature) {
+			return http.StatusUnauthorized, err.Error() + "\n"
+		}
+		return http.StatusServiceUnavailable, err.Error() + "\n"
 	}
 	switch event := r.Header.Get(webhook.EventHeader); event {
 	case preReceive:
 		return withCall(r.Context(), body, func(ctx context.Context, q question) (int, string) {
-			if scripts, _ := s.find(q.Repository, postReceive, postUpdate); len(scripts) > 0 { // Only their output depends on this.
-				header.Set(webhook.AfterHeader, "1")
-			}
-			return s.beforePush(ctx, q)
+			return s.beforePush(ctx, q, header)
 		})
 	case webhook.AppliedEvent:
 		return withCall(r.Context(), body, s.showOutput)
@@ -119,18 +132,6 @@ func (s *Server) serve(header http.Header, r *http.Request) (status int, text st
 	default:
 		return http.StatusBadRequest, fmt.Sprintf("no script is run for the event %q\n", event)
 	}
-}
-
-func (s *Server) readSigned(r *http.Request) ([]byte, error) {
-	if err := s.bodies.Acquire(r.Context(), r.ContentLength); err != nil {
-		return nil, err
-	}
-	defer s.bodies.Release(r.ContentLength)
-	body, err := io.ReadAll(r.Body)
-	if err == nil && !hmac.Equal([]byte(r.Header.Get(webhook.SignatureHeader)), []byte(webhook.Sign(s.Secret, body))) {
-		err = errors.New("the hook server's QUORATE_WEBHOOK_SECRET is not the one that this webhook was set with")
-	}
-	return body, err
 }
 
 // call is the body of a webhook's call.
@@ -155,6 +156,8 @@ type push struct {
 	OnBehalfOf string         `json:"on_behalf_of"`
 	Updates    []types.Update `json:"updates"`
 	Options    []string       `json:"options"`
+	// RawOptions stands for Options, if those are not UTF-8.
+	RawOptions [][]byte `json:"options_base64"`
 }
 
 func (p push) repo() string { return p.Repository }

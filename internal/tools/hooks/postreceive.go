@@ -6,16 +6,29 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"quorate/internal/api/types"
+	"quorate/internal/base/wake"
+	"quorate/internal/tools/client"
 )
 
 // delivery is the body of a post-receive call.
 type delivery struct {
-	Repository  string        `json:"repository"`
-	Generation  uint64        `json:"generation"`
-	LostThrough uint64        `json:"lost_through"`
-	Events      []types.Event `json:"events"`
+	Repository  string  `json:"repository"`
+	Generation  uint64  `json:"generation"`
+	LostThrough uint64  `json:"lost_through"`
+	Events      []event `json:"events"`
+}
+
+type event struct {
+	types.Event
+	RawOptions [][]byte `json:"options_base64"`
 }
 
 func (d delivery) repo() string { return d.Repository }
@@ -27,11 +40,15 @@ type eventKey struct {
 	firstRef             string
 }
 
+// bytes is about what is remembered of an event, with its run.
+func (k eventKey) bytes() int64 { return int64(256 + len(k.repo) + len(k.id) + len(k.firstRef)) }
+
 // run is the scripts' work for one event. The cluster sends a call again if its answer takes long, and that call waits for the same run.
 type run struct {
 	done chan struct{}
-	// err says that the scripts have not been started, so a later call must try again.
-	err error
+	// err says that some scripts have not had their run, so a later call must try again. Finished has the paths of those that have.
+	err      error
+	finished []string
 }
 
 func (r *run) isRunning() bool {
@@ -67,60 +84,149 @@ func (s *Server) afterPushes(ctx context.Context, d delivery) (status int, text 
 }
 
 // start returns the run for an event, which it begins unless this server has done so before.
-func (s *Server) start(d delivery, event types.Event) *run {
-	key := eventKey{d.Repository, event.ID, d.Generation, event.Position, event.Updates[0].Ref}
-	return s.events.Update(key, func(r *run, found bool) *run {
-		if found && (r.isRunning() || r.err == nil) {
-			return r
+func (s *Server) start(d delivery, e event) *run {
+	key := eventKey{d.Repository, e.ID, d.Generation, e.Position, e.Updates[0].Ref}
+	return s.events.Update(key, func(earlier *run, found bool) *run {
+		r := &run{done: make(chan struct{})}
+		if found && (earlier.isRunning() || earlier.err == nil) {
+			return earlier
+		} else if found {
+			r.finished = earlier.finished
 		}
-		r = &run{done: make(chan struct{})}
-		shown := s.recent.add(place{d.Repository, d.Generation, event.Position}, key.firstRef, r)
+		shown := s.recent.add(place{d.Repository, d.Generation, e.Position}, key.firstRef, r)
 		s.running.Go(func() {
 			defer close(r.done)
-			r.err = s.notify(push{d.Repository, event.Pusher, event.OnBehalfOf, event.Updates, event.Options}, shown)
+			r.err = s.notify(push{d.Repository, e.Pusher, e.OnBehalfOf, e.Updates, e.Options, e.RawOptions}, d.Generation, shown)
 		})
 		return r
 	})
 }
 
-// notify runs the post-receive and post-update scripts. As in Git, one that fails is not run again.
-func (s *Server) notify(p push, shown io.Writer) error {
-	scripts, err := s.find(p.Repository, postReceive, postUpdate)
-	if err != nil || len(scripts) == 0 {
-		return err
-	}
-	if err := s.post.Acquire(s.ctx, 1); err != nil {
-		return err
-	}
-	defer s.post.Release(1)
-	ctx, cancel := context.WithTimeout(s.ctx, s.PostTimeout)
-	defer cancel()
-	repo, err := s.fetch(ctx, s.Cluster.Token, p.Repository, p.Updates)
-	if isFinal(err) { // To ask for the call again would hold up the repository's later pushes for good.
-		s.Log.Error("a push gets no post-receive script", "repo", p.Repository, "pusher", p.Pusher, "error", err)
+// notify runs the post-receive and post-update scripts. As in Git, one that fails by itself is not run again.
+func (s *Server) notify(p push, generation uint64, r *shownRun) error {
+	source, err := s.mirrors.own.describe(s.stopping, p.Repository, types.ShowExcerptSourceParams{Token: true})
+	if isGone(err) || err == nil && generation != 0 && generation < source.FirstGeneration {
+		s.Log.Warn("a push gets no post-receive script, as its repository was purged", "repo", p.Repository, "pusher", p.Pusher)
 		return nil
+	}
+	if client.Status(err) == http.StatusForbidden { // A token need only cover the repositories that have such scripts.
+		source.Names = []string{p.Repository}
 	} else if err != nil {
 		return fmt.Errorf("the hook server could not read the repository: %w", err)
 	}
-	defer repo.remove()
-	if err := repo.fetchForcedOff(ctx, p.Updates); err != nil {
-		s.Log.Warn("the scripts lack commits that were forced away or deleted", "repo", p.Repository, "error", err)
+	homes, findErr := s.homesOf(s.ctx, source.Names)
+	if findErr != nil {
+		return findErr
 	}
+	homes = s.ofOwner(homes, p.Repository, source.Names)
+	scripts, findErr := s.find(homes, postReceive, postUpdate)
+	switch {
+	case findErr != nil || len(scripts) == 0:
+		return findErr
+	case err != nil:
+		return fmt.Errorf("the hook server could not read the repository: %w", err)
+	case source.Deleted:
+		return errors.New("the repository is deleted, so its scripts wait until it is brought back or purged")
+	}
+	m, err := s.mirrors.open(source)
+	if err != nil {
+		return err
+	}
+	defer s.mirrors.release(m)
+	gone, err := s.mirrors.update(s.stopping, m, "", valuesOf(p.Updates))
+	if err != nil {
+		return fmt.Errorf("the hook server could not read the repository: %w", err)
+	} else if len(gone) > 0 { // No later try would get them either, and the repository's later pushes would wait for good.
+		s.Log.Error("the scripts lack commits that were forced away, and have since been pruned or hidden", "repo", p.Repository, "id", gone[0])
+	}
+	for _, turn := range []*semaphore.Weighted{m.serving, s.post} {
+		if err := turn.Acquire(s.stopping, 1); err != nil {
+			return err
+		}
+		defer turn.Release(1)
+	}
+	repo, err := s.served(m, source, homes)
+	if err != nil {
+		return err
+	}
+	return s.runAfter(scripts, repo, m, p, r)
+}
+
+// valuesOf returns the old and new values that are not absent.
+func valuesOf(updates []types.Update) (ids []string) {
+	for _, u := range updates {
+		for _, id := range []string{u.Old, *u.New} {
+			if strings.Trim(id, "0") != "" {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+// runAfter runs those of an event's scripts that an earlier try has not finished.
+func (s *Server) runAfter(scripts []script, repo view, m *cached, p push, r *shownRun) error {
 	for _, script := range scripts {
+		if slices.Contains(r.finished, script.path) {
+			continue
+		}
 		var said output
 		var refs []string
 		for i := 0; script.hook == postUpdate && i < len(p.Updates); i++ {
 			refs = append(refs, types.UnescapeRef(p.Updates[i].Ref))
 		}
-		err := script.run(ctx, repo, p, io.MultiWriter(&said, shown), refs...)
+		ctx, cancel := context.WithTimeout(s.ctx, s.PostTimeout)
+		script.ended = func(group int) { s.awaitJobs(group, m) }
+		err := script.runInParts(ctx, repo, p, io.MultiWriter(&said, &r.said), refs)
+		timedOut := ctx.Err() != nil
+		cancel()
 		s.Log.Info("ran a script", "repo", p.Repository, "script", script.path, "output", said.String(), "error", err)
+		failure, ran := errors.AsType[*declined](err)
+		switch damage := m.check(); {
+		case damage != nil:
+			return damage
+		case timedOut, err == nil:
+		case !ran:
+			return err
+		case s.isStopping(failure):
+			return fmt.Errorf("the hook server is stopping, and %w", err)
+		case failure.unstarted:
+			r.said.note(err.Error())
+		}
+		r.finished = append(r.finished, script.path)
 	}
-	return s.ctx.Err()
+	if ref := repo.writtenRef(); ref != "" {
+		s.Log.Warn("a script has changed a reference in its copy of the repository, which is not kept", "repo", p.Repository, "ref", ref)
+		r.said.note("A script has changed " + ref + " in its copy of the repository. That is not kept, unless the script has pushed it.")
+	}
+	return nil
 }
 
-// isFinal reports whether a push can never be read: its repository is gone, or it is too large.
-func isFinal(err error) bool {
-	e, answered := errors.AsType[*types.Error](err)
-	return answered && (e.Status == http.StatusNotFound && e.Message == "no such repository" ||
-		e.Status == http.StatusUnprocessableEntity || e.Status == http.StatusRequestEntityTooLarge)
+// stopNotice is how long the signal that stops the server may come after the one that has ended its script.
+const stopNotice = time.Second
+
+// isStopping reports whether a script may have failed because the server is being stopped. Systemd signals every process of a service.
+func (s *Server) isStopping(failure *declined) bool {
+	if failure.signaled {
+		return wake.After(s.stopping, stopNotice) != nil
+	}
+	return s.stopping.Err() != nil
+}
+
+// jobGap is how often the server looks whether a script's background jobs have ended.
+const jobGap = 100 * time.Millisecond
+
+// awaitJobs keeps a mirror for what a script has left running in its process group, for up to PostTimeout. It does not wait for that.
+func (s *Server) awaitJobs(group int, m *cached) {
+	if syscall.Kill(-group, 0) != nil {
+		return
+	}
+	s.mirrors.retain(m)
+	s.running.Go(func() {
+		defer s.mirrors.release(m)
+		ctx, cancel := context.WithTimeout(s.ctx, s.PostTimeout)
+		defer cancel()
+		for syscall.Kill(-group, 0) == nil && wake.After(ctx, jobGap) == nil {
+		}
+	})
 }
