@@ -20,6 +20,8 @@ None of the others was built.
 A gateway of a cluster with no record marks an unused store only after it has asked every repository for a table of files, and found none. That is instant in a new cluster.
 In an upgraded one that has never had a file it costs two reads for each repository, once. The operator's restore skips it, as that brings rows before files.
 
+Gateways that start together each add a mark. At first each reported only the lowest that it saw, and by reading, `status` could then have named different stores for three seconds. Each now reports all, and lists them after adding its own, so the earliest is common to all.
+
 The record is a row in a table that regions share. It needs no level: 0.8.0 ignores the row and the folder `@store/`.
 
 A folder is opened once for each request, and the mark is looked up through that descriptor. So a mount that changes in between cannot part the check from the write.

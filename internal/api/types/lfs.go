@@ -1,6 +1,10 @@
 package types
 
-import "quorate/internal/git"
+import (
+	"slices"
+
+	"quorate/internal/git"
+)
 
 // An admin's backup, restore or erase makes these calls under a repository's info/lfs/, with TransferHeader.
 const (
@@ -31,4 +35,9 @@ type LFSStored struct {
 	// ID is the start of its name, which in an unfinished file may be no id.
 	ID       string `json:"oid"`
 	Location string `json:"location"`
+}
+
+// SharesLFSMark reports whether a gateway sees the store that has some marks.
+func (p *Presence) SharesLFSMark(marks []string) bool {
+	return slices.ContainsFunc(marks, func(mark string) bool { return slices.Contains(p.LFSMarks, mark) })
 }

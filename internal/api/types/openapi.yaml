@@ -1712,7 +1712,7 @@ components:
             traffic: {$ref: "#/components/schemas/Traffic", x-omitzero: true}
             fault: {type: string, description: "Why a gateway does not serve as it should, in words that follow its name."}
             hosts: {type: array, items: {type: string}, description: "The name and the IP addresses of a gateway's machine, if it listens on every address."}
-            lfs_store: {type: string, x-go-name: LFSStore, description: "The mark of the store of Git LFS that a gateway sees, or none if it has no store."}
+            lfs_marks: {type: array, items: {type: string}, x-go-name: LFSMarks, description: "Before the cluster's first upload of Git LFS, the marks of the store that a gateway sees. One that has no store says none."}
             lfs_fault: {type: string, x-go-name: LFSFault, description: "Why a gateway takes no upload of Git LFS, in words that follow its name."}
             unready: {type: string, description: "Why clients should go to another gateway, such as that it is starting, stopping or cut off."}
     NodeStatus:

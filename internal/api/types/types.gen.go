@@ -836,8 +836,8 @@ type Presence struct {
 	// LFSFault Why a gateway takes no upload of Git LFS, in words that follow its name.
 	LFSFault string `json:"lfs_fault,omitempty"`
 
-	// LFSStore The mark of the store of Git LFS that a gateway sees, or none if it has no store.
-	LFSStore string `json:"lfs_store,omitempty"`
+	// LFSMarks Before the cluster's first upload of Git LFS, the marks of the store that a gateway sees. One that has no store says none.
+	LFSMarks []string `json:"lfs_marks,omitempty"`
 
 	// Traffic What a gateway has been asked in this minute and the last. Only the cluster's own failures count as failed.
 	Traffic Traffic `json:"traffic,omitempty,omitzero"`

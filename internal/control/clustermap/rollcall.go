@@ -94,7 +94,7 @@ func (c *Client) answerCalls(ctx context.Context, answer *rollCallAnswer, calls 
 	if describe := c.describe.Load(); describe != nil && byStatus {
 		now := (*describe)()
 		answer.Busiest, answer.Fault, answer.Unready, answer.Hosts = now.Busiest, now.Fault, now.Unready, now.Hosts
-		answer.Traffic, answer.LFSStore, answer.LFSFault = now.Traffic, now.LFSStore, now.LFSFault
+		answer.Traffic, answer.LFSMarks, answer.LFSFault = now.Traffic, now.LFSMarks, now.LFSFault
 		answer.BusiestTenants = now.BusiestTenants
 	}
 	if err == nil {
@@ -113,9 +113,9 @@ type rollCallAnswer struct {
 	Hosts   []string      `json:"hosts,omitempty"`
 	// BusiestTenants is absent from an earlier release's answer.
 	BusiestTenants []types.BusyTenant `json:"busiest_tenants,omitempty"`
-	// So are LFSStore and LFSFault.
-	LFSStore string `json:"lfs_store,omitempty"`
-	LFSFault string `json:"lfs_fault,omitempty"`
+	// So are LFSMarks and LFSFault.
+	LFSMarks []string `json:"lfs_marks,omitempty"`
+	LFSFault string   `json:"lfs_fault,omitempty"`
 	// Run tells apart the processes that have had this name.
 	Run string `json:"run,omitempty"`
 	// TablesAt is a revision up to which a gateway has every change to the tables.
@@ -170,7 +170,7 @@ func (c *Client) call(
 			up := counts(answer, kv.ModRevision, reply.Header.Revision)
 			roll[answer.Name] = &types.Presence{
 				Process: answer.Process, Up: up, Busiest: answer.Busiest, Fault: answer.Fault, Unready: answer.Unready, Hosts: answer.Hosts,
-				Traffic: answer.Traffic, LFSStore: answer.LFSStore, LFSFault: answer.LFSFault,
+				Traffic: answer.Traffic, LFSMarks: answer.LFSMarks, LFSFault: answer.LFSFault,
 				BusiestTenants: answer.BusiestTenants,
 			}
 		}

@@ -103,14 +103,18 @@ func (s *Service) listStored(c *Call) error {
 	}
 	defer store.Close()
 	contents, err := bucket.Contents(c.Ctx, store, protocol.LFSFolder(c.lastStored()))
-	if err = cmp.Or(err, s.Store.checkMark(c.Ctx, store)); err == nil && len(contents) > 0 {
+	if err = cmp.Or(err, s.Store.checkNotAnother(c.Ctx, store)); err == nil && len(contents) > 0 {
 		err = s.requireFamily(c)
 	}
 	if err == nil && len(contents) > 0 && !c.isOperator() {
 		return s.tellOfStored(c, store, contents)
 	}
+	var warning string // A person is about to be told to delete these.
+	if err == nil && len(contents) > 0 {
+		warning, err = s.Store.warnOfSharing(c.Ctx, store)
+	}
 	for _, stored := range contents {
-		all = append(all, types.LFSStored{ID: idAt(stored.Key), Location: stored.Location})
+		all = append(all, types.LFSStored{ID: idAt(stored.Key), Location: stored.Location + warning})
 	}
 	return c.replyOr(err, all)
 }

@@ -11,6 +11,7 @@ package lfs
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path"
@@ -148,6 +149,18 @@ func (s *Store) checkNoCopy(ctx context.Context, store bucket.Files) error {
 		err = copyError{store.Location(s.runFolder())}
 	}
 	return err
+}
+
+// warnOfSharing returns words to follow a file's location if any other cluster uses the store.
+func (s *Store) warnOfSharing(ctx context.Context, store bucket.Files) (string, error) {
+	others, err := s.others(ctx, store)
+	_, strangers, failure := s.listRuns(ctx, store)
+	if len(strangers) > 0 {
+		return " (which a copy of this cluster may need: see " + store.Location(s.runFolder()) + ")", nil
+	} else if len(others) > 0 {
+		return " (which another cluster on this store may need)", nil
+	}
+	return "", errors.Join(err, failure)
 }
 
 // requireNoCopy is checkNoCopy, after any copy has had the time to show itself.

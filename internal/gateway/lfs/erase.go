@@ -66,7 +66,7 @@ func (s *Service) eraseFiles(ctx context.Context, family string, pointers []stri
 	}
 	spare, err := prove(nil)
 	if err != nil || len(spare) == 0 {
-		return cmp.Or(err, s.Store.checkMark(ctx, store))
+		return cmp.Or(err, s.Store.checkNotAnother(ctx, store))
 	}
 	if err := s.Store.requireOwn(ctx, store, false); err != nil {
 		return err

@@ -92,12 +92,7 @@ func (s *Service) checkStored(ctx context.Context, store bucket.Files, repo stri
 	if !errors.Is(err, fs.ErrNotExist) && (err != nil || info.Size == f.Size) {
 		return err
 	}
-	if _, inUse := s.Store.recordedMark(); !inUse {
-		_, err = s.Store.ensureMark(ctx, store, false)
-	} else {
-		err = s.Store.checkMark(ctx, store)
-	}
-	return cmp.Or(err, fmt.Errorf("%s: %w", f.key(repo), ErrLost))
+	return cmp.Or(s.Store.checkNotAnother(ctx, store), fmt.Errorf("%s: %w", f.key(repo), ErrLost))
 }
 
 // HasFiles reports whether any repository has a table of files, by asking each.

@@ -106,10 +106,22 @@ func (s *Service) Withhold(ctx context.Context, route gateway.Route, state *pb.S
 	if err != nil {
 		return false, err
 	}
+	var had []string // A hidden file may yet be uploaded, and its row must then be marked too.
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(secret)), tables.MaxKeys) {
+		rows, err := s.Tables.Get(ctx, t, ids)
+		if err != nil {
+			return false, err
+		}
+		for _, id := range ids {
+			if _, found, _ := fileIn(rows, id, c.Repo); found {
+				had = append(had, id)
+			}
+		}
+	}
 	// The note has the keeper, as a fork inherits it, and a sum of the ids, so that most forks need no more than this.
 	own := protocol.LFSPayer(c.Repo)
-	note := []byte(own + " " + protocol.LFSPayer(strings.Join(slices.Sorted(maps.Keys(secret)), "")))
-	if had := string(noted[withheldKey]); had == string(note) || len(secret) == 0 && !strings.HasPrefix(had, own) {
+	note := []byte(own + " " + protocol.LFSPayer(strings.Join(had, "")))
+	if last := string(noted[withheldKey]); last == string(note) || len(had) == 0 && !strings.HasPrefix(last, own) {
 		return false, nil
 	}
 	setNote := func(text []byte) error {
@@ -118,12 +130,10 @@ func (s *Service) Withhold(ctx context.Context, route gateway.Route, state *pb.S
 	if err := setNote([]byte(own)); err != nil { // Whoever finds this after a crash goes through the rows again.
 		return false, err
 	}
-	unseen := len(secret)
 	err = s.eachPage(ctx, t, git.Format(c.meta.Format), func(ids []string, _ tables.Rows) error {
-		unseen -= len(slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return !secret[id] }))
 		return s.Tables.Update(ctx, t, ids, func(rows tables.Rows) (tables.Rows, error) { return withheld(rows, ids, c.Repo, secret) })
 	})
-	if err == nil && unseen == 0 { // Otherwise a hidden file may yet be uploaded, and its row would not be marked.
+	if err == nil {
 		err = setNote(note)
 	}
 	return true, err

@@ -10,19 +10,18 @@ package lfs
 //   - Release 0.8.0 kept no record. So an unused store is marked only if the cluster has no files, or the operator is restoring them.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path"
-	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"quorate/internal/base/bucket"
-	"quorate/internal/base/wake"
 )
 
 const (
@@ -80,76 +79,71 @@ func (s *Store) adopt(ctx context.Context, store bucket.Files, restores bool) er
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	// Two gateways that start together may each mark one store. Their next looks find the same first mark.
-	for end := time.Now().Add(2 * watchGap); ; {
-		if _, inUse := s.recordedMark(); inUse {
-			return nil
-		}
-		mark, err := s.ensureMark(ctx, store, restores)
-		if err != nil {
-			return err
-		}
-		others, err := s.seeingOtherThan(ctx, mark)
-		switch {
-		case err != nil:
-			return fmt.Errorf("a cluster's first upload needs control: %w", err)
-		case len(others) == 0:
-			err = s.marks.Add(ctx, map[string]string{markRow: mark})
-			if _, inUse := s.recordedMark(); inUse { // A gateway that has not heard of it does so as it tries the same.
-				return nil
-			}
-			return errors.Join(errUndecided, err)
-		case time.Now().After(end):
-			return fmt.Errorf("no upload is taken while gateways have different stores: %s has another than %s", others[0], s.Gateway)
-		}
-		if err := wake.After(ctx, watchGap/4); err != nil {
-			return err
-		}
+	if _, inUse := s.recordedMark(); inUse {
+		return nil
 	}
-}
-
-// seeingOtherThan returns the running gateways whose stores have another mark.
-func (s *Store) seeingOtherThan(ctx context.Context, mark string) (gateways []string, _ error) {
+	marks, err := s.ensureMarks(ctx, store, restores)
+	if err != nil || len(marks) == 0 { // It has just ceased to lead.
+		return cmp.Or(err, errUndecided)
+	}
 	roll, err := s.Control.RollCall(ctx, rollCallTime)
+	if err != nil {
+		return fmt.Errorf("a cluster's first upload needs control: %w", err)
+	}
 	for name, p := range roll {
-		if p.Up && name != s.Gateway && !slices.Contains([]string{"", noStore, mark}, p.LFSStore) {
-			gateways = append(gateways, name)
+		if p.Up && name != s.Gateway && len(p.LFSMarks) > 0 && !p.SharesLFSMark(marks) && !p.SharesLFSMark([]string{noStore}) {
+			return fmt.Errorf("no upload is taken while gateways have different stores: %s has another than %s", name, s.Gateway)
 		}
 	}
-	slices.Sort(gateways)
-	return gateways, err
+	err = s.marks.Add(ctx, map[string]string{markRow: marks[0]})
+	if _, inUse := s.recordedMark(); inUse { // A gateway that has not heard of it does so as it tries the same.
+		return nil
+	}
+	return errors.Join(errUndecided, err)
 }
 
-// ensureMark returns the store's first mark. A primary that has no record gives it one, unless the cluster's files must be elsewhere.
-func (s *Store) ensureMark(ctx context.Context, store bucket.Files, restores bool) (string, error) {
-	mark, err := firstMark(ctx, store)
-	if mark != "" || err != nil || !s.Leads() {
-		return mark, err
+// checkNotAnother fails if the cluster's files must be in another store. It is for one who would take a missing file for an answer.
+func (s *Store) checkNotAnother(ctx context.Context, store bucket.Files) (err error) {
+	if _, inUse := s.recordedMark(); inUse {
+		return s.checkMark(ctx, store)
+	}
+	_, err = s.ensureMarks(ctx, store, false)
+	return err
+}
+
+// ensureMarks returns the store's marks. A primary that has no record gives it one, unless the cluster's files must be elsewhere.
+// Gateways that start together may each add one. Each lists them after its own, so all see the one that came first.
+func (s *Store) ensureMarks(ctx context.Context, store bucket.Files, restores bool) ([]string, error) {
+	marks, err := marksIn(ctx, store)
+	if len(marks) > 0 || err != nil || !s.Leads() {
+		return marks, err
 	}
 	used, err := store.List(ctx, ledgers)
 	if err != nil {
-		return "", err
+		return nil, err
 	} else if len(used) == 0 && !restores {
 		if found, err := s.search.result(ctx, s.HasFiles); err != nil {
-			return "", fmt.Errorf("%w: %w", errUndecided, err)
+			return nil, fmt.Errorf("%w: %w", errUndecided, err)
+		} else if marks, err = marksIn(ctx, store); len(marks) > 0 || err != nil { // Another gateway may have been quicker.
+			return marks, err
 		} else if found {
-			return "", errNotOwn(markPrefix + "new")
+			return nil, errNotOwn(markPrefix + "new")
 		}
 	}
 	if err := store.Stream(ctx, path.Join(ownFolder, markPrefix+rand.Text()), strings.NewReader(""), 0); err != nil {
-		return "", err
+		return nil, err
 	}
-	return firstMark(ctx, store)
+	return marksIn(ctx, store)
 }
 
-func firstMark(ctx context.Context, store bucket.Files) (first string, _ error) {
+func marksIn(ctx context.Context, store bucket.Files) (marks []string, _ error) {
 	listing, err := store.List(ctx, ownFolder)
 	for _, entry := range listing {
-		if strings.HasPrefix(entry.Name, markPrefix) && (first == "" || entry.Name < first) {
-			first = entry.Name
+		if strings.HasPrefix(entry.Name, markPrefix) {
+			marks = append(marks, entry.Name)
 		}
 	}
-	return first, err
+	return marks, err
 }
 
 // search is the one look through all repositories that a gateway has running. In a large cluster it outlasts those who wait for it.

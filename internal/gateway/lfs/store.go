@@ -115,21 +115,27 @@ func (s *Store) openOwn(ctx context.Context, restores bool) (bucket.Files, error
 }
 
 // sighting is what a look at the store has found.
-type sighting struct{ mark, fault string }
+type sighting struct {
+	marks []string
+	fault string
+}
 
-// Describe returns the mark of the store that this gateway sees, and what is wrong with it in words that follow the gateway's name.
-// Either may be empty.
-func (s *Store) Describe() (mark, fault string) {
-	if _, inUse := s.recordedMark(); s.files == nil && !s.SendsElsewhere {
-		if inUse {
-			fault = "has no lfs_store, though the cluster keeps files of Git LFS"
-		}
-		return noStore, fault
+// Describe returns what is wrong with the store that this gateway sees, if anything, in words that follow the gateway's name.
+// Until the cluster has recorded a mark it returns that store's too, for comparing with the other gateways'.
+func (s *Store) Describe() (marks []string, fault string) {
+	_, inUse := s.recordedMark()
+	switch seen, lacks := s.seen.Load(), s.files == nil && !s.SendsElsewhere; {
+	case lacks && inUse:
+		return nil, "has no lfs_store, though the cluster keeps files of Git LFS"
+	case lacks:
+		return []string{noStore}, ""
+	case seen == nil:
+		return nil, ""
+	case inUse:
+		return nil, seen.fault
+	default:
+		return seen.marks, seen.fault
 	}
-	if seen := s.seen.Load(); seen != nil {
-		return seen.mark, seen.fault
-	}
-	return "", ""
 }
 
 // KeepWatching runs until ctx ends.
@@ -137,7 +143,7 @@ func (s *Store) KeepWatching(ctx context.Context) {
 	for ended := s.files == nil; !ended; ended = wake.After(ctx, wake.OnBeat(watchGap)) != nil {
 		var seen sighting
 		var err error
-		if seen.mark, err = s.look(ctx); err != nil && !errors.Is(err, errUndecided) && ctx.Err() == nil {
+		if seen.marks, err = s.look(ctx); err != nil && !errors.Is(err, errUndecided) && ctx.Err() == nil {
 			seen.fault = fmt.Sprintf("cannot use its store of Git LFS, %s: %.500v", s.location, err)
 		}
 		if last := s.seen.Swap(&seen); seen.fault != "" && (last == nil || last.fault == "") {
@@ -146,23 +152,22 @@ func (s *Store) KeepWatching(ctx context.Context) {
 	}
 }
 
-func (s *Store) look(ctx context.Context) (mark string, _ error) {
+func (s *Store) look(ctx context.Context) (marks []string, _ error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, watchTime, errors.New("it does not answer"))
 	defer cancel()
 	store, err := s.open(ctx)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	defer store.Close()
-	mark, inUse := s.recordedMark()
-	if !inUse {
-		return s.ensureMark(ctx, store, false)
+	if _, inUse := s.recordedMark(); !inUse {
+		return s.ensureMarks(ctx, store, false)
 	} else if err := s.checkMark(ctx, store); err != nil {
-		return "", err
+		return nil, err
 	}
 	// Neither keeps this gateway from serving, and whoever depends on one makes it again. A follower may have no right to write.
 	if err := errors.Join(s.enrol(ctx, store), s.showRun(ctx, store)); err != nil {
 		slog.Debug("this gateway is not yet registered in the store of Git LFS", "error", err)
 	}
-	return mark, nil
+	return nil, nil
 }

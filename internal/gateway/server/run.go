@@ -150,9 +150,9 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	ctl.Describe(func() types.Presence {
 		unready := routes.unready(routes.endpoints.Load(), false, g.cutOff)
 		repos, tenants := g.busiest()
-		store, lfsFault := g.lfs.Store.Describe()
+		marks, lfsFault := g.lfs.Store.Describe()
 		return types.Presence{
-			LFSStore: store, LFSFault: lfsFault,
+			LFSMarks: marks, LFSFault: lfsFault,
 			Busiest: repos, BusiestTenants: tenants, Traffic: g.requests.Activity.Traffic(time.Now()),
 			Fault: g.fault(), Unready: unready, Hosts: ownHosts(cfg.Listen),
 		}

@@ -88,7 +88,8 @@ func (ts *Tables) look(name, key string, s *slot) {
 	if strings.HasPrefix(asked, name) && asked != s.served {
 		s.served, s.yieldFor, s.over = asked, name, over
 		s.mu.Unlock()
-		for wake.After(ctx, turnGap/10) == nil && read() == asked {
+		for waits := true; waits; {
+			waits = wake.After(ctx, turnGap/10) == nil && read() == asked
 		}
 		s.mu.Lock()
 	}
