@@ -139,9 +139,9 @@ func TestTheCacheIsBoundedAndEndsWithAPruneOrAPurge(t *testing.T) {
 	}
 	h.awaitPacks(17)
 	require.NotEmpty(t, h.packs())
-	h.Quorate("repo", "prune", "pruned")
+	h.Quorate("repo", "prune", "pruned", "--yes")
 	h.Quorate("repo", "delete", "purged")
-	h.Quorate("repo", "purge", "purged")
+	h.Quorate("repo", "purge", "purged", "--yes")
 	h.awaitPacks(0)
 
 	h.StartServer(nil, "--dir", h.Dir, "--cache-size=1", "--depth=5", "--max-refs=5")

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 )
 
@@ -164,4 +165,23 @@ func TestOptionsAndOutputPassAsBytes(t *testing.T) {
 	said, _ := push(work, "-o", "caf\xe9", "origin", "main")
 	require.Equal(t, strings.Repeat("\x1b[31mcaf\xe9\x1b[0m]0;title\n", 2), said)
 	h.awaitNote("option", "caf\xe9caf\xe9")
+}
+
+func TestAnImportIsCheckedAsAPushIs(t *testing.T) {
+	h := newHost(t)
+	h.useWriteToken()
+	h.Script("app.git/hooks/pre-receive", `while read old new ref; do
+  case $new in *[!0]*) git log --format="$(basename "$PWD") %s" $new >>"$NOTES/checked";; esac
+done; ! grep -q secret "$NOTES/checked"`)
+	h.Script("app.git/hooks/post-receive", `git log -1 --format=%s main >"$NOTES/told"`)
+	source := gittest.New(t, git.SHA256)
+	source.Commit("first", "file", "1")
+	h.Quorate("import", "app", source.Dir)
+	h.awaitNote("told", "first\n")
+	source.Git("commit", "--quiet", "--amend", "--message=second")
+	h.Quorate("import", "--force", "app", source.Dir)
+	h.awaitNote("checked", "app.git first\napp.git second\n")
+	h.awaitNote("told", "second\n")
+	source.Commit("secret")
+	h.Try("import", "--force", "app", source.Dir).Fails(t, "declined")
 }

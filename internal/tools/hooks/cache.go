@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"quorate/internal/api/types"
 	"quorate/internal/base/wake"
@@ -40,6 +41,8 @@ type mirrors struct {
 	maxBytes  int64
 	own       reader
 	log       *slog.Logger
+	// copying bounds the first copies, which go on after their callers have left.
+	copying *semaphore.Weighted
 	// ctx ends the work that outlasts a call.
 	ctx context.Context
 
@@ -64,7 +67,10 @@ type cached struct {
 
 // openMirrors takes a folder in base, and deletes those of servers that have died.
 func openMirrors(ctx context.Context, o Options) (*mirrors, error) {
-	ms := &mirrors{base: o.Cache, maxBytes: o.CacheBytes, own: reader{api: o.Cluster, token: o.Cluster.Token}, log: o.Log, ctx: ctx, kept: map[mirrorKey]*cached{}}
+	ms := &mirrors{
+		base: o.Cache, maxBytes: o.CacheBytes, own: reader{api: o.Cluster, token: o.Cluster.Token}, log: o.Log,
+		copying: semaphore.NewWeighted(int64(o.Parallel)), ctx: ctx, kept: map[mirrorKey]*cached{},
+	}
 	err := ms.makeBase()
 	if err != nil {
 		return nil, err
@@ -292,6 +298,12 @@ func (ms *mirrors) fill(c *cached, fallback string, asked time.Time, ids []strin
 		if ids, err = c.lacking(ctx, ids); err != nil || len(ids) == 0 {
 			return nil, err
 		}
+	}
+	if c.listed.IsZero() {
+		if err := ms.copying.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer ms.copying.Release(1)
 	}
 	from := ms.own
 	source, err := from.describeAgain(ctx, c)
