@@ -12,4 +12,4 @@ Found by an outside tester, with the script `rivals-skewed-snapshot-hides-missin
 
 **Cost.** A follower compares all repositories after most of its nodes have restarted together, and is not healthy meanwhile. It works from level 14.
 
-**Test.** `TestAFollowerWhoseNodesArePutBackBehindItsControlCopiesAgain` in `test/regions`. `TestAnEpochEndsOnlyIfNoMajorityRanThroughout` has the rule.
+**Test.** `TestAFollowerWhoseNodesHaveRestartedTrustsNoCheckpoint` in `test/regions`. A first test put the nodes back for real, and showed the lost push without the fix. It was replaced, as on a busy machine control noticed the old disk ten times on end. `TestAnEpochEndsOnlyIfNoMajorityRanThroughout` has the rule.

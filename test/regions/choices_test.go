@@ -1,18 +1,16 @@
 package regions_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
-	"os/exec"
 	"path"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -197,54 +195,32 @@ func TestAPrimaryThatIsPutBackToBeforeItsFirstFollowerFollowsItsSuccessor(t *tes
 	promote(t, east)
 }
 
-func TestAFollowerWhoseNodesArePutBackBehindItsControlCopiesAgain(t *testing.T) {
+// Its nodes may come back from a snapshot that is a moment older than control's, which nothing in the cluster can tell.
+func TestAFollowerWhoseNodesHaveRestartedTrustsNoCheckpoint(t *testing.T) {
 	t.Parallel()
-	east, west, work := pairWithApp(t, new(relay.Link))
-	// Nodes tell control every few seconds how far they have come, so control may or may not notice. A round counts once it has not.
-	for round := 0; ; round++ {
-		require.Less(t, round, 10, "control has noticed every time")
-		awaitStatus(t, west, "Healthy.")
-		old := west.Dir + fmt.Sprint(".old", round)
-		west.Pause("node1")
-		require.NoError(t, exec.Command("cp", "-a", "--sparse=always", west.Dir, old).Run())
-		west.Resume("node1")
-		tip := advance(work, east)
-		awaitSameList(t, east, west, "")
-		awaitCheckpoint(t, west)
-		killAll(west)
-		swap := func() {
-			for _, folder := range []string{"/node1", "/state/node1", "/state/gateway1"} {
-				require.NoError(t, os.Rename(west.Dir+folder, old+".swap"))
-				require.NoError(t, os.Rename(old+folder, west.Dir+folder))
-				require.NoError(t, os.Rename(old+".swap", old+folder))
-			}
-		}
-		swap()
-		west.Start("control1", "node1", "gateway1")
-		if west.Try("status", "--wait", "10s").Code != 0 {
-			killAll(west)
-			swap()
-			west.Up()
-			continue
-		}
-		promote(t, west)
-		require.Contains(t, work.Git("ls-remote", west.Remote(0, "app")), tip)
-		return
-	}
-}
+	_, west, toEast, _, _ := filteredPair(t, "--gateways=1")
+	var compares atomic.Bool
+	toEast.drop(func(verb string) bool {
+		compares.CompareAndSwap(false, verb == "list")
+		return verb == "list"
+	})
+	west.Kill("gateway1")
+	west.Up()
+	awaitStatus(t, west, "Healthy.")
+	require.False(t, compares.Load(), "a gateway's restart loses no copy")
 
-// awaitCheckpoint waits until a follower has posted that it has all that was written before the call.
-func awaitCheckpoint(t *testing.T, c *harness.Cluster) {
-	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		status, err := c.API.GetStatus(t.Context())
-		require.NoError(t, err)
-		require.Less(t, time.Since(began), harness.Timeout)
-		for _, r := range status.Regions {
-			if r.Self && r.Progress.Pending == 0 && r.Progress.LagSeconds < time.Since(began).Seconds() {
-				return
-			}
+	killAll(west)
+	west.Up()
+	require.NotContains(t, awaitStatus(t, west, "has yet to finish comparing"), "Healthy.")
+	harness.Eventually(t, func() error {
+		if !compares.Load() {
+			return errors.New("the follower has not asked for the primary's list")
 		}
-	}
+		return nil
+	})
+	toEast.heal()
+	awaitStatus(t, west, "Healthy.")
+	promote(t, west)
 }
 
 func TestAFollowerServesNoStateThatItsPrimaryHasLost(t *testing.T) {

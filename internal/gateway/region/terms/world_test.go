@@ -59,7 +59,7 @@ func (r *region) view() View {
 	v := View{Record: r.own(), HasLease: true}
 	v.Membership = func(name string) Membership { return r.members[name] }
 	v.LastTerm, v.HeardBar = func(name string) Term { return r.heard[name] }, r.bar
-	v.PrimaryServes = r.servedIn == v.Term
+	v.PrimaryServes = r.servedIn == v.Term && !v.Leads()
 	for name := range r.members {
 		v.HasLease = v.HasLease && (r.looks[name] || !r.asks(name))
 	}
@@ -79,7 +79,7 @@ func (r *region) serves() bool { return r.view().IsServing() }
 // restart loses all that control has not stored.
 func (r *region) restart() {
 	r.news, r.looks, r.waits, r.heard = News{}, map[string]bool{}, map[string]int{}, map[string]Term{}
-	r.bar = Bar{}
+	r.bar, r.servedIn = Bar{}, 0
 }
 
 // broken ends a run.
