@@ -32,7 +32,9 @@ func fill(next func(i int) Reservation) (all []*Reservation) {
 func TestNobodyTakesTheLastRoomOfAnother(t *testing.T) {
 	for name, flood := range map[string]func(b *Budget){
 		"one request": func(b *Budget) {
-			for r := b.For("big/app"); r.Take(unit) == nil; {
+			r := b.For("big/app")
+			for range testLimit / unit {
+				_ = r.Take(unit)
 			}
 		},
 		"one tenant, with any number of repositories and clients": func(b *Budget) {

@@ -112,9 +112,10 @@ func (c *command) step(ctx context.Context, operation request.Operation, serve f
 	s := c.session
 	c.began, s.Ctx = time.Now(), ctx
 	var err error
-	if operation == request.Fetch { // The end of the input is no request, and to refuse it would fail a clone that has its pack.
+	switch operation {
+	case request.Fetch: // The end of the input is no request, and to refuse it would fail a clone that has its pack.
 		err = c.awaitRequest()
-	} else if operation == request.Push {
+	case request.Push:
 		err = c.awaitPush()
 	}
 	if err == nil {
