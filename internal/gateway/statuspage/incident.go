@@ -38,8 +38,10 @@ func (s *survey) onsetsAfter(before *survey) (onsets []onset) {
 	for i, o := range before.onsets {
 		earlier[kind(before.Problems[i])] = o
 	}
+	// What control reports at its return may have begun at any time while it was away.
+	witnessed := before.Status != nil && (before.ControlUp || !s.ControlUp)
 	for _, p := range s.Problems {
-		onsets = append(onsets, cmp.Or(earlier[kind(p)], onset{s.Time, before.Status != nil}))
+		onsets = append(onsets, cmp.Or(earlier[kind(p)], onset{s.Time, witnessed}))
 	}
 	return onsets
 }
