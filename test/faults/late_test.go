@@ -17,14 +17,18 @@ import (
 	"quorate/test/faults/trial"
 )
 
-// sendUnread leaves a request in a socket of gateway2's, which is paused.
+// sendUnread leaves a call of the API in a socket of gateway2's, which is paused.
 func sendUnread(c *trial.Trial, line, body string) net.Conn {
-	socket, err := net.Dial("tcp", strings.TrimPrefix(c.URLs[1], "http://"))
-	require.NoError(c.T, err)
-	c.T.Cleanup(func() { socket.Close() })
 	method, path, _ := strings.Cut(line, " ")
 	request, err := http.NewRequest(method, c.URLs[1]+types.Prefix+path, strings.NewReader(body))
 	require.NoError(c.T, err)
+	return writeUnread(c, request)
+}
+
+func writeUnread(c *trial.Trial, request *http.Request) net.Conn {
+	socket, err := net.Dial("tcp", request.Host)
+	require.NoError(c.T, err)
+	c.T.Cleanup(func() { socket.Close() })
 	request.SetBasicAuth("", c.Token)
 	require.NoError(c.T, request.Write(socket))
 	return socket
@@ -73,6 +77,9 @@ func TestWhatAPausedGatewayReadsLateUndoesNothing(t *testing.T) {
 	settled := []net.Conn{
 		sendUnread(c, "POST repos/reused/-/purge", ""), sendUnread(c, "POST repos/app/-/refs", branch("topic")), sendUnread(c, "POST ssh-keys", addKey),
 	}
+	lock, err := http.NewRequest(http.MethodPost, c.URLs[1]+"/app.git/info/lfs/locks", strings.NewReader(`{"path":"a.psd"}`))
+	require.NoError(t, err)
+	settled = append(settled, writeUnread(c, lock))
 	onlySlow, givenUp := sendUnread(c, "POST repos/app/-/refs", branch("slow")), time.After(3*time.Second)
 	time.Sleep(50 * time.Millisecond) // The kernel tells a request's age in ticks of its own.
 	api.Call("POST repos/reused/-/purge", "").Is(http.StatusNoContent)

@@ -133,9 +133,6 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		r = r.WithContext(clustermap.TrackWrites(r.Context()))
 	}
 	c := &call{Request: r, w: w}
-	if types.ControlTopic(r.Method, strings.TrimPrefix(r.URL.Path, types.Prefix)) != "" {
-		c.unread = connlimit.SilentFor(r.Context())
-	}
 	if err := s.serve(c); err != nil {
 		c.discardBody()
 		c.fail(err)

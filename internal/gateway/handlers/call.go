@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
-	"time"
 
 	"github.com/go-json-experiment/json"
 	jsonv1 "github.com/go-json-experiment/json/v1"
@@ -38,8 +37,6 @@ type call struct {
 	// body is the JSON text, once it has arrived. Invited says that reading it has begun.
 	body    []byte
 	invited bool
-	// unread is how long a call to control had been on this machine when it began.
-	unread time.Duration
 	// held is all the memory that the call counts for. A second reservation would compete with it.
 	held *admission.Reservation
 }

@@ -11,7 +11,6 @@ import (
 	"hash/crc32"
 	"net/http"
 	"strconv"
-	"time"
 
 	"golang.org/x/crypto/ssh"
 
@@ -26,12 +25,8 @@ import (
 	"quorate/internal/protocol/pb"
 )
 
-// maxUnreadTime is how long a call to control may have waited unread. It may be a paused gateway's, whose client a proxy hides.
-const maxUnreadTime = 2 * time.Second
-
 var (
 	errOvertaken = problem(http.StatusPreconditionFailed, "nothing more was done, as a later write has overtaken the %s that this names", types.VersionHeader)
-	errUnread    = fmt.Errorf("%w: the call waited too long for this gateway to read it, so send it again", admission.ErrBusy)
 	errNoVersion = invalid("%s must be %q, or the value that the answer to that had", types.VersionHeader, types.AskVersion)
 )
 
@@ -93,9 +88,6 @@ func (s *Server) bindToControl(c *call, topic, version string) error {
 		call.Version = &named
 	case version != "":
 		return errNoVersion
-	}
-	if c.unread-record.Queued() > maxUnreadTime {
-		return errUnread
 	}
 	ctx, err := s.Control.Link().Begin(ctx, call)
 	if err == nil {

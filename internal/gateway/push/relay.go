@@ -50,7 +50,7 @@ func (svc *Service) Relay(s *gateway.Session, send func(body io.Reader, size int
 	if err == nil { // The primary goes by what the name means once it hears of the push.
 		err = s.CheckRights()
 	}
-	if err == nil && connlimit.HasLeft(s.Ctx) { // The primary cannot see the client.
+	if err == nil && (s.Ctx.Err() != nil || connlimit.HasLeft(s.Ctx)) { // The primary cannot see the client.
 		err = sender.ErrGone
 	}
 	var answer []byte

@@ -76,6 +76,12 @@ func (r *Region) Leads() bool {
 	return s == nil || r.isServing(s)
 }
 
+// IsFollower reports whether another region is the primary, as far as this gateway knows.
+func (r *Region) IsFollower() bool {
+	s := r.standing.Load()
+	return s != nil && !s.leads()
+}
+
 // settled waits until the region is the primary or a follower.
 // A primary that has just started or resumed first asks whether it still is one.
 func (r *Region) settled(ctx context.Context) (*standing, error) {

@@ -27,8 +27,8 @@ var ErrGone = errors.New("the client has gone, so its write was not made")
 
 // Sender is the client of one request. The zero value stands for the gateway itself.
 type Sender struct {
-	// Conn, unless nil, is a context of the client's connection.
-	Conn context.Context //nolint:containedctx // It only finds the socket, and ends with the request.
+	// Conn, unless nil, is the request's context, which also leads to the client's socket.
+	Conn context.Context //nolint:containedctx // A Sender ends with its request.
 	// Recheck, unless nil, checks the client's rights again, and returns the credential by which it has them now.
 	Recheck func() (*pb.Credential, error)
 
@@ -59,7 +59,8 @@ func (s *Sender) Stands() (credentials []*pb.Credential, _ error) {
 			credentials = append(credentials, credential)
 		}
 	}
-	if s.Conn != nil && connlimit.HasLeft(s.Conn) {
+	// HTTP/2 and SSH can end one request and keep the connection, which only the context shows.
+	if s.Conn != nil && (s.Conn.Err() != nil || connlimit.HasLeft(s.Conn)) {
 		return nil, ErrGone
 	}
 	return credentials, nil

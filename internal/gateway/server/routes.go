@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -12,7 +13,6 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/base/loop"
 	"quorate/internal/gateway"
-	"quorate/internal/gateway/connlimit"
 	"quorate/internal/gateway/githttp"
 	"quorate/internal/gateway/handlers"
 	"quorate/internal/gateway/httploop"
@@ -20,7 +20,6 @@ import (
 	"quorate/internal/gateway/region"
 	"quorate/internal/gateway/region/link"
 	"quorate/internal/gateway/request"
-	"quorate/internal/gateway/sender"
 	"quorate/internal/gateway/statuspage"
 	"quorate/internal/protocol"
 )
@@ -79,12 +78,10 @@ type endpoints struct {
 // admits answers a request that cannot be judged, and then returns false.
 // The status and the news of a promotion are spared, as they are needed most when nothing answers.
 func (h *endpoints) admits(w http.ResponseWriter, r *http.Request) bool {
+	late := h.lateness(w, r)
 	h.parts.Access.AwaitChanges()
 	path, ofAPI := strings.CutPrefix(r.URL.Path, types.Prefix)
-	err := h.region.Admit(r)
-	if r.Method != http.MethodGet && !strings.HasSuffix(r.URL.Path, gateway.UploadPack) && connlimit.HasLeft(r.Context()) {
-		err = sender.ErrGone // A follower would pass it on, and the primary cannot see the client.
-	}
+	err := cmp.Or(late, h.region.Admit(r))
 	if err == nil && ofAPI && path != "status" && path != "link/hello" { // Git's sessions ask for themselves.
 		err = handlers.Doubt(h.parts.Access, r)
 	}

@@ -85,7 +85,9 @@ func TestAnUpdateThatWasSettledDoesNotApplyLate(t *testing.T) {
 	work := c.NewRepo("app")
 	one, two := work.Commit("one").String(), work.Commit("two").String()
 	work.Git("push", "origin", "main", one+":refs/heads/old")
-	update := func(ref, from, to string) harness.Answer { return c.api.Call("POST repos/app/-/refs", swap(ref, from, to)) }
+	update := func(ref, from, to string) harness.Answer {
+		return c.api.Call("POST repos/app/-/refs", swap(ref, from, to))
+	}
 
 	c.delay("POST repos/app/-/refs", swap("refs/heads/new", "", two), func() {
 		update("refs/heads/new", "", two).Is(http.StatusOK)
