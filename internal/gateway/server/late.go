@@ -32,7 +32,7 @@ func (h *endpoints) lateness(w http.ResponseWriter, r *http.Request) error {
 		return sender.ErrGone
 	}
 	// The primary takes what a follower passes on for new. Control has no history, and a lock is written with other clients' rows.
-	passedOn := h.region.IsFollower() && !strings.HasPrefix(path, link.Path)
+	passedOn := h.region.HasOthers() && h.region.IsFollower() && !strings.HasPrefix(path, link.Path)
 	if !passedOn && types.ControlTopic(r.Method, strings.TrimPrefix(path, types.Prefix)) == "" && !strings.HasSuffix(path, "/info/lfs/locks") {
 		return nil
 	}
