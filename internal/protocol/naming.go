@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"quorate/internal/protocol/pb"
 )
@@ -17,8 +18,10 @@ import (
 //     an alias that does not count never will, and the name may go to another row. No two rows hold one name.
 
 const (
-	// MaxFormerNames is how many names a repository keeps besides its present and its stored one. An older one is free again.
+	// MaxFormerNames is how many names a repository keeps besides its present, its first and its stored one. An older one is free again.
 	MaxFormerNames = 16
+	// DrawnMark follows the family in the stored name of a fork whose own name is not of that family. Nobody has known it by that name.
+	DrawnMark = "~~"
 	// AnyName is the Push.name of a write that is right whatever the repository is called now.
 	AnyName = "*"
 )
@@ -39,6 +42,12 @@ func HoldsName(meta *pb.Meta, name string) bool {
 	return NameIn(meta) == name || meta.GetStorageId() != 0 && slices.Contains(meta.Naming.GetFormer(), name)
 }
 
+// AliasNames returns the names of a repository that need an alias, with the present one last.
+func AliasNames(meta *pb.Meta) []string {
+	names := append(slices.Clone(meta.GetNaming().GetFormer()), NameIn(meta))
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" || meta.GetStorageId() == 0 })
+}
+
 // IsAlias reports whether a row points to another.
 func IsAlias(meta *pb.Meta) bool { return meta.GetNaming().GetAliasOf() != "" }
 
@@ -55,8 +64,13 @@ func NextNaming(meta *pb.Meta) *pb.Naming {
 // Renamed returns the Naming that gives a name to the repository which is stored under another, or the same.
 func Renamed(stored string, meta *pb.Meta, name string) *pb.Naming {
 	next := NextNaming(meta)
-	former := slices.DeleteFunc(append(next.Former, next.Name), func(old string) bool { return old == "" || old == name })
-	if next.Name, next.Former = name, former[max(len(former)-MaxFormerNames, 0):]; name == stored {
+	former := slices.DeleteFunc(append(next.Former, next.Name), func(old string) bool { return old == "" })
+	var first []string
+	if strings.Contains(stored, DrawnMark) && len(former) > 0 { // It stays in front, even while it is the present name again.
+		first, former = former[:1:1], former[1:]
+	}
+	former = slices.DeleteFunc(former, func(old string) bool { return old == name || slices.Contains(first, old) })
+	if next.Name, next.Former = name, append(first, former[max(len(former)-MaxFormerNames, 0):]...); name == stored {
 		next.Name = ""
 	}
 	return next

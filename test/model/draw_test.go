@@ -97,7 +97,7 @@ func (w *world) addressOf(r *repo) string {
 func (w *world) drawPush(r *repo) {
 	ref := pick(w.choices, branches)
 	switch tip := r.refs[ref]; {
-	case tip != nil && ref != branches[0] && w.oneIn(4):
+	case len(r.refs) == len(branches) && ref != branches[0] && w.oneIn(3): // HEAD's branch cannot be deleted.
 		w.push(w.addressOf(r), ref, nil)
 	case tip != nil && w.oneIn(3):
 		w.pushNew(w.addressOf(r), ref, tip.parent, w.oneIn(3))

@@ -61,13 +61,13 @@ func TestATransferEndsTheOldOwnersAccessToEveryHolder(t *testing.T) {
 			w.fork(bought, "newco/b")
 			w.purge(w.holder(bought))
 			w.create(sold)
-			// A pointer gives nobody the file, and neither do the calls of the operator's tools.
-			pointer := w.newCommit(nil, secret.file)
-			w.push(sold, main, pointer)
-			for _, line := range []string{"GET objects/" + secret.file.id, "GET admin/objects/" + secret.file.id, "GET admin/files"} {
-				a := w.lfs(w.gateways[0], acme, sold, line, "")
-				require.False(w.t, a.body == secret.file.contents, line)
+			// The calls of the operator's tools do not tell of the file, and a pointer gives it to nobody.
+			for _, call := range []string{types.LFSFilesCall, types.LFSStoredCall} {
+				a := w.primary.LFS(w.tokens[acme], 0, sold).Call("GET "+call, "", types.TransferHeader, types.TransferAsRestore)
+				require.NotContains(w.t, a.Body, secret.file.id, call)
 			}
+			w.push(sold, main, w.newCommit(nil, secret.file))
+			require.False(w.t, w.primary.LFS(w.tokens[acme], 0, sold).Has(secret.file.contents))
 		},
 		"a backup of the old owner's prefix": func(w *world) {
 			w.create("acme/b")

@@ -34,7 +34,7 @@ type holding int
 const (
 	// dropped by a prune. It no longer counts, but may be served until it is swept.
 	dropped holding = iota + 1
-	// restored into a fork, which may pay for it or share it.
+	// restored, and it may or may not count: a fork may share it, and one that was dropped counts again only from a sweep or a prune.
 	restored
 	inherited
 	uploaded

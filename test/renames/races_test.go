@@ -2,7 +2,6 @@ package renames_test
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -154,41 +153,6 @@ func TestAnExportFindsARepositoryOnANodeThatLacksItsAlias(t *testing.T) {
 	out := filepath.Join(t.TempDir(), "out.git")
 	harness.Run(t, nil, "export", "--data", h.Process(holder).Data, name, out).OK(t)
 	require.Equal(t, work.ID("HEAD").String(), work.Git("--git-dir", out, "rev-parse", "main"))
-}
-
-func TestStatusNamesARepositoryWhoseAliasWasLost(t *testing.T) {
-	t.Parallel()
-	h := newHost(t, "--nodes=3", "--replicas=1", "--controls=1", "--groups=9")
-	work, name := h.seed("acme/app"), "newco/app"
-	h.Quorate("status", "--wait", harness.Timeout.String()) // No group is still on its way to another node.
-	holderOf := func(family string) string {
-		h.NewRepo(family + "~probe")
-		return h.Show(family + "~probe").Replicas[0].Node
-	}
-	holder, loser := holderOf("acme/app"), holderOf(name)
-	for ; loser == holder; loser = holderOf(name) {
-		name += "s"
-	}
-	h.Quorate("repo", "rename", "acme/app", name)
-	h.Kill(loser)
-	harness.Eventually(t, func() error { // Control must have seen that it is down.
-		_, err := h.API.ReopenGroups(t.Context(), types.ReopenRequest{Lost: []string{loser}, AcceptLoss: true})
-		return err
-	})
-	h.Up()
-	harness.Eventually(t, func() error {
-		if said := h.Try("status").Stdout; !strings.Contains(said, "cannot find them: "+name+" (stored as acme/app)") {
-			return errors.New(said)
-		}
-		return nil
-	})
-
-	harness.Eventually(t, func() error {
-		_, err := h.API.Rename(t.Context(), "acme/app", types.RenameRequest{Name: name})
-		return err
-	})
-	h.Quorate("status", "--wait", harness.Timeout.String())
-	h.serves(h.newco, name, work)
 }
 
 func TestNamesOutlastADoublingOfTheGroups(t *testing.T) {

@@ -1,11 +1,15 @@
 package handlers
 
 // Nodes list rows by their stored names. In a listing by present names an alias stands for its repository, at the cost of a read.
+// The rows are not of one moment, so a repository that is being renamed may show only under an old name, or under two.
+// Each of its rows therefore stands for it, and it is listed once, under the latest name that any has led to.
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -39,14 +43,17 @@ func (s *Server) listNamed(c *call, listing inspect.Listing, omitted func(), eac
 	}
 	var parents map[string]*pb.Meta
 	if listing.PresentNames {
-		if parents, err = s.followAliases(c.Context(), listing, rows); err != nil && omitted == nil {
+		var parentsErr error
+		rows, err = s.underPresentNames(c.Context(), listing, next, rows)
+		parents, parentsErr = s.parentsOf(c.Context(), rows)
+		if err = errors.Join(err, parentsErr); err != nil && omitted == nil {
 			return "", err
 		} else if err != nil {
 			omitted()
 		}
 	}
 	for _, row := range rows {
-		if row.state == nil || protocol.IsBare(row.state.Meta) || protocol.Exists(row.state) == listing.Deleted {
+		if !c.token.Allows(row.name, auth.Read) || protocol.IsBare(row.state.Meta) || protocol.Exists(row.state) == listing.Deleted {
 			continue
 		}
 		listed := types.ListedRepo{Summary: c.describe(row.stored, row.state, row.state.Meta.Head)}
@@ -65,23 +72,53 @@ func (s *Server) listNamed(c *call, listing inspect.Listing, omitted func(), eac
 	return next, nil
 }
 
-// followAliases gives each row the repository that has its name now, and returns the rows of their parents. After an error it leaves some out.
-func (s *Server) followAliases(ctx context.Context, listing inspect.Listing, rows []listedRow) (map[string]*pb.Meta, error) {
+// underPresentNames returns, in order, the repositories that some rows lead to and whose present names belong in the page
+// that ends with last. After an error it leaves some out.
+func (s *Server) underPresentNames(ctx context.Context, listing inspect.Listing, last string, rows []listedRow) ([]listedRow, error) {
 	var reads errgroup.Group
 	reads.SetLimit(listReads)
+	aliases := map[string]string{}
 	for i := range rows {
-		if row := &rows[i]; row.state.Meta.GetNaming().GetName() != "" {
-			row.state = nil
-		} else if protocol.IsAlias(row.state.Meta) {
+		if row := &rows[i]; protocol.IsAlias(row.state.Meta) {
+			aliases[row.name] = row.state.Meta.Naming.AliasOf
 			reads.Go(func() error { return s.followAlias(ctx, row, listing) })
+		} else if row.state.Meta.GetNaming().GetName() != "" {
+			row.name = protocol.NameIn(row.state.Meta) // A purged one has none.
 		}
 	}
 	err := reads.Wait()
+	rows = slices.DeleteFunc(rows, func(row listedRow) bool {
+		return row.state == nil || !strings.HasPrefix(row.name, listing.Prefix) || row.name <= listing.After || last != "" && row.name > last
+	})
+	slices.SortStableFunc(rows, func(a, b listedRow) int {
+		return cmp.Or(cmp.Compare(a.stored, b.stored), cmp.Compare(b.state.Position, a.state.Position))
+	})
+	rows = slices.CompactFunc(rows, func(a, b listedRow) bool { return a.stored == b.stored })
+	for i := range rows {
+		// The alias is newer than the page, or a reopening has lost it. Then the name may be another repository's.
+		if row := &rows[i]; row.name != row.stored && aliases[row.name] != row.stored {
+			reads.Go(func() error {
+				alias, _, err := s.state(ctx, row.name)
+				if alias.GetMeta().GetNaming().GetAliasOf() != row.stored {
+					row.state = nil
+				}
+				return err
+			})
+		}
+	}
+	err = errors.Join(err, reads.Wait())
+	rows = slices.DeleteFunc(rows, func(row listedRow) bool { return row.state == nil })
+	slices.SortFunc(rows, func(a, b listedRow) int { return cmp.Compare(a.name, b.name) })
+	return rows, err
+}
+
+// parentsOf returns the rows of some repositories' parents, by their stored names.
+func (s *Server) parentsOf(ctx context.Context, rows []listedRow) (map[string]*pb.Meta, error) {
+	var reads errgroup.Group
+	reads.SetLimit(listReads)
 	parents := map[string]*pb.Meta{}
 	for _, row := range rows {
-		if row.state != nil {
-			parents[row.stored] = row.state.Meta
-		}
+		parents[row.stored] = row.state.Meta
 	}
 	var mu sync.Mutex
 	unread := map[string]bool{}
@@ -99,23 +136,25 @@ func (s *Server) followAliases(ctx context.Context, listing inspect.Listing, row
 			return err
 		})
 	}
-	return parents, errors.Join(err, reads.Wait())
+	return parents, reads.Wait()
 }
 
+// followAlias puts the repository in the place of its alias. One that no longer counts stays if it is also a purged repository's row.
 func (s *Server) followAlias(ctx context.Context, row *listedRow, listing inspect.Listing) error {
 	stored := row.state.Meta.Naming.AliasOf
 	state, head, err := s.Repos.Head(ctx, stored)
-	if err != nil || protocol.HoldsName(state.GetMeta(), row.name) {
-		row.state, row.size = nil, nil
-	}
-	if err != nil || protocol.NameIn(state.GetMeta()) != row.name {
+	if err != nil {
+		row.state = nil
 		return err
+	} else if state.GetMeta().GetStorageId() == 0 || !protocol.HoldsName(state.Meta, row.name) && !protocol.IsBare(row.state.Meta) {
+		return nil
 	}
+	row.name, row.size = protocol.PresentName(stored, state.Meta), nil
 	row.stored, row.state = stored, &pb.State{Position: state.Position, Timelines: state.Timelines, Meta: state.Meta.CloneVT()}
 	if !protocol.Exists(state) {
 		return nil
 	}
-	if row.state.Meta.Head = head.Name; listing.Sizes {
+	if row.state.Meta.Head = head.Name; listing.Sizes && strings.HasPrefix(row.name, listing.Prefix) {
 		if size, _, err := router.SizeBytes(ctx, s.Cluster, stored); err == nil {
 			row.size = &inspect.Size{Bytes: size, Secret: protocol.StoresUnreadable(state.Meta)}
 		}

@@ -6,6 +6,7 @@ package handlers
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,7 +26,7 @@ const (
 	maxLostNames = 100
 )
 
-// nameSearch is a gateway's last search for repositories whose present names lead nowhere.
+// nameSearch is a gateway's last search for repositories whose names, present or former, no longer lead to them.
 type nameSearch struct {
 	// era stands for the reopenings that it covers.
 	era  uint64
@@ -82,7 +83,7 @@ func (s *Server) addLostNames(ctx context.Context, status *types.Status) {
 	switch {
 	case len(lost) > 0:
 		problem.What = "repositories whose names were lost in a reopening, so that clients cannot find them: " + report.Few(lost)
-		problem.Do = "Run `quorate repo rename STORED NAME` for each. If another repository has taken that name, give any other."
+		problem.Do = "Run `quorate repo rename STORED NAME` for each, with its present name, or any other if another repository has taken that."
 	case !whole && status.Healthy && time.Since(reopened) < reopenedLately:
 		problem.What, problem.Do = "the gateway is still checking whether a reopening has lost any repository's name", "Wait."
 	default:
@@ -100,11 +101,9 @@ func (s *Server) lostNames(ctx context.Context, era uint64) (lost []string, whol
 	}
 	whole = search.ended() && search.whole && search.era == era
 	for _, stored := range s.searches.lastFound() {
-		name, err := s.lostName(ctx, stored)
-		if err != nil {
+		names, err := s.lostNamesOf(ctx, stored)
+		if lost = append(lost, names...); err != nil {
 			return lost, false
-		} else if name != "" {
-			lost = append(lost, fmt.Sprintf("%s (stored as %s)", name, stored))
 		}
 	}
 	return lost, whole
@@ -129,37 +128,52 @@ func (s *Server) searchNames(era uint64) *nameSearch {
 	return search
 }
 
+func (s *Server) mayHaveLostAlias(name string) bool {
+	return protocol.ReopeningID(s.Map.Config(s.Map.Group(name))) != 0
+}
+
 func (s *Server) findLostNames(ctx context.Context) (found []string, whole bool) {
 	for listing := (inspect.Listing{Limit: types.MaxRepoPage}); len(found) < maxLostNames; {
 		var renamed []string
 		next, err := s.listPage(ctx, listing, func(stored string, state *pb.State) {
-			if name := protocol.NameIn(state.Meta); name != "" && protocol.ReopeningID(s.Map.Config(s.Map.Group(name))) != 0 {
+			if slices.ContainsFunc(protocol.AliasNames(state.Meta), s.mayHaveLostAlias) {
 				renamed = append(renamed, stored)
 			}
 		})
 		for i := 0; i < len(renamed) && err == nil; i++ {
-			var name string
-			if name, err = s.lostName(ctx, renamed[i]); name != "" {
+			var names []string
+			if names, err = s.lostNamesOf(ctx, renamed[i]); len(names) > 0 {
 				found = append(found, renamed[i])
 			}
 		}
-		if listing.After = next; err != nil || next == "" {
+		if listing.After = next; err != nil || next == "" && listing.Deleted {
 			return found, err == nil
 		}
+		listing.Deleted = listing.Deleted || next == "" // Those keep their names too.
 	}
 	return found, false
 }
 
-// lostName returns a repository's present name if that does not lead to it. A rename writes the alias first, so the row is read first.
-func (s *Server) lostName(ctx context.Context, stored string) (string, error) {
+// lostNamesOf describes each name of a repository that does not lead to it. A rename writes the alias first, so the row is read first.
+func (s *Server) lostNamesOf(ctx context.Context, stored string) (lost []string, _ error) {
 	state, _, err := s.state(ctx, stored)
-	name := protocol.NameIn(state.GetMeta())
-	if err != nil || name == "" || !protocol.Exists(state) {
-		return "", err
+	if err != nil {
+		return nil, err
 	}
-	alias, _, err := s.state(ctx, name)
-	if err != nil || alias.GetMeta().GetNaming().GetAliasOf() == stored {
-		return "", err
+	present, where := protocol.PresentName(stored, state.GetMeta()), "stored as "+stored
+	if !protocol.Exists(state) {
+		where = "deleted, " + where
 	}
-	return name, nil
+	for _, name := range slices.DeleteFunc(protocol.AliasNames(state.GetMeta()), func(name string) bool { return !s.mayHaveLostAlias(name) }) {
+		switch alias, _, err := s.state(ctx, name); {
+		case err != nil:
+			return lost, err
+		case alias.GetMeta().GetNaming().GetAliasOf() == stored:
+		case name == present:
+			lost = append(lost, fmt.Sprintf("%s (%s)", name, where))
+		default:
+			lost = append(lost, fmt.Sprintf("%s (a former name of %s, %s)", name, present, where))
+		}
+	}
+	return lost, nil
 }

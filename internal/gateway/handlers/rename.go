@@ -29,8 +29,8 @@ const (
 	rivalsTime, rivalsGap = time.Second, 50 * time.Millisecond
 	// maxClaimWrites bounds the writes of one claim that others overtake.
 	maxClaimWrites = 16
-	// drawnMark and drawnBytes of random text follow the family in the stored name of a fork whose own name is not of that family.
-	drawnMark, drawnBytes = "~~", 16
+	// drawnBytes of random text follow protocol.DrawnMark.
+	drawnBytes = 16
 )
 
 // errTaken is wrapped by the failure of a claim to a name that another repository has.
@@ -46,20 +46,21 @@ func (s *Server) renameRepo(c *call) error {
 		return err
 	}
 	state, head, err := s.headOf(c.Context(), c)
+	old := protocol.PresentName(c.repo, state.GetMeta())
+	mendsDeleted := undeletable(state) && name == old && c.admin() // Without its alias, no undelete or purge finds it.
 	if err != nil {
 		return err
-	} else if !protocol.Exists(state) {
+	} else if !protocol.Exists(state) && !mendsDeleted {
 		return errNoRepo
 	} else if err := s.checkRename(c, state, name); err != nil {
 		return err
 	}
-	old := protocol.PresentName(c.repo, state.Meta)
 	removed, err := s.removedByRename(c, state, name, asked.SameOwner)
 	if err != nil {
 		return err
 	}
-	if name == old { // An earlier try may have died before the lease was over, or the alias may have been lost since.
-		err = s.claim(c, protocol.Claimant{Stored: c.repo, Meta: state.Meta}, name)
+	if name == old { // An earlier try may have died before the lease was over, or an alias may have been lost since.
+		err = s.mendNames(c, state.Meta, name)
 		time.Sleep(gateway.ReadLease)
 	} else {
 		state, err = s.rename(c, state, name, len(removed) > 0)
@@ -72,7 +73,7 @@ func (s *Server) renameRepo(c *call) error {
 	c.audit("repository renamed", "from", old, "to", name, "removed_settings", removed)
 	c.route.Name = name
 	c.tag(state)
-	summary := s.describeWhole(c, state, head.Name)
+	summary := s.describeWhole(c, state, head.GetName())
 	summary.RemovedSettings = removed
 	return reply(c, http.StatusOK, summary)
 }
@@ -110,7 +111,7 @@ func checkNewName(name string) error {
 // checkRename refuses one that the repository's present state does not allow.
 func (s *Server) checkRename(c *call, state *pb.State, name string) error {
 	generation, err := c.generation()
-	switch settings := state.Meta.Settings; {
+	switch settings, freed := state.Meta.Settings, freedByRename(c.repo, state.Meta, name); {
 	case err != nil:
 		return err
 	case generation != 0 && generation != state.Meta.Generation:
@@ -120,10 +121,14 @@ func (s *Server) checkRename(c *call, state *pb.State, name string) error {
 	case !c.admin() && (settings.GetPreReceive().GetUrl() != "" || s.Hooks.Get().PreReceive.GetUrl() != ""):
 		// A webhook may choose its rules by the name. The caller could rename the repository, push past them, and rename it back.
 		return problem(http.StatusForbidden, "it takes admin scope over %s to rename it while a pre-receive webhook decides on its pushes", c.route.Name)
-	case forgetsName(c.repo, state.Meta, name) && s.Hooks.Get().PreReceive.GetUrl() != "" && !c.token.Allows(auth.Everything, auth.Admin):
+	case freed && s.Hooks.Get().PreReceive.GetUrl() != "" && !c.token.Allows(auth.Everything, auth.Admin):
 		// The hook server finds a repository's own scripts under any of its names, so enough renames would shed them.
 		return problem(http.StatusForbidden, "it has %d former names, and while the cluster has a pre-receive webhook only an admin of %s may give it another",
 			protocol.MaxFormerNames, auth.Everything)
+	case !c.admin() && freed:
+		// The caller could rename it until a name that clones use is free, and put a fork there that has no protection.
+		return problem(http.StatusForbidden, "it takes admin scope over %s to give it another new name, as it keeps only %d and the oldest would be free again",
+			c.route.Name, protocol.MaxFormerNames)
 	case !c.route.Moved() || name == c.route.Name:
 		return nil
 	}
@@ -135,15 +140,47 @@ func (s *Server) checkRename(c *call, state *pb.State, name string) error {
 	return err
 }
 
-// forgetsName reports whether a rename would free the oldest of a repository's former names.
-func forgetsName(stored string, meta *pb.Meta, name string) bool {
-	former, kept := meta.GetNaming().GetFormer(), protocol.Renamed(stored, meta, name).Former
-	return len(former) > 0 && former[0] != name && !slices.Contains(kept, former[0])
+// freedByRename reports whether a repository would lose one of its names.
+func freedByRename(stored string, meta *pb.Meta, name string) bool {
+	next := &pb.Meta{StorageId: meta.StorageId, Naming: protocol.Renamed(stored, meta, name)}
+	return slices.ContainsFunc(protocol.AliasNames(meta), func(old string) bool { return !protocol.HoldsName(next, old) })
+}
+
+// mendNames writes each alias that a repository has lost, and gives up the former names that others have taken meanwhile.
+func (s *Server) mendNames(c *call, meta *pb.Meta, present string) error {
+	by, naming := protocol.Claimant{Stored: c.repo, Meta: meta}, protocol.NextNaming(meta)
+	if err := s.claim(c, by, present); err != nil {
+		return err
+	} else if err := s.claimFormer(c, by, naming, func(string) bool { return true }); err != nil {
+		return err
+	} else if len(naming.Former) == len(meta.GetNaming().GetFormer()) {
+		return nil
+	}
+	return s.writeNaming(c, c.repo, protocol.NamePush(meta, naming))
+}
+
+// claimFormer claims those of a Naming's former names that are in doubt, and takes out the ones that others have.
+func (s *Server) claimFormer(c *call, by protocol.Claimant, naming *pb.Naming, inDoubt func(name string) bool) (err error) {
+	naming.Former = slices.DeleteFunc(naming.Former, func(name string) bool {
+		if !inDoubt(name) {
+			return false
+		}
+		failure := s.claim(c, by, name)
+		if !errors.Is(failure, errTaken) {
+			err = cmp.Or(err, failure)
+		}
+		return failure != nil
+	})
+	return err
 }
 
 // rename returns the state that it leads to.
 func (s *Server) rename(c *call, state *pb.State, name string, removesServers bool) (*pb.State, error) {
-	push := protocol.NamePush(state.Meta, protocol.Renamed(c.repo, state.Meta, name))
+	by, naming := protocol.Claimant{Stored: c.repo, Meta: state.Meta}, protocol.Renamed(c.repo, state.Meta, name)
+	if err := s.claimFormer(c, by, naming, s.mayHaveLostAlias); err != nil {
+		return nil, err
+	}
+	push := protocol.NamePush(state.Meta, naming)
 	// The old owner may add a webhook, or an admin a block, while the name is claimed.
 	push.Generation, push.OldSettings = state.Meta.Generation, cmp.Or(state.Meta.Settings, &pb.Settings{})
 	if removesServers {
@@ -153,7 +190,7 @@ func (s *Server) rename(c *call, state *pb.State, name string, removesServers bo
 	if err != nil {
 		return nil, err
 	}
-	if err := s.claim(c, protocol.Claimant{Stored: c.repo, Meta: state.Meta}, name); err != nil {
+	if err := s.claim(c, by, name); err != nil {
 		room.End(false)
 		return nil, err
 	}
@@ -231,10 +268,10 @@ func (s *Server) nameFork(c *call, before *pb.Meta, push *pb.Push) error {
 	if protocol.MayBeForkOf(name, parent) {
 		return nil
 	}
-	start := protocol.FamilyOf(parent) + drawnMark
+	start := protocol.FamilyOf(parent) + protocol.DrawnMark
 	stored, row := start+strings.ToLower(rand.Text()[:drawnBytes]), (*pb.Meta)(nil)
 	if len(stored) > protocol.MaxRepoNameBytes {
-		return invalid("the parent was first stored under a name of over %d bytes, so it has no room for such a fork", protocol.MaxRepoNameBytes-len(drawnMark)-drawnBytes)
+		return invalid("the parent was first stored under a name of over %d bytes, so it has no room for such a fork", protocol.MaxRepoNameBytes-len(protocol.DrawnMark)-drawnBytes)
 	}
 	// An earlier try, or one at the same time, has drawn a name already. Only one create can succeed there.
 	if drawn := before.GetNaming().GetAliasOf(); strings.HasPrefix(drawn, start) {
@@ -251,7 +288,7 @@ func (s *Server) nameFork(c *call, before *pb.Meta, push *pb.Push) error {
 }
 
 // claimNames claims all that a push which creates a repository with a Naming needs. It leaves out the former names that others have now.
-func (s *Server) claimNames(c *call, push *pb.Push) (err error) {
+func (s *Server) claimNames(c *call, push *pb.Push) error {
 	naming := push.Meta.GetNaming()
 	if push.Op != pb.Op_OP_CREATE || naming == nil {
 		return nil
@@ -266,14 +303,7 @@ func (s *Server) claimNames(c *call, push *pb.Push) (err error) {
 			return err
 		}
 	}
-	naming.Former = slices.DeleteFunc(naming.Former, func(name string) bool {
-		failure := s.claim(c, by, name)
-		if !errors.Is(failure, errTaken) {
-			err = cmp.Or(err, failure)
-		}
-		return failure != nil
-	})
-	return err
+	return s.claimFormer(c, by, naming, func(string) bool { return true })
 }
 
 // namingAtCreate returns the Naming of a push that makes a repository over a row, with the names of a Summary if it has any.

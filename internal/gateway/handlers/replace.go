@@ -93,8 +93,8 @@ func (s *Server) readReplacement(c *call) (r replacement, err error) {
 		return r, invalid("digest is not hexadecimal")
 	case r.AfterPosition > protocol.MaxJump:
 		return r, invalid("after_position must be at most %d", uint64(protocol.MaxJump))
-	case len(r.Names) > 0 && !c.route.AsStored, len(r.Names) > protocol.MaxFormerNames+1, slices.ContainsFunc(r.Names, func(name string) bool { return checkNewName(name) != nil }):
-		return r, invalid("names needs the header %s, and at most %d valid names", types.StoredNamesHeader, protocol.MaxFormerNames+1)
+	case len(r.Names) > 0 && !c.route.AsStored, len(r.Names) > protocol.MaxFormerNames+2, slices.ContainsFunc(r.Names, func(name string) bool { return checkNewName(name) != nil }):
+		return r, invalid("names needs the header %s, and at most %d valid names", types.StoredNamesHeader, protocol.MaxFormerNames+2)
 	case r.ForkOf != "":
 		if r.meta.ForkOf, err = s.parentOfReplacement(c, r.ForkOf); err != nil {
 			return r, err

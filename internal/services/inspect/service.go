@@ -115,10 +115,8 @@ func (s *Service) List(ctx context.Context, request *inspectpb.ListRequest) (*in
 		changing := slices.ContainsFunc(row.GetRecorded().GetEntry().GetPushes(), func(v *pb.Voted) bool { return v.Outcome.GetMeta() != nil })
 		meta := row.State.GetMeta()
 		wanted := request.Deleted && meta.GetDeletedMs() != 0 || !request.Deleted && protocol.Exists(row.State)
-		if request.PresentNames {
-			wanted = wanted && meta.Naming.GetName() == "" || protocol.IsAlias(meta)
-		}
-		if changing || wanted {
+		// A renamed repository is listed too, as the node with its alias may have answered before that was written.
+		if changing || wanted || request.PresentNames && protocol.IsAlias(meta) {
 			item := &inspectpb.Repo{Name: name, Changing: changing}
 			if item.State, failure = s.summarize(name, row); failure == nil && request.Sizes {
 				var size store.Size
