@@ -117,7 +117,9 @@ func aStageIsForItsTargetsAdmins(b backups) {
 		_, err := b.stageListing(token)
 		require.ErrorContains(b, err, "may not read")
 	}
-	listed, err := b.stageListing(tokenFor(b.to, "admin", b.repo))
+	_, err := b.stageListing(tokenFor(b.to, "admin", b.repo))
+	require.ErrorContains(b, err, "not found", "a restore's stage is the operator's, as it may hold another owner's repository")
+	listed, err := b.stageListing(b.to.Token)
 	require.NoError(b, err)
 	require.Contains(b, listed, "refs/heads/trunk")
 	b.to.REST(b.to.Token, 0).Call("PUT repos/"+b.repo+"x~@", "").Is(http.StatusBadRequest, "invalid repository name")
@@ -132,8 +134,11 @@ func eraseFindsTheStagesOfUnusedNames(b backups) {
 	source, fork := varied(b.T, git.SHA1), b.repo+"~eve"
 	secret := source.Commit("oops", "secret", "hunter2").String()
 	b.stopReplacing(0, "import", b.repo, source.Dir)
+	listed, err := b.stageListing(tokenFor(b.to, "admin", b.repo))
+	require.NoError(b, err, "an import's stage is for its target's admins")
+	require.Contains(b, listed, secret)
 	b.to.Quorate("repo", "erase", b.repo, secret, "--yes")
-	_, err := b.stageListing(b.to.Token)
+	_, err = b.stageListing(b.to.Token)
 	require.ErrorContains(b, err, "not found")
 	b.to.Try("repo", "erase", b.repo+"-unused", secret, "--yes").Fails(b, "no such repository")
 
