@@ -1,5 +1,7 @@
 # Tenants: limits and usage without a stored total
 
+The count and the rate have since changed: see [tenants-ledger-and-rate.md](tenants-ledger-and-rate.md).
+
 ## The problem
 
 An adopter could cap and bill nothing by customer. A fork had no quota, a customer with an admin token lifted its own, and no listing had a size.

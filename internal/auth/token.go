@@ -38,6 +38,8 @@ type Token struct {
 	Key string `json:"key"`
 	// InspectsPush says that its reads see the push that is held under its ID.
 	InspectsPush bool `json:"-"`
+	// ForHooks says that it was made for the operator's hook scripts, so its requests are not its tenant's. No token inherits that.
+	ForHooks bool `json:"-"`
 	// ancestors are the tokens that it descends from. Revoking one of them revokes it.
 	ancestors []string
 	// makersKeys are the other keys that signed those. Retiring one of them ends it, or a leaked token could make one that outlives its key.
@@ -75,6 +77,7 @@ type claims struct {
 	Also        []Permission `json:"also,omitempty"`
 	Issuers     []string     `json:"by,omitempty"`
 	Push        bool         `json:"push,omitempty"`
+	Hooks       bool         `json:"hooks,omitempty"`
 	MakersAdmin [][]string   `json:"makers_admin,omitempty"`
 }
 
@@ -205,7 +208,7 @@ func (a *Access) parse(secret string) (*Token, error) {
 		}
 	}
 	t := &Token{
-		Grant: grant, ID: c.ID, Expires: c.ExpiresAt.UTC(), Key: id, InspectsPush: c.Push,
+		Grant: grant, ID: c.ID, Expires: c.ExpiresAt.UTC(), Key: id, InspectsPush: c.Push, ForHooks: c.Hooks,
 		ancestors: c.Ancestors, makersKeys: c.Keys, makersAdmin: c.MakersAdmin,
 	}
 	t.setCredential()
@@ -252,20 +255,20 @@ func (a *Access) Issue(parent *Token, grant Grant, ttl time.Duration) (*Issued, 
 	case ttl == 0:
 		ttl = DefaultTTL
 	}
-	return a.issue(parent, grant, ttl)
+	return a.issue(parent, Token{Grant: grant}, ttl)
 }
 
 // IssueReader makes a token that reads one repository as parent does, under its subject, and ends with it at the latest.
 // Any scope may make one, since it can neither write nor make another.
-func (a *Access) IssueReader(parent *Token, repo string, ttl time.Duration) (*Issued, error) {
+func (a *Access) IssueReader(parent *Token, repo string, ttl time.Duration, forHooks bool) (*Issued, error) {
 	if !parent.Allows(repo, Read) {
 		return nil, fmt.Errorf("%w: this token may not read %s", ErrForbidden, repo)
 	}
-	return a.issue(parent, Grant{Subject: parent.Subject, Repo: repo, Scope: Read}, ttl)
+	return a.issue(parent, Token{Grant: Grant{Subject: parent.Subject, Repo: repo, Scope: Read}, ForHooks: forHooks}, ttl)
 }
 
-func (a *Access) issue(parent *Token, grant Grant, ttl time.Duration) (*Issued, error) {
-	grant.Issuers = parent.chain()
+func (a *Access) issue(parent *Token, child Token, ttl time.Duration) (*Issued, error) {
+	child.Issuers = parent.chain()
 	// Tokens count in seconds. Rounding up gives at least the time asked for.
 	expires := a.now().Add(ttl + time.Second - 1)
 	if expires.After(parent.Expires) {
@@ -275,8 +278,8 @@ func (a *Access) issue(parent *Token, grant Grant, ttl time.Duration) (*Issued, 
 	if err != nil {
 		return nil, err
 	}
-	child := Token{Grant: grant, ID: a.newID(parent, expires), Expires: expires, ancestors: append(slices.Clip(parent.ancestors), parent.ID), makersKeys: parent.makersKeys}
-	child.makersAdmin = parent.adminGlobsFor(&grant)
+	child.ID, child.Expires, child.ancestors = a.newID(parent, expires), expires, append(slices.Clip(parent.ancestors), parent.ID)
+	child.makersKeys, child.makersAdmin = parent.makersKeys, parent.adminGlobsFor(&child.Grant)
 	if keyID(key) != parent.Key {
 		child.makersKeys = parent.keys()
 	}
@@ -305,13 +308,14 @@ func (t *Token) delegate(grant *Grant) error {
 }
 
 // IssueForPush makes the token with which a pre-receive webhook reads a repository, and a push that is held under the token's id.
-func (a *Access) IssueForPush(repo string, ttl time.Duration) (*Issued, error) {
+// The cluster's own webhook gets one with ForHooks.
+func (a *Access) IssueForPush(repo string, ttl time.Duration, forHooks bool) (*Issued, error) {
 	key, err := a.ownKey()
 	if err != nil {
 		return nil, err
 	}
 	grant := Grant{Subject: "pre-receive", Repo: repo, Scope: Read}
-	return sign(key, Token{Grant: grant, Expires: a.now().Add(ttl + time.Second), InspectsPush: true})
+	return sign(key, Token{Grant: grant, Expires: a.now().Add(ttl + time.Second), InspectsPush: true, ForHooks: forHooks})
 }
 
 // ownKey returns the key for credentials that no token makes. That is the newest that has spread, whoever added it, or else the oldest.
@@ -358,7 +362,7 @@ func sign(key ed25519.PrivateKey, t Token) (*Issued, error) {
 	unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims{
 		RegisteredClaims: jwt.RegisteredClaims{ID: t.ID, Subject: t.Subject, ExpiresAt: jwt.NewNumericDate(t.Expires)},
 		Repo:             t.Repo, Scope: t.Scope, Refs: t.Refs, Also: t.Also, Ancestors: t.ancestors, Keys: t.makersKeys, Push: t.InspectsPush, Issuers: t.Issuers,
-		MakersAdmin: t.makersAdmin,
+		MakersAdmin: t.makersAdmin, Hooks: t.ForHooks,
 	})
 	unsigned.Header = map[string]any{"alg": jwt.SigningMethodEdDSA.Alg(), "kid": t.Key}
 	secret, err := unsigned.SignedString(key)

@@ -145,7 +145,7 @@ func Run(ctx context.Context, cfg *config.Node) (err error) {
 	defer p.control.Close()
 	p.signing = signing.NewRing(clustermap.NewTable[signing.Key](p.control, signing.TableName))
 	p.control.OnChange(func(change clustermap.Change) { p.mapChanged.add(change.Groups...) })
-	defer tenants.NewRegistry(p.control).StartPosting(cfg.Name)()
+	defer tenants.NewRegistry(p.control).StartPosting(cfg.Name, cfg.State)()
 	return p.control.UntilOutdated(ctx, p.keepRunning)
 }
 

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/store/db"
@@ -14,8 +16,11 @@ type Size struct {
 	Exists   bool
 	ForkOf   string
 	Naming   *pb.Naming
+	Stage    protocol.StageOrigin
 	// Bytes is View.SizeBytes, and the packs of that entry.
 	Bytes uint64
+	// Lenders are the relatives to whose packs it has links, which Bytes leaves out.
+	Lenders []string
 	// Files is the published value of protocol.LFSFilesRef.
 	Files []byte
 }
@@ -45,6 +50,15 @@ func (s *Store) SizeOf(name string) (size Size, err error) {
 		}
 	}
 	size.Exists, size.ForkOf, size.Naming = protocol.Exists(&pb.State{Meta: meta}), meta.GetForkOf(), meta.GetNaming()
+	size.Stage = protocol.OriginOfStage(meta)
+	for _, p := range st.published().Packs {
+		if p.Linked() && !slices.Contains(size.Lenders, p.Origin) {
+			size.Lenders = append(size.Lenders, p.Origin)
+		}
+	}
+	if size.ForkOf != "" && meta.GetStorageId() != st.meta().GetStorageId() { // Its links are not published yet.
+		size.Lenders = append(size.Lenders, protocol.DonorOf(meta))
+	}
 	size.Files, err = st.tables.Refs.ID(protocol.LFSFilesRef)
 	return size, err
 }

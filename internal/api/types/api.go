@@ -26,6 +26,9 @@ const (
 	// the API: to read a blocked repository, and to write any reference. On a request of
 	// the API it says that names are copied as they are.
 	TransferHeader = "Quorate-Transfer"
+	// HooksHeader marks a request of the operator's hook server, which is on no tenant's bill and is held to no tenant's rate.
+	// It takes a token that may read *.
+	HooksHeader = "Quorate-Hooks"
 	// ImportSuffix ends the pusher's name in a push with that header.
 	ImportSuffix = auth.ImportSuffix
 	// TransferAsSelf is the value of that header with which a Git request leaves the suffix off.

@@ -47,6 +47,8 @@ type Spec struct {
 	DiskPart float64
 	// MayRefuse says that a client waits for the job, who should rather be told busy than join a queue that only grows.
 	MayRefuse bool
+	// unbilled is from the context of Run.
+	unbilled bool
 }
 
 const (
@@ -117,7 +119,7 @@ func (c *class) collect(j *job) time.Duration {
 		step.used += used
 	}
 	c.metrics.seconds.Add(used.Seconds())
-	if j.Class <= Request { // No client has asked for the others.
+	if j.Class <= Request && !j.unbilled { // No client has asked for the others.
 		tenant.Spend(j.Repo, used)
 	}
 	return used

@@ -28,6 +28,7 @@ import (
 	"quorate/internal/base/admission"
 	"quorate/internal/base/loop"
 	"quorate/internal/base/memory"
+	"quorate/internal/base/tenant"
 )
 
 const (
@@ -96,6 +97,7 @@ func (s *Scheduler) Run(ctx context.Context, spec Spec, work func(context.Contex
 	if spec.MayRefuse && s.isStanding(spec) {
 		return admission.ErrOverloaded
 	}
+	spec.unbilled = tenant.IsUnbilled(ctx)
 	j := s.add(spec)
 	defer s.remove(j)
 	if err := j.await(ctx); err != nil {

@@ -129,6 +129,13 @@ func Charge(account string) {
 	}
 }
 
+// Unbilled keeps the calling task's turns off its tenant's bill, up to the one in which it ends its Charge.
+func Unbilled() {
+	if t := current(); t != nil {
+		t.unbilled = true
+	}
+}
+
 // Detach lets the calling task block: the other tasks go on without its runner, and its account is not charged for the time.
 // It lasts until the task next waits for a Signal or a Conn, unless Work started the task. It never waits itself. Outside a task it does nothing.
 func Detach() {
@@ -263,7 +270,10 @@ func (s *scheduler) runNext(r *runner, at time.Duration) {
 	s.unlock()
 	t.resume()
 	t.stopWork()
-	tenant.Turn(cmp.Or(t.account, t.nextAccount), t.worked)
+	if !t.unbilled {
+		tenant.Turn(cmp.Or(t.account, t.nextAccount), t.worked)
+	}
+	t.unbilled = t.unbilled && t.nextAccount != ""
 	s.mu.Lock()
 	s.release(r)
 	s.endTurn(t)

@@ -39,6 +39,7 @@ type task struct {
 	runner   *runner
 	// The next four are the task's own during a turn. Worked leaves out its waits, and the time since workingSince, unless that is zero.
 	nextAccount          string
+	unbilled             bool
 	worked, workingSince time.Duration
 	turn                 *turn
 	// leavesForGood says that Work started it. Left is set once it has then detached, and has it wait as a goroutine does.

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 )
@@ -22,6 +23,12 @@ var named atomic.Pointer[Prefixes[Named]]
 
 // Name replaces the operator's tenants, by prefix, for the whole process.
 func Name(tenants map[string]Named) { named.Store(NewPrefixes(tenants)) }
+
+// UnbilledKey has a value in the context of the operator's work, such as a backup. That takes its tenant's turns, but is not on its bill.
+type UnbilledKey struct{}
+
+// IsUnbilled reports whether ctx has an UnbilledKey.
+func IsUnbilled(ctx context.Context) bool { return ctx.Value(UnbilledKey{}) != nil }
 
 // Spend counts processor time that work on a repository has taken.
 func Spend(repo string, took time.Duration) {

@@ -77,7 +77,11 @@ func (svc *Service) Upload(s *gateway.Session) error {
 	case err != nil:
 		return err
 	case q.Command == wire.CommandList:
-		request.From(s.Ctx).Operation = request.List
+		record := request.From(s.Ctx)
+		record.Operation = request.List
+		if err := record.AdmitAlso(request.ListRefs); err != nil {
+			return err
+		}
 		return svc.Advertiser.ListRefs(s, q)
 	case s.V2 && len(q.Fetch.Wants) == 0 && !q.Fetch.WaitForDone:
 		return nil
@@ -175,7 +179,12 @@ func sendStart(s *gateway.Session, q *wire.Request, fetched *pb.Fetched) (whole 
 	buffer := gateway.WriteBuffers.Get().(*[gateway.WriteBytes]byte)
 	defer gateway.WriteBuffers.Put(buffer)
 	opening, packFollows := q.AppendOpening(buffer[:0], fetched)
-	request.From(s.Ctx).SendsPack = packFollows
+	if record := request.From(s.Ctx); packFollows {
+		if err := record.AdmitAlso(request.SendPack); err != nil {
+			return false, err
+		}
+		record.SendsPack = true
+	}
 	if packFollows && s.Stale != nil && s.Stale.Served > 0 && !s.Stateful { // Git prints no header.
 		opening = q.AppendWarning(opening, gateway.StaleWarning(s.Stale.Served))
 	}

@@ -190,10 +190,13 @@ func (h *Handler) serve(ctx context.Context, c *httpConn, token *auth.Token, rep
 	repo = s.Name()
 	record := request.From(ctx)
 	record.Unlimited = header[types.TransferHeader] != nil && grant.Allows(auth.Everything, auth.Admin)
-	if err := record.Admit(c.route.method == http.MethodGet, token.InspectsPush); err != nil {
+	if err := record.Admit(c.rateStep(), 0, gateway.PayerOf(token, header)); err != nil {
 		return err
 	}
 	loop.Charge(s.Repo) // Only now, or anyone could use up another's share.
+	if record.Unbilled() {
+		loop.Unbilled()
+	}
 	c.began = s.Authorized
 	s.Imports = s.Transfer && header.Get(types.TransferHeader) != types.TransferAsSelf
 	s.Restores = s.Imports && header.Get(types.TransferHeader) != types.TransferAsImport &&

@@ -39,7 +39,8 @@ func (h *Handler) serveLFS(ctx context.Context, c *httpConn, token *auth.Token, 
 	}
 	server, err := "", cmp.Or(c.grant(s, &token.Grant, repo), s.CheckDoubt(h.Access))
 	if record.Unlimited = s.Transfer && token.Allows(auth.Everything, auth.Admin); err == nil {
-		err = record.Admit(call == "objects/batch" || !strings.HasPrefix(call, "objects/"), false) // A file's transfer follows a batch.
+		step, files := lfsStep(r, call)
+		err = record.Admit(step, files, gateway.PayerOf(token, r.Header))
 	}
 	// A backup and a restore are for the cluster's own files, wherever clients are sent.
 	if err == nil && (!s.Transfer || r.Header.Get(types.TransferHeader) == types.TransferAsImport) {

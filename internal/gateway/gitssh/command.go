@@ -125,7 +125,7 @@ func (c *command) step(ctx context.Context, operation request.Operation, serve f
 	defer s.Memory.Release()
 	record.Subject = s.Subject
 	if err == nil {
-		err = record.Admit(!operation.Continues(), s.Repo == "")
+		err = c.admit(record, operation)
 	}
 	if err == nil {
 		err = panics.Call(serve)
@@ -143,6 +143,25 @@ func (c *command) step(ctx context.Context, operation request.Operation, serve f
 		return errors.New(text)
 	}
 	return err
+}
+
+// admit holds a step to its tenant's rate. A session may carry any number of fetches, so its later steps are asked about too.
+func (c *command) admit(record *request.Request, operation request.Operation) error {
+	step := request.LFSCall // Git LFS logs in during a push or a clone.
+	switch operation {
+	case request.AdvertisePush:
+		step = request.OpenPush
+	case request.AdvertiseFetch:
+		step = request.OpenFetch
+	case request.Push:
+		step = request.PostPush
+	case request.Fetch:
+		step = request.Round
+	}
+	if c.session.Repo == "" {
+		return record.Admit(step, 0, request.TenantAtAnyRate)
+	}
+	return record.Admit(step, 0, request.Tenant)
 }
 
 // Reauthorize implements gateway.Conn. It is also called for each step, since a connection or a reader's command may outlive its key.

@@ -79,6 +79,8 @@ type Options struct {
 	Limits  *tenancy.Limits
 	// WithholdFiles is lfs.Service.Withhold.
 	WithholdFiles func(context.Context, gateway.Route, *pb.State) (changed bool, _ error)
+	// ForgetLocks is lfs.Service.ForgetLocks.
+	ForgetLocks func(context.Context, gateway.Route) error
 	// PruneFiles is lfs.Service.Prune.
 	PruneFiles func(context.Context, gateway.Route) error
 	Names      *gateway.Names

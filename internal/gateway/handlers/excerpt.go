@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
+	"quorate/internal/gateway/request"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -48,7 +49,7 @@ func (s *Server) showExcerptSource(c *call) error {
 		}
 	}
 	if wantsToken && mayWrite && c.token.ID != "" {
-		issued, err := s.Access.IssueReader(c.token, c.route.Name, scriptTokenTTL)
+		issued, err := s.Access.IssueReader(c.token, c.route.Name, scriptTokenTTL, request.From(c.Context()).Unbilled())
 		if err != nil {
 			return err
 		}

@@ -186,7 +186,7 @@ func (s *Server) rename(c *call, state *pb.State, name string, removesServers bo
 	if removesServers {
 		push.Meta.Settings = withoutServers(state.Meta.Settings)
 	}
-	room, err := s.claimRoomForTransfer(c, protocol.PresentName(c.repo, state.Meta), name)
+	room, err := s.claimRoomToAdopt(c, protocol.PresentName(c.repo, state.Meta), name)
 	if err != nil {
 		return nil, err
 	}

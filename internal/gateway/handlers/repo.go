@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
@@ -250,6 +251,11 @@ func (s *Server) destroy(c *call, push *pb.Push) error {
 	}
 	if err == nil && meant == state.GetMeta().GetGeneration() { // Otherwise the write is refused, or gets its key's first answer.
 		err = s.destroyStage(c, 0)
+	}
+	if err == nil && push.Op == pb.Op_OP_PRUNE && s.ForgetLocks != nil {
+		if err := s.ForgetLocks(c.Context(), c.route); err != nil { // It is a write, and a prune must work on full disks too.
+			slog.Warn("this prune leaves the room of released locks to the next", "repo", c.repo, "error", err)
+		}
 	}
 	if err == nil {
 		var answer router.Answer

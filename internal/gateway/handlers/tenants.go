@@ -9,7 +9,7 @@ import (
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
 	"quorate/internal/consensus/policy"
-	"quorate/internal/consensus/router"
+	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
 	"quorate/internal/gateway/tenancy"
 	"quorate/internal/protocol"
@@ -64,11 +64,33 @@ func (s *Server) listTenants(c *call) error {
 func (s *Server) admit(c *call, r route) error {
 	record, operator := request.From(c.Context()), c.token.Allows(auth.Everything, auth.Admin)
 	record.Unlimited = operator && c.transfer()
-	if c.repo == "" && !operator && c.Method != http.MethodGet { // Making and revoking tokens counts toward the tenant of the token's first glob.
-		start, _, _ := strings.Cut(c.token.Repo, "*")
-		return s.Limits.Admit(start, true)
+	payer := gateway.PayerOf(c.token, c.Header)
+	if payer == request.Tenant && operator && (c.repo == "" || c.administers(r) || r.path == repoPath) {
+		payer = request.TenantAtAnyRate
 	}
-	return record.Admit(true, c.token.InspectsPush || operator && (c.administers(r) || r.path == repoPath))
+	if c.repo == "" && payer == request.Tenant && !record.PassedOn() {
+		if err := s.Limits.AdmitCall(c.Context(), c.payingPrefixes()); err != nil {
+			return err
+		}
+	}
+	return record.Admit(request.WholeCommand, 0, payer)
+}
+
+// payingPrefixes returns those whose tenants answer for a call that names no repository, such as a listing or the making of a token.
+// They are the starts of all the globs that the token runs, or else of all that it has, so their order does not matter.
+func (c *call) payingPrefixes() (prefixes []string) {
+	permissions := c.token.Permissions()
+	if c.token.AllowsAny(auth.Create) {
+		permissions = slices.DeleteFunc(permissions, func(p auth.Permission) bool { return !c.token.Allows(p.Repo, auth.Create) })
+	}
+	for _, p := range permissions {
+		start, _, _ := strings.Cut(p.Repo, "*")
+		prefixes = append(prefixes, start)
+	}
+	if listed := c.query("prefix"); listed != "" && c.token.Allows(listed+"*", auth.Read) {
+		prefixes = append(prefixes, listed)
+	}
+	return prefixes
 }
 
 // claimRoom is for a write that may bring a repository into being. Package push claims room for packs.
@@ -76,38 +98,34 @@ func (s *Server) claimRoom(c *call, push *pb.Push) (claim tenancy.Claim, err err
 	if push.Op != pb.Op_OP_CREATE && push.Op != pb.Op_OP_UNDELETE || policy.IsFence(push) || protocol.IsStage(c.repo) || !s.Limits.Applies(c.route.Name) {
 		return claim, nil
 	}
-	want := tenancy.Amount{Repos: 1}
 	if push.Meta.GetNaming() == nil { // Otherwise the caller has just found the name free.
-		if state, _, err := s.stateOf(c); err != nil || protocol.Exists(state) { // The replicas will say that it exists.
+		state, _, err := s.stateOf(c)
+		if err != nil || protocol.Exists(state) { // The replicas will say that it exists.
 			return claim, err
+		} else if push.Op == pb.Op_OP_UNDELETE && state.GetMeta().GetStorageId() != 0 {
+			return s.claimRoomToAdopt(c, "", c.route.Name)
 		}
 	}
-	if push.Op == pb.Op_OP_UNDELETE {
-		listing := inspect.Listing{Prefix: c.repo, Limit: 1, Deleted: true, Sizes: true}
-		_, err = s.listSized(c.Context(), listing, func() {}, func(name string, _ *pb.State, size *inspect.Size) {
-			if name == c.repo && size != nil {
-				want.Bytes = size.Bytes
-			}
-		})
-	}
-	if err == nil {
-		claim, err = s.Limits.Take(c.Context(), c.route.Name, want)
-	}
+	claim, err = s.Limits.Take(c.Context(), c.route.Name, tenancy.Amount{Repos: 1})
 	return claim, refusalOfRoom(err)
 }
 
-// claimRoomForTransfer holds a rename to the limits of the tenants that gain the repository.
-func (s *Server) claimRoomForTransfer(c *call, from, to string) (claim tenancy.Claim, _ error) {
-	if !s.Limits.Applies(to) {
-		return claim, nil
+// claimRoomToAdopt holds a transfer, or an undelete if there is no name from, to the limits of the tenants that gain the repository.
+func (s *Server) claimRoomToAdopt(c *call, from, to string) (tenancy.Claim, error) {
+	claim, err := s.Limits.Adopt(c.Context(), c.repo, to)
+	if !errors.Is(err, tenancy.ErrNoGain) || s.Control.Level() >= protocol.Level14 {
+		return claim, refusalOfRoom(err)
 	}
-	size, _, err := router.SizeBytes(c.Context(), s.Cluster, c.repo)
-	if err != nil {
-		return claim, err
-	}
-	reading, _, err := s.Repos.Browse(c.Context(), c.repo, tenants.AskFileBytes(c.repo), c.held, c.route.Check)
+	// Nodes of release 0.8.0 can only tell the size of its own packs.
+	want := tenancy.Amount{Repos: 1}
+	listing := inspect.Listing{Prefix: c.repo, Limit: 1, Deleted: from == "", Sizes: true}
+	_, err = s.listSized(c.Context(), listing, func() {}, func(name string, _ *pb.State, size *inspect.Size) {
+		if name == c.repo && size != nil {
+			want.Bytes = size.Bytes
+		}
+	})
 	if err == nil {
-		claim, err = s.Limits.TakeOver(c.Context(), from, to, tenancy.Amount{Repos: 1, Bytes: size + tenants.FileBytesIn(reading.Browsed)})
+		claim, err = s.Limits.TakeOver(c.Context(), from, to, want)
 	}
 	return claim, refusalOfRoom(err)
 }

@@ -4,8 +4,10 @@ package lfs
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
 	"path"
@@ -16,7 +18,9 @@ import (
 	"unicode"
 
 	"quorate/internal/auth"
+	"quorate/internal/gateway"
 	"quorate/internal/gateway/tables"
+	"quorate/internal/gateway/tenancy"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
 )
@@ -76,17 +80,54 @@ func (s *Service) lock(c *Call, r lockRequest) error {
 	}
 	key := lockKey(r.Path)
 	lock := Lock{key + "-" + rand.Text(), path.Clean(r.Path), time.Now().UTC().Truncate(time.Second), owner{c.token.Subject}}
-	err := s.Tables.Update(c.Ctx, c.table(locksRef), []string{key}, func(rows tables.Rows) (tables.Rows, error) {
+	claim, err := s.claimRoomForLock(c, rowBytes+int64(len(lock.Path)))
+	if err != nil {
+		return err
+	}
+	err = s.Tables.Update(c.Ctx, c.table(locksRef), []string{key}, func(rows tables.Rows) (tables.Rows, error) {
 		if rows[key] == nil {
 			return tables.Rows{key: encodeRow(lock)}, nil
 		}
 		held, err := decodeRow[Lock](rows[key])
 		return nil, cmp.Or[error](err, &Refusal{http.StatusConflict, fmt.Sprintf("%s has locked %s already", held.Owner.Name, held.Path), &held})
 	})
-	if err != nil {
+	if claim.End(err == nil || errors.Is(err, gateway.ErrUnknown)); err != nil {
 		return err
 	}
 	return c.reply(http.StatusCreated, map[string]Lock{"lock": lock})
+}
+
+// claimRoomForLock also wants room to release it and the others, since a release stores a commit too, and is never refused.
+// The locks are counted only if the tenant lacks the room for a thousand.
+func (s *Service) claimRoomForLock(c *Call, size int64) (tenancy.Claim, error) {
+	hasRoomFor := func(locks int) error {
+		claim, err := s.claimRoom(c, size+int64(locks)*rowBytes)
+		claim.End(false)
+		return err
+	}
+	if hasRoomFor(tables.MaxKeys) != nil {
+		held, err := s.Tables.List(c.Ctx, c.table(locksRef), tables.Listing{Format: git.Format(c.meta.Format), Limit: maxBatch})
+		if err == nil {
+			err = hasRoomFor(len(held.Keys) + 1)
+		}
+		if err != nil {
+			return tenancy.Claim{}, err
+		}
+	}
+	return s.claimRoom(c, size)
+}
+
+// ForgetLocks lets the prune that follows free the room of the locks that have been released.
+func (s *Service) ForgetLocks(ctx context.Context, route gateway.Route) error {
+	c := &Call{Ctx: ctx, Repo: route.Stored, Route: route, Transfer: true}
+	if err := s.open(c); errors.Is(err, gateway.ErrNoRepository) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	t := c.table(locksRef)
+	t.Upkeep = true
+	return s.Tables.ForgetHistory(ctx, t, git.Format(c.meta.Format))
 }
 
 type unlockRequest struct {

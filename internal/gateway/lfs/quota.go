@@ -74,7 +74,10 @@ func (s *Service) checkSize(c *Call, size, room int64) *Refusal {
 	return nil
 }
 
-// claimRoom holds new files to the limits of the repository's tenants.
+// rowBytes is about what the write of a row stores: a commit, five trees and the row. So even an empty file needs room.
+const rowBytes = 1 << 10
+
+// claimRoom holds new files and locks to the limits of the repository's tenants.
 func (s *Service) claimRoom(c *Call, size int64) (tenancy.Claim, error) {
 	claim, err := s.Tenancy.Take(c.Ctx, protocol.PresentName(c.Repo, c.meta), tenancy.Amount{Bytes: uint64(max(size, 0))})
 	if full, is := errors.AsType[*tenancy.Full](err); is {

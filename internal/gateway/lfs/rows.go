@@ -20,7 +20,7 @@ func (s *Service) add(c *Call, files ...file) ([]file, error) {
 	var size int64
 	for _, f := range files {
 		if keys = append(keys, f.ID); !f.hasRow {
-			size += f.Size
+			size += f.Size + rowBytes
 		}
 		t.Upkeep = f.replaces != "" && c.restores() // A repository may be restored as blocked.
 	}

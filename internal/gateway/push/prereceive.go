@@ -98,7 +98,7 @@ func (w *write) ask(hook *pb.Webhook) error {
 	defer request.From(w.ctx).Start(request.Webhook).Stop()
 	ctx, release := context.WithCancel(w.ctx)
 	defer release()
-	token, err := w.hold(ctx)
+	token, err := w.hold(ctx, w.PreReceive != nil && hook.EqualVT(w.PreReceive()))
 	if err != nil {
 		return err
 	}
@@ -132,8 +132,8 @@ func (w *write) ask(hook *pb.Webhook) error {
 }
 
 // hold has the replicas show w's objects, until ctx ends, to whoever has the token that it returns.
-func (w *write) hold(ctx context.Context) (token string, _ error) {
-	issued, err := w.Access.IssueForPush(w.presentName()+strings.TrimPrefix(w.holder(), w.repo), w.Config.Webhooks.Timeout.Duration)
+func (w *write) hold(ctx context.Context, forCluster bool) (token string, _ error) {
+	issued, err := w.Access.IssueForPush(w.presentName()+strings.TrimPrefix(w.holder(), w.repo), w.Config.Webhooks.Timeout.Duration, forCluster)
 	if err != nil {
 		return "", err
 	}

@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/base/tenant"
 	"quorate/internal/consensus/router"
+	"quorate/internal/gateway/request"
 	"quorate/internal/gateway/tenancy"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
@@ -31,7 +32,7 @@ func (w *write) chargeTenants() {
 	if w.claim != nil {
 		w.claim.End(accepted || w.answer.Status == router.Unknown)
 	}
-	if accepted && protocol.ChangesRefs(w.push) && !w.table {
+	if accepted && protocol.ChangesRefs(w.push) && !w.table && !request.From(w.ctx).Unbilled() {
 		tenant.Pushed(w.presentName())
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"quorate/internal/base/tenant"
 )
 
 // A Request is its own context. Most requests never wait for their context's end, so what that needs is made only when one does.
@@ -33,6 +35,8 @@ func From(ctx context.Context) *Request {
 func (r *Request) Value(key any) any {
 	if _, own := key.(contextKey); own {
 		return r
+	} else if _, asked := key.(tenant.UnbilledKey); asked && r.unbilled {
+		return true
 	}
 	ctx, _ := r.present()
 	return ctx.Value(key)

@@ -17,7 +17,6 @@ import (
 	"go.opentelemetry.io/otel/codes"
 	"go.opentelemetry.io/otel/trace"
 
-	"quorate/internal/base/tenant"
 	"quorate/internal/gateway/activity"
 	"quorate/internal/process/telemetry"
 	"quorate/internal/protocol"
@@ -76,7 +75,7 @@ type Log struct {
 	// RequestTime is each request's allowance of time. With zero there are no deadlines.
 	RequestTime time.Duration
 	// Admit, unless nil, refuses a request that is over its tenant's rate.
-	Admit func(repo string, first bool) error
+	Admit func(context.Context, Asking) error
 	// IsRegion, unless nil, reports whether a secret is that of another region.
 	IsRegion func(secret string) bool
 
@@ -104,7 +103,7 @@ func (l *Log) BeginPart(ctx context.Context, operation Operation, repo string) (
 	whole := From(ctx)
 	ctx, r := l.Begin(ctx, operation, whole.Transport, whole.Remote)
 	r.ID, r.Repo, r.Subject, r.Admin, r.proxy = cmp.Or(whole.ID, r.ID), repo, whole.Subject, whole.Admin, whole.proxy
-	r.Unlimited, r.Sender, r.queuedBefore = whole.Unlimited, whole.Sender, whole.Queued()
+	r.Unlimited, r.unbilled, r.Sender, r.queuedBefore = whole.Unlimited, whole.unbilled, whole.Sender, whole.Queued()
 	return ctx, r
 }
 
@@ -115,9 +114,7 @@ func (r *Request) Finish() time.Duration {
 	}
 	r.took = time.Since(r.began) + r.early
 	r.count(r.began.Add(r.took-r.early), r.took)
-	if r.billed {
-		tenant.Moved(r.Repo, r.bytesIn.Load(), r.bytesOut.Load())
-	}
+	r.bill()
 	if r.span != nil {
 		r.endSpan()
 	}

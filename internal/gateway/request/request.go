@@ -149,8 +149,8 @@ type Request struct {
 	deadline atomic.Int64
 	index    int
 	watched  bool
-	// billed says that its client has a right to Repo. Otherwise anybody could run up another tenant's bill.
-	billed bool
+	// admitted says that its client has a right to Repo. Rated says that it is held to its tenant's rate, and unbilled that it is the operator's.
+	admitted, rated, unbilled bool
 	// passedOn says that a follower has held it to its tenant's rate already.
 	passedOn bool
 	// proxy is the peer that passed the request on, if Remote is not the peer.
@@ -168,27 +168,6 @@ type Pushed struct {
 	// Ref is the reference that was to blame, or else the first. Verdict is the replicas' or the gateway's, if there is one.
 	Ref, Verdict string
 	Details      []slog.Attr
-}
-
-// Admit is called once the client is known to have a right to Repo, and before any work. It refuses a request that is over
-// its tenant's rate, unless that is exempt. First is false for a request that follows another of the same command.
-func (r *Request) Admit(first, exempt bool) error {
-	if r.billed = true; exempt || r.Unlimited || r.passedOn || r.Repo == "" || r.log.Admit == nil {
-		return nil
-	}
-	return r.log.Admit(r.Repo, first)
-}
-
-// AdmittedHeader has a follower's secret in a request that it has admitted, and passes on to its primary.
-// Each region holds its own clients to the whole rate, so the primary does not count that request again.
-const AdmittedHeader = "Quorate-Admitted-By"
-
-// WasAdmitted reports whether Admit has been called.
-func (r *Request) WasAdmitted() bool { return r.billed }
-
-// AdmittedBy takes in the values of AdmittedHeader.
-func (r *Request) AdmittedBy(secrets []string) {
-	r.passedOn = len(secrets) == 1 && r.log.IsRegion != nil && r.log.IsRegion(secrets[0])
 }
 
 // IDHeader returns the request's id as the values of a header.

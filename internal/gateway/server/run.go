@@ -92,7 +92,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	commitKeys := signing.NewRing(clustermap.NewTable[signing.Key](ctl, signing.TableName))
 	hooks := feed.NewClusterHooks(ctl)
 	registry := tenants.NewRegistry(ctl)
-	defer registry.StartPosting(cfg.Name)()
+	defer registry.StartPosting(cfg.Name, cfg.State)()
 	own, err := region.New(cfg, ctl)
 	if err != nil {
 		return err
@@ -130,9 +130,10 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 		Up: func(node string) bool { return ctl.View().Node(node) != nil && up(node) }, // The name may come from a cursor, and up dials.
 	}
 
+	counter := tenants.Client{Streams: nodes, Map: ctl.Map()}
 	limits := tenancy.New(tenancy.Options{
 		Gateway: cfg.Name, Tenants: registry.Present, Totals: registry.Totals, Board: ctl.Board,
-		Count: tenants.Client{Streams: nodes, Map: ctl.Map()}.Count,
+		Count: counter.Count, Gain: counter.Gain, AwaitsDoubling: ctl.AwaitsDoubling,
 	})
 	limiting, stopLimits := context.WithCancel(context.WithoutCancel(ctx)) // A gateway that is stopping still finishes its writes.
 	defer stopLimits()
@@ -160,7 +161,7 @@ func run(ctx context.Context, cfg *config.Gateway, ctl *clustermap.Client, route
 	rest := handlers.New(handlers.Options{
 		Access: access, Cluster: g.cluster, Repos: g, Memory: g.memory, Region: own, Tenants: registry, Limits: limits, Names: g.names,
 		Inspect: inspector, Map: ctl.Map(), Control: ctl, Survey: cluster.Survey, Feed: hooks.Feed, Hooks: hooks, Signing: commitKeys,
-		PruneFiles: g.pruneFiles, WithholdFiles: g.lfs.Withhold, HeardOf: cluster.HeardOf,
+		ForgetLocks: g.lfs.ForgetLocks, PruneFiles: g.pruneFiles, WithholdFiles: g.lfs.Withhold, HeardOf: cluster.HeardOf,
 	})
 	g.join(own, cluster, hooks, rest)
 	go own.Run()

@@ -179,7 +179,7 @@ func (ts *Tables) attempt(ctx context.Context, t Table, batch []*update) error {
 
 // write has the replicas agree on a commit with some changes, and pushes that.
 func (ts *Tables) write(ctx context.Context, t Table, parent []byte, changes []*pb.Browse_Change, credentials []*pb.Credential) error {
-	person := fmt.Appendf(nil, "%s <%[1]s> %d +0000", Pusher, time.Now().Unix())
+	person := signature()
 	authorship := &pb.Browse_Authorship{Author: person, Committer: person, Message: []byte("Update rows\n")}
 	q := &pb.Browse{What: &pb.Browse_Commit_{Commit: &pb.Browse_Commit{Authorship: authorship, Changes: changes}}}
 	if len(parent) > 0 {
@@ -189,14 +189,20 @@ func (ts *Tables) write(ctx context.Context, t Table, parent []byte, changes []*
 	if err != nil {
 		return err
 	}
+	return ts.push(ctx, t, &pb.Update{Ref: t.Ref, Old: parent, New: made.Made}, made.Pack, credentials)
+}
+
+func signature() []byte { return fmt.Appendf(nil, "%s <%[1]s> %d +0000", Pusher, time.Now().Unix()) }
+
+func (ts *Tables) push(ctx context.Context, t Table, u *pb.Update, pack []byte, credentials []*pb.Credential) error {
 	push := &pb.Push{
-		Op: pb.Op_OP_UPDATE, Pusher: Pusher, Generation: t.Generation, Name: t.Name, Updates: []*pb.Update{{Ref: t.Ref, Old: parent, New: made.Made}},
+		Op: pb.Op_OP_UPDATE, Pusher: Pusher, Generation: t.Generation, Name: t.Name, Updates: []*pb.Update{u},
 		Credentials: credentials,
 	}
 	if t.Upkeep {
 		push.Pusher = protocol.UpkeepPusher
 	}
-	answer := ts.Repos.WriteTable(ctx, t.Repo, push, made.Pack)
+	answer := ts.Repos.WriteTable(ctx, t.Repo, push, pack)
 	switch verdict := answer.Outcome.GetVerdict(); {
 	case errors.Is(answer.Err, router.ErrRevoked): // The next attempt leaves that client's edit out.
 		return errContended

@@ -6,6 +6,7 @@ package tenancy
 //
 // Invariants:
 //   - A write is refused only by a count that began after the write arrived. A delete therefore makes room at once.
+//     Writes in flight refuse none, as they may fail, or be in the count already. A write waits for those.
 //     If that count lacks a group, the client is told to try again, and not that its tenant is full.
 //   - What a gateway has let through counts until a count begins after its end. So one gateway alone never passes a limit.
 //   - Each other gateway can pass it by a hundredth, and by its writes that are in flight.
@@ -21,6 +22,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"quorate/internal/base/admission"
 	"quorate/internal/base/loop"
 	"quorate/internal/base/wake"
 	"quorate/internal/consensus/router"
@@ -37,8 +39,8 @@ const (
 	countRest, longestRest = 4, time.Second
 	// countTimeout is the most that a node which hangs adds to a write, if its groups have no majority without it.
 	countTimeout = 3 * time.Second
-	// maxCounts is how many a write waits for while only writes in flight are in its way. A count may have some of those already.
-	maxCounts = 4
+	// inFlightWait is how long a write waits while only writes in flight are in its way. A transfer's is for gateway.ReadLease.
+	inFlightWait = 10 * time.Second
 )
 
 // Amount is what a write adds.
@@ -71,13 +73,19 @@ type account struct {
 	whole bool
 	// unseen has been let through, and may be missing from counted. Ended is the part of that which is no longer in flight.
 	unseen, ended Amount
+	// nextEnd is closed when a claim ends. It is nil while no write waits for that.
+	nextEnd chan struct{}
 }
 
 // Claim is room that a write has been given. The zero value is none.
 type Claim struct {
-	rooms    *rooms
-	accounts []*account
-	amount   Amount
+	rooms   *rooms
+	amounts []claimed
+}
+
+type claimed struct {
+	*account
+	amount Amount
 }
 
 // Applies reports whether a tenant of a repository has a limit on repositories or bytes.
@@ -92,27 +100,65 @@ func (l *Limits) Applies(repo string) bool {
 	return false
 }
 
-// Take gives a write to a repository room under each of its tenants' limits. The caller must End the claim. A refusal is a *Full, or wraps router.ErrNoQuorum.
+// Take gives a write to a repository room under each of its tenants' limits. The caller must End the claim.
+// A refusal is a *Full, or wraps router.ErrNoQuorum or admission.ErrBusy.
 func (l *Limits) Take(ctx context.Context, repo string, want Amount) (Claim, error) {
-	return l.TakeOver(ctx, "", repo, want)
+	return l.takeEach(ctx, repo, func(*tenants.Tenant) (Amount, error) { return want, nil })
+}
+
+// ErrNoGain is the failure of an Adopt whose question too few nodes have answered.
+var ErrNoGain = fmt.Errorf("%w: too few nodes answer to tell how much room this takes; try again later", router.ErrNoQuorum)
+
+// Adopt is Take for an undelete or a transfer, after which the repository with a stored name exists under a name.
+// What that adds depends on what each tenant has of its family already, so the nodes are asked.
+func (l *Limits) Adopt(ctx context.Context, stored, name string) (Claim, error) {
+	return l.takeEach(ctx, name, func(t *tenants.Tenant) (Amount, error) {
+		gains, whole := l.askNodes(ctx, countTimeout, func(ctx context.Context) ([]tenants.Holdings, bool) {
+			return l.Gain(ctx, []string{t.Prefix}, stored)
+		})
+		if !whole {
+			return Amount{}, ErrNoGain
+		}
+		return Amount{gains[0].Repos, gains[0].Bytes}, nil
+	})
 }
 
 // TakeOver is Take for a repository that has had another name, whose tenants count it already.
 func (l *Limits) TakeOver(ctx context.Context, from, repo string, want Amount) (Claim, error) {
-	if l == nil {
+	return l.takeEach(ctx, repo, func(t *tenants.Tenant) (Amount, error) {
+		if strings.HasPrefix(from, t.Prefix) {
+			return Amount{}, nil
+		}
+		return want, nil
+	})
+}
+
+func (l *Limits) takeEach(ctx context.Context, repo string, wantOf func(*tenants.Tenant) (Amount, error)) (Claim, error) {
+	if l == nil || request.From(ctx).Unlimited {
 		return Claim{}, nil
 	}
-	claim := Claim{rooms: &l.rooms, amount: want}
+	claim := Claim{rooms: &l.rooms}
 	for t := range l.Tenants().Matching(repo) {
-		if (t.MaxRepos == 0 || want.Repos == 0) && (t.MaxBytes == 0 || want.Bytes == 0) || request.From(ctx).Unlimited || strings.HasPrefix(from, t.Prefix) {
+		if t.MaxRepos == 0 && t.MaxBytes == 0 {
 			continue
 		}
-		a, err := l.rooms.take(ctx, t, want)
+		want, err := wantOf(t)
+		for err == nil && (t.MaxRepos > 0 && want.Repos > 0 || t.MaxBytes > 0 && want.Bytes > 0) {
+			a, refusal := l.rooms.take(ctx, t, want)
+			if refusal == nil {
+				claim.amounts = append(claim.amounts, claimed{a, want})
+				break
+			}
+			// Two forks of one deleted parent may be undeleted at once. The second then needs no room for the parent after all.
+			refused := want
+			if want, err = wantOf(t); want.Bytes >= refused.Bytes && want.Repos >= refused.Repos {
+				err = refusal
+			}
+		}
 		if err != nil {
 			claim.End(false)
 			return Claim{}, err
 		}
-		claim.accounts = append(claim.accounts, a)
 	}
 	return claim, nil
 }
@@ -124,12 +170,16 @@ func (l *Limits) SameTenants(one, other string) bool {
 
 // End says that the write is over, and whether it may have applied.
 func (c Claim) End(mayHaveApplied bool) {
-	for _, a := range c.accounts {
+	for _, a := range c.amounts {
 		c.rooms.mu.Lock()
 		if mayHaveApplied {
-			a.ended = a.ended.plus(c.amount)
+			a.ended = a.ended.plus(a.amount)
 		} else {
-			a.unseen = a.unseen.minus(c.amount)
+			a.unseen = a.unseen.minus(a.amount)
+		}
+		if a.nextEnd != nil {
+			close(a.nextEnd)
+			a.nextEnd = nil
 		}
 		c.rooms.mu.Unlock()
 	}
@@ -143,25 +193,42 @@ func (r *rooms) take(ctx context.Context, t *tenants.Tenant, want Amount) (*acco
 		a = &account{prefix: t.Prefix}
 		r.accounts[t.Prefix] = a
 	}
-	var full error
 	if a.countedAt.IsZero() || a.refusal(t, want, a.unseen, unaskedParts) != nil {
-		for range maxCounts {
-			if err := r.awaitCount(ctx, a); err != nil {
-				return nil, err
-			}
-			if full = a.refusal(t, want, a.unseen, 1); full == nil || a.refusal(t, want, Amount{}, 1) != nil {
-				break
-			}
+		if err := r.awaitRoom(ctx, a, t, want); err != nil {
+			return nil, err
 		}
 	} else if time.Since(a.countedAt) > recountAfter {
 		r.want(a)
 	}
-	if full == nil {
-		a.unseen = a.unseen.plus(want)
-	} else if !a.whole {
-		return nil, fmt.Errorf("%w: too few nodes answer to tell whether %s has room under its limits; try again later", router.ErrNoQuorum, t.Prefix)
+	a.unseen = a.unseen.plus(want)
+	return a, nil
+}
+
+// awaitRoom returns nil once a new count has room for want, beside the writes in flight.
+func (r *rooms) awaitRoom(ctx context.Context, a *account, t *tenants.Tenant, want Amount) error {
+	for deadline := time.Now().Add(inFlightWait); ; {
+		r.want(a)
+		if err := r.await(ctx, r.next, nil); err != nil {
+			return err
+		}
+		switch full := a.refusal(t, want, Amount{}, 1); {
+		case full != nil && !a.whole:
+			return fmt.Errorf("%w: too few nodes answer to tell whether %s has room under its limits; try again later", router.ErrNoQuorum, t.Prefix)
+		case full != nil:
+			return full
+		case a.refusal(t, want, a.unseen, 1) == nil:
+			return nil
+		case time.Now().After(deadline):
+			return fmt.Errorf("%w: writes that are under way have claimed the room that %s has left; try again shortly", admission.ErrBusy, t.Prefix)
+		case a.ended == Amount{}: // Until one ends, another count would say the same.
+			if a.nextEnd == nil {
+				a.nextEnd = make(chan struct{})
+			}
+			if err := r.await(ctx, a.nextEnd, time.After(time.Until(deadline)+time.Millisecond)); err != nil {
+				return err
+			}
+		}
 	}
-	return a, full
 }
 
 // refusal returns nil if want and more fit in one of so many parts of the room that the last count left.
@@ -186,20 +253,19 @@ func (r *rooms) want(a *account) {
 	wake.Signal(r.due)
 }
 
-// awaitCount returns at the end of a count that has not begun yet. It releases mu meanwhile.
-func (r *rooms) awaitCount(ctx context.Context, a *account) error {
-	r.want(a)
-	next := r.next
+// await waits for an event or a time, and releases mu meanwhile.
+func (r *rooms) await(ctx context.Context, event <-chan struct{}, until <-chan time.Time) error {
 	r.mu.Unlock()
 	defer r.mu.Lock()
 	loop.Detach()
 	defer request.From(ctx).Start(request.Queue).Stop()
 	select {
-	case <-next:
-		return nil
+	case <-event:
+	case <-until:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	return nil
 }
 
 func (l *Limits) keepCounting(ctx context.Context) {
@@ -229,9 +295,7 @@ func (l *Limits) count(ctx context.Context) {
 	if len(accounts) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, countTimeout)
-	defer cancel()
-	held, whole := l.Count(ctx, prefixes)
+	held, whole := l.askNodes(ctx, countTimeout, func(ctx context.Context) ([]tenants.Holdings, bool) { return l.Count(ctx, prefixes) })
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, a := range accounts {

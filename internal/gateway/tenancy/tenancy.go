@@ -1,7 +1,8 @@
 // Package tenancy holds clients to their tenants' limits. No lock is shared between gateways, so each limit is approximate, by a stated amount.
 //
-//	room.go  repositories and bytes
-//	rate.go  requests a second
+//	room.go      repositories and bytes
+//	rate.go      commands a second
+//	commands.go  which requests make one command
 //
 // A request about a repository that has no tenant costs one search of the prefixes, and one load of a nil pointer if there are none.
 package tenancy
@@ -9,6 +10,7 @@ package tenancy
 import (
 	"context"
 	"fmt"
+	"hash/maphash"
 	"sync"
 	"time"
 
@@ -29,6 +31,10 @@ type Options struct {
 	Tenants func() *tenant.Prefixes[*tenants.Tenant]
 	// Count is tenants.Client.Count.
 	Count func(ctx context.Context, prefixes []string) ([]tenants.Holdings, bool)
+	// Gain is tenants.Client.Gain.
+	Gain func(ctx context.Context, prefixes []string, repo string) ([]tenants.Holdings, bool)
+	// AwaitsDoubling, unless nil, is clustermap.Client.AwaitsDoubling.
+	AwaitsDoubling func(context.Context) bool
 	// Totals is tenants.Registry.Totals.
 	Totals func(context.Context) (map[string]tenants.Totals, error)
 	// Board is clustermap.Client.Board.
@@ -48,6 +54,7 @@ func New(o Options) *Limits {
 	l.rooms.accounts, l.rooms.wanted, l.rooms.due = map[string]*account{}, map[*account]bool{}, make(chan struct{}, 1)
 	l.rooms.next = make(chan struct{})
 	l.rates.paces, l.rates.due = map[string]*pace{}, make(chan struct{}, 1)
+	l.rates.tabs.seed = maphash.MakeSeed()
 	return l
 }
 
@@ -59,15 +66,27 @@ func (l *Limits) Run(ctx context.Context) {
 	tasks.Wait()
 }
 
+// askNodes gives each try so long. While the groups are doubled all nodes restart, and it waits for them as other requests do.
+func (l *Limits) askNodes(ctx context.Context, timeout time.Duration, try func(context.Context) ([]tenants.Holdings, bool),
+) ([]tenants.Holdings, bool) {
+	for {
+		asking, cancel := context.WithTimeout(ctx, timeout)
+		held, whole := try(asking)
+		if cancel(); whole || l.AwaitsDoubling == nil || !l.AwaitsDoubling(ctx) {
+			return held, whole
+		}
+	}
+}
+
 // List returns some tenants with what they use.
 func (l *Limits) List(ctx context.Context, some []*tenants.Tenant) (types.TenantList, error) {
 	list := types.TenantList{Tenants: []types.Tenant{}}
 	if len(some) == 0 {
 		return list, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	reading, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	totals, err := l.Totals(ctx)
+	totals, err := l.Totals(reading)
 	if err != nil {
 		return list, fmt.Errorf("the tenants' pushes and traffic cannot be read: %w", err)
 	}
@@ -75,7 +94,7 @@ func (l *Limits) List(ctx context.Context, some []*tenants.Tenant) (types.Tenant
 	for i, t := range some {
 		prefixes[i] = t.Prefix
 	}
-	held, whole := l.Count(ctx, prefixes)
+	held, whole := l.askNodes(ctx, listTimeout, func(ctx context.Context) ([]tenants.Holdings, bool) { return l.Count(ctx, prefixes) })
 	list.Incomplete = !whole
 	for i, t := range some {
 		used := totals[t.ID]

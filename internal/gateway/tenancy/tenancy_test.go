@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,9 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/api/types"
+	"quorate/internal/base/admission"
 	"quorate/internal/base/tenant"
 	"quorate/internal/consensus/router"
 	"quorate/internal/control/clustermap"
+	"quorate/internal/gateway/request"
 	"quorate/internal/services/tenants"
 )
 
@@ -119,6 +122,36 @@ func TestOnlyAWholeCountSaysThatATenantIsFull(t *testing.T) {
 	})
 }
 
+func TestAWriteThatIsCountedAlreadyTakesItsRoomOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, types.TenantLimits{Prefix: "a/", MaxRepos: 2})
+		take := func() (Claim, error) { return c.gateways[0].Take(t.Context(), "a/b", Amount{Repos: 1}) }
+		transfer, err := take()
+		require.NoError(t, err)
+		c.repos.Add(1)
+		time.AfterFunc(time.Second, func() { transfer.End(true) })
+		_, err = take()
+		require.NoError(t, err)
+		_, err = take()
+		require.ErrorIs(t, err, admission.ErrBusy, "the write in its way may yet fail")
+	})
+}
+
+func TestACountWaitsWhileTheGroupsAreDoubled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, types.TenantLimits{Prefix: "a/", MaxRepos: 1})
+		c.gateways[0].AwaitsDoubling = func(context.Context) bool {
+			time.Sleep(time.Second)
+			return true
+		}
+		require.True(t, c.create(t, 0))
+		c.repos.Store(0)
+		c.outage.Store(true)
+		time.AfterFunc(10*time.Second, func() { c.outage.Store(false) })
+		require.True(t, c.create(t, 0))
+	})
+}
+
 func TestEachOtherGatewayPassesTheLimitByAHundredthAndItsWritesInFlight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit, gateways, clients = 5000, 4, 8
@@ -156,7 +189,7 @@ func TestGatewaysShareARateByTheirDemand(t *testing.T) {
 			for gateway, rate := range offered {
 				all.Go(func() {
 					for i := range 15 * rate {
-						if time.Sleep(time.Second / time.Duration(rate)); c.gateways[gateway].Admit("a/b", true) == nil && i >= 5*rate {
+						if time.Sleep(time.Second / time.Duration(rate)); c.ask(t, gateway, request.WholeCommand) && i >= 5*rate {
 							served.Add(1)
 						}
 					}
@@ -168,7 +201,83 @@ func TestGatewaysShareARateByTheirDemand(t *testing.T) {
 		require.InDelta(t, 100, run(1000, 200, 10), 5)
 		require.InDelta(t, 90, run(70, 10, 10), 0.01, "under the rate nothing is refused")
 		require.InDelta(t, 100, run(500), 5, "the others' posts have lapsed")
-		require.NoError(t, c.gateways[0].Admit("b/a", true))
-		require.NoError(t, c.gateways[0].Admit("a/b", false), "a command that has begun goes on")
+		require.NoError(t, c.gateways[0].Admit(t.Context(), request.Asking{Repo: "b/a"}))
+	})
+}
+
+// ask reports whether all the steps were let through. Each goes to the gateway after that of the one before.
+func (c *cluster) ask(t *testing.T, gateway int, steps ...request.Step) bool {
+	for i, step := range steps {
+		a := request.Asking{Repo: "a/b", Subject: "ada", Step: step, Files: request.FullBatch}
+		if c.gateways[(gateway+i)%len(c.gateways)].Admit(t.Context(), a) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// offer begins so many of each command a second, for ten seconds after five. It returns how many a second ended well in those.
+func (c *cluster) offer(t *testing.T, rate int, spread bool, commands ...[]request.Step) float64 {
+	var served atomic.Int64
+	var all sync.WaitGroup
+	began := time.Now()
+	for i := range 15 * rate {
+		time.Sleep(time.Second / time.Duration(rate))
+		for _, steps := range commands {
+			all.Go(func() {
+				gateway := 0
+				if spread {
+					gateway = i
+				}
+				if c.ask(t, gateway, steps...) && time.Since(began) > 5*time.Second && time.Since(began) <= 15*time.Second {
+					served.Add(1)
+				}
+			})
+		}
+	}
+	all.Wait()
+	return float64(served.Load()) / 10
+}
+
+var (
+	push  = []request.Step{request.OpenPush, request.PostPush}
+	fetch = []request.Step{request.OpenFetch, request.Round, request.ListRefs, request.Round, request.Round, request.SendPack}
+)
+
+func TestNoCommandIsFreeForSkippingItsFirstRequest(t *testing.T) {
+	for _, commands := range [][][]request.Step{{push[1:]}, {fetch[1:3]}, {fetch[4:]}, {push, push[1:], fetch[4:], {request.WholeCommand}}} {
+		for gateways := 1; gateways <= 3; gateways++ {
+			synctest.Test(t, func(t *testing.T) {
+				c := newCluster(t, gateways, types.TenantLimits{Prefix: "a/", MaxRate: 20})
+				require.InDelta(t, 20, c.offer(t, 60, true, commands...), 5, "%v through %d gateways", commands, gateways)
+			})
+		}
+	}
+}
+
+func TestACommandCountsOnceThoughABalancerSpreadsItsRequests(t *testing.T) {
+	for _, command := range [][]request.Step{push, fetch} {
+		for _, spread := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				c := newCluster(t, 2, types.TenantLimits{Prefix: "a/", MaxRate: 100})
+				require.InDelta(t, 80, c.offer(t, 80, spread, command), 1, "%v", command)
+			})
+		}
+	}
+}
+
+func TestACommandThatHasBegunIsNotCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, types.TenantLimits{Prefix: "a/", MaxRate: 1})
+		withLFS := func(refs int) (took time.Duration) {
+			batch := append([]request.Step{request.LFSBatch}, slices.Repeat([]request.Step{request.LFSTransfer}, request.FullBatch)...)
+			began := time.Now()
+			require.True(t, c.ask(t, 0, slices.Concat(push[:1], slices.Repeat([]request.Step{request.LFSCall}, refs), slices.Repeat(batch, 15), push[1:])...))
+			return time.Since(began)
+		}
+		require.Zero(t, withLFS(40))
+		require.False(t, c.ask(t, 0, push...))
+		time.Sleep(time.Second)
+		require.Less(t, withLFS(pushedRefs+20), 11*time.Second, "what goes beyond a command's credit waits")
 	})
 }

@@ -149,7 +149,7 @@ func (c *Client) Open(ctx context.Context, node string, window Window) (*Session
 		return nil, err
 	}
 	s := &Session{node: node, Conn: conn}
-	s.Ctx, s.Cancel = context.WithCancelCause(ctx)
+	s.Ctx, s.Cancel = context.WithCancelCause(sendUnbilled(ctx))
 	ping := func(ctx context.Context, empty *streamspb.Empty, _ ...grpc.CallOption) (*streamspb.Empty, error) {
 		if c.opts.Reachable != nil && c.opts.Reachable(node) {
 			return empty, nil

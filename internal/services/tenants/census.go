@@ -42,7 +42,7 @@ type Service struct {
 	naming   sync.RWMutex
 	names    map[string][]string
 	anyNames atomic.Bool
-	// watched has the lender.written of each lender that has had no write since a census read it, by its stored name.
+	// watched has the parent.written of each parent that has had no write since a census read it, by its stored name.
 	watched sync.Map
 }
 
@@ -126,26 +126,10 @@ type census struct {
 	// turn is held by whoever measures, and guards the rest. A question that is cut short leaves its progress to the next.
 	turn   chan struct{}
 	listed bool
-	repos  map[string]*replica
-	groups map[uint32]*tenantspb.Tally
-	// lenders is by stored name. Charged counts, for each size of an uploader's files, the replicas in use that answer for that much.
-	lenders map[string]*lender
-	charged map[uploader]map[share]uint64
+	ledger
+	// parents is by stored name.
+	parents map[string]*parent
 }
-
-// replica is one repository as it was last measured.
-type replica struct {
-	store.Size
-	group uint32
-	// files is what it answers for, as of Size.Files. ParentChanged says that it must be read again all the same.
-	files         []uploads
-	parentChanged bool
-	// borrowers counts its forks that are in use.
-	borrowers int
-}
-
-// inUse reports whether its bytes count. A fork has its parent's objects for nothing, so a deleted parent counts until its last fork is deleted too.
-func (r *replica) inUse() bool { return r.Exists || r.borrowers > 0 }
 
 func (c *census) mark(repo string) {
 	c.marking.Lock()
@@ -155,20 +139,70 @@ func (c *census) mark(repo string) {
 
 // Count implements tenantspb.TenantsServer.
 func (s *Service) Count(ctx context.Context, request *tenantspb.CountRequest) (*tenantspb.Census, error) {
-	answer := &tenantspb.Census{Disk: s.Store.Watermark().GetDisk(), Doublings: s.Map.Doublings(), Groups: s.Groups()}
-	for i, c := range s.censuses(request.Prefixes) {
+	disputes := map[uint32][]*tenantspb.Dispute{}
+	for _, d := range request.Disputes {
+		disputes[d.Prefix] = append(disputes[d.Prefix], d)
+	}
+	return s.answer(ctx, request.Prefixes, func(i uint32, c *census) (tallies []*tenantspb.Tally, _ error) {
+		if len(disputes) > 0 {
+			for _, d := range disputes[i] {
+				tallies = append(tallies, c.step(d))
+			}
+			return tallies, nil
+		}
+		for group := range c.groups {
+			tallies = append(tallies, c.tally(group))
+		}
+		return tallies, nil
+	})
+}
+
+// Gain implements tenantspb.TenantsServer. It makes the change in the ledger that counts, and takes it back.
+// So an undelete or a transfer is asked room for just what the next count will find.
+func (s *Service) Gain(ctx context.Context, request *tenantspb.GainRequest) (*tenantspb.Census, error) {
+	repo, group := request.Repo, s.Map.Group(request.Repo)
+	return s.answer(ctx, request.Prefixes, func(_ uint32, c *census) ([]*tenantspb.Tally, error) {
+		arriving := map[string]holding{}
+		for _, name := range []string{repo, protocol.StageOf(repo)} {
+			size, err := s.Store.SizeOf(name)
+			if err != nil {
+				return nil, err
+			}
+			size.Exists = size.Exists || name == repo
+			files, err := s.filesOf(name, size, s.freshParent)
+			if err != nil {
+				return nil, err
+			}
+			arriving[name] = holdingOf(name, size, files)
+		}
+		before, after := c.tally(group), c.tallyWith(group, arriving)
+		return []*tenantspb.Tally{{
+			Group: group, Progress: before.Progress, Position: arriving[repo].position,
+			Repos: after.Repos - min(after.Repos, before.Repos), Bytes: after.Bytes - min(after.Bytes, before.Bytes),
+		}}, nil
+	})
+}
+
+// answer brings each prefix's census up to date, and has read take its tallies.
+func (s *Service) answer(ctx context.Context, prefixes []string, read func(uint32, *census) ([]*tenantspb.Tally, error),
+) (*tenantspb.Census, error) {
+	answer := &tenantspb.Census{Disk: s.Store.Watermark().GetDisk(), Doublings: s.Map.Doublings(), Groups: s.Groups(), Merges: true}
+	for i, c := range s.censuses(prefixes) {
 		select {
 		case c.turn <- struct{}{}:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
+		var tallies []*tenantspb.Tally
 		err := s.update(ctx, c)
-		for _, tally := range c.groups {
-			tally = tally.CloneVT()
-			tally.Prefix, answer.Tallies = uint32(i), append(answer.Tallies, tally)
+		if err == nil {
+			tallies, err = read(uint32(i), c)
 		}
 		if <-c.turn; err != nil {
 			return nil, err
+		}
+		for _, tally := range tallies {
+			tally.Prefix, answer.Tallies = uint32(i), append(answer.Tallies, tally)
 		}
 	}
 	return answer, nil
@@ -186,8 +220,7 @@ func (s *Service) censuses(prefixes []string) (all []*census) {
 		if s.byName[prefix] == nil {
 			s.byName[prefix] = &census{
 				prefix: prefix, marked: map[string]struct{}{}, turn: make(chan struct{}, 1),
-				repos: map[string]*replica{}, groups: map[uint32]*tenantspb.Tally{},
-				lenders: map[string]*lender{}, charged: map[uploader]map[share]uint64{},
+				ledger: newLedger(), parents: map[string]*parent{},
 			}
 		}
 		s.byName[prefix].askedAt, all = time.Now(), append(all, s.byName[prefix])
@@ -250,76 +283,36 @@ func (s *Service) measure(c *census, name string) error {
 	if len(names) > 0 && !c.has(names[len(names)-1]) || len(names) == 0 && !c.has(name) {
 		size = store.Size{Position: size.Position}
 	}
-	old := c.replica(name, s.Map.Group(name))
-	files := old.files
-	if !bytes.Equal(size.Files, old.Files) || size.ForkOf != old.ForkOf || old.parentChanged {
-		var inherits bool
-		if files, inherits, err = s.answersFor(c, name, size); err != nil {
+	r := c.replica(name, s.Map.Group(name))
+	if !bytes.Equal(size.Files, r.read.table) || size.ForkOf != r.read.forkOf || r.read.outdated {
+		files, err := s.filesOf(name, size, func(name string) (*parent, error) { return s.watchedParent(c, name) })
+		if err != nil {
 			return err
 		}
-		if !inherits || size.ForkOf != old.ForkOf {
-			c.leaveLender(name, old.ForkOf)
-		}
+		c.noteFork(name, r.read.forkOf, size.ForkOf, files)
+		r.read = reading{files, size.Files, size.ForkOf, false}
 	}
-	c.change(name, old, func() { old.Size, old.files, old.parentChanged = size, files, false })
+	c.set(name, r.group, holdingOf(name, size, r.read.answered))
 	return nil
 }
 
-func (c *census) replica(name string, group uint32) *replica {
-	if c.repos[name] == nil {
-		c.repos[name] = &replica{group: group}
-	}
-	return c.repos[name]
+// reading is what a repository's table said, and what that rested on. It must be read again once that has changed.
+type reading struct {
+	answered
+	table  []byte
+	forkOf string
+	// outdated says that the parent has changed.
+	outdated bool
 }
 
-// change keeps the sums, and the borrowers of the replica's parent, right across an edit of the replica.
-func (c *census) change(name string, r *replica, edit func()) {
-	lender := func() string {
-		if r.inUse() {
-			return r.ForkOf
-		}
-		return ""
+func holdingOf(name string, size store.Size, files answered) holding {
+	h := holding{size.Position, size.Exists, size.Bytes, size.Lenders, files.ancestors, files.owed}
+	if size.Stage.Owner == protocol.OperatorsStage { // Its stored name may be another tenant's, and none can see it or remove it.
+		return holding{position: size.Position}
+	} else if protocol.IsStage(name) { // An import that was cut off must not keep a deleted repository in the count.
+		h.lenders = nil
+	} else if h.ancestors == nil && slices.Contains(h.lenders, size.ForkOf) {
+		h.ancestors = []string{size.ForkOf}
 	}
-	before := lender()
-	c.add(name, r, ^uint64(0)) // That is minus one.
-	edit()
-	c.add(name, r, 1)
-	if after := lender(); after != before {
-		c.lend(before, r.group, -1)
-		c.lend(after, r.group, 1)
-	}
-	if r.Position == 0 && r.borrowers == 0 { // Its group has left the node.
-		delete(c.repos, name)
-	}
-}
-
-func (c *census) lend(parent string, group uint32, borrowers int) {
-	if parent != "" {
-		r := c.replica(parent, group)
-		c.change(parent, r, func() { r.borrowers += borrowers })
-	}
-}
-
-func (c *census) add(name string, r *replica, times uint64) {
-	tally := cmp.Or(c.groups[r.group], &tenantspb.Tally{Group: r.group})
-	c.groups[r.group] = tally
-	tally.Progress += times * r.Position
-	if r.Exists && !protocol.IsStage(name) {
-		tally.Repos += times
-	}
-	if r.inUse() {
-		tally.Bytes += times * r.Bytes
-	} else {
-		tally.DeletedBytes += times * r.Bytes
-	}
-	for _, u := range r.files {
-		if r.inUse() {
-			tally.Bytes += c.charge(u, times)
-		} else if u.by.key == protocol.LFSUsageKey(name) {
-			tally.DeletedBytes += times * u.bytes
-		}
-	}
-	if tally.Progress == 0 && tally.Bytes == 0 && tally.DeletedBytes == 0 {
-		delete(c.groups, r.group)
-	}
+	return h
 }

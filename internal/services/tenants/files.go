@@ -37,114 +37,135 @@ type uploads struct {
 // share is a sum, and what prunes have taken off it.
 type share struct{ bytes, dropped, droppedSum uint64 }
 
-// lender is the parent of forks that have inherited files. It may be another tenant's.
-type lender struct {
+// parent is one of forks that have inherited files. It may be another tenant's.
+type parent struct {
 	// written is set by the first write since it was read.
 	written *atomic.Bool
 	holds   []uploads
+	// lineage has its own name, and those of the ancestors from which it has some of these.
+	lineage []string
 	// forks says of each whether it answers for something that it has inherited.
 	forks map[string]bool
 }
 
-// covers reports whether a fork has nothing in u that the lender has given up, by a purge or a prune.
-func (l *lender) covers(u uploads) bool {
-	return slices.ContainsFunc(l.holds, func(held uploads) bool { return held.by == u.by && held.bytes >= u.bytes })
+// covers reports whether a fork has nothing in u that the parent has given up, by a purge or a prune.
+func (p *parent) covers(u uploads) bool { return covers(p.holds, u) }
+
+func covers(holds []uploads, u uploads) bool {
+	return slices.ContainsFunc(holds, func(held uploads) bool { return held.by == u.by && held.bytes >= u.bytes })
 }
 
-// answersFor returns the uploads that count for a repository: its own, and those that its parent no longer has.
-func (s *Service) answersFor(c *census, name string, size store.Size) (owed []uploads, inherits bool, _ error) {
+// answered says who answers for the files in a repository's table.
+type answered struct {
+	// owed counts for the repository: its own uploads, and those that its parent no longer has. Ancestors answer for the others.
+	owed      []uploads
+	ancestors []string
+	// inherits says that some were uploaded to an ancestor, and owesInherited that owed has one of those.
+	inherits, owesInherited bool
+}
+
+func (s *Service) filesOf(name string, size store.Size, parentNamed func(string) (*parent, error)) (answered, error) {
 	all, err := s.uploadsIn(name, size.Files)
 	own := protocol.LFSUsageKey(name)
-	if err != nil || size.ForkOf == "" || !slices.ContainsFunc(all, func(u uploads) bool { return u.by.key != own }) {
-		return all, false, err
-	}
-	parent := c.lenders[size.ForkOf]
-	if parent == nil {
-		parent = &lender{forks: map[string]bool{}}
-		if err := s.readLender(size.ForkOf, parent); err != nil {
-			return nil, false, err
-		}
-		c.lenders[size.ForkOf] = parent
-	}
 	isInherited := func(u uploads) bool { return u.by.key != own }
-	owed = slices.Clone(slices.DeleteFunc(all, func(u uploads) bool { return isInherited(u) && parent.covers(u) }))
-	parent.forks[name] = slices.ContainsFunc(owed, isInherited)
-	return owed, true, nil
+	if protocol.IsStage(name) { // Its other rows are its repository's, or those of a backup that the operator is restoring.
+		all = slices.DeleteFunc(all, isInherited)
+	}
+	if err != nil || size.ForkOf == "" || !slices.ContainsFunc(all, isInherited) {
+		return answered{owed: all}, err
+	}
+	p, err := parentNamed(size.ForkOf)
+	if err != nil {
+		return answered{}, err
+	}
+	files := answered{inherits: true}
+	for _, u := range all {
+		if isInherited(u) && p.covers(u) {
+			files.ancestors = p.lineage
+		} else {
+			files.owed, files.owesInherited = append(files.owed, u), files.owesInherited || isInherited(u)
+		}
+	}
+	return files, nil
 }
 
-// leaveLender undoes what answersFor has noted of a fork.
-func (c *census) leaveLender(name, parent string) {
-	if l := c.lenders[parent]; l != nil {
-		if delete(l.forks, name); len(l.forks) == 0 {
-			delete(c.lenders, parent)
+// noteFork has markHeirs watch over a fork for as long as it has inherited files.
+func (c *census) noteFork(name, formerParent, parent string, files answered) {
+	if files.inherits {
+		c.parents[parent].forks[name] = files.owesInherited
+	}
+	if p := c.parents[formerParent]; p != nil && (!files.inherits || parent != formerParent) {
+		if delete(p.forks, name); len(p.forks) == 0 {
+			delete(c.parents, formerParent)
 		}
 	}
 }
 
-func (s *Service) readLender(name string, l *lender) error {
+// watchedParent returns the parent as the census has last read it.
+func (s *Service) watchedParent(c *census, name string) (*parent, error) {
+	if c.parents[name] == nil {
+		p := &parent{forks: map[string]bool{}}
+		if err := s.watch(name, p); err != nil {
+			return nil, err
+		}
+		c.parents[name] = p
+	}
+	return c.parents[name], nil
+}
+
+func (s *Service) watch(name string, p *parent) error {
 	written, _ := s.watched.LoadOrStore(name, new(atomic.Bool)) // First, so that no write is missed.
-	size, err := s.Store.SizeOf(name)
-	if err != nil {
-		return err
+	fresh, err := s.freshParent(name)
+	if err == nil {
+		p.written, p.holds, p.lineage = written.(*atomic.Bool), fresh.holds, fresh.lineage
 	}
-	all, err := s.uploadsIn(name, size.Files)
-	if err != nil {
-		return err
+	return err
+}
+
+func (s *Service) freshParent(name string) (*parent, error) {
+	p := new(parent)
+	// Names are used again, so a repository may be among its own ancestors.
+	for name != "" && !slices.Contains(p.lineage, name) && len(p.lineage) < maxUploaders {
+		size, err := s.Store.SizeOf(name)
+		if err != nil {
+			return nil, err
+		}
+		holds, err := s.uploadsIn(name, size.Files)
+		if err != nil {
+			return nil, err
+		}
+		if p.lineage == nil {
+			p.holds = holds
+		} else if !slices.ContainsFunc(p.holds, func(u uploads) bool { return covers(holds, u) }) {
+			break
+		}
+		p.lineage, name = append(p.lineage, name), size.ForkOf
 	}
-	l.written, l.holds = written.(*atomic.Bool), all
-	return nil
+	return p, nil
 }
 
 // markHeirs marks the forks that may answer for more or less than they did. An upload to a parent with a thousand forks marks none.
 func (s *Service) markHeirs(c *census) error {
-	for name, l := range c.lenders {
-		if !l.written.Load() {
+	for name, p := range c.parents {
+		if !p.written.Load() {
 			continue
 		}
-		held := l.holds
-		if err := s.readLender(name, l); err != nil {
+		held, lineage := p.holds, p.lineage
+		if err := s.watch(name, p); err != nil {
 			return err
-		} else if slices.Equal(held, l.holds) {
+		}
+		lendsOtherwise := !slices.Equal(lineage, p.lineage) || slices.ContainsFunc(held, func(u uploads) bool { return !p.covers(u) })
+		if !lendsOtherwise && slices.Equal(held, p.holds) {
 			continue
 		}
-		hasLess := slices.ContainsFunc(held, func(u uploads) bool { return !l.covers(u) })
-		for fork, answers := range l.forks {
-			if hasLess || answers {
-				c.repos[fork].parentChanged = true
+		for fork, answers := range p.forks {
+			if lendsOtherwise || answers {
+				c.repos[fork].read.outdated = true
 				c.mark(fork)
 			}
 		}
 	}
 	return nil
-}
-
-// charge counts some uploads for one more repository, or with times at minus one for one less. It returns the change of the tenant's bytes.
-func (c *census) charge(u uploads, times uint64) uint64 {
-	sizes := c.charged[u.by]
-	if sizes == nil {
-		sizes = map[share]uint64{}
-		c.charged[u.by] = sizes
-	}
-	before := bytesOf(sizes)
-	if sizes[u.share] += times; sizes[u.share] == 0 {
-		delete(sizes, u.share)
-	}
-	if len(sizes) == 0 {
-		delete(c.charged, u.by)
-	}
-	return bytesOf(sizes) - before
-}
-
-// bytesOf returns no less than the size of the files that some tables have between them from one uploader.
-func bytesOf(shares map[share]uint64) uint64 {
-	var sum, ever uint64
-	largest := map[[2]uint64]uint64{}
-	for s := range shares {
-		pruned := [2]uint64{s.dropped, s.droppedSum}
-		sum += s.bytes - min(s.bytes, largest[pruned])
-		largest[pruned], ever = max(largest[pruned], s.bytes), max(ever, s.bytes+s.dropped)
-	}
-	return min(sum, ever)
 }
 
 // uploadsIn reads the sums in a repository's table.
@@ -188,18 +209,4 @@ func askRows(maxBytes uint64, paths ...string) *pb.Browse {
 	}
 	q.What = &pb.Browse_Objects_{Objects: rows}
 	return q
-}
-
-// AskFileBytes returns the question for the sum of what was uploaded to the repository with a stored name.
-func AskFileBytes(name string) *pb.Browse {
-	return askRows(1<<10, protocol.RowPath(protocol.LFSUsageKey(name)))
-}
-
-// FileBytesIn reads the answer to AskFileBytes.
-func FileBytesIn(found *pb.Browsed) uint64 {
-	var usage protocol.LFSUsage
-	for _, object := range found.GetObjects() {
-		_ = json.Unmarshal(object.Data, &usage)
-	}
-	return uint64(max(usage.Bytes, 0))
 }

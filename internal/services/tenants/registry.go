@@ -1,9 +1,10 @@
 // Package tenants knows the tenants that an operator has set, and what they use. Nodes and gateways share it.
 //
 //	registry.go  the tenants and their limits, which control stores
-//	meters.go    the pushes, bytes and processor time that each process has counted for them
-//	census.go    a node's sums of their repositories and bytes
-//	count.go     the cluster's sums
+//	meters.go    the pushes, bytes and processor time that each process has counted for them, and book.go its file of those
+//	ledger.go    what a tenant holds, given its repositories
+//	census.go    how a node measures those, and files.go their files of Git LFS
+//	count.go     the cluster's sums, and merge.go those of a group whose members differ
 //	idle.go      which repositories have expired
 //
 // No usage is stored in a repository, or is part of a vote. What a tenant holds is summed from the replicas when it

@@ -23,8 +23,6 @@ import (
 const (
 	// A read that fails is tried this often, so that it can go on to another gateway.
 	maxTries, tryGap = 4, 50 * time.Millisecond
-	// hooksHeader keeps the server's reads out of their tenant's rate and bill.
-	hooksHeader = "Quorate-Hooks"
 )
 
 // reader reads the cluster with one token: the server's own, or that of a pre-receive call.
@@ -37,7 +35,7 @@ type reader struct {
 
 func (r reader) authorize(h http.Header) {
 	h.Set("Authorization", "Bearer "+r.token)
-	h.Set(hooksHeader, "1")
+	h.Set(types.HooksHeader, "1")
 	if !r.operator {
 		h.Del(types.TransferHeader)
 	}

@@ -24,8 +24,10 @@ const (
 )
 
 type CountRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefixes      []string               `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Prefixes []string               `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// If there are any, the answer has one tally for each, and no other.
+	Disputes      []*Dispute `protobuf:"bytes,2,rep,name=disputes,proto3" json:"disputes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,20 +69,459 @@ func (x *CountRequest) GetPrefixes() []string {
 	return nil
 }
 
+func (x *CountRequest) GetDisputes() []*Dispute {
+	if x != nil {
+		return x.Disputes
+	}
+	return nil
+}
+
+// Dispute is a step in merging what the members of one group have under one prefix: see merge.go.
+type Dispute struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix uint32                 `protobuf:"varint,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Group  uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	// Types that are valid to be assigned to Step:
+	//
+	//	*Dispute_WantsSketch
+	//	*Dispute_Theirs
+	//	*Dispute_Assumed
+	Step          isDispute_Step `protobuf_oneof:"step"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dispute) Reset() {
+	*x = Dispute{}
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dispute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dispute) ProtoMessage() {}
+
+func (x *Dispute) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
+func (*Dispute) Descriptor() ([]byte, []int) {
+	return file_internal_services_tenants_tenantspb_tenants_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Dispute) GetPrefix() uint32 {
+	if x != nil {
+		return x.Prefix
+	}
+	return 0
+}
+
+func (x *Dispute) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Dispute) GetStep() isDispute_Step {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *Dispute) GetWantsSketch() bool {
+	if x != nil {
+		if x, ok := x.Step.(*Dispute_WantsSketch); ok {
+			return x.WantsSketch
+		}
+	}
+	return false
+}
+
+func (x *Dispute) GetTheirs() *Sketch {
+	if x != nil {
+		if x, ok := x.Step.(*Dispute_Theirs); ok {
+			return x.Theirs
+		}
+	}
+	return nil
+}
+
+func (x *Dispute) GetAssumed() *Replicas {
+	if x != nil {
+		if x, ok := x.Step.(*Dispute_Assumed); ok {
+			return x.Assumed
+		}
+	}
+	return nil
+}
+
+type isDispute_Step interface {
+	isDispute_Step()
+}
+
+type Dispute_WantsSketch struct {
+	// Asks for Tally.sketch.
+	WantsSketch bool `protobuf:"varint,3,opt,name=wants_sketch,json=wantsSketch,proto3,oneof"`
+}
+
+type Dispute_Theirs struct {
+	// Asks for Tally.differing.
+	Theirs *Sketch `protobuf:"bytes,4,opt,name=theirs,proto3,oneof"`
+}
+
+type Dispute_Assumed struct {
+	// Asks for the sums as they would be with these, where they are later than the node's own.
+	Assumed *Replicas `protobuf:"bytes,5,opt,name=assumed,proto3,oneof"`
+}
+
+func (*Dispute_WantsSketch) isDispute_Step() {}
+
+func (*Dispute_Theirs) isDispute_Step() {}
+
+func (*Dispute_Assumed) isDispute_Step() {}
+
+// Sketch has a digest for each bucket of repositories. A name's hash, modulo their number, gives its bucket.
+type Sketch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digests       []uint64               `protobuf:"fixed64,1,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sketch) Reset() {
+	*x = Sketch{}
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sketch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sketch) ProtoMessage() {}
+
+func (x *Sketch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sketch.ProtoReflect.Descriptor instead.
+func (*Sketch) Descriptor() ([]byte, []int) {
+	return file_internal_services_tenants_tenantspb_tenants_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Sketch) GetDigests() []uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+type Replicas struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replicas      []*Replica             `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replicas) Reset() {
+	*x = Replicas{}
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replicas) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replicas) ProtoMessage() {}
+
+func (x *Replicas) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replicas.ProtoReflect.Descriptor instead.
+func (*Replicas) Descriptor() ([]byte, []int) {
+	return file_internal_services_tenants_tenantspb_tenants_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Replicas) GetReplicas() []*Replica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+// Replica is a repository as one node has measured it.
+type Replica struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Exists        bool                   `protobuf:"varint,3,opt,name=exists,proto3" json:"exists,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Lenders       []string               `protobuf:"bytes,5,rep,name=lenders,proto3" json:"lenders,omitempty"`
+	Files         []*Uploads             `protobuf:"bytes,6,rep,name=files,proto3" json:"files,omitempty"`
+	Ancestors     []string               `protobuf:"bytes,7,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replica) Reset() {
+	*x = Replica{}
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replica) ProtoMessage() {}
+
+func (x *Replica) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replica.ProtoReflect.Descriptor instead.
+func (*Replica) Descriptor() ([]byte, []int) {
+	return file_internal_services_tenants_tenantspb_tenants_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Replica) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Replica) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Replica) GetExists() bool {
+	if x != nil {
+		return x.Exists
+	}
+	return false
+}
+
+func (x *Replica) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Replica) GetLenders() []string {
+	if x != nil {
+		return x.Lenders
+	}
+	return nil
+}
+
+func (x *Replica) GetFiles() []*Uploads {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *Replica) GetAncestors() []string {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
+// Uploads is the files of Git LFS that a repository answers for, of those that were uploaded to one member of its family.
+type Uploads struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Dropped       uint64                 `protobuf:"varint,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	DroppedSum    uint64                 `protobuf:"fixed64,5,opt,name=dropped_sum,json=droppedSum,proto3" json:"dropped_sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Uploads) Reset() {
+	*x = Uploads{}
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Uploads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Uploads) ProtoMessage() {}
+
+func (x *Uploads) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Uploads.ProtoReflect.Descriptor instead.
+func (*Uploads) Descriptor() ([]byte, []int) {
+	return file_internal_services_tenants_tenantspb_tenants_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Uploads) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Uploads) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Uploads) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Uploads) GetDropped() uint64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+func (x *Uploads) GetDroppedSum() uint64 {
+	if x != nil {
+		return x.DroppedSum
+	}
+	return 0
+}
+
+type GainRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Prefixes []string               `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// The stored name.
+	Repo          string `protobuf:"bytes,2,opt,name=repo,proto3" json:"repo,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GainRequest) Reset() {
+	*x = GainRequest{}
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GainRequest) ProtoMessage() {}
+
+func (x *GainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GainRequest.ProtoReflect.Descriptor instead.
+func (*GainRequest) Descriptor() ([]byte, []int) {
+	return file_internal_services_tenants_tenantspb_tenants_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GainRequest) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *GainRequest) GetRepo() string {
+	if x != nil {
+		return x.Repo
+	}
+	return ""
+}
+
 type Census struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node's disk, the groups that it holds in full, in order, and how often it has doubled them.
-	Disk          uint64   `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
-	Groups        []uint32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	Doublings     uint32   `protobuf:"varint,3,opt,name=doublings,proto3" json:"doublings,omitempty"`
-	Tallies       []*Tally `protobuf:"bytes,4,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	Disk      uint64   `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	Groups    []uint32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Doublings uint32   `protobuf:"varint,3,opt,name=doublings,proto3" json:"doublings,omitempty"`
+	Tallies   []*Tally `protobuf:"bytes,4,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	// The node has digests, and answers disputes. Release 0.8.0 does not.
+	Merges        bool `protobuf:"varint,5,opt,name=merges,proto3" json:"merges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[1]
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -92,7 +533,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[1]
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -105,7 +546,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_internal_services_tenants_tenantspb_tenants_proto_rawDescGZIP(), []int{1}
+	return file_internal_services_tenants_tenantspb_tenants_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Census) GetDisk() uint64 {
@@ -136,6 +577,13 @@ func (x *Census) GetTallies() []*Tally {
 	return nil
 }
 
+func (x *Census) GetMerges() bool {
+	if x != nil {
+		return x.Merges
+	}
+	return false
+}
+
 // Tally is what one group has under one prefix.
 type Tally struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -143,17 +591,24 @@ type Tally struct {
 	Prefix uint32 `protobuf:"varint,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Group  uint32 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// The sum of the positions, of deleted and purged repositories too. So every write raises it.
-	Progress      uint64 `protobuf:"varint,3,opt,name=progress,proto3" json:"progress,omitempty"`
-	Repos         uint64 `protobuf:"varint,4,opt,name=repos,proto3" json:"repos,omitempty"`
-	Bytes         uint64 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	DeletedBytes  uint64 `protobuf:"varint,6,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
+	Progress     uint64 `protobuf:"varint,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	Repos        uint64 `protobuf:"varint,4,opt,name=repos,proto3" json:"repos,omitempty"`
+	Bytes        uint64 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	DeletedBytes uint64 `protobuf:"varint,6,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
+	// It is equal at two members that have the same writes of every repository that holds anything.
+	Digest uint64  `protobuf:"fixed64,7,opt,name=digest,proto3" json:"digest,omitempty"`
+	Sketch *Sketch `protobuf:"bytes,8,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	// All the repositories in the buckets whose digests are not those of Dispute.theirs.
+	Differing []*Replica `protobuf:"bytes,9,rep,name=differing,proto3" json:"differing,omitempty"`
+	// Only in an answer to Gain: that of the repository.
+	Position      uint64 `protobuf:"varint,10,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[2]
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -165,7 +620,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[2]
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -178,7 +633,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_services_tenants_tenantspb_tenants_proto_rawDescGZIP(), []int{2}
+	return file_internal_services_tenants_tenantspb_tenants_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tally) GetPrefix() uint32 {
@@ -223,6 +678,34 @@ func (x *Tally) GetDeletedBytes() uint64 {
 	return 0
 }
 
+func (x *Tally) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Tally) GetSketch() *Sketch {
+	if x != nil {
+		return x.Sketch
+	}
+	return nil
+}
+
+func (x *Tally) GetDiffering() []*Replica {
+	if x != nil {
+		return x.Differing
+	}
+	return nil
+}
+
+func (x *Tally) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 type IdleRepos struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Repos         []*IdleRepo            `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
@@ -232,7 +715,7 @@ type IdleRepos struct {
 
 func (x *IdleRepos) Reset() {
 	*x = IdleRepos{}
-	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[3]
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +727,7 @@ func (x *IdleRepos) String() string {
 func (*IdleRepos) ProtoMessage() {}
 
 func (x *IdleRepos) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[3]
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +740,7 @@ func (x *IdleRepos) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdleRepos.ProtoReflect.Descriptor instead.
 func (*IdleRepos) Descriptor() ([]byte, []int) {
-	return file_internal_services_tenants_tenantspb_tenants_proto_rawDescGZIP(), []int{3}
+	return file_internal_services_tenants_tenantspb_tenants_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IdleRepos) GetRepos() []*IdleRepo {
@@ -280,7 +763,7 @@ type IdleRepo struct {
 
 func (x *IdleRepo) Reset() {
 	*x = IdleRepo{}
-	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[4]
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +775,7 @@ func (x *IdleRepo) String() string {
 func (*IdleRepo) ProtoMessage() {}
 
 func (x *IdleRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[4]
+	mi := &file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +788,7 @@ func (x *IdleRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdleRepo.ProtoReflect.Descriptor instead.
 func (*IdleRepo) Descriptor() ([]byte, []int) {
-	return file_internal_services_tenants_tenantspb_tenants_proto_rawDescGZIP(), []int{4}
+	return file_internal_services_tenants_tenantspb_tenants_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IdleRepo) GetName() string {
@@ -333,29 +816,68 @@ var File_internal_services_tenants_tenantspb_tenants_proto protoreflect.FileDesc
 
 const file_internal_services_tenants_tenantspb_tenants_proto_rawDesc = "" +
 	"\n" +
-	"1internal/services/tenants/tenantspb/tenants.proto\x12\x0fquorate.tenants\"*\n" +
+	"1internal/services/tenants/tenantspb/tenants.proto\x12\x0fquorate.tenants\"`\n" +
 	"\fCountRequest\x12\x1a\n" +
-	"\bprefixes\x18\x01 \x03(\tR\bprefixes\"\x84\x01\n" +
+	"\bprefixes\x18\x01 \x03(\tR\bprefixes\x124\n" +
+	"\bdisputes\x18\x02 \x03(\v2\x18.quorate.tenants.DisputeR\bdisputes\"\xce\x01\n" +
+	"\aDispute\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
+	"\fwants_sketch\x18\x03 \x01(\bH\x00R\vwantsSketch\x121\n" +
+	"\x06theirs\x18\x04 \x01(\v2\x17.quorate.tenants.SketchH\x00R\x06theirs\x125\n" +
+	"\aassumed\x18\x05 \x01(\v2\x19.quorate.tenants.ReplicasH\x00R\aassumedB\x06\n" +
+	"\x04step\"\"\n" +
+	"\x06Sketch\x12\x18\n" +
+	"\adigests\x18\x01 \x03(\x06R\adigests\"@\n" +
+	"\bReplicas\x124\n" +
+	"\breplicas\x18\x01 \x03(\v2\x18.quorate.tenants.ReplicaR\breplicas\"\xcf\x01\n" +
+	"\aReplica\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06exists\x18\x03 \x01(\bR\x06exists\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x18\n" +
+	"\alenders\x18\x05 \x03(\tR\alenders\x12.\n" +
+	"\x05files\x18\x06 \x03(\v2\x18.quorate.tenants.UploadsR\x05files\x12\x1c\n" +
+	"\tancestors\x18\a \x03(\tR\tancestors\"\x8c\x01\n" +
+	"\aUploads\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x18\n" +
+	"\adropped\x18\x04 \x01(\x04R\adropped\x12\x1f\n" +
+	"\vdropped_sum\x18\x05 \x01(\x06R\n" +
+	"droppedSum\"=\n" +
+	"\vGainRequest\x12\x1a\n" +
+	"\bprefixes\x18\x01 \x03(\tR\bprefixes\x12\x12\n" +
+	"\x04repo\x18\x02 \x01(\tR\x04repo\"\x9c\x01\n" +
 	"\x06Census\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x1c\n" +
 	"\tdoublings\x18\x03 \x01(\rR\tdoublings\x120\n" +
-	"\atallies\x18\x04 \x03(\v2\x16.quorate.tenants.TallyR\atallies\"\xa2\x01\n" +
+	"\atallies\x18\x04 \x03(\v2\x16.quorate.tenants.TallyR\atallies\x12\x16\n" +
+	"\x06merges\x18\x05 \x01(\bR\x06merges\"\xbf\x02\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1a\n" +
 	"\bprogress\x18\x03 \x01(\x04R\bprogress\x12\x14\n" +
 	"\x05repos\x18\x04 \x01(\x04R\x05repos\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12#\n" +
-	"\rdeleted_bytes\x18\x06 \x01(\x04R\fdeletedBytes\"<\n" +
+	"\rdeleted_bytes\x18\x06 \x01(\x04R\fdeletedBytes\x12\x16\n" +
+	"\x06digest\x18\a \x01(\x06R\x06digest\x12/\n" +
+	"\x06sketch\x18\b \x01(\v2\x17.quorate.tenants.SketchR\x06sketch\x126\n" +
+	"\tdiffering\x18\t \x03(\v2\x18.quorate.tenants.ReplicaR\tdiffering\x12\x1a\n" +
+	"\bposition\x18\n" +
+	" \x01(\x04R\bposition\"<\n" +
 	"\tIdleRepos\x12/\n" +
 	"\x05repos\x18\x01 \x03(\v2\x19.quorate.tenants.IdleRepoR\x05repos\"M\n" +
 	"\bIdleRepo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x17\n" +
-	"\aidle_ms\x18\x03 \x01(\x03R\x06idleMs2\x8d\x01\n" +
+	"\aidle_ms\x18\x03 \x01(\x03R\x06idleMs2\xcc\x01\n" +
 	"\aTenants\x12?\n" +
-	"\x05Count\x12\x1d.quorate.tenants.CountRequest\x1a\x17.quorate.tenants.Census\x12A\n" +
+	"\x05Count\x12\x1d.quorate.tenants.CountRequest\x1a\x17.quorate.tenants.Census\x12=\n" +
+	"\x04Gain\x12\x1c.quorate.tenants.GainRequest\x1a\x17.quorate.tenants.Census\x12A\n" +
 	"\aConfirm\x12\x1a.quorate.tenants.IdleRepos\x1a\x1a.quorate.tenants.IdleReposB-Z+quorate/internal/services/tenants/tenantspbb\x06proto3"
 
 var (
@@ -370,26 +892,41 @@ func file_internal_services_tenants_tenantspb_tenants_proto_rawDescGZIP() []byte
 	return file_internal_services_tenants_tenantspb_tenants_proto_rawDescData
 }
 
-var file_internal_services_tenants_tenantspb_tenants_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_services_tenants_tenantspb_tenants_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_services_tenants_tenantspb_tenants_proto_goTypes = []any{
 	(*CountRequest)(nil), // 0: quorate.tenants.CountRequest
-	(*Census)(nil),       // 1: quorate.tenants.Census
-	(*Tally)(nil),        // 2: quorate.tenants.Tally
-	(*IdleRepos)(nil),    // 3: quorate.tenants.IdleRepos
-	(*IdleRepo)(nil),     // 4: quorate.tenants.IdleRepo
+	(*Dispute)(nil),      // 1: quorate.tenants.Dispute
+	(*Sketch)(nil),       // 2: quorate.tenants.Sketch
+	(*Replicas)(nil),     // 3: quorate.tenants.Replicas
+	(*Replica)(nil),      // 4: quorate.tenants.Replica
+	(*Uploads)(nil),      // 5: quorate.tenants.Uploads
+	(*GainRequest)(nil),  // 6: quorate.tenants.GainRequest
+	(*Census)(nil),       // 7: quorate.tenants.Census
+	(*Tally)(nil),        // 8: quorate.tenants.Tally
+	(*IdleRepos)(nil),    // 9: quorate.tenants.IdleRepos
+	(*IdleRepo)(nil),     // 10: quorate.tenants.IdleRepo
 }
 var file_internal_services_tenants_tenantspb_tenants_proto_depIdxs = []int32{
-	2, // 0: quorate.tenants.Census.tallies:type_name -> quorate.tenants.Tally
-	4, // 1: quorate.tenants.IdleRepos.repos:type_name -> quorate.tenants.IdleRepo
-	0, // 2: quorate.tenants.Tenants.Count:input_type -> quorate.tenants.CountRequest
-	3, // 3: quorate.tenants.Tenants.Confirm:input_type -> quorate.tenants.IdleRepos
-	1, // 4: quorate.tenants.Tenants.Count:output_type -> quorate.tenants.Census
-	3, // 5: quorate.tenants.Tenants.Confirm:output_type -> quorate.tenants.IdleRepos
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1,  // 0: quorate.tenants.CountRequest.disputes:type_name -> quorate.tenants.Dispute
+	2,  // 1: quorate.tenants.Dispute.theirs:type_name -> quorate.tenants.Sketch
+	3,  // 2: quorate.tenants.Dispute.assumed:type_name -> quorate.tenants.Replicas
+	4,  // 3: quorate.tenants.Replicas.replicas:type_name -> quorate.tenants.Replica
+	5,  // 4: quorate.tenants.Replica.files:type_name -> quorate.tenants.Uploads
+	8,  // 5: quorate.tenants.Census.tallies:type_name -> quorate.tenants.Tally
+	2,  // 6: quorate.tenants.Tally.sketch:type_name -> quorate.tenants.Sketch
+	4,  // 7: quorate.tenants.Tally.differing:type_name -> quorate.tenants.Replica
+	10, // 8: quorate.tenants.IdleRepos.repos:type_name -> quorate.tenants.IdleRepo
+	0,  // 9: quorate.tenants.Tenants.Count:input_type -> quorate.tenants.CountRequest
+	6,  // 10: quorate.tenants.Tenants.Gain:input_type -> quorate.tenants.GainRequest
+	9,  // 11: quorate.tenants.Tenants.Confirm:input_type -> quorate.tenants.IdleRepos
+	7,  // 12: quorate.tenants.Tenants.Count:output_type -> quorate.tenants.Census
+	7,  // 13: quorate.tenants.Tenants.Gain:output_type -> quorate.tenants.Census
+	9,  // 14: quorate.tenants.Tenants.Confirm:output_type -> quorate.tenants.IdleRepos
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_services_tenants_tenantspb_tenants_proto_init() }
@@ -397,13 +934,18 @@ func file_internal_services_tenants_tenantspb_tenants_proto_init() {
 	if File_internal_services_tenants_tenantspb_tenants_proto != nil {
 		return
 	}
+	file_internal_services_tenants_tenantspb_tenants_proto_msgTypes[1].OneofWrappers = []any{
+		(*Dispute_WantsSketch)(nil),
+		(*Dispute_Theirs)(nil),
+		(*Dispute_Assumed)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_services_tenants_tenantspb_tenants_proto_rawDesc), len(file_internal_services_tenants_tenantspb_tenants_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

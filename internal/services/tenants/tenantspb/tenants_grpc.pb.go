@@ -22,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Tenants_Count_FullMethodName   = "/quorate.tenants.Tenants/Count"
+	Tenants_Gain_FullMethodName    = "/quorate.tenants.Tenants/Gain"
 	Tenants_Confirm_FullMethodName = "/quorate.tenants.Tenants/Confirm"
 )
 
@@ -31,6 +32,8 @@ const (
 type TenantsClient interface {
 	// Count adds up the node's replicas under some prefixes.
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*Census, error)
+	// Gain returns, for each prefix, what Count would grow by if a repository existed under it. Release 0.8.0 lacks it.
+	Gain(ctx context.Context, in *GainRequest, opts ...grpc.CallOption) (*Census, error)
 	// Confirm returns those that have been idle for their whole expire_after on this node too.
 	Confirm(ctx context.Context, in *IdleRepos, opts ...grpc.CallOption) (*IdleRepos, error)
 }
@@ -53,6 +56,16 @@ func (c *tenantsClient) Count(ctx context.Context, in *CountRequest, opts ...grp
 	return out, nil
 }
 
+func (c *tenantsClient) Gain(ctx context.Context, in *GainRequest, opts ...grpc.CallOption) (*Census, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Census)
+	err := c.cc.Invoke(ctx, Tenants_Gain_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tenantsClient) Confirm(ctx context.Context, in *IdleRepos, opts ...grpc.CallOption) (*IdleRepos, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(IdleRepos)
@@ -69,6 +82,8 @@ func (c *tenantsClient) Confirm(ctx context.Context, in *IdleRepos, opts ...grpc
 type TenantsServer interface {
 	// Count adds up the node's replicas under some prefixes.
 	Count(context.Context, *CountRequest) (*Census, error)
+	// Gain returns, for each prefix, what Count would grow by if a repository existed under it. Release 0.8.0 lacks it.
+	Gain(context.Context, *GainRequest) (*Census, error)
 	// Confirm returns those that have been idle for their whole expire_after on this node too.
 	Confirm(context.Context, *IdleRepos) (*IdleRepos, error)
 	mustEmbedUnimplementedTenantsServer()
@@ -83,6 +98,9 @@ type UnimplementedTenantsServer struct{}
 
 func (UnimplementedTenantsServer) Count(context.Context, *CountRequest) (*Census, error) {
 	return nil, status.Error(codes.Unimplemented, "method Count not implemented")
+}
+func (UnimplementedTenantsServer) Gain(context.Context, *GainRequest) (*Census, error) {
+	return nil, status.Error(codes.Unimplemented, "method Gain not implemented")
 }
 func (UnimplementedTenantsServer) Confirm(context.Context, *IdleRepos) (*IdleRepos, error) {
 	return nil, status.Error(codes.Unimplemented, "method Confirm not implemented")
@@ -126,6 +144,24 @@ func _Tenants_Count_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tenants_Gain_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GainRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TenantsServer).Gain(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tenants_Gain_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TenantsServer).Gain(ctx, req.(*GainRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Tenants_Confirm_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(IdleRepos)
 	if err := dec(in); err != nil {
@@ -154,6 +190,10 @@ var Tenants_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Count",
 			Handler:    _Tenants_Count_Handler,
+		},
+		{
+			MethodName: "Gain",
+			Handler:    _Tenants_Gain_Handler,
 		},
 		{
 			MethodName: "Confirm",

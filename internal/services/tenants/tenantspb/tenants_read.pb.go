@@ -17,6 +17,179 @@ func (m *CountRequest) ReadFields(r *protoread.Reader) {
 		switch r.Field() {
 		case 1:
 			m.Prefixes = append(protoread.Room(r, m.Prefixes), r.Text())
+		case 2:
+			item := new(Dispute)
+			m.Disputes = append(protoread.Room(r, m.Disputes), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Dispute) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Dispute) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Prefix = uint32(r.Varint())
+		case 2:
+			m.Group = uint32(r.Varint())
+		case 3:
+			m.Step = &Dispute_WantsSketch{WantsSketch: r.Varint() != 0}
+		case 4:
+			choice, _ := m.Step.(*Dispute_Theirs)
+			if choice == nil || choice.Theirs == nil {
+				both := new(struct {
+					choice  Dispute_Theirs
+					message Sketch
+				})
+				choice = &both.choice
+				m.Step, choice.Theirs = choice, &both.message
+			}
+			outer := r.Enter()
+			choice.Theirs.ReadFields(r)
+			r.Leave(outer)
+		case 5:
+			choice, _ := m.Step.(*Dispute_Assumed)
+			if choice == nil || choice.Assumed == nil {
+				both := new(struct {
+					choice  Dispute_Assumed
+					message Replicas
+				})
+				choice = &both.choice
+				m.Step, choice.Assumed = choice, &both.message
+			}
+			outer := r.Enter()
+			choice.Assumed.ReadFields(r)
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Sketch) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Sketch) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			outer := r.EnterList(1)
+			for r.More() {
+				m.Digests = append(m.Digests, r.Fixed64())
+			}
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Replicas) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Replicas) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			item := new(Replica)
+			m.Replicas = append(protoread.Room(r, m.Replicas), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Replica) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Replica) ReadFields(r *protoread.Reader) {
+	var blockFiles []Uploads
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Name = r.Text()
+		case 2:
+			m.Position = r.Varint()
+		case 3:
+			m.Exists = r.Varint() != 0
+		case 4:
+			m.Bytes = r.Varint()
+		case 5:
+			m.Lenders = append(protoread.Room(r, m.Lenders), r.Text())
+		case 6:
+			item := protoread.Take(r, &blockFiles)
+			m.Files = append(protoread.Room(r, m.Files), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
+		case 7:
+			m.Ancestors = append(protoread.Room(r, m.Ancestors), r.Text())
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *Uploads) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *Uploads) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Key = r.Text()
+		case 2:
+			m.Generation = r.Varint()
+		case 3:
+			m.Bytes = r.Varint()
+		case 4:
+			m.Dropped = r.Varint()
+		case 5:
+			m.DroppedSum = r.Fixed64()
+		default:
+			m.unknownFields = r.AppendUnknown(m.unknownFields)
+		}
+	}
+}
+
+func (m *GainRequest) UnmarshalVT(data []byte) error {
+	r := protoread.New(data)
+	m.ReadFields(&r)
+	return r.Err()
+}
+
+func (m *GainRequest) ReadFields(r *protoread.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			m.Prefixes = append(protoread.Room(r, m.Prefixes), r.Text())
+		case 2:
+			m.Repo = r.Text()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -30,7 +203,6 @@ func (m *Census) UnmarshalVT(data []byte) error {
 }
 
 func (m *Census) ReadFields(r *protoread.Reader) {
-	var blockTallies []Tally
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -44,11 +216,13 @@ func (m *Census) ReadFields(r *protoread.Reader) {
 		case 3:
 			m.Doublings = uint32(r.Varint())
 		case 4:
-			item := protoread.Take(r, &blockTallies)
+			item := new(Tally)
 			m.Tallies = append(protoread.Room(r, m.Tallies), item)
 			outer := r.Enter()
 			item.ReadFields(r)
 			r.Leave(outer)
+		case 5:
+			m.Merges = r.Varint() != 0
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
@@ -76,6 +250,23 @@ func (m *Tally) ReadFields(r *protoread.Reader) {
 			m.Bytes = r.Varint()
 		case 6:
 			m.DeletedBytes = r.Varint()
+		case 7:
+			m.Digest = r.Fixed64()
+		case 8:
+			if m.Sketch == nil {
+				m.Sketch = new(Sketch)
+			}
+			outer := r.Enter()
+			m.Sketch.ReadFields(r)
+			r.Leave(outer)
+		case 9:
+			item := new(Replica)
+			m.Differing = append(protoread.Room(r, m.Differing), item)
+			outer := r.Enter()
+			item.ReadFields(r)
+			r.Leave(outer)
+		case 10:
+			m.Position = r.Varint()
 		default:
 			m.unknownFields = r.AppendUnknown(m.unknownFields)
 		}
