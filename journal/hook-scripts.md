@@ -1,5 +1,7 @@
 # Giving a hook script a repository without keeping one
 
+Scripts now run in [whole mirrors](hook-mirrors.md). This is the design that those replaced, and the account of a post-receive script's output, which still holds.
+
 ## The problem
 
 A host's `pre-receive` scripts call `git rev-list` and `git diff`, so they need a repository with the push in it. An adopter's adapter kept a mirror of every repository for that.

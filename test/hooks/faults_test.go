@@ -97,7 +97,7 @@ func TestAMirrorThatIsDamagedUnderAScriptPassesNothingAndFinishesNothing(t *test
 	const damage = `if mkdir "$NOTES/$(basename $0)" 2>/dev/null; then find "$TMPDIR" -name '*.pack' -delete; fi` + "\n"
 	h.Script("pre-receive", damage+"git log -p main 2>/dev/null | grep -q SECRET && exit 1; exit 0")
 	h.Script("post-receive", damage+`git log --format=%s main >>"$NOTES/log" 2>/dev/null`)
-	h.create("app", "topic", work, "Idempotency-Key", "k").Is(http.StatusServiceUnavailable)
+	h.create("app", "topic", work, "Idempotency-Key", "k").Is(http.StatusServiceUnavailable, "was damaged")
 	h.create("app", "topic", work, "Idempotency-Key", "k").Is(http.StatusOK)
 	h.awaitNote("log", "first\n")
 }

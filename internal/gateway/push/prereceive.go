@@ -126,10 +126,21 @@ func (w *write) ask(hook *pb.Webhook) error {
 		return &git.Rejection{Verdict: pb.Verdict_DENIED, Reason: reason}
 	case err == nil && reply.Explains:
 		w.message += reply.Text
+		said := strings.TrimSpace(wire.Printable(reply.Text))
+		return explainedFailure(said[strings.LastIndex(said, "\n")+1:])
 	}
 	w.Log.Warn("pre-receive webhook did not answer", "repo", w.repo, "status", reply.Status, "error", err)
 	return gateway.ErrWebhookFailed
 }
+
+// explainedFailure is gateway.ErrWebhookFailed with the last line of the webhook's reply, which is all that a caller of the API is shown.
+type explainedFailure string
+
+func (e explainedFailure) Error() string {
+	return fmt.Sprintf("pre-receive webhook could not decide, so the push is refused: %.200s", string(e))
+}
+
+func (explainedFailure) Unwrap() error { return gateway.ErrWebhookFailed }
 
 // hold has the replicas show w's objects, until ctx ends, to whoever has the token that it returns.
 func (w *write) hold(ctx context.Context, forCluster bool) (token string, _ error) {

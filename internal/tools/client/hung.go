@@ -13,8 +13,8 @@ const watchGap, watchTimeout = 500 * time.Millisecond, 1500 * time.Millisecond
 
 var errHung = errors.New("the gateway has stopped answering")
 
-// UnlessHung runs calls that may rightly take long. It ends them if their gateway stops answering probes and another does answer,
-// which later calls then use.
+// UnlessHung runs calls that may rightly take long. It ends them if their gateway stops answering probes and another
+// does answer, which later calls then use.
 func (c *Client) UnlessHung(ctx context.Context, calls func(context.Context) error) error {
 	url, err := c.URL(ctx)
 	if err != nil {

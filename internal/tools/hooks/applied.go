@@ -1,7 +1,8 @@
 package hooks
 
 // A gateway asks for the output of a push's post-receive scripts, to show it to the pusher. That call starts nothing:
-// it waits for the run that the post-receive webhook starts. So the scripts run as often, and in the same order, as without it.
+// it waits for the run that the post-receive webhook starts. So the scripts run as often, and in the same order, as
+// without it.
 
 import (
 	"context"

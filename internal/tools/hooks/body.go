@@ -16,7 +16,8 @@ const (
 	// maxCallBytes is far more than the largest push that a gateway takes by default, with every byte escaped.
 	// It also bounds the disk that bodies take before their signatures have been checked.
 	maxCallBytes = 2 << 30
-	// smallCallBytes is the size up to which such a body is kept in memory. It counts eight times, so those take 256 MiB in all.
+	// smallCallBytes is the size up to which such a body is kept in memory. It counts eight times, so those take 256
+	// MiB in all.
 	smallCallBytes, memoryWeight = 1 << 20, 8
 )
 

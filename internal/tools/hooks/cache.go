@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	// maxMirrors bounds the reads that ask whether each may still be kept, which are made every confirmGap, confirmsAtOnce at a time.
+	// maxMirrors bounds the reads that ask whether each may still be kept, which are made every confirmGap,
+	// confirmsAtOnce at a time.
 	maxMirrors, confirmGap, confirmsAtOnce = 1000, 10 * time.Second, 8
 	// unconfirmedTime is how long a mirror is kept while the cluster does not say that it may be.
 	unconfirmedTime = 10 * time.Minute
@@ -260,7 +261,8 @@ func (ms *mirrors) confirmAll() {
 var errChanged = errors.New("the repository was pruned, renamed or replaced just now: try again")
 
 // update brings a mirror up to date, and adds some objects. It returns those of them that the cluster does not serve.
-// It reads with the server's own token or, if that will not do, with fallback. If ctx ends first the work goes on, for the next caller.
+// It reads with the server's own token or, if that will not do, with fallback. If ctx ends first the work goes on, for
+// the next caller.
 func (ms *mirrors) update(ctx context.Context, c *cached, fallback string, ids []string) (gone []string, _ error) {
 	asked := time.Now()
 	if err := c.updating.Acquire(ctx, 1); err != nil {
@@ -290,7 +292,8 @@ func (ms *mirrors) update(ctx context.Context, c *cached, fallback string, ids [
 	}
 }
 
-// fill is the work of update. A listing that began after asked has all that the caller must see, so pushes that wait together share one.
+// fill is the work of update. A listing that began after asked has all that the caller must see, so pushes that wait
+// together share one.
 func (ms *mirrors) fill(c *cached, fallback string, asked time.Time, ids []string) (gone []string, err error) {
 	ctx, cancel := context.WithTimeout(ms.ctx, fillTimeout)
 	defer cancel()

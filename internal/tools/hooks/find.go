@@ -136,8 +136,9 @@ func scriptsIn(hook string, folders ...string) (executable, others []string, _ e
 	return executable, others, nil
 }
 
-// homesOf returns the homes under each of a repository's names, in their order. So a rename sheds no script.
-// A volume that has gone must not let pushes pass, so it fails if the folder, or what a link or core.hooksPath points to, is missing.
+// homesOf returns the homes under each of a repository's names, in their order. So a rename sheds no script. A volume
+// that has gone must not let pushes pass, so it fails if the folder, or what a link or core.hooksPath points to, is
+// missing.
 func (s *Server) homesOf(ctx context.Context, names []string) (homes []Home, _ error) {
 	if _, err := os.Stat(s.Folder); err != nil {
 		return nil, err
@@ -176,8 +177,8 @@ func hasAny(dir string, names ...string) bool {
 	})
 }
 
-// ofOwner leaves out the homes from before a transfer, whose post-receive scripts may send a push to the old owner's servers.
-// Pushed is the name that the push had, and the last of names is the present one.
+// ofOwner leaves out the homes from before a transfer, whose post-receive scripts may send a push to the old owner's
+// servers. Pushed is the name that the push had, and the last of names is the present one.
 func (s *Server) ofOwner(homes []Home, pushed string, names []string) []Home {
 	return slices.DeleteFunc(slices.Clone(homes), func(h Home) bool {
 		if path.Dir(h.name) == path.Dir(pushed) || h.name == names[len(names)-1] {
@@ -190,7 +191,8 @@ func (s *Server) ofOwner(homes []Home, pushed string, names []string) []Home {
 	})
 }
 
-// find returns the scripts for some hooks, in the order in which they run. One that links or settings lead to twice runs once.
+// find returns the scripts for some hooks, in the order in which they run. One that links or settings lead to twice
+// runs once.
 func (s *Server) find(homes []Home, hooks ...string) (scripts []script, _ error) {
 	for _, hook := range hooks {
 		paths, off, err := scriptsIn(hook, s.Folder)

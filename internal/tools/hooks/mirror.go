@@ -48,7 +48,8 @@ type mirror struct {
 	format           git.Format
 	// updating is held to change the objects or references, and serving by whoever runs scripts in served.
 	updating, serving *semaphore.Weighted
-	// listed is when the last listing that has been stored was asked for, and tips are some of its values. They need updating.
+	// listed is when the last listing that has been stored was asked for, and tips are some of its values. They need
+	// updating.
 	listed time.Time
 	tips   []string
 
@@ -81,7 +82,8 @@ func (m *mirror) git() stock.Git {
 	}
 }
 
-// check fails if a file has gone or changed its size, as when a cleaner of /tmp has passed. Git would show a script less, and may not say so.
+// check fails if a file has gone or changed its size, as when a cleaner of /tmp has passed. Git would show a script
+// less, and may not say so.
 func (m *mirror) check() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -215,7 +217,8 @@ func (m *mirror) lacking(ctx context.Context, ids []string) (missing []string, _
 	return missing, err
 }
 
-// fetch brings some objects with all that they reach. Near are values that they probably build on. The caller holds m.updating.
+// fetch brings some objects with all that they reach. Near are values that they probably build on. The caller holds
+// m.updating.
 func (m *mirror) fetch(ctx context.Context, from reader, source types.ExcerptSource, ids, near []string) error {
 	wants, err := m.lacking(ctx, ids)
 	if err != nil || len(wants) == 0 {
@@ -337,7 +340,8 @@ func (m *mirror) joinPacks(ctx context.Context) error {
 	return err
 }
 
-// writeGraph adds the commits that Git's commit-graph lacks, without which a walk from many references reads each from a pack.
+// writeGraph adds the commits that Git's commit-graph lacks, without which a walk from many references reads each from
+// a pack.
 func (m *mirror) writeGraph(ctx context.Context) error {
 	return stock.RunNice(m.git().Command(ctx, "commit-graph", "write", "--split", "--reachable", "--no-progress"))
 }

@@ -9,7 +9,8 @@ import (
 // maxOutputBytes leaves room for a note in the 16 KB that a gateway shows a pusher.
 const maxOutputBytes = 15 << 10
 
-// output keeps the start and the end of what scripts print, since the reason for a refusal mostly comes last. It is safe for concurrent use.
+// output keeps the start and the end of what scripts print, since the reason for a refusal mostly comes last. It is
+// safe for concurrent use.
 type output struct {
 	mu         sync.Mutex
 	start, end []byte

@@ -43,10 +43,12 @@ type eventKey struct {
 // bytes is about what is remembered of an event, with its run.
 func (k eventKey) bytes() int64 { return int64(256 + len(k.repo) + len(k.id) + len(k.firstRef)) }
 
-// run is the scripts' work for one event. The cluster sends a call again if its answer takes long, and that call waits for the same run.
+// run is the scripts' work for one event. The cluster sends a call again if its answer takes long, and that call waits
+// for the same run.
 type run struct {
 	done chan struct{}
-	// err says that some scripts have not had their run, so a later call must try again. Finished has the paths of those that have.
+	// err says that some scripts have not had their run, so a later call must try again. Finished has the paths of
+	// those that have.
 	err      error
 	finished []string
 }
@@ -60,7 +62,8 @@ func (r *run) isRunning() bool {
 	}
 }
 
-// afterPushes runs the scripts for each event in turn. It answers only then, so the cluster sends again whatever a crash has cut short.
+// afterPushes runs the scripts for each event in turn. It answers only then, so the cluster sends again whatever a
+// crash has cut short.
 func (s *Server) afterPushes(ctx context.Context, d delivery) (status int, text string) {
 	if d.LostThrough != 0 {
 		s.Log.Warn("some pushes get no post-receive script, as their events were lost or undone", "repo", d.Repository, "through", d.LostThrough)
@@ -205,7 +208,8 @@ func (s *Server) runAfter(scripts []script, repo view, m *cached, p push, r *sho
 // stopNotice is how long the signal that stops the server may come after the one that has ended its script.
 const stopNotice = time.Second
 
-// isStopping reports whether a script may have failed because the server is being stopped. Systemd signals every process of a service.
+// isStopping reports whether a script may have failed because the server is being stopped. Systemd signals every
+// process of a service.
 func (s *Server) isStopping(failure *declined) bool {
 	if failure.signaled {
 		return wake.After(s.stopping, stopNotice) != nil
@@ -216,7 +220,8 @@ func (s *Server) isStopping(failure *declined) bool {
 // jobGap is how often the server looks whether a script's background jobs have ended.
 const jobGap = 100 * time.Millisecond
 
-// awaitJobs keeps a mirror for what a script has left running in its process group, for up to PostTimeout. It does not wait for that.
+// awaitJobs keeps a mirror for what a script has left running in its process group, for up to PostTimeout. It does not
+// wait for that.
 func (s *Server) awaitJobs(group int, m *cached) {
 	if syscall.Kill(-group, 0) != nil {
 		return

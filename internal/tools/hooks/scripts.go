@@ -27,7 +27,8 @@ type script struct {
 	ended func(group int)
 }
 
-// declined is the error of a script that has not exited with 0, or that Git could not have started either. Any other is the server's.
+// declined is the error of a script that has not exited with 0, or that Git could not have started either. Any other is
+// the server's.
 type declined struct {
 	error
 	// signaled says that a signal has ended the script, or a command whose status it has passed on.
@@ -37,7 +38,8 @@ type declined struct {
 // outputGrace is how long a script that has ended waits for a child that still has its output open.
 const outputGrace = time.Second
 
-// runInParts is run for more arguments than the system may take at once, as post-update has after a push of many references.
+// runInParts is run for more arguments than the system may take at once, as post-update has after a push of many
+// references.
 func (sc script) runInParts(ctx context.Context, repo view, p push, said io.Writer, args []string) error {
 	err := sc.run(ctx, repo, p, said, args...)
 	if errors.Is(err, syscall.E2BIG) && len(args) > 1 {
@@ -77,7 +79,8 @@ func (sc script) run(ctx context.Context, repo view, p push, said io.Writer, arg
 	return fmt.Errorf("the script %s cannot start: %w", name, cmp.Or(errors.Unwrap(err), err))
 }
 
-// execute runs a script in a process group of its own. A job that the script leaves behind may go on printing, which does not end it.
+// execute runs a script in a process group of its own. A job that the script leaves behind may go on printing, which
+// does not end it.
 func (sc script) execute(cmd *exec.Cmd, said io.Writer) error {
 	printed, out, err := os.Pipe()
 	if err != nil {
@@ -89,7 +92,8 @@ func (sc script) execute(cmd *exec.Cmd, said io.Writer) error {
 		defer printed.Close()
 		_, _ = io.Copy(said, printed) // An output takes every write.
 	}()
-	// If the server is killed the script is run again, and this run must not finish after that one. Linux goes by the thread that started it.
+	// If the server is killed the script is run again, and this run must not finish after that one. Linux goes by the
+	// thread that started it.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = out, out, outputGrace

@@ -1,7 +1,8 @@
 package hooks
 
-// This file makes the repository that scripts run in. After a push, that is the mirror's own folder, which stays as a server's would.
-// Before a push it is a folder of its own, with a link to the mirror's references, its objects as alternates, and the push's in a quarantine.
+// This file makes the repository that scripts run in. After a push, that is the mirror's own folder, which stays as a
+// server's would. Before a push it is a folder of its own, with a link to the mirror's references, its objects as
+// alternates, and the push's in a quarantine.
 
 import (
 	"bytes"
@@ -149,7 +150,8 @@ func (s *Server) furnish(v *view, m *mirror, source types.ExcerptSource, homes [
 
 func set(key, value string) setting { return setting{key, &value} }
 
-// isOfStorage reports whether a setting says how the old host's repository was stored, or includes a file that has been read already.
+// isOfStorage reports whether a setting says how the old host's repository was stored, or includes a file that has been
+// read already.
 func isOfStorage(s setting) bool {
 	section, _, _ := strings.Cut(s.key, ".")
 	return section == "extensions" || section == "include" || section == "includeif" || s.key == "core.repositoryformatversion" ||
@@ -161,7 +163,8 @@ var escapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
 // quoted is how Git reads any text in its configuration, and in a list of alternates.
 func quoted(text string) string { return `"` + escapes.Replace(text) + `"` }
 
-// formatConfig writes settings out, and includes no file: Git follows an include neither for `git config --local` nor to find the working tree.
+// formatConfig writes settings out, and includes no file: Git follows an include neither for `git config --local` nor
+// to find the working tree.
 func formatConfig(settings []setting) string {
 	var text strings.Builder
 	for _, s := range settings {
@@ -213,7 +216,8 @@ func (v view) writtenRef() string {
 	return ""
 }
 
-// baseOf returns the old value that scripts are given for a landing. With its merge base, they see a fast-forward of exactly the pushed commits.
+// baseOf returns the old value that scripts are given for a landing. With its merge base, they see a fast-forward of
+// exactly the pushed commits.
 func (v view) baseOf(ctx context.Context, u types.Update) (string, error) {
 	local := stock.Git{Dir: v.dir, Limits: stock.Unknown.Limits()}
 	branch, err := local.Output(ctx, nil, "rev-parse", "--quiet", "--verify", "--end-of-options", types.UnescapeRef(u.Ref))
