@@ -36,10 +36,8 @@ func (h *host) awaitNote(name, want string) {
 	})
 }
 
-// untilNote is a line of a script that waits for a note, or for its test to end.
-func untilNote(name string) string {
-	return fmt.Sprintf("\nuntil [ -e \"$NOTES/%s\" ] || [ ! -d \"$NOTES\" ]; do sleep 0.05; done\n", name)
-}
+// untilGo is a line of a script that waits for the note "go", or for its test to end.
+const untilGo = "\n" + `until [ -e "$NOTES/go" ] || [ ! -d "$NOTES" ]; do sleep 0.05; done` + "\n"
 
 // packs returns those that the server keeps.
 func (h *host) packs() (paths []string) {
@@ -71,10 +69,10 @@ func (h *host) loseCache() {
 }
 
 // useWriteToken replaces the server with one that has the token which the manual advises.
-func (h *host) useWriteToken(env ...string) {
+func (h *host) useWriteToken() {
 	token := strings.TrimSpace(h.Quorate("token", "create", "--repo=*", "--scope=write"))
 	require.NoError(h, h.Server.Kill())
-	h.StartServer(append(env, "QUORATE_URL="+strings.Join(h.URLs, ","), "QUORATE_TOKEN="+token))
+	h.StartServer([]string{"QUORATE_URL=" + h.URLs[0], "QUORATE_TOKEN=" + token})
 }
 
 // create makes a branch through the API, which does not wait for the scripts that run after it.
@@ -108,7 +106,7 @@ func TestAPushThatWaitsForAFirstCopyIsToldSoAndTheCopyGoesOn(t *testing.T) {
 	work := h.seeded("app")
 	git, err := exec.LookPath("git")
 	require.NoError(t, err)
-	h.Script("bin/git", `case "$1 $GIT_OBJECT_DIRECTORY" in index-pack*/objects) echo copy >>"$NOTES/copies";`+untilNote("go")+`;; esac`+"\nexec "+git+` "$@"`)
+	h.Script("bin/git", `case "$1 $GIT_OBJECT_DIRECTORY" in index-pack*/objects) echo copy >>"$NOTES/copies";`+untilGo+`;; esac`+"\nexec "+git+` "$@"`)
 	text, err := os.ReadFile(filepath.Join(h.Scripts, "bin/git"))
 	require.NoError(t, err)
 	h.File("bin/git", strings.ReplaceAll(string(text), "$NOTES", h.Notes))
@@ -156,7 +154,7 @@ func TestAHungGatewayHoldsNoScript(t *testing.T) {
 	c := harness.StartForHooks(t, "--gateways=3")
 	h := &host{t, c, c.ServeHooks()}
 	work := h.seeded("app")
-	// The server prefers the second gateway, as the third is paused at its first read. Pushes go through the first.
+	// The server chooses the second gateway, as the third is paused at its first read. Then that one hangs. Pushes use the first.
 	h.Script("pre-receive", "git log --format=%s main")
 	h.StartServer([]string{"QUORATE_URL=" + h.URLs[1] + "," + h.URLs[2], "QUORATE_TOKEN=" + h.Token}, "--timeout=25s")
 	for _, hung := range []string{"gateway3", "gateway2"} {
@@ -172,7 +170,7 @@ func TestAScriptThatAStopCutsShortRunsAgain(t *testing.T) {
 	h := newHost(t)
 	work := h.seeded("app")
 	h.Script("post-receive", `read old new ref; [ $ref != refs/heads/main ] || exit 0
-echo $$ >"$NOTES/pid"; echo $ref >"$NOTES/began"`+untilNote("go")+`echo $ref >>"$NOTES/log"`)
+echo $$ >"$NOTES/pid"; echo $ref >"$NOTES/began"`+untilGo+`echo $ref >>"$NOTES/log"`)
 	h.create("app", "a", work).Is(http.StatusOK)
 	h.awaitNote("began", "refs/heads/a\n")
 	text, err := os.ReadFile(filepath.Join(h.Notes, "pid"))
@@ -190,16 +188,16 @@ func TestAServerThatStartsLeavesAStoppingOneItsRepository(t *testing.T) {
 	h := newHost(t)
 	work := h.seeded("app")
 	h.Script("post-receive", `read old new ref; [ $ref = refs/heads/a ] && mkdir "$NOTES/once" || exit 0
-echo >"$NOTES/began"`+untilNote("go")+`git log --format=%s main >"$NOTES/log"`)
+echo >"$NOTES/began"`+untilGo+`git log --format=%s main >"$NOTES/log"`)
 	h.create("app", "a", work).Is(http.StatusOK)
 	h.awaitNote("began", "\n")
 	require.NoError(t, h.Server.Signal(syscall.SIGTERM))
 	harness.Eventually(t, func() error { // It has freed its address.
 		response, err := http.Get(h.HookURL + "/healthz") //nolint:noctx // The server is local.
-		if err != nil {
-			return nil
+		if err == nil {
+			return errors.Join(errors.New("it still listens"), response.Body.Close())
 		}
-		return errors.Join(errors.New("it still listens"), response.Body.Close())
+		return nil
 	})
 	h.StartServer(nil, "--dir", h.Dir, "--listen="+strings.TrimPrefix(h.HookURL, "http://"))
 	h.note("go")
@@ -211,7 +209,7 @@ func TestAWaitingRunOutlastsARenameAndADelete(t *testing.T) {
 	h := newHost(t)
 	work := h.seeded("team/app")
 	h.Script("team/app.git/hooks/post-receive", `read old new ref; [ $ref != refs/heads/main ] || exit 0
-echo $ref >>"$NOTES/log"`+untilNote("go"))
+echo $ref >>"$NOTES/log"`+untilGo)
 	h.create("team/app", "a", work).Is(http.StatusOK)
 	h.awaitNote("log", "refs/heads/a\n")
 	h.create("team/app", "b", work).Is(http.StatusOK)

@@ -83,5 +83,5 @@ func TestAScriptsTokenOnlyReadsItsOwnRepository(t *testing.T) {
 	script.Call("GET repos/acme/site/-/refs", "").Is(http.StatusOK)
 	script.Call("GET repos/other/private/-/refs", "").Is(http.StatusForbidden)
 	script.Call("POST repos/acme/site/-/refs", fmt.Sprintf(`{"updates": [{"ref": "refs/heads/a", "new": %q}]}`, work.ID("HEAD"))).Is(http.StatusForbidden)
-	require.NotContains(t, string(script.Call("GET repos/acme/site/-/excerpt?token=true", "").Is(http.StatusOK).Body), `"token"`)
+	require.NotContains(t, script.Call("GET repos/acme/site/-/excerpt?token=true", "").Is(http.StatusOK).Body, `"token"`)
 }

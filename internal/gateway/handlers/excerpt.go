@@ -27,7 +27,7 @@ func (s *Server) showExcerptSource(c *call) error {
 	mayWrite := c.token.Allows(c.route.Name, auth.Write)
 	if err != nil {
 		return err
-	} else if !protocol.Exists(state) && !(mayWrite && undeletable(state)) {
+	} else if !protocol.Exists(state) && (!mayWrite || !undeletable(state)) {
 		return errNoRepo
 	}
 	meta, summary := state.Meta, c.describe(c.repo, state, head.GetName())

@@ -231,7 +231,10 @@ func (s *Server) awaitJobs(group int, m *cached) {
 		defer s.mirrors.release(m)
 		ctx, cancel := context.WithTimeout(s.ctx, s.PostTimeout)
 		defer cancel()
-		for syscall.Kill(-group, 0) == nil && wake.After(ctx, jobGap) == nil {
+		for wake.After(ctx, jobGap) == nil {
+			if syscall.Kill(-group, 0) != nil {
+				return
+			}
 		}
 	})
 }
