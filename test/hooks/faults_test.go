@@ -91,6 +91,7 @@ func (h *host) seeded(name string) *gittest.Repo {
 
 func TestAMirrorThatIsDamagedUnderAScriptPassesNothingAndFinishesNothing(t *testing.T) {
 	h := newHost(t)
+	h.Script("post-receive", "true") // The first push then waits for its run, which the later script must not get.
 	work := h.seeded("app")
 	const damage = `if mkdir "$NOTES/$(basename $0)" 2>/dev/null; then find "$TMPDIR" -name '*.pack' -delete; fi` + "\n"
 	h.Script("pre-receive", damage+"git log -p main 2>/dev/null | grep -q SECRET && exit 1; exit 0")

@@ -69,6 +69,7 @@ func TestRandomPushesToALongAndWideHistoryAreSeenAsUnderGit(t *testing.T) {
 	extend(work, "main", "", 1500, &clock)
 	addRefs(work, "refs/heads/wide/", work.Git("rev-parse", "main~1400"), 5100)
 	work.Git("clone", "--quiet", "--mirror", ".", stock)
+	h.Script("post-receive", "true") // The first push then waits for its run, which the later script must not get.
 	work.Git("push", "--quiet", "--all", "origin")
 	h.Script("pre-receive", survey)
 	h.Script("post-receive", survey)
