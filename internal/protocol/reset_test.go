@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/protocol/pb"
+	"quorate/internal/tools/knownissue"
 )
 
 // site is one cluster's copy of a repository. States has each that a survivor could have, the present one last.
@@ -99,6 +101,21 @@ func TestPositionsRiseThoughNothingRemembersARestore(t *testing.T) {
 	was := s.shown()
 	s.reopen(now.Add(time.Minute), 1)
 	require.Greater(t, s.shown(), was)
+}
+
+func TestPositionsRiseThoughAClockIsBehindARestoreThatNothingRemembers(t *testing.T) {
+	s, other, now := newSite(), newSite(), time.Now()
+	s.restore(now)
+	was, behind := s.shown(), now.Add(-time.Hour)
+	s.reopen(behind, 1)
+	other.restore(behind)
+	for _, next := range []*site{s, other} {
+		var fell error
+		if next.shown() <= was {
+			fell = fmt.Errorf("positions fall from %d to %d", was, next.shown())
+		}
+		knownissue.Expect(t, "wrong-clock-lets-positions-fall", "positions fall", fell)
+	}
 }
 
 func TestPositionsRiseThoughTheMapForgetsEveryReopening(t *testing.T) {

@@ -26,7 +26,10 @@ func (n *node) proposeFork() proposal { return n.proposeForkFrom(demoFork, "") }
 
 // proposeForkFrom is proposeFork for a fork that takes its objects and its main from any relative, as after a restore.
 func (n *node) proposeForkFrom(fork, donor string) proposal {
-	meta := &pb.Meta{Generation: 7, StorageId: 7, Head: main, ForkOf: demo, ForkDonor: donor}
+	return n.proposeForkWith(fork, &pb.Meta{Generation: 7, StorageId: 7, Head: main, ForkOf: demo, ForkDonor: donor})
+}
+
+func (n *node) proposeForkWith(fork string, meta *pb.Meta) proposal {
 	push := &pb.Push{Op: pb.Op_OP_CREATE, Meta: meta, Updates: []*pb.Update{{Ref: main, New: n.ref(protocol.DonorOf(meta), main).Bytes()}}}
 	linked, _, err := n.Link(fork, meta, false)
 	require.NoError(n.t, err)

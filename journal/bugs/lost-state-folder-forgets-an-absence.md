@@ -1,6 +1,8 @@
 # After the loss of a state folder, a sound majority waits for a dead member
 
-State: a limit, which [the guarantees](../../docs/guarantees.md#limits) state. Found by the review of [weakened promises](../weakened-promises.md).
+State: open.
+
+[The guarantees](../../docs/guarantees.md#limits) state it as a limit. Found by the review of [weakened promises](../weakened-promises.md).
 
 **How it shows.** Node3 is long dead. Node1 and node2 crash, and node2 loses its state folder. Pushes are refused until node3 returns or an operator ends the wait. Nothing is lost.
 
@@ -10,4 +12,4 @@ State: a limit, which [the guarantees](../../docs/guarantees.md#limits) state. F
 
 **Cost.** None, as nothing was changed.
 
-**Test.** `TestAfterALostStateFolderAMajorityWaitsForItsDeadMember` requires the refusal, and that the member's return ends it.
+**Test.** `TestALostStateFolderMakesNobodyWaitForADeadMember` shows the refusal as an expected failure, and requires that the member's return ends it.

@@ -1,6 +1,8 @@
 # Positions fall if a clock is behind a restore that nothing remembers
 
-State: closed by [cursors that name an entry](../cursors-name-an-entry.md). A bare position can still fall, which `docs/guarantees.md` lists as a limit.
+State: open.
+
+[Cursors that name an entry](../cursors-name-an-entry.md) protect the readers that use them. A bare position can still fall, which `docs/guarantees.md` lists as a limit.
 
 **Found by** reading [the design of positions](../stored-positions.md). It is shown on the protocol's own functions, and not on real processes.
 
@@ -16,6 +18,7 @@ Giving reopenings a range above all restores does not help, as a restore must th
 
 **What limits it.** Any record of the higher position outranks the clock: a survivor's state, the map's earlier reopenings, the backup, or a region that returns.
 
-**Fix.** Readers no longer need to compare positions. Each event has an id, and the feed goes on from that very entry or answers 410. The senders of webhooks had the same fault themselves, and no longer take such a reset for a repeat.
+**What protects readers.** They no longer need to compare positions. Each event has an id, and the feed goes on from that very entry or answers 410. The senders of webhooks had the same fault themselves, and no longer take such a reset for a repeat.
 
-**Tests.** `TestACursorOfALostHistoryIsGoneWhateverTheClocks` has the scenario of the expected failure that it replaces, which asked that positions rise. It also has a clock that makes the two histories use the very same position. `TestAWebhookHearsOfAReopeningThatTakesPositionsDown` covers the sender.
+**Tests.** `TestPositionsRiseThoughAClockIsBehindARestoreThatNothingRemembers` shows the fall, and is expected to fail.
+`TestACursorOfALostHistoryIsGoneWhateverTheClocks` has the same scenario for cursors. It also has a clock that makes the two histories use the very same position. `TestAWebhookHearsOfAReopeningThatTakesPositionsDown` covers the sender.

@@ -44,18 +44,31 @@ type bench struct {
 	term *term
 }
 
-func newBench() bench {
+func newBench() bench { return newBenchIn(&pb.Config{Version: 1, Members: members("a", "b", "c")}) }
+
+func members(nodes ...string) (all []*pb.Member) {
+	for _, node := range nodes {
+		all = append(all, &pb.Member{Node: node})
+	}
+	return all
+}
+
+func newBenchIn(config *pb.Config) bench {
 	env := &timedEnv{scriptedEnv: scriptedEnv{now: time.Unix(1, 0)}}
-	config := &pb.Config{Version: 1, Members: []*pb.Member{{Node: "a"}, {Node: "b"}, {Node: "c"}}}
 	c := New(Options{Env: env, Self: "a", Map: protocol.NewMap(1), Log: slog.New(slog.DiscardHandler)})
 	c.Excluded = func(*pb.Config) []protocol.Peer { return nil }
 	c.HeardOf = func(string) *pb.Watermark { return nil }
+	return bench{env, leadSettled(c, config)}
+}
+
+// leadSettled begins a term in a configuration, with the repository settled at position zero.
+func leadSettled(c *Coordinator, config *pb.Config) *term {
 	c.Map.Learn(config)
 	term := c.begin(config)
 	term.leading = true
 	r := term.repo("demo")
 	r.phase, r.state = settled, &pb.State{}
-	return bench{env, term}
+	return term
 }
 
 func (b bench) submit(push *pb.Push) {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 	"quorate/internal/tools/aftertimer"
+	"quorate/internal/tools/knownissue"
 )
 
 // scriptedEnv keeps what is sent, and fires no timer.
@@ -62,4 +64,21 @@ func TestAChainThatStartsAgainOutlivesItsFirstLanding(t *testing.T) {
 	require.True(t, slices.ContainsFunc(env.sent, func(m *pb.Message) bool {
 		return m.GetRun() != nil && string(m.GetRun().Pushes[0].Id) == "second"
 	}), "the second landing holds the branch's turn, and is never run")
+}
+
+// A refill makes every group of the node joint at once, so what a push costs there is what all pushes cost meanwhile.
+func TestAQuietPushCostsNoMoreWhileAMemberIsRefilled(t *testing.T) {
+	votesAsked := func(next []*pb.Member) int {
+		b := newBenchIn(&pb.Config{Version: 1, Members: members("a", "b", "c"), Next: next})
+		submit := &pb.Message_Submit{Submit: &pb.Submit{Push: pushTo("quiet", "main"), TimeoutMs: 4000, SeenAt: new(uint64(0))}}
+		b.term.coordinator.Receive(protocol.Peer{Node: "gateway"}, &pb.Message{Repo: "demo", Epoch: b.term.epoch, Body: submit})
+		return len(slices.DeleteFunc(b.sent, func(m *pb.Message) bool { return !isRun(m) }))
+	}
+	require.Equal(t, 1, votesAsked(nil), "in one round only the coordinator's own replica votes before the entry is sent")
+
+	var costlier error
+	if asked := votesAsked(append(members("a", "b"), &pb.Member{Node: "c", Disk: 2})); asked != 1 {
+		costlier = fmt.Errorf("the push takes two rounds, and the first asks %d replicas", asked)
+	}
+	knownissue.Expect(t, "refill-refuses-what-two-nodes-serve", "the first asks 3 replicas", costlier)
 }

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/protocol/pb"
 	"quorate/internal/services/staging/stagingpb"
 	"quorate/internal/services/streams"
+	"quorate/internal/tools/knownissue"
 )
 
 // attempt is how long a node takes, and how it then fails, if it does.
@@ -19,10 +20,21 @@ type attempt struct {
 	err   error
 }
 
+// tallyOf tallies three nodes that make those attempts. A node's last attempt repeats.
+func tallyOf(t *testing.T, a, b, c []attempt) error {
+	config := &pb.Config{Members: []*pb.Member{{Node: "a", Disk: 1}, {Node: "b", Disk: 1}, {Node: "c", Disk: 1}}}
+	script := map[string][]attempt{"a": a, "b": b, "c": c}
+	_, err := tally(t.Context(), config, new(streams.Client).AwaitsRestart, func(node string, results chan<- result) {
+		next := script[node][0]
+		script[node] = script[node][min(1, len(script[node])-1):]
+		time.AfterFunc(next.takes, func() { results <- result{node, &stagingpb.Staged{Disk: 1}, next.err} })
+	})
+	return err
+}
+
 func TestNodesThatFailedAreTriedAgainOnceTheyAreNeeded(t *testing.T) {
 	check, refused, silent := attempt{takes: time.Minute}, attempt{err: io.EOF}, attempt{5 * time.Second, streams.ErrSilent}
 	for name, test := range map[string]struct {
-		// A node's last attempt repeats.
 		a, b, c []attempt
 		err     error
 		within  time.Duration
@@ -38,16 +50,22 @@ func TestNodesThatFailedAreTriedAgainOnceTheyAreNeeded(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				config := &pb.Config{Members: []*pb.Member{{Node: "a", Disk: 1}, {Node: "b", Disk: 1}, {Node: "c", Disk: 1}}}
-				script, start := map[string][]attempt{"a": test.a, "b": test.b, "c": test.c}, time.Now()
-				_, err := tally(t.Context(), config, new(streams.Client).AwaitsRestart, func(node string, results chan<- result) {
-					next := script[node][0]
-					script[node] = script[node][min(1, len(script[node])-1):]
-					time.AfterFunc(next.takes, func() { results <- result{node, &stagingpb.Staged{Disk: 1}, next.err} })
-				})
+				start := time.Now()
+				err := tallyOf(t, test.a, test.b, test.c)
 				require.ErrorIs(t, err, test.err)
 				require.LessOrEqual(t, time.Since(start), test.within)
 			})
 		})
 	}
+}
+
+// A firewall has forgotten the connections that were open. Each is found silent and dropped, and a new one would work.
+func TestAPackIsStagedOverNewConnectionsOnceTheOldOnesAreSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reset := []attempt{{5 * time.Second, io.EOF}, {}}
+		require.NoError(t, tallyOf(t, reset, reset, reset))
+		forgotten := []attempt{{5 * time.Second, streams.ErrSilent}, {}}
+		refusal := tallyOf(t, forgotten, forgotten, forgotten)
+		knownissue.Expect(t, "core-forgotten-connections-stop-clones", streams.ErrUnavailable.Error(), refusal)
+	})
 }

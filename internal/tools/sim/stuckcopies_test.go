@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/consensus/replica"
+	"quorate/internal/protocol/pb"
+	"quorate/internal/tools/knownissue"
+)
+
+// The source of a batch answers its pings, but its disk hangs. The two other members have everything.
+func TestAMoveTakesFromAnotherSourceWhatAHungOneDoesNotSend(t *testing.T) {
+	s := newScene(t)
+	s.createAll()
+	s.holdsBatches = true
+	s.moveToD()
+	s.wait(time.Second)
+	asked := s.counts["batches read"]
+	require.Positive(t, asked)
+	s.wait(5 * time.Minute)
+	var stuck error
+	if s.isMoving() && s.counts["batches read"] == asked {
+		stuck = errors.New("after five minutes the move still waits for its first source")
+	}
+	knownissue.Expect(t, "core-hung-source-stops-move", "waits for its first source", stuck)
+	s.holdsBatches = false
+	s.wait(20 * time.Second)
+	require.False(t, s.isMoving())
+}
+
+// D is up, and never catches up.
+func TestAMoveGivesUpOnALearnerThatGetsNoFurther(t *testing.T) {
+	s := newScene(t)
+	release := s.addLearner()
+	s.control.down = 0
+	s.control.resume()
+	began := s.control.config(0).Version
+	s.wait(5 * time.Minute)
+	var endless error
+	if s.isMoving() && s.control.config(0).Version == began {
+		endless = errors.New("after five minutes the move still waits for the same learner")
+	}
+	knownissue.Expect(t, "hot-drain-never-ends", "waits for the same learner", endless)
+	release()
+	s.wait(20 * time.Second)
+	require.False(t, s.isMoving())
+}
+
+// silencedSource pauses the first node that is asked for a snapshot. That copy then lasts until its pings have been missed.
+type silencedSource struct {
+	replica.Peers
+	copier *process
+	asked  []string
+}
+
+func (p *silencedSource) Snapshot(node, repo string, mine *pb.Row) (*pb.Snapshot, error) {
+	if p.asked = append(p.asked, node); len(p.asked) > 1 {
+		return p.Peers.Snapshot(node, repo, mine)
+	}
+	const missedPings = 5 * time.Second
+	p.copier.named[node].process.pausedUntil = p.copier.now + 4*missedPings
+	p.copier.changed()
+	p.copier.sleep(missedPings)
+	return nil, errNoPeer
+}
+
+func TestARepairLeavesASourceThatIsKnownToBeDown(t *testing.T) {
+	s := newScene(t)
+	s.jam(traffic{to: s.c})
+	s.create(s.a)
+	s.accepted(s.pushX(s.g1, nil))
+	s.wait(moment)
+	for _, source := range []*machine{s.a, s.b} {
+		source.disk.alter(s.r, func(held *stored) { held.entries = nil })
+	}
+	s.jams = nil
+	set := s.c.process.set
+	copies := &silencedSource{Peers: set.Replica.Peers, copier: s.c.process}
+	set.Replica.Peers = copies
+	set.ReplicaLoop.Do(func() { set.Replica.Learn(&pb.Summary{Repo: s.r.name, Position: s.r.head().Position}, s.b.name) })
+	s.until(func() bool { return len(copies.asked) > 0 })
+	s.until(func() bool { return set.Replica.Env.UpFor(copies.asked[0]) == 0 })
+	s.wait(2 * time.Second)
+
+	var waits error
+	if len(copies.asked) == 1 {
+		waits = errors.New("two seconds after its source was found down, the repair has asked no other")
+	}
+	knownissue.Expect(t, "record-repair-waits-for-silent-peer", "has asked no other", waits)
+	s.wait(10 * time.Second)
+	s.requireFull(s.c)
+}
+
+// Maintenance gives way only for a while after a node has noted a push. Otherwise it competes with the replay.
+func TestMaintenanceGivesWayToAReplicaThatReplaysPushes(t *testing.T) {
+	s, noted := newScene(t), 0
+	s.create(s.a)
+	s.c.process.set.Replica.NotePush = func() { noted++ }
+	s.pushAndDelete(1)
+	s.wait(time.Second)
+	require.Positive(t, noted, "live pushes are noted")
+
+	s.jam(traffic{to: s.c, kind: runs}, traffic{to: s.c, kind: records}, traffic{to: s.c, kind: kind[*pb.Message_Pulled]()})
+	s.pushAndDelete(20)
+	s.wait(time.Second)
+	missed := s.r.head().Position - s.c.disk.copyOf(s.r.name).position()
+	s.jams, noted = nil, 0
+	s.wait(time.Minute)
+	require.Equal(t, s.r.head().Position, s.c.disk.copyOf(s.r.name).position())
+	require.Zero(t, s.counts["snapshots"])
+
+	var idle error
+	if noted == 0 {
+		idle = fmt.Errorf("a node replayed %d entries, and took itself for idle", missed)
+	}
+	knownissue.Expect(t, "hot-second-fault-fails-pushes", "replayed 40 entries", idle)
+}
