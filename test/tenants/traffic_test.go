@@ -47,7 +47,7 @@ func TestEachCommandCountsOnceAgainstTheRate(t *testing.T) {
 		})
 	}
 
-	run("a push that skips its first request", "push/", func(t *testing.T, c *harness.Cluster, tip string) {
+	run("a push that skips its first request", "push/", func(_ *testing.T, c *harness.Cluster, tip string) {
 		remove := func(branch string) harness.Answer {
 			return post(c, "push/app", "git-receive-pack", fmt.Sprintf("%s %040d refs/heads/%s\x00report-status\n", tip, 0, branch), "0000")
 		}
@@ -64,7 +64,7 @@ func TestEachCommandCountsOnceAgainstTheRate(t *testing.T) {
 		require.Contains(t, post(c, "fetch/app", "git-upload-pack", fetch...).Body, overRate)
 	})
 
-	run("a push with many calls of Git LFS", "lfs/", func(t *testing.T, c *harness.Cluster, _ string) {
+	run("a push with many calls of Git LFS", "lfs/", func(_ *testing.T, c *harness.Cluster, _ string) {
 		server := c.LFS(c.Token, 0, "lfs/app")
 		opening := server
 		opening.URL = strings.TrimSuffix(server.URL, "/lfs")
@@ -78,7 +78,7 @@ func TestEachCommandCountsOnceAgainstTheRate(t *testing.T) {
 		opening.Call("GET refs?service=git-receive-pack", "").Is(http.StatusTooManyRequests)
 	})
 
-	run("calls that name no repository", "list/", func(t *testing.T, c *harness.Cluster, _ string) {
+	run("calls that name no repository", "list/", func(_ *testing.T, c *harness.Cluster, _ string) {
 		own := c.REST(c.Quorate("token", "create", "--grant=read:shared/*", "--grant=create:list/*"), 0)
 		own.Call("GET repos?prefix=list/", "").Is(http.StatusOK)
 		own.Call("GET repos?prefix=list/", "").Is(http.StatusTooManyRequests)
@@ -87,7 +87,7 @@ func TestEachCommandCountsOnceAgainstTheRate(t *testing.T) {
 		c.Quorate("repo", "list", "list/")
 	})
 
-	run("the hook server's reads", "hooks/", func(t *testing.T, c *harness.Cluster, _ string) {
+	run("the hook server's reads", "hooks/", func(_ *testing.T, c *harness.Cluster, _ string) {
 		server := c.REST(c.Quorate("token", "create", "--repo=*", "--scope=write"), 0)
 		server.Call("GET repos/hooks/app/-/refs", "", types.HooksHeader, "1").Is(http.StatusOK)
 		server.Call("GET repos/hooks/app/-/refs", "", types.HooksHeader, "1").Is(http.StatusOK)

@@ -309,7 +309,8 @@ func holdingOf(name string, size store.Size, files answered) holding {
 	h := holding{size.Position, size.Exists, size.Bytes, size.Lenders, files.ancestors, files.owed}
 	if size.Stage.Owner == protocol.OperatorsStage { // Its stored name may be another tenant's, and none can see it or remove it.
 		return holding{position: size.Position}
-	} else if protocol.IsStage(name) { // An import that was cut off must not keep a deleted repository in the count.
+	}
+	if protocol.IsStage(name) { // An import that was cut off must not keep a deleted repository in the count.
 		h.lenders = nil
 	} else if h.ancestors == nil && slices.Contains(h.lenders, size.ForkOf) {
 		h.ancestors = []string{size.ForkOf}
