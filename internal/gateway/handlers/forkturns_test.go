@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/base/admission"
+	"quorate/internal/tools/knownissue"
 )
 
 func TestATenantsForksWaitOnlyForEachOther(t *testing.T) {
@@ -30,5 +31,18 @@ func TestATenantsForksWaitOnlyForEachOther(t *testing.T) {
 		require.Equal(t, forkTurn, time.Since(began), "forks that hang must not stop their tenant's others")
 		synctest.Wait()
 		require.Empty(t, turns.lines)
+	})
+}
+
+// Nothing tells the turns how busy the nodes are.
+func TestATenantsFourthForkNeedNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var turns forkTurns
+		var refusal error
+		for range 4 {
+			_, refusal = turns.take(t.Context(), "acme/app~job", forkTurn/2)
+		}
+		knownissue.Expect(t, "floods-refuse-quiet-requests", "more forks than can be served", refusal)
+		time.Sleep(forkTurn)
 	})
 }
