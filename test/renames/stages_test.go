@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,4 +66,55 @@ func TestARestoreBringsBackNoWebhookOfTheOldOwner(t *testing.T) {
 	h.Quorate("restore", backup, "--force")
 	require.NotContains(t, h.settingsOf("newco/app"), acme.url)
 	require.Contains(t, h.settingsOf("acme/kept"), acme.url)
+}
+
+// A webhook that is asked about a push from the stage gets a token that reads the stage.
+func TestAPushTakesNothingFromAStageThatIsAnothers(t *testing.T) {
+	t.Parallel()
+	h, server := newHostWithWebhooks(t), newOwnersServer(t)
+	h.openStage(h.Token, "acme/app", types.StoredNamesHeader, "true")
+	h.openStage(h.acme, "acme/early")
+	for _, name := range []string{"acme/app", "acme/early"} { // One is of another owner, and one of another storage.
+		work := h.seed(name)
+		work.Git("push", "origin", "main:topic")
+		h.setWebhook(name, "pre_receive", server)
+		deleteTopic := func() error {
+			_, err := work.Try(nil, "-c", "http.extraHeader="+types.TransferHeader+": "+types.TransferAsImport,
+				"-c", "http.extraHeader="+types.StagedHeader+": true", "push", h.RemoteAs(h.acme, 0, name), ":topic")
+			return err
+		}
+		require.Error(t, deleteTopic(), name)
+		require.Zero(t, server.calls.Load(), name)
+		h.openStage(h.acme, name)
+		require.NoError(t, deleteTopic(), name)
+		require.EqualValues(t, 1, server.calls.Swap(0), name)
+	}
+}
+
+func TestACustomersErasureTellsOfTheStagesThatItCannotRead(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, small...)
+	acme, newco := h.token("admin:acme/*"), h.token("admin:newco/*")
+	requireOthers := func(token, name string, want bool) {
+		t.Helper()
+		require.Equal(t, want, harness.Decode[types.Relatives](h.REST(token, 0).Call("GET repos/"+name+"/-/relatives", "").Is(http.StatusOK)).Others)
+	}
+	h.seed("acme/app")
+	h.Quorate("repo", "fork", "acme/app", "acme/app~fork")
+	h.openStage(acme, "acme/app~fork")
+	requireOthers(acme, "acme/app", false)
+	h.Quorate("repo", "rename", "acme/app", "newco/app")
+	h.Quorate("repo", "rename", "acme/app~fork", "newco/app~fork")
+	requireOthers(newco, "newco/app", true)
+	requireOthers(h.Token, "newco/app", false)
+	env := []string{"QUORATE_URL=" + h.URLs[0], "QUORATE_TOKEN=" + newco}
+	harness.Run(t, env, "repo", "erase", "newco/app", strings.Repeat("1", 40), "--yes").Fails(t, "copies remain")
+	h.REST(newco, 0).Call("DELETE repos/newco/app~fork/-/stage", "")
+	requireOthers(newco, "newco/app", false)
+
+	h.openStage(newco, "newco/site")
+	h.seed("newco/draft")
+	h.Quorate("repo", "rename", "newco/draft", "newco/site")
+	requireOthers(newco, "newco/site", true)
+	requireOthers(h.Token, "newco/site", false)
 }

@@ -856,7 +856,7 @@ components:
         stored_name: {type: string, description: The repository's own.}
         names: {type: array, items: {type: string}, description: Those of which the caller is an admin.}
         staged: {type: array, items: {type: string}, description: "The names in the family that no repository has, but a stage, as after a first import that failed. Only those of which the caller is an admin."}
-        others: {type: boolean, description: There are more.}
+        others: {type: boolean, description: "There are more, or a stage that the caller cannot read."}
     RenameRequest:
       type: object
       additionalProperties: false

@@ -979,7 +979,7 @@ type Relatives struct {
 	// Names Those of which the caller is an admin.
 	Names []string `json:"names"`
 
-	// Others There are more.
+	// Others There are more, or a stage that the caller cannot read.
 	Others bool `json:"others,omitempty"`
 
 	// Staged The names in the family that no repository has, but a stage, as after a first import that failed. Only those of which the caller is an admin.

@@ -53,11 +53,11 @@ func (s *Server) listRelatives(c *call) error {
 	if err != nil {
 		return err
 	}
-	staged, err := s.onlyStaged(c.Context(), c.repo, c.route.Name)
+	staged, unreachable, err := s.stagesAround(c)
 	if err != nil {
 		return err
 	}
-	relatives := types.Relatives{StoredName: c.repo}
+	relatives := types.Relatives{StoredName: c.repo, Others: unreachable}
 	administered := func(all []string) []string {
 		own := slices.DeleteFunc(append([]string{}, all...), func(name string) bool { return !c.token.Allows(name, auth.Admin) })
 		relatives.Others = relatives.Others || len(own) < len(all)
@@ -67,31 +67,36 @@ func (s *Server) listRelatives(c *call) error {
 	return reply(c, http.StatusOK, relatives)
 }
 
-// onlyStaged returns the other names in the families of a repository's two names that have a stage and no repository.
-// No listing of repositories leads to those.
-func (s *Server) onlyStaged(ctx context.Context, stored, name string) (names []string, _ error) {
-	for _, family := range slices.Compact([]string{protocol.FamilyOf(stored), protocol.FamilyOf(name)}) {
+// stagesAround looks at the stages in the families of a repository's two names, but for its own. It returns the names of those that
+// have no repository, as no listing of repositories leads to them. It also reports whether any is beyond the caller's reach,
+// and would so pass for absent: one that was opened for another owner, or whose name leads to a renamed repository by now.
+func (s *Server) stagesAround(c *call) (names []string, unreachable bool, _ error) {
+	isOperator := c.token.Allows(auth.Everything, auth.Admin)
+	for _, family := range slices.Compact([]string{protocol.FamilyOf(c.repo), protocol.FamilyOf(c.route.Name)}) {
 		listing := inspect.Listing{Prefix: family + "~", Limit: types.MaxRepoPage, Stages: true}
 		for more := true; more; more = listing.After != "" {
 			var targets []string
 			var err error
-			listing.After, err = s.listPage(ctx, listing, func(row string, _ *pb.State) {
-				if target, isStage := protocol.CutStage(row); isStage && target != stored && target != name {
-					targets = append(targets, target)
+			listing.After, err = s.listPage(c.Context(), listing, func(row string, state *pb.State) {
+				if target, isStage := protocol.CutStage(row); isStage && target != c.repo {
+					owner := protocol.OriginOfStage(state.GetMeta()).Owner
+					targets, unreachable = append(targets, target), unreachable || owner != "" && !c.token.Allows(owner, auth.Admin)
 				}
 			})
 			for i := 0; i < len(targets) && err == nil; i++ {
 				var state *pb.State
-				if state, _, err = s.state(ctx, targets[i]); state.GetMeta().GetStorageId() == 0 {
+				state, _, err = s.state(c.Context(), targets[i])
+				unreachable = unreachable || protocol.IsAlias(state.GetMeta()) && !isOperator
+				if state.GetMeta().GetStorageId() == 0 && targets[i] != c.route.Name {
 					names = append(names, targets[i])
 				}
 			}
 			if err != nil {
-				return nil, err
+				return nil, false, err
 			}
 		}
 	}
-	return names, nil
+	return names, unreachable, nil
 }
 
 // RenamedRelatives returns the present names of a repository's relatives, even deleted or purged ones,

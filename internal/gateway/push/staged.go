@@ -2,6 +2,7 @@ package push
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -23,13 +24,29 @@ func (w *write) findInStage() progress {
 	if err != nil {
 		return w.fail(err)
 	}
+	_, target, err := w.Repos.Refs.Current(w.ctx, w.repo, w.names())
+	if err != nil {
+		return w.fail(err)
+	}
 	differs := func(u *pb.Update) bool { return len(u.New) > 0 && !bytes.Equal(stage.Lookup(u.Ref), u.New) }
-	if !protocol.Exists(stage.State) || slices.ContainsFunc(w.push.Updates, differs) {
+	if !protocol.Exists(stage.State) || !w.mayUse(stage.State.Meta, target.State.GetMeta()) || slices.ContainsFunc(w.push.Updates, differs) {
 		return w.fail(fmt.Errorf("%w: the stage is gone, or another run has changed it", admission.ErrBusy))
 	}
+	// What mayUse has found holds only for that generation.
+	w.push.Generation = cmp.Or(w.push.Generation, target.State.GetMeta().GetGeneration())
 	w.pack.about, w.pack.inline = nil, nil // Git's protocol demands an empty one.
 	w.push.Staging = &pb.Staging{Generation: stage.State.Meta.Generation, Position: stage.State.Position}
 	return nextStep
+}
+
+// mayUse reports whether a stage was opened for the repository's present owner and storage. A webhook reads all of it,
+// and it may be left from the operator's restore of another customer's repository, or link the packs of a purged fork's parent.
+func (w *write) mayUse(stage, target *pb.Meta) bool {
+	origin, owner := protocol.OriginOfStage(stage), w.name
+	if w.session.Route.AsStored {
+		owner = protocol.OperatorsStage
+	}
+	return origin.Owner == "" || origin.Owner == owner && origin.Storage == target.GetStorageId() // Release 0.8.0 recorded neither.
 }
 
 // holder returns the repository that has w's objects, in which a webhook reads them.

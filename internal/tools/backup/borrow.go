@@ -1,6 +1,7 @@
 package backup
 
-// A fork's chain starts from the bundles of its family's lender, which is the first live repository of the family by name.
+// A fork's chain starts from the bundles of a lender. That is its family's root, or else the first live fork by name, as the root
+// may be gone, or be a stranger that has taken a purged parent's name.
 // The fork's first bundle relies only on objects that the fork itself reaches, so pool.go can replace the rest.
 
 import (
@@ -68,29 +69,37 @@ func (s *sharing) membersOf(family string) []string {
 	return slices.Sorted(maps.Keys(s.members[family]))
 }
 
-// lendersFirst splits sorted names in two, so that the forks find their lenders saved.
+// lendersFirst splits sorted names into turns, so that the forks find their lenders saved.
 func (l listing) lendersFirst(names []string) [][]string {
-	turns, hasLender := make([][]string, 2), map[string]bool{}
+	turns, hasLiveFork := make([][]string, 3), map[string]bool{}
 	for _, name := range names {
-		if family := protocol.FamilyOf(name); hasLender[family] {
-			turns[1] = append(turns[1], name)
-		} else {
+		switch family := protocol.FamilyOf(name); {
+		case !isFork(name):
 			turns[0] = append(turns[0], name)
-			_, hasLender[family] = l.live[name]
+		case !hasLiveFork[family]:
+			turns[1] = append(turns[1], name)
+			_, hasLiveFork[family] = l.live[name]
+		default:
+			turns[2] = append(turns[2], name)
 		}
 	}
 	return turns
 }
 
-// lenderOf returns the zero value if the family has no live repository.
-func (t *Transfer) lenderOf(ctx context.Context, family string) (types.Description, error) {
-	lender, err := t.Client.Describe(ctx, family, types.DescribeRepoParams{})
-	if !absent(err) {
-		return lender, err
+// liveRoot returns the zero value if the family's root does not exist.
+func (t *Transfer) liveRoot(ctx context.Context, family string) (types.Description, error) {
+	root, err := t.Client.Describe(ctx, family, types.DescribeRepoParams{})
+	if absent(err) {
+		return types.Description{}, nil
 	}
+	return root, err
+}
+
+// firstFork returns the zero value if the family has no live fork.
+func (t *Transfer) firstFork(ctx context.Context, family string) (types.Description, error) {
 	for first, err := range t.Client.ReposBy(ctx, types.ListReposParams{Prefix: family + "~", Limit: 1, Partial: true}, atPrimary(true)) {
 		if err != nil {
-			return lender, err
+			return types.Description{}, err
 		}
 		return t.Client.Describe(ctx, first.Name, types.DescribeRepoParams{})
 	}
@@ -106,13 +115,32 @@ type loan struct {
 
 // borrow returns a loan whose commits the fork has too, or the zero loan. The caller holds the family's lock.
 func (s *saver) borrow(ctx context.Context, fork remote, now types.Description, mode Mode) (loan, error) {
-	offer, lender, err := s.offerTo(ctx, now, mode)
+	if now.ForkOf == "" {
+		return loan{}, nil
+	}
+	for _, find := range []func(context.Context, string) (types.Description, error){s.liveRoot, s.firstFork} {
+		lender, err := find(ctx, protocol.FamilyOf(now.Name))
+		if err != nil {
+			return loan{}, err
+		} else if lender.Name == "" || lender.Name >= now.Name { // The order keeps two claims from waiting for each other.
+			continue
+		}
+		if l, err := s.borrowFrom(ctx, lender, fork, mode); err != nil || len(l.commits) > 0 {
+			return l, err
+		}
+	}
+	return loan{}, nil
+}
+
+// borrowFrom is borrow for one lender.
+func (s *saver) borrowFrom(ctx context.Context, lender types.Description, fork remote, mode Mode) (loan, error) {
+	offer, err := s.offerOf(ctx, lender, fork, mode)
 	if err != nil || len(offer.commits) == 0 {
 		return loan{}, err
 	}
 	common, err := fork.common(ctx, offer.commits)
 	if err == nil && len(common) < len(offer.commits) {
-		common, err = s.forkPoints(ctx, fork, lender, offer.commits, common)
+		common, err = s.forkPoints(ctx, fork, lender.Name, offer.commits, common)
 	}
 	if offer.commits = common; err != nil || len(common) == 0 {
 		return loan{}, err
@@ -120,27 +148,20 @@ func (s *saver) borrow(ctx context.Context, fork remote, now types.Description, 
 	return offer, nil
 }
 
-// offerTo returns what a fork could borrow, and from which repository.
-func (s *saver) offerTo(ctx context.Context, fork types.Description, mode Mode) (offer loan, from string, _ error) {
-	if fork.ForkOf == "" {
-		return loan{}, "", nil
-	}
-	lender, err := s.lenderOf(ctx, protocol.FamilyOf(fork.Name))
-	if err != nil || lender.Name == "" || lender.Name >= fork.Name { // The order keeps two claims from waiting for each other.
-		return loan{}, "", err
-	}
+// offerOf returns what a fork could borrow from a lender.
+func (s *saver) offerOf(ctx context.Context, lender types.Description, fork remote, mode Mode) (offer loan, err error) {
 	err = s.claim(ctx, lender.Name+repoSuffix, func(f folder) error {
 		m, err := f.manifest(lender.Name)
 		current := manifest{Description: lender}.follows(m) && m.Pruned.Equal(lender.Pruned) && m.Deleted.IsZero()
-		if err == nil && current && m.ObjectFormat == fork.ObjectFormat && len(m.Bundles) > 0 && m.flaw() == nil {
-			offer, err = f.lend(m, fork.Name, mode)
+		if err == nil && current && m.ObjectFormat == fork.format.String() && len(m.Bundles) > 0 && m.flaw() == nil {
+			offer, err = f.lend(m, fork.name, mode)
 		}
 		return err
 	})
 	if isLoss(err) {
-		return loan{}, "", nil
+		return loan{}, nil
 	}
-	return offer, lender.Name, err
+	return offer, err
 }
 
 // lend offers the bundles of m. If m has borrowed some itself, it passes on only those.

@@ -168,7 +168,7 @@ func onNode(n types.NodeRemains) (copies []Copy) {
 // inRelatives looks for the objects in the repositories whose names differ only after ~, which are each other's forks.
 func (t *Transfer) inRelatives(ctx context.Context, e Erasure) (copies []Copy, _ error) {
 	if copies = []Copy{}; e.family.Others {
-		copies = append(copies, Copy{"forks of other owners", "this token may not look in them"})
+		copies = append(copies, Copy{"forks of other owners, or stages that failed runs have left", "this token may not look in them"})
 	}
 	root := protocol.FamilyOf(e.Repo)
 	live, liveErr := t.listForks(ctx, root, false)

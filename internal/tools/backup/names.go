@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"quorate/internal/api/types"
+	"quorate/internal/protocol"
 	"quorate/internal/tools/client"
 )
 
@@ -80,11 +81,29 @@ func (m manifest) isOf(there types.Summary) bool {
 	return name == presentName(there) || m.Generation == there.Generation && (name == m.Name || slices.Contains(there.Names, name))
 }
 
+// isSaved is isOf also for a repository that has been renamed so often that it may no longer list its saved name, as when two swap names.
+// Its history must then show that the saved state came first.
+func (r restorer) isSaved(ctx context.Context, there types.Description) (bool, error) {
+	if isOf := r.saved.isOf(there.Summary); isOf || len(there.Names) <= protocol.MaxFormerNames {
+		return isOf, nil
+	}
+	saved := r.saved
+	err := r.to.lookUp(ctx, &saved, there)
+	// A cluster that was put back to before a transfer has one of the saved names, and may have forgotten what would show that.
+	mayBeBehind := (saved.forgotten || !there.Deleted.IsZero()) && saved.hadName(presentName(there.Summary))
+	return manifest{Description: there}.follows(saved) && !mayBeBehind, err
+}
+
 // checkOwner keeps a restore from overwriting another owner's repository.
-func (r restorer) checkOwner(there types.Summary) error {
-	switch saved, name := presentName(r.saved.Summary), presentName(there); {
-	case there.Purged:
-	case !r.saved.isOf(there):
+func (r restorer) checkOwner(ctx context.Context, there types.Description) error {
+	if there.Purged {
+		return nil
+	}
+	isSaved, err := r.isSaved(ctx, there)
+	switch saved, name := presentName(r.saved.Summary), presentName(there.Summary); {
+	case err != nil:
+		return err
+	case !isSaved:
 		return fmt.Errorf("the backup's %s was stored under this name, but so is the cluster's %s, which may be another repository. "+
 			"If they are the same, run `quorate repo rename %[2]s %[1]s` and restore again. Otherwise restore into another cluster, and import from there", saved, name)
 	case r.asked != "" && r.asked != name:
@@ -110,11 +129,11 @@ func (r *restorer) leaveOutServers(there types.Description) {
 }
 
 // repeatRename gives a standby's repository the name that it has been given since the last restore, and returns it as it is then.
-// Any other repository stays as it is.
+// Any other repository stays as it is. So does one that has had that name, even as its stored one, since the backup may then be the older.
 func (r restorer) repeatRename(ctx context.Context, there types.Description) (types.Description, error) {
 	name, old := presentName(r.saved.Summary), presentName(there.Summary)
 	wasRestored := there.PositionOffset != 0 && there.Deleted.IsZero()
-	lacksRename := old != name && r.saved.hadName(old) && !slices.Contains(there.Names, name) && r.saved.Deleted.IsZero()
+	lacksRename := old != name && r.saved.hadName(old) && !(manifest{Description: there}).hadName(name) && r.saved.Deleted.IsZero()
 	if !wasRestored || !lacksRename || there.Generation == r.saved.Generation || r.asked != "" && r.asked != name {
 		return there, nil
 	}

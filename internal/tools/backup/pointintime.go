@@ -169,8 +169,8 @@ func (r *rollback) fromBackup(ctx context.Context, at Point, dir string, why err
 }
 
 // ownStates returns the saved states of the repository. A purge frees a stored name, so its folder may have another owner's too.
-// A generation with another name counts only if the repository still has all the branches that it ended with, as after an undelete
-// or a restore. Doubt is the name of one that is left out, if any.
+// A generation that ended with another name counts only if the repository still has all the branches that it ended with,
+// as after an undelete or a restore. Doubt is the name of one that is left out, if any.
 func (r *rollback) ownStates(ctx context.Context, f folder) (states []manifest, doubt string, _ error) {
 	states, err := f.states(cmp.Or(r.there.StoredName, r.there.Name))
 	if err != nil {
@@ -178,13 +178,12 @@ func (r *rollback) ownStates(ctx context.Context, f folder) (states []manifest, 
 	}
 	own, last := map[uint64]bool{r.there.Generation: true}, map[uint64]manifest{}
 	for _, m := range states {
-		own[m.Generation] = own[m.Generation] || presentName(m.Summary) == r.there.Name
 		if !m.stamp().Saved.Before(last[m.Generation].stamp().Saved) {
 			last[m.Generation] = m
 		}
 	}
 	for generation, m := range last {
-		if !own[generation] {
+		if own[generation] = own[generation] || presentName(m.Summary) == r.there.Name; !own[generation] {
 			if own[generation], err = r.continues(ctx, f, m); err != nil {
 				return nil, "", err
 			} else if !own[generation] {

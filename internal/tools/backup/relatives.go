@@ -117,7 +117,7 @@ func (r restorer) relatives(ctx context.Context) (found []string, _ error) {
 	if slices.Contains(found, family) {
 		return found, nil
 	}
-	sibling, err := r.to.lenderOf(ctx, family)
+	sibling, err := r.to.firstFork(ctx, family)
 	if err == nil && sibling.ForkOf != "" && sibling.ObjectFormat == r.saved.ObjectFormat && !slices.Contains(found, sibling.Name) {
 		found = append(found, sibling.Name)
 	} else if absent(err) {

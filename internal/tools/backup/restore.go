@@ -161,10 +161,12 @@ func (r *restorer) run(ctx context.Context) (changed bool, _ error) {
 			return false, errRenamedInBackup(r.asked, name)
 		}
 		return r.replace(ctx, goal, types.Description{Version: there.Version}, fmt.Sprintf("create it, with %d references", len(goal)))
+	case err == nil:
+		err = r.checkOwner(ctx, there)
+	}
+	switch {
 	case err != nil:
 		return false, err
-	case r.checkOwner(there.Summary) != nil:
-		return false, r.checkOwner(there.Summary)
 	case there.Purged:
 		return false, r.needsForce(errors.New("it was purged in this cluster"), r.saved.Summary)
 	case !there.Deleted.IsZero() && !r.to.Force:
@@ -220,9 +222,10 @@ func (r *restorer) replace(ctx context.Context, goal refs, there types.Descripti
 	}
 	// Even if the backup is the repository's own, another cluster may have served since.
 	request := types.ReplaceRequest{
-		Version: there.Version, Force: r.to.Force, Settings: r.saved.Settings, AfterPosition: r.saved.pastEveryPosition(time.Now()),
-		Names: r.saved.Names,
+		Version: there.Version, Settings: r.saved.Settings, AfterPosition: r.saved.pastEveryPosition(time.Now()), Names: r.saved.Names,
 	}
+	// Force is only for a repository that checkOwner has seen. The first owner may make a new one under a free stored name meanwhile.
+	request.Force = r.to.Force && there.Generation != 0
 	request.Settings.DefaultBranch = new(branches + *r.saved.Settings.DefaultBranch) // A short name may itself start so.
 	if protocol.MayBeForkOf(r.to.name, r.saved.ForkOf) {
 		request.ForkOf = r.saved.ForkOf
