@@ -13,3 +13,5 @@ Found by an outside tester, with the script `regions-switch-hides-renamed`.
 **Cost.** None.
 
 **Test.** `TestALookUpWaitsForASwitch` in `test/regions`.
+At first it failed now and then. Setting up its third region gave the primary a new address, so the successor got round the filter that was to hold the switch,
+and the switch ended within a second. All three regions now use the filter's address.

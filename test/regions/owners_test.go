@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -112,6 +113,37 @@ func TestALostTransferShowsTheOldOwnerNothingOfTheNew(t *testing.T) {
 	rescue.Git("fetch", east.Remote(0, forks["acme/app"]), "refs/*:refs/unsent/*")
 	require.Equal(t, "newco's", strings.TrimSpace(rescue.Git("show", secret+":file")))
 	east.Quorate("verify")
+}
+
+func TestAPromotionThatCutsASecondCopyShortLeavesTheRepositoryBlocked(t *testing.T) {
+	t.Parallel()
+	east, west, toEast, toWest, work := filteredPair(t, "--gateways=1")
+	west.Kill("gateway1")
+	lost := advance(work, east)
+	lose(east, west)
+	west.Quorate("repo", "rename", "app", "tool")
+	var stalled atomic.Bool
+	toWest.drop(func(verb string) bool { // East gets no answer once it has set its pushes aside, and so purges its copy.
+		if verb != "changes" {
+			return false
+		}
+		page, err := east.API.ListRepos(t.Context(), types.ListReposParams{})
+		if slices.ContainsFunc(page.Repos, func(r types.ListedRepo) bool { return strings.Contains(r.Name, "~unsent@") }) {
+			stalled.Store(true)
+		}
+		return err != nil || stalled.Load()
+	})
+	east.Start("gateway1")
+	require.Eventually(t, stalled.Load, harness.Timeout, 25*time.Millisecond)
+	toEast.cut()
+	toWest.cut()
+	east.Quorate("promote", "--accept-loss")
+
+	gitFails(t, work, "blocked", "ls-remote", east.Remote(0, "tool"))
+	list, err := east.API.ListUnsent(t.Context())
+	require.NoError(t, err)
+	require.Len(t, list.Unsent, 1)
+	require.Contains(t, work.Git("ls-remote", east.Remote(0, list.Unsent[0].KeptIn)), lost)
 }
 
 func TestAFollowerOfAPrefixKeepsNothingThatHasLeftIt(t *testing.T) {
@@ -242,7 +274,9 @@ func TestALookUpWaitsForASwitch(t *testing.T) {
 	t.Parallel()
 	east, west, toEast, _, work := filteredPair(t, "--gateways=1")
 	east.Quorate("repo", "fork", "app", "acme/fork")
-	cache := follow(t, east, new(relay.Link), append([]string{"--follow-prefix=acme/"}, small...)...)
+	// A follower's --primary-url becomes the primary's address for every region. With any other, west would get round the filter.
+	cache := prepare(t)
+	cache.Up(append([]string{"--controls=1", "--groups=64", "--follow", east.Dir, "--primary-url", toEast.url, "--follow-prefix=acme/"}, small...)...)
 	awaitStatus(t, cache, "Healthy.")
 	planned := beginSwitch(t, west, toEast)
 	harness.Eventually(t, func() error {

@@ -61,7 +61,17 @@ func (c *attempt) setAside() error {
 	if err := c.keepUnsent(); err != nil || !renames {
 		return err
 	}
-	return cmp.Or(c.discard(), errMoved) // The primary's answer was for a copy that had references.
+	return cmp.Or(c.startAfresh(), errMoved) // The primary's answer was for a copy that had references.
+}
+
+// startAfresh replaces the copy by an empty, unfinished one, with no call to the primary between the two writes.
+// If this region were promoted with only the tombstone, the repository would pass for purged, and every other region would purge it too.
+func (c *attempt) startAfresh() error {
+	if err := c.discard(); err != nil {
+		return err
+	}
+	c.inherit()
+	return c.commit(&pb.Push{Op: pb.Op_OP_CREATE, Meta: c.unfinished()}, nil)
 }
 
 // hasUncrossedUpdates reports whether a reference has moved since the last entry that the primary's history is known to include.
