@@ -35,6 +35,6 @@ Gateways post their spare credit with their demand, and the requests without cre
 Credit is by step. With one kind, a first request would have paid for as many whole fetches as a fetch may have rounds.
 A bucket for each step, with no credit, was simpler. But a tenant would have had its rate in direct pushes, again in direct fetches, and again in ordinary commands.
 
-In the unit tests, with a rate of 20 and 60 offered, each mix of direct requests got between 15 and 25 through one, two and three gateways. With a rate of 100, all of 80 commands a second were served though each request went to the other gateway.
+In the unit tests, with a rate of 20 and 60 offered, each mix of direct requests settled at 20.0 to 20.1 through one, two and three gateways. In the first quarter of a minute, a flood of all kinds got as little as 13, while the gateways paid back what each had allowed at first. With a rate of 100, all of 80 commands a second were served though each request went to the other gateway.
 
 What cannot be told apart stays generous. After one fetch's first request a program may send 64 batches, as a large clone does.

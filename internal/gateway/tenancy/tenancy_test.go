@@ -205,23 +205,28 @@ func TestGatewaysShareARateByTheirDemand(t *testing.T) {
 	})
 }
 
-// ask reports whether all the steps were let through. Each goes to the gateway after that of the one before.
+// ask reports whether all the steps were let through. Each request goes to the gateway after that of the one before.
 func (c *cluster) ask(t *testing.T, gateway int, steps ...request.Step) bool {
 	for i, step := range steps {
+		if i > 0 && step != request.ListRefs && step != request.SendPack { // Those are in the request of their round.
+			gateway++
+		}
 		a := request.Asking{Repo: "a/b", Subject: "ada", Step: step, Files: request.FullBatch}
-		if c.gateways[(gateway+i)%len(c.gateways)].Admit(t.Context(), a) != nil {
+		if c.gateways[gateway%len(c.gateways)].Admit(t.Context(), a) != nil {
 			return false
 		}
 	}
 	return true
 }
 
-// offer begins so many of each command a second, for ten seconds after five. It returns how many a second ended well in those.
+// offer begins so many of each command a second, and returns how many a second ended well in the last ten.
+// The time before lets the gateways work off the queues that formed while each allowed the whole rate.
 func (c *cluster) offer(t *testing.T, rate int, spread bool, commands ...[]request.Step) float64 {
 	var served atomic.Int64
 	var all sync.WaitGroup
+	const settling, whole = 40 * time.Second, 50 * time.Second
 	began := time.Now()
-	for i := range 15 * rate {
+	for i := range int(whole.Seconds()) * rate {
 		time.Sleep(time.Second / time.Duration(rate))
 		for _, steps := range commands {
 			all.Go(func() {
@@ -229,7 +234,7 @@ func (c *cluster) offer(t *testing.T, rate int, spread bool, commands ...[]reque
 				if spread {
 					gateway = i
 				}
-				if c.ask(t, gateway, steps...) && time.Since(began) > 5*time.Second && time.Since(began) <= 15*time.Second {
+				if c.ask(t, gateway, steps...) && time.Since(began) > settling && time.Since(began) <= whole {
 					served.Add(1)
 				}
 			})
@@ -249,7 +254,7 @@ func TestNoCommandIsFreeForSkippingItsFirstRequest(t *testing.T) {
 		for gateways := 1; gateways <= 3; gateways++ {
 			synctest.Test(t, func(t *testing.T) {
 				c := newCluster(t, gateways, types.TenantLimits{Prefix: "a/", MaxRate: 20})
-				require.InDelta(t, 20, c.offer(t, 60, true, commands...), 5, "%v through %d gateways", commands, gateways)
+				require.InDelta(t, 20, c.offer(t, 60, true, commands...), 1, "%v through %d gateways", commands, gateways)
 			})
 		}
 	}
