@@ -64,7 +64,7 @@ Only the client could make the two differ, and stock Git sends nothing in a push
 So the rest is narrowed, and not closed:
 
 - A request whose connection has been closed is not run. The supplied HAProxy settings now pass that on.
-- A request that has waited unread on the gateway's machine is dated by the kernel, and names the last entry from before it came. That covers a paused gateway behind a proxy that keeps the connection open.
+- A request that has waited unread on the gateway's machine is dated by the kernel, and names the last entry from before it came. That covers a paused gateway behind a proxy that keeps the connection open. The gateway also refuses it if [it fits only by what has happened since](bugs/late-unread-push-applies-after-lost-race.md).
 - The worst that such a push could do was to undo an erase. A repository now remembers the last 1,024 erased objects, and refuses a pack that has one.
 
 ## Calls that can name a version

@@ -3,17 +3,22 @@ package faults_test
 import (
 	"bufio"
 	"crypto/ed25519"
+	"crypto/sha1"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/crypto/ssh"
 
 	"quorate/internal/api/types"
+	"quorate/internal/tools/knownissue"
 	"quorate/test/faults/trial"
 )
 
@@ -98,6 +103,55 @@ func TestWhatAPausedGatewayReadsLateUndoesNothing(t *testing.T) {
 	require.NotContains(t, api.Call("GET ssh-keys", "").Is(http.StatusOK).Body, "ada")
 }
 
+func TestWhatAPausedGatewayReadsLateGainsNothingByWaiting(t *testing.T) {
+	c := trial.New(t)
+	api, work := c.REST(c.Token, 0), c.NewRepo("app")
+	base, rival, ours := work.Commit("base").String(), work.Commit("rival").String(), work.Commit("ours").String()
+	work.Git("push", "origin", rival+":refs/heads/main", base+":refs/heads/slow", ours+":refs/heads/objects")
+	c.Quorate("repo", "create", "reused")
+	c.Quorate("repo", "create", "next")
+	swap := func(branch, from, to string) string {
+		return fmt.Sprintf(`{"updates":[{"ref":"refs/heads/%s","old":%q,"new":%q}]}`, branch, from, to)
+	}
+	command := fmt.Sprintf("%s %s refs/heads/main\x00report-status", base, rival)
+	push, err := http.NewRequest(http.MethodPost, c.URLs[1]+"/app.git/git-receive-pack", strings.NewReader(fmt.Sprintf("%04x%s0000%s", len(command)+4, command, emptyPack())))
+	require.NoError(t, err)
+	push.Header.Set("Content-Type", "application/x-git-receive-pack-request")
+
+	c.Pause("gateway2")
+	purge, update, pushed := sendUnread(c, "POST repos/reused/-/purge", ""), sendUnread(c, "POST repos/app/-/refs", swap("main", base, ours)), writeUnread(c, push)
+	onlySlow, givenUp := sendUnread(c, "POST repos/app/-/refs", swap("slow", base, ours)), time.After(2*time.Second)
+	time.Sleep(200 * time.Millisecond) // A request's age is told in the kernel's ticks, and by the median of several clocks.
+	api.Call("POST repos/reused/-/purge", "").Is(http.StatusNoContent)
+	api.Call("POST repos/next/-/rename", `{"name":"reused"}`).Is(http.StatusOK)
+	api.Call("POST repos/app/-/refs", swap("main", base, ours)).Is(http.StatusConflict)
+	api.Call("POST repos/app/-/refs", swap("main", rival, base)).Is(http.StatusOK)
+	<-givenUp
+	c.Resume("gateway2")
+
+	assert.Equal(t, http.StatusConflict, statusOn(t, purge))
+	assert.Equal(t, http.StatusConflict, statusOn(t, update))
+	assert.Contains(t, bodyOn(t, pushed), "overtaken")
+	require.Equal(t, http.StatusOK, statusOn(t, onlySlow))
+	api.Call("GET repos/reused", "").Is(http.StatusOK)
+	require.Contains(t, work.Git("ls-remote", "origin", "refs/heads/main"), base)
+}
+
+func emptyPack() string {
+	const header = "PACK\x00\x00\x00\x02\x00\x00\x00\x00"
+	sum := sha1.Sum([]byte(header))
+	return header + string(sum[:])
+}
+
+func bodyOn(t *testing.T, socket net.Conn) string {
+	response, err := http.ReadResponse(bufio.NewReader(socket), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return string(body)
+}
+
 func TestACallThatNamesAVersionAppliesOnlyUntilItIsSentAgain(t *testing.T) {
 	c := trial.New(t)
 	api, work := c.REST(c.Token, 0), c.NewRepo("app")
@@ -147,4 +201,21 @@ func TestNoPushBringsBackWhatWasErased(t *testing.T) {
 	work.Git("reset", "--hard", clean)
 	work.Commit("another", "password", "correct horse")
 	work.Git("push", "origin", "main")
+}
+
+func TestAPurgeKeepsOutWhatWasErased(t *testing.T) {
+	c := trial.New(t)
+	work := c.NewRepo("app")
+	work.Commit("leak", "password", "hunter2")
+	work.Git("push", "origin", "main")
+	c.Quorate("repo", "purge", "app", "--yes")
+	c.Quorate("repo", "erase", "app", work.ID("main:password").String(), "--yes")
+	c.Quorate("repo", "create", "app")
+	var broken error
+	if _, err := work.Try(nil, "push", "origin", "main"); err == nil {
+		broken = errors.New("a push has brought the secret back")
+	} else {
+		require.ErrorContains(t, err, "was erased from this repository")
+	}
+	knownissue.Expect(t, "late-purge-forgets-erased", "brought the secret back", broken)
 }

@@ -30,8 +30,24 @@ func CheckOvertaken(state *pb.State, history History, push *pb.Push, accepted *p
 	if !overtaken {
 		return nil, err
 	}
+	return Overtaken(), nil
+}
+
+// Overtaken returns the outcome of a push that has been.
+func Overtaken() *pb.Outcome {
 	return reject(pb.Verdict_OVERTAKEN, "",
-		"overtaken: since this was sent, it was sent again or what it depends on has changed; look at the repository before you send it again"), nil
+		"overtaken: since this was sent, it was sent again or what it depends on has changed; look at the repository before you send it again")
+}
+
+// MovesToExpected returns a test for a later push that has moved a reference to the value which push expects of it.
+func MovesToExpected(push *pb.Push) func(later *pb.Voted) bool {
+	s := newEarlierSend(push)
+	return func(later *pb.Voted) bool {
+		return slices.ContainsFunc(protocol.AppliedUpdates(later), func(theirs *pb.Update) bool {
+			ours := s.change(theirs.Ref)
+			return ours != nil && !bytes.Equal(theirs.Old, theirs.New) && bytes.Equal(theirs.New, ours.Old)
+		})
+	}
 }
 
 // changesNothing spares a write that only repeats an answer, as when two clients make the same one at once.

@@ -71,6 +71,7 @@ func (s *Server) updateRefs(c *call) error {
 	if err != nil {
 		return err
 	}
+	c.sender().ChoseOldValues = true
 	var written types.Written
 	if request.From == "" {
 		written, err = s.write(c, push)

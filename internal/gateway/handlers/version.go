@@ -21,6 +21,7 @@ import (
 	"quorate/internal/control/clustermap"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
+	"quorate/internal/gateway/sender"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -51,6 +52,9 @@ func (s *Server) handleBound(c *call, r route) (err error) {
 	}
 	return err
 }
+
+// sender is nil unless the call may write.
+func (c *call) sender() *sender.Sender { return request.From(c.Context()).Sender }
 
 func (c *call) tell(version string) error {
 	c.w.Header().Set(types.VersionHeader, version)
@@ -122,13 +126,13 @@ func (s *Server) bindToRepo(c *call, version string) error {
 	if of != own || state.GetBorn() > position { // The replicas would refuse it too, but only once it had destroyed the next repository's stage.
 		return errOvertaken
 	}
-	request.From(c.Context()).Sender.Fix(c.repo, position)
+	c.sender().Fix(c.repo, position)
 	return nil
 }
 
 // look has the call's writes name the repository's present position, unless they have one. It is for a call that writes elsewhere first.
 func (s *Server) look(c *call) error {
-	from := request.From(c.Context()).Sender
+	from := c.sender()
 	if _, found := from.Seen(c.repo); found {
 		return nil
 	}

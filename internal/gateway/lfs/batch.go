@@ -148,6 +148,8 @@ func (s *Service) answerItem(b *batchState, p git.LFSPointer) (batchItem, error)
 		return refused(invalid("the file with this oid has %d bytes", f.Size))
 	case !found && !uploads:
 		return refused(errNoFile)
+	case !found && c.wasErased(c.meta, p):
+		return refused(errErased)
 	case !found:
 		if why := s.checkSize(c, p.Size, b.room); why != nil {
 			return refused(why)

@@ -82,7 +82,12 @@ func (s *Service) eraseFiles(ctx context.Context, family string, pointers []stri
 // isPointedTo reports whether a pointer to a stored file is one of some blobs. Those cannot be read, as they have been pruned.
 func isPointedTo(key string, size int64, blobs map[string]bool) bool {
 	id, whole := idOf(key)
-	return whole && slices.ContainsFunc(git.LFSPointer{ID: id, Size: size}.Spellings(), func(text []byte) bool {
+	return whole && isAmong(git.LFSPointer{ID: id, Size: size}, blobs)
+}
+
+// isAmong reports whether one of some blobs, which are given by their ids, is a spelling of a pointer.
+func isAmong(p git.LFSPointer, blobs map[string]bool) bool {
+	return slices.ContainsFunc(p.Spellings(), func(text []byte) bool {
 		return slices.ContainsFunc([]git.Format{git.SHA1, git.SHA256}, func(format git.Format) bool {
 			blob, err := format.Hash(git.Blob, text)
 			return err == nil && blobs[blob.String()]

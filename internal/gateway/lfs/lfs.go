@@ -20,6 +20,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth"
@@ -88,6 +89,8 @@ type Call struct {
 	meta  *pb.Meta
 	// digest is that of the references, as of meta.
 	digest []byte
+	// opened is a time from before meta was read.
+	opened time.Time
 }
 
 // Recheck checks again that the client has the scope that its call needs. Its rights may have ended while it was sending or waiting.
@@ -197,6 +200,7 @@ func (s *Service) here(c *Call, scope auth.Scope, answer func() error) error {
 
 // open reads what the repository is now.
 func (s *Service) open(c *Call) error {
+	c.opened = time.Now()
 	state, _, err := router.Current(c.Ctx, s.Cluster, c.Repo)
 	switch {
 	case err != nil:

@@ -2,6 +2,7 @@ package lfs
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -69,6 +70,12 @@ func (s *Service) upload(c *Call, id string) error {
 	}
 	if f.Size, err = s.store(c, store, f, c.Body, c.Request.ContentLength, room); err != nil {
 		return err
+	}
+	if f.isNew {
+		if err := s.checkErased(c, f); err != nil {
+			s.discard(context.WithoutCancel(c.Ctx), f.key(c.Repo))
+			return err
+		}
 	}
 	if err := c.Recheck(); err != nil {
 		return err

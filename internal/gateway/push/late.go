@@ -2,13 +2,13 @@ package push
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"quorate/internal/consensus/policy"
 	"quorate/internal/consensus/router"
 	"quorate/internal/gateway"
 	"quorate/internal/gateway/request"
-	"quorate/internal/gateway/sender"
 	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
@@ -19,11 +19,16 @@ import (
 // backdateAfter is how long a request may have been on this machine, other than at the gate, before its first look no longer stands for its arrival.
 const backdateAfter = time.Second
 
+// errEarly ends a write that fits the repository only by what has happened since its request arrived.
+var errEarly = errors.New("the write could not have applied when it arrived")
+
 // send submits a push that names the position which w's request has seen.
 func (w *write) send(push *pb.Push, pack []byte) router.Answer {
 	if push.Rules.Version >= protocol.Level14 && push.Rejected == nil {
 		seen, err := w.seen()
-		if err != nil {
+		if errors.Is(err, errEarly) {
+			return decided(policy.Overtaken(), seen)
+		} else if err != nil {
 			return failed(err)
 		}
 		push.Seen = &seen
@@ -44,27 +49,54 @@ func (w *write) seen() (uint64, error) {
 		}
 		seen, _ = w.sender.Seen(w.repo)
 	}
-	if seen.Waited-request.From(w.ctx).Queued() >= backdateAfter {
-		// A repository that is too damaged to show its history must still take a purge.
-		if earlier, err := w.positionAtArrival(seen); err == nil {
-			w.sender.Fix(w.repo, earlier)
-			return earlier, nil
-		}
+	if seen.Waited-request.From(w.ctx).Queued() < backdateAfter {
+		return seen.Position, nil
 	}
-	return seen.Position, nil
+	arrivedMs := w.nowMs() - time.Since(seen.Arrived).Milliseconds()
+	earlier, err := w.positionAt(arrivedMs, seen.Position)
+	if err != nil {
+		return seen.Position, nil //nolint:nilerr // A repository that is too damaged to show its history must still take a purge.
+	}
+	w.sender.Fix(w.repo, earlier)
+	if earlier < seen.Position && w.cameEarly(earlier, arrivedMs) {
+		return earlier, errEarly
+	}
+	return earlier, nil
 }
 
-// positionAtArrival is for a request that has waited unread, as it does for a paused gateway. A proxy may hide that its client has
+// positionAt is for a request that has waited unread, as it does for a paused gateway. A proxy may hide that its client has
 // long since sent it again, so it names the last entry from before it came. A wrong clock at worst has it refused, or gains nothing.
-func (w *write) positionAtArrival(seen sender.Sighting) (uint64, error) {
+func (w *write) positionAt(arrivedMs int64, seen uint64) (uint64, error) {
 	place, err := w.Repos.Cluster.Locate(w.ctx, w.repo, nil)
 	if err != nil {
 		return 0, err
 	}
-	arrivedMs := w.nowMs() - time.Since(seen.Arrived).Milliseconds()
-	return router.SearchEntries(w.ctx, w.Repos.Cluster, place, min(seen.Position, place.Position), func(e *pb.Entry) bool {
+	return router.SearchEntries(w.ctx, w.Repos.Cluster, place, min(seen, place.Position), func(e *pb.Entry) bool {
 		return e.TimeMs <= arrivedMs
 	})
+}
+
+// cameEarly reports whether the repository has got w's name, or a value that its client expects, only since the request arrived.
+// The replicas take both to have held at the position that it names, but the gateway has checked them only at a later one.
+// So a purge would hit a repository that was renamed to its name meanwhile, and a push that had lost would apply once its rival was undone.
+//
+// An entry has the date of the latest clock, so this goes by each push's own. Or one wrong clock would refuse every slow push after another.
+func (w *write) cameEarly(position uint64, arrivedMs int64) (early bool) {
+	movesToExpected := policy.MovesToExpected(w.push)
+	choseValues := w.sender.ChoseOldValues && w.push.Key == "" && w.push.Op != pb.Op_OP_LAND
+	byFormerName := w.session != nil && w.session.Route.Moved()
+	makesFit := func(later *pb.Voted) bool {
+		if later.Outcome.Verdict != pb.Verdict_ACCEPTED || later.Push.TimeMs <= arrivedMs {
+			return false
+		}
+		return later.Push.Op == pb.Op_OP_NAME && !byFormerName && w.push.Key == "" || choseValues && movesToExpected(later)
+	}
+	// If the search fails, the replicas still judge by the position.
+	_ = w.searchBack(func(e *pb.Entry) bool {
+		early = early || e.Position > position && slices.ContainsFunc(e.Pushes, makesFit)
+		return early || e.Position <= position+1
+	})
+	return early
 }
 
 func (w *write) look() error {

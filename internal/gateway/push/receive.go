@@ -47,7 +47,7 @@ func (svc *Service) Receive(s *gateway.Session) error {
 		transfer: s.Transfer, restores: s.Restores, staged: s.Staged,
 		push: &pb.Push{Pusher: s.Subject, Issuers: s.Issuers, Updates: p.Updates},
 	}
-	w.own.Conn, w.own.Recheck, w.sender = s.Ctx, w.recheck, &w.own
+	w.own.Conn, w.own.Recheck, w.own.ChoseOldValues, w.sender = s.Ctx, w.recheck, true, &w.own
 	if w.follow(); s.Transfer {
 		w.push.Op, w.push.Generation = pb.Op_OP_UPDATE, s.Generation
 	}

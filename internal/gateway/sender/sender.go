@@ -31,6 +31,8 @@ type Sender struct {
 	Conn context.Context //nolint:containedctx // A Sender ends with its request.
 	// Recheck, unless nil, checks the client's rights again, and returns the credential by which it has them now.
 	Recheck func() (*pb.Credential, error)
+	// ChoseOldValues says that the values which its updates expect are the client's, and not what the gateway has read.
+	ChoseOldValues bool
 
 	mu   sync.Mutex
 	seen []sighting
