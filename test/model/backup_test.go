@@ -144,7 +144,7 @@ func (w *world) restoreAnew(name string, failed bool) {
 func (w *world) restoreFiles(r *repo, saved *savedRepo) {
 	for f, how := range saved.files {
 		if how == inherited || how > dropped && r.files[f] == dropped {
-			how = restored
+			how = kept
 		}
 		if r.files[f] <= dropped {
 			r.files[f] = how

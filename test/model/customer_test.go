@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/stretchr/testify/require"
 
@@ -129,6 +130,42 @@ func (w *world) push(address, ref string, tip *commit) {
 	require.False(w.t, tip == nil && a.full(), "a tenant that is full can still delete references")
 	w.admit(a, r.owner(), func(s *state) { s.repos[r.id].point(ref, tip) })
 	w.check(address)
+}
+
+// bring sets a repository's topic to another's main, as for a pull request. The files come too.
+func (w *world) bring(r, from *repo) {
+	tip, old := from.refs[branches[0]], strings.Repeat("0", 40)
+	if tip == nil || r == from {
+		return
+	} else if present := r.refs[branches[1]]; present != nil {
+		old = present.id
+	}
+	g := w.enter("bring %s from %s to %s", tip, from.name, r.name)
+	brought := set[*file]{}
+	for c := tip; c != nil; c = c.parent {
+		if w.known[r.owner()][c.id] = true; c.file != nil && r.files[c.file] <= dropped {
+			brought[c.file] = true
+		}
+	}
+	update := fmt.Sprintf(`{"from": %q, "updates": [{"ref": %q, "old": %q, "new": %q}]}`, from.name, branches[1], old, tip.id)
+	a := w.api(g, broker, "POST "+r.name+"/-/refs", update)
+	if a.repeated && a.status == http.StatusConflict {
+		a.status = http.StatusOK
+	}
+	applied := w.admit(a, r.owner(), func(s *state) {
+		s.repos[r.id].point(branches[1], tip)
+		for f := range brought {
+			s.repos[r.id].files[f] = kept
+		}
+	})
+	if !applied { // The files come first, and stay.
+		for f := range brought {
+			if w.lfs(g, operator, r.name, "GET objects/"+f.id, "").ok() {
+				r.files[f] = kept
+			}
+		}
+	}
+	w.check(r.name)
 }
 
 func (w *world) upload(address string, f *file) bool {

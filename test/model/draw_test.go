@@ -7,7 +7,10 @@ import (
 	"slices"
 )
 
-var branches = []string{"refs/heads/main", "refs/heads/topic"}
+var (
+	branches = []string{"refs/heads/main", "refs/heads/topic"}
+	nodes    = []string{"node1", "node2", "node3"}
+)
 
 // kind is a kind of step. Its take does nothing if the model has no repository for it.
 type kind struct {
@@ -32,7 +35,7 @@ func onAny(take func(*world, *repo)) func(*world) {
 	}
 }
 
-// losableSteps are those that are taken just before a primary is lost.
+// losableSteps are those that are taken just before a primary is lost, and while a node is down.
 var losableSteps = []kind{
 	{8, func(w *world) { w.create(w.newName()) }},
 	{22, onLive((*world).drawPush)},
@@ -43,6 +46,7 @@ var losableSteps = []kind{
 var everyStep = append([]kind{
 	{5, onLive(func(w *world, r *repo) { w.upload(w.addressOf(r), w.newFile()) })},
 	{4, onLive(func(w *world, r *repo) { w.lock(w.addressOf(r), pick(w.choices, []string{"a.bin", "b.bin"})) })},
+	{4, onLive(func(w *world, r *repo) { w.bring(r, pick(w.choices, w.live())) })},
 	{3, onLive((*world).setWebhooks)},
 	{2, onLive((*world).stage)},
 	{5, onLive((*world).delete)},
@@ -54,15 +58,10 @@ var everyStep = append([]kind{
 	{2, func(w *world) { w.backupPrefix(pick(w.choices, tenants)) }},
 	{7, (*world).drawRestore},
 	{4, (*world).drawImport},
-	{1, func(w *world) { w.refill(pick(w.choices, []string{"node1", "node2", "node3"})) }},
+	{1, func(w *world) { w.refill(pick(w.choices, nodes)) }},
+	{1, func(w *world) { w.without(pick(w.choices, nodes), w.drawLosable) }},
 	{2, (*world).switchRegions},
-	{1, func(w *world) {
-		w.failOver(func() {
-			for range 4 {
-				w.draw(losableSteps)
-			}
-		})
-	}},
+	{1, func(w *world) { w.failOver(w.drawLosable) }},
 }, losableSteps...)
 
 func pick[T any](r *rand.Rand, all []T) T { return all[r.IntN(len(all))] }
@@ -75,6 +74,12 @@ func (w *world) draw(kinds []kind) {
 		lots = append(lots, slices.Repeat([]kind{k}, k.weight)...)
 	}
 	pick(w.choices, lots).take(w)
+}
+
+func (w *world) drawLosable() {
+	for range 4 {
+		w.draw(losableSteps)
+	}
 }
 
 // newName returns a name that is most often free.

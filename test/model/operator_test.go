@@ -88,6 +88,18 @@ func (w *world) refill(node string) {
 	w.check(names...)
 }
 
+// without takes some steps while one of east's nodes is dead. It checks as soon as that is back, and so still behind.
+func (w *world) without(node string, steps func()) {
+	w.begin("kill east's %s", node)
+	awaitHealth(w.east)
+	w.east.Kill(node)
+	steps()
+	w.begin("start east's %s", node)
+	w.east.Start(node)
+	w.check()
+	awaitHealth(w.east)
+}
+
 // promote repeats the command, as that refuses to begin until both regions are well.
 func (w *world) promote(flags ...string) {
 	w.patiently(func() error {
@@ -110,7 +122,7 @@ func (w *world) switchRegions() {
 func (w *world) failOver(lostSteps func()) {
 	w.begin("cut the follower off")
 	w.awaitFollower()
-	kept, all := w.state.clone(), w.gateways
+	crossed, all := w.state.clone(), w.gateways
 	w.follower.Kill(gatewayNames...)
 	w.gateways = slices.DeleteFunc(slices.Clone(all), func(g gateway) bool { return g.Cluster != w.primary })
 	before := len(w.commits)
@@ -118,7 +130,7 @@ func (w *world) failOver(lostSteps func()) {
 
 	w.begin("lose the primary, promote the follower, and bring the old primary back")
 	lost := w.state
-	w.state, w.gateways, kept.last = kept, all, lost.last
+	w.state, w.gateways, crossed.last = crossed, all, lost.last
 	w.primary.Kill(gatewayNames...)
 	w.follower.Start(gatewayNames...)
 	w.promote("--accept-loss")

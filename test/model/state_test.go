@@ -34,14 +34,14 @@ type holding int
 const (
 	// dropped by a prune. It no longer counts, but may be served until it is swept.
 	dropped holding = iota + 1
-	// restored, and it may or may not count: a fork may share it, and one that was dropped counts again only from a sweep or a prune.
-	restored
+	// kept by a restore or a pull request. It may not count: a relative may pay for it, and one that was dropped counts again only from a sweep.
+	kept
 	inherited
 	uploaded
 )
 
 func (h holding) String() string {
-	return []string{"none", "dropped", "restored", "inherited", "uploaded"}[h]
+	return []string{"none", "dropped", "kept", "inherited", "uploaded"}[h]
 }
 
 // repo is a repository that has not been purged.
@@ -246,7 +246,7 @@ func (s *state) paidFiles(tenant string) (fewest, most int) {
 		if r.deleted && len(heirs) == 0 {
 			continue
 		}
-		most += r.count(uploaded) + r.count(restored)
+		most += r.count(uploaded) + r.count(kept)
 		if !r.deleted || slices.ContainsFunc(heirs, func(fork *repo) bool { return fork.parent == r.id }) {
 			fewest += r.count(uploaded)
 		}
