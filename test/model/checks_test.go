@@ -151,7 +151,7 @@ func (w *world) checkStranger(g gateway, tenant, address string) {
 }
 
 // checkContents clones a repository, which has Git check every object, and downloads its files.
-// It also asks for a commit that the repository has never had, which a relative or an earlier one of its name may have.
+// It also asks for the commits that its owner has no right to, which a relative or an earlier repository of its name may have.
 func (w *world) checkContents(g gateway, r *repo, address string) {
 	reader, remote := gittest.New(w.t, git.SHA1), g.RemoteAs(w.tokens[r.owner()], g.index, address)
 	if len(r.refs) > 0 {
@@ -166,11 +166,19 @@ func (w *world) checkContents(g gateway, r *repo, address string) {
 			require.True(w.t, a.body == f.contents, "downloading %s from %s at %s: %.100q", f, address, g, a)
 		}
 	}
+	var latest *commit
 	for _, c := range w.commits {
-		if !r.seen[c] && !w.known[r.owner()][c.id] {
+		if !w.known[r.owner()][c.id] {
 			a := w.api(g, r.owner(), "GET "+address+"/-/raw?path=file&rev="+c.id, "")
 			require.Equal(w.t, http.StatusNotFound, a.status, "%s at %s has %s: %s", address, g, c, a)
+			if latest == nil || c.number > latest.number {
+				latest = c
+			}
 		}
+	}
+	if latest != nil {
+		a := w.git(func() ([]byte, error) { return reader.Try(nil, "fetch", remote, latest.id) })
+		require.False(w.t, a.ok(), "%s at %s serves %s by its id", address, g, latest)
 	}
 }
 

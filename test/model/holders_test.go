@@ -1,6 +1,7 @@
 package model_test
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 
@@ -58,7 +59,6 @@ func TestATransferEndsTheOldOwnersAccessToEveryHolder(t *testing.T) {
 		},
 		"the store of Git LFS, once the name is the old owner's again": func(w *world) {
 			secret := transfer(w)
-			w.fork(bought, "newco/b")
 			w.purge(w.holder(bought))
 			w.create(sold)
 			// The calls of the operator's tools do not tell of the file, and a pointer gives it to nobody.
@@ -88,10 +88,17 @@ func TestATransferEndsTheOldOwnersAccessToEveryHolder(t *testing.T) {
 			w.checkOwner(g, w.holder(sold), sold)
 			transfer(w)
 			w.checkOwner(g, w.holder(bought), bought)
-			w.awaitListing(g, false, nil)
+			w.patiently(func() error {
+				held := cache.REST(cache.Token, 0).Call("GET repos", "", types.StoredNamesHeader, "true").Is(http.StatusOK)
+				if len(harness.Decode[types.RepoPage](held).Repos) > 0 {
+					return errors.New("the cache holds " + held.Body)
+				}
+				return nil
+			})
 		},
 		"an unsent fork, after a transfer that was lost": func(w *world) {
 			w.failOver(func() { transfer(w) })
+			w.switchRegions() // The region that took the lost push serves the events again.
 		},
 		"an unsent fork of the new owner's, after a transfer that has crossed": func(w *world) {
 			transfer(w)
