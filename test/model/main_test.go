@@ -15,8 +15,8 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
-	seedCount = flag.Uint64("seeds", 1, "how many seeds to run")
-	stepCount = flag.Int("steps", 80, "how many steps each seed takes")
+	seedCount = flag.Uint64("seeds", 4, "how many seeds to run")
+	stepCount = flag.Int("steps", 70, "how many steps each seed takes")
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }

@@ -247,7 +247,7 @@ func (s *state) paidFiles(tenant string) (fewest, most int) {
 			continue
 		}
 		most += r.count(uploaded) + r.count(kept)
-		if !r.deleted || slices.ContainsFunc(heirs, func(fork *repo) bool { return fork.parent == r.id }) {
+		if !r.deleted || slices.ContainsFunc(heirs, func(fork *repo) bool { return fork.parent == r.id && fork.count(inherited) > 0 }) {
 			fewest += r.count(uploaded)
 		}
 		if !r.deleted && r.parent == 0 {
