@@ -30,6 +30,8 @@ type folder struct {
 	lock *os.File
 	// stage is set in the view of a claim.
 	stage string
+	// onSync, unless nil, is told of each folder that is synced. Only a loss of power would show that otherwise.
+	onSync func(dir string)
 }
 
 func (f *folder) Location(key string) string { return filepath.Join(f.root.Name(), key) }
@@ -183,8 +185,12 @@ func (f *folder) fenceOthers(ctx context.Context, dir string) error {
 	return err
 }
 
+// makeDurably comes before anything is put in a folder, so one that has an entry is durable already.
+// An empty one may not be: whoever made it may have yet to sync its parent, or may have been killed.
 func (f *folder) makeDurably(dir string) error {
-	if _, err := f.root.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+	if dir == "." {
+		return nil
+	} else if err := f.requireEntry(dir); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) {
 		return err
 	}
 	if err := f.makeDurably(path.Dir(dir)); err != nil {
@@ -196,7 +202,21 @@ func (f *folder) makeDurably(dir string) error {
 	return f.sync(path.Dir(dir))
 }
 
+// requireEntry returns io.EOF for an empty folder.
+func (f *folder) requireEntry(dir string) error {
+	file, err := f.root.OpenFile(dir, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.Readdirnames(1)
+	return err
+}
+
 func (f *folder) sync(dir string) error {
+	if f.onSync != nil {
+		f.onSync(dir)
+	}
 	file, err := f.root.Open(dir)
 	if err != nil {
 		return err

@@ -68,3 +68,19 @@ func TestAStreamIntoASharedFolderIsWholeOrLeavesNothing(t *testing.T) {
 	defer rest.Close()
 	require.NoError(t, iotest.TestReader(rest, []byte(text[3:])))
 }
+
+func TestAFileIsDurableInAFolderThatAnotherWriterHasOnlyJustMade(t *testing.T) {
+	t.Parallel()
+	root, err := os.OpenRoot(t.TempDir())
+	require.NoError(t, err)
+	defer root.Close()
+	var synced []string
+	f := &folder{root: root, onSync: func(dir string) { synced = append(synced, dir) }}
+	require.NoError(t, root.Mkdir("family", 0o700))
+	require.NoError(t, f.Stream(t.Context(), "family/ab/first", strings.NewReader("."), 1))
+	require.Equal(t, []string{".", "family", "family/ab"}, synced)
+
+	synced = nil
+	require.NoError(t, f.Stream(t.Context(), "family/ab/second", strings.NewReader("."), 1))
+	require.Equal(t, []string{"family/ab"}, synced)
+}
