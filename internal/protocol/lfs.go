@@ -25,6 +25,14 @@ type LFSUsage struct {
 // LFSPayer stands for a repository in the rows of the files that were uploaded to it.
 func LFSPayer(repo string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(repo))) }
 
+// HasLFSFile reports whether a repository has the file of one of its rows. OnlyFor is empty, or the LFSPayer that keeps it from its forks.
+func HasLFSFile(repo, onlyFor string) bool {
+	if parent, unsent := CutUnsent(repo); unsent { // It has its parent's hidden references too.
+		repo = parent
+	}
+	return onlyFor == "" || onlyFor == LFSPayer(repo) || repo == FamilyOf(repo)
+}
+
 // LFSUsageKey returns the key of a repository's LFSUsage.
 func LFSUsageKey(repo string) string { return LFSPayersKey(LFSPayer(repo)) }
 

@@ -1,6 +1,7 @@
 package lfs
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"quorate/internal/api/types"
 	"quorate/internal/protocol"
+	"quorate/internal/tools/knownissue"
 	"quorate/test/harness"
 )
 
@@ -55,10 +57,7 @@ func TestAFileThatOnlyAHiddenReferenceNamesIsKeptFromReadersAndForks(t *testing.
 	work.Git("reset", "--hard", "main^")
 	work.Commit("picked", "d.bin", harness.LFSPointer("in both"))
 	work.Git("push", "origin", "main")
-	hide := func(prefixes string) {
-		c.REST(c.Token, 0).Call("PATCH repos/acme/app/-/settings", `{"hidden_from_fetch": [`+prefixes+`]}`).Is(http.StatusOK)
-	}
-	hide(`"refs/heads/embargo/"`)
+	setHidden(c, `"refs/heads/embargo/"`)
 	c.Quorate("repo", "settings", "acme/app", "--read-only")
 	c.Quorate("repo", "fork", "acme/app", "newco/app")
 	c.Quorate("repo", "fork", "newco/app", "newco/second")
@@ -75,7 +74,7 @@ func TestAFileThatOnlyAHiddenReferenceNamesIsKeptFromReadersAndForks(t *testing.
 	fork.Upload("embargoed")
 	require.True(t, fork.Has("embargoed"))
 
-	hide("")
+	setHidden(c, "")
 	c.Quorate("repo", "fork", "acme/app", "newco/later")
 	require.True(t, c.LFS(reader, 1, "acme/app").Has("embargoed") && c.LFS(newco, 1, "newco/later").Has("embargoed"))
 }
@@ -97,4 +96,23 @@ func TestEraseFinishesInARepositoryThatTakesNoWriteAndForOtherEndsOfLines(t *tes
 		c.Quorate("repo", "erase", repo, work.Git("rev-parse", "main:key.bin"), "--yes")
 		requireStored(t, c)
 	}
+}
+
+func TestEraseDeletesTheFileOfAPointerWithExtensions(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t)
+	work := c.NewRepo("app")
+	c.LFS(c.Token, 0, "app").Upload("sealed")
+	work.Commit("base")
+	extension := "\next-0-seal sha256:" + harness.LFSID("plain") + "\noid"
+	work.Commit("leak", "key.bin", strings.Replace(harness.LFSPointer("sealed"), "\noid", extension, 1))
+	work.Git("push", "origin", "main")
+	work.Git("push", "--force", "origin", "main^:main")
+	erase := c.Try("repo", "erase", "app", work.Git("rev-parse", "main:key.bin"), "--yes")
+	var broken error
+	if len(storedFiles(t, c)) > 0 {
+		require.NotZero(t, erase.Code)
+		broken = errors.New("the file is left: " + erase.Stdout)
+	}
+	knownissue.Expect(t, "lfs-erase-leaves-file-of-extended-pointer", harness.LFSID("sealed"), broken)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/protocol"
+	"quorate/internal/tools/knownissue"
 	"quorate/test/harness"
 )
 
@@ -170,4 +171,54 @@ func TestARunningGatewayShowsItselfToACopyThatKnowsItsName(t *testing.T) {
 	c.Quorate("repo", "purge", "app", "--yes")
 	require.NotZero(t, c.Try("repo", "erase", "app", strings.Repeat("1", 40), "--yes").Code)
 	requireStored(t, c, "file")
+}
+
+func TestARestoreBringsBackADroppedFileOnlyIfAReferenceLeadsToIt(t *testing.T) {
+	t.Parallel()
+	c, backup := harness.Start(t), t.TempDir()
+	work, lfs := c.NewRepo("app"), c.LFS(c.Token, 0, "app")
+	lfs.Upload("leaked")
+	lfs.Upload("named late")
+	work.Commit("base")
+	work.Commit("leak", "key.bin", harness.LFSPointer("leaked"))
+	work.Git("push", "origin", "main")
+	c.Quorate("backup", backup)
+	leak := work.Git("rev-parse", "main:key.bin")
+	work.Git("reset", "--hard", "main^")
+	work.Git("push", "--force", "origin", "main")
+	c.Try("repo", "erase", "app", leak, "--yes") // It names the other file.
+	requireStored(t, c, "named late")
+	work.Commit("late", "a.bin", harness.LFSPointer("named late"))
+	work.Git("push", "origin", "main")
+	c.Quorate("backup", backup)
+
+	require.NoError(t, os.Remove(storedFiles(t, c)[0]))
+	c.Quorate("restore", backup)
+	requireStored(t, c, "named late")
+	lfs.Upload("since") // The table is then not the saved one.
+	c.Quorate("restore", backup, "app", "--force")
+	requireStored(t, c, "named late", "since")
+}
+
+// The gateway's folder stays where it is, as its files would keep their inodes on a copied disk.
+func TestACopyOfWholeDisksDeletesNothingWhileTheOriginalIsStopped(t *testing.T) {
+	t.Parallel()
+	c, original := harness.Start(t, "--gateways=1", "--controls=1"), t.TempDir()
+	c.NewRepo("app")
+	lfs := c.LFS(c.Token, 0, "app")
+	lfs.Upload("the original needs this")
+	c.Kill("gateway1")
+	for _, name := range []string{"control1", "node1", "node2", "node3"} {
+		c.Kill(name)
+		require.NoError(t, os.Rename(filepath.Join(c.Dir, name), filepath.Join(original, name)))
+		require.NoError(t, exec.Command("cp", "-a", filepath.Join(original, name), c.Dir).Run())
+	}
+	c.Up()
+	c.Quorate("repo", "purge", "app", "--yes")
+	c.Try("repo", "erase", "app", strings.Repeat("1", 40), "--yes")
+	var broken error
+	if len(storedFiles(t, c)) == 0 {
+		broken = errors.New("the copy has deleted the original's file")
+	}
+	knownissue.Expect(t, "lfs-copy-of-disks-erases-real-files", "has deleted", broken)
 }

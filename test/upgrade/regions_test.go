@@ -22,8 +22,8 @@ import (
 // startRegion starts a cluster of one machine with a build.
 func startRegion(t *testing.T, binary string, flags ...string) *harness.Cluster {
 	c := harness.Prepare(t)
-	flags = append(flags, "--dir", c.Dir, fmt.Sprint("--port=", c.Port), "--nodes=1", "--replicas=1", "--controls=1", "--gateways=1", "--groups=4")
-	out, err := exec.Command(binary, append([]string{"up", "--detach"}, flags...)...).CombinedOutput()
+	usual := []string{"up", "--detach", "--dir", c.Dir, fmt.Sprint("--port=", c.Port), "--nodes=1", "--replicas=1", "--controls=1", "--gateways=1", "--groups=4"}
+	out, err := exec.Command(binary, append(usual, flags...)...).CombinedOutput()
 	require.NoError(t, err, "%s", out)
 	c.Up() // It only reads what runs.
 	t.Cleanup(func() {

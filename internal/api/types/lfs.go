@@ -22,7 +22,9 @@ const (
 // LFSPage is a part of a listing of files. A page may be empty, and only the last has no Next.
 type LFSPage struct {
 	Files []git.LFSPointer `json:"files"`
-	Next  string           `json:"next,omitempty"`
+	// Dropped has the ids of those that no pointer named at a prune.
+	Dropped []string `json:"dropped,omitempty"`
+	Next    string   `json:"next,omitempty"`
 }
 
 // LFSErasure names files by the ids of their pointers' blobs. If the whole family is purged, it stands for all its files.

@@ -78,7 +78,7 @@ type Options struct {
 	Tenants *tenants.Registry
 	Limits  *tenancy.Limits
 	// WithholdFiles is lfs.Service.Withhold.
-	WithholdFiles func(context.Context, gateway.Route, *pb.State) (changed bool, _ error)
+	WithholdFiles func(context.Context, gateway.Route, *pb.State, []byte) (ready bool, _ error)
 	// ForgetLocks is lfs.Service.ForgetLocks.
 	ForgetLocks func(context.Context, gateway.Route) error
 	// PruneFiles is lfs.Service.Prune.

@@ -16,7 +16,11 @@ import (
 	"quorate/internal/protocol/pb"
 )
 
-const tags = "refs/tags/"
+const (
+	tags = "refs/tags/"
+	// forkListings is how often a fork may list its parent's references. Two do, unless the hidden files change in between.
+	forkListings = 6
+)
 
 var errParentNotReady = problem(http.StatusServiceUnavailable,
 	"no fork was made, as its parent was being repaired, pruned or purged: try again")
@@ -58,13 +62,7 @@ func (s *Server) startFromParent(c *call, request types.CreateRequest, push *pb.
 	}
 	meta := push.Meta
 	meta.ForkOf = parent.repo
-	state, head, forked, err := s.forkedRefs(parent, which)
-	if s.WithholdFiles != nil && slices.ContainsFunc(forked, func(ref *pb.Ref) bool { return ref.Name == protocol.LFSFilesRef }) {
-		var changed bool
-		if changed, err = s.WithholdFiles(c.Context(), parent.route, state); changed && err == nil {
-			state, head, forked, err = s.forkedRefs(parent, which)
-		}
-	}
+	state, head, forked, err := s.readyRefs(parent, which)
 	if err != nil {
 		return err
 	}
@@ -83,6 +81,21 @@ func (s *Server) startFromParent(c *call, request types.CreateRequest, push *pb.
 		push.Updates = append(push.Updates, &pb.Update{Ref: ref.Name, New: ref.Id})
 	}
 	return nil
+}
+
+// readyRefs is forkedRefs, with a table of Git LFS that keeps the parent's hidden files from the fork, and no others.
+func (s *Server) readyRefs(parent *call, which string) (*pb.State, string, []*pb.Ref, error) {
+	for range forkListings {
+		state, branch, forked, err := s.forkedRefs(parent, which)
+		table, ready := slices.IndexFunc(forked, func(ref *pb.Ref) bool { return ref.Name == protocol.LFSFilesRef }), true
+		if s.WithholdFiles != nil && table >= 0 {
+			ready, err = s.WithholdFiles(parent.Context(), parent.route, state, forked[table].Id)
+		}
+		if ready || err != nil {
+			return state, branch, forked, err
+		}
+	}
+	return nil, "", nil, problem(http.StatusServiceUnavailable, "no fork was made, as its parent's hidden files of Git LFS keep changing: try again")
 }
 
 // forkedRefs returns a current state of the parent, its HEAD's branch unless that is hidden from readers, and the references of it that a fork starts with.

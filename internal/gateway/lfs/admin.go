@@ -59,6 +59,9 @@ func (s *Service) listFiles(c *Call) error {
 		}
 		if has && err == nil {
 			page.Files = append(page.Files, git.LFSPointer{ID: key, Size: f.Size})
+			if f.Dropped {
+				page.Dropped = append(page.Dropped, key)
+			}
 		} else if err != nil && !errors.Is(err, ErrLost) {
 			return err
 		}

@@ -60,10 +60,7 @@ func rowIn(rows tables.Rows, id string) (_ file, found bool, _ error) {
 // fileIn is rowIn for the files that a repository has.
 func fileIn(rows tables.Rows, id, repo string) (_ file, found bool, _ error) {
 	f, found, err := rowIn(rows, id)
-	if parent, unsent := protocol.CutUnsent(repo); unsent { // It has its parent's hidden references too.
-		repo = parent
-	}
-	return f, found && (f.OnlyFor == "" || f.OnlyFor == protocol.LFSPayer(repo) || repo == protocol.FamilyOf(repo)), err
+	return f, found && protocol.HasLFSFile(repo, f.OnlyFor), err
 }
 
 // keptIn is fileIn for one who is about to rely on the file. To all but a restore, a dropped row is none: its file is on its way out.

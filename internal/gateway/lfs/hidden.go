@@ -37,15 +37,19 @@ type secrets struct {
 }
 
 // secretsOf has all that the answer depends on.
-type secretsOf struct{ repo, digest, hidden string }
+type secretsOf struct {
+	repo, digest, hidden string
+	// exact leaves out the files that visible references lead to as well, which takes a walk through the whole history.
+	exact bool
+}
 
-// hiddenFiles returns the ids that only hidden references lead to. The caller must not change them.
-func (s *Service) hiddenFiles(c *Call) (map[string]bool, error) {
+// hiddenFiles returns the ids that hidden commits name, and if exact, that no others do. The caller must not change them.
+func (s *Service) hiddenFiles(c *Call, exact bool) (map[string]bool, error) {
 	hidden := c.meta.Settings.GetHiddenFromFetch()
 	if len(hidden) == 0 {
 		return nil, nil
 	}
-	cache, key := &s.secrets, secretsOf{c.Repo, string(c.digest), strings.Join(hidden, " ")}
+	cache, key := &s.secrets, secretsOf{c.Repo, string(c.digest), strings.Join(hidden, " "), exact}
 	cache.mu.Lock()
 	ids, known := cache.known[key]
 	cache.mu.Unlock()
@@ -53,7 +57,7 @@ func (s *Service) hiddenFiles(c *Call) (map[string]bool, error) {
 		return ids, nil
 	}
 	return cache.asking.Share(c.Ctx, key, func(ctx context.Context) (map[string]bool, error) {
-		ids, err := s.findHiddenFiles(ctx, key.repo)
+		ids, err := s.findHiddenFiles(ctx, key.repo, exact)
 		cache.mu.Lock()
 		defer cache.mu.Unlock()
 		if cache.count += len(ids) + 1; cache.known == nil || cache.count > maxCachedSecrets {
@@ -67,10 +71,13 @@ func (s *Service) hiddenFiles(c *Call) (map[string]bool, error) {
 }
 
 // findHiddenFiles looks through the visible history only if the hidden commits name a file.
-func (s *Service) findHiddenFiles(ctx context.Context, repo string) (map[string]bool, error) {
+func (s *Service) findHiddenFiles(ctx context.Context, repo string, exact bool) (map[string]bool, error) {
 	secret, visible := map[string]bool{}, s.pointers(repo, &pb.Browse{}, &pb.Browse_Pointers{})
-	return secret, s.pointers(repo, &pb.Browse{}, &pb.Browse_Pointers{Hidden: true}).each(ctx, func(ids []string) error {
-		shown, err := visible.among(ctx, ids)
+	return secret, s.pointers(repo, &pb.Browse{}, &pb.Browse_Pointers{Hidden: true}).each(ctx, func(ids []string) (err error) {
+		var shown map[string]bool
+		if exact {
+			shown, err = visible.among(ctx, ids)
+		}
 		for _, id := range ids {
 			if !shown[id] {
 				secret[id] = true
@@ -86,48 +93,48 @@ func (s *Service) rowsFor(c *Call, keys []string) (tables.Rows, error) {
 	if err != nil || c.token.Allows(c.Route.Name, auth.Admin) || !slices.ContainsFunc(keys, func(key string) bool { return isID(key) && rows[key] != nil }) {
 		return rows, err
 	}
-	secret, err := s.hiddenFiles(c)
-	maps.DeleteFunc(rows, func(id string, _ []byte) bool { return secret[id] })
-	return rows, err
+	return rows, s.removeHidden(c, rows)
 }
 
-// Withhold readies the table of a repository that is about to be forked, as of a state. It reports whether it has changed a row.
-func (s *Service) Withhold(ctx context.Context, route gateway.Route, state *pb.State) (changed bool, _ error) {
+// removeHidden has the visible history read only for a file that a hidden commit names, as that can take minutes after each write.
+func (s *Service) removeHidden(c *Call, rows tables.Rows) error {
+	suspects, err := s.hiddenFiles(c, false)
+	if err != nil || !slices.ContainsFunc(slices.Collect(maps.Keys(rows)), func(id string) bool { return suspects[id] }) {
+		return err
+	}
+	secret, err := s.hiddenFiles(c, true)
+	maps.DeleteFunc(rows, func(id string, _ []byte) bool { return secret[id] })
+	return err
+}
+
+// Withhold reports whether a fork of a state may start with a commit of its table. If not, it readies the table for the next try.
+// Only that commit counts: a fork that is being made beside this one may have readied the table since it was listed.
+func (s *Service) Withhold(ctx context.Context, route gateway.Route, state *pb.State, table []byte) (ready bool, _ error) {
 	if s.Level() < protocol.Level14 { // Release 0.8.0 would serve a marked row, and would drop the mark as it pruned.
-		return false, nil
+		return true, nil
 	}
 	c := &Call{Ctx: ctx, Repo: route.Stored, Route: route, meta: state.Meta, digest: state.Digest}
+	secret, err := s.hiddenFiles(c, true)
+	if err != nil {
+		return false, err
+	}
+	if _, ready, err = s.checkWithheld(c, table, secret); ready || err != nil {
+		return ready, err
+	}
+	note, ready, err := s.checkWithheld(c, nil, secret)
+	if ready || err != nil {
+		return false, err
+	}
 	t := c.upkeep()
-	secret, err := s.hiddenFiles(c)
-	if err != nil {
-		return false, err
-	}
-	noted, err := s.Tables.Get(ctx, t, []string{withheldKey})
-	if err != nil {
-		return false, err
-	}
-	var had []string // A hidden file may yet be uploaded, and its row must then be marked too.
-	for ids := range slices.Chunk(slices.Sorted(maps.Keys(secret)), tables.MaxKeys) {
-		rows, err := s.Tables.Get(ctx, t, ids)
-		if err != nil {
-			return false, err
-		}
-		for _, id := range ids {
-			if _, found, _ := fileIn(rows, id, c.Repo); found {
-				had = append(had, id)
+	setNote := func(text string) error {
+		return s.Tables.Update(ctx, t, []string{withheldKey}, func(rows tables.Rows) (tables.Rows, error) {
+			if string(rows[withheldKey]) == note { // Another fork has finished, and must not be sent round again.
+				return nil, nil
 			}
-		}
+			return tables.Rows{withheldKey: []byte(text)}, nil
+		})
 	}
-	// The note has the keeper, as a fork inherits it, and a sum of the ids, so that most forks need no more than this.
-	own := protocol.LFSPayer(c.Repo)
-	note := []byte(own + " " + protocol.LFSPayer(strings.Join(had, "")))
-	if last := string(noted[withheldKey]); last == string(note) || len(had) == 0 && !strings.HasPrefix(last, own) {
-		return false, nil
-	}
-	setNote := func(text []byte) error {
-		return s.Tables.Update(ctx, t, []string{withheldKey}, func(tables.Rows) (tables.Rows, error) { return tables.Rows{withheldKey: text}, nil })
-	}
-	if err := setNote([]byte(own)); err != nil { // Whoever finds this after a crash goes through the rows again.
+	if err := setNote(protocol.LFSPayer(c.Repo)); err != nil { // Whoever finds this after a crash goes through the rows again.
 		return false, err
 	}
 	err = s.eachPage(ctx, t, git.Format(c.meta.Format), func(ids []string, _ tables.Rows) error {
@@ -136,7 +143,33 @@ func (s *Service) Withhold(ctx context.Context, route gateway.Route, state *pb.S
 	if err == nil {
 		err = setNote(note)
 	}
-	return true, err
+	return false, err
+}
+
+// checkWithheld reports whether exactly the secret rows are marked in a commit of the table, and returns the note that says so.
+// That has the keeper, as a fork inherits it, and a sum of the ids, so that most forks need not read the other rows.
+func (s *Service) checkWithheld(c *Call, commit []byte, secret map[string]bool) (note string, marked bool, _ error) {
+	t := c.upkeep()
+	noted, err := s.Tables.GetAt(c.Ctx, t, commit, []string{withheldKey})
+	if err != nil {
+		return "", false, err
+	}
+	marked = true
+	var had []string // A hidden file may yet be uploaded, and its row must then be marked too.
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(secret)), tables.MaxKeys) {
+		rows, err := s.Tables.GetAt(c.Ctx, t, commit, ids)
+		if err != nil {
+			return "", false, err
+		}
+		for _, id := range ids {
+			if f, found, _ := fileIn(rows, id, c.Repo); found {
+				had, marked = append(had, id), marked && f.OnlyFor != ""
+			}
+		}
+	}
+	own, last := protocol.LFSPayer(c.Repo), string(noted[withheldKey])
+	note = own + " " + protocol.LFSPayer(strings.Join(had, ""))
+	return note, marked && last == note || len(had) == 0 && !strings.HasPrefix(last, own), nil
 }
 
 // withheld returns the rows that change if exactly the secret ones are marked.

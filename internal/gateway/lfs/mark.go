@@ -7,7 +7,7 @@ package lfs
 // Invariants:
 //   - The record is written once, and regions share it.
 //   - No gateway marks a store once there is a record. Only the operator can say that a store is lost for good.
-//   - Release 0.8.0 kept no record. So an unused store is marked only if the cluster has no files, or the operator is restoring them.
+//   - Release 0.8.0 kept no record. So an unused store is marked or recorded only if the cluster has no files, or the operator is restoring them.
 
 import (
 	"cmp"
@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -28,6 +29,8 @@ const (
 	// markRow is the record, in clustermap.LFSTable.
 	markRow    = "store"
 	markPrefix = "mark-"
+	// operatorsMark is the one by which the operator says that an unused store is the right one, if there is no record.
+	operatorsMark = markPrefix + "new"
 	// rollCallTime is how long the first upload waits for gateways that are down.
 	rollCallTime = 2 * time.Second
 	// searchLasts is how long it is believed that the cluster has no files. A gateway of release 0.8.0 may take an upload meanwhile.
@@ -86,6 +89,13 @@ func (s *Store) adopt(ctx context.Context, store bucket.Files, restores bool) er
 	if err != nil || len(marks) == 0 { // It has just ceased to lead.
 		return cmp.Or(err, errUndecided)
 	}
+	if !restores && !slices.Contains(marks, operatorsMark) {
+		// The mark may date from when the cluster had no files, and a gateway of release 0.8.0 may have put some elsewhere since.
+		s.searchAgain.Do(s.search.forget)
+		if err := s.checkNotEmptied(ctx, store); err != nil {
+			return err
+		}
+	}
 	roll, err := s.Control.RollCall(ctx, rollCallTime)
 	if err != nil {
 		return fmt.Errorf("a cluster's first upload needs control: %w", err)
@@ -118,22 +128,34 @@ func (s *Store) ensureMarks(ctx context.Context, store bucket.Files, restores bo
 	if len(marks) > 0 || err != nil || !s.Leads() {
 		return marks, err
 	}
-	used, err := store.List(ctx, ledgers)
-	if err != nil {
-		return nil, err
-	} else if len(used) == 0 && !restores {
-		if found, err := s.search.result(ctx, s.HasFiles); err != nil {
-			return nil, fmt.Errorf("%w: %w", errUndecided, err)
-		} else if marks, err = marksIn(ctx, store); len(marks) > 0 || err != nil { // Another gateway may have been quicker.
+	if !restores {
+		failure := s.checkNotEmptied(ctx, store)
+		if marks, err = marksIn(ctx, store); len(marks) > 0 || err != nil { // Another gateway may have been quicker.
 			return marks, err
-		} else if found {
-			return nil, errNotOwn(markPrefix + "new")
+		} else if failure != nil {
+			return nil, failure
 		}
 	}
 	if err := store.Stream(ctx, path.Join(ownFolder, markPrefix+rand.Text()), strings.NewReader(""), 0); err != nil {
 		return nil, err
 	}
 	return marksIn(ctx, store)
+}
+
+// checkNotEmptied fails if the cluster has files and nobody has used the store.
+func (s *Store) checkNotEmptied(ctx context.Context, store bucket.Files) error {
+	if used, err := store.List(ctx, ledgers); len(used) > 0 || err != nil {
+		return err
+	}
+	if found, err := s.search.result(ctx, s.HasFiles); err != nil {
+		return fmt.Errorf("%w: %w", errUndecided, err)
+	} else if !found {
+		return nil
+	}
+	if used, err := store.List(ctx, ledgers); len(used) > 0 || err != nil { // Another gateway may just have put the first here.
+		return err
+	}
+	return errNotOwn(operatorsMark)
 }
 
 func marksIn(ctx context.Context, store bucket.Files) (marks []string, _ error) {
@@ -178,6 +200,12 @@ func (s *search) result(ctx context.Context, look func(context.Context) (bool, e
 	case <-ctx.Done():
 		return false, ctx.Err()
 	}
+}
+
+func (s *search) forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.last = nil
 }
 
 func (s *searched) isOutdated() bool {

@@ -35,7 +35,9 @@ type Store struct {
 	marks    *clustermap.Table[string]
 	adopting chan struct{}
 	search   search
-	enrolled atomic.Bool
+	// searchAgain is for the first upload, which believes no earlier search.
+	searchAgain sync.Once
+	enrolled    atomic.Bool
 
 	runs  *clustermap.Table[[]string]
 	runMu sync.Mutex

@@ -10,7 +10,9 @@
 package tables
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"sync"
@@ -70,6 +72,12 @@ type Rows map[string][]byte
 // Get returns the rows that have those keys.
 func (ts *Tables) Get(ctx context.Context, t Table, keys []string) (Rows, error) {
 	rows, _, err := ts.get(ctx, t, t.Ref, keys)
+	return rows, err
+}
+
+// GetAt is Get as of a commit that the table has had. With no commit, it is Get.
+func (ts *Tables) GetAt(ctx context.Context, t Table, commit []byte, keys []string) (Rows, error) {
+	rows, _, err := ts.get(ctx, t, cmp.Or(hex.EncodeToString(commit), t.Ref), keys)
 	return rows, err
 }
 

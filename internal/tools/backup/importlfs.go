@@ -86,7 +86,7 @@ func (i *importer) uploadLFSFrom(ctx context.Context, dir string, files []git.LF
 	}
 	defer source.Close()
 	sent, lost, err := i.uploadLFS(ctx, files, source, lfsPath)
-	i.changed = i.changed || sent > 0
+	i.changed = i.changed || sent
 	return lost, err
 }
 

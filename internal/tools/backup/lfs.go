@@ -57,13 +57,13 @@ func orBusy(err error) error {
 }
 
 // eachLFSPage lists the repository's files. The query is that of types.LFSFilesCall.
-func (r remote) eachLFSPage(ctx context.Context, query url.Values, each func([]git.LFSPointer) error) error {
+func (r remote) eachLFSPage(ctx context.Context, query url.Values, each func(types.LFSPage) error) error {
 	for {
 		var page types.LFSPage
 		if err := r.callLFS(ctx, types.LFSFilesCall+"?"+query.Encode(), nil, &page); err != nil {
 			return err
 		}
-		if err := each(page.Files); err != nil || page.Next == "" {
+		if err := each(page); err != nil || page.Next == "" {
 			return err
 		}
 		query.Set("after", page.Next)
@@ -80,12 +80,12 @@ func (s *saver) saveLFS(ctx context.Context, m manifest, since string, mode Mode
 	}
 	var lost []lostFile
 	r := remote{Transfer: s.Transfer, name: m.Name}
-	err := r.eachLFSPage(ctx, url.Values{"since": {since}, "stored": {"true"}}, func(files []git.LFSPointer) error {
+	err := r.eachLFSPage(ctx, url.Values{"since": {since}, "stored": {"true"}}, func(page types.LFSPage) error {
 		// The page is of the table as it is now. After a transfer it would have the new owner's files.
 		if err := r.requireSame(ctx, m.Summary); err != nil {
 			return err
 		}
-		losses, err := eachButLost(files, func(file git.LFSPointer) error {
+		losses, err := eachButLost(page.Files, func(file git.LFSPointer) error {
 			if err := s.folder.checkLFS(r.name, file, mode); !isLoss(err) {
 				return err
 			}
@@ -234,20 +234,10 @@ func (r remote) addNamed(ctx context.Context, named map[string]bool) error {
 	return err
 }
 
-// uploadLFS sends those of some files that the repository lacks. It returns those that the source has lost.
-func (r remote) uploadLFS(ctx context.Context, files []git.LFSPointer, source bucket.Bucket, keyOf func(id string) string) (sent int, lost []lostFile, _ error) {
-	for some := range slices.Chunk(files, lfsBatch) {
-		lacked, err := r.lacksLFS(ctx, some)
-		if err != nil {
-			return sent, lost, err
-		}
-		losses, err := eachButLost(lacked, func(file git.LFSPointer) error { return r.putLFS(ctx, file, source, keyOf(file.ID)) })
-		if err != nil {
-			return sent, lost, err
-		}
-		sent, lost = sent+len(lacked)-len(losses), append(lost, losses...)
-	}
-	return sent, lost, nil
+// uploadLFS sends files that the repository lacks. It returns those that the source has lost.
+func (r remote) uploadLFS(ctx context.Context, lacked []git.LFSPointer, source bucket.Bucket, keyOf func(id string) string) (sent bool, lost []lostFile, _ error) {
+	lost, err := eachButLost(lacked, func(file git.LFSPointer) error { return r.putLFS(ctx, file, source, keyOf(file.ID)) })
+	return len(lost) < len(lacked), lost, err
 }
 
 func (r remote) lacksLFS(ctx context.Context, files []git.LFSPointer) (lacked []git.LFSPointer, _ error) {

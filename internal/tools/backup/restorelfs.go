@@ -9,7 +9,9 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 
+	"quorate/internal/api/types"
 	"quorate/internal/git"
 	"quorate/internal/protocol"
 )
@@ -30,8 +32,8 @@ func (r restorer) finishLFS(ctx context.Context) (changed bool, _ error) {
 		return false, err
 	}
 	own := map[string]bool{}
-	err := r.to.eachLFSPage(ctx, url.Values{}, func(files []git.LFSPointer) error {
-		for _, file := range files {
+	err := r.to.eachLFSPage(ctx, url.Values{}, func(page types.LFSPage) error {
+		for _, file := range page.Files {
 			own[file.ID] = true
 		}
 		return nil
@@ -48,23 +50,61 @@ func (r restorer) uploadSavedLFS(ctx context.Context, only map[string]bool) (cha
 	if saved == "" {
 		return false, err
 	}
-	var lost []lostFile
-	upload := func(files []git.LFSPointer) error {
-		files = slices.DeleteFunc(files, func(file git.LFSPointer) bool { return only != nil && !only[file.ID] })
-		sent, missing, err := r.to.uploadLFS(ctx, files, r.from.Bucket, func(id string) string { return lfsKey(r.saved.Name, id) })
-		changed, lost = changed || sent > 0, append(lost, missing...)
-		return err
-	}
+	u := &savedUpload{restorer: r, only: only, dropped: map[string]bool{}}
+	u.named = sync.OnceValues(func() (map[string]bool, error) {
+		named := map[string]bool{}
+		return named, r.to.addNamed(ctx, named)
+	})
 	present, err := r.to.lfsTable(ctx)
-	if err == nil && present == saved {
-		err = r.to.eachLFSPage(ctx, url.Values{}, upload)
-	} else if err == nil { // The repository has kept its own table, so the saved rows are added to that.
-		err = r.from.withSavedLFS(ctx, r.saved, saved, func(_ local, files []git.LFSPointer) error { return upload(files) })
+	if err == nil {
+		err = r.to.eachLFSPage(ctx, url.Values{}, func(page types.LFSPage) error {
+			if present != saved { // This only tells what the repository has dropped since.
+				page.Files = nil
+			}
+			return u.send(ctx, page)
+		})
+	}
+	if err == nil && present != saved { // The repository has kept its own table, so the saved rows are added to that.
+		err = r.from.withSavedLFS(ctx, r.saved, saved, func(_ local, rows types.LFSPage, _ bool) error { return u.send(ctx, rows) })
 	}
 	if err != nil {
-		return changed, err
+		return u.changed, err
 	}
-	return changed, r.to.requireNamed(ctx, lost, "restored")
+	return u.changed, r.to.requireNamed(ctx, u.lost, "restored")
+}
+
+// savedUpload is one run of uploadSavedLFS.
+type savedUpload struct {
+	restorer
+	only, dropped map[string]bool
+	named         func() (map[string]bool, error)
+	changed       bool
+	lost          []lostFile
+}
+
+// send uploads those of some files that the repository lacks. A dropped one goes only if a reference leads to it:
+// an erase may have deleted it on purpose, and a backup keeps what its earlier runs have saved.
+func (u *savedUpload) send(ctx context.Context, rows types.LFSPage) error {
+	for _, id := range rows.Dropped {
+		u.dropped[id] = true
+	}
+	files := slices.DeleteFunc(rows.Files, func(file git.LFSPointer) bool { return u.only != nil && !u.only[file.ID] })
+	for some := range slices.Chunk(files, lfsBatch) {
+		lacked, err := u.to.lacksLFS(ctx, some)
+		if err == nil && slices.ContainsFunc(lacked, func(file git.LFSPointer) bool { return u.dropped[file.ID] }) {
+			var named map[string]bool
+			named, err = u.named()
+			lacked = slices.DeleteFunc(lacked, func(file git.LFSPointer) bool { return u.dropped[file.ID] && !named[file.ID] })
+		}
+		if err != nil {
+			return err
+		}
+		sent, lost, err := u.to.uploadLFS(ctx, lacked, u.from.Bucket, func(id string) string { return lfsKey(u.saved.Name, id) })
+		if u.changed, u.lost = u.changed || sent, append(u.lost, lost...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // lfsTable returns the commit of the table of files in m's last state, or nothing if that has none.
@@ -74,17 +114,17 @@ func (f folder) lfsTable(m manifest) (string, error) {
 }
 
 // withSavedLFS calls use with m's last state, and the files that its table has.
-func (f folder) withSavedLFS(ctx context.Context, m manifest, table string, use func(local, []git.LFSPointer) error) error {
+func (f folder) withSavedLFS(ctx context.Context, m manifest, table string, use func(_ local, rows types.LFSPage, withheld bool) error) error {
 	format, err := parseFormat(m.ObjectFormat)
 	if err != nil {
 		return err
 	}
 	return f.withUnbundled(ctx, m, format, func(scratch local) error {
-		files, err := scratch.lfsRows(ctx, table)
+		rows, withheld, err := scratch.lfsRows(ctx, m.Name, table)
 		if err != nil {
 			return err
 		}
-		return use(scratch, files)
+		return use(scratch, rows, withheld)
 	})
 }
 
@@ -96,12 +136,14 @@ func (f folder) checkSavedLFS(ctx context.Context, m manifest) error {
 	if _, whole := f.checked.Load(key); whole || table == "" { // Many forks have their parent's table.
 		return err
 	}
-	return f.withSavedLFS(ctx, m, table, func(scratch local, files []git.LFSPointer) error {
-		lost, err := eachButLost(files, func(file git.LFSPointer) error { return f.checkLFS(m.Name, file, Checked) })
+	return f.withSavedLFS(ctx, m, table, func(scratch local, rows types.LFSPage, withheld bool) error {
+		lost, err := eachButLost(rows.Files, func(file git.LFSPointer) error { return f.checkLFS(m.Name, file, Checked) })
 		if err != nil {
 			return err
 		} else if len(lost) == 0 {
-			f.checked.Store(key, nil)
+			if !withheld { // Otherwise a relative with the same table has more files.
+				f.checked.Store(key, nil)
+			}
 			return nil
 		}
 		named, err := scratch.lfsPointers(ctx, saved.ids(""))
@@ -116,26 +158,38 @@ func (f folder) checkSavedLFS(ctx context.Context, m manifest) error {
 
 var errLostLFS = errors.New("the backup has lost an LFS file")
 
-// lfsRows returns the files that a commit of their table has. A row's path is its key, with slashes in it.
-func (l local) lfsRows(ctx context.Context, commit string) (files []git.LFSPointer, _ error) {
+// lfsRows returns the files that a repository has by a commit of their table, and whether that has rows which its parent keeps from it.
+// A row's path is its key, with slashes in it.
+func (l local) lfsRows(ctx context.Context, repo, commit string) (rows types.LFSPage, withheld bool, _ error) {
 	listing, err := l.Output(ctx, nil, "ls-tree", "-r", "--format=%(objectname) %(path)", "--end-of-options", commit)
 	if err != nil {
-		return nil, err
+		return rows, false, err
 	}
 	var blobs strings.Builder
+	var unread []string
 	for line := range strings.Lines(string(listing)) {
 		blob, path, _ := strings.Cut(strings.TrimSpace(line), " ")
 		if id := strings.ReplaceAll(path, "/", ""); git.IsLFSID(id) {
-			files = append(files, git.LFSPointer{ID: id})
+			unread = append(unread, id)
 			fmt.Fprintln(&blobs, blob)
 		}
 	}
-	unread := files
 	var malformed error
-	err = l.read(ctx, strings.NewReader(blobs.String()), func(_ string, row git.Object) {
-		var fields struct{ Size int64 }
-		malformed = cmp.Or(malformed, json.Unmarshal(row.Data, &fields))
-		unread[0].Size, unread = fields.Size, unread[1:]
+	err = l.read(ctx, strings.NewReader(blobs.String()), func(_ string, blob git.Object) {
+		var row struct {
+			Size    int64  `json:"size"`
+			Dropped bool   `json:"dropped"`
+			OnlyFor string `json:"only_for"`
+		}
+		id := unread[0]
+		unread, malformed = unread[1:], cmp.Or(malformed, json.Unmarshal(blob.Data, &row))
+		if !protocol.HasLFSFile(repo, row.OnlyFor) {
+			withheld = true
+			return
+		}
+		if rows.Files = append(rows.Files, git.LFSPointer{ID: id, Size: row.Size}); row.Dropped {
+			rows.Dropped = append(rows.Dropped, id)
+		}
 	})
-	return files, cmp.Or(err, malformed)
+	return rows, withheld, cmp.Or(err, malformed)
 }
