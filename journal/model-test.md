@@ -33,6 +33,7 @@ Seven of the ten cases of `TestATransferEndsTheOldOwnersAccessToEveryHolder` fai
 ## What it found while 0.9.0 was being made
 
 All four were in tenants' counts, and are fixed.
+After those fixes, 16 seeds of 58 to 100 steps passed, on four crowded cores. A step then took one to two seconds. The thousand seeds that were wanted have not been run.
 
 - A deleted repository went on counting if an interrupted import had left a stage, which was taken for a fork.
 - A restore that failed left a stage, and the tenant of its stored name paid for that stage's files.

@@ -67,10 +67,10 @@ func Renamed(stored string, meta *pb.Meta, name string) *pb.Naming {
 	former := slices.DeleteFunc(append(next.Former, next.Name), func(old string) bool { return old == "" })
 	var first []string
 	if strings.Contains(stored, DrawnMark) && len(former) > 0 { // It stays in front, even while it is the present name again.
-		first, former = former[:1:1], former[1:]
+		first, former = former[:1], former[1:]
 	}
 	former = slices.DeleteFunc(former, func(old string) bool { return old == name || slices.Contains(first, old) })
-	if next.Name, next.Former = name, append(first, former[max(len(former)-MaxFormerNames, 0):]...); name == stored {
+	if next.Name, next.Former = name, slices.Concat(first, former[max(len(former)-MaxFormerNames, 0):]); name == stored {
 		next.Name = ""
 	}
 	return next

@@ -27,7 +27,7 @@ func (w *world) enter(format string, args ...any) gateway {
 // may not fit. If it adds to a tenant and surely does not fit, it must have been refused.
 func (w *world) admit(a answer, tenant string, change func(*state)) bool {
 	w.t.Helper()
-	next := w.state.clone()
+	next := w.clone()
 	change(next)
 	_, mostBefore := w.paidFiles(tenant)
 	fewest, most := next.paidFiles(tenant)

@@ -74,3 +74,17 @@ func (w *world) begin(format string, args ...any) {
 func (w *world) note(format string, args ...any) {
 	w.steps[len(w.steps)-1] += " -> " + fmt.Sprintf(format, args...)
 }
+
+// A seed has found this. The restore's stage has the backup's files, under a stored name of the tenant's.
+func TestARestoreThatFailsAddsNothingToATenantsCount(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	w.create("acme/a")
+	w.pushNew("acme/a", branches[0], nil, true)
+	w.fork("acme/a", "acme/b")
+	w.pushNew("acme/b", branches[1], nil, true)
+	w.backup()
+	w.purge(w.holder("acme/b"))
+	w.create("acme/b")
+	w.restore("acme/b")
+}

@@ -122,7 +122,7 @@ func (w *world) switchRegions() {
 func (w *world) failOver(lostSteps func()) {
 	w.begin("cut the follower off")
 	w.awaitFollower()
-	crossed, all := w.state.clone(), w.gateways
+	crossed, all := w.clone(), w.gateways
 	w.follower.Kill(gatewayNames...)
 	w.gateways = slices.DeleteFunc(slices.Clone(all), func(g gateway) bool { return g.Cluster != w.primary })
 	before := len(w.commits)
