@@ -23,7 +23,9 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A repository that is renamed between two pages of a listing can be in neither, or in both](bugs/listing-pages-miss-renamed.md)
 - [A slow learner holds a busy repository's pushes](bugs/hot-drain-holds-pushes.md)
 - [A tenant's cpu_seconds has a little of the operator's work, and lacks some of its own](bugs/processor-time-is-inexact.md)
+- [A writer who knows a hidden LFS file's id can download it](bugs/lfs-writer-publishes-hidden-file.md)
 - [After the loss of a state folder, a sound majority waits for a dead member](bugs/lost-state-folder-forgets-an-absence.md)
+- [An `erase` on a copy of whole disks can delete the original's LFS files](bugs/lfs-copy-of-disks-erases-real-files.md)
 - [An overload can refuse the wrong requests](bugs/floods-refuse-quiet-requests.md)
 - [Clients of a closed group are told to try again later](bugs/closed-group-says-try-again.md)
 - [Clones and large pushes fail after a firewall has forgotten a gateway's connections](bugs/core-forgotten-connections-stop-clones.md)
@@ -36,6 +38,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [The packs of refused pushes fill the disks](bugs/limits-refused-packs-fill-disks.md)
 - [The status page miscounts pushes and fetches](bugs/status-page-miscounts-traffic.md)
 - [The throttle delays pushes, and takes just as many](bugs/hot-throttle-only-delays.md)
+- [`erase` does not delete the LFS file of a pointer with `ext-` lines](bugs/lfs-erase-leaves-file-of-extended-pointer.md)
 - [`verify` of a fork believes the reachability index of a shared pack](bugs/known-fork-verify-believes-index.md)
 
 ### Fixed
@@ -151,6 +154,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A fetch that was held open at a follower outlived a revocation](bugs/regions-held-request-outlives-revocation.md)
 - [A fetch with both --shallow-since and --shallow-exclude got excluded commits](bugs/shallow-since-with-exclude.md)
 - [A few characters of old encodings were converted differently from Git](bugs/encodings-differ-from-git.md)
+- [A file could be confirmed before its folder was durable](bugs/folder-confirmed-before-its-parent-was-synced.md)
 - [A first-parent log of a path lists a merge that Git leaves out](bugs/first-parent-log-lists-extra-merge.md)
 - [A flood over many repositories had quiet commands refused, and an admin's](bugs/overload-wide-flood-hides-quiet-commands.md)
 - [A flood over SSH made a gateway call itself starved](bugs/limits-ssh-flood-makes-gateway-unready.md)
@@ -404,11 +408,13 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A restarted node waited for voters that were up, and never read them](bugs/last12-restarted-voter-reads-too-few.md)
 - [A restarted replica was out for the whole walk of a far landing](bugs/cold-replica-replays-far-landing.md)
 - [A restore brings back a key that was removed here, if another cluster removed it too](bugs/removed-key-returns-by-other-removal.md)
+- [A restore brought back an LFS file that had been erased](bugs/lfs-restore-returns-erased-file.md)
 - [A restore by name brought the older of two repositories](bugs/operator-restore-by-name-takes-older-repository.md)
 - [A restore by name overwrote another owner's repository](bugs/operator-restore-by-name-overwrites-another.md)
 - [A restore changes a default branch whose short name starts with `refs/heads/`](bugs/restore-changes-default-branch.md)
 - [A restore could give a webhook its old secret back](bugs/restore-undoes-webhook-secret.md)
 - [A restore exits 0 though a gateway may still have a key that it removed](bugs/restore-hides-504-of-key-removal.md)
+- [A restore gave a fork the LFS file that its parent hides](bugs/lfs-restore-gives-fork-hidden-file.md)
 - [A restore gives a false reason for not deleting an empty repository](bugs/old-empty-deletion-fails-restore.md)
 - [A restore left an SSH key its old rights, if the key was removed and added again with fewer](bugs/standby-keeps-narrowed-key.md)
 - [A restore left an SSH key that its backup knew to be removed](bugs/restore-keeps-removed-key.md)
@@ -648,6 +654,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Disks that filled under a push were called "not answering"](bugs/record-k13-inodes-told-not-answering.md)
 - [During a forced restore, any admin's update passed every rule](bugs/operator-restore-lifts-rules.md)
 - [During a switch a follower said that renamed repositories did not exist](bugs/regions-switch-hides-renamed.md)
+- [During an upgrade, an empty mount point became the cluster's LFS store](bugs/lfs-upgrade-adopts-empty-mount-point.md)
 - [Each `POST refs` with `from` kept a part of the spool](bugs/clients5-from-leaks-spool.md)
 - [Each fork copied the files that a small push had edited](bugs/storage-fork-copies-edited-files.md)
 - [Erase exited 0 for a folder that it had not searched](bugs/user-erase-searches-no-backup.md)
@@ -658,6 +665,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [Files whose pointers came after a prune were never counted](bugs/tenants-own-admin-passes-bytes.md)
 - [Finalizing a former primary dropped calls of the cluster's webhook](bugs/unsent-finalize-drops-cluster-calls.md)
 - [Finalizing took point-in-time restores from a region that had once been promoted](bugs/copy3-finalize-resets-repositories.md)
+- [Forks that were made at once could get a hidden LFS file](bugs/lfs-forks-at-once-get-hidden-files.md)
 - [Forks were saved whole once their purged parent's name was used again](bugs/operator-forks-saved-whole-after-name-reuse.md)
 - [Git can take a node a quarter past its memory budget](bugs/git-passes-a-full-budget.md)
 - [Git LFS failed over HTTPS, and sent the user's token in clear](bugs/user-lfs-fails-over-https.md)
@@ -836,6 +844,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [With five replicas, a reboot during the refill of two disks stalls it](bugs/two-refills-deadlock.md)
 - [With five replicas, a silent peer's revocation was not waited for](bugs/last12-five-replicas-silent-peer-revoked-token-returns.md)
 - [With hidden references, a post-receive script lacked a forced push's old value](bugs/hooks-hidden-refs-take-old-value-from-post-receive.md)
+- [With hidden references, a reader's LFS download waited for a walk of the whole history](bugs/lfs-download-walks-whole-history.md)
 - [With its last megabyte gone, a node settled no entry and took no purge](bugs/last-megabyte.md)
 - [With landing on, each delete of a branch read 16,384 commits](bugs/landing3-each-delete-reads-16384-commits.md)
 - [With landing on, the records of all deleted branches were in memory at once](bugs/landing2-deleted-branches-kept-for-good.md)

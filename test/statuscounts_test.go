@@ -57,7 +57,9 @@ func TestARepositoryThatLostEveryCopyIsCountedAndItsClientsAreTold(t *testing.T)
 	require.NoError(t, os.RemoveAll(c.Process("node1").Data))
 	require.NoError(t, os.Mkdir(c.Process("node1").Data, 0o700))
 	c.Start("node1")
-	status := awaitStatus(func(s types.Status) bool { return s.Groups.Closed == s.Groups.Total && s.Repositories.UncountedGroups > 0 })
+	status := awaitStatus(func(s types.Status) bool {
+		return s.Groups.Closed == s.Groups.Total && s.Repositories.UncountedGroups > 0
+	})
 
 	var forgotten, misled error
 	if counts := status.Repositories; counts.Unavailable != 1 {
