@@ -261,3 +261,19 @@ func TestAForcedPushKeepsItsOldValueInARepositoryWithHiddenReferences(t *testing
 	said, _ := push(work, "-o", "ask", "origin", "+main")
 	require.Equal(t, "first\n", said)
 }
+
+func TestAWriteIsRefusedIfTheServerMayNotReadItsOldValue(t *testing.T) {
+	h := newHost(t)
+	work := h.seeded("app")
+	first, second := work.ID("HEAD").String(), work.Commit("second").String()
+	work.Git("push", "origin", "main:refs/heads/release")
+	h.Quorate("repo", "settings", "app", "--hidden-from-fetch=refs/heads/release")
+	h.Script("pre-receive", `read old new ref; [ -z "$(git rev-list $new..$old)" ] || { echo not forced; exit 1; }`)
+	move := func(ref, from, to string) harness.Answer {
+		return h.REST(h.Token, 0).Call("POST repos/app/-/refs", fmt.Sprintf(`{"updates": [{"ref": %q, "old": %q, "new": %q}]}`, ref, from, to))
+	}
+	move("refs/heads/release", second, first).Is(http.StatusForbidden, "not forced")
+	h.useWriteToken()
+	move("refs/heads/release", second, first).Is(http.StatusServiceUnavailable, "admin scope")
+	move("refs/heads/main", strings.Repeat("1", len(first)), first).Is(http.StatusConflict, "stale info")
+}

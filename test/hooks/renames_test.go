@@ -1,6 +1,8 @@
 package hooks
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/tools/knownissue"
 	"quorate/test/harness"
 )
 
@@ -61,4 +64,75 @@ echo "$QUORATE_REPOSITORY $(git log -1 --format=%s $new)" >>"$NOTES/told"`)
 	work.Commit("last")
 	work.Git("push", "origin", "main")
 	awaitNote("told", strings.Repeat("newco/app welcome\n", 3)+"newco/tool last\n")
+}
+
+func TestARunThatWaitsThroughATransferShowsTheOldOwnerNothingNew(t *testing.T) {
+	h := newHost(t)
+	var tip string
+	for _, name := range []string{"quiet", "busy"} {
+		h.Script("acme/"+name+".git/hooks/post-receive", `read old new ref
+echo ${ref##*/} $(git log --all --format=%s) $(git config --get-regexp extraheader | wc -l) >>"$NOTES/`+name+`"
+[ $ref = refs/heads/slow ] || exit 0`+untilGo)
+		work := h.seeded("acme/" + name)
+		tip = work.ID("HEAD").String()
+		h.create("acme/"+name, "slow", work).Is(http.StatusOK)
+		h.awaitNote(name, "main first 1\nslow first 1\n")
+		h.create("acme/"+name, "due", work).Is(http.StatusOK)
+		h.Quorate("repo", "rename", "acme/"+name, "newco/"+name)
+	}
+	h.REST(h.Token, 0).Call("POST repos/newco/busy/-/commits", `{"branch": "main", "message": "plans", "old": "`+tip+`",
+		"author": {"name": "a", "email": "a@example.com"}, "changes": [{"path": "file", "delete": true}]}`).Is(http.StatusOK)
+	h.Script("newco/busy.git/hooks/post-receive", `read old new ref; echo $ref >>"$NOTES/new"`)
+	h.note("go")
+
+	h.awaitNote("quiet", "main first 1\nslow first 1\ndue first 0\n")
+	h.awaitNote("new", "refs/heads/due\nrefs/heads/main\n")
+	h.awaitNote("busy", "main first 1\nslow first 1\n")
+}
+
+func TestAScriptsTokenEndsWithItsRepository(t *testing.T) {
+	h := newHost(t)
+	h.Script("app.git/hooks/post-receive", `git config --get-regexp extraheader | sed 's/.* //' >>"$NOTES/token"`)
+	h.seeded("app")
+	token, err := os.ReadFile(filepath.Join(h.Notes, "token"))
+	require.NoError(t, err)
+	remote := h.RemoteAs(strings.TrimSpace(string(token)), 0, "app")
+	h.Quorate("repo", "delete", "app")
+	h.Quorate("repo", "purge", "app", "--yes")
+	var broken error
+	if _, err := h.seeded("app").Try(nil, "ls-remote", remote); err == nil {
+		broken = errors.New("it reads the next repository of that name")
+	}
+	knownissue.Expect(t, "hooks-token-outlasts-purge", "the next repository", broken)
+}
+
+// A gateway repeats a call that it has read, even if the repository is purged meanwhile and an older one takes its name.
+func TestAPurgedRepositorysPushRunsNoScriptInAnother(t *testing.T) {
+	h := newHost(t)
+	work := h.seeded("older")
+	h.seeded("app")
+	var purged struct{ Generation uint64 }
+	require.NoError(t, json.Unmarshal([]byte(h.Quorate("repo", "show", "app", "--json")), &purged))
+	h.Quorate("repo", "delete", "app")
+	h.Quorate("repo", "purge", "app", "--yes")
+	h.Quorate("repo", "rename", "older", "app")
+	h.Script("post-receive", `grep refs/heads/purged >"$NOTES/ran" || rm "$NOTES/ran"`)
+	require.Equal(t, http.StatusOK, h.call("post-receive", secret, fmt.Sprintf(`{"repository": "app", "generation": %d,
+		"events": [{"position": 9, "updates": [{"ref": "refs/heads/purged", "old": "", "new": %q}]}]}`, purged.Generation, work.ID("HEAD"))))
+	require.NoFileExists(t, filepath.Join(h.Notes, "ran"))
+}
+
+func TestADeployDeletesRemovedFilesAfterARenameBack(t *testing.T) {
+	h := newHost(t)
+	h.Script("app.git/hooks/post-receive", `git --work-tree="$NOTES" checkout --quiet --force main`)
+	work := h.seeded("app")
+	require.FileExists(t, filepath.Join(h.Notes, "file"))
+	h.Quorate("repo", "rename", "app", "tool")
+	h.Quorate("repo", "rename", "tool", "app")
+	h.loseCache()
+	work.Git("mv", "file", "moved")
+	work.Git("commit", "--quiet", "--message=moved")
+	work.Git("push", "origin", "main")
+	require.FileExists(t, filepath.Join(h.Notes, "moved"))
+	require.NoFileExists(t, filepath.Join(h.Notes, "file"))
 }

@@ -449,11 +449,14 @@ type ExcerptSource struct {
 	// FirstGeneration An event of an earlier generation is of a repository that was purged.
 	FirstGeneration uint64 `json:"first_generation"`
 
+	// Generation The present one. An event of a later one is of another repository that has had the name.
+	Generation uint64 `json:"generation"`
+
 	// Head As in a Summary.
 	Head string `json:"head"`
 	Name string `json:"name"`
 
-	// Names The names that lead to it and that the caller may read, oldest first. A pre-receive webhook is told all. For a stage, those of its repository.
+	// Names The names that lead to it and that the caller may read, oldest first. The first is also the last after a rename back to it. A pre-receive webhook is told all. For a stage, those of its repository.
 	Names        []string `json:"names"`
 	ObjectFormat Format   `json:"object_format"`
 

@@ -34,7 +34,8 @@ func (s *Server) showExcerptSource(c *call) error {
 	contents := sha256.Sum256(fmt.Append(nil, c.repo, " ", meta.StorageId, meta.PurgedMs))
 	source := types.ExcerptSource{
 		Name: summary.Name, Head: summary.Head, ObjectFormat: summary.ObjectFormat, Deleted: !protocol.Exists(state),
-		FirstGeneration: meta.StorageId, Contents: hex.EncodeToString(contents[:16]), Operator: c.token.Allows(auth.Everything, auth.Admin),
+		FirstGeneration: meta.StorageId, Generation: meta.Generation,
+		Contents: hex.EncodeToString(contents[:16]), Operator: c.token.Allows(auth.Everything, auth.Admin),
 	}
 	stored, isStage := protocol.CutStage(c.repo)
 	if isStage {
@@ -44,10 +45,12 @@ func (s *Server) showExcerptSource(c *call) error {
 	}
 	names := slices.Concat([]string{stored}, state.GetMeta().GetNaming().GetFormer(), []string{protocol.PresentName(stored, state.GetMeta())})
 	for i, name := range names {
-		if !slices.Contains(names[i+1:], name) && (c.token.InspectsPush || c.token.Allows(name, auth.Read)) {
+		// The first stays first whatever renames follow, as the hook server keeps the repository's index under it.
+		if (i == 0 || !slices.Contains(names[i+1:], name)) && (c.token.InspectsPush || c.token.Allows(name, auth.Read)) {
 			source.Names = append(source.Names, name)
 		}
 	}
+	source.Names = slices.Compact(source.Names)
 	if wantsToken && mayWrite && c.token.ID != "" {
 		issued, err := s.Access.IssueReader(c.token, c.route.Name, scriptTokenTTL, request.From(c.Context()).Unbilled())
 		if err != nil {

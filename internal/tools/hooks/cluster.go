@@ -77,6 +77,28 @@ func (r reader) describe(ctx context.Context, name string, params types.ShowExce
 	return source, err
 }
 
+// changedAfterRename reports whether a repository's references may have changed after its first rename since a push.
+func (r reader) changedAfterRename(ctx context.Context, name string, since place) (changed bool, _ error) {
+	params, renamed := types.ListEventsParams{After: since.position, Generation: since.generation, All: true}, false
+	err := r.try(ctx, func(ctx context.Context) error {
+		for {
+			page, err := r.api.ListEvents(ctx, name, params, r.authorize)
+			for _, e := range page.Events {
+				renamed = renamed || e.Op == types.Rename
+				changed = changed || renamed && len(e.Updates) > 0 || e.Op == types.Reset
+			}
+			if err != nil || changed || page.Next >= page.Position {
+				return err
+			}
+			params.After = page.Next
+		}
+	})
+	if client.Status(err) == http.StatusGone { // Its events since then are not kept.
+		return true, nil
+	}
+	return changed || !renamed, err // A follower's feed may have a copy in place of the rename.
+}
+
 // command sends one of Git's protocol version 2, and gives read the answer.
 func (r reader) command(ctx context.Context, source types.ExcerptSource, name string, args []byte, read func(*wire.Reader) error) error {
 	request := wire.Append(wire.Append(nil, "command=", name, "\n"), "object-format=", source.ObjectFormat, "\n")

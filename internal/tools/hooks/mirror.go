@@ -201,14 +201,18 @@ func someValues(refs []byte, head string) (ids []string) {
 }
 
 // lacking returns those of some ids that the mirror does not have, once each.
-func (m *mirror) lacking(ctx context.Context, ids []string) (missing []string, _ error) {
-	if ids = slices.Compact(slices.Sorted(slices.Values(ids))); len(ids) == 0 {
-		return nil, nil
-	}
-	if m.packCount() == 0 {
+func (m *mirror) lacking(ctx context.Context, ids []string) ([]string, error) {
+	if ids = slices.Compact(slices.Sorted(slices.Values(ids))); m.packCount() == 0 {
 		return ids, nil
 	}
-	found, err := m.git().Output(ctx, []byte(strings.Join(ids, "\n")+"\n"), "cat-file", "--buffer", "--batch-check=%(objectname)")
+	return missingFrom(ctx, m.git(), ids)
+}
+
+func missingFrom(ctx context.Context, repo stock.Git, ids []string) (missing []string, _ error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	found, err := repo.Output(ctx, []byte(strings.Join(ids, "\n")+"\n"), "cat-file", "--buffer", "--batch-check=%(objectname)")
 	for line := range strings.Lines(string(found)) {
 		if id, isMissing := strings.CutSuffix(line, " missing\n"); isMissing {
 			missing = append(missing, id)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -108,7 +109,8 @@ func (s *Server) start(d delivery, e event) *run {
 // notify runs the post-receive and post-update scripts. As in Git, one that fails by itself is not run again.
 func (s *Server) notify(p push, generation uint64, r *shownRun) error {
 	source, err := s.mirrors.own.describe(s.stopping, p.Repository, types.ShowExcerptSourceParams{Token: true})
-	if isGone(err) || err == nil && generation != 0 && generation < source.FirstGeneration {
+	// A purge frees the name, for a new repository or for an older one that is renamed to it.
+	if isGone(err) || err == nil && generation != 0 && (generation < source.FirstGeneration || generation > source.Generation) {
 		s.Log.Warn("a push gets no post-receive script, as its repository was purged", "repo", p.Repository, "pusher", p.Pusher)
 		return nil
 	}
@@ -148,11 +150,33 @@ func (s *Server) notify(p push, generation uint64, r *shownRun) error {
 		}
 		defer turn.Release(1)
 	}
+	if slices.ContainsFunc(homes, func(h Home) bool { return path.Dir(h.name) != path.Dir(source.Name) }) {
+		// The run has waited through a transfer. The old owner's scripts get it only if they would see nothing of the new
+		// owner's, so they get no token. The question comes after served, which fixes the references that they see.
+		repo, err := s.served(m, withoutToken(source), homes)
+		if err != nil {
+			return err
+		}
+		if changed, err := s.mirrors.own.changedAfterRename(s.stopping, source.Name, r.place); err != nil {
+			return fmt.Errorf("the hook server could not read the repository: %w", err)
+		} else if !changed {
+			return s.runAfter(scripts, repo, m, p, r)
+		}
+		homes = s.ofOwner(homes, source.Name, source.Names)
+		if scripts, err = s.find(homes, postReceive, postUpdate); err != nil {
+			return err
+		}
+	}
 	repo, err := s.served(m, source, homes)
 	if err != nil {
 		return err
 	}
 	return s.runAfter(scripts, repo, m, p, r)
+}
+
+func withoutToken(source types.ExcerptSource) types.ExcerptSource {
+	source.Token = ""
+	return source
 }
 
 // valuesOf returns the old and new values that are not absent.

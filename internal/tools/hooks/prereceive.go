@@ -7,9 +7,11 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 
 	"quorate/internal/api/types"
 	"quorate/internal/auth/webhook"
+	"quorate/internal/git/stock"
 	"quorate/internal/tools/client"
 )
 
@@ -91,6 +93,9 @@ func (s *Server) check(ctx context.Context, q question, reply http.Header, said 
 	if err != nil {
 		return err
 	}
+	if err := s.requireOldValues(ctx, repo, m, q); err != nil {
+		return err
+	}
 	source.Token = q.Token
 	if err := s.furnish(&repo, m.mirror, source, homes); err != nil {
 		return err
@@ -122,6 +127,27 @@ func (s *Server) prepare(ctx context.Context, top string, m *cached, from reader
 		return repo, fmt.Errorf("the push builds on %s, which has just been removed: try again", gone[0])
 	}
 	return repo, nil
+}
+
+// requireOldValues refuses a push that replaces a value which the server may not read, as that of a hidden reference.
+// Git would fail on NEW..OLD, and a script that looks for lost commits would find none.
+func (s *Server) requireOldValues(ctx context.Context, repo view, m *cached, q question) error {
+	var ids []string
+	for _, u := range q.Updates {
+		if strings.Trim(u.Old, "0") != "" {
+			ids = append(ids, u.Old)
+		}
+	}
+	ids, err := missingFrom(ctx, stock.Git{Dir: repo.dir, Limits: stock.Unknown.Limits()}, ids)
+	if err == nil && len(ids) > 0 { // Another push may have forced it away just now.
+		ids, err = s.mirrors.update(ctx, m, q.Token, ids)
+	}
+	if err != nil {
+		return fmt.Errorf("the hook server could not read the repository: %w", err)
+	} else if len(ids) > 0 {
+		return fmt.Errorf("the hook server may not read the old value %s: for a hidden reference, its token needs admin scope over *", ids[0])
+	}
+	return nil
 }
 
 func (s *Server) runBefore(ctx context.Context, scripts []script, repo view, q question, said *output) (err error) {
