@@ -14,6 +14,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A folder's log names a commit that only respelled an old mode](bugs/clients-respelled-mode-counts-as-change.md)
 - [A fork keeps a prune from freeing a full node](bugs/disks-fork-stops-prune-on-full-node.md)
 - [A move waits for ever for a source whose disk hangs](bugs/core-hung-source-stops-move.md)
+- [A post-receive script's token reads the next repository of the same name](bugs/hooks-token-outlasts-purge.md)
 - [A push is refused for room that cached clones take](bugs/known-cached-clones-fill-disks.md)
 - [A refill copies the history once for each fork if their parent's name is used again](bugs/core-refill-multiplies-orphaned-forks.md)
 - [A refill fails pushes at a load that two nodes had served](bugs/refill-refuses-what-two-nodes-serve.md)
@@ -302,6 +303,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A planned switch undid a change of the cluster's webhooks](bugs/regions-switch-undoes-rights-change.md)
 - [A planned switch went ahead to a follower whose groups were closed](bugs/backup7-planned-switch-to-closed-groups.md)
 - [A position fell across a planned switch](bugs/regions-k1-position-falls.md)
+- [A post-receive run that waited through a transfer sent the new owner's pushes to the old owner](bugs/hooks-waiting-run-shows-old-owner-new-pushes.md)
 - [A pre-receive webhook's second page skipped commits, so a secret got in](bugs/inspection-page-skips-secret.md)
 - [A prefix follower told Git LFS that other repositories did not exist](bugs/regions-cache-has-no-lfs.md)
 - [A primary served nothing from seven seconds after a repeated `regions remove`](bugs/last15-primary-hangs-after-repeated-remove.md)
@@ -334,6 +336,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A purge that never crossed made sound replicas look damaged](bugs/regions5-uncrossed-purge-fails-verify.md)
 - [A purge that was refused could have given up a push's objects](bugs/failed-purge-gives-up-objects.md)
 - [A purged repository returns in silence if an earlier release marked it](bugs/old-mark-revives-purged.md)
+- [A purged repository's push ran the scripts of an older one that took its name](bugs/hooks-purged-push-runs-in-another-repository.md)
 - [A push and a delete that had been settled applied again when a cut healed](bugs/core-settled-push-applies-after-cut.md)
 - [A push just before a forced restore left the repository blocked](bugs/forced-restore-beside-push-stays-blocked.md)
 - [A push of many references got no post-receive script](bugs/hooks-many-refs-skip-post-receive.md)
@@ -547,6 +550,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [After a prune, a landing that was sent again was refused for the quota that it had filled](bugs/resent-landing-over-quota-after-prune.md)
 - [After a pull from far behind was pushed, landings were refused as too old](bugs/pull-makes-landings-too-old.md)
 - [After a rebase, a post-receive script got wrong ranges](bugs/hooks-rebase-gives-post-receive-wrong-range.md)
+- [After a rename back to its first name, a repository's deploy left removed files in place](bugs/hooks-rename-back-loses-deploys-index.md)
 - [After a reopening, `repo restore --position` went back past a failback](bugs/position-crosses-jump-after-reopening.md)
 - [After a reopening, three sound nodes refused for 49 s after a power cut](bugs/restart-is-quadratic-after-disk-replacement.md)
 - [After a restart, the hook server refused every push](bugs/hooks-restart-refuses-all-pushes.md)
@@ -563,6 +567,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [After two switches of regions, a backup let the pushes expire that the first had lost](bugs/backup-second-switch-hides-first.md)
 - [All replicas stayed stale after one with a longer history was overruled](bugs/stale-for-good-after-overruling.md)
 - [Among merge bases of one date, `compare` chose another than Git](bugs/merge-base-among-equal-dates.md)
+- [An admin of a prefix hid a branch, and rewound it past the operator's script](bugs/hooks-customer-hides-branch-from-scripts.md)
 - [An advertisement named commits that had been forced off a second time](bugs/forge-k28-same-commits-forced-off-twice.md)
 - [An amended copy of a commit had its landing acknowledged and dropped](bugs/forge-amended-copy-swallows-landing.md)
 - [An API body that took over 30 s to arrive got 400](bugs/slow-api-body-gets-400.md)
@@ -1049,6 +1054,7 @@ No fix is possible for these. [Guarantees](../docs/guarantees.md#limits) states 
 - [What the fixes of level 10 cost](cost-of-level-10.md)
 - [What the fixes of level 11 cost](cost-of-level-11.md)
 - [What the fixes of level 12 cost](cost-of-level-12.md)
+- [What the fixes of level 14 cost](cost-of-level-14.md)
 - [What the fixes of level 9 cost a push](cost-of-level-9.md)
 - [What the store does for a small push, around its check](lean-store.md)
 - [When a follower's checkpoint counts](follower-epochs.md)
