@@ -15,6 +15,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A fork keeps a prune from freeing a full node](bugs/disks-fork-stops-prune-on-full-node.md)
 - [A move waits for ever for a source whose disk hangs](bugs/core-hung-source-stops-move.md)
 - [A post-receive script's token reads the next repository of the same name](bugs/hooks-token-outlasts-purge.md)
+- [A purge whose token is revoked meanwhile is told that its outcome is unknown](bugs/revoked-purge-is-told-unknown.md)
 - [A push is refused for room that cached clones take](bugs/known-cached-clones-fill-disks.md)
 - [A refill copies the history once for each fork if their parent's name is used again](bugs/core-refill-multiplies-orphaned-forks.md)
 - [A refill fails pushes at a load that two nodes had served](bugs/refill-refuses-what-two-nodes-serve.md)
@@ -24,7 +25,9 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A repository that is renamed between two pages of a listing can be in neither, or in both](bugs/listing-pages-miss-renamed.md)
 - [A slow learner holds a busy repository's pushes](bugs/hot-drain-holds-pushes.md)
 - [A tenant's cpu_seconds has a little of the operator's work, and lacks some of its own](bugs/processor-time-is-inexact.md)
+- [A write on which every replica abstains holds up its repository](bugs/unjudgeable-push-holds-its-repository.md)
 - [A writer who knows a hidden LFS file's id can download it](bugs/lfs-writer-publishes-hidden-file.md)
+- [After a reopening, a survivor can publish an entry that is then discarded](bugs/publish-races-a-reopening.md)
 - [After the loss of a state folder, a sound majority waits for a dead member](bugs/lost-state-folder-forgets-an-absence.md)
 - [An `erase` on a copy of whole disks can delete the original's LFS files](bugs/lfs-copy-of-disks-erases-real-files.md)
 - [An overload can refuse the wrong requests](bugs/floods-refuse-quiet-requests.md)
