@@ -9,4 +9,4 @@ The survivor answers the new coordinator's `Settle` with the entry still recorde
 
 In that trace no client sees the entry after the reopening, as reads and pushes wait for the reset. Whether a webhook or the feed could has not been looked at. It has not been shown on real processes.
 
-A fix would have `Settle` wait for the writes that the replica has begun. None has been tried. `TestSeedsThatStillFail` shows it, and is expected to fail.
+A fix would have `Settle` wait for the writes that the replica has begun. None has been tried. `TestRunsThatStillFail` shows it, and is expected to fail.

@@ -6,4 +6,4 @@ The simulator found it, in three of a million seeds. The purge is told that it "
 
 A replica may indeed have begun to destroy the repository by then, so the answer may be right, and the simulator's check too strict. That has not been decided.
 
-`TestSeedsThatStillFail` shows it, and is expected to fail.
+`TestRunsThatStillFail` shows it, and is expected to fail.

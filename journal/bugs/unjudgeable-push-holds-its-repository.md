@@ -6,4 +6,4 @@ The simulator found it, in about eight of a million seeds, once its load had lat
 
 In two, the replicas keep asking each other for entries of a stage that none has, so the write is probably a replacement that has outlived its stage. In seed 1000353252 they have trimmed their history, and [rule 26](../late-writes.md) has a replica abstain if it lacks the entries since a push's position. If that is the cause there, the rule brought it.
 
-A fix would end the vote as soon as a majority has abstained for a reason that cannot pass. None has been tried. `TestSeedsThatStillFail` shows it, and is expected to fail.
+A fix would end the vote as soon as a majority has abstained for a reason that cannot pass. None has been tried. `TestRunsThatStillFail` shows it, and is expected to fail.

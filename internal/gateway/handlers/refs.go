@@ -71,7 +71,9 @@ func (s *Server) updateRefs(c *call) error {
 	if err != nil {
 		return err
 	}
-	c.sender().ChoseOldValues = true
+	if from := c.sender(); from != nil {
+		from.ChoseOldValues = true
+	}
 	var written types.Written
 	if request.From == "" {
 		written, err = s.write(c, push)

@@ -8,7 +8,8 @@ import (
 )
 
 // A change to the load or to the faults changes what each seed plays. These must then be found again, or written as scenarios.
-func TestSeedsThatStillFail(t *testing.T) {
+// The name must not have "Seeds" in it, or the mutants would run it.
+func TestRunsThatStillFail(t *testing.T) {
 	for _, c := range []struct {
 		seed          uint64
 		issue, reason string
