@@ -23,6 +23,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [A repair waits for a source that is known to be down, and pushes fail meanwhile](bugs/record-repair-waits-for-silent-peer.md)
 - [A repository that is purged and made anew takes an erased secret again](bugs/late-purge-forgets-erased.md)
 - [A repository that is renamed between two pages of a listing can be in neither, or in both](bugs/listing-pages-miss-renamed.md)
+- [A restarted node can wait for a member that was known to be dead](bugs/restart-waits-for-known-dead-member.md)
 - [A slow learner holds a busy repository's pushes](bugs/hot-drain-holds-pushes.md)
 - [A tenant's cpu_seconds has a little of the operator's work, and lacks some of its own](bugs/processor-time-is-inexact.md)
 - [A write on which every replica abstains holds up its repository](bugs/unjudgeable-push-holds-its-repository.md)

@@ -2,7 +2,7 @@
 
 State: open.
 
-The simulator found it, in seed 310073, as "two entries committed at position 1". It is the only such seed among the first million that were run after its load gained late messages.
+The simulator found it, in seed 310073, as "two entries committed at position 1". It is the only such seed among two million, of which half had trusted disks.
 
 An operator reopens a group from one survivor, which has recorded an acknowledged entry and not yet published it. The operator's choice discards that entry. But a `Publish` from before the reopening is waiting for the survivor's disk.
 The survivor answers the new coordinator's `Settle` with the entry still recorded, publishes it, and then answers `SetAside` with success. It crashes, which loses the publishing, and the reset is committed at the same position.

@@ -17,6 +17,7 @@ func TestRunsThatStillFail(t *testing.T) {
 		{310073, "publish-races-a-reopening", "two entries committed at position 1"},
 		{375936, "unjudgeable-push-holds-its-repository", "no majority of the repository's replicas agreed in time"},
 		{1000353252, "unjudgeable-push-holds-its-repository", "the push waited too long for its turn"},
+		{1000935537, "restart-waits-for-known-dead-member", "does not count in group 0"},
 		{361612, "revoked-purge-is-told-unknown", "the purge may have begun"},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
