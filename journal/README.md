@@ -43,6 +43,7 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 - [The packs of refused pushes fill the disks](bugs/limits-refused-packs-fill-disks.md)
 - [The status page miscounts pushes and fetches](bugs/status-page-miscounts-traffic.md)
 - [The throttle delays pushes, and takes just as many](bugs/hot-throttle-only-delays.md)
+- [With every queue full, a node can still pass the least budget](bugs/node-can-pass-least-budget.md)
 - [`erase` does not delete the LFS file of a pointer with `ext-` lines](bugs/lfs-erase-leaves-file-of-extended-pointer.md)
 - [`verify` of a fork believes the reachability index of a shared pack](bugs/known-fork-verify-believes-index.md)
 
