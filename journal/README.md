@@ -8,6 +8,8 @@ Each file says who found the bug, how it showed, what caused it, how it was fixe
 
 ### Open
 
+- [Gaps that the fixes of level 14 leave](bugs/gaps-left-by-the-fixes-of-level-14.md)
+- [Some late writes can still apply](bugs/late-writes-that-still-apply.md)
 - [A busy repository's replica catches up so slowly that a second fault fails pushes](bugs/hot-second-fault-fails-pushes.md)
 - [A cached clone that is damaged is served again and again](bugs/disks-damaged-cached-clone-is-served.md)
 - [A drain never ends if its target cannot catch up with a busy repository](bugs/hot-drain-never-ends.md)
