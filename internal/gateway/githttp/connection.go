@@ -1,7 +1,6 @@
 package githttp
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"net"
@@ -28,8 +27,8 @@ type Connections struct {
 	// proxied is for clients whose requests need not share a connection.
 	proxied        expected
 	proxiedFetches openFetches
-	// idled is for those whose connections were closed while Git was still at work.
-	idled expected
+	// parted is for those whose connections the gateway has closed, which says nothing of whether they will push.
+	parted expected
 }
 
 type connection struct {
@@ -61,23 +60,29 @@ func (cs *Connections) Attach(server *http.Server) {
 		cs.open.Store(socket, c)
 		return context.WithValue(connlimit.Context(ctx, socket), connectionKey{}, c)
 	}
-	cs.idled.gap = server.ReadTimeout
 	server.ConnState = func(socket net.Conn, state http.ConnState) {
 		c, found := cs.open.Load(socket)
 		if !found || state != http.StateClosed && state != http.StateHijacked {
 			return
 		}
 		if last := c.(*connection).midway.Load(); last != nil && last.repo != "" && time.Since(last.at) >= server.IdleTimeout {
-			cs.idled.add(last.pusher, 0)
+			cs.parted.add(last.pusher, advertised{count: 1, until: time.Now().Add(server.ReadTimeout)})
 		}
 		cs.open.Delete(socket)
 	}
 }
 
+// EndAfter closes r's connection once r has been answered.
+// A client that shares one connection among its commands may have had an advertisement on it, and then pushes on another.
+func (cs *Connections) EndAfter(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Connection", "close")
+	connectionOf(r).pushes.moveTo(&cs.parted)
+}
+
 // ExpectMore reports whether some client may be between a push's GET and its POST, or is known to be between two requests of a fetch.
 func (cs *Connections) ExpectMore() bool {
 	return cs.proxied.any() || cs.anyOpen(func(c *connection) bool { return c.midway.Load() != nil || c.pushes.any() }) ||
-		cs.idled.any() // Last, as a push comes here from its connection.
+		cs.parted.any() // Last, as a push comes here from its connection.
 }
 
 func (cs *Connections) anyOpen(is func(*connection) bool) bool {
@@ -139,13 +144,11 @@ func (h *Handler) takePush(r *http.Request, p pusher) time.Duration {
 	if took := h.pushesOf(r).take(p); took > 0 {
 		return took
 	}
-	return connectionOf(r).all.idled.take(p)
+	return connectionOf(r).all.parted.take(p)
 }
 
 // expected is advertisements that no push has followed yet.
 type expected struct {
-	// gap, unless it is zero, replaces RequestGap.
-	gap     time.Duration
 	mu      sync.Mutex
 	pushers map[pusher]advertised
 	swept   time.Time
@@ -156,11 +159,12 @@ type pusher struct{ repo, subject string }
 // advertised counts a pusher's advertisements, and describes the last.
 type advertised struct {
 	count int
-	at    time.Time
+	// until is when its push is no longer awaited.
+	until time.Time
 	took  time.Duration
 }
 
-func (e *expected) add(p pusher, took time.Duration) {
+func (e *expected) add(p pusher, a advertised) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	now := time.Now()
@@ -170,7 +174,21 @@ func (e *expected) add(p pusher, took time.Duration) {
 	if now.Sub(e.swept) > RequestGap {
 		e.sweep(now)
 	}
-	e.pushers[p] = advertised{e.pushers[p].count + 1, now, took}
+	before := e.pushers[p]
+	if a.count += before.count; before.until.After(a.until) {
+		a.until = before.until
+	}
+	e.pushers[p] = a
+}
+
+// moveTo adds before it removes, so that whoever looks at e and then at other finds each push.
+func (e *expected) moveTo(other *expected) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for p, a := range e.pushers {
+		other.add(p, a)
+	}
+	clear(e.pushers)
 }
 
 // take returns how long p's last advertisement took, or 0 if there was none.
@@ -196,5 +214,5 @@ func (e *expected) any() bool {
 
 func (e *expected) sweep(now time.Time) {
 	e.swept = now
-	maps.DeleteFunc(e.pushers, func(_ pusher, a advertised) bool { return now.Sub(a.at) > cmp.Or(e.gap, RequestGap) })
+	maps.DeleteFunc(e.pushers, func(_ pusher, a advertised) bool { return now.After(a.until) })
 }

@@ -82,7 +82,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		if took := record.Finish(); route == &openPush && c.begun {
 			last = &step{pusher{repo, record.Subject}, time.Now()}
-			h.pushesOf(r).add(last.pusher, took)
+			h.pushesOf(r).add(last.pusher, advertised{count: 1, until: time.Now().Add(RequestGap), took: took})
 		}
 		h.noteStep(r, last)
 		*c = httpConn{}

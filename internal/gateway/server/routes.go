@@ -112,7 +112,7 @@ func (rs *routes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// RFC 9112 wants the connection closed after a chunked request that also gives a length, or a proxy could be made
 	// to pass on a hidden request. net/http drops that length unseen, so this goes for all. Git's are its commands' last.
 	if len(r.TransferEncoding) > 0 || rs.stopping.Load() && rs.endsConversation(r) {
-		w.Header().Set("Connection", "close")
+		rs.connections.EndAfter(w, r)
 	}
 	switch h := rs.await(r); {
 	case r.URL.Path == "/healthz":

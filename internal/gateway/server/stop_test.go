@@ -46,6 +46,11 @@ func TestAStoppingGatewayWaitsForThePostOfAPush(t *testing.T) {
 			status, text := r.do(http.MethodGet, openingPath, nil)
 			require.Equal(t, http.StatusServiceUnavailable, status)
 			require.Contains(t, text, "this gateway is stopping")
+			select {
+			case <-stopped:
+				require.Fail(t, "it forgot the push when it closed the connection that the refused request had shared")
+			case <-time.After(time.Second):
+			}
 			require.Contains(t, r.push(smallPack, create(trunk)), "ok ")
 			r.requireStops(stopped)
 		})
