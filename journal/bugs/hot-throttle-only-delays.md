@@ -1,17 +1,19 @@
-# The throttle delays pushes, and takes just as many
+# The throttle delayed pushes, and took just as many
 
-State: open.
+State: fixed.
 
 An outside tester found it, with `hot-throttle-only-delays.sh`.
 
-**How it shows.** A repository takes 500 pushes a second from clients that do not wait for each other. A replica that
-cannot catch up asks for a quarter as many. Most pushes then wait a second, but 451 to 463 a second are still taken, so
-the replica gains nothing.
+**How it showed.** A repository took 500 pushes a second from clients that do not wait for each other. A replica that
+could not catch up asked for a quarter as many. Most pushes then waited a second, but 451 to 463 a second were still
+taken, so the replica gained nothing.
 
-**Likely cause.** `throttle.delay` caps each wait at a quarter of the push's timeout, and then lets it through. Once all
-waits are at the cap, pushes leave as fast as they came.
+**Cause.** `throttle.delay` capped each wait at a quarter of the push's timeout, and then let it through. Once all waits
+were at the cap, pushes left as fast as they came. A delay lowers the rate only of clients that wait for their last
+answer. To lower that of the others, the coordinator would have to refuse pushes that two sound replicas can take.
 
-**Fix.** No fix has been tried.
+**Fix.** The throttle is deleted. A replica of 0.8.0 may still ask for it during an upgrade, and is ignored.
 
-**Test.** `TestAThrottleLowersTheRateOfClientsThatDoNotWait` (`internal/consensus/coordinator`) counts 500 of 500. It is
-expected to fail.
+**Cost.** Clients that do wait for each other no longer give a lagging replica 20 s at a quarter of the rate.
+
+**Test.** `TestAReplicaThatLagsDelaysNoPush` (`internal/consensus/coordinator`).

@@ -108,8 +108,6 @@ func (c *Coordinator) ReceiveVia(via string, from protocol.Peer, m *pb.Message) 
 		c.submit(req)
 	case *pb.Message_Resolve:
 		c.resolve(req)
-	case *pb.Message_Lagging:
-		c.lagging(req)
 	case *pb.Message_Advance:
 		c.advance(req)
 	case *pb.Message_Restarted:

@@ -51,7 +51,7 @@ func (p *push) credentials() []*pb.Credential { return p.asker.GetSubmit().Crede
 type stage int
 
 const (
-	// queued: it is in its queues or held by the throttle, and in no ballot.
+	// queued: it is in its queues, and in no ballot.
 	queued stage = iota
 	// voting: it is in one ballot, and keeps its turn until it is answered.
 	voting
@@ -151,4 +151,13 @@ func (r *repo) result(outcome *pb.Outcome, holders ...*pb.Watermark) protocol.Bo
 	result := protocol.ResultAt(r.state, r.state.Position, outcome)
 	result.Holders = holders
 	return &pb.Message_Result{Result: result}
+}
+
+// enqueue has a pending push join its queues.
+func (r *repo) enqueue(p *push) {
+	r.turns.join(p)
+	if p.blocked > 0 {
+		r.refuseOverdueLater()
+	}
+	r.proceed()
 }

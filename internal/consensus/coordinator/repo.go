@@ -31,9 +31,8 @@ type repo struct {
 	// Nothing that an earlier epoch left behind can commit there or later.
 	fence uint64
 
-	turns    turns
-	throttle throttle
-	usage    *usage
+	turns turns
+	usage *usage
 	// chainLength is how many landings the next chain may have.
 	chainLength int
 	// pending holds the unanswered pushes by id.

@@ -16,6 +16,9 @@ import (
 // progressLasts lets requests that come together share one sign of progress.
 const progressLasts = time.Second
 
+// liveLag is how many entries a replica on the live stream may be behind.
+const liveLag = 2
+
 // longRunLasts covers the longest gap between the coordinator's requests.
 const longRunLasts = 3 * time.Second
 

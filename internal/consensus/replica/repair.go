@@ -49,7 +49,6 @@ type repairState struct {
 	inBatch, passedOver bool
 
 	nextPage *nextPage
-	chase    *chase
 	// attempts counts the fruitless ones in a row, and unhelpful is the source of the last.
 	attempts  int
 	unhelpful string
@@ -244,7 +243,6 @@ func (p *repo) takePage(source string, after uint64, pulled *pb.Pulled) {
 	p.repair.attempts, p.repair.setbacks = 0, setbacks{}
 	p.repair.needSnapshot = tooFarBehind(pulled)
 	p.learn(pulled.Published.Position, pulled.Published.Id, source)
-	p.beginChase()
 	for _, packed := range pulled.Entries {
 		p.heard(&pb.Publish{Position: packed.Entry.Position, Id: packed.Entry.Id})
 		if o := p.accept(packed); o != nil {
@@ -315,7 +313,6 @@ func (p *repo) askSource(source string, pull *pb.Pull, done func(*pb.Message)) {
 var errUnsound = errors.New("the snapshot does not match its digest, or is behind")
 
 func (p *repo) snapshot(source string, sources int) {
-	p.repair.chase = nil
 	p.repair.snapshots++
 	mine := p.yielding(source)
 	yields := mine != p.row

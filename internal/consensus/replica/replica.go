@@ -13,7 +13,6 @@
 //	repair.go   catching up, and snapshots              (rules 13, 14)
 //	refill.go   copying many empty replicas at once     (rule 13)
 //	secure.go   holding a moving group durably          (rule 15)
-//	chase.go    catching up with a storm                (rule 13)
 //	source.go   serving a peer that catches up          (rule 13)
 //	diverged.go  being outvoted or found damaged         (rules 7, 13)
 //	destroy.go  deleting and purging while diverged     (rule 13)

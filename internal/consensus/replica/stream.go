@@ -43,7 +43,6 @@ func (p *repo) offer(req request, packed *pb.EntryWithPacks) {
 	e := packed.Entry
 	p.learn(e.Position-1, e.Parent, req.from.Node)
 	p.want()
-	p.followChase(req.from.Node, e.Position)
 	p.reportCatchingUp(req, e.Position-1)
 	if e.Position <= p.published() {
 		p.acknowledge(req, bytes.Equal(e.Id, p.row.State.Id))

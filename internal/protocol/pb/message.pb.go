@@ -4227,7 +4227,7 @@ func (x *Pulled) GetPublished() *Publish {
 	return nil
 }
 
-// Lagging tells the coordinator that a replica cannot catch up unless the repository slows down. It has no answer.
+// Lagging is how a replica of release 0.8.0 asks for fewer pushes. It has no answer, and coordinators ignore it.
 type Lagging struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields

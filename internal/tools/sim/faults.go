@@ -61,7 +61,8 @@ func allFaults() []fault {
 		{"old disk without control", blow.rollBackUnwatched}, {"old disk without witnesses", blow.rollBackUnwitnessed},
 		{"long silence", blow.longSilence}, {"late volume", blow.mountLate}, {"machine put back", blow.putBackMachine},
 		{"machine down", blow.dieWithControl}, {"long death", blow.dieForLong}, {"long death", blow.dieForLong}, {"site loses power", blow.cutSitesPower},
-		{"power cut", blow.powerCut}, {"storm", blow.storm}, {"storm", blow.storm}, {"split", blow.split}, {"lie", blow.lie}, {"throttle", blow.throttle},
+		{"power cut", blow.powerCut}, {"storm", blow.storm}, {"storm", blow.storm}, {"split", blow.split}, {"lie", blow.lie},
+		{"old release's plea", blow.pleadAsOldRelease},
 		{"false alarm", blow.falseAlarm}, {"clock jump", blow.jump}, {"prune", blow.prune}, {"trim", blow.trim}, {"expired packs", blow.expirePacks},
 		{"late messages", blow.straggle}, {"late messages", blow.straggle},
 	}...)

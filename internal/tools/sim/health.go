@@ -285,8 +285,8 @@ func (b blow) slowDisk() {
 	b.during(b.while(), func() { b.during(2*extra, nil, &b.troubles); d.fsync -= extra }, &b.troubles)
 }
 
-// throttle has a replica ask for a slower storm, which no simulated load is heavy enough to bring about.
-func (b blow) throttle() {
+// pleadAsOldRelease has a replica ask for fewer pushes, as one of release 0.8.0 does during a rolling upgrade.
+func (b blow) pleadAsOldRelease() {
 	r, p := pick(b.world, b.repos...), b.onNode().process
 	for _, node := range b.nodes {
 		if !p.dead {
