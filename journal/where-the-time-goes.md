@@ -212,3 +212,9 @@ These were other hosts, and the calm was 178 where it had been 125, so the ratio
 - **The drain began by mistake at the first second,** as its machine had no record of the load's start. So five faults fell within it, and the run's calm is from its end.
   Its first 25 s were at 2.3 times calm on repositories that it did not touch. The zone's run began as slowly, with no fault, so we cannot say how much of that is the drain's.
 - **The first of the zone's two runs lost its first generator,** whose host stole half of it from the second of the cut. We do not know why those came together. The other generators saw 459 and 572 in the cut and the kill, which is worse than in the second run.
+
+## After the work on recovery
+
+The question is whether a zone's death, two zone faults 16 s apart, an emptied machine and a drain now stay within their targets at full size, with the busiest repository in the load.
+One machine cannot say: a zone's fault there is a fault of the only processors, and a refill has three nodes' groups where a fleet has a few dozen on each node.
+The fleet has the same shape as the last, so that the figures can be compared. It runs 0.8.0 first and is then upgraded, so that both builds meet the same hosts.
