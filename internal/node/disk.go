@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -158,7 +157,7 @@ func (n *node) examine(ctx context.Context) (err error) {
 // witnesses returns the peers that may have heard the disk's last watermark, and may yet answer.
 func (n *node) witnesses() []string {
 	view := n.control.View()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.control.Map().Shared(n.cfg.Name))), func(peer string) bool {
+	return slices.DeleteFunc(protocol.SharingOf(n.control.Map(), n.cfg.Name).Peers(), func(peer string) bool {
 		return view.Node(peer).GetState() == clustermap.State_REMOVED || view.Node(peer).GetLost()
 	})
 }

@@ -45,7 +45,7 @@ func (m *Map) Double(doublings uint32, configs []*pb.Config) {
 	}
 	m.table.Store(next)
 	for node, index := range m.indexes {
-		m.fill(index, node)
+		m.fill(node, index.changes()+1) // Whoever follows the changes looks at every group again.
 	}
 }
 

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,20 +37,14 @@ type known struct {
 	nodes  []string
 }
 
+func (k *known) has(node string) bool { return k != nil && slices.Contains(k.nodes, node) }
+
 func knownOf(c *pb.Config) *known {
 	nodes := NodesOf(c)
 	for i, node := range nodes {
 		nodes[i] = unique.Make(node).Value() // One copy of each name stays in the processor's cache.
 	}
 	return &known{c, slices.Clip(nodes)}
-}
-
-// nodeIndex lets a node find its own groups without a walk over those of the whole fleet.
-type nodeIndex struct {
-	groups map[uint32]struct{}
-	// sorted lists the same groups, or is nil since the node joined or left one.
-	sorted  []uint32
-	changes uint64
 }
 
 // NewMap returns a map that knows no configuration yet.
@@ -101,75 +94,12 @@ func (m *Map) Learn(c *pb.Config) bool {
 	k := knownOf(c)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	old, oldNodes := m.ConfigAndNodes(c.Group)
-	if old.GetVersion() >= c.Version {
+	if m.Config(c.Group).GetVersion() >= c.Version {
 		return false
 	}
-	m.table.Load().configs[c.Group].Store(k)
+	old := m.table.Load().configs[c.Group].Swap(k)
 	for node, index := range m.indexes {
-		index.update(c.Group, slices.Contains(oldNodes, node), slices.Contains(k.nodes, node))
+		index.update(node, old, k)
 	}
 	return true
-}
-
-func (x *nodeIndex) update(group uint32, wasIn, isIn bool) {
-	if isIn {
-		x.groups[group] = struct{}{}
-	} else {
-		delete(x.groups, group)
-	}
-	if wasIn != isIn {
-		x.sorted = nil
-	}
-	if wasIn || isIn {
-		x.changes++
-	}
-}
-
-// index needs mu.
-func (m *Map) index(node string) *nodeIndex {
-	if m.indexes[node] == nil {
-		m.indexes[node] = &nodeIndex{groups: map[uint32]struct{}{}}
-		m.fill(m.indexes[node], node)
-	}
-	return m.indexes[node]
-}
-
-func (m *Map) fill(index *nodeIndex, node string) {
-	for group := range m.Groups() {
-		if _, nodes := m.ConfigAndNodes(group); slices.Contains(nodes, node) {
-			index.update(group, false, true)
-		}
-	}
-}
-
-// GroupsOf returns, in order, the groups in which some disk of a node is an old or a new member. The caller must not change the result.
-func (m *Map) GroupsOf(node string) []uint32 {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	index := m.index(node)
-	if index.sorted == nil {
-		index.sorted = slices.Sorted(maps.Keys(index.groups))
-	}
-	return index.sorted
-}
-
-// ChangesOf rises whenever the map learns a configuration of a group that a node is in, or was in until then.
-func (m *Map) ChangesOf(node string) uint64 {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.index(node).changes
-}
-
-// Shared returns, for each of node's peers, the groups that both are in, in order.
-func (m *Map) Shared(node string) map[string][]uint32 {
-	shared := map[string][]uint32{}
-	for _, group := range m.GroupsOf(node) {
-		_, nodes := m.ConfigAndNodes(group)
-		for _, peer := range nodes {
-			shared[peer] = append(shared[peer], group)
-		}
-	}
-	delete(shared, node)
-	return shared
 }

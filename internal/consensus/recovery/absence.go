@@ -51,21 +51,33 @@ type absences struct {
 	excluded atomic.Pointer[exclusions]
 }
 
-// outage is a member's being down. A walk over thousands of shared groups holds up pushes, so none is repeated in vain.
+// outage is a member's being down. A walk over thousands of shared groups holds up pushes, so the node looks at a group
+// again only when something has happened that may have made a note of it due.
 type outage struct {
 	// turnAt is when it began, or later if it must wait for others to be declared.
 	turnAt time.Time
-	// The walk goes round the shared groups, a page at a time from next. It ends once it has passed left more without finding a note due.
-	next, left int
-	// due has the members that lacked a note in the last page, which was walked in those circumstances.
-	due      []protocol.Peer
-	walkedIn circumstances
+	// line has the groups that may lack a note, each once, and inLine the same. They are looked at a page at a time.
+	line   []uint32
+	inLine map[uint32]bool
+	// incomplete has those that left the line because this node lacked something in them.
+	incomplete map[uint32]bool
+	// due has the members that lacked a note in the last page.
+	due []protocol.Peer
+	// The line has taken in all that had happened until those circumstances.
+	linedIn circumstances
 }
 
 // circumstances changes whenever other notes may have become due.
 type circumstances struct {
-	mapChanges, keeperChanges, voids uint64
-	down, incomplete                 int
+	// A change of keepers concerns every group, and one of the others only some.
+	keepers    keeperState
+	mapChanges uint64
+	incomplete int
+}
+
+type keeperState struct {
+	changes, voids uint64
+	down           int
 }
 
 // absence is one member's, for as long as another may keep a note of it.
@@ -193,7 +205,8 @@ func (r *Recovery) reviewAbsences() (unfinished bool) {
 			r.peer(member).seen = true
 		} else if r.down[member] == nil {
 			turnAt := now.Add(min(max(r.nextTurnAt.Sub(now), 0), time.Duration(len(r.down))*declareGap))
-			r.down[member], r.nextTurnAt = &outage{turnAt: turnAt}, turnAt.Add(declareGap)
+			r.down[member] = &outage{turnAt: turnAt, inLine: map[uint32]bool{}, incomplete: map[uint32]bool{}}
+			r.nextTurnAt = turnAt.Add(declareGap)
 			r.keeperChanges++
 		}
 	}
@@ -242,24 +255,20 @@ func (r *Recovery) declare(absent protocol.Peer, o *outage) (unfinished bool) {
 	if a := r.absent[absent]; a != nil {
 		voids = max(voids, a.voided)
 	}
-	now := circumstances{r.Map.ChangesOf(r.Self), r.keeperChanges, voids, len(r.down), len(r.waiting)}
-	for _, theirs := range r.lacking {
-		now.incomplete += len(theirs.groups)
-	}
 	isFree := func(member protocol.Peer) bool {
 		return r.keeper(absent, member) == nil || !r.keeper(absent, member).busy
 	}
-	groups := r.sharedWith()[absent]
-	if now != o.walkedIn {
-		o.left = len(groups)
-	} else if o.left <= 0 || len(o.due) > 0 && !slices.ContainsFunc(o.due, isFree) {
-		return o.left > 0
+	if !r.lineUp(absent, o, voids) && (len(o.line) == 0 || len(o.due) > 0 && !slices.ContainsFunc(o.due, isFree)) {
+		return len(o.line) > 0
 	}
-	page := o.nextPage(groups)
+	page := o.nextPage()
+	for _, group := range page {
+		if r.IsIncomplete(group) {
+			o.incomplete[group] = true
+		}
+	}
 	due := r.notesDue(absent, page, voids)
-	if len(due) > 0 {
-		o.left = len(groups)
-	} else if o.left -= len(page); o.left > 0 {
+	if len(due) == 0 && len(o.line) > 0 {
 		r.Review()
 	}
 	for _, member := range inOrder(due) {
@@ -271,23 +280,55 @@ func (r *Recovery) declare(absent protocol.Peer, o *outage) (unfinished bool) {
 			r.updateExcluded()
 		}
 		r.askToKeep(member, k, &pb.Note{By: memberOf(r.self), Absent: memberOf(absent), Voids: k.voids, Groups: due[member]})
+		for _, g := range due[member] { // It leaves the line when it is next found to be stored.
+			o.add(g.Group)
+		}
 	}
-	now.keeperChanges = r.keeperChanges
-	o.due, o.walkedIn = inOrder(due), now
-	if a := r.absent[absent]; a != nil && o.left <= 0 && !a.logged && slices.ContainsFunc(inOrder(a.keepers), r.isUp) {
+	o.due = inOrder(due)
+	if a := r.absent[absent]; a != nil && len(o.line) == 0 && !a.logged && slices.ContainsFunc(inOrder(a.keepers), r.isUp) {
 		a.logged = true
 		r.Log.Info("reported a peer absent", "peer", absent.Node, "disk", absent.Disk)
 	}
-	return o.left > 0
+	return len(o.line) > 0
 }
 
-func (o *outage) nextPage(groups []uint32) []uint32 {
-	first := o.next
-	if first >= len(groups) {
-		first = 0
+// lineUp puts in line the groups of which a note may have become due, and reports whether the circumstances have changed.
+func (r *Recovery) lineUp(absent protocol.Peer, o *outage, voids uint64) (changed bool) {
+	now := circumstances{keepers: keeperState{r.keeperChanges, voids, len(r.down)}, incomplete: len(r.waiting)}
+	for _, theirs := range r.lacking {
+		now.incomplete += len(theirs.groups)
 	}
-	o.next = min(first+declaredGroups, len(groups))
-	return groups[first:o.next]
+	if now.keepers != o.linedIn.keepers {
+		now.mapChanges = r.Map.ChangesOf(r.Self)
+		o.add(r.sharedWith()[absent]...)
+	} else {
+		var groups []uint32
+		groups, now.mapChanges = r.Map.ChangedSince(r.Self, o.linedIn.mapChanges)
+		o.add(slices.DeleteFunc(groups, func(group uint32) bool { return !votesIn(r.Map.Config(group), absent) })...)
+	}
+	if now.incomplete != o.linedIn.incomplete {
+		o.add(slices.Sorted(maps.Keys(o.incomplete))...)
+		clear(o.incomplete)
+	}
+	changed, o.linedIn = now != o.linedIn, now
+	return changed
+}
+
+func (o *outage) add(groups ...uint32) {
+	for _, group := range groups {
+		if !o.inLine[group] {
+			o.inLine[group], o.line = true, append(o.line, group)
+		}
+	}
+}
+
+func (o *outage) nextPage() []uint32 {
+	page := o.line[:min(len(o.line), declaredGroups)]
+	o.line = o.line[len(page):]
+	for _, group := range page {
+		delete(o.inLine, group)
+	}
+	return page
 }
 
 // notesDue returns the groups for which each member has yet to store a note.

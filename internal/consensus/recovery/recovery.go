@@ -125,16 +125,14 @@ type Recovery struct {
 	startedAt time.Time
 	// counts says, for each group, whether its wait has ended.
 	counts []bool
-	// waiting holds those of the others that the node is in. It may have joined more if mayHaveJoined is set.
-	waiting       map[uint32]bool
-	mayHaveJoined bool
-	peers         map[protocol.Peer]*peer
+	// waiting holds those of the others that the node is in, as of wokenAt changes of the map.
+	waiting map[uint32]bool
+	wokenAt uint64
+	peers   map[protocol.Peer]*peer
 	// lacking holds, for each peer, what it had and this node may have lost.
 	lacking map[protocol.Peer]*holdings
-	// shared has the groups in which each peer votes too, after so many changes of the node's groups. Members lists those peers in order.
-	shared   map[protocol.Peer][]uint32
-	members  []protocol.Peer
-	sharedAt uint64
+	// shared has the groups in which each peer votes too.
+	shared *protocol.Sharing[protocol.Peer]
 	// reviewing is set while a review is due, and reviewingNow while one is due at once.
 	reviewing, reviewingNow bool
 	// recovered is set once the end of the recovery has been logged.
@@ -150,10 +148,11 @@ type Recovery struct {
 func New(o Options) *Recovery {
 	r := &Recovery{
 		Options: o, calls: call.NewTable(o.Env), self: protocol.Peer{Node: o.Self, Disk: o.Disk.Watermark().Disk}, startedAt: o.Env.Now(),
-		counts: slices.Repeat([]bool{o.NewDisk}, int(o.Map.Groups())), waiting: map[uint32]bool{}, mayHaveJoined: true,
+		counts: slices.Repeat([]bool{o.NewDisk}, int(o.Map.Groups())), waiting: map[uint32]bool{},
 		peers: map[protocol.Peer]*peer{}, lacking: map[protocol.Peer]*holdings{},
 		fences: map[string]*fence{o.Self: {told: true, toldOfOwn: true}}, silent: map[string]bool{},
 	}
+	r.shared = protocol.NewSharing(o.Map, o.Self, r.fellowVoters, comparePeers)
 	r.down, r.absent = map[protocol.Peer]*outage{}, map[protocol.Peer]*absence{}
 	r.notes, r.taking, r.declared = map[pair]*note{}, map[pair]*pb.Declare{}, map[pair]*pb.Serial{}
 	r.serial = &pb.Serial{Run: o.Env.Random()}
@@ -197,12 +196,9 @@ func (r *Recovery) Changed(node string, up bool) {
 	r.Review()
 }
 
-// MapChanged tells the recovery that configurations have changed. A review walks the node's groups, and refilling a disk
-// changes thousands of them, a few at a time. So the changes share one review, or they would keep the replica from all other work.
-func (r *Recovery) MapChanged() {
-	r.mayHaveJoined = true
-	r.reviewAfter(reviewGap, &r.reviewing)
-}
+// MapChanged tells the recovery that configurations have changed. Refilling a disk changes thousands of them, a few at a time.
+// The changes share one review, and so one declaration to each keeper and one write of its notes.
+func (r *Recovery) MapChanged() { r.reviewAfter(reviewGap, &r.reviewing) }
 
 // Slowed tells the recovery that a node turned slow or overdue. Its disk may have hung.
 func (r *Recovery) Slowed(node string) {
@@ -295,49 +291,17 @@ func (r *Recovery) others(members []*pb.Member) (others []protocol.Peer) {
 }
 
 // sharedWith returns, for each other member, the groups in which it and this node both vote.
-func (r *Recovery) sharedWith() map[protocol.Peer][]uint32 {
-	if changes := r.Map.ChangesOf(r.Self); r.sharedAt != changes {
-		r.shared, r.sharedAt = r.findShared(), changes
-		r.members = inOrder(r.shared)
-	}
-	return r.shared
-}
-
-// findShared allocates nothing for a group. In a small cluster a node has thousands, and a refill changes some of them many times a second.
-func (r *Recovery) findShared() map[protocol.Peer][]uint32 {
-	lists := map[protocol.Peer]*[]uint32{}
-	add := func(members []*pb.Member, group uint32) {
-		for _, m := range members {
-			if m.Node == r.Self {
-				continue
-			}
-			list := lists[peerOf(m)]
-			if list == nil {
-				list = new(make([]uint32, 0, len(r.shared[peerOf(m)])))
-				lists[peerOf(m)] = list
-			}
-			if n := len(*list); n == 0 || (*list)[n-1] != group { // A member may be on both sides.
-				*list = append(*list, group)
-			}
-		}
-	}
-	for _, group := range r.Map.GroupsOf(r.Self) {
-		if config := r.Map.Config(group); r.isMember(config) {
-			add(config.Members, group)
-			add(config.Next, group)
-		}
-	}
-	shared := make(map[protocol.Peer][]uint32, len(lists))
-	for member, list := range lists {
-		shared[member] = *list
-	}
-	return shared
-}
+func (r *Recovery) sharedWith() map[protocol.Peer][]uint32 { return r.shared.Groups() }
 
 // membersInOrder returns the keys of sharedWith.
-func (r *Recovery) membersInOrder() []protocol.Peer {
-	r.sharedWith()
-	return r.members
+func (r *Recovery) membersInOrder() []protocol.Peer { return r.shared.Peers() }
+
+// fellowVoters returns the other voters of a configuration, or nil if this node is none.
+func (r *Recovery) fellowVoters(config *pb.Config) []protocol.Peer {
+	if !r.isMember(config) {
+		return nil
+	}
+	return r.others(protocol.Voters(config))
 }
 
 func peerOf(m *pb.Member) protocol.Peer { return protocol.Peer{Node: m.GetNode(), Disk: m.GetDisk()} }

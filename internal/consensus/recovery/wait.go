@@ -74,11 +74,9 @@ func (r *Recovery) hasJoined(group uint32) bool {
 
 // wakeGroups has the dormant groups wait that the node has joined.
 func (r *Recovery) wakeGroups() {
-	if !r.mayHaveJoined {
-		return
-	}
-	r.mayHaveJoined = false
-	for _, group := range r.Map.GroupsOf(r.Self) {
+	var changed []uint32
+	changed, r.wokenAt = r.Map.ChangedSince(r.Self, r.wokenAt)
+	for _, group := range changed {
 		if r.hasJoined(group) {
 			r.waiting[group] = true
 		}
@@ -289,7 +287,12 @@ func (r *Recovery) HeldGroups() []uint32 {
 
 // Idle reports whether the replica counts in all its groups, and has caught up with all that it may have lost.
 func (r *Recovery) Idle() bool {
-	return len(r.lacking) == 0 && !slices.ContainsFunc(r.Map.GroupsOf(r.Self), func(group uint32) bool {
-		return r.Waits(group) && r.isMember(r.Map.Config(group))
-	})
+	waits := func(group uint32) bool { return r.Waits(group) && r.isMember(r.Map.Config(group)) }
+	for group := range r.waiting {
+		if waits(group) {
+			return false
+		}
+	}
+	unwoken, _ := r.Map.ChangedSince(r.Self, r.wokenAt)
+	return len(r.lacking) == 0 && !slices.ContainsFunc(unwoken, waits)
 }

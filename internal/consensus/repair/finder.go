@@ -3,7 +3,6 @@ package repair
 import (
 	"bytes"
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
@@ -95,8 +94,8 @@ type Options struct {
 type Finder struct {
 	Options
 	calls *call.Table
-	// shared holds the groups that each peer has too. It is nil after the map changes.
-	shared map[string][]uint32
+	// shared holds the groups that each peer has too.
+	shared *protocol.Sharing[string]
 	// comparing holds the peers being compared with, each with those who wait
 	// for a comparison that starts after theirs did.
 	comparing map[string][]func(*comparison)
@@ -130,7 +129,7 @@ type comparison struct {
 // NewFinder returns a finder that compares at once, as a node that starts has been away from every group, and then now and then.
 func NewFinder(o Options) *Finder {
 	f := &Finder{Options: o, calls: call.NewTable(o.Env), comparing: map[string][]func(*comparison){}, calmAt: o.Env.Now()}
-	f.running, f.failed = map[string]*comparison{}, map[string]bool{}
+	f.shared, f.running, f.failed = protocol.SharingOf(o.Map, o.Self), map[string]*comparison{}, map[string]bool{}
 	f.debts = debts{broken: map[string]bool{}, owed: map[string]map[uint32]uint64{}, eventAt: o.Env.Now()}
 	for peer, groups := range f.sharedGroups() {
 		for _, group := range groups {
@@ -155,19 +154,9 @@ func (f *Finder) routineLater() {
 }
 
 // Peers returns the nodes that share a group with this one, in order.
-func (f *Finder) Peers() []string {
-	return slices.Sorted(maps.Keys(f.sharedGroups()))
-}
+func (f *Finder) Peers() []string { return slices.Clone(f.shared.Peers()) }
 
-func (f *Finder) sharedGroups() map[string][]uint32 {
-	if f.shared == nil {
-		f.shared = f.Map.Shared(f.Self)
-	}
-	return f.shared
-}
-
-// MapChanged tells the finder that configurations have changed.
-func (f *Finder) MapChanged() { f.shared = nil }
+func (f *Finder) sharedGroups() map[string][]uint32 { return f.shared.Groups() }
 
 // Changed tells the finder that a node came up or went down.
 func (f *Finder) Changed(node string, up bool) {
@@ -233,7 +222,7 @@ func (f *Finder) compare(peer string, done func(*comparison)) {
 
 // compareInTurn is compare for one of all the peers. A fleet that did them at once would hold up its pushes.
 func (f *Finder) compareInTurn(peer string, done func(*comparison)) {
-	if len(f.shared) <= fewPeers {
+	if len(f.sharedGroups()) <= fewPeers {
 		f.compare(peer, done)
 		return
 	}

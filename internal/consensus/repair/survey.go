@@ -60,7 +60,7 @@ func (f *Finder) sharedDigests() *pb.Surveyed {
 	surveyed := &pb.Surveyed{Peers: f.Peers()}
 	for _, peer := range surveyed.Peers {
 		var sum uint64
-		for _, group := range f.shared[peer] {
+		for _, group := range f.sharedGroups()[peer] {
 			sum += f.Disk.GroupDigest(group)
 		}
 		surveyed.SharedDigests = append(surveyed.SharedDigests, sum)

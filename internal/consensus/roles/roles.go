@@ -241,7 +241,6 @@ func (s *Set) Slowed(node string) {
 func (s *Set) MapChanged(groups []uint32) {
 	s.CoordinatorLoop.Do(func() { s.Coordinator.MapChanged(groups) })
 	s.ReplicaLoop.Do(func() {
-		s.Finder.MapChanged()
 		s.Recovery.MapChanged()
 		for _, group := range groups {
 			s.Replica.Leave(group, s.Disk.GroupDigest(group) != 0)

@@ -9,11 +9,10 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +25,7 @@ import (
 	"quorate/internal/base/wake"
 	"quorate/internal/config"
 	"quorate/internal/protocol"
+	"quorate/internal/protocol/pb"
 )
 
 // ErrRefused starts the error of a request that is mistaken or unsafe, and changed nothing.
@@ -79,7 +79,7 @@ type Client struct {
 
 	view    atomic.Pointer[View]
 	groups  atomic.Pointer[protocol.Map]
-	peers   atomic.Pointer[peerList]
+	peers   peerList
 	changed wake.Broadcast
 	// ready is set once the subscribers have heard of the placement.
 	ready atomic.Bool
@@ -291,32 +291,27 @@ func (c *Client) View() *View { return c.view.Load() }
 // Address returns where a node listens, or "" for an unknown node.
 func (c *Client) Address(node string) string { return c.View().Node(node).GetInfo().GetAddress() }
 
-// peerList is the result of Peers after so many changes of the node's groups.
+// peerList is what Peers keeps for the disk that it was last asked about.
 type peerList struct {
-	changes uint64
+	mu      sync.Mutex
 	self    protocol.Peer
-	nodes   []string
+	sharing *protocol.Sharing[string]
 }
 
 // Peers returns the other nodes in the groups of which a disk is a member. The client must be Ready, and the caller must not change the result.
 func (c *Client) Peers(self protocol.Peer) []string {
-	groups := c.Map()
-	changes := groups.ChangesOf(self.Node)
-	if known := c.peers.Load(); known != nil && known.changes == changes && known.self == self {
-		return known.nodes
-	}
-	found := map[string]bool{}
-	for _, group := range groups.GroupsOf(self.Node) {
-		if config, nodes := groups.ConfigAndNodes(group); protocol.HasMember(config, self) {
-			for _, node := range nodes {
-				found[node] = true
+	known := &c.peers
+	known.mu.Lock()
+	defer known.mu.Unlock()
+	if known.sharing == nil || known.self != self {
+		known.self, known.sharing = self, protocol.NewSharing(c.Map(), self.Node, func(config *pb.Config) []string {
+			if !protocol.HasMember(config, self) {
+				return nil
 			}
-		}
+			return protocol.NodesBeside(config, self.Node)
+		}, strings.Compare)
 	}
-	delete(found, self.Node)
-	nodes := slices.Sorted(maps.Keys(found))
-	c.peers.Store(&peerList{changes, self, nodes})
-	return nodes
+	return known.sharing.Peers()
 }
 
 // OnChange calls fn at once with only Other set, and then after each change to

@@ -168,7 +168,7 @@ func (f *stubFleet) place() {
 // foreignMachine returns as many stubs as a machine has, none of which shares a group with a real node.
 func (f *stubFleet) foreignMachine() (names []string) {
 	for n := 0; len(names) < stubsPerMachine; n++ {
-		shares := func(node string) bool { return f.control.Map().Shared(node)[stubName(n)] != nil }
+		shares := func(node string) bool { return protocol.SharingOf(f.control.Map(), node).Groups()[stubName(n)] != nil }
 		if n/stubsPerMachine%3 == 0 && !slices.ContainsFunc([]string{"node1", "node2", "node3"}, shares) {
 			names = append(names, stubName(n))
 		}

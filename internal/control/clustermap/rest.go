@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/protocol"
 	"quorate/internal/protocol/pb"
 )
 
@@ -75,7 +74,7 @@ func heatDiffers(before, now []*Heat) bool {
 // helpsToMove reports whether one of a node's groups is moving.
 func (c *Client) helpsToMove(node string) bool {
 	groups := c.Map()
-	return groups != nil && slices.ContainsFunc(groups.GroupsOf(node), func(group uint32) bool { return protocol.IsMoving(groups.Config(group)) })
+	return groups != nil && groups.HelpsToMove(node)
 }
 
 // rest is a report that control has taken, and what it was based on.

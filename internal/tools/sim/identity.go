@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -180,7 +179,7 @@ func (p *process) checkTestimony(to *machine, m *pb.Message) {
 func (p *process) examine() {
 	e := witness.Evidence{Own: p.watermark(), Unconfirmed: p.disk.unconfirmed, Heeded: p.disk.heeded, TrustDisks: p.trustDisks}
 	e.Record, e.ControlUp = p.control.recordOf(p)
-	peers := slices.DeleteFunc(slices.Sorted(maps.Keys(p.cluster.Shared(p.name))), func(peer string) bool {
+	peers := slices.DeleteFunc(protocol.SharingOf(p.cluster, p.name).Peers(), func(peer string) bool {
 		return p.savedRecords[p.named[peer].index].lost
 	})
 	p.witnessLoop.Do(func() {
