@@ -9,11 +9,9 @@ import (
 
 // promisedPastTheMap tells the planner of the groups whose present configurations control may have forgotten.
 func (n *node) promisedPastTheMap() (promised []*clustermap.Promised) {
-	for group, epoch := range n.store.Promises() {
-		if epoch.GetVersion() > n.control.Map().Config(group).GetVersion() {
-			digest := n.store.GroupDigest(group)
-			promised = append(promised, &clustermap.Promised{Group: group, Version: epoch.Version, Left: epoch.Round == 0 && digest == 0, Digest: digest})
-		}
+	for group, epoch := range n.store.PromisesPast(n.control.Map()) {
+		digest := n.store.GroupDigest(group)
+		promised = append(promised, &clustermap.Promised{Group: group, Version: epoch.Version, Left: epoch.Round == 0 && digest == 0, Digest: digest})
 	}
 	if len(promised) == 0 {
 		return nil

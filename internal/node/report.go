@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"quorate/internal/base/report"
@@ -75,8 +76,8 @@ func (n *node) report(ctx context.Context, urgent bool) error {
 
 func (n *node) usage() *clustermap.Usage {
 	usage := n.store.Usage()
-	var groups, sizes, held []uint32
-	stored, storedSizes := n.store.GroupSizes()
+	var spare, held []uint32
+	groups, sizes := n.store.GroupSizes()
 	overdue := n.store.Overdue()
 	n.replicaLoop.Do(func() {
 		replica := n.roles.Load().Replica
@@ -84,12 +85,13 @@ func (n *node) usage() *clustermap.Usage {
 		for _, repo := range replica.FailingRepairs() {
 			overdue = append(overdue, "repair of "+repo)
 		}
-		for i, group := range stored {
-			if !replica.IsSpare(group) { // A drain waits for the groups in a report.
-				groups, sizes = append(groups, group), append(sizes, storedSizes[i])
-			}
-		}
+		spare = replica.SpareGroups()
 	})
+	for _, group := range spare { // A drain waits for the groups in a report.
+		if i, found := slices.BinarySearch(groups, group); found {
+			groups, sizes = slices.Delete(groups, i, i+1), slices.Delete(sizes, i, i+1)
+		}
+	}
 	return &clustermap.Usage{
 		Repositories: usage.Repositories, FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, ReadOnly: !usage.Writable,
 		Reopenings: n.reopeningsHeeded(), Groups: groups, GroupSizes: sizes, Heat: n.heat.take(time.Now(), telemetry.ProcessorTime()),

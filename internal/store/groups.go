@@ -41,7 +41,7 @@ func (s *Store) loadPromises() error {
 	return s.db.Scan([]byte{db.PromiseKeys}, func(key, value []byte) error {
 		epoch := &pb.Epoch{}
 		for group := db.GroupOfKey(key); group < s.groups(); group += s.options.Groups << stored.Count {
-			s.promises[group] = epoch
+			s.promises[group], s.newPromises[group] = epoch, true
 		}
 		return s.db.Decode(value, epoch)
 	})
@@ -67,7 +67,7 @@ func (s *Store) Promise(group uint32, epoch *pb.Epoch) error {
 	if err == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.promises[group] = epoch
+		s.promises[group], s.newPromises[group] = epoch, true
 	}
 	return err
 }
@@ -77,6 +77,21 @@ func (s *Store) Promises() map[uint32]*pb.Epoch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return maps.Clone(s.promises)
+}
+
+// PromisesPast returns the promises of a later version than the map has of their group. A version in the map must never fall,
+// so that a promise which it has reached need not be looked at again.
+func (s *Store) PromisesPast(cluster *protocol.Map) map[uint32]*pb.Epoch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	past, still := map[uint32]*pb.Epoch{}, map[uint32]bool{}
+	for group := range s.newPromises {
+		if epoch := s.promises[group]; epoch.GetVersion() > cluster.Config(group).GetVersion() {
+			past[group], still[group] = epoch, true
+		}
+	}
+	s.newPromises = still
+	return past
 }
 
 // GroupDigest sums protocol.GroupTerm over a group's published states. It never blocks.

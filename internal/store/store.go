@@ -124,6 +124,8 @@ type Store struct {
 
 	mu       sync.Mutex
 	promises map[uint32]*pb.Epoch
+	// newPromises has the groups whose promise the map was not yet seen to have reached.
+	newPromises map[uint32]bool
 }
 
 var _ replica.Store = (*Store)(nil)
@@ -132,8 +134,9 @@ var _ replica.Store = (*Store)(nil)
 // read-only until it is closed, and every write fails with ErrFull.
 func Open(options Options) (*Store, error) {
 	s := &Store{
-		options: options.withDefaults(), promises: map[uint32]*pb.Epoch{}, inodesLog: rate.Sometimes{Interval: time.Minute},
-		graph: graph.NewCache(), browsing: browse.NewCache(memory.Browsing.Bytes()),
+		options: options.withDefaults(), promises: map[uint32]*pb.Epoch{}, newPromises: map[uint32]bool{},
+		inodesLog: rate.Sometimes{Interval: time.Minute},
+		graph:     graph.NewCache(), browsing: browse.NewCache(memory.Browsing.Bytes()),
 	}
 	s.temp, s.disk = cmp.Or(s.options.exportTo, s.path(disk.TempDir)), disk.New(s.options.fs)
 	s.objects = &objects.Shared{

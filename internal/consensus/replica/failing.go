@@ -22,7 +22,7 @@ type setbacks struct {
 func (p *repo) noteSetback(source string) {
 	s, now := &p.repair.setbacks, p.env.Now()
 	if s.since.IsZero() {
-		s.since = now
+		s.since, p.replica.setBack[p.name] = now, p
 	}
 	if !p.isFailing() || now.Sub(s.loggedAt) < failingLogGap {
 		return
@@ -42,12 +42,11 @@ func (p *repo) isFailing() bool {
 
 // FailingRepairs returns, in order, the repositories whose repair keeps failing.
 func (r *Replica) FailingRepairs() []string {
-	names := slices.DeleteFunc(slices.AppendSeq(r.repairs.Names(), maps.Keys(r.watched)), func(name string) bool {
-		p := r.repos[name]
-		return !p.isFailing() || !p.group.member()
+	maps.DeleteFunc(r.setBack, func(_ string, p *repo) bool { return p.place == nil || p.repair.setbacks.since.IsZero() })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.setBack)), func(name string) bool {
+		p := r.setBack[name]
+		return !p.isFailing() || !p.group.member() || !r.repairs.Has(name) && r.watched[name] == nil
 	})
-	slices.Sort(names)
-	return slices.Compact(names)
 }
 
 // IsCatchingUp reports whether the replica is behind on a repository, and is running or fetching what it lacks with no lasting failure.

@@ -35,8 +35,6 @@ type departure struct {
 	pause, timeout time.Duration
 	// heldElsewhere is the listing that the members have shown to hold.
 	heldElsewhere []*pb.Summary
-	// spareAt is the group's digest at the last attempt, if that found it held. Otherwise it is zero.
-	spareAt uint64
 	// leaving is set while the group's data is being deleted.
 	leaving, dropping bool
 }
@@ -45,6 +43,8 @@ type departure struct {
 type departures struct {
 	queued []*group
 	asking int
+	// spareAt has the digest of each group whose last attempt found it held, until it is deleted.
+	spareAt map[uint32]uint64
 }
 
 // member reports whether the replica should hold the group. A promise newer
@@ -74,8 +74,13 @@ func (r *Replica) Leave(id uint32, holds bool) (gone bool) {
 // IsSpare reports whether the members have shown that they hold all that this node, which is none of them, has of a group.
 // Only the deletion is then left, which a broken disk may never make.
 func (r *Replica) IsSpare(id uint32) bool {
-	g := r.groups[id]
-	return g != nil && g.spareAt != 0 && g.spareAt == r.Recovery.Disk.GroupDigest(id) && !slices.Contains(protocol.NodesOf(r.Map.Config(id)), r.Self)
+	digest := r.departures.spareAt[id]
+	return digest != 0 && digest == r.Recovery.Disk.GroupDigest(id) && !slices.Contains(protocol.NodesOf(r.Map.Config(id)), r.Self)
+}
+
+// SpareGroups returns, in order, those for which IsSpare holds.
+func (r *Replica) SpareGroups() []uint32 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.departures.spareAt)), func(id uint32) bool { return !r.IsSpare(id) })
 }
 
 func (r *Replica) askForDepartures() {
@@ -88,10 +93,10 @@ func (r *Replica) askForDepartures() {
 			done := func(held bool) {
 				d.asking--
 				if held && config == r.Map.Config(g.id) && !g.leaving && !g.member() {
-					g.due, g.spareAt = false, digest
+					g.due, d.spareAt[g.id] = false, digest
 					g.leave(own)
 				} else {
-					g.spareAt = 0
+					delete(d.spareAt, g.id)
 					g.leaveLater()
 				}
 				r.askForDepartures()
@@ -230,7 +235,8 @@ func (g *group) left(err error) {
 	if g.leaving && err != nil {
 		g.leaveLater()
 	} else if g.leaving {
-		g.pause, g.timeout, g.spareAt = 0, 0, 0
+		g.pause, g.timeout = 0, 0
+		delete(g.replica.departures.spareAt, g.id)
 	}
 	g.leaving, g.dropping, g.heldElsewhere = false, false, nil
 }

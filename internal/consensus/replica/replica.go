@@ -8,6 +8,7 @@
 //	evaluate.go what a run decides
 //	stream.go   entries, recorded and published in order (rules 8, 9)
 //	replay.go   entries whose runs it missed
+//	sweep.go    timeouts
 //	task.go     work away from the events
 //	read.go     positions and reads                     (rule 12)
 //	repair.go   catching up, and snapshots              (rules 13, 14)
@@ -84,9 +85,12 @@ type Replica struct {
 	watched map[string]*repo
 	// sweeper is set while watched is not empty.
 	sweeper  protocol.Timer
+	sweeps   sweeps
 	evicting bool
 	repairs  *repair.Queue
 	refills  *repair.Refills
+	// setBack holds the repositories whose repair has had a setback, and perhaps some that have since got over it.
+	setBack map[string]*repo
 	// repaired counts the replicas that the queue has made current.
 	repaired uint64
 	// disks has the disk that each node last spoke from, if that was about a reopened group.
@@ -111,6 +115,7 @@ func New(o Options) *Replica {
 	r := &Replica{
 		Options: o, calls: call.NewTable(o.Env),
 		groups: map[uint32]*group{}, repos: map[string]*repo{}, watched: map[string]*repo{}, disks: map[string]uint64{},
+		setBack: map[string]*repo{}, departures: departures{spareAt: map[uint32]uint64{}},
 	}
 	r.sweeper = o.Env.NewTimer(r.sweep)
 	// A quarter of the replica's memory holds the first pages of the repairs that have started.

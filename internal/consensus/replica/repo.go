@@ -3,7 +3,6 @@ package replica
 import (
 	"container/list"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,11 +11,6 @@ import (
 )
 
 const (
-	sweepGap = 50 * time.Millisecond
-	// waitFor bounds a wait for a position. Whoever still cares asks again.
-	waitFor = 3 * time.Second
-	// lingerFor is how long an entry stays recorded before the replica asks what became of it.
-	lingerFor = time.Second
 	// failurePause spaces attempts on a disk that fails.
 	failurePause = 250 * time.Millisecond
 
@@ -62,6 +56,9 @@ type repo struct {
 	doubt     doubt
 	obstacle  obstacle
 	repair    repairState
+
+	// sweepTick is the tick at which it is next swept, if it is watched.
+	sweepTick uint64
 
 	usedAt time.Time
 	place  *list.Element // Nil once the repository is forgotten.
@@ -207,71 +204,6 @@ func (r *Replica) Await(name string, position uint64, done func(reached bool)) {
 func (r *Replica) failed(step, repo string, err error) {
 	failures.WithLabelValues(step).Inc()
 	failureLog.Do(func() { r.Log.Error("the replica could not "+step, "repo", repo, "error", err) })
-}
-
-// watch has the repository swept until nothing in it needs a timeout.
-func (p *repo) watch() {
-	r := p.replica
-	if len(r.watched) == 0 {
-		r.sweeper.Reset(sweepGap)
-	}
-	r.watched[p.name] = p
-}
-
-func (p *repo) unwatch() {
-	r := p.replica
-	if r.watched[p.name] == p {
-		delete(r.watched, p.name)
-		if len(r.watched) == 0 {
-			r.sweeper.Stop()
-		}
-	}
-}
-
-// needsSweep reports whether anything in the repository may need a timeout.
-func (p *repo) needsSweep() bool {
-	// A node that has left the group may be added again before it has deleted its recorded entry.
-	if p.row.Recorded != nil || len(p.waiters)+len(p.runs)+len(p.offers) > 0 {
-		return true
-	}
-	// A pause that has ended is cleared by the sweep that goes on after it.
-	return !p.pausedUntil.IsZero() || !p.repair.restUntil.IsZero()
-}
-
-func (p *repo) lingers() bool { return p.row.Recorded != nil && p.group.member() }
-
-func (r *Replica) sweep() {
-	now := r.Env.Now()
-	for _, name := range slices.Sorted(maps.Keys(r.watched)) {
-		if p := r.watched[name]; p != nil && p.row != nil {
-			p.sweep(now)
-		}
-	}
-	if len(r.watched) > 0 {
-		r.sweeper.Reset(sweepGap)
-	}
-}
-
-// sweep ends what has waited too long.
-func (p *repo) sweep(now time.Time) {
-	p.release(false, func(w waiter) bool { return now.Sub(w.since) > waitFor })
-	for _, w := range p.waiters {
-		if w.committed && now.Sub(w.since) >= sweepGap {
-			p.learn(w.position, nil, "") // The word to publish was lost.
-		}
-	}
-	p.expireRuns(now)
-	p.expireOffers(now)
-	for _, pause := range []*time.Time{&p.pausedUntil, &p.repair.restUntil} {
-		if !now.Before(*pause) {
-			*pause = time.Time{}
-		}
-	}
-	if p.lingers() && !p.busy && now.Sub(p.changedAt) > lingerFor {
-		p.changedAt = now
-		p.replica.Advance(p.name, p.published()+1)
-	}
-	p.advance()
 }
 
 func (r *Replica) evictLater() {

@@ -73,7 +73,7 @@ var mutants = []mutant{
 	{"rule 12 does not check the digest", "consensus/replica/listing.go", "!protocol.MatchesDigest(r.State, r.Refs)", "false"},
 	{"rule 12 takes spans on one replica's word", "consensus/router/spans.go", "protocol.IsQuorum(config, agreeing)", "true"},
 	{"rule 12 takes spans on a learner's word", "consensus/router/spans.go", "protocol.IsQuorum(config, agreeing)", "len(agreeing) > len(config.Members)/2"},
-	{"rule 13 leaves a recorded entry for ever", "consensus/replica/repo.go", "p.replica.Advance(p.name, p.published()+1)", ""},
+	{"rule 13 leaves a recorded entry for ever", "consensus/replica/sweep.go", "p.replica.Advance(p.name, p.published()+1)", ""},
 	{"rule 13 takes no snapshot when behind", "consensus/replica/repair.go", "p.repair.needSnapshot = p.published() == after", "p.fruitless(source, sources)"},
 	{"rule 5 ignores names of two parts", "protocol/conflict.go", "slashes > 1", "slashes > 2"},
 	{"rule 13 never clears a suspicion", "consensus/replica/diverged.go", "p.clear(checked, done)", "_ = checked; done()"},
