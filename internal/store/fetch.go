@@ -21,12 +21,15 @@ import (
 // Fetch implements replica.View. An unknown want mostly means that this replica is a moment behind, so it does not look for damage,
 // which may read every reference. The gateway asks Round before it refuses the fetch.
 func (v *View) Fetch(request *pb.Fetch) (*pb.Fetched, error) {
-	return visible.Round(seen{v}, request, fetch.Quick, (*browse.Repo).SmallUnreached)
+	read := &shortRead{seenThrough: seenThrough{seen{v}, v.state.source()}}
+	read.source.Meter = read.reserve
+	defer read.release()
+	return visible.Round(&read.seenThrough, request, fetch.Quick, (*browse.Repo).SmallUnreached)
 }
 
 // Round is fetch.Round on the view.
 func (v *View) Round(ctx context.Context, request *pb.Fetch, budget fetch.Budget) (*pb.Fetched, error) {
-	replica, unreached := seenByJob{seen{v}, v.sourceFor(ctx)}, visible.AnyReach(ctx)
+	replica, unreached := seenThrough{seen{v}, v.sourceFor(ctx)}, visible.AnyReach(ctx)
 	answer, err := visible.Round(replica, request, budget, unreached)
 	if err == nil && answer.Unknown != nil {
 		err = visible.ConfirmUnknown(replica, request, git.IDOf(answer.Unknown), unreached)
@@ -37,13 +40,13 @@ func (v *View) Round(ctx context.Context, request *pb.Fetch, budget fetch.Budget
 	return answer, nil
 }
 
-// seenByJob is seen with a source that gives way to other work, and ends with its job.
-type seenByJob struct {
+// seenThrough is seen with a source that meters its reads. A job's gives way to other work, and ends with the job.
+type seenThrough struct {
 	seen
 	source *pack.Source
 }
 
-func (v seenByJob) Source() *pack.Source { return v.source }
+func (v seenThrough) Source() *pack.Source { return v.source }
 
 // seen implements visible.Replica.
 type seen struct{ *View }

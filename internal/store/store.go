@@ -99,6 +99,8 @@ type Store struct {
 	sharedDirs sharedDirs
 	browsing   *browse.Cache
 	findings   objects.Findings
+	// shortReadBytes is what all shortReads have reserved.
+	shortReadBytes atomic.Int64
 	// held maps a heldKey to a *heldPush.
 	held sync.Map
 

@@ -29,7 +29,6 @@ import (
 	"quorate/internal/git"
 	"quorate/internal/git/gittest"
 	"quorate/internal/git/wire"
-	"quorate/internal/tools/knownissue"
 	"quorate/test/harness"
 )
 
@@ -193,14 +192,7 @@ func TestFullQueuesStayWithinTheLeastBudgetAndSpareOtherTenants(t *testing.T) {
 		// The program's own pages are a third of the least budget, but the kernel can drop those.
 		most := status.VmHWM - status.RssFile
 		t.Logf("%s took %d MiB", name, most>>20)
-		if most < uint64(memory.MinBytes*4/3) {
-			continue
-		}
-		// The open bug shows only now and then, and only as a node that stays under twice its budget. Any other excess fails the test.
-		killed := fmt.Errorf("%s would be killed in a container that has this budget by default", name)
-		if assert.Less(t, most, uint64(2*memory.MinBytes), killed) {
-			knownissue.Expect(t, "node-can-pass-least-budget", "node", killed)
-		}
+		assert.Less(t, most, uint64(memory.MinBytes*4/3), "%s would be killed in a container that has this budget by default", name)
 	}
 	leave()
 	c.running.Wait()

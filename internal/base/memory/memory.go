@@ -47,6 +47,8 @@ const (
 	// FullDisk is what reads use in place of a full disk, and the tables of a large push's check in place of
 	// a disk that could stall. It is not in the sum: a full node takes no pushes, and such checks are rare and short.
 	FullDisk Share = 250
+	// ShortReads is the large objects that fetches inflate outside a job. It is not in the sum, as each is held for milliseconds.
+	ShortReads Share = 50
 	// SlowClients is for jobs that go at a client's speed, once for pushers and once for readers. Like other jobs, they are not in the sum.
 	SlowClients Share = 100
 )

@@ -108,6 +108,7 @@ func fill(answer *pb.Fetched, source *pack.Source, request *pb.Fetch, refs Refs,
 		err = s.selectSmall(source, rest, refs)
 	}
 	if err == nil {
+		s.MaxBytes = uint64(budget.Bytes)
 		_, err = pack.Assemble(&out, source, s.Selection)
 	}
 	if errors.Is(err, git.ErrLarge) {

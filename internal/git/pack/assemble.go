@@ -36,6 +36,8 @@ type Selection struct {
 	Offsets bool
 	// Bases, unless nil, is given the base of each object that is written as a delta.
 	Bases map[git.ID]git.ID
+	// MaxBytes, unless zero, gives git.ErrLarge before a stored stream is read that would end beyond it.
+	MaxBytes uint64
 	// forGit has the deltas written whole that would take Git over its limit of memory.
 	forGit bool
 }
@@ -119,8 +121,8 @@ func (a *assembler) write(id git.ID) error {
 	if depth > 0 && (isEmpty(a.source.ObjectFormat, id) || a.forGit && isHugeDelta(packed.Packed)) {
 		depth = 0
 	}
-	if depth > 0 || packed.Base.IsZero() && !a.worthDiffing(id, packed.Packed) {
-		a.out.add(id, packed, nil)
+	if depth > 0 || packed.Base.IsZero() && !a.worthDiffing(id, packed) {
+		err = a.copy(id, packed)
 	} else {
 		depth, err = a.encode(id, packed)
 	}
@@ -128,9 +130,22 @@ func (a *assembler) write(id git.ID) error {
 	return a.source.Explain(cmp.Or(err, a.out.out.err))
 }
 
-func (a *assembler) worthDiffing(id git.ID, whole git.Packed) bool {
+// copy writes an object as it is stored.
+func (a *assembler) copy(id git.ID, packed stored) error {
+	if a.MaxBytes > 0 && a.out.out.offset+uint64(packed.streamBytes()) > a.MaxBytes {
+		return git.ErrLarge
+	}
+	a.out.add(id, packed, nil)
+	return nil
+}
+
+func (a *assembler) worthDiffing(id git.ID, whole stored) bool {
 	_, hasFormer := a.Former[id]
-	return hasFormer && (len(whole.Deflated) > diffBlobAboveBytes || whole.Kind != git.Blob && len(whole.Deflated) > diffTreeAboveBytes)
+	size := len(whole.Deflated)
+	if a.MaxBytes > 0 { // A stream with a tail is cheaper to copy than to compare, but only its delta may fit.
+		size = whole.streamBytes()
+	}
+	return hasFormer && (size > diffBlobAboveBytes || whole.Kind != git.Blob && size > diffTreeAboveBytes)
 }
 
 // depthOver writes base if it belongs in the pack, and returns the depth that a
@@ -208,8 +223,7 @@ func (a *assembler) encode(id git.ID, packed stored) (depth int, err error) {
 		return depth, nil
 	}
 	if whole {
-		a.out.add(id, packed, nil)
-		return 0, nil
+		return 0, a.copy(id, packed)
 	}
 	a.out.Object(id, object.Kind, object.Data)
 	if len(object.Data) > diffTreeAboveBytes {

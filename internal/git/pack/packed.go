@@ -1,7 +1,7 @@
 package pack
 
 import (
-	"cmp"
+	"bytes"
 	"hash/crc32"
 	"io"
 
@@ -17,18 +17,30 @@ import (
 type stored struct {
 	git.Packed
 	// tail, unless nil, writes the part of the stream that follows Deflated, and fails if the entry is damaged.
-	tail func(io.Writer) error
+	tail      func(io.Writer) error
+	tailBytes int
 }
+
+func (o stored) streamBytes() int { return len(o.Deflated) + o.tailBytes }
 
 // Packed returns an object as it is kept. Its stream is on the heap, so one that is longer than MaxHeapBytes gives git.ErrLarge.
 func (s *Source) Packed(id git.ID) (git.Packed, error) {
-	held := *s
-	held.MaxBytes = cmp.Or(s.MaxBytes, MaxObjectBytes)
-	object, err := held.packed(id, nil)
-	return object.Packed, s.Explain(err)
+	object, err := s.packed(id, nil)
+	if err != nil || object.tail == nil {
+		return object.Packed, s.Explain(err)
+	} else if object.streamBytes() > MaxHeapBytes {
+		return git.Packed{}, git.ErrLarge
+	}
+	stream := bytes.NewBuffer(append(make([]byte, 0, object.streamBytes()), object.Deflated...))
+	if err := object.tail(stream); err != nil {
+		return git.Packed{}, s.Explain(err)
+	}
+	object.Deflated = stream.Bytes()
+	return object.Packed, nil
 }
 
-// packed is Packed, but without MaxBytes it leaves most of a long stream in its file: a writer holds a whole chain of deltas at once.
+// packed is Packed, but it leaves most of a long stream in its file. A writer holds a whole chain of deltas at once,
+// and many small fetches at once may each meet a file that turns out too large for them.
 // It reads a single object through a window unless that is nil.
 func (s *Source) packed(id git.ID, through *window) (stored, error) {
 	l, err := s.find(id)
@@ -78,12 +90,8 @@ func (s *Source) checkedEntry(l *link, order []uint64) (stored, error) {
 		err = file.mismatch(at.offset)
 	case length <= len(l.Deflated):
 		object.Deflated = l.Deflated[:length]
-	case s.MaxBytes == 0:
-		object.Deflated, err = ReadFull(file.data, int64(l.start), min(length, stretchReadBytes))
-	case length <= MaxHeapBytes:
-		object.Deflated, err = ReadFull(file.data, int64(l.start), length)
 	default:
-		err = git.ErrLarge
+		object.Deflated, err = ReadFull(file.data, int64(l.start), min(length, stretchReadBytes))
 	}
 	if err != nil {
 		return stored{}, err
@@ -93,6 +101,7 @@ func (s *Source) checkedEntry(l *link, order []uint64) (stored, error) {
 		return object, file.checkCRC(at, crc)
 	}
 	from, end := l.start+len(object.Deflated), l.start+length
+	object.tailBytes = end - from
 	object.tail = func(out io.Writer) error { return s.copyTail(out, file, at, crc, from, end) }
 	return object, nil
 }
